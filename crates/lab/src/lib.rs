@@ -1,0 +1,1 @@
+//! Plays a workload on real processes, and checks every promise.

@@ -1,0 +1,1 @@
+//! Slow, lossy and breakable links between the processes of a lab run.
