@@ -1,1 +1,3 @@
 //! Plays a workload on real processes, and checks every promise.
+
+pub mod harness;

@@ -1,0 +1,51 @@
+//! Real `blindmesh` processes, driven through the command line and nothing else.
+//!
+//! The lab is built on this, and so is any test that wants a mesh:
+//!
+//! ```no_run
+//! use blindmesh_lab::harness::{Fleet, Role};
+//!
+//! # fn main() -> Result<(), blindmesh_lab::harness::Error> {
+//! let mut fleet = Fleet::found("target/debug/blindmesh")?;
+//! fleet.enrol(Role::Archive, 3)?;
+//! fleet.enrol(Role::Gateway, 1)?;
+//! fleet.start_all()?;
+//!
+//! let saved = fleet["gateway-0"].put_replicated("level.csv", b"1.42")?;
+//! fleet["archive-0"].kill();
+//! fleet["analyst-0"].wait_for("the object", |status| status.objects.known == 1)?;
+//! assert_eq!(fleet["analyst-0"].get(saved.id)?, b"1.42");
+//! # Ok(()) }
+//! ```
+//!
+//! No process outlives its fleet, even if the test itself is killed.
+
+mod commands;
+mod error;
+mod events;
+mod fleet;
+mod launcher;
+mod node;
+mod replies;
+mod wait;
+
+pub use error::{Error, Result};
+pub use events::{Event, Events};
+pub use fleet::Fleet;
+pub use launcher::Launcher;
+pub use node::Node;
+pub use replies::{Alert, Id, Listed, Member, Role, Saved, State, Status};
+pub use wait::{PATIENCE, wait_until, wait_within};
+
+use rayon::prelude::*;
+
+/// Threads that wait on other processes use little CPU, so there may be more of them than cores.
+const SIDE_BY_SIDE: usize = 64;
+
+/// Calls `work` on every item, many at a time, and returns the results in order.
+pub fn side_by_side<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    match rayon::ThreadPoolBuilder::new().num_threads(items.len().clamp(1, SIDE_BY_SIDE)).build() {
+        Ok(pool) => pool.install(|| items.par_iter().with_max_len(1).map(&work).collect()),
+        Err(_) => items.iter().map(work).collect(),
+    }
+}

@@ -1,0 +1,203 @@
+//! One machine: its folder, and the life of its `run` process.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{Error, Launcher, Result, Role, State, wait_until};
+
+const LOG_TAIL_LINES: usize = 20;
+
+/// A machine of a [`Fleet`](super::Fleet). It can be shared between threads.
+#[derive(Debug)]
+pub struct Node {
+    name: String,
+    role: Role,
+    dir: PathBuf,
+    log: PathBuf,
+    address: Option<SocketAddr>,
+    launcher: Arc<Launcher>,
+    flags: Mutex<Vec<String>>,
+    env: Mutex<Vec<(String, String)>>,
+    process: Mutex<Option<Child>>,
+}
+
+impl Node {
+    pub(super) fn new(
+        launcher: Arc<Launcher>,
+        root: &Path,
+        name: String,
+        role: Role,
+        address: Option<SocketAddr>,
+    ) -> Self {
+        let (dir, log) = (root.join(&name), root.join(format!("{name}.log")));
+        let (flags, env, process) = Default::default();
+        Self { name, role, dir, log, address, launcher, flags, env, process }
+    }
+
+    /// Its name in the roster.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Its role.
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
+    /// Its `--dir`.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// All of its disk but its identity.
+    pub fn data_dir(&self) -> PathBuf {
+        self.dir.join("data")
+    }
+
+    /// Where it listens, if it does.
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.address
+    }
+
+    /// Adds flags to every later `run`.
+    pub fn add_flags(&self, flags: impl IntoIterator<Item = impl Into<String>>) {
+        self.flags.lock().extend(flags.into_iter().map(Into::into));
+    }
+
+    /// Sets a variable in every later process of this node.
+    pub fn set_env(&self, key: &str, value: &str) {
+        self.env.lock().push((key.to_owned(), value.to_owned()));
+    }
+
+    /// `blindmesh --dir DIR --json ARGS`, ready to run.
+    pub fn command(&self, args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
+        let mut command = self.plain_command(args);
+        command.arg("--json");
+        command
+    }
+
+    /// The same without `--json`.
+    pub fn plain_command(&self, args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
+        let mut command = self.launcher.command();
+        command.arg("--dir").arg(&self.dir).args(args).envs(self.env.lock().iter().cloned());
+        command
+    }
+
+    /// Starts the node, unless it runs, and waits until it answers. It may still be catching up.
+    pub fn start(&self) -> Result<()> {
+        self.spawn()?;
+        wait_until(&format!("{} to start", self.name), || {
+            if !self.is_running() {
+                return Err(self.exited());
+            }
+            Ok(self.answers())
+        })
+    }
+
+    fn answers(&self) -> bool {
+        self.status().is_ok_and(|status| status.state != State::Stopped)
+    }
+
+    fn spawn(&self) -> Result<()> {
+        if self.is_running() {
+            return Ok(());
+        }
+        let mut run = self.plain_command(["run"]);
+        if let Some(address) = self.address {
+            run.args(["--listen", &address.to_string()]);
+        }
+        let log = File::options().create(true).append(true).open(&self.log)?;
+        run.args(self.flags.lock().iter()).stdout(Stdio::null()).stderr(log);
+        *self.process.lock() = Some(run.spawn()?);
+        Ok(())
+    }
+
+    /// Whether its process is alive, paused or not.
+    pub fn is_running(&self) -> bool {
+        self.process.lock().as_mut().is_some_and(|child| matches!(child.try_wait(), Ok(None)))
+    }
+
+    /// Whether its process ended without being asked to.
+    pub fn has_crashed(&self) -> bool {
+        self.process.lock().as_mut().is_some_and(|child| matches!(child.try_wait(), Ok(Some(_))))
+    }
+
+    /// The id of its process, while it runs.
+    pub fn pid(&self) -> Option<u32> {
+        let mut process = self.process.lock();
+        let child = process.as_mut()?;
+        matches!(child.try_wait(), Ok(None)).then(|| child.id())
+    }
+
+    /// SIGKILL. Returns once the process is gone.
+    pub fn kill(&self) {
+        self.end(Signal::KILL);
+    }
+
+    /// SIGTERM. Returns how the process ended, if it was running.
+    pub fn stop(&self) -> Option<ExitStatus> {
+        self.resume();
+        self.end(Signal::TERM)
+    }
+
+    /// Freezes the process, with its connections open.
+    pub fn pause(&self) {
+        self.signal(Signal::STOP);
+    }
+
+    /// Undoes [`pause`](Self::pause).
+    pub fn resume(&self) {
+        self.signal(Signal::CONT);
+    }
+
+    /// Kills the node, and leaves it its identity and an empty disk.
+    pub fn wipe(&self) -> Result<()> {
+        self.kill();
+        match fs::remove_dir_all(self.data_dir()) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Everything that its `run` processes have written to standard error.
+    pub fn log(&self) -> String {
+        String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned()
+    }
+
+    /// The error for a node that should be running, and is not.
+    pub fn exited(&self) -> Error {
+        let log = self.log();
+        let lines: Vec<_> = log.lines().collect();
+        let log = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n");
+        Error::Exited { node: self.name.clone(), log }
+    }
+
+    fn end(&self, signal: Signal) -> Option<ExitStatus> {
+        self.signal(signal);
+        let mut child = self.process.lock().take()?;
+        child.wait().ok()
+    }
+
+    fn signal(&self, signal: Signal) {
+        // Under the lock nobody can reap the child, so its id is still its own.
+        if let Some(child) = self.process.lock().as_mut()
+            && matches!(child.try_wait(), Ok(None))
+        {
+            let _ = kill_process(Pid::from_child(child), signal);
+        }
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}

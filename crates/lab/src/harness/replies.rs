@@ -1,0 +1,195 @@
+//! The JSON of docs/INTERFACE.md. Fields that a later build adds are ignored.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// An object's id: the BLAKE3 hash of its ciphertext.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Id(pub [u8; 32]);
+
+impl fmt::Display for Id {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Id {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl FromStr for Id {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut bytes = [0; 32];
+        hex::decode_to_slice(text, &mut bytes)?;
+        Ok(Self(bytes))
+    }
+}
+
+impl<'de> Deserialize<'de> for Id {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        hex::serde::deserialize(deserializer).map(Self)
+    }
+}
+
+/// What a machine is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Writes, and reads nothing.
+    Gateway,
+    /// Holds everything, and reads nothing.
+    Archive,
+    /// Reads everything.
+    Analyst,
+}
+
+impl Role {
+    /// Every role.
+    pub const ALL: [Self; 3] = [Self::Gateway, Self::Archive, Self::Analyst];
+
+    /// The role as the command line spells it.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Gateway => "gateway",
+            Self::Archive => "archive",
+            Self::Analyst => "analyst",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.as_str())
+    }
+}
+
+/// A line of `put`.
+#[derive(Clone, Debug, Deserialize)]
+#[allow(missing_docs, reason = "named as in docs/INTERFACE.md")]
+pub struct Saved {
+    pub id: Id,
+    pub name: String,
+    pub size: u64,
+}
+
+/// A line of `ls`.
+#[derive(Clone, Debug, Deserialize)]
+#[allow(missing_docs, reason = "named as in docs/INTERFACE.md")]
+pub struct Listed {
+    pub id: Id,
+    pub producer: String,
+    pub held: bool,
+    pub copies: Option<u32>,
+    pub suspect: bool,
+    pub name: Option<String>,
+}
+
+/// A line of `members`.
+#[derive(Clone, Debug, Deserialize)]
+#[allow(missing_docs, reason = "named as in docs/INTERFACE.md")]
+pub struct Member {
+    pub id: String,
+    pub name: String,
+    pub role: Role,
+    pub admin: bool,
+    pub removed: bool,
+}
+
+/// What `status` says.
+#[derive(Clone, Debug, Deserialize)]
+#[allow(missing_docs, reason = "named as in docs/INTERFACE.md")]
+pub struct Status {
+    pub name: String,
+    pub role: Role,
+    pub state: State,
+    pub roster: RosterStatus,
+    pub objects: ObjectStatus,
+    #[serde(default)]
+    pub holders: HolderStatus,
+    #[serde(default)]
+    pub access: AccessStatus,
+    #[serde(default)]
+    pub link: LinkStatus,
+    #[serde(default)]
+    pub alerts: Vec<Alert>,
+}
+
+impl Status {
+    /// Whether an alert with this code is raised.
+    pub fn has_alert(&self, code: &str) -> bool {
+        self.alerts.iter().any(|alert| alert.code == code)
+    }
+
+    /// Whether both nodes have the same roster and the same objects.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        self.roster.digest == other.roster.digest && self.objects.digest == other.objects.digest
+    }
+
+    /// Whether the node knows of nothing that it has yet to fetch or send.
+    pub fn is_settled(&self) -> bool {
+        let holds_enough = self.role != Role::Archive || self.objects.held == self.objects.known;
+        self.state == State::Ready && self.objects.unreplicated == 0 && holds_enough
+    }
+}
+
+/// How far a node is from serving.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "named as in docs/INTERFACE.md")]
+pub enum State {
+    Stopped,
+    CatchingUp,
+    Ready,
+    Removed,
+}
+
+/// Something that is wrong.
+#[derive(Clone, Debug, Deserialize)]
+#[allow(missing_docs, reason = "named as in docs/INTERFACE.md")]
+pub struct Alert {
+    pub code: String,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct RosterStatus {
+    pub digest: String,
+    pub members: u64,
+    pub removed: u64,
+    pub generation: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct ObjectStatus {
+    pub known: u64,
+    pub digest: Option<String>,
+    pub held: u64,
+    pub unreplicated: u64,
+    pub below_three: u64,
+    pub suspect: u64,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct HolderStatus {
+    pub live: u64,
+    pub total: u64,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct AccessStatus {
+    pub to_rewrap: u64,
+    pub to_erase: u64,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct LinkStatus {
+    pub sent: u64,
+    pub received: u64,
+}
