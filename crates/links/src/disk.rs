@@ -1,35 +1,143 @@
-//! A disk whose power can be cut.
-#![allow(unused_variables, dead_code)]
+//! A disk whose power can be cut: an ext4 image on a loop device.
 
-use std::path::Path;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
 
-use crate::Error;
+use rustix::io::Errno;
+use rustix::mount::{UnmountFlags, unmount};
+
+use crate::error::{Error, during};
+use crate::tool;
+
+const PROBE_BYTES: u64 = 4 << 20;
+/// The journal commits on fsync and hardly ever by itself, so that a cut loses as much as it may.
+/// The image's unwritten parts read as zeroes already, so nothing needs to clear them.
+const MOUNT_OPTIONS: &str = "loop,commit=300,noinit_itable,noatime";
+const FORMAT_OPTIONS: &str = "-q -F -m 0 -b 4096 -E nodiscard,lazy_itable_init=1,lazy_journal_init=1";
+const MIN_JOURNALLED_BYTES: u64 = 8 << 20;
+/// How long a killed process may take to let go of its files.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
+const RELEASE_POLL: Duration = Duration::from_millis(5);
 
 /// A file system of its own, which can lose unsynced writes or fill up. Dropping it unmounts and
 /// deletes it.
-pub struct Disk {}
+pub struct Disk {
+    path: PathBuf,
+    image: PathBuf,
+}
 
 impl Disk {
     /// Whether disks can be made here: [`Error::CannotApply`] says what is missing.
     pub fn check_available() -> Result<(), Error> {
-        todo!()
+        let name = format!("blindmesh-disk-{:016x}", rand::random::<u64>());
+        let path = std::env::temp_dir().join(name);
+        let outcome = Self::create(&path, PROBE_BYTES).map(drop).map_err(|error| match error {
+            Error::Io { .. } => cannot_apply(error.to_string()),
+            Error::CannotApply { .. } => error,
+        });
+        let _ = fs::remove_dir(&path);
+        outcome
     }
 
     /// Mounts an empty disk of `size_bytes` on the folder `path`, which is made if need be. The image
-    /// lies beside `path` and is sparse, so a large size costs nothing; a few MiB make a disk that
-    /// fills up. Mount it on a folder above any that will be renamed or deleted.
+    /// lies beside `path` and is sparse, so a large size costs little. The smallest disk is 8 MiB, of
+    /// which half is free to fill. Mount it on a folder above any that will be renamed or deleted.
+    ///
+    /// It replaces a disk that a killed process left at `path`.
     pub fn create(path: &Path, size_bytes: u64) -> Result<Self, Error> {
-        todo!()
+        if !rustix::process::geteuid().is_root() {
+            return Err(cannot_apply("mounting a disk image needs root".into()));
+        }
+        fs::create_dir_all(path).map_err(during("make a disk's folder"))?;
+        let path = path.canonicalize().map_err(during("find a disk's folder"))?;
+        let disk = Self { image: path.with_added_extension("ext4"), path };
+        disk.discard();
+        disk.format(size_bytes.max(MIN_JOURNALLED_BYTES)).map_err(during("format a disk"))?;
+        disk.mount().map_err(|error| cannot_apply(error.to_string()))?;
+        fs::remove_dir(disk.path.join("lost+found")).map_err(during("empty a new disk"))?;
+        disk.sync()?;
+        Ok(disk)
     }
 
     /// The folder on which the disk is mounted.
     pub fn path(&self) -> &Path {
-        todo!()
+        &self.path
+    }
+
+    /// Makes all that was written so far durable, as for files that were put there before the test.
+    pub fn sync(&self) -> Result<(), Error> {
+        File::open(&self.path).and_then(|root| Ok(rustix::fs::syncfs(root)?)).map_err(during("sync a disk"))
     }
 
     /// Drops every write that was not synced, and mounts the disk again. Kill the processes that use
     /// it first, and wait for them.
     pub fn cut_power(&mut self) -> Result<(), Error> {
-        todo!()
+        // Without the mount, `path` is a folder of the machine's own disk, which must not be halted.
+        if !self.is_mounted() {
+            return Err(during("find a disk's mount")(io::ErrorKind::NotFound));
+        }
+        halt(&self.path).map_err(during("halt a disk"))?;
+        self.unmount().map_err(during("unmount a disk"))?;
+        self.mount().map_err(during("mount a disk after its power cut"))
     }
+
+    fn format(&self, size_bytes: u64) -> io::Result<()> {
+        File::create_new(&self.image)?.set_len(size_bytes)?;
+        tool::run(Command::new("mkfs.ext4").args(FORMAT_OPTIONS.split(' ')).arg(&self.image))
+    }
+
+    fn mount(&self) -> io::Result<()> {
+        tool::run(
+            Command::new("mount").args(["-t", "ext4", "-o", MOUNT_OPTIONS]).args([&self.image, &self.path]),
+        )
+    }
+
+    /// Whether `path` is on another device than the image, which lies beside it.
+    fn is_mounted(&self) -> bool {
+        let device = |path: &Path| rustix::fs::stat(path).map(|stat| stat.st_dev);
+        matches!((device(&self.path), device(&self.image)), (Ok(inside), Ok(outside)) if inside != outside)
+    }
+
+    fn unmount(&self) -> io::Result<()> {
+        let deadline = Instant::now() + RELEASE_TIMEOUT;
+        loop {
+            match unmount(&self.path, UnmountFlags::empty()) {
+                Err(Errno::BUSY) if Instant::now() < deadline => std::thread::sleep(RELEASE_POLL),
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+
+    /// Detaches the mount even if it is in use. The loop device frees itself after its last user.
+    fn discard(&self) {
+        if self.is_mounted() {
+            let _ = unmount(&self.path, UnmountFlags::DETACH);
+        }
+        let _ = fs::remove_file(&self.image);
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        self.discard();
+    }
+}
+
+fn cannot_apply(why: String) -> Error {
+    Error::CannotApply { what: "power cuts and small disks", why }
+}
+
+/// Stops the file system at `root` where it stands, writing neither its data nor its journal.
+#[allow(unsafe_code)]
+fn halt(root: &Path) -> io::Result<()> {
+    const EXT4_IOC_SHUTDOWN: libc::Ioctl = libc::_IOR::<u32>(b'X' as u32, 125);
+    const EXT4_GOING_FLAGS_NOLOGFLUSH: u32 = 2;
+    let root = File::open(root)?;
+    // SAFETY: the descriptor is open, and the request only reads one `u32` through the pointer.
+    let status = unsafe { libc::ioctl(root.as_raw_fd(), EXT4_IOC_SHUTDOWN, &EXT4_GOING_FLAGS_NOLOGFLUSH) };
+    if status < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }

@@ -24,7 +24,6 @@ pub enum Error {
 }
 
 /// Names the action in which a system call failed.
-#[allow(dead_code)]
 pub(crate) fn during<E: Into<io::Error>>(action: &'static str) -> impl FnOnce(E) -> Error {
     move |source| Error::Io { action, source: source.into() }
 }

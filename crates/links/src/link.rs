@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+/// The shortest queue. A link with no delay still needs enough queued to stay busy between two wakes
+/// of the thread that feeds it.
+const MIN_QUEUE: Duration = Duration::from_millis(20);
+
 /// One node's link, shared by all its connections. The default is unshaped.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Link {
@@ -11,6 +15,17 @@ pub struct Link {
     pub bits_per_s: Option<u64>,
     /// The share of packets lost each way, from 0 to 1. Stream links cannot apply it.
     pub loss: f64,
+}
+
+impl Link {
+    /// How long the queue takes to drain when full: one bandwidth-delay product.
+    pub(crate) fn queue(&self) -> Duration {
+        self.rtt.max(MIN_QUEUE)
+    }
+
+    pub(crate) fn bytes_per_s(&self) -> Option<f64> {
+        self.bits_per_s.map(|bits| bits.max(1) as f64 / 8.0)
+    }
 }
 
 /// The bytes that a link has carried: TCP payload on stream links, whole IP packets on packet links.

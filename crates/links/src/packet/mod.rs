@@ -1,0 +1,149 @@
+//! Packet links: each node lives in a network namespace whose only way out is a TUN device, and a
+//! switch carries its TCP packets to the others. The node's own sockets meet the delay and the loss.
+
+mod delivery;
+mod frame;
+mod namespace;
+mod tun;
+
+use std::collections::HashMap;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::Instant;
+
+use crate::error::{Error, during};
+use crate::fabric::{Connection, Fabric};
+use crate::port::Port;
+use crate::route::Route;
+use delivery::{Inlet, Packet};
+use frame::Frame;
+pub(crate) use namespace::Namespace;
+use tun::Tun;
+
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
+/// From this rate up, the kernel's 64 KiB bursts last too short a time to be worth taking apart.
+const BURST_BYTES_PER_S: f64 = 50e6;
+
+/// Carries packets between namespaces.
+pub(crate) struct Switch {
+    fabric: Arc<Fabric>,
+    seed: u64,
+    inlets: RwLock<HashMap<Ipv4Addr, Arc<Inlet>>>,
+    flows: RwLock<HashMap<[SocketAddrV4; 2], Flow>>,
+}
+
+/// The latest connection between two sockets.
+struct Flow {
+    first_sequence: u32,
+    connection: Arc<Connection>,
+}
+
+impl Switch {
+    pub fn new(fabric: Arc<Fabric>, seed: u64) -> Result<Arc<Self>, Error> {
+        Namespace::create(FIRST_ADDRESS).map_err(|error| Error::CannotApply {
+            what: "packet links",
+            why: format!("they need root, /dev/net/tun and `ip` ({error})"),
+        })?;
+        Ok(Arc::new(Self { fabric, seed, inlets: RwLock::default(), flows: RwLock::default() }))
+    }
+
+    /// Makes a namespace for `port`, served by the current runtime.
+    pub fn attach(self: &Arc<Self>, port: Arc<Port>) -> Result<Namespace, Error> {
+        let mut inlets = self.inlets.write();
+        let ip = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + inlets.len() as u32);
+        let (namespace, device) = Namespace::create(ip).map_err(during("make a network namespace"))?;
+        let tun = Arc::new(Tun::new(device).map_err(during("watch a TUN device"))?);
+        inlets.insert(ip, Arc::new(Inlet::start(Arc::clone(&port), Arc::clone(&tun))));
+        let draws = SmallRng::seed_from_u64(self.seed ^ (u64::from(ip.to_bits()) << 32));
+        tokio::spawn(Outlet { switch: Arc::clone(self), port, draws }.run(tun));
+        Ok(namespace)
+    }
+
+    /// The connection to which `frame` belongs. A repeated SYN belongs to the one that it first
+    /// opened, so a dial that began during a cut stays dead, as it does on stream links.
+    fn connection(&self, frame: &Frame, from: &Arc<Port>, to: &Arc<Port>) -> Option<Arc<Connection>> {
+        let mut sockets = [frame.source(), frame.destination()];
+        sockets.sort();
+        let opens = frame.opening_sequence();
+        if let Some(flow) = self.flows.read().get(&sockets)
+            && opens.is_none_or(|sequence| sequence == flow.first_sequence)
+        {
+            return Some(Arc::clone(&flow.connection));
+        }
+        let first_sequence = opens?;
+        let connection = self.fabric.open(Arc::clone(from), Arc::clone(to));
+        self.flows.write().insert(sockets, Flow { first_sequence, connection: Arc::clone(&connection) });
+        Some(connection)
+    }
+}
+
+/// Takes the packets that one node sends.
+struct Outlet {
+    switch: Arc<Switch>,
+    port: Arc<Port>,
+    draws: SmallRng,
+}
+
+impl Outlet {
+    async fn run(mut self, tun: Arc<Tun>) {
+        let mut buffer = vec![0; frame::MAX_BYTES];
+        while let Ok(length) = tun.receive(&mut buffer).await {
+            if let Some(frame) = Frame::parse(&buffer[..length]) {
+                self.forward(&frame);
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    fn forward(&mut self, frame: &Frame) {
+        let Some(inlet) = self.switch.inlets.read().get(frame.destination().ip()).cloned() else { return };
+        let Some(connection) = self.switch.connection(frame, &self.port, inlet.port()) else { return };
+        if connection.cut_at().is_some() {
+            // A link that is up charges for a packet that goes nowhere.
+            if self.port.is_online() {
+                self.port.outbound.count(frame.wire_bytes());
+            }
+            return;
+        }
+        let port = Arc::clone(&self.port);
+        let route = Route::new(&port, inlet.port());
+        let lossless = route.loss() == 0.0;
+        if lossless && route.is_instant() {
+            route.count(frame.wire_bytes());
+            inlet.hand_over(frame.bytes());
+        } else if lossless && route.bytes_per_s().is_none_or(|rate| rate >= BURST_BYTES_PER_S) {
+            self.enqueue(&route, &inlet, &connection, frame.bytes().to_vec(), frame.wire_bytes());
+        } else {
+            for (segment, wire_bytes) in frame.segments() {
+                self.enqueue(&route, &inlet, &connection, segment, wire_bytes);
+            }
+        }
+    }
+
+    /// Queues a packet, or drops it if there is no room. One that is lost takes its turn all the same.
+    fn enqueue(
+        &mut self,
+        route: &Route,
+        inlet: &Inlet,
+        connection: &Arc<Connection>,
+        bytes: Vec<u8>,
+        wire_bytes: usize,
+    ) {
+        let now = Instant::now();
+        if route.is_full(now) {
+            return;
+        }
+        let packet = Packet {
+            sender: Arc::clone(&self.port),
+            connection: Arc::clone(connection),
+            passage: route.send(wire_bytes, now),
+            wire_bytes,
+            bytes: (self.draws.random::<f64>() >= route.loss()).then_some(bytes),
+        };
+        inlet.expect(packet);
+    }
+}
