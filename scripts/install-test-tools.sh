@@ -1,0 +1,50 @@
+#!/usr/bin/env bash
+# Installs the real clients and tools that the tests drive, on Debian. Does nothing if they are there.
+# Python packages go into .venv, from scripts/requirements.txt.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# Each line is a command that the tests run, and the Debian package that has it.
+tools=(
+    "cc build-essential"
+    "python3 python3"
+    "ip iproute2"
+    "mkfs.ext4 e2fsprogs"
+    "chromium chromium"
+    "promtool prometheus"
+    "dpkg-deb dpkg"
+    "systemd-analyze systemd"
+)
+
+as_root() {
+    if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi
+}
+
+install_debian_packages() {
+    local missing=() tool command package
+    for tool in "${tools[@]}"; do
+        read -r command package <<<"$tool"
+        PATH="$PATH:/usr/sbin:/sbin" command -v "$command" >/dev/null || missing+=("$package")
+    done
+    python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
+    [ ${#missing[@]} = 0 ] && return
+
+    if ! command -v apt-get >/dev/null; then
+        echo "Install your system's equivalents of these Debian packages, then run this again: ${missing[*]}" >&2
+        exit 1
+    fi
+    as_root apt-get update -qq
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${missing[@]}"
+}
+
+install_python_packages() {
+    cmp -s scripts/requirements.txt .venv/requirements.txt && return
+    python3 -m venv .venv
+    .venv/bin/pip install --quiet --disable-pip-version-check -r scripts/requirements.txt
+    cp scripts/requirements.txt .venv/requirements.txt
+}
+
+install_debian_packages
+install_python_packages
+cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
+cargo clippy --version >/dev/null 2>&1 || rustup component add clippy

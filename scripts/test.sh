@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# Installs what the tests need, then checks formatting, lints, and runs every test.
+# Arguments go to `cargo test`: `scripts/test.sh --test demo` runs one file.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+scripts/install-test-tools.sh
+export PATH="$PWD/.venv/bin:$PATH"
+
+# Some tests start meshes of many processes. More of them at once would only make each one slower.
+cores=$(getconf _NPROCESSORS_ONLN)
+export RUST_TEST_THREADS="${RUST_TEST_THREADS:-$((cores < 8 ? cores : 8))}"
+
+cargo fmt --all --check
+cargo clippy --workspace --all-targets --locked -- -D warnings
+cargo test --workspace --locked --no-fail-fast "$@"
