@@ -1,0 +1,163 @@
+//! A real folder.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, ErrorKind, IoSlice};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rustix::io::Errno;
+
+use super::{Disk, File};
+
+/// The most slices that one `pwritev` takes.
+const MAX_SLICES: usize = 1024;
+
+/// A folder of the real file system.
+#[derive(Clone, Debug)]
+pub struct FsDisk {
+    root: PathBuf,
+}
+
+impl FsDisk {
+    /// Touches nothing. The folder is made when something is first created in it.
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into() }
+    }
+}
+
+impl Disk for FsDisk {
+    fn create_dir(&self, dir: &str) -> io::Result<()> {
+        let path = self.root.join(dir);
+        if path.is_dir() {
+            return Ok(());
+        }
+        let new_root = !self.root.is_dir();
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        if new_root {
+            self.sync_dir("..")?;
+        }
+        self.sync_dir(".")
+    }
+
+    fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        let entries = match fs::read_dir(self.root.join(dir)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let mut names = Vec::new();
+        for entry in entries {
+            names.extend(entry?.file_name().into_string().ok());
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.remove(path)?;
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create_new(true).mode(0o600);
+        Ok(Arc::new(FsFile(options.open(self.root.join(path))?)))
+    }
+
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        let path = self.root.join(path);
+        let file = match OpenOptions::new().read(true).write(true).open(&path) {
+            // Recovery reads disks that were mounted read-only.
+            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => fs::File::open(&path),
+            file => file,
+        };
+        Ok(Arc::new(FsFile(file?)))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.root.join(from), self.root.join(to))
+    }
+
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        match fs::hard_link(self.root.join(from), self.root.join(to)) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                // Go round by a third name, so that a crash never leaves `to` with no file.
+                let third = format!("{to}.new");
+                self.remove(&third)?;
+                fs::hard_link(self.root.join(from), self.root.join(&third))?;
+                self.rename(&third, to)?;
+                self.remove(&third)
+            }
+            linked => linked,
+        }
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        match fs::remove_file(self.root.join(path)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
+
+    fn sync_dir(&self, dir: &str) -> io::Result<()> {
+        fs::File::open(self.root.join(dir))?.sync_all()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let stats = rustix::fs::statvfs(&self.root)?;
+        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+    }
+
+    fn nonce(&self) -> io::Result<u64> {
+        getrandom::u64().map_err(|error| io::Error::other(error.to_string()))
+    }
+}
+
+struct FsFile(fs::File);
+
+impl File for FsFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        let mut buffer = vec![0; len];
+        let mut filled = 0;
+        while filled < len {
+            match self.0.read_at(&mut buffer[filled..], offset + filled as u64) {
+                Ok(0) => break,
+                Ok(read) => filled += read,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                // A bad sector is rot like any other: it costs what lay on it, and sync repairs that.
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                    return Err(io::Error::new(ErrorKind::InvalidData, error));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        buffer.truncate(filled);
+        Ok(buffer.into())
+    }
+
+    fn write_at(&self, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        let mut slices: Vec<_> = parts.iter().filter(|p| !p.is_empty()).map(|p| IoSlice::new(p)).collect();
+        let mut rest = &mut slices[..];
+        while !rest.is_empty() {
+            match rustix::io::pwritev(&self.0, &rest[..rest.len().min(MAX_SLICES)], offset) {
+                Ok(0) => return Err(ErrorKind::WriteZero.into()),
+                Ok(written) => {
+                    offset += written as u64;
+                    IoSlice::advance_slices(&mut rest, written);
+                }
+                Err(Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    fn truncate(&self, len: u64) -> io::Result<()> {
+        self.0.set_len(len)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}

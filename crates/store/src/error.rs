@@ -1,0 +1,47 @@
+//! How storage fails.
+
+use std::io::{self, ErrorKind};
+
+/// The result of anything that touches the disk.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why the store could not do what was asked.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// It is not here.
+    #[error("not stored here")]
+    Missing,
+    /// It was here, but its bytes no longer match their checksum or hash.
+    #[error("the stored bytes are damaged")]
+    Damaged,
+    /// There is no room. Writes work again once there is.
+    #[error("the disk is full")]
+    Full,
+    /// An fsync failed, so what the disk holds is unknown until the store is opened again.
+    #[error("the disk failed to make a write durable; check it, then restart")]
+    Failed,
+    /// It is in object storage and is being fetched. Ask again.
+    #[error("in object storage, and being fetched")]
+    Cold,
+    /// The caller handed over something that does not fit, such as bodies of another batch.
+    #[error("refused: {0}")]
+    Invalid(&'static str),
+    /// The index failed, and could not be rebuilt.
+    #[error("the index failed: {0}")]
+    Index(#[from] rusqlite::Error),
+    /// Any other failure of the disk.
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::NotFound => Self::Missing,
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Full,
+            ErrorKind::WouldBlock => Self::Cold,
+            ErrorKind::InvalidData => Self::Damaged,
+            _ => Self::Io(error),
+        }
+    }
+}

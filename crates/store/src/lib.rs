@@ -1,0 +1,8 @@
+//! What a machine keeps on its disk.
+
+pub mod disk;
+mod error;
+pub mod log;
+
+pub use disk::{Disk, File, FsDisk};
+pub use error::{Error, Result};

@@ -1,0 +1,279 @@
+//! Append-only files of checksummed records.
+//!
+//! ```text
+//! file name  number (16 hex) "-" marker (16 hex)
+//! record     marker (8) | kind (1) | length (4) | payload CRC (4) | header CRC (4) | payload
+//! ```
+//!
+//! Numbers are little-endian. The header CRC covers the record's offset as well as the header.
+//!
+//! After damage a reader finds its feet again by looking for the marker. The marker is random and
+//! never leaves the machine, so nobody can plant a record inside an object. It is kept in the
+//! file's name, so that no one part of the file is needed to read the rest.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+
+use crate::{Disk, Error, File, Result};
+
+/// What a record adds to its payload.
+pub const HEADER_BYTES: u64 = 21;
+/// The longest payload.
+pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
+/// How much a [`Reader`] reads at a time.
+const WINDOW_BYTES: usize = 256 << 10;
+/// How much a [`Reader`] gives up on when the disk cannot read a sector.
+const SECTOR_BYTES: u64 = 4096;
+
+/// Names a log within its folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LogName {
+    /// Orders the logs of a folder.
+    pub number: u64,
+    /// Begins each record.
+    pub marker: u64,
+}
+
+impl LogName {
+    /// The logs in a folder, in order. Other files are ignored.
+    pub fn list(disk: &dyn Disk, dir: &str) -> Result<Vec<Self>> {
+        Ok(disk.list(dir)?.iter().filter_map(|name| Self::parse(name)).collect())
+    }
+
+    /// The path of this log in a folder.
+    pub fn path(&self, dir: &str) -> String {
+        format!("{dir}/{self}")
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let (number, marker) = text.split_once('-')?;
+        let hex = |digits| u64::from_str_radix(digits, 16).ok();
+        Some(Self { number: hex(number)?, marker: hex(marker)? }).filter(|name| name.to_string() == text)
+    }
+}
+
+impl fmt::Display for LogName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}-{:016x}", self.number, self.marker)
+    }
+}
+
+/// A record whose header is intact.
+#[derive(Clone, Debug)]
+pub struct Record {
+    /// Where its header begins.
+    pub offset: u64,
+    /// What it is; each kind of log has its own meanings.
+    pub kind: u8,
+    /// Its contents.
+    pub payload: Bytes,
+}
+
+impl Record {
+    /// Where the next record begins.
+    pub fn end(&self) -> u64 {
+        self.offset + HEADER_BYTES + self.payload.len() as u64
+    }
+}
+
+/// An open log. It does not know where it ends: whoever appends keeps track of that.
+#[derive(Clone)]
+pub struct Log {
+    name: LogName,
+    file: Arc<dyn File>,
+}
+
+impl Log {
+    /// Makes an empty log. Its name is durable after [`Disk::sync_dir`].
+    pub fn create(disk: &dyn Disk, dir: &str, number: u64) -> Result<Self> {
+        let name = LogName { number, marker: disk.nonce()? };
+        Ok(Self { name, file: disk.create(&name.path(dir))? })
+    }
+
+    /// Opens a log that exists.
+    pub fn open(disk: &dyn Disk, dir: &str, name: LogName) -> Result<Self> {
+        Ok(Self { name, file: disk.open(&name.path(dir))? })
+    }
+
+    /// Its name.
+    pub fn name(&self) -> LogName {
+        self.name
+    }
+
+    /// Its file, for syncing, measuring and truncating.
+    pub fn file(&self) -> &Arc<dyn File> {
+        &self.file
+    }
+
+    /// Writes `(kind, payload)` records at `offset`, in one call and without copying them, and
+    /// returns where they end. A write that fails is taken back, as far as the disk allows.
+    pub fn append(&self, offset: u64, records: &[(u8, &[u8])]) -> Result<u64> {
+        let mut end = offset;
+        let mut headers = Vec::with_capacity(records.len());
+        for &(kind, payload) in records {
+            if payload.len() > MAX_PAYLOAD_BYTES {
+                return Err(Error::Invalid("a record is too long"));
+            }
+            let header = Header { kind, len: payload.len() as u32, crc: crc32fast::hash(payload) };
+            headers.push(header.encode(self.name.marker, end));
+            end += HEADER_BYTES + payload.len() as u64;
+        }
+        let parts: Vec<&[u8]> = headers.iter().zip(records).flat_map(|(h, r)| [&h[..], r.1]).collect();
+        if let Err(error) = self.file.write_at(offset, &parts) {
+            // If this fails too, readers skip the torn record.
+            self.file.truncate(offset).ok();
+            return Err(error.into());
+        }
+        Ok(end)
+    }
+
+    /// Reads and checks the record at `offset`, whose payload is known to be `len` bytes.
+    pub fn read(&self, offset: u64, len: usize) -> Result<Record> {
+        let total = HEADER_BYTES as usize + len.min(MAX_PAYLOAD_BYTES);
+        let bytes = self.file.read_at(offset, total)?;
+        let header = Header::decode(&bytes, self.name.marker, offset).ok_or(Error::Damaged)?;
+        let payload = bytes.slice(HEADER_BYTES as usize..);
+        if !header.matches(&payload) {
+            return Err(Error::Damaged);
+        }
+        Ok(Record { offset, kind: header.kind, payload })
+    }
+
+    /// Walks the intact records that lie wholly between two offsets.
+    pub fn reader(&self, from: u64, to: u64) -> Reader {
+        Reader { log: self.clone(), offset: from, to, window: Bytes::new(), skipped_bytes: 0 }
+    }
+}
+
+struct Header {
+    kind: u8,
+    len: u32,
+    crc: u32,
+}
+
+impl Header {
+    fn encode(&self, marker: u64, offset: u64) -> [u8; HEADER_BYTES as usize] {
+        let mut bytes = [0; HEADER_BYTES as usize];
+        bytes[..8].copy_from_slice(&marker.to_le_bytes());
+        bytes[8] = self.kind;
+        bytes[9..13].copy_from_slice(&self.len.to_le_bytes());
+        bytes[13..17].copy_from_slice(&self.crc.to_le_bytes());
+        let mut check = crc32fast::Hasher::new();
+        check.update(&offset.to_le_bytes());
+        check.update(&bytes[..17]);
+        bytes[17..].copy_from_slice(&check.finalize().to_le_bytes());
+        bytes
+    }
+
+    fn decode(bytes: &[u8], marker: u64, offset: u64) -> Option<Self> {
+        let bytes = bytes.get(..HEADER_BYTES as usize)?;
+        let mut fields = &bytes[8..];
+        let header = Self { kind: fields.get_u8(), len: fields.get_u32_le(), crc: fields.get_u32_le() };
+        (header.len as usize <= MAX_PAYLOAD_BYTES && header.encode(marker, offset) == bytes).then_some(header)
+    }
+
+    fn matches(&self, payload: &[u8]) -> bool {
+        payload.len() == self.len as usize && crc32fast::hash(payload) == self.crc
+    }
+}
+
+/// Yields a log's intact records in order, and steps over everything else.
+///
+/// After an error it stays where it was, so that a read of cold bytes can be tried again.
+pub struct Reader {
+    log: Log,
+    offset: u64,
+    to: u64,
+    /// What has been read from `offset` on.
+    window: Bytes,
+    skipped_bytes: u64,
+}
+
+impl Reader {
+    /// Where it will look next.
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
+    /// How many bytes so far were no part of an intact record.
+    pub fn skipped_bytes(&self) -> u64 {
+        self.skipped_bytes
+    }
+
+    fn next_record(&mut self) -> Result<Option<Record>> {
+        while self.offset < self.to {
+            match self.record_here() {
+                Ok(Some(record)) => {
+                    self.advance(record.end() - self.offset);
+                    return Ok(Some(record));
+                }
+                Ok(None) => self.skip(self.distance_to_marker()),
+                Err(Error::Damaged) if self.window.len() < HEADER_BYTES as usize => {
+                    self.skip(SECTOR_BYTES - self.offset % SECTOR_BYTES);
+                }
+                Err(Error::Damaged) => self.skip(self.distance_to_marker()),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
+    fn record_here(&mut self) -> Result<Option<Record>> {
+        self.fill(HEADER_BYTES as usize)?;
+        let Some(header) = Header::decode(&self.window, self.log.name.marker, self.offset) else {
+            return Ok(None);
+        };
+        let total = HEADER_BYTES as usize + header.len as usize;
+        self.fill(total)?;
+        let payload = self.window.slice(HEADER_BYTES as usize..total.min(self.window.len()));
+        Ok(header.matches(&payload).then_some(Record { offset: self.offset, kind: header.kind, payload }))
+    }
+
+    /// Makes the window at least `len` long, if the file has that much.
+    fn fill(&mut self, len: usize) -> Result<()> {
+        let left = usize::try_from(self.to - self.offset).unwrap_or(usize::MAX);
+        if self.window.len() >= len.min(left) {
+            return Ok(());
+        }
+        let read = |len: usize| Ok(self.log.file.read_at(self.offset, len.min(left))?);
+        self.window = match read(len + WINDOW_BYTES) {
+            // The bad sector may lie beyond what is needed.
+            Err(Error::Damaged) => read(len),
+            window => window,
+        }?;
+        if self.window.len() < len.min(left) {
+            self.to = self.offset + self.window.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// How far to the next place where a record could begin.
+    fn distance_to_marker(&self) -> u64 {
+        let marker = self.log.name.marker.to_le_bytes();
+        let rest = self.window.get(1..).unwrap_or_default();
+        // A marker may straddle the window's end.
+        let found = memchr::memmem::find(rest, &marker).unwrap_or(rest.len().saturating_sub(marker.len()));
+        1 + found as u64
+    }
+
+    fn skip(&mut self, bytes: u64) {
+        let bytes = bytes.min(self.to - self.offset);
+        self.skipped_bytes += bytes;
+        self.advance(bytes);
+    }
+
+    fn advance(&mut self, bytes: u64) {
+        self.offset += bytes;
+        self.window.advance(self.window.len().min(bytes as usize));
+    }
+}
+
+impl Iterator for Reader {
+    type Item = Result<Record>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.next_record().transpose()
+    }
+}
