@@ -1,0 +1,34 @@
+use std::ops::Range;
+
+use minicbor::{Decode, Encode};
+
+use crate::{BatchId, MachineId};
+
+/// Where a batch is, and which it is. Ordered by producer, then position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+pub struct BatchRef {
+    /// Who signed it.
+    #[n(0)]
+    pub producer: MachineId,
+    /// The position of its first object.
+    #[n(1)]
+    pub first: u64,
+    /// How many objects it has.
+    #[n(2)]
+    pub count: u32,
+    /// Its hash, which tells the sides of a fork apart.
+    #[n(3)]
+    pub id: BatchId,
+}
+
+impl BatchRef {
+    /// The position after its last object. Saturates, since a peer can claim anything.
+    pub fn end(&self) -> u64 {
+        self.first.saturating_add(self.count.into())
+    }
+
+    /// The positions of its objects.
+    pub fn positions(&self) -> Range<u64> {
+        self.first..self.end()
+    }
+}

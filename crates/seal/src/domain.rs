@@ -1,0 +1,55 @@
+use crate::MeshId;
+
+/// The version of every format in this crate.
+pub const VERSION: u8 = 1;
+
+/// The suite of every signed or sealed format: Ed25519, BLAKE3 and X-Wing. Objects name their own.
+pub const SUITE: u8 = 1;
+
+/// What some bytes are for. A hash or signature made for one purpose is worthless for any other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Domain {
+    /// A roster record.
+    Record,
+    /// A batch of objects.
+    Batch,
+    /// An envelope or a rewrap.
+    Note,
+    /// An archive's statement that it has stored a batch.
+    Receipt,
+    /// An archive's answer to a challenge.
+    Answer,
+    /// A machine's request to be admitted.
+    Request,
+    /// An archive's heartbeat.
+    Heartbeat,
+    /// A capsule's header.
+    Capsule,
+    /// What a capsule's seals are bound to.
+    Seal,
+    /// What an envelope is bound to.
+    Envelope,
+}
+
+impl Domain {
+    /// The hash of `bytes` for this purpose in this mesh. It is both their id and what gets signed.
+    pub fn digest(self, mesh: MeshId, bytes: &[u8]) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new_derive_key(self.label());
+        hasher.update(&[VERSION, SUITE]).update(mesh.as_bytes()).update(bytes).finalize().into()
+    }
+
+    fn label(self) -> &'static str {
+        match self {
+            Self::Record => "blindmesh/1 record",
+            Self::Batch => "blindmesh/1 batch",
+            Self::Note => "blindmesh/1 note",
+            Self::Receipt => "blindmesh/1 receipt",
+            Self::Answer => "blindmesh/1 answer",
+            Self::Request => "blindmesh/1 request",
+            Self::Heartbeat => "blindmesh/1 heartbeat",
+            Self::Capsule => "blindmesh/1 capsule",
+            Self::Seal => "blindmesh/1 seal",
+            Self::Envelope => "blindmesh/1 envelope",
+        }
+    }
+}

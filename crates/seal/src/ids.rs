@@ -1,0 +1,125 @@
+//! A type for each kind of 32-byte name, so that one cannot be passed for another.
+
+use std::{fmt, str::FromStr};
+
+use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
+
+use crate::{Error, SealingKey};
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name([u8; 32]);
+
+        impl $name {
+            /// The id with these bytes.
+            pub const fn from_bytes(bytes: [u8; 32]) -> Self {
+                Self(bytes)
+            }
+
+            /// The id's bytes.
+            pub const fn as_bytes(&self) -> &[u8; 32] {
+                &self.0
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&to_hex(&self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{}({self:.8})", stringify!($name))
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = Error;
+
+            fn from_str(text: &str) -> Result<Self, Error> {
+                let mut bytes = [0; 32];
+                hex::decode_to_slice(text, &mut bytes).map_err(|_| Error::BadId)?;
+                Ok(Self(bytes))
+            }
+        }
+
+        impl<C> Encode<C> for $name {
+            fn encode<W: encode::Write>(&self, e: &mut Encoder<W>, _: &mut C) -> Result<(), encode::Error<W::Error>> {
+                e.bytes(&self.0)?.ok()
+            }
+        }
+
+        impl<C> Decode<'_, C> for $name {
+            fn decode(d: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
+                d.bytes()?.try_into().map(Self).map_err(|_| decode::Error::message("an id is 32 bytes"))
+            }
+        }
+
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.serialize_str(&to_hex(&self.0))
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+            }
+        }
+    };
+}
+
+id!(
+    /// Names a mesh: the hash of its recovery key's two public halves.
+    MeshId
+);
+id!(
+    /// Names a machine: its Ed25519 public key.
+    MachineId
+);
+id!(
+    /// Names an object: the BLAKE3 hash of its ciphertext.
+    ObjectId
+);
+id!(
+    /// Names a batch: the hash of all of it but the signature.
+    BatchId
+);
+id!(
+    /// Names a capsule: the hash of its header.
+    CapsuleId
+);
+id!(
+    /// Names a roster record: the hash of all of it but the signature.
+    RecordId
+);
+id!(
+    /// Names a note: the hash of all of it but the signature.
+    NoteId
+);
+
+/// A generation is named by the record that made it.
+pub type GenerationId = RecordId;
+
+impl MeshId {
+    /// The id of the mesh whose recovery key has these public halves.
+    pub fn of(recovery: MachineId, sealing_key: &SealingKey) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("blindmesh/1 mesh");
+        Self(hasher.update(recovery.as_bytes()).update(sealing_key.as_bytes()).finalize().into())
+    }
+}
+
+impl ObjectId {
+    /// The id of the object with this ciphertext.
+    pub fn of(ciphertext: &[u8]) -> Self {
+        Self(blake3::hash(ciphertext).into())
+    }
+}
+
+/// Hex on the stack: listings print millions of ids.
+fn to_hex(bytes: &[u8; 32]) -> impl std::ops::Deref<Target = str> + use<> {
+    blake3::Hash::from_bytes(*bytes).to_hex()
+}
