@@ -106,30 +106,41 @@ impl<'a> Pump<'a> {
         }
         let mut bytes = Vec::with_capacity(parcel_bytes(&route));
         match self.from.socket.try_read_buf(&mut bytes) {
-            Ok(length @ 1..) => {
-                bytes.shrink_to_fit();
-                let passage = route.send(length, Instant::now());
-                self.next_read = Some(passage.room);
-                self.bytes_on_the_way += length;
-                let content = Content::Bytes { bytes, written: 0, counted: false };
-                self.on_the_way.push_back(Parcel { passage, content });
-            }
+            Ok(1..) => self.dispatch(bytes),
             nothing => self.read_nothing(nothing),
         }
         Continue(())
     }
 
     async fn splice(&mut self, mut pipe: Pipe<'_>) -> Step {
-        match pipe.fill(self.from.socket) {
-            Ok(length @ 1..) => {
-                self.route().count(length);
-                if pipe.drain(self.to.socket).await.is_err() {
-                    return Break(Ok(()));
-                }
+        let length = match pipe.fill(self.from.socket) {
+            Ok(length @ 1..) => length,
+            nothing => {
+                self.read_nothing(nothing);
+                return Continue(());
             }
-            nothing => self.read_nothing(nothing),
+        };
+        // These bytes may have been written after a change that came since the last look.
+        let route = self.route();
+        if self.connection.cut_at().is_some() {
+            return Break(Ok(()));
         }
-        Continue(())
+        if !route.is_instant() {
+            let Ok(bytes) = pipe.take() else { return Break(Err(Reset)) };
+            self.dispatch(bytes);
+            return Continue(());
+        }
+        route.count(length);
+        if pipe.drain(self.to.socket).await.is_ok() { Continue(()) } else { Break(Ok(())) }
+    }
+
+    fn dispatch(&mut self, mut bytes: Vec<u8>) {
+        bytes.shrink_to_fit();
+        let passage = self.route().send(bytes.len(), Instant::now());
+        self.next_read = Some(passage.room);
+        self.bytes_on_the_way += bytes.len();
+        let content = Content::Bytes { bytes, written: 0, counted: false };
+        self.on_the_way.push_back(Parcel { passage, content });
     }
 
     /// The end of a stream travels like its bytes.

@@ -1,6 +1,6 @@
 //! Moves bytes between two sockets without copying them, for routes that are not shaped.
 
-use std::io;
+use std::io::{self, PipeReader, Read};
 use std::os::fd::{AsFd, OwnedFd};
 
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ pub(super) struct Pipes {
 }
 
 struct Ends {
-    read: OwnedFd,
+    read: PipeReader,
     write: OwnedFd,
 }
 
@@ -43,7 +43,7 @@ impl Pipes {
         let (read, write) = pipe::pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK).ok()?;
         // A pipe that may not grow still works, in smaller steps.
         let _ = pipe::fcntl_setpipe_size(&write, PIPE_BYTES);
-        Some(Ends { read, write })
+        Some(Ends { read: read.into(), write })
     }
 }
 
@@ -61,6 +61,15 @@ impl Pipe<'_> {
         let ends = self.ends.as_ref().ok_or(io::ErrorKind::BrokenPipe)?;
         self.held_bytes = socket.try_io(Interest::READABLE, || splice(socket, &ends.write, PIPE_BYTES))?;
         Ok(self.held_bytes)
+    }
+
+    /// Copies out all that the pipe holds.
+    pub fn take(&mut self) -> io::Result<Vec<u8>> {
+        let ends = self.ends.as_ref().ok_or(io::ErrorKind::BrokenPipe)?;
+        let mut bytes = vec![0; self.held_bytes];
+        (&ends.read).read_exact(&mut bytes)?;
+        self.held_bytes = 0;
+        Ok(bytes)
     }
 
     /// Writes all that the pipe holds to `socket`.
