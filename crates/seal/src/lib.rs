@@ -1,25 +1,50 @@
 //! Ids, signatures, and everything that a producer seals: bytes in, bytes out.
 //!
+//! An [`Encryptor`] encrypts an object under a key of its own. A [`Chain`] wraps that key into an
+//! [`AccessRecord`], and its [`Capsule`] lets an [`Audience`] unwrap it. A [`Draft`] of such objects is
+//! signed into a [`Batch`].
+//!
 //! Nothing here can open a seal. That is left to `blindmesh-unseal`, which an archive's code never
 //! imports. `docs/FORMAT.md` gives every byte.
 
 mod audience;
+mod batch;
 mod batch_ref;
+mod capsule;
+mod chain;
 mod domain;
+mod draft;
+mod encryptor;
 mod entropy;
 mod error;
 mod heads;
 mod ids;
+mod label;
+mod layout;
+mod note;
+pub mod object;
 pub mod planted;
+pub mod range;
 mod sealing_key;
+mod secret;
 mod signing;
 
 pub use audience::{Audience, Readers};
+pub use batch::{
+    Batch, Item, LARGE_OBJECT_BYTES, MAX_BATCH_BYTES, MAX_BATCH_OBJECTS, MAX_POSITION, VerifiedBodies,
+};
 pub use batch_ref::BatchRef;
+pub use capsule::{Capsule, MAX_DIRECT_READERS, Target};
+pub use chain::{AccessRecord, CHAIN_LINKS, Chain, Link, MAX_LINKS, Seed};
 pub use domain::{Domain, SUITE, VERSION};
+pub use draft::{BATCH_OVERHEAD_BYTES, Draft, OwnedItem};
+pub use encryptor::{Encryptor, Sealed};
 pub use entropy::{Entropy, OsEntropy, SeededEntropy};
 pub use error::Error;
 pub use heads::{Heads, MAX_HEADS};
 pub use ids::{BatchId, CapsuleId, GenerationId, MachineId, MeshId, NoteId, ObjectId, RecordId};
+pub use label::{Label, MAX_NAME_BYTES, MAX_SEALED_LABEL_BYTES, Part};
+pub use note::{Note, REWRAPPED_SEED_BYTES, Subject};
+pub use object::{Cipher, MAX_OBJECT_BYTES, ObjectKey, ciphertext_len, plaintext_len};
 pub use sealing_key::{SEALED_SECRET_BYTES, SealingKey};
 pub use signing::{MachineKey, Signature, Signer};

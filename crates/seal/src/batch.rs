@@ -1,0 +1,288 @@
+//! A run of objects under one signature, read in place from the bytes that were signed.
+
+use std::{fmt, sync::Arc};
+
+use bytes::Bytes;
+
+use crate::{
+    AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Error, MAX_LINKS, MAX_SEALED_LABEL_BYTES, MachineId,
+    MeshId, ObjectId, OwnedItem, Signature, layout::Fields, plaintext_len,
+};
+
+/// An object with more ciphertext than this is alone in its batch. Any other batch's objects total no more.
+pub const LARGE_OBJECT_BYTES: u64 = 256 * 1024;
+/// The most objects in a batch.
+pub const MAX_BATCH_OBJECTS: usize = 1024;
+/// The longest batch, with its signature and without its bodies.
+pub const MAX_BATCH_BYTES: usize = 256 * 1024;
+/// No batch ends beyond this position, so sums of positions cannot overflow.
+pub const MAX_POSITION: u64 = 1 << 62;
+
+pub(crate) const HAS_PREV: u8 = 1;
+pub(crate) const HAS_COVER: u8 = 2;
+
+/// What a batch says of one object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Item<'a> {
+    /// The hash of its ciphertext.
+    pub id: ObjectId,
+    /// The length of its ciphertext.
+    pub size: u64,
+    /// Its sealed label.
+    pub label: &'a [u8],
+}
+
+impl Item<'_> {
+    /// A copy that outlives the batch.
+    pub fn to_owned(&self) -> OwnedItem {
+        OwnedItem { id: self.id, size: self.size, label: self.label.to_vec() }
+    }
+}
+
+/// A well-formed batch. Cheap to clone.
+#[derive(Clone)]
+pub struct Batch(Arc<Parsed>);
+
+struct Parsed {
+    bytes: Bytes,
+    id: BatchId,
+    header: Header,
+    items_at: usize,
+    body_bytes: u64,
+}
+
+struct Header {
+    producer: MachineId,
+    first: u64,
+    count: u16,
+    capsule: CapsuleId,
+    first_link: u16,
+    prev: Option<BatchId>,
+    cover: Option<(CapsuleId, u16)>,
+}
+
+/// The joined ciphertexts of a batch of small objects, each of which has matched its id.
+#[derive(Clone, Debug)]
+pub struct VerifiedBodies {
+    batch: BatchId,
+    bytes: Bytes,
+}
+
+impl VerifiedBodies {
+    /// The batch that they were checked against.
+    pub fn batch(&self) -> BatchId {
+        self.batch
+    }
+
+    /// The ciphertexts, in the batch's order.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+impl Batch {
+    /// Reads a batch from a peer: checks its structure, its bounds and its producer's signature.
+    pub fn verify(mesh: MeshId, bytes: Bytes) -> Result<Self, Error> {
+        let batch = Self::parse_trusted(mesh, bytes)?;
+        let signature = batch.bytes().last_chunk().ok_or(Error::Truncated)?;
+        Signature::from_bytes(*signature).verify_digest(batch.producer(), batch.id().as_bytes())?;
+        Ok(batch)
+    }
+
+    /// Reads a batch from this machine's own disk: checks all but the signature.
+    pub fn parse_trusted(mesh: MeshId, bytes: Bytes) -> Result<Self, Error> {
+        let signed = &bytes[..bytes.len().saturating_sub(Signature::BYTES)];
+        let id = BatchId::from_bytes(Domain::Batch.digest(mesh, signed));
+        Self::parse(id, bytes)
+    }
+
+    pub(crate) fn parse(id: BatchId, bytes: Bytes) -> Result<Self, Error> {
+        if bytes.len() > MAX_BATCH_BYTES {
+            return Err(Error::OutOfBounds("batch length"));
+        }
+        let mut fields = Fields(&bytes);
+        let header = Header::read(&mut fields)?;
+        let items_at = bytes.len() - fields.0.len();
+        let body_bytes = check_items(&mut fields, header.count)?;
+        fields.take(Signature::BYTES)?;
+        fields.finish()?;
+        Ok(Self(Arc::new(Parsed { bytes, id, header, items_at, body_bytes })))
+    }
+
+    /// The bytes to store or send, signature included.
+    pub fn bytes(&self) -> &Bytes {
+        &self.0.bytes
+    }
+
+    /// The hash of all but the signature.
+    pub fn id(&self) -> BatchId {
+        self.0.id
+    }
+
+    /// Where it is, and which it is.
+    pub fn reference(&self) -> BatchRef {
+        BatchRef { producer: self.producer(), first: self.first(), count: self.count(), id: self.id() }
+    }
+
+    /// Who signed it.
+    pub fn producer(&self) -> MachineId {
+        self.0.header.producer
+    }
+
+    /// The position of its first object.
+    pub fn first(&self) -> u64 {
+        self.0.header.first
+    }
+
+    /// How many objects it has: at least one.
+    pub fn count(&self) -> u32 {
+        self.0.header.count.into()
+    }
+
+    /// The position after its last object.
+    pub fn end(&self) -> u64 {
+        self.first() + u64::from(self.count())
+    }
+
+    /// The batch that its producer signed before it.
+    pub fn prev(&self) -> Option<BatchId> {
+        self.0.header.prev
+    }
+
+    /// The capsule whose chain wrapped its keys.
+    pub fn capsule(&self) -> CapsuleId {
+        self.0.header.capsule
+    }
+
+    /// The link that wrapped its first key. The others follow in order.
+    pub fn first_link(&self) -> u32 {
+        self.0.header.first_link.into()
+    }
+
+    /// The capsule that its records were sealed again under, if the first was stale when it left.
+    pub fn cover(&self) -> Option<CapsuleId> {
+        self.0.header.cover.map(|(capsule, _)| capsule)
+    }
+
+    /// The one link of the cover's chain that covers all its records.
+    pub fn cover_link(&self) -> Option<u32> {
+        self.0.header.cover.map(|(_, link)| link.into())
+    }
+
+    /// Every capsule that a reader needs.
+    pub fn capsules(&self) -> impl Iterator<Item = CapsuleId> + use<> {
+        std::iter::once(self.capsule()).chain(self.cover())
+    }
+
+    /// Its objects, in order of position.
+    pub fn items(&self) -> impl Iterator<Item = Item<'_>> {
+        self.entries().map(|(item, _)| item)
+    }
+
+    /// Its objects, each with its access record.
+    pub fn entries(&self) -> impl Iterator<Item = (Item<'_>, AccessRecord)> {
+        let mut fields = Fields(&self.0.bytes[self.0.items_at..]);
+        (0..self.count()).map_while(move |_| read_entry(&mut fields).ok())
+    }
+
+    /// The total length of its objects' ciphertexts.
+    pub fn body_bytes(&self) -> u64 {
+        self.0.body_bytes
+    }
+
+    /// Whether it is one large object, and not some small ones.
+    pub fn is_large(&self) -> bool {
+        self.body_bytes() > LARGE_OBJECT_BYTES
+    }
+
+    /// Checks that `bodies` are exactly this batch's small objects, one after another.
+    pub fn check_bodies(&self, bodies: Bytes) -> Result<VerifiedBodies, Error> {
+        if self.is_large() {
+            return Err(Error::OutOfBounds("bodies"));
+        }
+        let mut fields = Fields(&bodies);
+        for item in self.items() {
+            if ObjectId::of(fields.take(item.size as usize)?) != item.id {
+                return Err(Error::BadHash);
+            }
+        }
+        fields.finish()?;
+        Ok(VerifiedBodies { batch: self.id(), bytes: bodies })
+    }
+}
+
+impl Header {
+    fn read(fields: &mut Fields) -> Result<Self, Error> {
+        fields.preamble()?;
+        let flags = fields.u8()?;
+        if flags & !(HAS_PREV | HAS_COVER) != 0 {
+            return Err(Error::Malformed("batch flags"));
+        }
+        let header = Self {
+            producer: MachineId::from_bytes(fields.array()?),
+            first: fields.u64()?,
+            count: fields.u16()?,
+            capsule: CapsuleId::from_bytes(fields.array()?),
+            first_link: fields.u16()?,
+            prev: fields.optional(flags & HAS_PREV != 0, |fields| fields.array().map(BatchId::from_bytes))?,
+            cover: fields.optional(flags & HAS_COVER != 0, |fields| {
+                Ok((CapsuleId::from_bytes(fields.array()?), fields.u16()?))
+            })?,
+        };
+        header.check_bounds()?;
+        Ok(header)
+    }
+
+    fn check_bounds(&self) -> Result<(), Error> {
+        if !(1..=MAX_BATCH_OBJECTS).contains(&self.count.into()) {
+            return Err(Error::OutOfBounds("object count"));
+        }
+        if self.first > MAX_POSITION - u64::from(self.count) {
+            return Err(Error::OutOfBounds("position"));
+        }
+        if u32::from(self.first_link) + u32::from(self.count) > MAX_LINKS {
+            return Err(Error::OutOfBounds("link"));
+        }
+        Ok(())
+    }
+}
+
+/// Checks every item, and returns their total size.
+fn check_items(fields: &mut Fields, count: u16) -> Result<u64, Error> {
+    let mut body_bytes = 0;
+    for _ in 0..count {
+        let (item, _) = read_entry(fields)?;
+        plaintext_len(item.size).ok_or(Error::OutOfBounds("object size"))?;
+        body_bytes += item.size;
+    }
+    if count > 1 && body_bytes > LARGE_OBJECT_BYTES {
+        return Err(Error::OutOfBounds("bodies"));
+    }
+    Ok(body_bytes)
+}
+
+fn read_entry<'a>(fields: &mut Fields<'a>) -> Result<(Item<'a>, AccessRecord), Error> {
+    let id = ObjectId::from_bytes(fields.array()?);
+    let record = AccessRecord::from_bytes(fields.array()?);
+    let size = fields.varint()?;
+    let label_len = fields.varint()?;
+    if label_len > MAX_SEALED_LABEL_BYTES as u64 {
+        return Err(Error::OutOfBounds("label length"));
+    }
+    Ok((Item { id, size, label: fields.take(label_len as usize)? }, record))
+}
+
+/// Two signatures of the same bytes make the same batch.
+impl PartialEq for Batch {
+    fn eq(&self, other: &Self) -> bool {
+        self.id() == other.id()
+    }
+}
+
+impl Eq for Batch {}
+
+impl fmt::Debug for Batch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Batch").field(&self.reference()).finish()
+    }
+}

@@ -1,0 +1,136 @@
+//! The one-way chain of wrapping keys that lets one capsule serve thousands of objects.
+//!
+//! A producer keeps only the next link, so even its memory opens nothing that it has already saved.
+
+use crate::{
+    Audience, Capsule, CapsuleId, Entropy, MachineId, MeshId, ObjectId, ObjectKey, entropy::random_secret,
+    secret::Secret,
+};
+
+/// A chain is spent after this many links, which bounds what one leaked seed opens.
+pub const CHAIN_LINKS: u32 = 4096;
+/// No batch may use a link beyond this, which bounds a reader's walk.
+pub const MAX_LINKS: u32 = 1 << 16;
+
+/// An object's key, masked by a link. The batch's signature guards it in transit, and the object's
+/// commitment shows whether it was unmasked rightly, so it needs no tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AccessRecord([u8; Self::BYTES]);
+
+impl AccessRecord {
+    /// Its length.
+    pub const BYTES: usize = 32;
+
+    /// The record with these bytes.
+    pub const fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
+        Self(bytes)
+    }
+
+    /// Its bytes.
+    pub const fn as_bytes(&self) -> &[u8; Self::BYTES] {
+        &self.0
+    }
+}
+
+/// The secret inside a capsule. Wiped on drop.
+#[derive(Clone, Debug)]
+pub struct Seed(Secret);
+
+impl Seed {
+    /// The seed with these bytes.
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(Secret::new(bytes))
+    }
+
+    /// Its bytes.
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0.0
+    }
+
+    /// What a capsule's header says of its seed, so that all its seals must hold the same one.
+    pub fn commitment(&self) -> [u8; 32] {
+        *self.0.derive(&[b"commit"]).0
+    }
+
+    /// Link 0 of that capsule's chain.
+    pub fn first_link(&self, capsule: &CapsuleId) -> Link {
+        Link(self.0.derive(&[b"chain", capsule.as_bytes()]))
+    }
+}
+
+/// One key of a chain. Wiped on drop.
+///
+/// Each mask depends on the object's id too, so a chain that is cloned along with a virtual machine's
+/// memory still never uses one mask for two keys.
+#[derive(Clone, Debug)]
+pub struct Link(Secret);
+
+impl Link {
+    /// The link after this one.
+    pub fn next(&self) -> Self {
+        Self(self.0.derive(&[b"next"]))
+    }
+
+    /// Wraps an object's key, or unwraps it: the operation is its own inverse.
+    pub fn mask_key(&self, id: &ObjectId, key: &[u8; 32]) -> [u8; 32] {
+        self.mask(b"wrap", id, key)
+    }
+
+    /// Covers an access record, or uncovers it.
+    pub fn mask_record(&self, id: &ObjectId, record: &AccessRecord) -> AccessRecord {
+        AccessRecord(self.mask(b"cover", id, &record.0))
+    }
+
+    fn mask(&self, label: &[u8], id: &ObjectId, bytes: &[u8; 32]) -> [u8; 32] {
+        let mask = self.0.derive(&[label, id.as_bytes()]);
+        std::array::from_fn(|i| bytes[i] ^ mask.0[i])
+    }
+}
+
+/// A producer's end of a chain. It lives only in memory.
+#[derive(Debug)]
+pub struct Chain {
+    capsule: Capsule,
+    link: Link,
+    next_link: u32,
+}
+
+impl Chain {
+    /// Seals a new seed to `audience`, and forgets it.
+    pub fn start(mesh: MeshId, producer: MachineId, audience: &Audience, entropy: &mut dyn Entropy) -> Self {
+        let seed = Seed(Secret(random_secret(entropy)));
+        let capsule = Capsule::seal(mesh, producer, audience, &seed, entropy);
+        Self { link: seed.first_link(&capsule.id()), capsule, next_link: 0 }
+    }
+
+    /// What a reader needs in order to rebuild this chain.
+    pub fn capsule(&self) -> &Capsule {
+        &self.capsule
+    }
+
+    /// The number of the link that will be used next.
+    pub fn next_link(&self) -> u32 {
+        self.next_link
+    }
+
+    /// Whether it is time to start another. A group of saves that has begun may still finish.
+    pub fn is_spent(&self) -> bool {
+        self.next_link >= CHAIN_LINKS
+    }
+
+    /// Wraps an object's key under the next link, and returns that link's number too.
+    ///
+    /// # Panics
+    /// After [`MAX_LINKS`], long past [`Chain::is_spent`]: no batch could carry the record.
+    pub fn wrap(&mut self, key: &ObjectKey, id: &ObjectId) -> (u32, AccessRecord) {
+        let (number, link) = self.take_link();
+        (number, AccessRecord(link.mask_key(id, key.as_bytes())))
+    }
+
+    pub(crate) fn take_link(&mut self) -> (u32, Link) {
+        assert!(self.next_link < MAX_LINKS, "a spent chain must be replaced");
+        let next = self.link.next();
+        self.next_link += 1;
+        (self.next_link - 1, std::mem::replace(&mut self.link, next))
+    }
+}

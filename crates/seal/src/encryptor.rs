@@ -1,0 +1,96 @@
+use ring::aead::{Aad, LessSafeKey};
+
+use crate::{
+    Cipher, Entropy, Error, Label, MAX_OBJECT_BYTES, MachineId, MeshId, ObjectId, ObjectKey, OwnedItem,
+    object::{CHUNK_BYTES, HEADER_BYTES, chunk_nonce, label_nonce},
+};
+
+/// Encrypts one object under a new key, as a stream. It holds at most one chunk.
+pub struct Encryptor {
+    mesh: MeshId,
+    producer: MachineId,
+    key: ObjectKey,
+    header: [u8; HEADER_BYTES],
+    cipher: LessSafeKey,
+    /// A chunk waits here until more plaintext, or the end, shows whether it is the last.
+    pending: Vec<u8>,
+    chunks: u64,
+    hasher: blake3::Hasher,
+}
+
+/// What is left of an object once its ciphertext has been written.
+#[derive(Debug)]
+pub struct Sealed {
+    /// To be wrapped by [`crate::Chain::wrap`], and then dropped.
+    pub key: ObjectKey,
+    /// What a batch will say of the object.
+    pub item: OwnedItem,
+}
+
+impl Encryptor {
+    /// Starts an object, with the cipher that suits this processor.
+    pub fn new(mesh: MeshId, producer: MachineId, entropy: &mut dyn Entropy) -> Self {
+        Self::with_cipher(Cipher::fastest(), mesh, producer, entropy)
+    }
+
+    /// Starts an object with a chosen cipher.
+    pub fn with_cipher(cipher: Cipher, mesh: MeshId, producer: MachineId, entropy: &mut dyn Entropy) -> Self {
+        let key = ObjectKey::generate(entropy);
+        let (header, cipher) = key.body(mesh, producer, cipher);
+        Self {
+            mesh,
+            producer,
+            key,
+            header,
+            cipher,
+            pending: Vec::new(),
+            chunks: 0,
+            hasher: blake3::Hasher::new(),
+        }
+    }
+
+    /// Takes more plaintext, and appends to `out` whatever ciphertext is now settled.
+    pub fn update(&mut self, mut plaintext: &[u8], out: &mut Vec<u8>) {
+        let start = out.len();
+        while self.pending.len() + plaintext.len() > CHUNK_BYTES {
+            let (rest_of_chunk, later) = plaintext.split_at(CHUNK_BYTES - self.pending.len());
+            self.seal_chunk(rest_of_chunk, false, out);
+            plaintext = later;
+        }
+        self.pending.extend_from_slice(plaintext);
+        self.hasher.update(&out[start..]);
+    }
+
+    /// Appends the last of the ciphertext to `out`, and seals the label.
+    pub fn finish(mut self, label: &Label, out: &mut Vec<u8>) -> Result<Sealed, Error> {
+        let mut label = label.to_bytes()?;
+        let start = out.len();
+        self.seal_chunk(&[], true, out);
+        let id = ObjectId::from_bytes(self.hasher.update(&out[start..]).finalize().into());
+        let size = self.hasher.count();
+        if size > MAX_OBJECT_BYTES {
+            return Err(Error::OutOfBounds("object size"));
+        }
+        self.key
+            .label(self.mesh, self.producer, &id)
+            .seal_in_place_append_tag(label_nonce(), Aad::empty(), &mut label)
+            .expect("a label is far below the cipher's limit");
+        Ok(Sealed { key: self.key, item: OwnedItem { id, size, label } })
+    }
+
+    /// Seals what is pending, and `more`, as the next chunk.
+    fn seal_chunk(&mut self, more: &[u8], is_last: bool, out: &mut Vec<u8>) {
+        if self.chunks == 0 {
+            out.extend_from_slice(&self.header);
+        }
+        let start = out.len();
+        out.append(&mut self.pending);
+        out.extend_from_slice(more);
+        let tag = self
+            .cipher
+            .seal_in_place_separate_tag(chunk_nonce(self.chunks, is_last), Aad::empty(), &mut out[start..])
+            .expect("a chunk is far below the cipher's limit");
+        out.extend_from_slice(tag.as_ref());
+        self.chunks += 1;
+    }
+}

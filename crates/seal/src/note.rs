@@ -1,0 +1,145 @@
+//! What analysts say to each other about keys. Archives carry notes, and can check only the signature.
+
+use std::fmt;
+
+use bytes::Bytes;
+
+use crate::{
+    CapsuleId, Domain, Error, GenerationId, Heads, MachineId, MeshId, NoteId, SEALED_SECRET_BYTES, Signature,
+    Signer,
+    layout::{Fields, PREAMBLE, put_heads},
+};
+
+/// The length of a seed under AES-SIV.
+pub const REWRAPPED_SEED_BYTES: usize = 16 + 32;
+
+const ENVELOPE: u8 = 0;
+const REWRAP: u8 = 1;
+
+/// What a note holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Subject {
+    /// The generation's secret, sealed to an analyst or to the recovery key.
+    Envelope {
+        /// Who can open it.
+        recipient: MachineId,
+    },
+    /// A capsule's seed, wrapped under the generation's secret.
+    Rewrap {
+        /// Whose seed it is.
+        capsule: CapsuleId,
+    },
+}
+
+impl Subject {
+    /// The length of the payload of a note on this subject.
+    pub fn payload_len(&self) -> usize {
+        match self {
+            Self::Envelope { .. } => SEALED_SECRET_BYTES,
+            Self::Rewrap { .. } => REWRAPPED_SEED_BYTES,
+        }
+    }
+}
+
+/// A well-formed note. Whether its author had the right to sign it is for the roster to say.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Note {
+    bytes: Bytes,
+    id: NoteId,
+    author: MachineId,
+    heads: Heads,
+    generation: GenerationId,
+    subject: Subject,
+}
+
+impl Note {
+    /// Signs a note, whose payload must have [`Subject::payload_len`] bytes.
+    pub fn sign(
+        signer: &Signer,
+        heads: &Heads,
+        generation: GenerationId,
+        subject: Subject,
+        payload: &[u8],
+    ) -> Result<Self, Error> {
+        let mut out = [&PREAMBLE[..], signer.id().as_bytes()].concat();
+        put_heads(&mut out, heads);
+        out.extend_from_slice(generation.as_bytes());
+        let (kind, id) = match &subject {
+            Subject::Envelope { recipient } => (ENVELOPE, recipient.as_bytes()),
+            Subject::Rewrap { capsule } => (REWRAP, capsule.as_bytes()),
+        };
+        out.push(kind);
+        out.extend_from_slice(id);
+        out.extend_from_slice(payload);
+        out.extend_from_slice(signer.sign(Domain::Note, &out).as_bytes());
+        Self::parse_trusted(signer.mesh(), out.into())
+    }
+
+    /// Reads a note from a peer: checks its structure and its author's signature.
+    pub fn verify(mesh: MeshId, bytes: Bytes) -> Result<Self, Error> {
+        let note = Self::parse_trusted(mesh, bytes)?;
+        let signature = note.bytes.last_chunk().ok_or(Error::Truncated)?;
+        Signature::from_bytes(*signature).verify_digest(note.author, note.id.as_bytes())?;
+        Ok(note)
+    }
+
+    /// Reads a note from this machine's own disk: checks all but the signature.
+    pub fn parse_trusted(mesh: MeshId, bytes: Bytes) -> Result<Self, Error> {
+        let mut fields = Fields(&bytes);
+        fields.preamble()?;
+        let author = MachineId::from_bytes(fields.array()?);
+        let heads = fields.heads()?;
+        let generation = GenerationId::from_bytes(fields.array()?);
+        let subject = match (fields.u8()?, fields.array()?) {
+            (ENVELOPE, id) => Subject::Envelope { recipient: MachineId::from_bytes(id) },
+            (REWRAP, id) => Subject::Rewrap { capsule: CapsuleId::from_bytes(id) },
+            _ => return Err(Error::Malformed("note kind")),
+        };
+        fields.take(subject.payload_len() + Signature::BYTES)?;
+        fields.finish()?;
+        let id = NoteId::from_bytes(Domain::Note.digest(mesh, &bytes[..bytes.len() - Signature::BYTES]));
+        Ok(Self { bytes, id, author, heads, generation, subject })
+    }
+
+    /// The hash of all but the signature.
+    pub fn id(&self) -> NoteId {
+        self.id
+    }
+
+    /// The bytes to store or send, signature included.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Who signed it.
+    pub fn author(&self) -> MachineId {
+        self.author
+    }
+
+    /// The roster that its author had.
+    pub fn heads(&self) -> &Heads {
+        &self.heads
+    }
+
+    /// The generation whose secret it holds, or is wrapped under.
+    pub fn generation(&self) -> GenerationId {
+        self.generation
+    }
+
+    /// What it holds.
+    pub fn subject(&self) -> Subject {
+        self.subject
+    }
+
+    /// The sealed secret, or the wrapped seed.
+    pub fn payload(&self) -> &[u8] {
+        let end = self.bytes.len() - Signature::BYTES;
+        &self.bytes[end - self.subject.payload_len()..end]
+    }
+}
+
+impl fmt::Debug for Note {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Note").field(&self.id).field(&self.generation).field(&self.subject).finish()
+    }
+}

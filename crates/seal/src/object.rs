@@ -1,0 +1,137 @@
+//! An object's ciphertext, and the keys derived for it. Sealing and opening both follow this file.
+//!
+//! The ciphertext is a header and then chunks, in the STREAM construction: a chunk's nonce is its
+//! index and whether it is the last, so chunks cannot be dropped or moved. The header commits to the
+//! key, which the ciphers alone do not: one AES-GCM ciphertext can open under two keys.
+
+use ring::aead::{self, LessSafeKey, Nonce, UnboundKey};
+
+use crate::{Entropy, Error, MachineId, MeshId, ObjectId, VERSION, entropy::random_secret, secret::Secret};
+
+/// The version, the cipher and the commitment.
+pub const HEADER_BYTES: usize = 34;
+/// The plaintext in each chunk but the last.
+pub const CHUNK_BYTES: usize = 64 * 1024;
+/// What sealing adds to a chunk or a label.
+pub const TAG_BYTES: usize = 16;
+/// The length of each sealed chunk but the last.
+pub const SEALED_CHUNK_BYTES: usize = CHUNK_BYTES + TAG_BYTES;
+/// The longest ciphertext: 16 TiB.
+pub const MAX_OBJECT_BYTES: u64 = 1 << 44;
+
+/// The cipher of an object's chunks. Every reader knows both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cipher {
+    /// The faster where the processor has instructions for it.
+    Aes256Gcm = 1,
+    /// The faster, and the safer from timing attacks, where it has none.
+    ChaCha20Poly1305 = 2,
+}
+
+impl Cipher {
+    /// The better one for this processor.
+    pub fn fastest() -> Self {
+        if has_aes_instructions() { Self::Aes256Gcm } else { Self::ChaCha20Poly1305 }
+    }
+
+    /// The cipher that an object's header names.
+    pub fn of(header: &[u8; HEADER_BYTES]) -> Result<Self, Error> {
+        match [header[0], header[1]] {
+            [VERSION, 1] => Ok(Self::Aes256Gcm),
+            [VERSION, 2] => Ok(Self::ChaCha20Poly1305),
+            [VERSION, suite] => Err(Error::UnknownSuite(suite)),
+            [version, _] => Err(Error::UnknownVersion(version)),
+        }
+    }
+
+    fn key(self, secret: &Secret) -> LessSafeKey {
+        let algorithm = match self {
+            Self::Aes256Gcm => &aead::AES_256_GCM,
+            Self::ChaCha20Poly1305 => &aead::CHACHA20_POLY1305,
+        };
+        LessSafeKey::new(UnboundKey::new(algorithm, &*secret.0).expect("both ciphers take 32-byte keys"))
+    }
+}
+
+fn has_aes_instructions() -> bool {
+    cfg_select! {
+        target_arch = "x86_64" => { is_x86_feature_detected!("aes") && is_x86_feature_detected!("pclmulqdq") }
+        target_arch = "aarch64" => { std::arch::is_aarch64_feature_detected!("aes") }
+        _ => { false }
+    }
+}
+
+/// The random key of one object. Wiped on drop.
+#[derive(Clone, Debug)]
+pub struct ObjectKey(pub(crate) Secret);
+
+impl ObjectKey {
+    pub(crate) fn generate(entropy: &mut dyn Entropy) -> Self {
+        Self(Secret(random_secret(entropy)))
+    }
+
+    /// The key with these bytes.
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(Secret::new(bytes))
+    }
+
+    /// Its bytes.
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0.0
+    }
+
+    /// The header that the object must have, and the key of its chunks.
+    pub fn body(
+        &self,
+        mesh: MeshId,
+        producer: MachineId,
+        cipher: Cipher,
+    ) -> ([u8; HEADER_BYTES], LessSafeKey) {
+        let preamble = [VERSION, cipher as u8];
+        let bound = self.bound(mesh, producer);
+        let mut header = [0; HEADER_BYTES];
+        header[..2].copy_from_slice(&preamble);
+        header[2..].copy_from_slice(&*bound.derive(&[b"commit", &preamble]).0);
+        (header, cipher.key(&bound.derive(&[b"body", &preamble])))
+    }
+
+    /// The key of the object's label. Labels travel without the header, so their cipher is fixed.
+    pub fn label(&self, mesh: MeshId, producer: MachineId, id: &ObjectId) -> LessSafeKey {
+        Cipher::ChaCha20Poly1305.key(&self.bound(mesh, producer).derive(&[b"label", id.as_bytes()]))
+    }
+
+    /// Everything hangs from this, so that no one can pass off another's ciphertext as their own.
+    fn bound(&self, mesh: MeshId, producer: MachineId) -> Secret {
+        self.0.derive(&[b"object", mesh.as_bytes(), producer.as_bytes()])
+    }
+}
+
+/// The nonce of the chunk at `index`.
+pub fn chunk_nonce(index: u64, is_last: bool) -> Nonce {
+    let mut nonce = [0; 12];
+    nonce[3..11].copy_from_slice(&index.to_be_bytes());
+    nonce[11] = is_last.into();
+    Nonce::assume_unique_for_key(nonce)
+}
+
+/// The nonce of a label, whose key seals nothing else.
+pub fn label_nonce() -> Nonce {
+    Nonce::assume_unique_for_key([0; 12])
+}
+
+/// How many chunks hold this much plaintext. An empty object has one, so that it too has a tag.
+pub fn chunk_count(plaintext_len: u64) -> u64 {
+    plaintext_len.div_ceil(CHUNK_BYTES as u64).max(1)
+}
+
+/// The length of the ciphertext of this much plaintext.
+pub fn ciphertext_len(plaintext_len: u64) -> u64 {
+    plaintext_len.saturating_add(HEADER_BYTES as u64 + chunk_count(plaintext_len) * TAG_BYTES as u64)
+}
+
+/// The length of the plaintext, or `None` if no object has a ciphertext of this length.
+pub fn plaintext_len(size: u64) -> Option<u64> {
+    let chunks_len = size.checked_sub(HEADER_BYTES as u64)?;
+    let len = chunks_len.checked_sub(chunks_len.div_ceil(SEALED_CHUNK_BYTES as u64) * TAG_BYTES as u64)?;
+    (size <= MAX_OBJECT_BYTES && ciphertext_len(len) == size).then_some(len)
+}
