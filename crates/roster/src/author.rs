@@ -1,0 +1,210 @@
+//! Signing records. Each builder signs on all that this roster has seen, adds the result to it, and
+//! returns what must be passed on. After an error nothing has changed.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindmesh_seal::{Heads, MachineId, ObjectId, SealingKey, Signer};
+
+use crate::graph::Graph;
+use crate::limits::{MAX_ANALYSTS, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
+use crate::{Deed, Error, Profile, Record, Request, Role, Roster, Seat, Standing, Trust, merge};
+
+/// Even the longest profiles of gateways or archives fit one record, and analysts are few.
+const MACHINES_PER_ADMISSION: usize = 750;
+
+impl Roster {
+    /// Founds a mesh whose first admin is `founder`. It has no generation yet.
+    pub fn found(recovery: &Signer, recovery_key: SealingKey, founder: &Request) -> Result<Self, Error> {
+        let founding = Record::sign(recovery, Heads::default(), Deed::Found { recovery: recovery_key })?;
+        let mut roster =
+            Self::of(recovery.mesh(), merge::with(recovery.mesh(), Graph::default(), &[founding])?)?;
+        roster.admit(recovery, std::slice::from_ref(founder), true)?;
+        Ok(roster)
+    }
+
+    /// Admits the machines. Those that are already what they ask to be need no record, so an
+    /// admission can be repeated for a new ticket. Admitting an analyst again as an admin promotes it.
+    pub fn admit(
+        &mut self,
+        signer: &Signer,
+        requests: &[Request],
+        admin: bool,
+    ) -> Result<Vec<Record>, Error> {
+        let mut names = BTreeMap::new();
+        let mut new = BTreeMap::new();
+        for profile in requests.iter().map(Request::profile) {
+            let is_new = self.needs_admission(&profile, admin)?;
+            if *names.entry(profile.name.clone()).or_insert(profile.id) != profile.id {
+                return Err(Error::NameTaken(profile.name));
+            }
+            if is_new {
+                new.insert(profile.id, profile);
+            }
+        }
+        self.sign_all(signer, admissions(new.into_values().collect(), admin))
+    }
+
+    fn needs_admission(&self, profile: &Profile, admin: bool) -> Result<bool, Error> {
+        let Some(known) = self.state().membership.get(profile.id) else {
+            let holder = self.state().membership.named(&profile.name);
+            // A void machine gives way: it may be a thief's.
+            return match holder.map(|holder| holder.standing) {
+                None | Some(Standing::Void) => Ok(true),
+                Some(_) => Err(Error::NameTaken(profile.name.clone())),
+            };
+        };
+        let before = self.graph().profile(&known.grant);
+        match known.standing {
+            Standing::Removed => Err(Error::Barred(profile.name.clone())),
+            _ if (before.role, &before.name) != (profile.role, &profile.name) => {
+                Err(Error::AlreadyMember(profile.name.clone()))
+            }
+            Standing::Member => Ok(before != profile || admin && !known.member.admin),
+            Standing::Void | Standing::Stranger => Ok(true),
+        }
+    }
+
+    /// Admits void machines again, as they first asked to be (rule 2).
+    pub fn readmit(
+        &mut self,
+        signer: &Signer,
+        machines: &[MachineId],
+        admin: bool,
+    ) -> Result<Vec<Record>, Error> {
+        let mut void = Vec::new();
+        for &machine in machines.iter().collect::<BTreeSet<_>>() {
+            let entry = self.state().membership.get(machine).ok_or(Error::UnknownMachine(machine))?;
+            if entry.standing != Standing::Member {
+                void.push(self.graph().profile(&entry.grant).clone());
+            }
+        }
+        self.sign_all(signer, admissions(void, admin))
+    }
+
+    /// Rule 5: the analysts that `targets` admitted, in depth, any of which may be the thief's own
+    /// second key. The search stops at the machines in `keep`.
+    pub fn dependants(&self, targets: &[MachineId], keep: &[MachineId]) -> Vec<MachineId> {
+        let view = self.view();
+        let mut suspects: BTreeSet<MachineId> = targets.iter().copied().collect();
+        let mut dependants = Vec::new();
+        loop {
+            let owes_a_suspect = |analyst: MachineId| {
+                view.valid_grants_to(analyst)
+                    .any(|grant| suspects.contains(&view.graph.record(grant.record).author()))
+            };
+            // Analysts that are out are walked too: whom they admitted may still be in.
+            let analysts =
+                self.machines().filter(|machine| machine.role == Role::Analyst).map(|machine| machine.id);
+            let next: Vec<_> = analysts
+                .filter(|id| !suspects.contains(id) && !keep.contains(id) && owes_a_suspect(*id))
+                .collect();
+            if next.is_empty() {
+                return dependants;
+            }
+            suspects.extend(&next);
+            dependants.extend(next.into_iter().filter(|&id| self.member(id).is_some()));
+        }
+    }
+
+    /// Removes exactly these machines; see [`Self::dependants`]. No generation is usable until the
+    /// next [`Self::mint`]. Of a target's runs, the longest [`MAX_TIPS`] are trusted.
+    pub fn remove(&mut self, signer: &Signer, targets: Vec<Trust>) -> Result<Record, Error> {
+        self.sign(signer, Deed::Remove { targets: tidy(targets) })
+    }
+
+    /// Adds a generation, whose id is the record's.
+    pub fn mint(&mut self, signer: &Signer, key: SealingKey) -> Result<Record, Error> {
+        self.sign(signer, Deed::Generation { key })
+    }
+
+    /// Trusts more batches of machines that are out.
+    pub fn vouch(&mut self, signer: &Signer, trusted: Vec<Trust>) -> Result<Vec<Record>, Error> {
+        let split = |trust: &Trust| {
+            let parts =
+                trust.tips.chunks(MAX_TIPS).map(|tips| Trust { machine: trust.machine, tips: tips.to_vec() });
+            parts.map(|part| Deed::Vouch { trusted: vec![part] }).collect::<Vec<_>>()
+        };
+        self.sign_all(signer, trusted.iter().flat_map(split).collect())
+    }
+
+    /// Hides objects from reads by name.
+    pub fn retract(&mut self, signer: &Signer, objects: &[ObjectId]) -> Result<Vec<Record>, Error> {
+        let deeds = objects.chunks(MAX_RETRACTED).map(|objects| Deed::Retract { objects: objects.to_vec() });
+        self.sign_all(signer, deeds.collect())
+    }
+
+    /// Undoes retractions.
+    pub fn restore(&mut self, signer: &Signer, objects: &[ObjectId]) -> Result<Vec<Record>, Error> {
+        let deeds = objects.chunks(MAX_RETRACTED).map(|objects| Deed::Restore { objects: objects.to_vec() });
+        self.sign_all(signer, deeds.collect())
+    }
+
+    /// Rule 3: says, with the recovery key, who stays. `trusted` gives the trusted runs of members
+    /// that it leaves out. What admins that it leaves out had validly trusted or retracted is carried
+    /// forward. No generation is usable until the next [`Self::mint`].
+    pub fn restate(
+        &mut self,
+        recovery: &Signer,
+        stay: &[MachineId],
+        trusted: Vec<Trust>,
+    ) -> Result<Vec<Record>, Error> {
+        let seat = |&id: &MachineId| {
+            let machine = self.machine(id).ok_or(Error::UnknownMachine(id))?;
+            Ok(Seat { id, role: machine.role, admin: machine.admin })
+        };
+        let stay: BTreeSet<_> = stay.iter().copied().collect();
+        let seats = stay.iter().map(seat).collect::<Result<_, _>>()?;
+        let left_out = self.machines().map(|machine| machine.id).filter(|id| !stay.contains(id));
+        let carried = left_out.filter_map(|machine| Some(Trust { machine, tips: self.trusted(machine)? }));
+        let trusted = tidy(carried.chain(trusted).filter(|trust| !trust.tips.is_empty()).collect());
+
+        let mut next = self.clone();
+        let mut records = vec![next.sign(recovery, Deed::Restate { seats, trusted })?];
+        let lapsed: Vec<_> = self.retracted().filter(|object| !next.is_retracted(object)).collect();
+        records.extend(next.retract(recovery, &lapsed)?);
+        *self = next;
+        Ok(records)
+    }
+
+    fn sign(&mut self, signer: &Signer, deed: Deed) -> Result<Record, Error> {
+        let record = Record::sign(signer, self.heads().clone(), deed)?;
+        self.extend(std::slice::from_ref(&record))?;
+        Ok(record)
+    }
+
+    fn sign_all(&mut self, signer: &Signer, deeds: Vec<Deed>) -> Result<Vec<Record>, Error> {
+        if !self.view().has_authority(signer.id()) {
+            return Err(Error::NotAdmin(signer.id()));
+        }
+        let mut next = self.clone();
+        let records = deeds.into_iter().map(|deed| next.sign(signer, deed)).collect::<Result<_, _>>()?;
+        if next.members().count() > MAX_MEMBERS.max(self.members().count()) {
+            return Err(Error::Full("members"));
+        }
+        if next.analysts().len() > MAX_ANALYSTS.max(self.analysts().len()) {
+            return Err(Error::Full("analysts"));
+        }
+        *self = next;
+        Ok(records)
+    }
+}
+
+fn admissions(machines: Vec<Profile>, admin: bool) -> Vec<Deed> {
+    let parts = machines.chunks(MACHINES_PER_ADMISSION);
+    parts.map(|machines| Deed::Admit { admin, machines: machines.to_vec() }).collect()
+}
+
+/// One entry for each machine, in order of id, with its longest runs.
+fn tidy(trusted: Vec<Trust>) -> Vec<Trust> {
+    let mut merged: BTreeMap<MachineId, Vec<_>> = BTreeMap::new();
+    for trust in trusted {
+        merged.entry(trust.machine).or_default().extend(trust.tips);
+    }
+    for tips in merged.values_mut() {
+        tips.sort_unstable_by_key(|tip| (Reverse(tip.end.saturating_sub(tip.start)), *tip));
+        tips.dedup();
+        tips.truncate(MAX_TIPS);
+    }
+    merged.into_iter().map(|(machine, tips)| Trust { machine, tips }).collect()
+}

@@ -1,0 +1,67 @@
+//! Why a record, a request or a ticket was refused.
+
+use blindmesh_seal::{MachineId, RecordId};
+
+/// Why the roster refused something. It is unchanged after any of these.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The bytes are not a record.
+    #[error("a roster record is malformed: {0}")]
+    Malformed(&'static str),
+    /// The format is newer than this program.
+    #[error("a roster record has an unknown version; upgrade blindmesh")]
+    UnknownVersion,
+    /// The record is forged, damaged, or from another mesh.
+    #[error("a roster record has a bad signature, or belongs to another mesh")]
+    BadSignature,
+    /// The record came before its past.
+    #[error("a roster record came before its parent {0}")]
+    MissingParent(RecordId),
+    /// The author lacked the right, in the record's own past.
+    #[error("machine {0} is not an admin of this mesh; run this on an admin's laptop")]
+    NotAdmin(MachineId),
+    /// Only the recovery key founds and restates.
+    #[error("only this mesh's recovery key can do that; check the phrase")]
+    NotRecoveryKey,
+    /// A non-member offered only records whose authors are out too (rule 7).
+    #[error("neither the sender of these roster records nor their author is a member")]
+    Unsponsored,
+    /// The key was once removed, or left out by a restatement (rule 1).
+    #[error("the key of {0} was removed from this mesh for good; make a new request in an empty folder")]
+    Barred(String),
+    /// The key is already a member, in another role or under another name.
+    #[error("the key of {0} is already a member, in another way; make a new request in an empty folder")]
+    AlreadyMember(String),
+    /// Objects live under their producer's name, so a name is never given twice.
+    #[error("the name {0} belongs, or once belonged, to another machine; make a request with a new name")]
+    NameTaken(String),
+    /// The record names a machine that its past never admitted.
+    #[error("no machine {0} was ever admitted; `blindmesh members` lists them")]
+    UnknownMachine(MachineId),
+    /// Only analysts can be admins.
+    #[error("{0} is not an analyst, so it cannot be an admin")]
+    AdminNotAnalyst(String),
+    /// A machine's or a site's name has the wrong shape.
+    #[error(
+        "{0:?} is not a valid name: use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit"
+    )]
+    BadName(String),
+    /// An address has the wrong shape.
+    #[error("{0:?} is not a valid address: use HOST:PORT")]
+    BadAddress(String),
+    /// Analysts have a sealing key, and nothing else does.
+    #[error("an analyst, and only an analyst, has a sealing key")]
+    WrongKeyForRole,
+    /// Not one of the three roles.
+    #[error("{0:?} is not a role: use gateway, archive or analyst")]
+    UnknownRole(String),
+    /// A bound of [`crate::limits`] would be passed.
+    #[error("the roster has no room for more {0}")]
+    Full(&'static str),
+    /// The request was cut short or altered.
+    #[error("the request is damaged; run `blindmesh request` again, and copy the whole line")]
+    DamagedRequest,
+    /// The ticket was cut short or altered.
+    #[error("the ticket is damaged; copy it again, or run `blindmesh admit` again for a new one")]
+    DamagedTicket,
+}

@@ -1,0 +1,108 @@
+//! Rule 4: which keys a publisher may still seal to.
+
+use std::collections::BTreeSet;
+
+use blindmesh_seal::{Audience, Capsule, GenerationId, Heads, Note, Readers, SealingKey};
+
+use crate::graph::Graph;
+use crate::past::{Index, Past};
+use crate::view::View;
+use crate::{Deed, Role, Roster};
+
+pub(crate) struct Generations {
+    /// The standing removals and restatements that no other one had seen. A past that includes these
+    /// includes them all.
+    pub barriers: Vec<Index>,
+    usable: BTreeSet<GenerationId>,
+}
+
+impl Generations {
+    pub(crate) fn of(view: &View<'_>) -> Self {
+        let graph = view.graph;
+        let removals = graph.removals.keys().flat_map(|&target| view.standing_removals(target));
+        let needed: BTreeSet<Index> = removals.chain(graph.restatements.iter().copied()).collect();
+        let barriers = latest(graph, needed);
+        let usable = graph
+            .records()
+            .filter(|(_, record)| matches!(record.deed(), Deed::Generation { .. }))
+            .filter(|&(index, _)| barriers.iter().all(|&barrier| graph.saw(index, barrier)))
+            .map(|(_, record)| record.id())
+            .collect();
+        Self { barriers, usable }
+    }
+}
+
+fn latest(graph: &Graph, records: BTreeSet<Index>) -> Vec<Index> {
+    let mut seen = Past::default();
+    records.iter().for_each(|&index| seen.extend(graph.past(index)));
+    records.into_iter().filter(|&index| !seen.contains(index)).collect()
+}
+
+impl Roster {
+    /// The usable generation with the lowest id. After concurrent removals there is none.
+    pub fn current_generation(&self) -> Option<GenerationId> {
+        self.state().generations.usable.first().copied()
+    }
+
+    /// Whether the generation's past includes every standing removal and every restatement.
+    pub fn is_usable_generation(&self, generation: GenerationId) -> bool {
+        self.state().generations.usable.contains(&generation)
+    }
+
+    /// Whether `heads` are known, and have seen every standing removal and every restatement.
+    pub fn is_up_to_date(&self, heads: &Heads) -> bool {
+        let barriers = &self.state().generations.barriers;
+        let seen = self.graph().closure_of(heads.iter());
+        seen.is_ok_and(|seen| barriers.iter().all(|&barrier| seen.contains(barrier)))
+    }
+
+    /// Whether no machine that is out can open the capsule.
+    pub fn is_usable(&self, capsule: &Capsule) -> bool {
+        match capsule.generation() {
+            Some(generation) => self.is_usable_generation(generation) && self.knows(capsule.heads()),
+            None => self.is_up_to_date(capsule.heads()),
+        }
+    }
+
+    /// Whom to seal to now: the current generation or, failing that, each analyst.
+    pub fn audience(&self) -> Audience {
+        let current = self.current_generation().and_then(|id| Some((id, self.generation_key(id)?)));
+        let readers = match current {
+            Some((id, key)) => Readers::Generation(id, key.clone()),
+            None => Readers::Direct(
+                self.analysts()
+                    .filter_map(|analyst| Some((analyst.id, analyst.sealing_key.clone()?)))
+                    .collect(),
+            ),
+        };
+        Audience { heads: self.heads().clone(), recovery: self.recovery_key().clone(), readers }
+    }
+
+    /// Every generation, usable or not, with its public half.
+    pub fn generations(&self) -> impl Iterator<Item = (GenerationId, &SealingKey)> {
+        self.records().filter_map(|record| match record.deed() {
+            Deed::Generation { key } => Some((record.id(), key)),
+            _ => None,
+        })
+    }
+
+    /// A generation's public half, against which a granted secret is checked.
+    pub fn generation_key(&self, generation: GenerationId) -> Option<&SealingKey> {
+        match self.record(&generation)?.deed() {
+            Deed::Generation { key } => Some(key),
+            _ => None,
+        }
+    }
+
+    /// Whether the note's author was an analyst at the note's own heads, or is the recovery key.
+    /// False while those heads are unknown.
+    pub fn may_sign(&self, note: &Note) -> bool {
+        let (graph, author) = (self.graph(), note.author());
+        graph.closure_of(note.heads().iter()).is_ok_and(|seen| {
+            let view = View::new(graph, &seen);
+            let is_analyst =
+                view.valid_grants_to(author).any(|grant| graph.profile(grant).role == Role::Analyst);
+            graph.is_recovery_key(author) || is_analyst && view.is_member(author)
+        })
+    }
+}

@@ -1,0 +1,38 @@
+//! Who belongs to a mesh, and which key to seal to.
+//!
+//! The roster is a grow-only graph of signed [`Record`]s, each naming the records that its author had
+//! seen. Its state is a pure function of that set: no clocks, no arrival order, no coordinator.
+//! "The roster" in `docs/DESIGN.md` gives the seven rules, and they live here:
+//!
+//! | Rule | File |
+//! |---|---|
+//! | 1 to 3: removals hold, unseen admissions are void, restatements | `view.rs` |
+//! | 4: which generations are usable | `generations.rs` |
+//! | 5: whom a removal takes with it | `author.rs` |
+//! | 6: which batches are trusted | `trust.rs` |
+//! | 7: what to take from whom, and what to send | `merge.rs` |
+
+mod armor;
+mod author;
+mod error;
+mod generations;
+mod graph;
+pub mod limits;
+mod member;
+mod membership;
+mod merge;
+mod past;
+mod record;
+mod request;
+mod rights;
+mod roster;
+mod ticket;
+mod trust;
+mod view;
+
+pub use error::Error;
+pub use member::{Member, Role, Standing};
+pub use record::{Deed, Profile, Record, Seat, Tip, Trust};
+pub use request::Request;
+pub use roster::Roster;
+pub use ticket::Ticket;

@@ -1,0 +1,35 @@
+//! Every bound on what a roster accepts.
+
+/// The largest record. A bigger admission is split.
+pub const MAX_RECORD_BYTES: usize = 512 << 10;
+
+/// The most machines that a mesh may have at once: one restatement must be able to list them all.
+pub const MAX_MEMBERS: usize = 12_000;
+
+/// The most analysts that a mesh may have at once: one capsule must be able to seal to them all.
+pub const MAX_ANALYSTS: usize = 64;
+
+/// What the records may weigh in all. Each restatement adds as much again, so that a thief who fills
+/// the roster cannot also stop its repair.
+pub const MAX_ROSTER_BYTES: usize = 8 << 20;
+
+/// What a record weighs beyond its bytes, for the memory that indexes it.
+pub const RECORD_OVERHEAD_BYTES: usize = 256;
+
+/// The most runs of one producer that one record can trust. It keeps a removal small on a radio link.
+pub const MAX_TIPS: usize = 128;
+
+/// The most objects that one record can retract or restore.
+pub const MAX_RETRACTED: usize = 8192;
+
+/// The longest name of a machine or a site.
+pub const MAX_NAME_BYTES: usize = 63;
+
+/// The longest `HOST:PORT`.
+pub const MAX_ADDRESS_BYTES: usize = 260;
+
+/// The longest request line.
+pub const MAX_REQUEST_BYTES: usize = 4096;
+
+/// The longest ticket.
+pub const MAX_TICKET_BYTES: usize = 64 << 20;

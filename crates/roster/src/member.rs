@@ -1,0 +1,88 @@
+//! A machine, as the roster sees it.
+
+use std::fmt;
+use std::str::FromStr;
+
+use blindmesh_seal::{MachineId, SealingKey};
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// What a machine does.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Serialize, Deserialize,
+)]
+#[cbor(index_only)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Writes, and reads nothing.
+    #[n(0)]
+    Gateway,
+    /// Holds everything, and reads nothing.
+    #[n(1)]
+    Archive,
+    /// Reads and writes.
+    #[n(2)]
+    Analyst,
+}
+
+impl Role {
+    /// The role's name on the command line.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Gateway => "gateway",
+            Self::Archive => "archive",
+            Self::Analyst => "analyst",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.as_str())
+    }
+}
+
+impl FromStr for Role {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let mut roles = [Self::Gateway, Self::Archive, Self::Analyst].into_iter();
+        roles.find(|role| role.as_str() == text).ok_or_else(|| Error::UnknownRole(text.to_owned()))
+    }
+}
+
+/// A machine that was admitted, whether or not it still belongs.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Member {
+    /// Its signing key.
+    pub id: MachineId,
+    /// Unique in the roster. Where concurrent admissions gave one name twice, all but one machine
+    /// carry a suffix: `gauge-7~3fa1c2d4`.
+    pub name: String,
+    /// What it does.
+    pub role: Role,
+    /// Whether it may sign records.
+    pub admin: bool,
+    /// Where an archive listens. An archive without an address only dials.
+    pub address: Option<String>,
+    /// Machines at one site are likely to be lost together.
+    pub site: Option<String>,
+    /// An analyst's public decryption key.
+    pub sealing_key: Option<SealingKey>,
+}
+
+/// Whether a key belongs to the mesh.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Standing {
+    /// It belongs.
+    Member,
+    /// Its admission is void (rule 2). An admin can readmit it.
+    Void,
+    /// It was removed, or left out by a restatement. No admin can readmit it.
+    Removed,
+    /// It was never admitted.
+    Stranger,
+}

@@ -1,0 +1,154 @@
+//! Rule 7: taking records from peers and from disk, and choosing which to send.
+
+use blindmesh_seal::{MachineId, MeshId, RecordId};
+use bytes::Bytes;
+
+use crate::graph::Graph;
+use crate::limits::MAX_ROSTER_BYTES;
+use crate::past::{Index, Past};
+use crate::view::View;
+use crate::{Error, Record, Roster, Standing, rights};
+
+impl Roster {
+    /// Takes the records, given parents first, and says how many were new. After an error nothing
+    /// has changed.
+    ///
+    /// From a machine that is not a member, only records whose author is a member or the recovery key
+    /// are taken, with their past. If that leaves none of the new ones, the error is
+    /// [`Error::Unsponsored`].
+    pub fn merge(&mut self, records: &[Bytes], from_member: bool) -> Result<usize, Error> {
+        let mut new = Vec::new();
+        for bytes in records {
+            if !self.contains(&Record::id_of(self.mesh(), bytes)?) {
+                new.push(Record::verify(self.mesh(), bytes)?);
+            }
+        }
+        if new.is_empty() {
+            return Ok(0);
+        }
+        let before = self.graph().all.len();
+        if from_member {
+            self.extend(&new)?;
+        } else {
+            *self = Self::of(self.mesh(), self.with_sponsored(&new)?)?;
+        }
+        Ok(self.graph().all.len() - before)
+    }
+
+    pub(crate) fn extend(&mut self, records: &[Record]) -> Result<(), Error> {
+        *self = Self::of(self.mesh(), with(self.mesh(), self.graph().clone(), records)?)?;
+        Ok(())
+    }
+
+    /// A record that is taken may admit the author of another, so this goes on until nothing changes.
+    fn with_sponsored(&self, records: &[Record]) -> Result<Graph, Error> {
+        if !records
+            .iter()
+            .any(|record| self.is_admin(record.author()) || record.author() == self.recovery_id())
+        {
+            return Err(Error::Unsponsored);
+        }
+        let offered = with(self.mesh(), self.graph().clone(), records)?;
+        let mut taken = self.graph().all.clone();
+        loop {
+            let view = View::new(&offered, &taken);
+            let sponsored = offered
+                .records()
+                .filter(|&(index, record)| !taken.contains(index) && view.has_authority(record.author()));
+            let more = offered.closure(sponsored.map(|(index, _)| index));
+            if more.len() == 0 {
+                break;
+            }
+            taken.extend(&more);
+        }
+        with(self.mesh(), self.graph().clone(), &select(&offered, |index| taken.contains(index)))
+    }
+
+    /// The records that a peer lacks if it has `known`, parents first. Unknown ids are ignored.
+    pub fn beyond(&self, known: impl Iterator<Item = RecordId>) -> Vec<Record> {
+        let known = self.known_part(known);
+        select(self.graph(), |index| !known.contains(index))
+    }
+
+    /// All that a machine that is out may be sent: the proof of that, and the restatements, with
+    /// their past. A stranger gets nothing.
+    pub fn proof_for(&self, machine: MachineId) -> Vec<Record> {
+        self.proof_beyond(machine, std::iter::empty())
+    }
+
+    /// The part of [`Self::proof_for`] that the machine lacks if it has `known`.
+    pub fn proof_beyond(&self, machine: MachineId, known: impl Iterator<Item = RecordId>) -> Vec<Record> {
+        if self.standing(machine) == Standing::Stranger {
+            return Vec::new();
+        }
+        let (graph, view) = (self.graph(), self.view());
+        let mut proof: Vec<Index> = view.standing_removals(machine).collect();
+        if proof.is_empty() && self.standing(machine) != Standing::Member {
+            // Its admission is void through the removal of an admin, perhaps several steps up.
+            let admins = self.machines().filter(|other| graph.grants_to(other.id).any(|grant| grant.admin));
+            proof.extend(admins.flat_map(|admin| view.standing_removals(admin.id)));
+        }
+        let proof = graph.closure(proof.into_iter().chain(graph.restatements.iter().copied()));
+        let known = self.known_part(known);
+        select(graph, |index| proof.contains(index) && !known.contains(index))
+    }
+
+    fn known_part(&self, known: impl Iterator<Item = RecordId>) -> Past {
+        self.graph().closure(known.filter_map(|id| self.graph().index(&id)))
+    }
+
+    /// A roster of exactly these records, given parents first.
+    pub fn from_records<'a>(mesh: MeshId, records: impl Iterator<Item = &'a [u8]>) -> Result<Self, Error> {
+        let records: Vec<Record> =
+            records.map(|bytes| Record::verify(mesh, bytes)).collect::<Result<_, _>>()?;
+        Self::of(mesh, with(mesh, Graph::default(), &records)?)
+    }
+
+    /// Every record, parents first, each behind its length as four little-endian bytes.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut file = Vec::new();
+        for record in self.records() {
+            file.extend((record.bytes().len() as u32).to_le_bytes());
+            file.extend_from_slice(record.bytes());
+        }
+        file
+    }
+
+    /// Reads what [`Self::to_bytes`] wrote. A damaged file gives up what is intact, which peers then
+    /// complete; it is an error only if not even the founding is left.
+    pub fn from_bytes(mesh: MeshId, mut file: &[u8]) -> Result<Self, Error> {
+        let mut graph = Graph::default();
+        while let Some((length, rest)) = file.split_first_chunk() {
+            let Some((bytes, rest)) = rest.split_at_checked(u32::from_le_bytes(*length) as usize) else {
+                break;
+            };
+            file = rest;
+            // A damaged record costs itself and those that had seen it.
+            let _ = Record::verify(mesh, bytes).and_then(|record| add(mesh, &mut graph, record));
+        }
+        Self::of(mesh, graph)
+    }
+}
+
+pub(crate) fn with(mesh: MeshId, mut graph: Graph, records: &[Record]) -> Result<Graph, Error> {
+    for record in records {
+        add(mesh, &mut graph, record.clone())?;
+    }
+    if graph.weight_bytes > MAX_ROSTER_BYTES.saturating_mul(1 + graph.restatements.len()) {
+        return Err(Error::Full("records"));
+    }
+    Ok(graph)
+}
+
+fn add(mesh: MeshId, graph: &mut Graph, record: Record) -> Result<(), Error> {
+    if graph.index(&record.id()).is_none() {
+        let past = graph.closure_of(record.parents().iter())?;
+        rights::check(mesh, graph, &record, &past)?;
+        graph.push(record, past);
+    }
+    Ok(())
+}
+
+fn select(graph: &Graph, wanted: impl Fn(Index) -> bool) -> Vec<Record> {
+    graph.records().filter(|&(index, _)| wanted(index)).map(|(_, record)| record.clone()).collect()
+}

@@ -1,0 +1,257 @@
+//! The signed record: `version ‖ suite ‖ CBOR [author, parents, deed] ‖ signature`.
+
+use std::fmt;
+use std::sync::Arc;
+
+use blindmesh_seal::{
+    BatchId, Domain, Heads, MachineId, MeshId, ObjectId, RecordId, SUITE, SealingKey, Signature, Signer,
+    VERSION,
+};
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+
+use crate::limits::MAX_RECORD_BYTES;
+use crate::{Error, Role};
+
+/// What a record does.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Deed {
+    /// The first record. Its author is the recovery key, whose two halves hash to the mesh's id.
+    #[n(0)]
+    Found {
+        /// The recovery key's public decryption half.
+        #[n(0)]
+        recovery: SealingKey,
+    },
+    /// Admits machines.
+    #[n(1)]
+    Admit {
+        /// Whether they become admins.
+        #[n(0)]
+        admin: bool,
+        /// What each asked to be.
+        #[n(1)]
+        machines: Vec<Profile>,
+    },
+    /// Removes machines.
+    #[n(2)]
+    Remove {
+        /// Each, with all that is still trusted of it.
+        #[n(0)]
+        targets: Vec<Trust>,
+    },
+    /// The recovery key's list of who stays.
+    #[n(3)]
+    Restate {
+        /// Who stays, in order of id.
+        #[n(0)]
+        seats: Vec<Seat>,
+        /// What stays trusted of the others.
+        #[n(1)]
+        trusted: Vec<Trust>,
+    },
+    /// A new generation, named by this record's id.
+    #[n(4)]
+    Generation {
+        /// Its public half.
+        #[n(0)]
+        key: SealingKey,
+    },
+    /// Trusts more batches of machines that are out.
+    #[n(5)]
+    Vouch {
+        /// The batches.
+        #[n(0)]
+        trusted: Vec<Trust>,
+    },
+    /// Hides objects from reads by name.
+    #[n(6)]
+    Retract {
+        /// The objects.
+        #[n(0)]
+        objects: Vec<ObjectId>,
+    },
+    /// Undoes the retractions that it has seen.
+    #[n(7)]
+    Restore {
+        /// The objects.
+        #[n(0)]
+        objects: Vec<ObjectId>,
+    },
+}
+
+/// What a machine asked to be.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct Profile {
+    /// Its signing key.
+    #[n(0)]
+    pub id: MachineId,
+    /// Its role.
+    #[n(1)]
+    pub role: Role,
+    /// Its name.
+    #[n(2)]
+    pub name: String,
+    /// Its site.
+    #[n(3)]
+    pub site: Option<String>,
+    /// Where it listens.
+    #[n(4)]
+    pub address: Option<String>,
+    /// An analyst's public decryption key.
+    #[n(5)]
+    pub sealing_key: Option<SealingKey>,
+    /// The machine's own signature over the fields above, so that no admin can put a sealing key or
+    /// an address under another's id. Gateways have neither, and records leave theirs out.
+    #[n(6)]
+    pub consent: Option<Box<Signature>>,
+}
+
+/// A machine's place in a restatement. The rest of its profile is in an earlier admission.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub struct Seat {
+    /// The machine.
+    #[n(0)]
+    pub id: MachineId,
+    /// The role that the operator confirmed.
+    #[n(1)]
+    pub role: Role,
+    /// Whether it is an admin.
+    #[n(2)]
+    pub admin: bool,
+}
+
+/// The batches of one producer that an admin trusts.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct Trust {
+    /// The producer.
+    #[n(0)]
+    pub machine: MachineId,
+    /// Its trusted runs.
+    #[n(1)]
+    pub tips: Vec<Tip>,
+}
+
+/// A trusted run of batches. Each batch names the one before it, so the last hash commits to all.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Tip {
+    /// The run's first position.
+    #[n(0)]
+    pub start: u64,
+    /// One past its last position.
+    #[n(1)]
+    pub end: u64,
+    /// Its last batch.
+    #[n(2)]
+    pub id: BatchId,
+}
+
+#[derive(Encode, Decode)]
+struct Body {
+    #[n(0)]
+    author: MachineId,
+    #[n(1)]
+    parents: Heads,
+    #[n(2)]
+    deed: Deed,
+}
+
+struct Parsed {
+    id: RecordId,
+    bytes: Bytes,
+    body: Body,
+}
+
+/// A record whose signature is good. Whether its author had the right is for the [`crate::Roster`] to say.
+#[derive(Clone)]
+pub struct Record(Arc<Parsed>);
+
+impl Record {
+    /// Signs `deed` on any past. Honest code uses the [`crate::Roster`]'s builders, which sign on all
+    /// that is known; tests use this to act as a thief.
+    pub fn sign(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
+        let body = Body { author: signer.id(), parents, deed };
+        let mut bytes = vec![VERSION, SUITE];
+        bytes.extend(encode(&body));
+        if bytes.len() + Signature::BYTES > MAX_RECORD_BYTES {
+            return Err(Error::Full("in one record"));
+        }
+        let id = hash(signer.mesh(), &bytes);
+        bytes.extend(signer.sign(Domain::Record, &bytes).as_bytes());
+        Ok(Self(Arc::new(Parsed { id, bytes: bytes.into(), body })))
+    }
+
+    /// Parses a record, and checks its signature.
+    pub fn verify(mesh: MeshId, bytes: &[u8]) -> Result<Self, Error> {
+        let (signed, signature) = split(bytes)?;
+        let body: Body = match signed {
+            [VERSION, SUITE, cbor @ ..] => decode(cbor).ok_or(Error::Malformed("bad encoding"))?,
+            [_, _, ..] => return Err(Error::UnknownVersion),
+            _ => return Err(Error::Malformed("too short")),
+        };
+        let id = hash(mesh, signed);
+        signature.verify(mesh, body.author, Domain::Record, signed).map_err(|_| Error::BadSignature)?;
+        // A copy, because a slice would keep a whole network buffer alive for good.
+        Ok(Self(Arc::new(Parsed { id, bytes: Bytes::copy_from_slice(bytes), body })))
+    }
+
+    /// The id that these bytes would have, if they are a record.
+    pub(crate) fn id_of(mesh: MeshId, bytes: &[u8]) -> Result<RecordId, Error> {
+        Ok(hash(mesh, split(bytes)?.0))
+    }
+
+    /// The hash of all but the signature.
+    pub fn id(&self) -> RecordId {
+        self.0.id
+    }
+
+    /// The record as it is stored and sent.
+    pub fn bytes(&self) -> &Bytes {
+        &self.0.bytes
+    }
+
+    /// Who signed it.
+    pub fn author(&self) -> MachineId {
+        self.0.body.author
+    }
+
+    /// The heads of its author's roster.
+    pub fn parents(&self) -> &Heads {
+        &self.0.body.parents
+    }
+
+    /// What it does.
+    pub fn deed(&self) -> &Deed {
+        &self.0.body.deed
+    }
+}
+
+impl fmt::Debug for Record {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Record").field("id", &self.id()).field("author", &self.author()).finish()
+    }
+}
+
+fn split(bytes: &[u8]) -> Result<(&[u8], Signature), Error> {
+    if bytes.len() > MAX_RECORD_BYTES {
+        return Err(Error::Malformed("too long"));
+    }
+    let (signed, signature) = bytes.split_last_chunk().ok_or(Error::Malformed("too short"))?;
+    Ok((signed, Signature::from_bytes(*signature)))
+}
+
+fn hash(mesh: MeshId, signed: &[u8]) -> RecordId {
+    RecordId::from_bytes(Domain::Record.digest(mesh, signed))
+}
+
+pub(crate) fn encode(value: &impl Encode<()>) -> Vec<u8> {
+    minicbor::to_vec(value).expect("writing to memory cannot fail")
+}
+
+/// Decodes one value that fills `bytes`.
+pub(crate) fn decode<'a, T: Decode<'a, ()>>(bytes: &'a [u8]) -> Option<T> {
+    let mut decoder = minicbor::Decoder::new(bytes);
+    let value = decoder.decode().ok()?;
+    (decoder.position() == bytes.len()).then_some(value)
+}

@@ -1,0 +1,123 @@
+//! A machine's one-line request to be admitted. It holds no secret.
+
+use std::fmt;
+use std::str::FromStr;
+
+use blindmesh_seal::{Domain, MachineId, MachineKey, MeshId, SealingKey, Signer};
+
+use crate::limits::{MAX_ADDRESS_BYTES, MAX_NAME_BYTES, MAX_REQUEST_BYTES};
+use crate::record::{decode, encode};
+use crate::{Error, Profile, Role, armor};
+
+const PREFIX: &str = "blindmesh-request-1:";
+
+/// A machine signs its request before it knows which mesh will admit it.
+const ANY_MESH: MeshId = MeshId::from_bytes([0; 32]);
+
+/// A [`Profile`] that its machine signed. `Display` and `FromStr` give and take the line.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Request(Profile);
+
+impl Request {
+    /// Signs a request. An analyst, and only an analyst, gives a sealing key.
+    pub fn new(
+        key: &MachineKey,
+        role: Role,
+        name: &str,
+        address: Option<&str>,
+        site: Option<&str>,
+        sealing_key: Option<SealingKey>,
+    ) -> Result<Self, Error> {
+        let mut profile = Profile {
+            id: key.id(),
+            role,
+            name: name.to_owned(),
+            site: site.map(str::to_owned),
+            address: address.map(str::to_owned),
+            sealing_key,
+            consent: None,
+        };
+        profile.check_shape()?;
+        let consent = Signer::new(key.clone(), ANY_MESH).sign(Domain::Request, &encode(&profile));
+        profile.consent = Some(Box::new(consent));
+        Ok(Self(profile))
+    }
+
+    /// The machine's key.
+    pub fn id(&self) -> MachineId {
+        self.0.id
+    }
+
+    /// The name that it asks for.
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    /// The role that it asks for.
+    pub fn role(&self) -> Role {
+        self.0.role
+    }
+
+    /// What it asks to be, as an admission carries it.
+    pub fn profile(&self) -> Profile {
+        let consent = self.0.consent.clone().filter(|_| self.0.role != Role::Gateway);
+        Profile { consent, ..self.0.clone() }
+    }
+}
+
+impl fmt::Display for Request {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&armor::wrap(PREFIX, encode(&self.0)))
+    }
+}
+
+impl FromStr for Request {
+    type Err = Error;
+
+    fn from_str(line: &str) -> Result<Self, Error> {
+        if line.len() > MAX_REQUEST_BYTES {
+            return Err(Error::DamagedRequest);
+        }
+        let bytes = armor::unwrap(PREFIX, line).ok_or(Error::DamagedRequest)?;
+        let profile = decode(&bytes).filter(Profile::has_consent).ok_or(Error::DamagedRequest)?;
+        profile.check_shape()?;
+        Ok(Self(profile))
+    }
+}
+
+impl Profile {
+    /// Whether the machine itself signed exactly this.
+    pub(crate) fn has_consent(&self) -> bool {
+        self.consent.as_ref().is_some_and(|consent| {
+            let signed = encode(&Self { consent: None, ..self.clone() });
+            consent.verify(ANY_MESH, self.id, Domain::Request, &signed).is_ok()
+        })
+    }
+
+    pub(crate) fn check_shape(&self) -> Result<(), Error> {
+        if let Some(name) = [&self.name].into_iter().chain(&self.site).find(|name| !is_name(name)) {
+            return Err(Error::BadName(name.clone()));
+        }
+        if let Some(address) = self.address.as_ref().filter(|address| !is_address(address)) {
+            return Err(Error::BadAddress(address.clone()));
+        }
+        if self.sealing_key.is_some() != (self.role == Role::Analyst) {
+            return Err(Error::WrongKeyForRole);
+        }
+        Ok(())
+    }
+}
+
+/// A name becomes a folder on an analyst's disk, and is printed on terminals.
+fn is_name(name: &str) -> bool {
+    name.len() <= MAX_NAME_BYTES
+        && name.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c))
+}
+
+fn is_address(address: &str) -> bool {
+    let is_host = |host: &str| !host.is_empty() && host.chars().all(|c| c.is_ascii_graphic() && c != '/');
+    let is_port = |port: &str| port.parse::<u16>().is_ok_and(|port| port != 0);
+    address.len() <= MAX_ADDRESS_BYTES
+        && address.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && is_port(port))
+}

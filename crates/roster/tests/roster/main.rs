@@ -1,0 +1,4 @@
+//! The roster's rules, through its public interface.
+
+mod cast;
+mod rules;

@@ -1,0 +1,141 @@
+//! Rules 1 to 5, on the model's named histories.
+
+use blindmesh_roster::{Deed, Error, Record, Role, Roster, Standing};
+use blindmesh_seal::{Chain, OsEntropy, Readers};
+
+use crate::cast::*;
+
+#[test]
+fn a_removal_and_two_concurrent_admissions_all_take_effect() {
+    let start = founded();
+    let merged = start.removes("a", "b").and(&start.admits("c", "x")).and(&start.admits("d", "y"));
+    assert_eq!(members(&merged), "a c d x y");
+}
+
+#[test]
+fn admins_who_remove_each_other_are_both_out() {
+    let start = founded();
+    assert_eq!(members(&start.removes("a", "b").and(&start.removes("b", "a"))), "c d");
+}
+
+#[test]
+fn a_removal_outlives_its_author() {
+    let start = founded();
+    assert_eq!(members(&start.removes("a", "b").and(&start.removes("b", "d"))), "a c");
+}
+
+#[test]
+fn admissions_that_a_removal_had_not_seen_are_void_in_depth() {
+    let start = founded();
+    let merged = start.removes("a", "b").and(&start.admits("b", "x").admits("x", "y"));
+    assert_eq!(members(&merged), "a c d");
+    assert_eq!(merged.standing(id("y")), Standing::Void);
+}
+
+#[test]
+fn an_admission_that_the_removal_had_seen_stays() {
+    assert_eq!(members(&founded().admits("b", "x").removes("a", "b")), "a c d x");
+}
+
+#[test]
+fn a_void_key_can_be_readmitted() {
+    let start = founded();
+    let merged = start.removes("a", "b").and(&start.admits("b", "x"));
+    assert_eq!(members(&merged.admits("a", "x")), "a c d x");
+    let readmitted = merged.then(|roster| roster.readmit(&signer("a"), &[id("x")], false));
+    assert_eq!(members(&readmitted), "a c d x");
+    assert!(!readmitted.is_admin(id("x")), "a void appointment must not come back with it");
+}
+
+#[test]
+fn a_removed_key_cannot_be_readmitted_even_concurrently() {
+    let start = founded();
+    let mut removed = start.removes("a", "b");
+    let again = || Deed::Admit { admin: true, machines: vec![request("b", Role::Analyst).profile()] };
+    let after = Record::sign(&signer("c"), removed.heads().clone(), again()).unwrap();
+    assert_eq!(removed.merge(&bytes(&[after]), true), Err(Error::Barred("b".into())));
+    let concurrent = Record::sign(&signer("c"), start.heads().clone(), again()).unwrap();
+    assert_eq!(removed.merge(&bytes(&[concurrent]), true), Ok(1));
+    assert_eq!(members(&removed), "a c d");
+}
+
+#[test]
+fn only_admins_sign_and_only_the_recovery_key_restates() {
+    let plain =
+        founded().then(|roster| roster.admit(&signer("a"), &[request("reader", Role::Analyst)], false));
+    let mut roster = plain.enrols("a", Role::Gateway, "gauge").removes("a", "b");
+    for author in ["reader", "gauge", "b", "stranger"] {
+        assert_eq!(roster.remove(&signer(author), trust("c", &[])).unwrap_err(), Error::NotAdmin(id(author)));
+    }
+    assert_eq!(roster.restate(&signer("a"), &[id("a")], Vec::new()).unwrap_err(), Error::NotRecoveryKey);
+}
+
+#[test]
+fn concurrent_removals_leave_no_generation_until_one_is_minted() {
+    let start = founded();
+    let one_side = start.removes("a", "b").mints("a");
+    let merged = one_side.and(&start.removes("c", "d").mints("c"));
+    assert!(one_side.current_generation().is_some());
+    assert_eq!(merged.current_generation(), None);
+    assert!(merged.mints("a").current_generation().is_some());
+}
+
+#[test]
+fn with_no_generation_a_capsule_goes_to_the_remaining_analysts_until_the_next_removal() {
+    let roster = founded().removes("a", "b").removes("a", "c");
+    let audience = roster.audience();
+    let Readers::Direct(readers) = &audience.readers else { panic!("a stale generation was chosen") };
+    assert!(readers.iter().map(|(id, _)| *id).eq(roster.members().map(|member| member.id)));
+    let chain = Chain::start(mesh(), id("a"), &audience, &mut OsEntropy);
+    assert!(roster.mints("a").is_usable(chain.capsule()));
+    assert!(!roster.removes("a", "d").is_usable(chain.capsule()));
+}
+
+#[test]
+fn the_lowest_usable_generation_is_current() {
+    let start = founded().removes("a", "b");
+    let (one, other) = (start.mints("a"), start.mints("c"));
+    assert_eq!(
+        one.and(&other).current_generation(),
+        one.current_generation().min(other.current_generation())
+    );
+}
+
+fn wrecked_by_b() -> Roster {
+    let start = founded();
+    ["a", "c", "d"]
+        .iter()
+        .fold(start.removes("a", "b").mints("a"), |all, name| all.and(&start.removes("b", name)))
+}
+
+#[test]
+fn a_restatement_ends_a_backdated_outage_for_good() {
+    assert_eq!(members(&wrecked_by_b()), "");
+    let restated = wrecked_by_b().restates("a c d").mints(ROOT);
+    let again = restated
+        .and(&founded().admits("b", "x").removes("x", "c"))
+        .and(&founded().mints("b").removes("b", "a"));
+    assert_eq!(members(&again), "a c d");
+    assert_eq!(again.current_generation(), restated.current_generation(), "the thief forced a generation");
+}
+
+#[test]
+fn a_listed_admins_concurrent_removal_holds_but_its_admission_does_not() {
+    let restated = wrecked_by_b().restates("a c d");
+    assert_eq!(members(&restated.and(&founded().removes("c", "d"))), "a c");
+    assert_eq!(members(&restated.and(&founded().admits("c", "x"))), "a c d");
+}
+
+#[test]
+fn a_restatement_undoes_a_removal_that_it_saw() {
+    assert_eq!(members(&founded().removes("c", "d").restates("c d")), "c d");
+}
+
+#[test]
+fn removing_an_admin_finds_the_analysts_that_it_admitted_in_depth() {
+    let roster =
+        founded().admits("b", "x kept").admits("x", "y").admits("kept", "z").enrols("b", Role::Gateway, "g");
+    let roster = roster.removes("a", "x");
+    assert_eq!(roster.dependants(&[id("b")], &[id("kept")]), [id("y")]);
+    assert_eq!(roster.dependants(&[id("b")], &[]).len(), 3);
+}
