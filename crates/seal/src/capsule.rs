@@ -7,8 +7,8 @@ use std::{fmt, sync::Arc};
 use bytes::Bytes;
 
 use crate::{
-    Audience, CapsuleId, Domain, Entropy, Error, GenerationId, Heads, MachineId, MeshId, Readers,
-    SEALED_SECRET_BYTES, SealingKey, Seed,
+    Audience, CapsuleId, ChainSeed, Domain, Entropy, Error, GenerationId, Heads, MachineId, MeshId, Readers,
+    SEALED_SECRET_BYTES, SealingKey,
     layout::{Fields, PREAMBLE, put_heads, put_u16},
 };
 
@@ -52,7 +52,7 @@ impl Capsule {
         mesh: MeshId,
         producer: MachineId,
         audience: &Audience,
-        seed: &Seed,
+        seed: &ChainSeed,
         entropy: &mut dyn Entropy,
     ) -> Self {
         let mut out = [&PREAMBLE[..], producer.as_bytes()].concat();
@@ -108,7 +108,7 @@ impl Capsule {
         }
     }
 
-    /// The [`Seed::commitment`] of the one seed that it may hold.
+    /// The [`ChainSeed::commitment`] of the one seed that it may hold.
     pub fn commitment(&self) -> &[u8; 32] {
         &self.header.commitment
     }

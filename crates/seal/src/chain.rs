@@ -34,9 +34,9 @@ impl AccessRecord {
 
 /// The secret inside a capsule. Wiped on drop.
 #[derive(Clone, Debug)]
-pub struct Seed(Secret);
+pub struct ChainSeed(Secret);
 
-impl Seed {
+impl ChainSeed {
     /// The seed with these bytes.
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
         Self(Secret::new(bytes))
@@ -98,7 +98,7 @@ pub struct Chain {
 impl Chain {
     /// Seals a new seed to `audience`, and forgets it.
     pub fn start(mesh: MeshId, producer: MachineId, audience: &Audience, entropy: &mut dyn Entropy) -> Self {
-        let seed = Seed(Secret(random_secret(entropy)));
+        let seed = ChainSeed(Secret(random_secret(entropy)));
         let capsule = Capsule::seal(mesh, producer, audience, &seed, entropy);
         Self { link: seed.first_link(&capsule.id()), capsule, next_link: 0 }
     }

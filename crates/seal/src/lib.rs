@@ -35,7 +35,7 @@ pub use batch::{
 };
 pub use batch_ref::BatchRef;
 pub use capsule::{Capsule, MAX_DIRECT_READERS, Target};
-pub use chain::{AccessRecord, CHAIN_LINKS, Chain, Link, MAX_LINKS, Seed};
+pub use chain::{AccessRecord, CHAIN_LINKS, Chain, ChainSeed, Link, MAX_LINKS};
 pub use domain::{Domain, SUITE, VERSION};
 pub use draft::{BATCH_OVERHEAD_BYTES, Draft, OwnedItem};
 pub use encryptor::{Encryptor, Sealed};
