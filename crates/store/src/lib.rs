@@ -4,5 +4,5 @@ pub mod disk;
 mod error;
 pub mod log;
 
-pub use disk::{Disk, File, FsDisk};
+pub use disk::{Disk, File, FsDisk, MemDisk};
 pub use error::{Error, Result};

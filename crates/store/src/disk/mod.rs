@@ -4,6 +4,7 @@
 //! file's bytes by [`File::sync`], and its name by [`Disk::sync_dir`].
 
 mod fs;
+mod mem;
 
 use std::io;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 pub use fs::FsDisk;
+pub use mem::{MemDisk, Snapshot};
 
 /// A folder of files.
 pub trait Disk: Send + Sync {

@@ -1,0 +1,383 @@
+//! A disk in memory that fails as real ones do, for tests and the simulator.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::{Disk, File};
+
+/// What a write that is cut short keeps or loses as a whole.
+const SECTOR_BYTES: usize = 512;
+
+/// A disk in memory. Clones are handles to the same disk.
+#[derive(Clone, Default)]
+pub struct MemDisk(Arc<Mutex<State>>);
+
+/// A copy of all that a [`MemDisk`] held at one moment.
+#[derive(Clone)]
+pub struct Snapshot(Image);
+
+#[derive(Default)]
+struct State {
+    image: Image,
+    /// Handles from before a crash or a restore stop working.
+    boot: u64,
+    /// Not part of the image: randomness does not repeat when a disk is restored.
+    nonces: Random,
+    capacity: Option<u64>,
+    failing_syncs: bool,
+    changes: u64,
+    power_lasts_until: Option<u64>,
+}
+
+#[derive(Clone, Default)]
+struct Image {
+    names: BTreeMap<String, u64>,
+    durable_names: BTreeMap<String, u64>,
+    inodes: BTreeMap<u64, Inode>,
+    next_inode: u64,
+}
+
+#[derive(Clone, Default)]
+struct Inode {
+    bytes: Vec<u8>,
+    durable_len: usize,
+    /// What the medium still holds for each sector changed since the last sync.
+    undo: BTreeMap<usize, Vec<u8>>,
+    handles: usize,
+}
+
+impl MemDisk {
+    /// An empty disk with no limit to its size.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// An empty disk whose nonces differ from those of disks with other seeds.
+    pub fn with_seed(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(State { nonces: Random(seed), ..State::default() })))
+    }
+
+    /// Cuts the power and brings it back. Each unsynced sector, length and name survives or not, as
+    /// the seed decides; seed 0 loses them all. Syncs work again, and old handles do not.
+    pub fn crash(&self, seed: u64) {
+        let mut random = Random(seed);
+        let mut survives = || seed != 0 && !random.next().is_multiple_of(3);
+        let mut state = self.0.lock();
+        let image = &mut state.image;
+        let paths: BTreeSet<String> = image.names.keys().chain(image.durable_names.keys()).cloned().collect();
+        for path in paths {
+            if survives() {
+                image.persist_name(&path);
+            }
+        }
+        image.names = image.durable_names.clone();
+        image.inodes.values_mut().for_each(|inode| inode.crash(&mut survives));
+        state.reboot();
+    }
+
+    /// Makes every call fail after this many more changes, until [`crash`](Self::crash) or
+    /// [`revive`](Self::revive).
+    pub fn halt_after(&self, changes: u64) {
+        let mut state = self.0.lock();
+        state.power_lasts_until = Some(state.changes + changes);
+    }
+
+    /// As when only the process died: nothing is lost, and nothing has become durable.
+    pub fn revive(&self) {
+        self.0.lock().reboot();
+    }
+
+    /// How many writes, syncs and changes of name there have been.
+    pub fn changes(&self) -> u64 {
+        self.0.lock().changes
+    }
+
+    /// Limits the bytes that all files together may hold.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.0.lock().capacity = bytes;
+    }
+
+    /// Makes syncs fail, or work again.
+    pub fn fail_syncs(&self, failing: bool) {
+        self.0.lock().failing_syncs = failing;
+    }
+
+    /// Copies the disk, unsynced writes and all.
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot(self.0.lock().image.clone())
+    }
+
+    /// Puts a copy back. Old handles stop working.
+    pub fn restore(&self, snapshot: &Snapshot) {
+        let mut state = self.0.lock();
+        state.image = snapshot.0.clone();
+        state.reboot();
+    }
+
+    /// Every file's path and length, sorted.
+    pub fn files(&self) -> Vec<(String, u64)> {
+        let image = &self.0.lock().image;
+        image
+            .names
+            .iter()
+            .map(|(path, inode)| (path.clone(), image.inodes[inode].bytes.len() as u64))
+            .collect()
+    }
+
+    /// Rots one bit. False if the file has no such bit.
+    pub fn flip_bit(&self, path: &str, bit: u64) -> bool {
+        let image = &mut self.0.lock().image;
+        let inode = image.names.get(path).and_then(|inode| image.inodes.get_mut(inode));
+        inode
+            .and_then(|inode| inode.bytes.get_mut((bit / 8) as usize))
+            .map(|byte| *byte ^= 1 << (bit % 8))
+            .is_some()
+    }
+
+    fn handle(&self, state: &mut State, inode: u64) -> Arc<dyn File> {
+        state.image.inodes.entry(inode).or_default().handles += 1;
+        Arc::new(MemFile { disk: self.clone(), inode, boot: state.boot })
+    }
+}
+
+impl State {
+    fn reboot(&mut self) {
+        self.boot += 1;
+        self.power_lasts_until = None;
+        self.failing_syncs = false;
+        self.image.inodes.values_mut().for_each(|inode| inode.handles = 0);
+        self.image.collect_garbage();
+    }
+
+    fn check_power(&self) -> io::Result<()> {
+        match self.power_lasts_until {
+            Some(last) if self.changes > last => Err(io::Error::other("the disk has halted")),
+            _ => Ok(()),
+        }
+    }
+
+    fn change(&mut self) -> io::Result<()> {
+        self.changes += 1;
+        self.check_power()
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.change()?;
+        if self.failing_syncs { Err(io::Error::other("the sync failed")) } else { Ok(()) }
+    }
+
+    fn free_bytes(&self) -> u64 {
+        let Some(capacity) = self.capacity else { return u64::MAX };
+        let named: BTreeSet<_> = self.image.names.values().collect();
+        capacity.saturating_sub(named.iter().map(|inode| self.image.inodes[inode].bytes.len() as u64).sum())
+    }
+}
+
+impl Image {
+    fn find(&self, path: &str) -> io::Result<u64> {
+        self.names.get(path).copied().ok_or_else(|| ErrorKind::NotFound.into())
+    }
+
+    fn persist_name(&mut self, path: &str) {
+        match self.names.get(path) {
+            Some(&inode) => self.durable_names.insert(path.to_owned(), inode),
+            None => self.durable_names.remove(path),
+        };
+    }
+
+    fn collect_garbage(&mut self) {
+        let named: BTreeSet<_> = self.names.values().chain(self.durable_names.values()).collect();
+        self.inodes.retain(|number, inode| inode.handles > 0 || named.contains(number));
+    }
+}
+
+impl Inode {
+    /// Remembers what the medium holds in a range that is about to change.
+    fn touch(&mut self, from: usize, to: usize) {
+        for sector in from / SECTOR_BYTES..to.div_ceil(SECTOR_BYTES) {
+            let start = sector * SECTOR_BYTES;
+            let old = self.bytes.get(start..self.bytes.len().min(start + SECTOR_BYTES)).unwrap_or_default();
+            self.undo.entry(sector).or_insert_with(|| old.to_vec());
+        }
+    }
+
+    fn crash(&mut self, survives: &mut impl FnMut() -> bool) {
+        let (shorter, longer) =
+            (self.bytes.len().min(self.durable_len), self.bytes.len().max(self.durable_len));
+        let len = match (survives(), survives()) {
+            (false, _) => self.durable_len,
+            (true, false) => shorter.midpoint(longer),
+            (true, true) => self.bytes.len(),
+        };
+        self.bytes.resize(longer.next_multiple_of(SECTOR_BYTES), 0);
+        for (sector, mut old) in std::mem::take(&mut self.undo) {
+            let start = sector * SECTOR_BYTES;
+            if let Some(bytes) = self.bytes.get_mut(start..start + SECTOR_BYTES).filter(|_| !survives()) {
+                old.resize(SECTOR_BYTES, 0);
+                bytes.copy_from_slice(&old);
+            }
+        }
+        self.bytes.truncate(len);
+        self.durable_len = len;
+    }
+}
+
+impl Disk for MemDisk {
+    fn create_dir(&self, _dir: &str) -> io::Result<()> {
+        self.0.lock().check_power()
+    }
+
+    fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        let state = self.0.lock();
+        state.check_power()?;
+        Ok(state.image.names.keys().filter_map(|path| name_in(dir, path)).map(str::to_owned).collect())
+    }
+
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        let mut state = self.0.lock();
+        state.change()?;
+        let inode = state.image.next_inode;
+        state.image.next_inode += 1;
+        state.image.names.insert(path.to_owned(), inode);
+        Ok(self.handle(&mut state, inode))
+    }
+
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        let mut state = self.0.lock();
+        state.check_power()?;
+        let inode = state.image.find(path)?;
+        Ok(self.handle(&mut state, inode))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.link(from, to)?;
+        self.0.lock().image.names.remove(from);
+        Ok(())
+    }
+
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.change()?;
+        let inode = state.image.find(from)?;
+        state.image.names.insert(to.to_owned(), inode);
+        Ok(())
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.change()?;
+        state.image.names.remove(path);
+        Ok(())
+    }
+
+    fn sync_dir(&self, dir: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.sync()?;
+        let image = &mut state.image;
+        image.durable_names.retain(|path, _| name_in(dir, path).is_none());
+        let inside = image.names.iter().filter(|(path, _)| name_in(dir, path).is_some());
+        image.durable_names.extend(inside.map(|(path, &inode)| (path.clone(), inode)));
+        image.collect_garbage();
+        Ok(())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.0.lock().free_bytes())
+    }
+
+    fn nonce(&self) -> io::Result<u64> {
+        Ok(self.0.lock().nonces.next())
+    }
+}
+
+fn name_in<'a>(dir: &str, path: &'a str) -> Option<&'a str> {
+    path.strip_prefix(dir)?.strip_prefix('/')
+}
+
+struct MemFile {
+    disk: MemDisk,
+    inode: u64,
+    boot: u64,
+}
+
+impl MemFile {
+    /// Runs `before` on the disk, then `action` on this file with what `before` gave.
+    fn with<A, T>(
+        &self,
+        before: impl FnOnce(&mut State) -> io::Result<A>,
+        action: impl FnOnce(&mut Inode, A) -> T,
+    ) -> io::Result<T> {
+        let mut state = self.disk.0.lock();
+        if state.boot != self.boot {
+            return Err(io::Error::other("this handle is from before a restart"));
+        }
+        let given = before(&mut state)?;
+        Ok(action(state.image.inodes.entry(self.inode).or_default(), given))
+    }
+}
+
+impl File for MemFile {
+    fn size(&self) -> io::Result<u64> {
+        self.with(|state| state.check_power(), |inode, ()| inode.bytes.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        let read = |inode: &mut Inode, ()| {
+            let rest = inode.bytes.get(offset as usize..).unwrap_or_default();
+            Bytes::copy_from_slice(&rest[..len.min(rest.len())])
+        };
+        self.with(|state| state.check_power(), read)
+    }
+
+    fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        let (data, start) = (parts.concat(), offset as usize);
+        let write = |inode: &mut Inode, free: u64| {
+            let limit = (inode.bytes.len() as u64).saturating_add(free);
+            let end = (offset + data.len() as u64).min(limit) as usize;
+            if end > start {
+                inode.touch(start, end);
+                inode.bytes.resize(inode.bytes.len().max(end), 0);
+                inode.bytes[start..end].copy_from_slice(&data[..end - start]);
+            }
+            if end < start + data.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+        };
+        self.with(|state| state.change().map(|()| state.free_bytes()), write)?
+    }
+
+    fn truncate(&self, len: u64) -> io::Result<()> {
+        self.with(State::change, |inode, ()| {
+            inode.touch(len as usize, inode.bytes.len());
+            inode.bytes.resize(len as usize, 0);
+        })
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.with(State::sync, |inode, ()| {
+            inode.undo.clear();
+            inode.durable_len = inode.bytes.len();
+        })
+    }
+}
+
+impl Drop for MemFile {
+    fn drop(&mut self) {
+        self.with(|_| Ok(()), |inode, ()| inode.handles -= 1).ok();
+    }
+}
+
+/// SplitMix64: faults must replay from a seed.
+#[derive(Default)]
+struct Random(u64);
+
+impl Random {
+    fn next(&mut self) -> u64 {
+        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        mixed ^ (mixed >> 31)
+    }
+}
