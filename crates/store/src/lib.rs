@@ -2,7 +2,13 @@
 
 pub mod disk;
 mod error;
+#[allow(dead_code)]
+pub mod large;
 pub mod log;
+#[allow(dead_code)]
+mod run;
 
 pub use disk::{Disk, File, FsDisk, MemDisk};
 pub use error::{Error, Result};
+pub use large::{LargeFile, LargeWriter, VerifiedFile};
+pub use run::{Run, Shelf};

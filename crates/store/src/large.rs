@@ -1,0 +1,188 @@
+//! Large objects. Each is a file of its own: the ciphertext, and then its outboard.
+
+use std::io::{self, BufWriter, ErrorKind, Read, Write};
+use std::ops::Range;
+use std::sync::Arc;
+
+use blindmesh_seal::ObjectId;
+use blindmesh_seal::range::{self, ProveError};
+use bytes::Bytes;
+
+use crate::{Disk, Error, File, Result};
+
+/// Writes a large object as it comes, in bounded memory.
+pub struct LargeWriter {
+    path: String,
+    file: Arc<dyn File>,
+    size: u64,
+}
+
+impl LargeWriter {
+    /// Starts an empty file.
+    pub fn create(disk: &dyn Disk, path: &str) -> Result<Self> {
+        Ok(Self { path: path.to_owned(), file: disk.create(path)?, size: 0 })
+    }
+
+    /// Goes on with a file that holds the start of an object of at most `max_size` bytes.
+    pub(crate) fn resume(disk: &dyn Disk, path: &str, max_size: u64) -> Result<Self> {
+        let file = disk.open(path)?;
+        Ok(Self { path: path.to_owned(), size: file.size()?.min(max_size), file })
+    }
+
+    /// Where it is on the disk.
+    pub fn path(&self) -> &str {
+        &self.path
+    }
+
+    /// The bytes written so far.
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// Adds bytes at the end.
+    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        self.file.write_at(self.size, &[bytes])?;
+        self.size += bytes.len() as u64;
+        Ok(())
+    }
+
+    /// Reads back what was written, unchecked.
+    pub fn read(&self, offset: u64, max: usize) -> Result<Bytes> {
+        let range = clamp(offset, max, self.size);
+        Ok(self.file.read_at(offset, (range.end - range.start) as usize)?)
+    }
+
+    /// Hashes the object, adds its outboard, and syncs the file, but not its folder. Blocks.
+    pub fn finish(self) -> Result<LargeFile> {
+        let mut outboard = BufWriter::new(Stream { file: &*self.file, offset: self.size });
+        let id = range::outboard(Stream { file: &*self.file, offset: 0 }, self.size, &mut outboard)?;
+        outboard.flush()?;
+        drop(outboard);
+        self.file.sync()?;
+        Ok(LargeFile { path: self.path.into(), file: self.file, id, size: self.size })
+    }
+}
+
+/// A whole large object. Cheap to clone.
+#[derive(Clone)]
+pub struct LargeFile {
+    path: Arc<str>,
+    file: Arc<dyn File>,
+    id: ObjectId,
+    size: u64,
+}
+
+impl LargeFile {
+    /// Opens a file that a [`LargeWriter`] finished. Only its length is checked now.
+    pub fn open(disk: &dyn Disk, path: &str, id: ObjectId, size: u64) -> Result<Self> {
+        let file = disk.open(path)?;
+        if file.size()? < file_bytes(size) {
+            return Err(Error::Damaged);
+        }
+        Ok(Self { path: path.into(), file, id, size })
+    }
+
+    /// Where it is on the disk.
+    pub fn path(&self) -> &str {
+        &self.path
+    }
+
+    /// The hash of the object.
+    pub fn id(&self) -> ObjectId {
+        self.id
+    }
+
+    /// The length of the object, without its outboard.
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// Reads up to `max` bytes, and returns them only if they match the id. It costs least to read
+    /// whole groups of [`range::GROUP_BYTES`].
+    pub fn read(&self, offset: u64, max: usize) -> Result<Bytes> {
+        let range = clamp(offset, max, self.size);
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        Ok(range::read_checked(self.id, self.size, range, self.bytes_from(0), self.bytes_from(self.size))?)
+    }
+
+    /// Proves a range to someone who has only the id.
+    pub fn prove(&self, range: Range<u64>) -> Result<Bytes> {
+        Ok(range::prove(self.id, self.size, range, self.bytes_from(0), self.bytes_from(self.size))?)
+    }
+
+    /// Readies it for the store, which links to it: the file must be on the store's disk, and stay
+    /// at its path until it has been put.
+    pub fn into_verified(self) -> VerifiedFile {
+        VerifiedFile { file: self, claim: None }
+    }
+
+    fn bytes_from(&self, base: u64) -> impl Fn(u64, &mut [u8]) -> io::Result<()> {
+        move |offset, buffer| Stream { file: &*self.file, offset: base + offset }.read_exact(buffer)
+    }
+}
+
+/// A large object that was hashed after it was written, and is durable.
+pub struct VerifiedFile {
+    pub(crate) file: LargeFile,
+    /// Set if it came from a spool, which nobody else may write to until this is dropped.
+    pub(crate) claim: Option<Arc<()>>,
+}
+
+impl VerifiedFile {
+    /// The object.
+    pub fn file(&self) -> &LargeFile {
+        &self.file
+    }
+}
+
+/// The length of the file for an object of this size.
+pub fn file_bytes(size: u64) -> u64 {
+    size + range::outboard_len(size)
+}
+
+/// Up to `max` bytes from `offset`, within an object of this size.
+pub(crate) fn clamp(offset: u64, max: usize, size: u64) -> Range<u64> {
+    offset.min(size)..offset.saturating_add(max as u64).min(size)
+}
+
+impl From<ProveError> for Error {
+    fn from(error: ProveError) -> Self {
+        match error {
+            ProveError::BadRange => Self::Invalid("the range is not inside the object"),
+            ProveError::Damaged => Self::Damaged,
+            ProveError::Io(error) => error.into(),
+        }
+    }
+}
+
+/// Reads or writes a file in sequence.
+struct Stream<'a> {
+    file: &'a dyn File,
+    offset: u64,
+}
+
+impl Read for Stream<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.file.read_at(self.offset, buffer.len())?;
+        if bytes.is_empty() && !buffer.is_empty() {
+            return Err(io::Error::new(ErrorKind::InvalidData, "the file has been cut short"));
+        }
+        buffer[..bytes.len()].copy_from_slice(&bytes);
+        self.offset += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+}
+
+impl Write for Stream<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write_at(self.offset, &[bytes])?;
+        self.offset += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
