@@ -1,0 +1,112 @@
+//! Any range of an object can be proved alone, and only by a holder of the right bytes.
+
+use std::ops::Range;
+
+use blindmesh_seal::{
+    Entropy, Error, ObjectId, SeededEntropy,
+    range::{self, GROUP_BYTES, ProveError, from_memory},
+};
+use bytes::Bytes;
+use proptest::{prelude::*, sample::Index};
+
+struct Held {
+    id: ObjectId,
+    size: u64,
+    data: Vec<u8>,
+    outboard: Vec<u8>,
+}
+
+impl Held {
+    fn new(size: u64) -> Self {
+        let (mut data, mut outboard) = (vec![0; size as usize], Vec::new());
+        SeededEntropy::new([7; 32]).fill(&mut data);
+        let id = range::outboard(data.as_slice(), size, &mut outboard).unwrap();
+        Self { id, size, data, outboard }
+    }
+
+    fn prove(&self, range: Range<u64>) -> Result<Bytes, ProveError> {
+        range::prove(self.id, self.size, range, from_memory(&self.data), from_memory(&self.outboard))
+    }
+
+    fn read(&self, range: Range<u64>) -> Result<Bytes, ProveError> {
+        range::read_checked(self.id, self.size, range, from_memory(&self.data), from_memory(&self.outboard))
+    }
+}
+
+fn size_and_range() -> impl Strategy<Value = (u64, Range<u64>)> {
+    let near_a_group = (1..5u64, 0..3u64).prop_map(|(groups, extra)| groups * GROUP_BYTES + extra - 1);
+    prop_oneof![1..3000u64, 1..5 * GROUP_BYTES, near_a_group]
+        .prop_flat_map(|size| (Just(size), 0..size, 0..size))
+        .prop_map(|(size, a, b)| (size, a.min(b)..a.max(b) + 1))
+}
+
+proptest! {
+    #[test]
+    fn a_proof_gives_exactly_the_range((size, range) in size_and_range()) {
+        let held = Held::new(size);
+        let expected = &held.data[range.start as usize..range.end as usize];
+        let proof = held.prove(range.clone()).unwrap();
+
+        prop_assert_eq!(held.id, ObjectId::of(&held.data));
+        prop_assert_eq!(held.outboard.len() as u64, range::outboard_len(size));
+        prop_assert!(range::check(held.id, size, range.clone(), &proof).unwrap() == expected);
+        prop_assert!(range::prove_small(held.id, &held.data, range.clone()).unwrap() == proof);
+        prop_assert!(held.read(range).unwrap() == expected);
+    }
+
+    #[test]
+    fn an_altered_proof_is_refused((size, range) in size_and_range(), at: Index) {
+        let held = Held::new(size);
+        let check = |proof: &[u8]| range::check(held.id, size, range.clone(), proof).err();
+        let mut proof = held.prove(range.clone()).unwrap().to_vec();
+        let at = at.index(proof.len());
+
+        prop_assert_eq!(check(&proof[..at]), Some(Error::BadHash));
+        prop_assert_eq!(check(&[&proof[..], &[0]].concat()), Some(Error::TrailingBytes));
+        proof[at] ^= 1;
+        prop_assert_eq!(check(&proof), Some(Error::BadHash));
+    }
+
+    #[test]
+    fn no_claim_makes_the_checker_panic(size: u64, shift in 0..64u32, start: u64, len: u16, proof: Vec<u8>) {
+        let (size, start) = (size >> shift, start >> shift);
+        let range = start..start.saturating_add(len.into());
+        prop_assert!(range::check(ObjectId::of(b"unrelated"), size, range, &proof).is_err());
+    }
+}
+
+#[test]
+fn rot_costs_only_its_own_group() {
+    let mut held = Held::new(4 * GROUP_BYTES);
+    held.data[GROUP_BYTES as usize + 5000] ^= 1;
+    let in_rotten_group = GROUP_BYTES..GROUP_BYTES + 10;
+
+    assert!(matches!(held.prove(in_rotten_group.clone()), Err(ProveError::Damaged)));
+    assert!(matches!(held.read(in_rotten_group), Err(ProveError::Damaged)));
+    assert!(held.read(0..GROUP_BYTES).is_ok());
+    assert!(held.read(2 * GROUP_BYTES..4 * GROUP_BYTES).is_ok());
+}
+
+#[test]
+fn a_short_file_or_a_rotten_outboard_is_damage() {
+    let mut short = Held::new(4 * GROUP_BYTES);
+    short.data.pop();
+    assert!(matches!(short.read(0..short.size), Err(ProveError::Damaged)));
+
+    let mut rotten = Held::new(4 * GROUP_BYTES);
+    rotten.outboard[0] ^= 1;
+    assert!(matches!(rotten.read(0..10), Err(ProveError::Damaged)));
+}
+
+#[test]
+fn a_range_outside_the_object_is_the_askers_fault() {
+    let held = Held::new(1000);
+    for range in [0..1001, 5..5, 1000..1001] {
+        assert!(matches!(held.prove(range), Err(ProveError::BadRange)));
+    }
+}
+
+#[test]
+fn an_audit_of_a_few_bytes_costs_two_kilobytes() {
+    assert!(Held::new(12_000_000).prove(7_000_000..7_000_016).unwrap().len() <= 2048);
+}

@@ -1,0 +1,7 @@
+//! What is sealed opens for its readers, and for no one else. Refusals of malformed bytes are
+//! pinned one by one in the frozen vectors.
+
+mod batches;
+mod capsules;
+mod mesh;
+mod objects;

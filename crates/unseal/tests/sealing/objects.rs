@@ -1,0 +1,114 @@
+use blindmesh_seal::{
+    Cipher, Encryptor, Entropy, Error as FormatError, Label, MachineId, MeshId, ObjectId, Part, Sealed,
+    SeededEntropy, ciphertext_len, object::CHUNK_BYTES, plaintext_len,
+};
+use blindmesh_unseal::{Decryptor, Error, RangeDecryptor, decrypt, open_label};
+use proptest::{prelude::*, sample::Index};
+
+const MESH: MeshId = MeshId::from_bytes([1; 32]);
+const PRODUCER: MachineId = MachineId::from_bytes([2; 32]);
+
+struct Object {
+    plaintext: Vec<u8>,
+    ciphertext: Vec<u8>,
+    sealed: Sealed,
+}
+
+impl Object {
+    fn new(cipher: Cipher, len: usize, piece: usize, label: &Label) -> Self {
+        let mut entropy = SeededEntropy::new([3; 32]);
+        let (mut plaintext, mut ciphertext) = (vec![0; len], Vec::new());
+        entropy.fill(&mut plaintext);
+        let mut encryptor = Encryptor::with_cipher(cipher, MESH, PRODUCER, &mut entropy);
+        plaintext.chunks(piece).for_each(|piece| encryptor.update(piece, &mut ciphertext));
+        let sealed = encryptor.finish(label, &mut ciphertext).unwrap();
+        Self { plaintext, ciphertext, sealed }
+    }
+
+    fn of(cipher: Cipher, len: usize) -> Self {
+        Self::new(cipher, len, usize::MAX, &Label::new("a", 0))
+    }
+
+    fn stream(&self, ciphertext: &[u8], piece: usize) -> Result<Vec<u8>, Error> {
+        let mut decryptor = Decryptor::new(MESH, PRODUCER, self.sealed.key.clone(), self.sealed.item.size);
+        let mut out = Vec::new();
+        ciphertext.chunks(piece).try_for_each(|piece| decryptor.update(piece, &mut out))?;
+        decryptor.finish().map(|()| out)
+    }
+}
+
+fn cipher() -> impl Strategy<Value = Cipher> {
+    prop_oneof![Just(Cipher::Aes256Gcm), Just(Cipher::ChaCha20Poly1305)]
+}
+
+fn len() -> impl Strategy<Value = usize> {
+    let near_a_chunk =
+        (0..4usize, 0..3usize).prop_map(|(n, extra)| (n * CHUNK_BYTES + extra).saturating_sub(1));
+    prop_oneof![0..300usize, 0..4 * CHUNK_BYTES, near_a_chunk]
+}
+
+fn piece() -> impl Strategy<Value = usize> {
+    prop_oneof![7..100usize, 100..3 * CHUNK_BYTES, Just(CHUNK_BYTES)]
+}
+
+fn label() -> impl Strategy<Value = Label> {
+    let part = (any::<u64>(), 0..1u64 << 62).prop_map(|(file, offset)| Part { file, offset });
+    let optional = (prop::option::of("[ -~]{1,255}"), prop::option::of(part), any::<Option<[u8; 16]>>());
+    ("[a-zé ]{1,100}(/[a-z0-9]{1,100}){0,7}", any::<u64>(), optional)
+        .prop_map(|(name, time_ns, (media_type, part, md5))| Label { name, time_ns, media_type, part, md5 })
+}
+
+proptest! {
+    #[test]
+    fn an_object_comes_back_however_it_is_cut(cipher in cipher(), len in len(), a in piece(), b in piece()) {
+        let object = Object::new(cipher, len, a, &Label::new("a", 0));
+        let item = &object.sealed.item;
+
+        prop_assert!(object.ciphertext == Object::of(cipher, len).ciphertext);
+        prop_assert_eq!(item.id, ObjectId::of(&object.ciphertext));
+        prop_assert_eq!((item.size, plaintext_len(item.size)), (ciphertext_len(len as u64), Some(len as u64)));
+        prop_assert!(decrypt(MESH, PRODUCER, &object.sealed.key, &object.ciphertext)? == object.plaintext);
+        prop_assert!(object.stream(&object.ciphertext, b)? == object.plaintext);
+    }
+
+    #[test]
+    fn any_range_opens_from_its_own_chunks(cipher in cipher(), len in len(), a: Index, b: Index) {
+        let Object { plaintext, ciphertext, sealed } = Object::of(cipher, len);
+        let (a, b) = (a.index(len + 1), b.index(len + 1));
+        let range = a.min(b) as u64..a.max(b) as u64;
+        let needed = RangeDecryptor::ciphertext_range(sealed.item.size, &range);
+        let decryptor = RangeDecryptor::new(MESH, PRODUCER, &sealed.key, sealed.item.size, &ciphertext)?;
+
+        let opened = decryptor.decrypt(range, &ciphertext[needed.start as usize..needed.end as usize])?;
+        prop_assert!(opened == plaintext[a.min(b)..a.max(b)]);
+        prop_assert!(needed.end - needed.start < (opened.len() + 2 * CHUNK_BYTES + 100) as u64);
+    }
+
+    #[test]
+    fn no_altered_or_shortened_object_opens(cipher in cipher(), len in len(), at: Index, bit in 0..8) {
+        let object = Object::of(cipher, len);
+        let mut altered = object.ciphertext.clone();
+        let at = at.index(altered.len());
+        altered[at] ^= 1 << bit;
+
+        for ciphertext in [&altered, &object.ciphertext[..at], &[&object.ciphertext[..], &[0]].concat()] {
+            prop_assert!(decrypt(MESH, PRODUCER, &object.sealed.key, ciphertext).is_err());
+            prop_assert!(object.stream(ciphertext, 5000).is_err());
+        }
+    }
+
+    #[test]
+    fn a_label_opens_without_the_body(label in label()) {
+        let Sealed { key, item } = Object::new(Cipher::fastest(), 10, 10, &label).sealed;
+        prop_assert_eq!(open_label(MESH, PRODUCER, &key, &item.as_item()), Ok(label));
+    }
+}
+
+#[test]
+fn a_name_that_no_reader_would_take_is_not_saved() {
+    for name in ["", "/etc/passwd", "a/../b", "a//b", "a/", "bell\x07", &"x".repeat(1025)] {
+        let encryptor = Encryptor::new(MESH, PRODUCER, &mut SeededEntropy::new([3; 32]));
+        let refusal = encryptor.finish(&Label::new(name, 0), &mut Vec::new()).err();
+        assert!(matches!(refusal, Some(FormatError::BadName(_))), "{name:?}");
+    }
+}
