@@ -85,11 +85,11 @@ proptest! {
     }
 
     #[test]
-    fn no_altered_or_shortened_object_opens(cipher in cipher(), len in len(), at: Index, bit in 0..8) {
+    fn no_altered_or_shortened_object_opens(cipher in cipher(), len in len(), at: Index, bit in 0..8u8) {
         let object = Object::of(cipher, len);
         let mut altered = object.ciphertext.clone();
         let at = at.index(altered.len());
-        altered[at] ^= 1 << bit;
+        altered[at] ^= 1u8 << bit;
 
         for ciphertext in [&altered, &object.ciphertext[..at], &[&object.ciphertext[..], &[0]].concat()] {
             prop_assert!(decrypt(MESH, PRODUCER, &object.sealed.key, ciphertext).is_err());
