@@ -1,5 +1,5 @@
 //! Measures both kinds of link against the ideal, with plain TCP:
-//! `cargo run --release -p blindmesh-links --example accuracy [stream|packet]`.
+//! `cargo run --release -p blindmesh-links --example accuracy [packet] [--only=CASE]`.
 //!
 //! Each sender dials, sends its bytes and waits for a one-byte answer. Ideally that takes two round
 //! trips, plus the bytes over the rate.
@@ -58,7 +58,9 @@ fn main() -> Result<(), Error> {
     let kind =
         if std::env::args().any(|argument| argument == "packet") { Kind::Packet } else { Kind::Stream };
     println!("{kind:?} links             ideal s  slowest s   ratio     MB/s  link/payload  CPU s");
-    cases().iter().try_for_each(|case| measure(kind, case))
+    let only = std::env::args().find_map(|argument| argument.strip_prefix("--only=").map(String::from));
+    let wanted = |case: &&Case| only.as_ref().is_none_or(|name| case.name == name);
+    cases().iter().filter(wanted).try_for_each(|case| measure(kind, case))
 }
 
 fn measure(kind: Kind, case: &Case) -> Result<(), Error> {
