@@ -10,6 +10,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::error::{Error, during};
 
 const MAX_THREADS: usize = 16;
+const EXPECTED_DESCRIPTORS: u64 = 16_384;
 const NICENESS: i32 = -10;
 
 /// A runtime apart from the caller's, so that nothing the caller does can hold up a link.
@@ -22,6 +23,7 @@ pub(crate) struct Threads {
 impl Threads {
     pub fn start() -> Result<Self, Error> {
         use_all_allowed_files();
+        grow_descriptor_table();
         let ids = Arc::new(Mutex::new(Vec::new()));
         let started = Arc::clone(&ids);
         let runtime = Builder::new_multi_thread()
@@ -70,4 +72,12 @@ fn use_all_allowed_files() {
     let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
     // If this fails, so will the first node that does not fit, with a better message.
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Each time the table doubles, every thread that wants a descriptor stalls for tens of milliseconds.
+/// Better now than while a thousand nodes dial.
+fn grow_descriptor_table() {
+    let allowed = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let highest = allowed.min(EXPECTED_DESCRIPTORS).saturating_sub(1);
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32);
 }
