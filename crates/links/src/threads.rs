@@ -11,6 +11,8 @@ use crate::error::{Error, during};
 
 const MAX_THREADS: usize = 16;
 const EXPECTED_DESCRIPTORS: u64 = 16_384;
+const HEAP_BLOCKS: usize = 256;
+const HEAP_BLOCK_BYTES: usize = 64 << 10;
 const NICENESS: i32 = -10;
 
 /// A runtime apart from the caller's, so that nothing the caller does can hold up a link.
@@ -34,6 +36,7 @@ impl Threads {
                 // A real link does not slow down when its nodes are busy. Only root may ask for this.
                 let _ = rustix::process::setpriority_process(Some(id), NICENESS);
                 started.lock().push(id);
+                grow_heap();
             })
             .enable_all()
             .build()
@@ -80,4 +83,11 @@ fn grow_descriptor_table() {
     let allowed = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let highest = allowed.min(EXPECTED_DESCRIPTORS).saturating_sub(1);
     let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32);
+}
+
+/// The C library grows a thread's heap a page at a time, under a lock that the whole process shares.
+/// When a thousand queues filled at once, that made links half a second late. Growth is kept.
+fn grow_heap() {
+    let blocks: Vec<_> = (0..HEAP_BLOCKS).map(|_| Vec::<u8>::with_capacity(HEAP_BLOCK_BYTES)).collect();
+    std::hint::black_box(blocks);
 }
