@@ -1,0 +1,1 @@
+"""The storm drain on separate machines. See README.md in this folder."""

@@ -1,0 +1,97 @@
+"""The storm drain on separate machines, in steps that you run on each. See README.md in this folder."""
+
+import argparse
+import signal
+import sys
+from pathlib import Path
+
+# Run as a folder, Python puts this package's inside on the path, and not the package.
+sys.path[0] = str(Path(__file__).resolve().parent.parent)
+
+from common.node import CommandFailed
+from hosts import host, judge, prepare, survey, workload
+
+RELEASE = Path(sys.path[0]).parent / "target" / "release"
+
+
+def add_prepare(step):
+    step.add_argument("--workload", required=True, type=Path, help="gives the fleet, backlog and radio links")
+    step.add_argument(
+        "--archive-hosts",
+        required=True,
+        nargs="+",
+        metavar="HOST[@SITE]",
+        help="one archive for each, which must be reachable at HOST",
+    )
+    step.add_argument("--gateway-hosts", required=True, nargs="+", metavar="HOST", help="share the gateways")
+    step.add_argument("--analyst-hosts", nargs="+", metavar="HOST", help="default: the gateways' hosts")
+    step.add_argument("--gateways", type=int, help="default: as in the workload")
+    step.add_argument("--scale", type=float, default=1, help="multiplies the count of objects")
+    step.add_argument("--first-port", type=int, default=7400, help="archive N listens on this plus N")
+    step.add_argument("--binary", type=Path, default=RELEASE / "blindmesh")
+
+
+def add_host(step):
+    step.add_argument("--host", required=True, help="which of the plan's hosts this is")
+    step.add_argument("--data", required=True, type=Path, help="where the nodes keep their folders")
+    step.add_argument("--out", required=True, type=Path, help="where the records and logs go")
+    step.add_argument("--binary", type=Path, default=RELEASE / "blindmesh")
+
+
+def add_running(step):
+    add_host(step)
+    step.add_argument("--shaper", type=Path, default=RELEASE / "blindmesh-shaper")
+
+
+def add_start(step):
+    add_running(step)
+    step.add_argument(
+        "--at", required=True, type=float, help="when the gateways' links come up, in Unix time"
+    )
+
+
+def add_survey(step):
+    add_host(step)
+    step.add_argument("--settle", type=float, default=120, help="seconds to wait for convergence first")
+
+
+def add_judge(step):
+    step.add_argument(
+        "records", nargs="+", type=Path, help="folders that hold the hosts' --out, at any depth"
+    )
+    step.add_argument("--lost", nargs="+", default=[], metavar="HOST", help="hosts that are gone for good")
+    step.add_argument(
+        "--path-rtt",
+        type=workload.seconds,
+        default=0,
+        metavar="TIME",
+        help="the real round trip to the nearest archive, such as 30ms, which the floor then allows",
+    )
+
+
+STEPS = {
+    "prepare": (prepare.prepare, add_prepare),
+    "start": (host.start, add_start),
+    "restart": (host.restart, add_running),
+    "survey": (survey.survey, add_survey),
+    "judge": (judge.judge, add_judge),
+}
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="scripts/hosts", description=__doc__)
+    steps = parser.add_subparsers(required=True)
+    for name, (run, add_arguments) in STEPS.items():
+        step = steps.add_parser(name, help=run.__doc__, description=run.__doc__)
+        step.add_argument("--plan", required=True, type=Path, help="the folder that `prepare` makes")
+        step.set_defaults(run=run)
+        add_arguments(step)
+    arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    try:
+        arguments.run(arguments)
+    except (CommandFailed, OSError) as error:
+        sys.exit(f"error: {error}")
+
+
+main()

@@ -1,0 +1,63 @@
+"""The plan: which node runs on which host. It is the only thing that the hosts share."""
+
+import json
+import sys
+from dataclasses import asdict, dataclass, field
+
+# Reading an object back takes a process, so beyond this many only a sample is read.
+MAX_SAMPLED = 6_000
+# Records keep this many hex digits of an id or a hash, so that they stay small enough to collect.
+KEPT_DIGITS = 16
+
+
+@dataclass
+class Member:
+    name: str
+    role: str
+    host: str
+    id: str = ""
+    port: int = 0
+    rtt_s: float = 0
+    bits_per_s: int = 0
+    backlog: int = 0
+
+
+@dataclass
+class Plan:
+    workload: str
+    members: list[Member]
+    seed: int = 0
+    size: dict = field(default_factory=dict)
+    not_applied: list[str] = field(default_factory=list)
+
+    @classmethod
+    def load(cls, folder):
+        fields = json.loads((folder / "plan.json").read_text())
+        return cls(**dict(fields, members=[Member(**member) for member in fields["members"]]))
+
+    def save(self, folder):
+        (folder / "plan.json").write_text(json.dumps(asdict(self), indent=1))
+
+    def on(self, host):
+        return [member for member in self.members if member.host == host] or sys.exit(
+            f"error: the plan puts no node on {host}"
+        )
+
+    def of(self, role):
+        return [member for member in self.members if member.role == role]
+
+    def objects(self):
+        return sum(member.backlog for member in self.members)
+
+    def sample(self, ids):
+        """Those of `ids` whose bytes are checked. Every host picks the same ones by itself."""
+        one_in = max(1, -(-self.objects() // MAX_SAMPLED))
+        return [object_id for object_id in ids if int(object_id[:8], 16) % one_in == 0]
+
+    def shared_out(self, ids):
+        """The sampled objects that each analyst reads, by its name."""
+        analysts, sample = self.of("analyst"), self.sample(ids)
+        return {
+            analyst.name: [object_id for object_id in sample if int(object_id[8:16], 16) % len(analysts) == n]
+            for n, analyst in enumerate(analysts)
+        }
