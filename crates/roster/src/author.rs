@@ -8,7 +8,7 @@ use blindmesh_seal::{Heads, MachineId, ObjectId, SealingKey, Signer};
 
 use crate::graph::Graph;
 use crate::limits::{MAX_ANALYSTS, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
-use crate::{Deed, Error, Profile, Record, Request, Role, Roster, Seat, Standing, Trust, merge};
+use crate::{Deed, Error, Profile, Record, Request, Roster, Seat, Standing, Trust, merge};
 
 /// Even the longest profiles of gateways or archives fit one record, and analysts are few.
 const MACHINES_PER_ADMISSION: usize = 750;
@@ -80,31 +80,6 @@ impl Roster {
             }
         }
         self.sign_all(signer, admissions(void, admin))
-    }
-
-    /// Rule 5: the analysts that `targets` admitted, in depth, any of which may be the thief's own
-    /// second key. The search stops at the machines in `keep`.
-    pub fn dependants(&self, targets: &[MachineId], keep: &[MachineId]) -> Vec<MachineId> {
-        let view = self.view();
-        let mut suspects: BTreeSet<MachineId> = targets.iter().copied().collect();
-        let mut dependants = Vec::new();
-        loop {
-            let owes_a_suspect = |analyst: MachineId| {
-                view.valid_grants_to(analyst)
-                    .any(|grant| suspects.contains(&view.graph.record(grant.record).author()))
-            };
-            // Analysts that are out are walked too: whom they admitted may still be in.
-            let analysts =
-                self.machines().filter(|machine| machine.role == Role::Analyst).map(|machine| machine.id);
-            let next: Vec<_> = analysts
-                .filter(|id| !suspects.contains(id) && !keep.contains(id) && owes_a_suspect(*id))
-                .collect();
-            if next.is_empty() {
-                return dependants;
-            }
-            suspects.extend(&next);
-            dependants.extend(next.into_iter().filter(|&id| self.member(id).is_some()));
-        }
     }
 
     /// Removes exactly these machines; see [`Self::dependants`]. No generation is usable until the

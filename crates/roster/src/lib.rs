@@ -8,7 +8,7 @@
 //! |---|---|
 //! | 1 to 3: removals hold, unseen admissions are void, restatements | `view.rs` |
 //! | 4: which generations are usable | `generations.rs` |
-//! | 5: whom a removal takes with it | `author.rs` |
+//! | 5: whom a removal takes with it | `theft.rs` |
 //! | 6: which batches are trusted | `trust.rs` |
 //! | 7: what to take from whom, and what to send | `merge.rs` |
 
@@ -26,6 +26,7 @@ mod record;
 mod request;
 mod rights;
 mod roster;
+mod theft;
 mod ticket;
 mod trust;
 mod view;

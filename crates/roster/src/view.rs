@@ -13,14 +13,21 @@ use crate::past::{Index, Past};
 pub(crate) struct View<'a> {
     pub graph: &'a Graph,
     seen: &'a Past,
+    ignored_removals: Past,
     restatements: Vec<Index>,
     authorised_appointments: Past,
 }
 
 impl<'a> View<'a> {
     pub(crate) fn new(graph: &'a Graph, seen: &'a Past) -> Self {
+        Self::ignoring(graph, seen, Past::default())
+    }
+
+    /// The view as it would be had some removals never been signed.
+    pub(crate) fn ignoring(graph: &'a Graph, seen: &'a Past, ignored_removals: Past) -> Self {
         let restatements = graph.restatements.iter().copied().filter(|&index| seen.contains(index)).collect();
-        let mut view = Self { graph, seen, restatements, authorised_appointments: Past::default() };
+        let mut view =
+            Self { graph, seen, ignored_removals, restatements, authorised_appointments: Past::default() };
         // Authority rests only on earlier appointments, so one pass settles chains of any depth.
         for &appointment in &graph.appointments {
             if seen.contains(appointment) && view.is_authorised(appointment) {
@@ -45,6 +52,7 @@ impl<'a> View<'a> {
                 self.graph.saw(restatement, removal) && self.graph.lists(restatement, target)
             };
             self.seen.contains(removal)
+                && !self.ignored_removals.contains(removal)
                 && self.survives(removal, self.graph.record(removal).author())
                 && !self.restatements.iter().any(undoes)
         })

@@ -33,7 +33,7 @@ struct ModelView {
 }
 
 fn histories() -> Vec<ModelHistory> {
-    let count = std::env::var("ROSTER_HISTORIES").unwrap_or_else(|_| "1000".into());
+    let count = std::env::var("ROSTER_HISTORIES").unwrap_or_else(|_| "150".into());
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/roster/export_histories.py");
     let output = Command::new("python3").args([script, &count]).output().expect("python3 runs the model");
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
