@@ -1,0 +1,81 @@
+//! The cursor's file: two copies of one checksummed slot, a sector apart.
+//!
+//! It is overwritten in place, because releasing is what makes room on a full disk. If both copies are
+//! lost, the outbox starts again from its oldest log, which costs some bytes sent twice and no data.
+
+use std::sync::Arc;
+
+use blindmesh_seal::BatchId;
+use bytes::{Buf, BufMut};
+
+use super::{DIR, OutboxCursor};
+use crate::{Disk, Error, File, Result};
+
+const PATH: &str = "outbox/cursor";
+const COPIES_AT: [u64; 2] = [0, 4096];
+/// Position, lost, time, whether there is a `prev`, and `prev`. A CRC follows.
+const SLOT_BYTES: usize = 8 + 8 + 8 + 1 + 32;
+
+/// What must outlive the logs.
+pub struct Checkpoint {
+    pub cursor: OutboxCursor,
+    /// How many objects before the cursor were lost.
+    pub lost: u64,
+    pub time_ns: u64,
+}
+
+pub struct CursorFile(Arc<dyn File>);
+
+impl CursorFile {
+    /// Reads the checkpoint, or failing that writes `fallback`.
+    pub fn open(disk: &dyn Disk, fallback: Checkpoint) -> Result<(Self, Checkpoint)> {
+        let file = match disk.open(PATH).map_err(Error::from) {
+            Err(Error::Missing) => disk.create(PATH)?,
+            file => file?,
+        };
+        let copies =
+            COPIES_AT.iter().filter_map(|&at| Checkpoint::decode(&file.read_at(at, SLOT_BYTES + 4).ok()?));
+        let found = copies.max_by_key(|copy| copy.cursor.position);
+        let mut file = Self(file);
+        match found {
+            // A process that was killed may have left it in the page cache only.
+            Some(_) => file.0.sync()?,
+            None => file.write(&fallback)?,
+        }
+        disk.sync_dir(DIR)?;
+        Ok((file, found.unwrap_or(fallback)))
+    }
+
+    pub fn write(&mut self, checkpoint: &Checkpoint) -> Result<()> {
+        let slot = checkpoint.encode();
+        COPIES_AT.iter().try_for_each(|&at| self.0.write_at(at, &[&slot]))?;
+        self.0.sync().map_err(|_| Error::Failed)
+    }
+}
+
+impl Checkpoint {
+    pub fn starting_at(position: u64) -> Self {
+        Self { cursor: OutboxCursor { position, prev: None }, lost: 0, time_ns: 0 }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut slot = Vec::new();
+        slot.put_u64_le(self.cursor.position);
+        slot.put_u64_le(self.lost);
+        slot.put_u64_le(self.time_ns);
+        slot.put_u8(self.cursor.prev.is_some().into());
+        slot.put_slice(&self.cursor.prev.map_or([0; 32], |prev| *prev.as_bytes()));
+        slot.put_u32_le(crc32fast::hash(&slot));
+        slot
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (mut slot, crc) = bytes.split_at_checked(SLOT_BYTES)?;
+        if crc != crc32fast::hash(slot).to_le_bytes() {
+            return None;
+        }
+        let (position, lost, time_ns) = (slot.get_u64_le(), slot.get_u64_le(), slot.get_u64_le());
+        let prev = (slot.get_u8() == 1).then_some(BatchId::from_bytes(slot.try_into().ok()?));
+        Some(Self { cursor: OutboxCursor { position, prev }, lost, time_ns })
+    }
+}

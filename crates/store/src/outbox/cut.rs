@@ -1,0 +1,139 @@
+//! Cutting a batch from the outbox, at the moment that there is room to send one.
+
+use blindmesh_seal::{
+    BATCH_OVERHEAD_BYTES, Capsule, Draft, LARGE_OBJECT_BYTES, MAX_BATCH_BYTES, MAX_BATCH_OBJECTS,
+};
+use bytes::Bytes;
+
+use super::entry::Entry;
+use super::scan::Scan;
+use super::{Outbox, staged};
+use crate::large::LargeFile;
+use crate::{Error, Result};
+
+/// Enough for an upload, the keeping of what it has replicated, and a listing, all at once.
+const MAX_BOOKMARKS: usize = 4;
+
+/// A batch that is ready to be signed, and all that travels with it.
+pub struct Cut {
+    /// The objects, with their access records.
+    pub draft: Draft,
+    /// What opens those.
+    pub capsule: Capsule,
+    /// Their ciphertexts.
+    pub bodies: CutBodies,
+}
+
+/// The ciphertexts of a [`Cut`].
+#[derive(Clone)]
+pub enum CutBodies {
+    /// One after another.
+    Small(Bytes),
+    /// If a read of this finds damage, call [`Outbox::mark_lost`].
+    Large(LargeFile),
+}
+
+impl Outbox {
+    /// The longest legal batch that starts at the first intact position from `from` on, and takes at most
+    /// `max_bytes` with its bodies. It has at least one object, however big.
+    pub fn cut(&self, from: u64, max_bytes: usize) -> Result<Option<Cut>> {
+        let (from, end) = (from.max(self.cursor().position), self.end());
+        if from >= end {
+            return Ok(None);
+        }
+        let mut scan = self.take_bookmark(from).unwrap_or_else(|| Scan::from(from));
+        let cut = self.next_cut(&mut scan, max_bytes)?;
+        self.view.lock().lose(from..cut.as_ref().map_or(end, |cut| cut.draft.first));
+        self.leave_bookmark(scan);
+        Ok(cut)
+    }
+
+    fn next_cut(&self, scan: &mut Scan, max_bytes: usize) -> Result<Option<Cut>> {
+        while let Some((first, capsule)) = scan.next_if(self, |_, _| true)? {
+            if !first.is_large() {
+                return self.cut_small(scan, first, capsule, max_bytes).map(Some);
+            }
+            if let Some(file) = self.open_large(&first)? {
+                let draft = Cutting::new(first, &capsule).draft;
+                return Ok(Some(Cut { draft, capsule, bodies: CutBodies::Large(file) }));
+            }
+        }
+        Ok(None)
+    }
+
+    fn cut_small(&self, scan: &mut Scan, first: Entry, capsule: Capsule, max_bytes: usize) -> Result<Cut> {
+        let mut cutting = Cutting::new(first, &capsule);
+        while let Some((entry, _)) =
+            scan.next_if(self, |entry, capsule| cutting.takes(entry, capsule, max_bytes))?
+        {
+            cutting.push(entry);
+        }
+        Ok(Cut { draft: cutting.draft, capsule, bodies: CutBodies::Small(cutting.bodies.into()) })
+    }
+
+    fn open_large(&self, entry: &Entry) -> Result<Option<LargeFile>> {
+        if self.view.lock().is_lost(entry.position) {
+            return Ok(None);
+        }
+        match LargeFile::open(
+            &*self.disk,
+            &staged::large_path(entry.position),
+            entry.item.id,
+            entry.item.size,
+        ) {
+            Err(Error::Missing | Error::Damaged) => Ok(None),
+            file => file.map(Some),
+        }
+    }
+
+    fn take_bookmark(&self, position: u64) -> Option<Scan> {
+        let mut bookmarks = self.bookmarks.lock();
+        let index = bookmarks.iter().position(|scan| scan.position() == position)?;
+        Some(bookmarks.remove(index))
+    }
+
+    fn leave_bookmark(&self, scan: Scan) {
+        let mut bookmarks = self.bookmarks.lock();
+        bookmarks.insert(0, scan);
+        bookmarks.truncate(MAX_BOOKMARKS);
+    }
+}
+
+/// A batch that may still grow.
+struct Cutting {
+    draft: Draft,
+    bodies: Vec<u8>,
+    batch_bytes: usize,
+}
+
+impl Cutting {
+    fn new(first: Entry, capsule: &Capsule) -> Self {
+        let (items, records, bodies) = Default::default();
+        let draft =
+            Draft { first: first.position, capsule: capsule.id(), first_link: first.link, items, records };
+        let mut cutting = Self { draft, bodies, batch_bytes: BATCH_OVERHEAD_BYTES };
+        cutting.push(first);
+        cutting
+    }
+
+    fn takes(&self, entry: &Entry, capsule: &Capsule, max_bytes: usize) -> bool {
+        let count = self.draft.items.len();
+        let follows = entry.position == self.draft.first + count as u64
+            && entry.link == self.draft.first_link + count as u32
+            && capsule.id() == self.draft.capsule;
+        let body_bytes = self.bodies.len() as u64 + entry.item.size;
+        let batch_bytes = self.batch_bytes + entry.item.batch_bytes();
+        follows
+            && count < MAX_BATCH_OBJECTS
+            && body_bytes <= LARGE_OBJECT_BYTES
+            && batch_bytes <= MAX_BATCH_BYTES
+            && body_bytes as usize + batch_bytes <= max_bytes
+    }
+
+    fn push(&mut self, entry: Entry) {
+        self.batch_bytes += entry.item.batch_bytes();
+        self.bodies.extend_from_slice(&entry.body);
+        self.draft.items.push(entry.item);
+        self.draft.records.push(entry.record);
+    }
+}

@@ -1,0 +1,123 @@
+//! The records of an outbox's log. Numbers are little-endian.
+//!
+//! ```text
+//! capsule  its bytes; written twice in a row, since thousands of objects depend on it
+//! object   position (8) | capsule's offset (8) and length (4) | link (4) | id (32) | size (8)
+//!          | access record (32) | label's length (2) | label | body, unless it is large
+//! commit   the position after a group of objects (8) | the latest label's time (8)
+//! ```
+//!
+//! The commit record is how a restart tells a last object that rotted from one that was never written.
+
+use blindmesh_seal::{
+    AccessRecord, LARGE_OBJECT_BYTES, MAX_LINKS, MAX_SEALED_LABEL_BYTES, ObjectId, OwnedItem, plaintext_len,
+};
+use bytes::{Buf, BufMut, Bytes};
+
+use super::{Saved, SavedBody};
+use crate::log::Record;
+use crate::{Error, Result};
+
+pub const CAPSULE: u8 = 1;
+pub const OBJECT: u8 = 2;
+pub const COMMIT: u8 = 3;
+
+const OBJECT_FIELDS_BYTES: usize = 8 + 8 + 4 + 4 + 32 + 8 + AccessRecord::BYTES + 2;
+
+/// Where in its log the first copy of a capsule is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CapsulePlace {
+    pub offset: u64,
+    pub len: u32,
+}
+
+/// An object, as read back.
+pub struct Entry {
+    pub position: u64,
+    pub capsule: CapsulePlace,
+    pub link: u32,
+    pub record: AccessRecord,
+    pub item: OwnedItem,
+    /// Empty if the object is large.
+    pub body: Bytes,
+}
+
+/// The end of a group of objects.
+#[derive(Default)]
+pub struct Commit {
+    pub end: u64,
+    pub time_ns: u64,
+}
+
+/// Refuses what no batch could carry, since it would block all that is saved after it.
+pub fn check(Saved { item, link, body, .. }: &Saved) -> Result<()> {
+    let body_fits = match body {
+        SavedBody::Small(bytes) => item.size == bytes.len() as u64 && item.size <= LARGE_OBJECT_BYTES,
+        SavedBody::Large(file) => {
+            (item.id, item.size) == (file.id, file.size) && item.size > LARGE_OBJECT_BYTES
+        }
+    };
+    if !body_fits || plaintext_len(item.size).is_none() {
+        return Err(Error::Invalid("the body is not that of its item"));
+    }
+    if item.label.len() > MAX_SEALED_LABEL_BYTES || *link >= MAX_LINKS {
+        return Err(Error::Invalid("no batch can carry this object"));
+    }
+    Ok(())
+}
+
+pub fn encode(position: u64, capsule: CapsulePlace, Saved { item, link, record, body }: &Saved) -> Vec<u8> {
+    let mut out = Vec::with_capacity(OBJECT_FIELDS_BYTES + item.label.len() + body.inline().len());
+    out.put_u64_le(position);
+    out.put_u64_le(capsule.offset);
+    out.put_u32_le(capsule.len);
+    out.put_u32_le(*link);
+    out.put_slice(item.id.as_bytes());
+    out.put_u64_le(item.size);
+    out.put_slice(record.as_bytes());
+    out.put_u16_le(item.label.len() as u16);
+    out.put_slice(&item.label);
+    out.put_slice(body.inline());
+    out
+}
+
+/// The position of the object in a record, if there is one, without decoding the rest.
+pub fn position(record: &Record) -> Option<u64> {
+    (&record.payload[..]).try_get_u64_le().ok().filter(|_| record.kind == OBJECT)
+}
+
+impl Entry {
+    pub fn decode(mut payload: Bytes) -> Option<Self> {
+        let mut fields = payload.get(..OBJECT_FIELDS_BYTES)?;
+        let position = fields.get_u64_le();
+        let capsule = CapsulePlace { offset: fields.get_u64_le(), len: fields.get_u32_le() };
+        let link = fields.get_u32_le();
+        let (id, size) = (ObjectId::from_bytes(array(&mut fields)), fields.get_u64_le());
+        let record = AccessRecord::from_bytes(array(&mut fields));
+        let body_at = OBJECT_FIELDS_BYTES + usize::from(fields.get_u16_le());
+        let label = payload.get(OBJECT_FIELDS_BYTES..body_at)?.to_vec();
+        payload.advance(body_at);
+        Some(Self { position, capsule, link, record, item: OwnedItem { id, size, label }, body: payload })
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.item.size > LARGE_OBJECT_BYTES
+    }
+}
+
+impl Commit {
+    pub fn encode(&self) -> Vec<u8> {
+        [self.end.to_le_bytes(), self.time_ns.to_le_bytes()].concat()
+    }
+
+    pub fn decode(record: &Record) -> Option<Self> {
+        let mut fields = Some(&record.payload[..]).filter(|_| record.kind == COMMIT)?;
+        Some(Self { end: fields.try_get_u64_le().ok()?, time_ns: fields.try_get_u64_le().ok()? })
+    }
+}
+
+fn array(fields: &mut &[u8]) -> [u8; 32] {
+    let mut array = [0; 32];
+    fields.copy_to_slice(&mut array);
+    array
+}

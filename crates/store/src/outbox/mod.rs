@@ -1,0 +1,215 @@
+//! What this machine has saved, and has not yet seen replicated.
+//!
+//! ```text
+//! outbox/cursor            the first position that is not yet released
+//! outbox/NUMBER-MARKER     a log of objects, named for its first position
+//! outbox/large-POSITION    the body of a large object
+//! outbox/staged-NONCE      one that is still being written
+//! ```
+//!
+//! An object gets its position when it is saved, and becomes readable only once it is durable. So a
+//! crash can never make the outbox give another object a position that a peer has heard of.
+
+mod cursor;
+mod cut;
+mod entry;
+mod scan;
+mod staged;
+mod tail;
+#[cfg(test)]
+mod tests;
+mod view;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use blindmesh_seal::{AccessRecord, BatchId, Capsule, Entropy, MeshId, OwnedItem};
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use cursor::{Checkpoint, CursorFile};
+pub use cut::{Cut, CutBodies};
+use scan::Scan;
+pub use staged::{StagedFile, StagedWriter};
+use tail::Tail;
+use view::View;
+
+use crate::log::LogName;
+use crate::{Disk, Result};
+
+const DIR: &str = "outbox";
+/// A new outbox starts anywhere below this, so that a wiped machine does not collide with its past.
+const START_BITS: u32 = 48;
+
+/// The outbox. It can be shared between threads, and no reader ever waits for an fsync.
+pub struct Outbox {
+    disk: Arc<dyn Disk>,
+    mesh: MeshId,
+    // Locks are taken in this order. Only the first two are held across an fsync.
+    cursor_file: Mutex<CursorFile>,
+    tail: Mutex<Tail>,
+    view: Mutex<View>,
+    /// Where recent cuts ended, so that the next need not search.
+    bookmarks: Mutex<Vec<Scan>>,
+    latest_time_ns: AtomicU64,
+}
+
+/// How far publishing has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutboxCursor {
+    /// The first position that is not released.
+    pub position: u64,
+    /// The batch that ends there.
+    pub prev: Option<BatchId>,
+}
+
+/// An object to save.
+pub struct Saved {
+    /// What its batch will say of it.
+    pub item: OwnedItem,
+    /// The link of the chain that wrapped its key.
+    pub link: u32,
+    /// Its wrapped key.
+    pub record: AccessRecord,
+    /// Its ciphertext.
+    pub body: SavedBody,
+}
+
+/// The ciphertext of an object to save.
+pub enum SavedBody {
+    /// At most [`blindmesh_seal::LARGE_OBJECT_BYTES`].
+    Small(Bytes),
+    /// Anything larger, from [`Outbox::large_writer`].
+    Large(StagedFile),
+}
+
+impl SavedBody {
+    /// What of it is in memory.
+    pub fn inline(&self) -> &[u8] {
+        match self {
+            Self::Small(bytes) => bytes,
+            Self::Large(_) => &[],
+        }
+    }
+}
+
+impl Outbox {
+    /// Opens the outbox on `disk`, or makes one. It reads only the newest log.
+    pub fn open(disk: Arc<dyn Disk>, mesh: MeshId, entropy: &mut dyn Entropy) -> Result<Self> {
+        disk.create_dir(DIR)?;
+        let logs = LogName::list(&*disk, DIR)?;
+        let start = logs.first().map_or_else(|| random_start(entropy), |log| log.number);
+        let (cursor_file, checkpoint) = CursorFile::open(&*disk, Checkpoint::starting_at(start))?;
+        let (tail, recovered) = Tail::recover(&*disk, logs.last().copied())?;
+        let view = View::load(&*disk, &logs, &checkpoint, recovered.end)?;
+        let outbox = Self {
+            disk,
+            mesh,
+            cursor_file: Mutex::new(cursor_file),
+            tail: Mutex::new(tail),
+            view: Mutex::new(view),
+            bookmarks: Mutex::default(),
+            latest_time_ns: checkpoint.time_ns.max(recovered.time_ns).into(),
+        };
+        outbox.remove_unsaved()?;
+        outbox.remove_released()?;
+        Ok(outbox)
+    }
+
+    /// Saves objects whose keys the chain of `capsule` wrapped, and returns once they are durable.
+    pub fn save(&self, capsule: &Capsule, objects: &[Saved]) -> Result<()> {
+        objects.iter().try_for_each(entry::check)?;
+        if objects.is_empty() {
+            return Ok(());
+        }
+        let mut tail = self.tail.lock();
+        let first = self.end();
+        let written = tail.write(&*self.disk, capsule, first, objects, self.latest_time_ns())?;
+        self.view.lock().extend(written, objects);
+        Ok(())
+    }
+
+    /// Forgets, durably, everything before `cursor`. A cursor that is not ahead of the last is ignored.
+    pub fn release(&self, cursor: OutboxCursor) -> Result<()> {
+        let mut cursor_file = self.cursor_file.lock();
+        let Some(lost) = self.view.lock().lost_once_released(cursor.position)? else { return Ok(()) };
+        cursor_file.write(&Checkpoint { cursor, lost, time_ns: self.latest_time_ns() })?;
+        self.view.lock().release(cursor);
+        self.remove_released()
+    }
+
+    /// How far it has been released.
+    pub fn cursor(&self) -> OutboxCursor {
+        self.view.lock().cursor
+    }
+
+    /// The position that the next object will get.
+    pub fn end(&self) -> u64 {
+        self.view.lock().end
+    }
+
+    /// How many objects are neither released nor known to be lost.
+    pub fn pending(&self) -> u64 {
+        self.view.lock().pending()
+    }
+
+    /// How many objects have rotted here before they were replicated.
+    pub fn lost(&self) -> u64 {
+        self.view.lock().lost()
+    }
+
+    /// Says that a large body has turned out to be damaged, so that later cuts step over it.
+    pub fn mark_lost(&self, position: u64) {
+        self.view.lock().lose(position..position.saturating_add(1));
+    }
+
+    /// Has the next save remember a label's time, so that a clock set back by a restart is noticed.
+    pub fn note_time_ns(&self, time_ns: u64) {
+        self.latest_time_ns.fetch_max(time_ns, Relaxed);
+    }
+
+    /// The latest time that was noted, before any restart too.
+    pub fn latest_time_ns(&self) -> u64 {
+        self.latest_time_ns.load(Relaxed)
+    }
+
+    /// Begins the file of a large object.
+    pub fn large_writer(&self) -> Result<StagedWriter> {
+        StagedWriter::create(self.disk.clone())
+    }
+
+    /// Removes the bodies that a crash left with no record.
+    fn remove_unsaved(&self) -> Result<()> {
+        let end = self.end();
+        for name in self.disk.list(DIR)? {
+            if staged::is_staged(&name) || staged::large_position(&name).is_some_and(|at| at >= end) {
+                self.disk.remove(&format!("{DIR}/{name}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A crash may bring these files back, but the cursor is durable, so `open` removes them again.
+    fn remove_released(&self) -> Result<()> {
+        let mut paths = self.view.lock().take_released();
+        if self.view.lock().is_drained() {
+            let mut tail = self.tail.lock();
+            // Asked again, now that no save can be under way.
+            if let Some(last) = self.view.lock().take_last_if_drained() {
+                tail.close();
+                paths.push(last.path(DIR));
+            }
+        }
+        let cursor = self.cursor().position;
+        self.bookmarks
+            .lock()
+            .retain(|scan| scan.position() > cursor || (scan.position() == cursor && paths.is_empty()));
+        paths.iter().try_for_each(|path| Ok(self.disk.remove(path)?))
+    }
+}
+
+fn random_start(entropy: &mut dyn Entropy) -> u64 {
+    let mut bytes = [0; 8];
+    entropy.fill(&mut bytes);
+    u64::from_le_bytes(bytes) >> (u64::BITS - START_BITS)
+}

@@ -1,0 +1,74 @@
+//! The file of a large object, from its first byte until it has a position.
+
+use std::sync::Arc;
+
+use blindmesh_seal::ObjectId;
+
+use super::DIR;
+use crate::large::LargeWriter;
+use crate::{Disk, Result};
+
+const STAGED: &str = "staged-";
+const LARGE: &str = "large-";
+
+/// Takes a large object's ciphertext.
+pub struct StagedWriter {
+    writer: LargeWriter,
+    name: Temporary,
+}
+
+/// A large object's ciphertext, whole and durable. It is kept only if it is saved.
+pub struct StagedFile {
+    pub(super) id: ObjectId,
+    pub(super) size: u64,
+    name: Temporary,
+}
+
+/// A name that is removed on drop.
+struct Temporary {
+    disk: Arc<dyn Disk>,
+    path: String,
+}
+
+impl StagedWriter {
+    pub(super) fn create(disk: Arc<dyn Disk>) -> Result<Self> {
+        let name = Temporary { path: format!("{DIR}/{STAGED}{:016x}", disk.nonce()?), disk };
+        Ok(Self { writer: LargeWriter::create(&*name.disk, &name.path)?, name })
+    }
+
+    /// Adds to the ciphertext.
+    pub fn append(&mut self, ciphertext: &[u8]) -> Result<()> {
+        self.writer.append(ciphertext)
+    }
+
+    /// Hashes what reached the file, and syncs it. That takes about a second a gigabyte.
+    pub fn finish(self) -> Result<StagedFile> {
+        let file = self.writer.finish()?;
+        Ok(StagedFile { id: file.id(), size: file.size(), name: self.name })
+    }
+}
+
+impl StagedFile {
+    pub(super) fn link_at(&self, position: u64) -> Result<()> {
+        Ok(self.name.disk.link(&self.name.path, &large_path(position))?)
+    }
+}
+
+impl Drop for Temporary {
+    fn drop(&mut self) {
+        // If this fails, the next start removes it.
+        self.disk.remove(&self.path).ok();
+    }
+}
+
+pub fn large_path(position: u64) -> String {
+    format!("{DIR}/{LARGE}{position:016x}")
+}
+
+pub fn large_position(name: &str) -> Option<u64> {
+    u64::from_str_radix(name.strip_prefix(LARGE)?, 16).ok()
+}
+
+pub fn is_staged(name: &str) -> bool {
+    name.starts_with(STAGED)
+}

@@ -1,0 +1,127 @@
+//! What of the outbox is durable, and so readable. It has an entry for each file, not for each object.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use rangemap::RangeSet;
+
+use super::cursor::Checkpoint;
+use super::tail::Written;
+use super::{DIR, OutboxCursor, Saved, SavedBody, staged};
+use crate::log::LogName;
+use crate::{Disk, Error, Result};
+
+pub struct View {
+    pub cursor: OutboxCursor,
+    pub end: u64,
+    /// Each log's durable length.
+    logs: BTreeMap<LogName, u64>,
+    large: BTreeSet<u64>,
+    /// Unreleased positions that were found damaged.
+    lost: RangeSet<u64>,
+    lost_before_cursor: u64,
+}
+
+impl View {
+    pub fn load(
+        disk: &dyn Disk,
+        logs: &[LogName],
+        checkpoint: &Checkpoint,
+        written_end: u64,
+    ) -> Result<Self> {
+        let end = written_end.max(checkpoint.cursor.position);
+        let logs = logs.iter().map(|&name| Ok((name, disk.open(&name.path(DIR))?.size()?)));
+        let names = disk.list(DIR)?;
+        Ok(Self {
+            cursor: checkpoint.cursor,
+            end,
+            logs: logs.collect::<Result<_>>()?,
+            large: names
+                .iter()
+                .filter_map(|name| staged::large_position(name))
+                .filter(|&at| at < end)
+                .collect(),
+            lost: RangeSet::new(),
+            lost_before_cursor: checkpoint.lost,
+        })
+    }
+
+    pub fn extend(&mut self, written: Written, objects: &[Saved]) {
+        self.logs.insert(written.log, written.len);
+        let large =
+            (self.end..).zip(objects).filter(|(_, object)| matches!(object.body, SavedBody::Large(_)));
+        self.large.extend(large.map(|(position, _)| position));
+        self.end += objects.len() as u64;
+    }
+
+    /// The log in which a search for `position` begins, and its length.
+    pub fn log_for(&self, position: u64) -> Option<(LogName, u64)> {
+        let at_or_before = self.logs.range(..=LogName { number: position, marker: u64::MAX }).next_back();
+        at_or_before.or(self.logs.first_key_value()).map(|(&name, &len)| (name, len))
+    }
+
+    /// The first log with bytes beyond `offset` of `log`, and its length.
+    pub fn log_beyond(&self, log: LogName, offset: u64) -> Option<(LogName, u64)> {
+        let logs = self.logs.range(LogName { number: log.number, marker: 0 }..);
+        logs.map(|(&name, &len)| (name, len)).find(|&(name, len)| name != log || len > offset)
+    }
+
+    pub fn pending(&self) -> u64 {
+        self.end - self.cursor.position - self.lost_within(self.cursor.position..self.end)
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.cursor.position == self.end
+    }
+
+    pub fn lost(&self) -> u64 {
+        self.lost_before_cursor + self.lost_within(self.cursor.position..self.end)
+    }
+
+    pub fn is_lost(&self, position: u64) -> bool {
+        self.lost.contains(&position)
+    }
+
+    pub fn lose(&mut self, positions: Range<u64>) {
+        let unreleased = positions.start.max(self.cursor.position)..positions.end.min(self.end);
+        if !unreleased.is_empty() {
+            self.lost.insert(unreleased);
+        }
+    }
+
+    /// How many objects before `position` were lost, or `None` if that is released already.
+    pub fn lost_once_released(&self, position: u64) -> Result<Option<u64>> {
+        if position > self.end {
+            return Err(Error::Invalid("cannot release what was never saved"));
+        }
+        let released = self.cursor.position..position;
+        Ok((!released.is_empty()).then(|| self.lost_before_cursor + self.lost_within(released)))
+    }
+
+    pub fn release(&mut self, cursor: OutboxCursor) {
+        let released = self.cursor.position..cursor.position;
+        self.lost_before_cursor += self.lost_within(released.clone());
+        self.lost.remove(released);
+        self.cursor = cursor;
+    }
+
+    /// Forgets the files that are wholly released, but for the newest log, and returns their paths.
+    pub fn take_released(&mut self) -> Vec<String> {
+        let released = self.large.extract_if(..self.cursor.position, |_| true);
+        let mut paths: Vec<_> = released.map(staged::large_path).collect();
+        while self.logs.keys().nth(1).is_some_and(|second| second.number <= self.cursor.position) {
+            paths.extend(self.logs.pop_first().map(|(name, _)| name.path(DIR)));
+        }
+        paths
+    }
+
+    pub fn take_last_if_drained(&mut self) -> Option<LogName> {
+        self.is_drained().then(|| self.logs.pop_last())?.map(|(name, _)| name)
+    }
+
+    fn lost_within(&self, positions: Range<u64>) -> u64 {
+        let overlap =
+            |lost: &Range<u64>| lost.end.min(positions.end).saturating_sub(lost.start.max(positions.start));
+        self.lost.iter().map(overlap).sum()
+    }
+}
