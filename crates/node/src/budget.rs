@@ -1,0 +1,139 @@
+//! What a metered link has cost this month, and what happens once that is too much.
+//!
+//! The count is of TCP payload, both ways. A carrier also counts packet headers, which add about 5%.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::folder::replace_file;
+use crate::{Folder, Node};
+
+/// The count is saved this often, and the calendar looked at.
+const SAVE_EVERY: Duration = Duration::from_secs(60);
+/// It is also saved this many times in the course of a budget, so a crash forgets 1% of it at most.
+const SAVES_PER_BUDGET: u64 = 100;
+
+/// What the link has cost in a calendar month (UTC).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spending {
+    /// Such as `2027-01`.
+    pub month: String,
+    /// Bytes, both ways.
+    pub spent: u64,
+    /// The most that may be spent on anything but roster news.
+    pub budget: Option<u64>,
+}
+
+impl Spending {
+    /// Whether only roster news is now exchanged.
+    pub fn is_exhausted(&self) -> bool {
+        self.budget.is_some_and(|budget| self.spent >= budget)
+    }
+
+    /// Only a later month starts afresh: a board that boots into 1970 has not been given a new budget.
+    fn add(&mut self, month: String, bytes: u64) {
+        if month > self.month {
+            (self.month, self.spent) = (month, 0);
+        }
+        self.spent = self.spent.saturating_add(bytes);
+    }
+}
+
+pub(crate) struct Budget {
+    path: PathBuf,
+    account: Mutex<Account>,
+    /// What the file says. Held while that is written.
+    saved: Mutex<Spending>,
+}
+
+struct Account {
+    spending: Spending,
+    /// The meter's total when it was last read.
+    counted_bytes: u64,
+}
+
+impl Budget {
+    pub fn load(folder: &Folder) -> Self {
+        let path = folder.data_dir().join("spending.json");
+        let saved = std::fs::read(&path).ok().and_then(|json| serde_json::from_slice(&json).ok());
+        let spending: Spending = saved.unwrap_or_default();
+        let account = Mutex::new(Account { spending: spending.clone(), counted_bytes: 0 });
+        Self { path, account, saved: Mutex::new(spending) }
+    }
+}
+
+impl Node {
+    /// What the link has cost this month, across restarts.
+    pub fn spending(&self) -> Spending {
+        let mut account = self.0.budget.account.lock();
+        let total = self.0.network.get().map_or(0, |network| network.meter.total());
+        let new_bytes = total - std::mem::replace(&mut account.counted_bytes, total);
+        account.spending.add(month_of(SystemTime::now()), new_bytes);
+        account.spending.clone()
+    }
+
+    pub(crate) fn set_budget(&self, monthly_bytes: Option<u64>) {
+        self.0.budget.account.lock().spending.budget = monthly_bytes;
+        self.enforce_budget();
+    }
+
+    /// Wakes when there is enough new spending to save, or to end the budget.
+    pub(crate) async fn keep_budget(self) {
+        let meter = &self.network().await.meter;
+        loop {
+            let total = meter.total();
+            let step = match self.enforce_budget() {
+                Spending { spent, budget: Some(budget), .. } if spent < budget => {
+                    (budget - spent).min(budget.div_ceil(SAVES_PER_BUDGET))
+                }
+                _ => u64::MAX,
+            };
+            let node = self.clone();
+            self.spawn_blocking(move || node.save_spending());
+            tokio::time::timeout(SAVE_EVERY, meter.reaches(total.saturating_add(step))).await.ok();
+        }
+    }
+
+    pub(crate) fn save_spending(&self) {
+        let mut saved = self.0.budget.saved.lock();
+        let spending = self.spending();
+        if (spending.spent, spending.budget) == (saved.spent, saved.budget) {
+            return;
+        }
+        let json = serde_json::to_vec(&spending).map_err(std::io::Error::from);
+        match json.and_then(|json| replace_file(&self.0.budget.path, &json)) {
+            Ok(()) => *saved = spending,
+            Err(error) => tracing::warn!(%error, "could not save what the link has cost"),
+        }
+    }
+
+    fn enforce_budget(&self) -> Spending {
+        let spending = self.spending();
+        self.with_engine(|engine, now| engine.set_frugal(now, spending.is_exhausted()));
+        spending
+    }
+}
+
+fn month_of(time: SystemTime) -> String {
+    let date = humantime::format_rfc3339_seconds(time.max(SystemTime::UNIX_EPOCH));
+    date.to_string().chars().take("2027-01".len()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_budget_returns_with_the_next_month_and_not_with_a_clock_set_back() {
+        let month = |date| month_of(humantime::parse_rfc3339(date).unwrap());
+        let mut spending = Spending { budget: Some(10), ..Spending::default() };
+        spending.add(month("2027-12-31T23:59:59Z"), 10);
+        spending.add(month("1970-01-01T00:00:00Z"), 0);
+        assert!(spending.is_exhausted());
+        spending.add(month("2028-01-01T00:00:00Z"), 1);
+        assert_eq!(spending, Spending { month: "2028-01".into(), spent: 1, budget: Some(10) });
+    }
+}

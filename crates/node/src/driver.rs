@@ -1,0 +1,196 @@
+//! Running the engine: one lock around it, and hands for the actions that it asks for.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use blindmesh_seal::MachineId;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep};
+
+use crate::net::{self, Bell};
+use crate::sync::{self, Action, ConnId, DialId, Engine, Job, Now, Query, QueryId, Reply};
+use crate::threads::blocking;
+use crate::{Event, Node};
+
+/// The engine and its clock.
+pub(crate) struct Driver {
+    state: Mutex<State>,
+    /// The moment from which the engine counts time.
+    epoch: Instant,
+    /// Rung when the engine wants a tick sooner than the timer had planned.
+    sooner: Notify,
+    long_jobs: Semaphore,
+}
+
+struct State {
+    engine: Engine,
+    connections: HashMap<ConnId, Arc<Bell>>,
+    dials: HashMap<DialId, AbortHandle>,
+    queries: HashMap<QueryId, oneshot::Sender<Option<Reply>>>,
+    timer_set_for: Now,
+}
+
+impl Driver {
+    /// `engine` must have been made at `Now::ZERO`.
+    pub fn new(engine: Engine, long_jobs: usize) -> Self {
+        let (connections, dials, queries) = Default::default();
+        let state = Mutex::new(State { engine, connections, dials, queries, timer_set_for: Now::ZERO });
+        Self { state, epoch: Instant::now(), sooner: Notify::new(), long_jobs: Semaphore::new(long_jobs) }
+    }
+}
+
+impl Node {
+    /// Calls the engine, and then does whatever it asks. Every connection waits meanwhile, so be brief.
+    pub(crate) fn with_engine<R>(&self, call: impl FnOnce(&mut Engine, Now) -> R) -> R {
+        self.drive(|state, now| call(&mut state.engine, now))
+    }
+
+    /// Asks a connected archive. `None` means that the connection was lost, or that it did not answer.
+    #[allow(dead_code, reason = "for the reader")]
+    pub(crate) async fn ask(&self, archive: MachineId, query: Query) -> Option<Reply> {
+        let (sender, reply) = oneshot::channel();
+        self.drive(|state, now| state.queries.insert(state.engine.ask(now, archive, query), sender));
+        self.until_stopped(reply).await.ok()?.ok()?
+    }
+
+    /// `None` if the dial has been cancelled meanwhile.
+    pub(crate) fn connection_opened(
+        &self,
+        peer: MachineId,
+        dial: Option<DialId>,
+        bell: Arc<Bell>,
+    ) -> Option<ConnId> {
+        self.drive(|state, now| {
+            if let Some(dial) = dial {
+                state.dials.remove(&dial)?;
+            }
+            let id = state.engine.opened(now, peer, dial);
+            state.connections.insert(id, bell);
+            Some(id)
+        })
+    }
+
+    pub(crate) fn connection_closed(&self, id: ConnId) {
+        self.drive(|state, now| {
+            state.connections.remove(&id);
+            state.engine.closed(now, id);
+        });
+    }
+
+    pub(crate) fn dial_failed(&self, dial: DialId) {
+        self.drive(|state, now| state.dials.remove(&dial).map(|_| state.engine.dial_failed(now, dial)));
+    }
+
+    /// Gives the engine its ticks, and news of saves, and sleeps in between.
+    pub(crate) async fn keep_time(self) {
+        loop {
+            let pause = self.drive(|state, now| {
+                if now >= state.engine.next_tick() {
+                    state.engine.tick(now);
+                }
+                state.timer_set_for = state.engine.next_tick();
+                state.timer_set_for.saturating_sub(now)
+            });
+            tokio::select! {
+                () = sleep(pause) => {}
+                () = self.0.driver.sooner.notified() => {}
+                () = self.grew_outbox() => self.with_engine(Engine::saved),
+            }
+        }
+    }
+
+    /// Waits for leave to keep a thread for long. Hold it until the work is done.
+    pub(crate) async fn long_turn(&self) -> Option<SemaphorePermit<'_>> {
+        self.0.driver.long_jobs.acquire().await.ok()
+    }
+
+    fn drive<R>(&self, call: impl FnOnce(&mut State, Now) -> R) -> R {
+        let driver = &self.0.driver;
+        let mut state = driver.state.lock();
+        let fuse = AbortOnPanic;
+        // Read under the lock, so that the engine never sees time go back.
+        let now = driver.epoch.elapsed();
+        let result = call(&mut state, now);
+        while let Some(action) = state.engine.poll(now) {
+            self.carry_out(&mut state, action);
+        }
+        if state.engine.next_tick() < state.timer_set_for {
+            state.timer_set_for = Now::ZERO;
+            driver.sooner.notify_one();
+        }
+        std::mem::forget(fuse);
+        result
+    }
+
+    fn carry_out(&self, state: &mut State, action: Action) {
+        match action {
+            Action::Dial { dial, peer, address } => {
+                state.dials.insert(dial, self.spawn(net::dial(self.clone(), dial, peer, address)));
+            }
+            Action::CancelDial(dial) => drop(state.dials.remove(&dial).inspect(AbortHandle::abort)),
+            Action::Wake(conn) => state.connections.get(&conn).into_iter().for_each(|bell| bell.wake()),
+            Action::Close { conn, flush } => {
+                state.connections.get(&conn).into_iter().for_each(|bell| bell.close(flush));
+            }
+            Action::Run(job) => self.run_job(job),
+            Action::Event(event) => self.observe(&state.engine, event),
+            Action::Reply { query, reply } => {
+                state.queries.remove(&query).map(|asker| asker.send(reply));
+            }
+        }
+    }
+
+    /// Long jobs queue for a few threads of their own, so that a commit never waits behind one.
+    fn run_job(&self, job: Job) {
+        let is_long = job.is_long();
+        let node = self.clone();
+        let run = move || {
+            let fuse = AbortOnPanic;
+            let done = job.run();
+            std::mem::forget(fuse);
+            node.with_engine(|engine, now| engine.finished(now, done));
+        };
+        if !is_long {
+            return self.spawn_blocking(run);
+        }
+        let node = self.clone();
+        self.spawn(async move {
+            let _turn = node.long_turn().await;
+            blocking(run).await;
+        });
+    }
+
+    fn observe(&self, engine: &Engine, event: sync::Event) {
+        match event {
+            sync::Event::Replicated { ids, holders, .. } => {
+                let holders = holders.into_iter().map(|holder| self.name_of(holder)).collect();
+                self.tell(Event::Replicated { ids, holders });
+            }
+            sync::Event::Stored => self.announce_change(),
+            sync::Event::RosterChanged => self.roster_changed(engine.roster()),
+            sync::Event::Connected(peer) => {
+                self.announce_change();
+                self.tell(Event::Connected { peer: self.name_of(peer) });
+            }
+            sync::Event::Disconnected(peer) => self.tell(Event::Disconnected { peer: self.name_of(peer) }),
+            sync::Event::Refused { peer, reason } => {
+                self.tell(Event::Refused { peer: self.name_of(peer), reason: reason.to_string() });
+            }
+            sync::Event::Synced(id) => drop(self.0.synced.send_replace(Some(id))),
+            damaged @ sync::Event::Damaged { .. } => {
+                self.tell(Event::Damaged { detail: format!("{damaged:?}") })
+            }
+        }
+    }
+}
+
+/// An engine that panicked half way through a step could go on to sign something false. A crash is safe.
+struct AbortOnPanic;
+
+impl Drop for AbortOnPanic {
+    fn drop(&mut self) {
+        std::process::abort();
+    }
+}

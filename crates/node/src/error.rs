@@ -1,0 +1,69 @@
+//! What can go wrong, said so that the reader knows what to do next.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use blindmesh_seal::ObjectId;
+
+/// The result of anything that a node is asked to do.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a node could not do what it was asked.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum Error {
+    #[error("{0} has no identity: run `blindmesh init` to found a mesh, or `blindmesh request` to join one")]
+    NoIdentity(PathBuf),
+    #[error(
+        "this machine has not joined a mesh: have its request admitted, then run `blindmesh join TICKET`"
+    )]
+    NotJoined,
+    #[error("{0} is damaged: restore it from a backup, or enrol this machine again")]
+    DamagedIdentity(PathBuf),
+    #[error("{0} is in use by another blindmesh process: stop that one, or choose another --dir")]
+    InUse(PathBuf),
+
+    #[error("an archive saves no objects of its own: run this on a gateway or an analyst")]
+    CannotWrite,
+    #[error("not saved: {0}")]
+    NotSaved(Arc<blindmesh_store::Error>),
+    #[error("not saved: an earlier part of it could not be written")]
+    Unfinished,
+    #[error("this node does not hold {0}")]
+    NotHeld(ObjectId),
+
+    #[error("this needs the node's peers: start it with `blindmesh run`")]
+    Offline,
+    #[error("this machine has been removed from the mesh: an admin must enrol it again, with new keys")]
+    Removed,
+    #[error("the node has stopped")]
+    Stopped,
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error("cannot set up TLS: {0}")]
+    Tls(#[from] rustls::Error),
+
+    #[error("{path}: {source}")]
+    File { path: PathBuf, source: io::Error },
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Seal(#[from] blindmesh_seal::Error),
+    #[error(transparent)]
+    Roster(#[from] blindmesh_roster::Error),
+    #[error(transparent)]
+    Store(#[from] blindmesh_store::Error),
+}
+
+impl Error {
+    pub(crate) fn not_saved(cause: blindmesh_store::Error) -> Self {
+        Self::NotSaved(Arc::new(cause))
+    }
+
+    /// For `map_err`: names the file that an operation failed on.
+    pub(crate) fn at(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |source| Self::File { path: path.to_owned(), source }
+    }
+}

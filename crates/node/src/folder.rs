@@ -1,0 +1,221 @@
+//! A node's folder: who the machine is, where its data goes, and the lock that keeps it to one process.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{MachineKey, MeshId};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::{Error, Result};
+
+const LOCK_RETRY: Duration = Duration::from_millis(5);
+
+/// The folder that `--dir` names. Making one touches nothing.
+#[derive(Clone, Debug)]
+pub struct Folder {
+    root: PathBuf,
+}
+
+/// The sole right to change a folder. The kernel takes it back when the process ends, however it ends.
+#[derive(Debug)]
+pub struct FolderLock {
+    _file: File,
+}
+
+/// The files of `identity/`: all that a machine needs to be itself again with an empty disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IdentityFile {
+    /// The [`Profile`].
+    Profile,
+    /// The seed of the machine's signing key.
+    MachineKey,
+    /// An analyst's decryption key.
+    OpeningKey,
+    /// A copy of the roster, to find the archives and to save offline.
+    Roster,
+    /// An analyst's envelopes.
+    Envelopes,
+}
+
+/// What a machine asked to be, and the mesh that took it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// Its name in the roster.
+    pub name: String,
+    /// Its role.
+    pub role: Role,
+    /// Where others dial it, if they can.
+    pub address: Option<String>,
+    /// Archives at one site are likely to fail together.
+    pub site: Option<String>,
+    /// Unset until it has joined.
+    pub mesh: Option<MeshId>,
+}
+
+impl IdentityFile {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Profile => "profile.json",
+            Self::MachineKey => "machine.key",
+            Self::OpeningKey => "opening.key",
+            Self::Roster => "roster",
+            Self::Envelopes => "envelopes",
+        }
+    }
+}
+
+impl Folder {
+    /// The folder at `root`, which need not exist yet.
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into() }
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.root
+    }
+
+    /// Keys, and enough to find the mesh.
+    pub fn identity_dir(&self) -> PathBuf {
+        self.root.join("identity")
+    }
+
+    /// All the rest. Without it, the node is the same machine with an empty disk.
+    pub fn data_dir(&self) -> PathBuf {
+        self.root.join("data")
+    }
+
+    /// Takes the lock, making the folder if need be. Blocks for up to `patience` while another has it.
+    pub fn lock(&self, patience: Duration) -> Result<FolderLock> {
+        create_private_dir(&self.root)?;
+        let path = self.root.join("lock");
+        let file = private_file().open(&path).map_err(Error::at(&path))?;
+        let started = Instant::now();
+        loop {
+            match file.try_lock() {
+                Ok(()) => return Ok(FolderLock { _file: file }),
+                Err(TryLockError::WouldBlock) if started.elapsed() < patience => {
+                    std::thread::sleep(LOCK_RETRY)
+                }
+                Err(TryLockError::WouldBlock) => return Err(Error::InUse(self.root.clone())),
+                Err(TryLockError::Error(source)) => return Err(Error::File { path, source }),
+            }
+        }
+    }
+
+    /// The machine's role, which decides what [`runtime`](crate::runtime) it gets.
+    pub fn role(&self) -> Result<Role> {
+        Ok(self.profile()?.role)
+    }
+
+    /// The machine's profile, or [`Error::NoIdentity`] before `init` or `request`.
+    pub fn profile(&self) -> Result<Profile> {
+        let bytes = self.require(IdentityFile::Profile)?;
+        serde_json::from_slice(&bytes).map_err(|_| self.damaged(IdentityFile::Profile))
+    }
+
+    /// Replaces the profile.
+    pub fn save_profile(&self, profile: &Profile) -> Result<()> {
+        let json = serde_json::to_vec_pretty(profile).map_err(io::Error::from)?;
+        self.write_identity(IdentityFile::Profile, &json)
+    }
+
+    /// The machine's signing key.
+    pub fn machine_key(&self) -> Result<MachineKey> {
+        let bytes = self.require(IdentityFile::MachineKey)?;
+        let seed = <[u8; 32]>::try_from(&bytes[..]).map_err(|_| self.damaged(IdentityFile::MachineKey))?;
+        Ok(MachineKey::from_seed(seed))
+    }
+
+    /// Stores the machine's signing key.
+    pub fn save_machine_key(&self, key: &MachineKey) -> Result<()> {
+        self.write_identity(IdentityFile::MachineKey, &key.to_seed()[..])
+    }
+
+    /// The bytes of an identity file, if it exists.
+    pub fn read_identity(&self, file: IdentityFile) -> Result<Option<Zeroizing<Vec<u8>>>> {
+        let path = self.identity_dir().join(file.name());
+        match fs::read(&path) {
+            Ok(bytes) => Ok(Some(Zeroizing::new(bytes))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(source) => Err(Error::File { path, source }),
+        }
+    }
+
+    /// Replaces an identity file, durably and all at once. Only its owner can read it.
+    pub fn write_identity(&self, file: IdentityFile, bytes: &[u8]) -> Result<()> {
+        let dir = self.identity_dir();
+        if !dir.is_dir() {
+            create_private_dir(&dir)?;
+            sync_dir(&self.root).map_err(Error::at(&self.root))?;
+        }
+        let path = dir.join(file.name());
+        replace_file(&path, bytes).map_err(Error::at(&path))
+    }
+
+    /// The error for an identity file that cannot be understood.
+    pub fn damaged(&self, file: IdentityFile) -> Error {
+        Error::DamagedIdentity(self.identity_dir().join(file.name()))
+    }
+
+    fn require(&self, file: IdentityFile) -> Result<Zeroizing<Vec<u8>>> {
+        self.read_identity(file)?.ok_or_else(|| Error::NoIdentity(self.root.clone()))
+    }
+}
+
+/// After a crash, the file holds either all the old bytes or all the new.
+pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_added_extension("new");
+    let mut file = private_file().truncate(true).open(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(&draft, path)?;
+    path.parent().map_or(Ok(()), sync_dir)
+}
+
+fn sync_dir(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+fn private_file() -> fs::OpenOptions {
+    let mut options = File::options();
+    options.write(true).create(true).mode(0o600);
+    options
+}
+
+fn create_private_dir(path: &Path) -> Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(Error::at(path))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn a_folder_serves_one_process_at_a_time() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(dir.path().join("node"));
+        let lock = folder.lock(Duration::ZERO).unwrap();
+        assert!(matches!(folder.lock(Duration::ZERO), Err(Error::InUse(_))));
+        drop(lock);
+        folder.lock(Duration::ZERO).unwrap();
+    }
+
+    #[test]
+    fn only_its_owner_can_read_a_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(dir.path());
+        let key = MachineKey::from_seed([7; 32]);
+        folder.save_machine_key(&key).unwrap();
+        let mode = fs::metadata(folder.identity_dir().join("machine.key")).unwrap().permissions().mode();
+        assert_eq!(mode & 0o777, 0o600);
+        assert_eq!(folder.machine_key().unwrap().id(), key.id());
+    }
+}

@@ -1,0 +1,39 @@
+//! The running machine, behind its one API: [`Node`].
+//!
+//! The protocol itself is `blindmesh-sync`'s engine, which has no sockets, clock or threads. This crate
+//! lends it all three: `net` carries its frames, and `driver` keeps its time and runs its jobs. Beside
+//! it, `save` fills the outbox that it publishes from.
+
+mod budget;
+mod driver;
+mod error;
+mod events;
+mod folder;
+mod known;
+mod net;
+mod node;
+mod options;
+mod raw;
+mod roster_copy;
+mod save;
+mod status;
+mod sync;
+mod threads;
+mod verify;
+
+pub use blindmesh_roster::Role;
+pub use blindmesh_seal::{MachineId, MeshId, ObjectId, Part};
+pub use budget::Spending;
+pub use error::{Error, Result};
+pub use events::{Event, Events};
+pub use folder::{Folder, FolderLock, IdentityFile, Profile};
+pub use known::{Known, KnownObject};
+pub use node::Node;
+pub use options::{NetOptions, Options};
+pub use raw::Raw;
+pub use roster_copy::Machine;
+pub use save::{Meta, Saved, Saving, Upload};
+pub use status::{LinkStatus, Status};
+pub use sync::{Alert, Keep, State};
+pub use threads::runtime;
+pub use verify::Verified;

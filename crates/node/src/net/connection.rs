@@ -1,0 +1,135 @@
+//! One connection's task: it carries frames between a [`Link`] and the engine.
+
+use std::cell::RefCell;
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+use bytes::{Bytes, BytesMut};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use super::link::Link;
+use crate::Node;
+use crate::sync::{ConnId, DialId, Now, wire};
+
+/// After moving this much, a connection lets the others go first.
+const TURN_BYTES: usize = 64 << 10;
+/// How often the engine is told that a frame is still trickling in.
+const HEARD_EVERY: Duration = Duration::from_secs(1);
+/// How long last words may take. They can be a roster's worth, to a machine on a slow radio.
+const FAREWELL: Duration = Duration::from_secs(10);
+
+thread_local! {
+    static PLAINTEXT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+/// How the engine gets a connection's attention.
+#[derive(Debug, Default)]
+pub struct Bell {
+    rung: Notify,
+    /// Set once the connection is to close, to whether it should flush first.
+    closing: OnceLock<bool>,
+}
+
+impl Bell {
+    pub fn wake(&self) {
+        self.rung.notify_one();
+    }
+
+    pub fn close(&self, flush: bool) {
+        self.closing.set(flush).ok();
+        self.wake();
+    }
+}
+
+/// Serves a connection until either end has had enough.
+pub async fn serve(node: Node, link: Link, peer: MachineId, dial: Option<DialId>) {
+    let bell = Arc::new(Bell::default());
+    let Some(id) = node.connection_opened(peer, dial, bell.clone()) else { return };
+    let mut connection = Connection { node, id, link, bell, reading: true, heard_at: Now::ZERO };
+    let outcome = connection.carry().await;
+    let Connection { node, link, .. } = connection;
+    node.connection_closed(id);
+    if let Err(error) = outcome {
+        tracing::debug!(peer = node.name_of(peer), %error, "connection ended");
+        if error.kind() == ErrorKind::InvalidData {
+            node.refused(node.name_of(peer), &error);
+        }
+        link.reset();
+    }
+}
+
+struct Connection {
+    node: Node,
+    id: ConnId,
+    link: Link,
+    bell: Arc<Bell>,
+    reading: bool,
+    heard_at: Now,
+}
+
+impl Connection {
+    async fn carry(&mut self) -> io::Result<()> {
+        // A client's handshake is still queued, and its first frames are to leave with that.
+        let mut moved_bytes = self.meet_engine(false, true)?;
+        loop {
+            let received_bytes = tokio::select! {
+                biased;
+                received = self.link.progress(self.reading) => received?,
+                () = self.bell.rung.notified() => 0,
+            };
+            match self.bell.closing.get() {
+                Some(true) => return timeout(FAREWELL, self.say_farewell()).await?,
+                Some(false) => return Err(ErrorKind::ConnectionAborted.into()),
+                None => {}
+            }
+            moved_bytes += received_bytes + self.meet_engine(received_bytes > 0, !self.link.is_sending())?;
+            if moved_bytes >= TURN_BYTES {
+                moved_bytes = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// Under one lock, hands over every whole frame and takes the next lot. Returns that lot's size.
+    fn meet_engine(&mut self, received: bool, may_transmit: bool) -> io::Result<usize> {
+        let frames = take_frames(&mut self.link.inbox)?;
+        PLAINTEXT.with_borrow_mut(|lot| {
+            lot.clear();
+            self.node.with_engine(|engine, now| {
+                if received && frames.is_empty() && now >= self.heard_at + HEARD_EVERY {
+                    self.heard_at = now;
+                    engine.heard(now, self.id);
+                }
+                frames.into_iter().for_each(|frame| engine.receive(now, self.id, frame));
+                if may_transmit {
+                    engine.transmit(now, self.id, lot);
+                }
+                self.reading = engine.wants_input(self.id);
+            });
+            self.link.queue(lot).map(|()| lot.len())
+        })
+    }
+
+    async fn say_farewell(&mut self) -> io::Result<()> {
+        self.link.inbox.clear();
+        loop {
+            self.link.flush().await?;
+            if self.meet_engine(false, true)? == 0 {
+                return self.link.close().await;
+            }
+        }
+    }
+}
+
+fn take_frames(inbox: &mut BytesMut) -> io::Result<Vec<Bytes>> {
+    let frames = std::iter::from_fn(|| wire::split_frame(inbox).transpose()).collect::<Result<Vec<_>, _>>();
+    let frames = frames.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+    if !frames.is_empty() {
+        // The frames keep the old buffer, so that a connection that falls idle holds only its leftover.
+        *inbox = BytesMut::from(&inbox[..]);
+    }
+    Ok(frames)
+}

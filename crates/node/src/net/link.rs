@@ -1,0 +1,151 @@
+//! TLS over one socket: plaintext in, plaintext out.
+//!
+//! This drives rustls itself, where an adapter would hide two things that matter here. A client's first
+//! frames must leave in the same packet as the end of its handshake. And an archive with thousands of
+//! connections cannot give each a read buffer, so there is one for each thread.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+use std::task::{Context, Poll, ready};
+
+use blindmesh_seal::MachineId;
+use bytes::BytesMut;
+use tokio::io::AsyncWriteExt;
+
+use super::meter::Metered;
+use super::{tcp, tls};
+
+/// The most that one connection reads before the others get a turn.
+const READ_BYTES: usize = 256 << 10;
+
+thread_local! {
+    static CIPHERTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
+}
+
+/// A connection whose other end has proved its key.
+pub struct Link {
+    socket: Metered,
+    tls: rustls::Connection,
+    /// What has arrived, and has not yet been taken.
+    pub inbox: BytesMut,
+}
+
+impl Link {
+    /// A client returns with its last handshake message still queued, for what it sends first to join.
+    pub async fn handshake(socket: Metered, mut tls: rustls::Connection) -> io::Result<(Self, MachineId)> {
+        // The caller queues one lot at a time, which is bound enough.
+        tls.set_buffer_limit(None);
+        let mut link = Self { socket, tls, inbox: BytesMut::new() };
+        while link.tls.is_handshaking() {
+            link.flush().await?;
+            poll_fn(|cx| link.poll_receive(cx)).await?;
+        }
+        let peer = tls::peer(&link.tls).ok_or(ErrorKind::InvalidData)?;
+        Ok((link, peer))
+    }
+
+    /// Encrypts `plaintext`, in records as full as it allows, to be sent.
+    pub fn queue(&mut self, plaintext: &[u8]) -> io::Result<()> {
+        self.tls.writer().write_all(plaintext)
+    }
+
+    /// Whether the socket has yet to take some of what was queued.
+    pub fn is_sending(&self) -> bool {
+        self.tls.wants_write()
+    }
+
+    /// Waits until the socket has taken the last of what was queued or, if `reading`, until something
+    /// arrives. Returns how many bytes did. Cancelling it loses nothing.
+    pub async fn progress(&mut self, reading: bool) -> io::Result<usize> {
+        poll_fn(|cx| {
+            let drained = self.is_sending() && self.poll_send(cx)?.is_ready();
+            match if reading { self.poll_receive(cx) } else { Poll::Pending } {
+                Poll::Pending if drained => Poll::Ready(Ok(0)),
+                received => received,
+            }
+        })
+        .await
+    }
+
+    /// Waits until the socket has taken all that was queued.
+    pub async fn flush(&mut self) -> io::Result<()> {
+        poll_fn(|cx| self.poll_send(cx)).await
+    }
+
+    /// Closes, and waits for the peer to. Hanging up on unread bytes would reset the connection, and
+    /// the peer could lose our last words.
+    pub async fn close(&mut self) -> io::Result<()> {
+        self.socket.stream().shutdown().await?;
+        while poll_fn(|cx| self.poll_receive(cx)).await.is_ok() {
+            self.inbox.clear();
+        }
+        Ok(())
+    }
+
+    /// Closes at once, and drops whatever is unsent.
+    pub fn reset(mut self) {
+        tcp::reset_on_close(self.socket.stream());
+    }
+
+    fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut Writer { socket: &mut self.socket, cx }) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Poll::Pending,
+                Ok(0) => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
+                written => written?,
+            };
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        CIPHERTEXT.with_borrow_mut(|buffer| {
+            Poll::Ready(match ready!(self.socket.poll_read(cx, buffer))? {
+                0 => Err(ErrorKind::UnexpectedEof.into()),
+                read => self.decrypt(&buffer[..read]).map(|()| read),
+            })
+        })
+    }
+
+    fn decrypt(&mut self, mut ciphertext: &[u8]) -> io::Result<()> {
+        while !ciphertext.is_empty() {
+            if self.tls.read_tls(&mut ciphertext)? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            self.tls.process_new_packets().map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+            let mut reader = self.tls.reader();
+            while let Ok(plaintext @ [_, ..]) = reader.fill_buf() {
+                let len = plaintext.len();
+                // Room for the rest of this read too, so that the inbox grows only once.
+                self.inbox.reserve(len + ciphertext.len());
+                self.inbox.extend_from_slice(plaintext);
+                reader.consume(len);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Lets rustls write to a socket that never blocks.
+struct Writer<'a, 'b> {
+    socket: &'a mut Metered,
+    cx: &'a mut Context<'b>,
+}
+
+impl Write for Writer<'_, '_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
+        match self.socket.poll_write(self.cx, parts) {
+            Poll::Ready(written) => written,
+            Poll::Pending => Err(ErrorKind::WouldBlock.into()),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,140 @@
+//! Counting what crosses the link, and pacing it.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio::time::{Instant, Sleep, sleep_until};
+
+/// A paced link moves this much time's worth of bytes at once.
+const BURST: Duration = Duration::from_millis(50);
+/// But never less than a packet, whose headers cost the same however little it carries.
+const MIN_BURST_BYTES: usize = 1400;
+
+/// The traffic of all a node's connections together, in bytes of TCP payload.
+#[derive(Debug)]
+pub struct Meter {
+    sent: Lane,
+    received: Lane,
+    alarm_at_bytes: AtomicU64,
+    alarm: Notify,
+}
+
+#[derive(Debug)]
+struct Lane {
+    bytes: AtomicU64,
+    bytes_per_s: Option<u64>,
+    /// When all that has been moved so far will have been paid for.
+    free_at: Mutex<Instant>,
+}
+
+/// A TCP connection that answers to a [`Meter`].
+pub struct Metered {
+    stream: TcpStream,
+    meter: Arc<Meter>,
+    send_pause: Option<Pin<Box<Sleep>>>,
+    receive_pause: Option<Pin<Box<Sleep>>>,
+}
+
+impl Meter {
+    pub fn new(bytes_per_s: Option<u64>) -> Self {
+        let lane = || Lane { bytes: 0.into(), bytes_per_s, free_at: Mutex::new(Instant::now()) };
+        Self { sent: lane(), received: lane(), alarm_at_bytes: u64::MAX.into(), alarm: Notify::new() }
+    }
+
+    pub fn sent(&self) -> u64 {
+        self.sent.bytes.load(Relaxed)
+    }
+
+    pub fn received(&self) -> u64 {
+        self.received.bytes.load(Relaxed)
+    }
+
+    pub fn total(&self) -> u64 {
+        self.sent() + self.received()
+    }
+
+    /// Waits until the total has reached `bytes`. Only one task may wait.
+    pub async fn reaches(&self, bytes: u64) {
+        self.alarm_at_bytes.store(bytes, Relaxed);
+        while self.total() < bytes {
+            self.alarm.notified().await;
+        }
+    }
+
+    fn count(&self, lane: &Lane, bytes: usize) {
+        lane.charge(bytes);
+        if self.total() >= self.alarm_at_bytes.load(Relaxed) {
+            self.alarm.notify_one();
+        }
+    }
+}
+
+impl Lane {
+    /// How many bytes may be moved now.
+    fn poll_allowance(&self, cx: &mut Context<'_>, pause: &mut Option<Pin<Box<Sleep>>>) -> Poll<usize> {
+        let Some(rate) = self.bytes_per_s else { return Poll::Ready(usize::MAX) };
+        // Having waited its turn, a connection goes even if another has run up a new debt, so none starves.
+        let free_at = *self.free_at.lock();
+        if pause.is_some() || free_at > Instant::now() {
+            ready!(pause.get_or_insert_with(|| Box::pin(sleep_until(free_at))).as_mut().poll(cx));
+        }
+        Poll::Ready(((rate as f64 * BURST.as_secs_f64()) as usize).max(MIN_BURST_BYTES))
+    }
+
+    fn charge(&self, bytes: usize) {
+        self.bytes.fetch_add(bytes as u64, Relaxed);
+        if let Some(rate) = self.bytes_per_s {
+            let mut free_at = self.free_at.lock();
+            *free_at =
+                Instant::now().max(*free_at) + Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64);
+        }
+    }
+}
+
+impl Metered {
+    pub fn new(stream: TcpStream, meter: Arc<Meter>) -> Self {
+        Self { stream, meter, send_pause: None, receive_pause: None }
+    }
+
+    pub fn stream(&mut self) -> &mut TcpStream {
+        &mut self.stream
+    }
+
+    pub fn poll_read(&mut self, cx: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+        let allowed = ready!(self.meter.received.poll_allowance(cx, &mut self.receive_pause));
+        let len = allowed.min(buffer.len());
+        let mut buffer = ReadBuf::new(&mut buffer[..len]);
+        ready!(Pin::new(&mut self.stream).poll_read(cx, &mut buffer))?;
+        self.receive_pause = None;
+        self.meter.count(&self.meter.received, buffer.filled().len());
+        Poll::Ready(Ok(buffer.filled().len()))
+    }
+
+    pub fn poll_write(&mut self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+        let allowed = ready!(self.meter.sent.poll_allowance(cx, &mut self.send_pause));
+        let stream = Pin::new(&mut self.stream);
+        let written = match parts.first() {
+            Some(first) if first.len() >= allowed => ready!(stream.poll_write(cx, &first[..allowed]))?,
+            _ => ready!(stream.poll_write_vectored(cx, whole_parts_within(parts, allowed)))?,
+        };
+        self.send_pause = None;
+        self.meter.count(&self.meter.sent, written);
+        Poll::Ready(Ok(written))
+    }
+}
+
+fn whole_parts_within<'a, 'b>(parts: &'a [IoSlice<'b>], bytes: usize) -> &'a [IoSlice<'b>] {
+    let ends = parts.iter().scan(0, |end, part| {
+        *end += part.len();
+        Some(*end)
+    });
+    &parts[..ends.take_while(|&end| end <= bytes).count()]
+}

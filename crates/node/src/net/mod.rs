@@ -1,0 +1,140 @@
+//! The network: accepting and dialling, up to the point where a peer has proved its key.
+
+mod connection;
+mod link;
+mod meter;
+mod socks;
+mod tcp;
+mod tls;
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindmesh_seal::{MachineId, MachineKey};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+
+pub use connection::Bell;
+use link::Link;
+use meter::{Meter, Metered};
+use tls::Tls;
+
+use crate::sync::DialId;
+use crate::{Error, NetOptions, Node, Result};
+
+/// Long enough for a few lost packets on a satellite link.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Beyond this the oldest is dropped, so those who never finish cannot shut out those who would.
+const MAX_HANDSHAKES: usize = 2048;
+const MAX_ACCEPTED: u64 = 16_384;
+/// File descriptors that connections may not have, so that a flood of them cannot stop the disk.
+const RESERVED_FILES: u64 = 512;
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+/// What all of a node's connections share.
+pub struct Network {
+    tls: Tls,
+    proxy: Option<String>,
+    pub meter: Arc<Meter>,
+}
+
+impl Network {
+    pub fn new(key: &MachineKey, options: &NetOptions) -> Result<Self> {
+        let meter = Arc::new(Meter::new(options.bytes_per_s));
+        Ok(Self { tls: Tls::new(key)?, proxy: options.proxy.clone(), meter })
+    }
+
+    async fn connect(&self, peer: MachineId, address: &str) -> io::Result<(Link, MachineId)> {
+        let mut stream = tcp::connect(self.proxy.as_deref().unwrap_or(address)).await?;
+        if self.proxy.is_some() {
+            socks::connect(&mut stream, address).await?;
+        }
+        let tls = self.tls.client(peer).map_err(io::Error::other)?;
+        Link::handshake(Metered::new(stream, self.meter.clone()), tls).await
+    }
+
+    async fn answer(&self, stream: TcpStream) -> io::Result<(Link, MachineId)> {
+        let tls = self.tls.server().map_err(io::Error::other)?;
+        Link::handshake(Metered::new(stream, self.meter.clone()), tls).await
+    }
+}
+
+/// Dials `peer`, as soon as the node has a network, and tells the engine how that went.
+pub async fn dial(node: Node, dial: DialId, peer: MachineId, address: String) {
+    let network = node.network().await;
+    match in_time(network.connect(peer, &address)).await {
+        Ok((link, _)) => connection::serve(node, link, peer, Some(dial)).await,
+        Err(error) => {
+            tracing::debug!(peer = node.name_of(peer), address, %error, "could not dial");
+            node.dial_failed(dial);
+        }
+    }
+}
+
+pub fn listen(address: SocketAddr) -> Result<TcpListener> {
+    tcp::listen(address).map_err(|source| Error::Listen { address, source })
+}
+
+/// Accepts connections for as long as the node runs.
+pub async fn accept(node: Node, listener: TcpListener) {
+    let capacity = raise_file_limit().saturating_sub(RESERVED_FILES).clamp(64, MAX_ACCEPTED) as usize;
+    let places = Arc::new(Semaphore::new(capacity));
+    let mut handshakes = Handshakes { tasks: VecDeque::new(), max: MAX_HANDSHAKES.min(capacity / 2) };
+    while let Ok(place) = places.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((stream, from)) => handshakes.add(node.spawn(answer(node.clone(), stream, from, place))),
+            Err(error) => {
+                tracing::warn!(%error, "could not accept a connection");
+                sleep(ACCEPT_RETRY).await;
+            }
+        }
+    }
+}
+
+async fn answer(node: Node, stream: TcpStream, from: SocketAddr, place: OwnedSemaphorePermit) {
+    match in_time(node.network().await.answer(stream)).await {
+        // In a task of its own, which no newer handshake can push out.
+        Ok((link, peer)) => drop(node.clone().spawn(async move {
+            connection::serve(node, link, peer, None).await;
+            drop(place);
+        })),
+        Err(error) if error.kind() == ErrorKind::InvalidData => node.refused(from.to_string(), &error),
+        Err(error) => tracing::debug!(%from, %error, "a handshake did not finish"),
+    }
+}
+
+async fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+}
+
+/// Incoming handshakes, oldest first.
+struct Handshakes {
+    tasks: VecDeque<AbortHandle>,
+    max: usize,
+}
+
+impl Handshakes {
+    fn add(&mut self, task: AbortHandle) {
+        while self.tasks.pop_front_if(|task| task.is_finished()).is_some() {}
+        if self.tasks.len() >= self.max {
+            self.tasks.retain(|task| !task.is_finished());
+        }
+        if self.tasks.len() >= self.max {
+            self.tasks.pop_front().inspect(AbortHandle::abort);
+        }
+        self.tasks.push_back(task);
+    }
+}
+
+/// Returns the limit. The usual default, 1,024, is less than a fleet.
+fn raise_file_limit() -> u64 {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}

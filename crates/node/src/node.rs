@@ -1,0 +1,232 @@
+//! The [`Node`] handle, and the life of what it stands for: open, start, shut down.
+
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use blindmesh_roster::{Role, Roster, Standing};
+use blindmesh_seal::{MachineId, MeshId, OsEntropy, Signer};
+use blindmesh_store::{Disk, FsDisk, Outbox};
+use tokio::runtime::Handle;
+use tokio::sync::{SetOnce, watch};
+use tokio::task::AbortHandle;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::budget::Budget;
+use crate::driver::Driver;
+use crate::events::Followers;
+use crate::net::{self, Network};
+use crate::roster_copy::RosterCopy;
+use crate::save::Saver;
+use crate::sync::{Engine, Now, SyncId};
+use crate::threads::{self, blocking};
+use crate::{Error, Event, Events, Folder, FolderLock, NetOptions, Options, Profile, Result};
+
+/// A machine of the mesh, with its folder open. Clones are cheap, and are the same node.
+#[derive(Clone)]
+pub struct Node(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub folder: Folder,
+    pub profile: Profile,
+    pub signer: Signer,
+    pub roster: RosterCopy,
+    pub driver: Driver,
+    /// Archives have none.
+    pub saver: Option<Arc<Saver>>,
+    pub network: SetOnce<Network>,
+    pub budget: Budget,
+    /// Handshakes and frames too broken to reach the engine.
+    pub refused: AtomicU64,
+    pub synced: watch::Sender<Option<SyncId>>,
+    changes: watch::Sender<u64>,
+    followers: Followers,
+    runtime: Handle,
+    tasks: TaskTracker,
+    stop: CancellationToken,
+    /// Last, so that it is let go after all that it guards.
+    _lock: FolderLock,
+}
+
+impl Node {
+    /// Locks the folder and opens it. Nothing touches the network until [`start`](Self::start).
+    pub async fn open(folder: &Folder, options: Options) -> Result<Self> {
+        let (folder, runtime) = (folder.clone(), Handle::current());
+        let node = Self(Arc::new(blocking(move || Shared::open(folder, &options, runtime)).await?));
+        // The store's roster may be ahead of the identity's.
+        node.with_engine(|engine, _| node.roster_changed(engine.roster()));
+        Ok(node)
+    }
+
+    /// Begins to listen, dial and sync. Returns the address on which it listens, if it does.
+    pub async fn start(&self, options: NetOptions) -> Result<Option<SocketAddr>> {
+        let listener = options.listen.map(net::listen).transpose()?;
+        let address = listener.as_ref().map(|listener| listener.local_addr()).transpose()?;
+        let network = Network::new(&self.0.folder.machine_key()?, &options)?;
+        self.set_budget(options.monthly_bytes);
+        self.0.network.set(network).map_err(|_| Error::InUse(self.0.folder.path().to_owned()))?;
+        if let Some(listener) = listener {
+            self.spawn(net::accept(self.clone(), listener));
+        }
+        self.spawn(self.clone().keep_time());
+        self.spawn(self.clone().keep_budget());
+        Ok(address)
+    }
+
+    /// Ends every connection and task, and waits for the disk. The folder is free once every clone is gone.
+    pub async fn shutdown(&self) {
+        self.0.saver.iter().for_each(|saver| saver.close());
+        self.0.stop.cancel();
+        self.0.tasks.close();
+        self.0.tasks.wait().await;
+        let node = self.clone();
+        blocking(move || node.save_spending()).await;
+        self.0.followers.end();
+    }
+
+    /// Tries the network now, and returns once this node has caught up and all that it had saved is
+    /// replicated. That may be never, so give it a timeout. The attempt goes on even if this is dropped.
+    pub async fn sync(&self) -> Result<()> {
+        if !self.is_started() {
+            return Err(Error::Offline);
+        }
+        let (mut synced, mut changes) = (self.0.synced.subscribe(), self.changes());
+        let id = self.with_engine(|engine, now| {
+            engine.saved(now);
+            engine.sync(now)
+        });
+        let is_out = |_: &u64| self.roster().standing(self.id()) != Standing::Member;
+        tokio::select! {
+            biased;
+            _ = changes.wait_for(is_out) => Err(Error::Removed),
+            _ = synced.wait_for(|synced| *synced >= Some(id)) => Ok(()),
+            () = self.stopped() => Err(Error::Stopped),
+        }
+    }
+
+    /// Follows the node. Nothing that happens after this returns is missed unannounced.
+    pub fn events(&self) -> Events {
+        self.0.followers.follow()
+    }
+
+    /// A number that grows whenever objects or notes are stored, the roster changes or a peer connects.
+    pub fn changes(&self) -> watch::Receiver<u64> {
+        self.0.changes.subscribe()
+    }
+
+    /// Waits until [`shutdown`](Self::shutdown) is called.
+    pub async fn stopped(&self) {
+        self.0.stop.cancelled().await;
+    }
+
+    /// Runs a task, until it ends or the node shuts down.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
+        let task = self.0.stop.clone().run_until_cancelled_owned(Box::pin(task));
+        self.0.tasks.spawn_on(task, &self.0.runtime).abort_handle()
+    }
+
+    /// This machine's key.
+    pub fn id(&self) -> MachineId {
+        self.0.signer.id()
+    }
+
+    /// The mesh that it belongs to.
+    pub fn mesh(&self) -> MeshId {
+        self.0.signer.mesh()
+    }
+
+    /// Its name in the roster.
+    pub fn name(&self) -> &str {
+        &self.0.profile.name
+    }
+
+    /// Its role.
+    pub fn role(&self) -> Role {
+        self.0.profile.role
+    }
+
+    /// Its folder.
+    pub fn folder(&self) -> &Folder {
+        &self.0.folder
+    }
+
+    /// Whether it has been [`start`](Self::start)ed, and so has peers to ask.
+    pub fn is_started(&self) -> bool {
+        self.0.network.initialized()
+    }
+
+    /// Runs work that waits for the disk. A shutdown waits for it to finish.
+    pub(crate) fn spawn_blocking(&self, work: impl FnOnce() + Send + 'static) {
+        self.0.tasks.spawn_blocking_on(work, &self.0.runtime);
+    }
+
+    pub(crate) async fn until_stopped<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        self.0.stop.run_until_cancelled(work).await.ok_or(Error::Stopped)
+    }
+
+    /// Waits until the node is started.
+    pub(crate) async fn network(&self) -> &Network {
+        self.0.network.wait().await
+    }
+
+    pub(crate) fn announce_change(&self) {
+        self.0.changes.send_modify(|count| *count += 1);
+    }
+
+    pub(crate) fn tell(&self, event: Event) {
+        event.log();
+        self.0.followers.tell(&event);
+    }
+
+    pub(crate) fn refused(&self, peer: String, reason: &dyn Display) {
+        self.0.refused.fetch_add(1, Relaxed);
+        self.tell(Event::Refused { peer, reason: reason.to_string() });
+    }
+}
+
+impl Shared {
+    fn open(folder: Folder, options: &Options, runtime: Handle) -> Result<Self> {
+        // Read before the lock as well, which would make a folder that was only mistyped.
+        folder.profile()?;
+        let lock = folder.lock(options.lock_patience)?;
+        let profile = folder.profile()?;
+        let (mesh, role) = (profile.mesh.ok_or(Error::NotJoined)?, profile.role);
+        let signer = Signer::new(folder.machine_key()?, mesh);
+        let roster = RosterCopy::load(&folder, mesh)?;
+
+        let disk: Arc<dyn Disk> = Arc::new(FsDisk::new(folder.data_dir()));
+        let store = ();
+        let mut entropy = OsEntropy;
+        let outbox = (role != Role::Archive).then(|| Outbox::open(disk, mesh, &mut entropy)).transpose()?;
+        let outbox = outbox.map(Arc::new);
+        let engine = Engine::new(
+            options.config(role),
+            signer.clone(),
+            Roster::clone(&roster.get()),
+            store,
+            outbox.clone(),
+            Box::new(entropy),
+            Now::ZERO,
+        );
+        Ok(Self {
+            driver: Driver::new(engine, threads::long_jobs(role)),
+            saver: outbox.map(|outbox| Arc::new(Saver::new(outbox))),
+            budget: Budget::load(&folder),
+            network: SetOnce::new(),
+            refused: AtomicU64::new(0),
+            synced: watch::Sender::new(None),
+            changes: watch::Sender::new(0),
+            followers: Followers::default(),
+            tasks: TaskTracker::new(),
+            stop: CancellationToken::new(),
+            folder,
+            profile,
+            signer,
+            roster,
+            runtime,
+            _lock: lock,
+        })
+    }
+}

@@ -1,0 +1,54 @@
+//! What an operator can choose.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+
+use crate::sync::{Config, Keep};
+
+/// How a node keeps its folder. What is unset has the default for the node's role.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// What the node keeps of others' objects.
+    pub keep: Option<Keep>,
+    /// The longest that a gateway goes without syncing.
+    pub sync_interval: Option<Duration>,
+    /// How long one pass of the scrub takes.
+    pub scrub_interval: Option<Duration>,
+    /// The grace period before an archive erases what a rewrap has replaced.
+    pub retire_after: Option<Duration>,
+    /// How often an archive audits another.
+    pub audit_interval: Option<Duration>,
+    /// Beyond this, a gateway or an analyst drops the oldest of what is replicated.
+    pub disk_budget_bytes: Option<u64>,
+    /// How long to wait for another process to let go of the folder.
+    pub lock_patience: Duration,
+}
+
+/// How a node uses the network.
+#[derive(Clone, Debug, Default)]
+pub struct NetOptions {
+    /// Where to accept connections. Without it, the node only dials.
+    pub listen: Option<SocketAddr>,
+    /// The `HOST:PORT` of a SOCKS5 proxy, for all that the node dials.
+    pub proxy: Option<String>,
+    /// Once a calendar month (UTC) has cost this much, both ways, only roster news is exchanged.
+    pub monthly_bytes: Option<u64>,
+    /// The most that all connections together may carry, each way.
+    pub bytes_per_s: Option<u64>,
+}
+
+impl Options {
+    pub(crate) fn config(&self, role: Role) -> Config {
+        let defaults = Config::for_role(role);
+        Config {
+            keep: self.keep.filter(|_| role != Role::Archive).unwrap_or(defaults.keep),
+            sync_interval: self.sync_interval.unwrap_or(defaults.sync_interval),
+            scrub_interval: self.scrub_interval.unwrap_or(defaults.scrub_interval),
+            retire_after: self.retire_after.unwrap_or(defaults.retire_after),
+            audit_interval: self.audit_interval.unwrap_or(defaults.audit_interval),
+            ..defaults
+        }
+    }
+}

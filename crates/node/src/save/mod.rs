@@ -1,0 +1,71 @@
+//! Saving: from plaintext to a durable record in the outbox.
+//!
+//! An [`Upload`] encrypts on its caller's task. The [`Saver`] then wraps the keys of all that is waiting
+//! and writes it under one fsync. Neither touches the network, nor the engine's lock.
+
+mod saver;
+mod upload;
+
+use blindmesh_seal::{ObjectId, Part};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use saver::Saver;
+pub use saver::Saving;
+pub use upload::Upload;
+
+use crate::{Error, Node, Result};
+
+/// What is said of an object. It is sealed with the object, and the node adds the time.
+#[derive(Clone, Debug, Default)]
+pub struct Meta {
+    /// A relative path, without this machine's name.
+    pub name: String,
+    /// Such as `text/csv`.
+    pub media_type: Option<String>,
+    /// Set if the object is a piece of a file that grows.
+    pub part: Option<Part>,
+    /// The plaintext's MD5, for S3 clients.
+    pub md5: Option<[u8; 16]>,
+}
+
+/// An object that is durably on this machine's disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    /// The hash of its ciphertext.
+    pub id: ObjectId,
+    /// Its name, as it was given.
+    pub name: String,
+    /// The length of its plaintext.
+    pub size: u64,
+    /// Nanoseconds since 1970. Each object's is later than the last's, whatever the clock does.
+    pub time_ns: u64,
+}
+
+impl Meta {
+    /// A name, and nothing else.
+    pub fn named(name: impl Into<String>) -> Self {
+        Self { name: name.into(), ..Self::default() }
+    }
+}
+
+impl Node {
+    /// Saves one object, and returns once it is durable.
+    pub async fn save(&self, meta: Meta, plaintext: &[u8]) -> Result<Saved> {
+        let mut upload = self.upload()?;
+        upload.write(plaintext).await?;
+        upload.finish(meta).await?.await
+    }
+
+    /// Begins an object of any size. Dropping it unfinished leaves nothing behind.
+    pub fn upload(&self) -> Result<Upload> {
+        Ok(Upload::new(self.clone(), self.0.saver.clone().ok_or(Error::CannotWrite)?))
+    }
+
+    /// Waits until something has been saved since it last returned.
+    pub(crate) async fn grew_outbox(&self) {
+        match &self.0.saver {
+            Some(saver) => saver.grew.notified().await,
+            None => std::future::pending().await,
+        }
+    }
+}

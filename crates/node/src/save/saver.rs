@@ -1,0 +1,165 @@
+//! Group commit: whatever arrives during one fsync shares the next.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, SystemTime};
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::{CHAIN_LINKS, Chain, OsEntropy, Sealed, Signer};
+use blindmesh_store::outbox::{self, Outbox, SavedBody};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore, oneshot};
+
+use super::Saved;
+use crate::{Error, Node, Result};
+
+/// The memory that objects may take while they wait for the disk.
+const QUEUE_BYTES: usize = 4 << 20;
+/// What one takes besides its body and label.
+const QUEUED_BYTES: usize = 384;
+const CHAIN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+
+type Outcome = Result<(), Arc<blindmesh_store::Error>>;
+
+/// The one way into the outbox.
+pub(crate) struct Saver {
+    pub outbox: Arc<Outbox>,
+    pub grew: Notify,
+    queue: Mutex<Queue>,
+    room: Semaphore,
+    /// Only the thread that is draining the queue takes this.
+    chain: Mutex<Option<DatedChain>>,
+    last_time_ns: AtomicU64,
+}
+
+/// An object that is queued for the disk. Await it to learn that it is saved; it is saved regardless.
+#[derive(Debug)]
+#[must_use = "only this tells whether the object was saved"]
+pub struct Saving {
+    outcome: oneshot::Receiver<Outcome>,
+    saved: Option<Saved>,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: Vec<Queued>,
+    is_draining: bool,
+}
+
+struct Queued {
+    sealed: Sealed,
+    body: SavedBody,
+    weight_bytes: usize,
+    outcome: oneshot::Sender<Outcome>,
+}
+
+/// Never written down, so it ends with the process.
+struct DatedChain {
+    chain: Chain,
+    started: SystemTime,
+}
+
+impl Saver {
+    pub fn new(outbox: Arc<Outbox>) -> Self {
+        Self {
+            last_time_ns: outbox.latest_time_ns().into(),
+            outbox,
+            grew: Notify::new(),
+            queue: Mutex::default(),
+            room: Semaphore::new(QUEUE_BYTES),
+            chain: Mutex::default(),
+        }
+    }
+
+    /// The clock, unless that has gone back: a later version of a name must never lose to an earlier one.
+    pub(super) fn next_time_ns(&self) -> u64 {
+        let clock = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_nanos() as u64);
+        let after = |last: u64| clock.max(last.saturating_add(1));
+        after(self.last_time_ns.update(Relaxed, Relaxed, after))
+    }
+
+    pub(super) async fn queue(
+        self: Arc<Self>,
+        node: &Node,
+        sealed: Sealed,
+        body: SavedBody,
+        saved: Saved,
+    ) -> Result<Saving> {
+        let weight_bytes = QUEUED_BYTES + sealed.item.label.len() + body.inline().len();
+        self.room.acquire_many(weight_bytes as u32).await.map_err(|_| Error::Stopped)?.forget();
+        let (sender, outcome) = oneshot::channel();
+        let mut queue = self.queue.lock();
+        queue.waiting.push(Queued { sealed, body, weight_bytes, outcome: sender });
+        if !std::mem::replace(&mut queue.is_draining, true) {
+            let (saver, handle) = (self.clone(), node.clone());
+            node.spawn_blocking(move || saver.drain(&handle));
+        }
+        Ok(Saving { outcome, saved: Some(saved) })
+    }
+
+    /// Refuses whatever has not yet been queued.
+    pub fn close(&self) {
+        self.room.close();
+    }
+
+    fn drain(&self, node: &Node) {
+        let mut current = self.chain.lock();
+        while let Some(group) = self.next_group() {
+            let roster = node.roster();
+            current.take_if(|dated| !dated.serves(&roster));
+            let dated = current.get_or_insert_with(|| DatedChain::start(&node.0.signer, &roster));
+            self.commit(&mut dated.chain, group);
+        }
+    }
+
+    fn next_group(&self) -> Option<Vec<Queued>> {
+        let mut queue = self.queue.lock();
+        queue.is_draining = !queue.waiting.is_empty();
+        let count = queue.waiting.len().min(CHAIN_LINKS as usize);
+        let later = queue.waiting.split_off(count);
+        queue.is_draining.then(|| std::mem::replace(&mut queue.waiting, later))
+    }
+
+    fn commit(&self, chain: &mut Chain, group: Vec<Queued>) {
+        let weight_bytes = group.iter().map(|queued| queued.weight_bytes).sum();
+        let wrap = |Queued { sealed: Sealed { key, item }, body, outcome, .. }| {
+            let (link, record) = chain.wrap(&key, &item.id);
+            (outbox::Saved { item, link, record, body }, outcome)
+        };
+        let (objects, waiters): (Vec<_>, Vec<_>) = group.into_iter().map(wrap).unzip();
+
+        self.outbox.note_time_ns(self.last_time_ns.load(Relaxed));
+        let outcome = self.outbox.save(chain.capsule(), &objects).map_err(Arc::new);
+        drop(objects);
+        self.grew.notify_one();
+        self.room.add_permits(weight_bytes);
+        waiters.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));
+    }
+}
+
+impl DatedChain {
+    fn start(signer: &Signer, roster: &Roster) -> Self {
+        let chain = Chain::start(signer.mesh(), signer.id(), &roster.audience(), &mut OsEntropy);
+        Self { chain, started: SystemTime::now() }
+    }
+
+    /// The engine checks the capsule again as its batch leaves. This only spares that batch a cover.
+    fn serves(&self, roster: &Roster) -> bool {
+        let capsule = self.chain.capsule();
+        !self.chain.is_spent()
+            && self.started.elapsed().is_ok_and(|age| age < CHAIN_LIFETIME)
+            && capsule.generation() == roster.current_generation()
+            && roster.is_usable(capsule)
+    }
+}
+
+impl Future for Saving {
+    type Output = Result<Saved>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        let outcome = ready!(Pin::new(&mut self.outcome).poll(cx)).map_err(|_| Error::Stopped)?;
+        Poll::Ready(outcome.map_err(Error::NotSaved).and(self.saved.take().ok_or(Error::Stopped)))
+    }
+}

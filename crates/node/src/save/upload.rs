@@ -1,0 +1,94 @@
+//! One object on its way in. Only ciphertext ever leaves memory.
+
+use std::sync::Arc;
+
+use blindmesh_seal::{Encryptor, LARGE_OBJECT_BYTES, Label, OsEntropy};
+use blindmesh_store::outbox::{SavedBody, StagedWriter};
+use tokio::task::JoinHandle;
+
+use super::{Meta, Saved, Saver, Saving};
+use crate::threads::{blocking, joined};
+use crate::{Error, Node, Result};
+
+/// A large object goes to its file in pieces of this size, one being written while the next is encrypted.
+const SPILL_BYTES: usize = 512 << 10;
+const _: () = assert!(SPILL_BYTES as u64 > LARGE_OBJECT_BYTES);
+
+/// An object that is being written.
+pub struct Upload {
+    node: Node,
+    saver: Arc<Saver>,
+    encryptor: Encryptor,
+    size: u64,
+    ciphertext: Vec<u8>,
+    file: Spill,
+}
+
+/// The file of a large object.
+enum Spill {
+    Unneeded,
+    Writing(JoinHandle<blindmesh_store::Result<StagedWriter>>),
+    /// A write failed or was cancelled, so the object can no longer be finished.
+    Broken,
+}
+
+impl Upload {
+    pub(super) fn new(node: Node, saver: Arc<Saver>) -> Self {
+        let encryptor = Encryptor::new(node.mesh(), node.id(), &mut OsEntropy);
+        Self { node, saver, encryptor, size: 0, ciphertext: Vec::new(), file: Spill::Unneeded }
+    }
+
+    /// Adds to the plaintext. After an error, the object cannot be finished.
+    pub async fn write(&mut self, plaintext: &[u8]) -> Result<()> {
+        for piece in plaintext.chunks(SPILL_BYTES) {
+            self.encryptor.update(piece, &mut self.ciphertext);
+            self.size += piece.len() as u64;
+            if self.ciphertext.len() >= SPILL_BYTES {
+                let full = std::mem::take(&mut self.ciphertext);
+                self.file.append(&self.saver, full).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the object, and queues it for the disk. It is saved once what this returns says so.
+    ///
+    /// This waits only while the queue is full, so that a stream of small objects can share fsyncs.
+    pub async fn finish(self, meta: Meta) -> Result<Saving> {
+        let Self { node, saver, encryptor, size, mut ciphertext, mut file } = self;
+        let Meta { name, media_type, part, md5 } = meta;
+        let label = Label { name, time_ns: saver.next_time_ns(), media_type, part, md5 };
+        let sealed = encryptor.finish(&label, &mut ciphertext)?;
+        let body = if sealed.item.size > LARGE_OBJECT_BYTES {
+            file.append(&saver, ciphertext).await?;
+            let writer = file.take().await?.ok_or(Error::Unfinished)?;
+            let _turn = node.long_turn().await;
+            SavedBody::Large(blocking(move || writer.finish()).await.map_err(Error::not_saved)?)
+        } else {
+            SavedBody::Small(ciphertext.into())
+        };
+        let saved = Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns };
+        saver.queue(&node, sealed, body, saved).await
+    }
+}
+
+impl Spill {
+    async fn append(&mut self, saver: &Saver, ciphertext: Vec<u8>) -> Result<()> {
+        let (writer, outbox) = (self.take().await?, saver.outbox.clone());
+        *self = Self::Writing(tokio::task::spawn_blocking(move || {
+            let mut writer = writer.map_or_else(|| outbox.large_writer(), Ok)?;
+            writer.append(&ciphertext)?;
+            Ok(writer)
+        }));
+        Ok(())
+    }
+
+    /// Waits for the write that is under way.
+    async fn take(&mut self) -> Result<Option<StagedWriter>> {
+        match std::mem::replace(self, Self::Broken) {
+            Self::Unneeded => Ok(None),
+            Self::Writing(write) => joined(write).await.map(Some).map_err(Error::not_saved),
+            Self::Broken => Err(Error::Unfinished),
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! How the node is: what the engine knows, and what the link has cost.
+
+use std::ops::Deref;
+use std::sync::atomic::Ordering::Relaxed;
+
+use serde::{Deserialize, Serialize};
+
+use crate::sync::{self, Alert, State};
+use crate::{Node, Spending};
+
+/// The `status` of docs/INTERFACE.md. The engine's fields can be named as if they were its own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The roster, the objects, the holders and the alerts.
+    #[serde(flatten)]
+    pub engine: sync::Status,
+    /// The traffic.
+    pub link: LinkStatus,
+}
+
+/// The traffic of all connections together, in bytes of TCP payload.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkStatus {
+    /// Since the node started.
+    pub sent: u64,
+    /// Likewise.
+    pub received: u64,
+    /// Connections that were dropped for a bad handshake or a frame beyond its bounds.
+    pub refused: u64,
+    /// This month, across restarts.
+    #[serde(flatten)]
+    pub spending: Spending,
+}
+
+impl Deref for Status {
+    type Target = sync::Status;
+
+    fn deref(&self) -> &Self::Target {
+        &self.engine
+    }
+}
+
+impl Node {
+    /// How the node is now.
+    pub fn status(&self) -> Status {
+        let mut engine = self.with_engine(|engine, now| engine.status(now));
+        if !self.is_started() && engine.state != State::Removed {
+            engine.state = State::Stopped;
+        }
+        let meter = self.0.network.get().map(|network| &network.meter);
+        let (sent, received) = meter.map_or((0, 0), |meter| (meter.sent(), meter.received()));
+        let link =
+            LinkStatus { sent, received, refused: self.0.refused.load(Relaxed), spending: self.spending() };
+        if link.spending.is_exhausted() {
+            let message =
+                "this month's byte budget is spent: until next month, only roster news is exchanged";
+            engine.alerts.push(Alert { code: "budget_spent".into(), message: message.into() });
+        }
+        Status { engine, link }
+    }
+}

@@ -1,0 +1,53 @@
+//! The threads that a node runs on.
+
+use std::io;
+use std::num::NonZero;
+
+use blindmesh_roster::Role;
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::{JoinError, JoinHandle};
+
+/// With its main thread, a gateway so runs four: one saves, one hashes, and one is left for commits.
+const GATEWAY_BLOCKING_THREADS: usize = 3;
+const BLOCKING_THREADS: usize = 32;
+
+/// Workers share one engine, so beyond a few they would only queue for its lock.
+const MAX_WORKERS: usize = 3;
+
+/// The runtime on which a node of this role should run.
+pub fn runtime(role: Role) -> io::Result<Runtime> {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    match role {
+        Role::Gateway => {
+            Builder::new_current_thread().max_blocking_threads(GATEWAY_BLOCKING_THREADS).enable_all().build()
+        }
+        Role::Archive | Role::Analyst => Builder::new_multi_thread()
+            .worker_threads(cores.min(MAX_WORKERS))
+            .max_blocking_threads(BLOCKING_THREADS)
+            .enable_all()
+            .build(),
+    }
+}
+
+/// How many long jobs may run at once, while still leaving a thread for saves and one for commits.
+pub(crate) fn long_jobs(role: Role) -> usize {
+    match role {
+        Role::Gateway => GATEWAY_BLOCKING_THREADS - 2,
+        Role::Archive | Role::Analyst => BLOCKING_THREADS / 4,
+    }
+}
+
+/// Runs work that waits for a disk where it holds up no connection.
+pub(crate) async fn blocking<R: Send + 'static>(work: impl FnOnce() -> R + Send + 'static) -> R {
+    joined(tokio::task::spawn_blocking(work)).await
+}
+
+/// The result of a task that nobody aborts.
+pub(crate) async fn joined<R>(task: JoinHandle<R>) -> R {
+    match task.await.map_err(JoinError::try_into_panic) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop the caller too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
