@@ -1,1 +1,248 @@
+use std::collections::BTreeMap;
 
+use blindmesh_seal::{
+    Audience, Chain, Encryptor, Heads, LARGE_OBJECT_BYTES, Label, MachineKey, ObjectId, Readers, RecordId,
+    SealingKey, SeededEntropy, Signer,
+};
+
+use super::*;
+use crate::{Error, MemDisk};
+
+const MESH: MeshId = MeshId::from_bytes([1; 32]);
+const LARGE: usize = LARGE_OBJECT_BYTES as usize + 1;
+
+struct Producer {
+    disk: MemDisk,
+    outbox: Outbox,
+    signer: Signer,
+    chain: Chain,
+    entropy: SeededEntropy,
+}
+
+impl Producer {
+    fn new() -> Self {
+        Self::on(MemDisk::new(), 0)
+    }
+
+    fn on(disk: MemDisk, life: u8) -> Self {
+        let mut entropy = SeededEntropy::new([life; 32]);
+        let signer = Signer::new(MachineKey::from_seed([2; 32]), MESH);
+        let key = SealingKey::from_seed(&[3; 32]);
+        let readers = Readers::Generation(RecordId::from_bytes([4; 32]), key.clone());
+        let audience = Audience { heads: Heads::default(), recovery: key, readers };
+        let chain = Chain::start(MESH, signer.id(), &audience, &mut entropy);
+        let outbox = Outbox::open(Arc::new(disk.clone()), MESH, &mut entropy).unwrap();
+        Self { disk, outbox, signer, chain, entropy }
+    }
+
+    fn restart(&self, life: u8) -> Self {
+        self.disk.revive();
+        Self::on(self.disk.clone(), life)
+    }
+
+    fn seal(&mut self, size: usize) -> Result<Saved> {
+        let mut ciphertext = Vec::new();
+        let mut encryptor = Encryptor::new(MESH, self.signer.id(), &mut self.entropy);
+        encryptor.update(&vec![7; size], &mut ciphertext);
+        let sealed = encryptor.finish(&Label::new("level.csv", 0), &mut ciphertext).unwrap();
+        let (link, record) = self.chain.wrap(&sealed.key, &sealed.item.id);
+        let body = if sealed.item.size > LARGE_OBJECT_BYTES {
+            let mut writer = self.outbox.large_writer()?;
+            writer.append(&ciphertext)?;
+            SavedBody::Large(writer.finish()?)
+        } else {
+            SavedBody::Small(ciphertext.into())
+        };
+        Ok(Saved { item: sealed.item, link, record, body })
+    }
+
+    fn save(&mut self, sizes: &[usize]) -> Result<Vec<ObjectId>> {
+        let objects = sizes.iter().map(|&size| self.seal(size)).collect::<Result<Vec<_>>>()?;
+        self.outbox.save(self.chain.capsule(), &objects)?;
+        Ok(objects.iter().map(|object| object.item.id).collect())
+    }
+
+    /// Every unreleased batch, each checked as an archive would check it.
+    fn cuts(&self, max_bytes: usize) -> Vec<Cut> {
+        let mut cuts = Vec::new();
+        let mut from = 0;
+        while let Some(cut) = self.outbox.cut(from, max_bytes).unwrap() {
+            let batch = cut.draft.sign(&self.signer, None, None);
+            assert_eq!(batch.capsule(), cut.capsule.id());
+            match &cut.bodies {
+                CutBodies::Small(bodies) => drop(batch.check_bodies(bodies.clone()).unwrap()),
+                CutBodies::Large(file) => {
+                    assert_eq!(ObjectId::of(&file.read(0, 1 << 20).unwrap()), file.id())
+                }
+            }
+            from = batch.end();
+            cuts.push(cut);
+        }
+        cuts
+    }
+
+    fn objects(&self) -> BTreeMap<u64, ObjectId> {
+        let drafts = self.cuts(usize::MAX).into_iter().map(|cut| cut.draft);
+        drafts.flat_map(|draft| (draft.first..).zip(draft.items.into_iter().map(|item| item.id))).collect()
+    }
+
+    fn ids(&self) -> Vec<ObjectId> {
+        self.objects().into_values().collect()
+    }
+
+    fn counts(&self, max_bytes: usize) -> Vec<usize> {
+        self.cuts(max_bytes).iter().map(|cut| cut.draft.items.len()).collect()
+    }
+
+    fn release(&self, position: u64) -> Result<()> {
+        self.outbox.release(OutboxCursor { position, prev: Some(BatchId::from_bytes([5; 32])) })
+    }
+
+    fn files(&self) -> Vec<(String, u64)> {
+        self.disk.files().into_iter().filter(|(path, _)| path != "outbox/cursor").collect()
+    }
+}
+
+#[test]
+fn a_batch_ends_at_its_bounds_a_large_object_or_a_new_chain() {
+    let mut producer = Producer::new();
+    producer.save(&[0; 1030]).unwrap();
+    producer.save(&[1, LARGE, 100_000, 100_000, 100_000]).unwrap();
+    let mut producer = producer.restart(1);
+    producer.save(&[1]).unwrap();
+    assert_eq!(producer.counts(usize::MAX), [1024, 7, 1, 2, 1, 1]);
+    assert_eq!(producer.counts(0), [1; 1036]);
+}
+
+#[test]
+fn a_cut_can_start_anywhere_in_any_log_and_sees_later_saves() {
+    let mut producer = Producer::new();
+    let start = producer.outbox.end();
+    let mut ids = Vec::new();
+    for _ in 0..12 {
+        let from = producer.outbox.end();
+        assert!(producer.outbox.cut(from, 0).unwrap().is_none());
+        ids.extend(producer.save(&[100_000; 10]).unwrap());
+        assert_eq!(producer.ids(), ids);
+    }
+    assert!(producer.files().len() > 2);
+    for (index, id) in ids.iter().enumerate().rev() {
+        assert_eq!(producer.outbox.cut(start + index as u64, 0).unwrap().unwrap().draft.items[0].id, *id);
+    }
+    assert_eq!(producer.outbox.lost(), 0);
+}
+
+#[test]
+fn releasing_deletes_files_and_positions_go_on_from_there() {
+    let mut producer = Producer::new();
+    let ids: Vec<_> =
+        (0..5).flat_map(|_| producer.save(&[[200_000; 10], [LARGE; 10]].concat()).unwrap()).collect();
+    let (end, files) = (producer.outbox.end(), producer.files().len());
+    producer.release(end - 5).unwrap();
+    assert_eq!(producer.files().len(), files - 45 - 1);
+    assert_eq!(producer.ids(), ids[95..]);
+
+    producer.release(end).unwrap();
+    assert_eq!(producer.files(), []);
+    let cursor = producer.outbox.cursor();
+    producer.disk.crash(0);
+    let mut producer = producer.restart(1);
+    assert_eq!((producer.outbox.cursor(), producer.files()), (cursor, vec![]));
+    let id = producer.save(&[1]).unwrap()[0];
+    assert_eq!(producer.objects(), [(end, id)].into());
+}
+
+#[test]
+fn a_crash_at_any_moment_keeps_every_saved_object_at_its_position() {
+    for (changes, seed) in (0..45).flat_map(|changes| (0..4).map(move |seed| (changes, seed))) {
+        let mut producer = Producer::new();
+        let (mut saved, mut released) = (BTreeMap::new(), 0);
+        producer.disk.halt_after(changes);
+        let mut work = || -> Result<()> {
+            for (sizes, keep) in [(&[3000, 3000, 3000][..], 2), (&[LARGE, 1], 0), (&[5000, 5000], 1)] {
+                saved.extend((producer.outbox.end()..).zip(producer.save(sizes)?));
+                released = producer.outbox.end() - keep;
+                producer.release(released)?;
+            }
+            Ok(())
+        };
+        let finished = work().is_ok();
+        assert!(finished || changes < 44, "the last cases must outlast the work");
+        producer.disk.crash(seed);
+
+        let mut producer = producer.restart(1);
+        let newer = producer.save(&[1]).unwrap()[0];
+        let objects = producer.objects();
+        assert!(saved.range(released..).all(|(position, id)| objects.get(position) == Some(id)));
+        assert!(objects.iter().all(|(position, id)| saved.get(position).is_none_or(|saved| saved == id)));
+        assert_eq!(objects.values().next_back(), Some(&newer));
+        assert!(producer.files().iter().all(|(path, _)| !path.contains("staged")));
+    }
+}
+
+#[test]
+fn one_flipped_bit_costs_one_object_at_most_and_never_a_position() {
+    let mut producer = Producer::new();
+    let ids = [producer.save(&[10, 10]).unwrap(), producer.save(&[10, 10]).unwrap()].concat();
+    let (end, image) = (producer.outbox.end(), producer.disk.snapshot());
+    let mut losses = 0;
+    for (path, len) in producer.disk.files() {
+        for byte in (0..len).step_by(41) {
+            producer.disk.restore(&image);
+            producer.disk.flip_bit(&path, byte * 8);
+            let producer = producer.restart(1);
+            let missing = (ids.len() - producer.ids().len()) as u64;
+            assert!(missing <= 1);
+            let outbox = &producer.outbox;
+            assert_eq!((outbox.end(), outbox.lost(), outbox.pending()), (end, missing, 4 - missing));
+            losses += missing;
+        }
+    }
+    assert!(losses > 0);
+}
+
+#[test]
+fn a_large_object_that_is_marked_lost_is_stepped_over_and_remembered() {
+    let mut producer = Producer::new();
+    let start = producer.outbox.end();
+    let ids = producer.save(&[LARGE, 1]).unwrap();
+    producer.outbox.mark_lost(start);
+    assert_eq!(producer.ids(), ids[1..]);
+    producer.release(start + 2).unwrap();
+    assert_eq!(producer.restart(1).outbox.lost(), 1);
+}
+
+#[test]
+fn a_full_disk_refuses_saves_until_a_release_makes_room() {
+    let mut producer = Producer::new();
+    let ids = producer.save(&[50_000]).unwrap();
+    producer.disk.set_capacity(Some(producer.disk.files().iter().map(|(_, len)| len).sum::<u64>() + 100));
+    assert!(matches!(producer.save(&[10_000]), Err(Error::Full)));
+    assert!(matches!(producer.save(&[LARGE]), Err(Error::Full)));
+    assert_eq!(producer.ids(), ids);
+
+    producer.release(producer.outbox.end()).unwrap();
+    let ids = producer.save(&[10_000]).unwrap();
+    assert_eq!(producer.ids(), ids);
+}
+
+#[test]
+fn after_a_failed_fsync_nothing_more_is_acknowledged() {
+    let mut producer = Producer::new();
+    let ids = producer.save(&[1]).unwrap();
+    producer.disk.fail_syncs(true);
+    assert!(matches!(producer.save(&[1]), Err(Error::Failed)));
+    producer.disk.fail_syncs(false);
+    assert!(matches!(producer.save(&[1]), Err(Error::Failed)));
+    assert_eq!(producer.restart(1).ids(), ids);
+}
+
+#[test]
+fn the_latest_time_outlives_a_restart_and_a_release() {
+    let mut producer = Producer::new();
+    producer.outbox.note_time_ns(77);
+    producer.save(&[1]).unwrap();
+    let producer = producer.restart(1);
+    producer.release(producer.outbox.end()).unwrap();
+    assert_eq!(producer.restart(2).outbox.latest_time_ns(), 77);
+}
