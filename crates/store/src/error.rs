@@ -26,9 +26,12 @@ pub enum Error {
     /// The caller handed over something that does not fit, such as bodies of another batch.
     #[error("refused: {0}")]
     Invalid(&'static str),
-    /// The index failed, and could not be rebuilt.
-    #[error("the index failed: {0}")]
-    Index(#[from] rusqlite::Error),
+    /// The same large object is being received or checked already.
+    #[error("this object is being received already")]
+    Busy,
+    /// The index was found to be wrong. The next commit rebuilds it; ask again after that.
+    #[error("the index is being rebuilt")]
+    Index,
     /// Any other failure of the disk.
     #[error(transparent)]
     Io(io::Error),

@@ -1,16 +1,37 @@
 //! What a machine keeps on its disk.
+//!
+//! ```text
+//! segments/  batches and small bodies, in append-only logs
+//! large/     a file for each large object, named by its batch
+//! keys/      capsules, their reader seals and notes, in logs whose records can be erased
+//! spool/     large objects on their way in
+//! files/     small files that are replaced whole, such as the roster
+//! outbox/    what this machine saved, until it is replicated
+//! ```
+//!
+//! The logs are the truth. The index only says where things are in them, and is rebuilt whenever it
+//! is in doubt. A [`Store`] has one owner and never waits: it hands out its fsyncs as a [`Commit`].
 
 pub mod disk;
 mod error;
-#[allow(dead_code)]
+mod index;
+mod key_record;
 pub mod large;
+mod ledger;
 pub mod log;
+mod log_set;
 pub mod outbox;
-#[allow(dead_code)]
 mod run;
+pub mod scan;
+mod segment;
+mod store;
 
 pub use disk::{Disk, File, FsDisk, MemDisk};
 pub use error::{Error, Result};
+pub use index::IndexLocation;
 pub use large::{LargeFile, LargeWriter, VerifiedFile};
 pub use outbox::{Cut, CutBodies, Outbox, OutboxCursor, Saved, SavedBody};
 pub use run::{Run, Shelf};
+pub use store::{
+    Bodies, CapsuleSummary, Commit, Committed, Cursor, Durable, Mark, Options, Scrub, ScrubStep, Spool, Store,
+};

@@ -15,6 +15,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
+use minicbor::{Decode, Encode};
 
 use crate::{Disk, Error, File, Result};
 
@@ -28,11 +29,13 @@ const WINDOW_BYTES: usize = 256 << 10;
 const SECTOR_BYTES: u64 = 4096;
 
 /// Names a log within its folder.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct LogName {
     /// Orders the logs of a folder.
+    #[n(0)]
     pub number: u64,
     /// Begins each record.
+    #[n(1)]
     pub marker: u64,
 }
 
@@ -127,6 +130,13 @@ impl Log {
             return Err(error.into());
         }
         Ok(end)
+    }
+
+    /// Overwrites the record at `offset`, whose payload is `len` bytes, with a record of zeros.
+    pub fn blank(&self, offset: u64, len: usize, kind: u8) -> Result<()> {
+        let zeros = vec![0; len];
+        let header = Header { kind, len: len as u32, crc: crc32fast::hash(&zeros) };
+        Ok(self.file.write_at(offset, &[&header.encode(self.name.marker, offset), &zeros])?)
     }
 
     /// Reads and checks the record at `offset`, whose payload is known to be `len` bytes.

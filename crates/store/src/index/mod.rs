@@ -1,0 +1,199 @@
+//! The index: an ordered map that can always be rebuilt from the logs.
+//!
+//! Changes collect in memory, and reach SQLite in a [`Checkpoint`] only after all that they describe
+//! is durable. So a write never waits for SQLite, and no crash leaves the index ahead of the logs.
+
+pub(crate) mod rows;
+mod sqlite;
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use minicbor::{Decode, Encode};
+
+use crate::{Error, Result};
+use sqlite::{Change, Fault, Pair, Table};
+
+/// Most scans stop after a row or two, so they start with small reads.
+const FIRST_PAGE_ROWS: usize = 2;
+const MAX_PAGE_ROWS: usize = 256;
+
+/// Where the index lives.
+#[derive(Clone, Debug, Default)]
+pub enum IndexLocation {
+    /// In memory: it is rebuilt at every start.
+    #[default]
+    Memory,
+    /// In this file of the real file system, whose folder must exist.
+    File(PathBuf),
+}
+
+/// Anything that can be a row's value.
+pub(crate) trait Value: Encode<()> + for<'b> Decode<'b, ()> {}
+impl<T: Encode<()> + for<'b> Decode<'b, ()>> Value for T {}
+
+pub(crate) struct Index {
+    reader: Table,
+    /// A connection of its own, so that readers need not wait for a checkpoint.
+    writer: Table,
+    /// Changes since the last checkpoint. `None` is a deletion.
+    pending: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    broken: AtomicBool,
+}
+
+impl Index {
+    /// Opens the index as it is.
+    pub fn open(location: &IndexLocation) -> Result<Self> {
+        let tables = match location {
+            IndexLocation::Memory => Table::open(None).map(|table| (table.clone(), table)),
+            IndexLocation::File(path) => {
+                Table::open(Some(path)).and_then(|t| Ok((t, Table::open(Some(path))?)))
+            }
+        };
+        let (reader, writer) = tables.map_err(|fault| {
+            tracing::warn!(%fault, "cannot open the index");
+            Error::Index
+        })?;
+        Ok(Self { reader, writer, pending: BTreeMap::new(), broken: AtomicBool::new(false) })
+    }
+
+    /// Starts an empty index in place of whatever was there. If the disk will not take one, it is
+    /// kept in memory: a machine with a full disk must still serve what it has.
+    pub fn create(location: &IndexLocation) -> Result<Self> {
+        if let IndexLocation::File(path) = location {
+            remove_database(path);
+        }
+        Self::open(location).or_else(|_| Self::open(&IndexLocation::Memory))
+    }
+
+    /// Notes that the index cannot be trusted, so that the store rebuilds it.
+    pub fn distrust(&self, why: impl Display) -> Error {
+        if !self.broken.swap(true, Ordering::Relaxed) {
+            tracing::warn!(%why, "the index is wrong, and will be rebuilt from the segments");
+        }
+        Error::Index
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.broken.load(Ordering::Relaxed)
+    }
+
+    pub fn get<T: Value>(&self, key: &[u8]) -> Result<Option<T>> {
+        if let Some(pending) = self.pending.get(key) {
+            return pending.as_deref().map(|value| self.decode(value)).transpose();
+        }
+        let rows = self.reader.rows(key, 1).map_err(|fault| self.distrust(fault))?;
+        rows.first().filter(|row| row.0 == key).map(|row| self.decode(&row.1)).transpose()
+    }
+
+    pub fn set<T: Value>(&mut self, key: Vec<u8>, value: &T) {
+        let value = minicbor::to_vec(value).expect("rows encode into memory without fail");
+        self.pending.insert(key, Some(value));
+    }
+
+    pub fn delete(&mut self, key: Vec<u8>) {
+        self.pending.insert(key, None);
+    }
+
+    /// The rows from `from` on that share its first `prefix_len` bytes, in order.
+    pub fn scan<T: Value>(
+        &self,
+        from: Vec<u8>,
+        prefix_len: usize,
+    ) -> impl Iterator<Item = Result<(Vec<u8>, T)>> {
+        let prefix = from[..prefix_len].to_vec();
+        let mut pending = self.pending.range(from.clone()..).peekable();
+        let mut stored = self.stored(from).peekable();
+        let merged = std::iter::from_fn(move || {
+            let next_pending = pending.peek().map(|row| row.0);
+            match stored.peek() {
+                Some(Ok((key, _))) if next_pending.is_some_and(|pending| pending <= key) => {
+                    stored.next_if(|row| row.as_ref().is_ok_and(|row| Some(&row.0) == next_pending));
+                }
+                Some(_) => return stored.next().map(|row| row.map(|(key, value)| (key, Some(value)))),
+                None => {}
+            }
+            pending.next().map(|(key, value)| Ok((key.clone(), value.clone())))
+        });
+        merged.take_while(move |row| !matches!(row, Ok((key, _)) if !key.starts_with(&prefix))).filter_map(
+            |row| match row {
+                Ok((key, value)) => Some(self.decode(&value?).map(|value| (key, value))),
+                Err(error) => Some(Err(error)),
+            },
+        )
+    }
+
+    /// The values of all rows with this prefix, in order.
+    pub fn values<T: Value>(&self, prefix: Vec<u8>) -> impl Iterator<Item = Result<T>> {
+        let len = prefix.len();
+        self.scan(prefix, len).map(|row| Ok(row?.1))
+    }
+
+    pub fn pending_rows(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// Takes a copy of the changes so far.
+    pub fn begin_checkpoint(&self) -> Checkpoint {
+        let changes = self.pending.iter().map(|(key, value)| (key.clone(), value.clone())).collect();
+        Checkpoint { table: self.writer.clone(), changes, outcome: None }
+    }
+
+    /// Forgets the changes that SQLite now has.
+    pub fn end_checkpoint(&mut self, checkpoint: Checkpoint) {
+        match checkpoint.outcome {
+            Some(Ok(())) => {
+                for (key, value) in checkpoint.changes {
+                    if self.pending.get(&key) == Some(&value) {
+                        self.pending.remove(&key);
+                    }
+                }
+            }
+            Some(Err(fault)) if !fault.is_full() => drop(self.distrust(fault)),
+            _ => {}
+        }
+    }
+
+    /// SQLite's rows from `from` on, read a page at a time.
+    fn stored(&self, from: Vec<u8>) -> impl Iterator<Item = Result<Pair>> {
+        let (mut next, mut limit) = (Some(from), FIRST_PAGE_ROWS);
+        let pages = std::iter::from_fn(move || {
+            let rows = match self.reader.rows(&next.take()?, limit) {
+                Ok(rows) => rows,
+                Err(fault) => return Some(vec![Err(self.distrust(fault))]),
+            };
+            next = rows.get(limit - 1).map(|last| rows::after(last.0.clone()));
+            limit = (limit * 4).min(MAX_PAGE_ROWS);
+            Some(rows.into_iter().map(Ok).collect())
+        });
+        pages.flatten()
+    }
+
+    fn decode<T: Value>(&self, value: &[u8]) -> Result<T> {
+        minicbor::decode(value).map_err(|error| self.distrust(error))
+    }
+}
+
+/// Changes on their way to SQLite.
+pub(crate) struct Checkpoint {
+    table: Table,
+    changes: Vec<Change>,
+    outcome: Option<Result<(), Fault>>,
+}
+
+impl Checkpoint {
+    /// Call only once all that the changes describe is durable.
+    pub fn write(&mut self) {
+        self.outcome = Some(self.table.apply(&self.changes));
+    }
+}
+
+fn remove_database(path: &Path) {
+    for suffix in ["-wal", "-shm", ""] {
+        let mut name = path.as_os_str().to_owned();
+        name.push(suffix);
+        std::fs::remove_file(name).ok();
+    }
+}

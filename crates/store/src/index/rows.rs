@@ -1,0 +1,184 @@
+//! What the index holds: the layout of every key, and the values.
+
+use blindmesh_seal::{BatchId, BatchRef, CapsuleId, MachineId, MeshId};
+use minicbor::{Decode, Encode};
+
+use crate::log::LogName;
+use crate::{Run, Shelf};
+
+/// A key's first byte. The comments give the rest of the key, and the value.
+#[derive(Clone, Copy)]
+pub(crate) enum Tag {
+    /// Nothing: [`Head`].
+    Head,
+    /// A segment's name: how far it is indexed.
+    Segment,
+    /// A key log's name: how far it is indexed.
+    KeyLog,
+    /// A producer: its runs.
+    Producer,
+    /// Producer, end, batch id: [`Filed`]. By end, because runs and batches name their tips so.
+    Batch,
+    /// A [`Place`]: the batch there.
+    Place,
+    /// As `Batch`: a batch whose bodies have rotted.
+    Rotten,
+    /// As `Batch`: a batch that lacks only a capsule.
+    Unkeyed,
+    /// A batch id: a batch with an intact file of its own.
+    Large,
+    /// As `Batch`: its objects' ids, kept only if it shares positions with another batch.
+    Twins,
+    /// A capsule id: where the capsule is, without its reader seal.
+    Capsule,
+    /// A capsule id: where its reader seal is.
+    Seal,
+    /// A note id: where the note is.
+    Note,
+    /// Capsule id, note id: a rewrap's id.
+    Rewrap,
+    /// A note id: an envelope's id.
+    Envelope,
+}
+
+impl Tag {
+    pub fn key(self, parts: &[&[u8]]) -> Vec<u8> {
+        let mut key = Vec::with_capacity(80);
+        key.push(self as u8);
+        parts.iter().for_each(|part| key.extend_from_slice(part));
+        key
+    }
+
+    pub fn batch_key(self, producer: MachineId, end: u64, id: BatchId) -> Vec<u8> {
+        self.key(&[producer.as_bytes(), &end.to_be_bytes(), id.as_bytes()])
+    }
+
+    pub fn key_of(self, batch: &BatchRef) -> Vec<u8> {
+        self.batch_key(batch.producer, batch.first.saturating_add(batch.count.into()), batch.id)
+    }
+
+    pub fn log_key(self, log: LogName) -> Vec<u8> {
+        self.key(&[&log.number.to_be_bytes(), &log.marker.to_be_bytes()])
+    }
+}
+
+/// The length of the prefix that the keys of one producer's batches share.
+pub(crate) const PRODUCER_PREFIX_BYTES: usize = 1 + 32;
+
+/// The first key after this one.
+pub(crate) fn after(mut key: Vec<u8>) -> Vec<u8> {
+    key.push(0);
+    key
+}
+
+/// What an index was made for. One that was made for something else is rebuilt.
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Head {
+    #[n(0)]
+    pub version: u8,
+    #[n(1)]
+    pub mesh: MeshId,
+    #[n(2)]
+    pub keep_reader_seals: bool,
+    #[n(3)]
+    pub producers: usize,
+}
+
+/// Where a record begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub(crate) struct Place {
+    #[n(0)]
+    pub log: LogName,
+    #[n(1)]
+    pub offset: u64,
+}
+
+impl Place {
+    pub fn key(&self) -> Vec<u8> {
+        [Tag::Place.log_key(self.log), self.offset.to_be_bytes().to_vec()].concat()
+    }
+}
+
+/// The state of a batch's bodies, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub(crate) enum Condition {
+    #[n(0)]
+    Absent,
+    #[n(1)]
+    Rotten,
+    #[n(2)]
+    Intact,
+}
+
+/// All that the index knows of a batch, besides its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Filed {
+    #[n(0)]
+    pub count: u32,
+    #[n(1)]
+    pub prev: Option<BatchId>,
+    #[n(2)]
+    pub place: Place,
+    #[n(3)]
+    pub batch_bytes: u32,
+    #[n(4)]
+    pub body_bytes: u64,
+    #[n(5)]
+    pub large: bool,
+    #[n(6)]
+    pub bodies: Condition,
+    /// Whether its capsules are here.
+    #[n(7)]
+    pub keyed: bool,
+    #[n(8)]
+    pub capsule: CapsuleId,
+    #[n(9)]
+    pub cover: Option<CapsuleId>,
+}
+
+/// A batch's row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Row {
+    pub batch: BatchRef,
+    pub filed: Filed,
+}
+
+impl Row {
+    pub fn parse(key: &[u8], filed: Filed) -> Option<Self> {
+        let (producer, rest) = key.get(1..)?.split_first_chunk()?;
+        let (end, id) = rest.split_first_chunk()?;
+        let batch = BatchRef {
+            producer: MachineId::from_bytes(*producer),
+            first: u64::from_be_bytes(*end).checked_sub(filed.count.into())?,
+            count: filed.count,
+            id: BatchId::from_bytes(id.try_into().ok()?),
+        };
+        Some(Self { batch, filed })
+    }
+
+    pub fn is_on(&self, shelf: Shelf) -> bool {
+        shelf == Shelf::Listed || (self.filed.bodies == Condition::Intact && self.filed.keyed)
+    }
+
+    /// The run of this batch alone.
+    pub fn run(&self) -> Run {
+        Run { start: self.batch.first, end: self.batch.end(), base: self.filed.prev, tip: self.batch.id }
+    }
+
+    pub fn capsules(&self) -> impl Iterator<Item = CapsuleId> + use<> {
+        std::iter::once(self.filed.capsule).chain(self.filed.cover)
+    }
+
+    /// The other keys under which this batch can be found.
+    pub fn aliases(&self) -> impl Iterator<Item = Vec<u8>> {
+        let intact = self.filed.bodies == Condition::Intact;
+        let aliases = [
+            Some(self.filed.place.key()),
+            (self.filed.bodies == Condition::Rotten).then(|| Tag::Rotten.key_of(&self.batch)),
+            (intact && !self.filed.keyed).then(|| Tag::Unkeyed.key_of(&self.batch)),
+            (intact && self.filed.large).then(|| Tag::Large.key(&[self.batch.id.as_bytes()])),
+        ];
+        aliases.into_iter().flatten()
+    }
+}

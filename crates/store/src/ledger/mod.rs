@@ -1,0 +1,181 @@
+//! Which batches are here: their rows in the index, and each producer's runs in memory.
+//!
+//! Every change goes through [`Ledger::update`], which keeps the two in step. They check each other:
+//! if the rows do not bear out the runs, the index is rebuilt.
+
+mod twins;
+mod walk;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use blindmesh_seal::{BatchId, BatchRef, MachineId};
+use minicbor::{Decode, Encode};
+
+use crate::index::Index;
+use crate::index::rows::{PRODUCER_PREFIX_BYTES, Place, Row, Tag};
+use crate::log::LogName;
+use crate::run::Runs;
+use crate::{Result, Shelf};
+
+static NOTHING: Shelved = Shelved { runs: Runs::EMPTY, objects: 0 };
+
+pub(crate) struct Ledger {
+    pub index: Index,
+    producers: BTreeMap<MachineId, [Shelved; 2]>,
+    /// Producers whose runs have changed since they were last put in the index.
+    unsaved: BTreeSet<MachineId>,
+    /// Producers whose held runs have changed since they were last reported.
+    pub unreported: BTreeSet<MachineId>,
+}
+
+/// What one producer has on one shelf.
+#[derive(Clone, Default, Encode, Decode)]
+struct Shelved {
+    #[n(0)]
+    runs: Runs,
+    #[n(1)]
+    objects: u64,
+}
+
+impl Ledger {
+    /// Takes the runs from the index's last checkpoint.
+    pub fn load(index: Index) -> Result<Self> {
+        let producers = index.values(Tag::Producer.key(&[])).collect::<Result<_>>()?;
+        Ok(Self { index, producers, unsaved: BTreeSet::new(), unreported: BTreeSet::new() })
+    }
+
+    /// Puts the runs that have changed into the index, for its next checkpoint.
+    pub fn save(&mut self) {
+        for producer in std::mem::take(&mut self.unsaved) {
+            let key = Tag::Producer.key(&[producer.as_bytes()]);
+            match self.producers.get(&producer) {
+                Some(shelves) => self.index.set(key, &(producer, shelves.clone())),
+                None => self.index.delete(key),
+            }
+        }
+    }
+
+    pub fn producers(&self) -> impl ExactSizeIterator<Item = MachineId> {
+        self.producers.keys().copied()
+    }
+
+    pub fn runs(&self, shelf: Shelf, producer: MachineId) -> &Runs {
+        &self.shelved(shelf, producer).runs
+    }
+
+    pub fn objects(&self, shelf: Shelf, producer: MachineId) -> u64 {
+        self.shelved(shelf, producer).objects
+    }
+
+    pub fn row(&self, batch: &BatchRef) -> Result<Option<Row>> {
+        let end = batch.first.saturating_add(batch.count.into());
+        Ok(self.row_ending(batch.producer, end, batch.id)?.filter(|row| row.batch == *batch))
+    }
+
+    /// The row of a batch that something else in the index has named.
+    pub fn named_row(&self, batch: &BatchRef) -> Result<Row> {
+        self.row(batch)?.ok_or_else(|| self.index.distrust("a row names a batch that has none"))
+    }
+
+    /// A producer's rows that end after a position, by their ends.
+    pub fn rows_after(&self, producer: MachineId, position: u64) -> impl Iterator<Item = Result<Row>> {
+        let from = Tag::Batch.key(&[producer.as_bytes(), &position.saturating_add(1).to_be_bytes()]);
+        self.index.scan(from, PRODUCER_PREFIX_BYTES).map(|row| {
+            let (key, filed) = row?;
+            Row::parse(&key, filed).ok_or_else(|| self.index.distrust("a key is malformed"))
+        })
+    }
+
+    /// The rows at and after a place, in the order in which they were written.
+    pub fn rows_from(&self, place: Place) -> impl Iterator<Item = Result<Row>> {
+        self.index.scan(place.key(), 1).map(|alias| self.named_row(&alias?.1))
+    }
+
+    /// The rows of the batches that begin within a stretch of one segment.
+    pub fn rows_between(&self, log: LogName, offsets: Range<u64>) -> Result<Vec<Row>> {
+        let end = Place { log, offset: offsets.end };
+        let rows = self.rows_from(Place { log, offset: offsets.start });
+        rows.take_while(|row| !matches!(row, Ok(row) if row.filed.place >= end)).collect()
+    }
+
+    /// Replaces a batch's row, and moves the batch on or off each shelf to match.
+    pub fn update(&mut self, old: Option<Row>, new: Option<Row>) -> Result<()> {
+        let Some(row) = new.or(old).filter(|_| old != new) else { return Ok(()) };
+        // Lookups are checked against the listed runs, so those change last.
+        for shelf in [Shelf::Held, Shelf::Listed] {
+            let is_on = |row: Option<Row>| row.is_some_and(|row| row.is_on(shelf));
+            match (is_on(old), is_on(new)) {
+                (false, true) => self.shelve(shelf, &row)?,
+                (true, false) => self.unshelve(shelf, &row)?,
+                _ => {}
+            }
+        }
+        old.iter().flat_map(Row::aliases).for_each(|alias| self.index.delete(alias));
+        new.iter().flat_map(Row::aliases).for_each(|alias| self.index.set(alias, &row.batch));
+        if new.is_some() {
+            self.index.set(Tag::Batch.key_of(&row.batch), &row.filed);
+        } else {
+            self.index.delete(Tag::Batch.key_of(&row.batch));
+            self.index.delete(Tag::Twins.key_of(&row.batch));
+            if self.runs(Shelf::Listed, row.batch.producer).as_slice().is_empty() {
+                self.producers.remove(&row.batch.producer);
+            }
+        }
+        Ok(())
+    }
+
+    fn shelve(&mut self, shelf: Shelf, row: &Row) -> Result<()> {
+        let fresh = self.objects_only_in(shelf, &row.batch)?;
+        let fork = self.fork_before(shelf, row)?;
+        let shelved = self.shelved_mut(shelf, row.batch.producer);
+        if let Some((run, parent)) = fork {
+            shelved.runs.split(run, row.batch.first, parent);
+        }
+        shelved.runs.add(row.run());
+        shelved.objects += fresh;
+        Ok(())
+    }
+
+    fn unshelve(&mut self, shelf: Shelf, row: &Row) -> Result<()> {
+        let lost = self.objects_only_in(shelf, &row.batch)?;
+        let run = self.locate(shelf, *row)?;
+        let shelved = self.shelved_mut(shelf, row.batch.producer);
+        shelved.runs.remove(run, row.run());
+        shelved.objects = shelved.objects.saturating_sub(lost);
+        Ok(())
+    }
+
+    /// If a new batch's parent lies inside a run: that run, and the parent.
+    fn fork_before(&self, shelf: Shelf, row: &Row) -> Result<Option<(usize, BatchId)>> {
+        let BatchRef { producer, first, .. } = row.batch;
+        let is_inner = |parent: &BatchId| self.runs(shelf, producer).with_tip(first, *parent).is_none();
+        let Some(parent) = row.filed.prev.filter(is_inner) else { return Ok(None) };
+        Ok(self.run_of(shelf, producer, first, parent)?.map(|run| (run, parent)))
+    }
+
+    fn row_ending(&self, producer: MachineId, end: u64, id: BatchId) -> Result<Option<Row>> {
+        let last = end.saturating_sub(1);
+        if self.runs(Shelf::Listed, producer).overlapping(last..end).next().is_none() {
+            return Ok(None);
+        }
+        let key = Tag::Batch.batch_key(producer, end, id);
+        match self.index.get(&key)? {
+            Some(filed) => Ok(Row::parse(&key, filed)),
+            // The runs say that some batch is there. Unless it turns up, a row has gone astray.
+            None => self.covering(producer, last).map(|_| None),
+        }
+    }
+
+    fn shelved(&self, shelf: Shelf, producer: MachineId) -> &Shelved {
+        self.producers.get(&producer).map_or(&NOTHING, |shelves| &shelves[shelf as usize])
+    }
+
+    fn shelved_mut(&mut self, shelf: Shelf, producer: MachineId) -> &mut Shelved {
+        self.unsaved.insert(producer);
+        if shelf == Shelf::Held {
+            self.unreported.insert(producer);
+        }
+        &mut self.producers.entry(producer).or_default()[shelf as usize]
+    }
+}

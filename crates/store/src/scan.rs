@@ -1,0 +1,119 @@
+//! Reading a store's folder without its index and without changing it, for checking and recovery.
+//!
+//! The folder may be torn, rotten, or in use. Checksums are checked; signatures and hashes are not.
+
+use std::collections::BTreeMap;
+
+use blindmesh_seal::{Batch, Capsule, CapsuleId, MeshId, Note};
+use bytes::Bytes;
+
+use crate::key_record::{KEYS, KeyRecord};
+use crate::log::{HEADER_BYTES, Log, LogName};
+use crate::segment::{Contents, Entries, Entry, SEGMENTS, bodies_offset, large_path};
+use crate::{Disk, Error, LargeFile, Result};
+
+/// An intact batch. The same one may be found again, with better bodies.
+pub struct Found {
+    /// The batch.
+    pub batch: Batch,
+    /// Its bodies.
+    pub bodies: FoundBodies,
+    /// The file in which its bodies lie, joined, if it has any.
+    pub path: String,
+    /// Where in that file they begin.
+    pub offset: u64,
+}
+
+/// What was found of a batch's bodies.
+pub enum FoundBodies {
+    /// None were stored with it, or its file is gone.
+    Absent,
+    /// Its small objects, joined.
+    Small(Bytes),
+    /// What lies where its small objects should. Some may still match their ids.
+    Rotten(Bytes),
+    /// Its large object, which is checked as it is read.
+    Large(LargeFile),
+}
+
+/// All the capsules and notes in a folder.
+#[derive(Default)]
+pub struct Keys {
+    /// Each with its reader seal, if that is there.
+    pub capsules: BTreeMap<CapsuleId, Capsule>,
+    /// In the order in which they were written.
+    pub notes: Vec<Note>,
+}
+
+/// Hands over each intact batch, in the order in which they were written.
+pub fn batches<E: From<Error>>(
+    disk: &dyn Disk,
+    mesh: MeshId,
+    mut visit: impl FnMut(Found) -> Result<(), E>,
+) -> Result<(), E> {
+    for log in logs(disk, SEGMENTS)? {
+        let (log, size) = log?;
+        for entry in Entries::new(mesh, &log, 0, size) {
+            visit(found(disk, &log, entry?)?)?;
+        }
+    }
+    Ok(())
+}
+
+/// Reads every intact capsule and note.
+pub fn keys(disk: &dyn Disk, mesh: MeshId) -> Result<Keys> {
+    let (mut keys, mut seals) = (Keys::default(), Vec::new());
+    for log in logs(disk, KEYS)? {
+        let (log, size) = log?;
+        for record in log.reader(0, size) {
+            match KeyRecord::parse(mesh, &record?) {
+                Some(KeyRecord::Capsule(capsule)) => drop(keys.capsules.insert(capsule.id(), capsule)),
+                Some(KeyRecord::ReaderSeal(id, seal)) => seals.push((id, seal)),
+                Some(KeyRecord::Note(note)) => keys.notes.push(note),
+                None => {}
+            }
+        }
+    }
+    for (id, seal) in seals {
+        if let Some(Ok(whole)) = keys.capsules.get(&id).map(|capsule| capsule.with_reader_seal(&seal)) {
+            keys.capsules.insert(id, whole);
+        }
+    }
+    Ok(keys)
+}
+
+/// Each log with its size, leaving out any that its owner drops in the meantime.
+fn logs(disk: &dyn Disk, dir: &str) -> Result<impl Iterator<Item = Result<(Log, u64)>>> {
+    let open = move |name| {
+        let log = Log::open(disk, dir, name)?;
+        let size = log.file().size()?;
+        Ok((log, size))
+    };
+    Ok(LogName::list(disk, dir)?.into_iter().map(open).filter(|log| !matches!(log, Err(Error::Missing))))
+}
+
+fn found(disk: &dyn Disk, log: &Log, Entry { place, batch, contents, .. }: Entry) -> Result<Found> {
+    let (path, offset) = if batch.is_large() {
+        (large_path(batch.id()), 0)
+    } else {
+        (place.log.path(SEGMENTS), bodies_offset(place.offset, batch.bytes().len()) + HEADER_BYTES)
+    };
+    let bodies = match contents {
+        Contents::Absent => Ok(FoundBodies::Absent),
+        Contents::Small(bytes) => Ok(FoundBodies::Small(bytes)),
+        Contents::Rotten => log
+            .file()
+            .read_at(offset, batch.body_bytes() as usize)
+            .map(FoundBodies::Rotten)
+            .map_err(Error::from),
+        Contents::Large => {
+            let item = batch.items().next().ok_or(Error::Missing);
+            item.and_then(|item| LargeFile::open(disk, &path, item.id, item.size)).map(FoundBodies::Large)
+        }
+    };
+    let bodies = match bodies {
+        Err(Error::Missing | Error::Damaged) => FoundBodies::Absent,
+        bodies => bodies?,
+    };
+    Ok(Found { batch, bodies, path, offset })
+}

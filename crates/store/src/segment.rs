@@ -1,0 +1,98 @@
+//! What a segment holds: batches, each followed by its bodies if they are small.
+
+use blindmesh_seal::{Batch, BatchId, MeshId};
+use bytes::Bytes;
+
+use crate::Result;
+use crate::index::rows::Place;
+use crate::log::{HEADER_BYTES, Log, LogName, Reader, Record};
+
+pub(crate) const SEGMENTS: &str = "segments";
+pub(crate) const LARGE: &str = "large";
+
+/// A batch whose bodies are not here.
+pub(crate) const LISTED_BATCH: u8 = 1;
+/// A batch whose bodies are the next record or, if it is large, a file.
+pub(crate) const WHOLE_BATCH: u8 = 2;
+/// The joined ciphertexts of the batch before.
+pub(crate) const BODIES: u8 = 3;
+
+pub(crate) fn large_path(batch: BatchId) -> String {
+    format!("{LARGE}/{batch}")
+}
+
+/// Where the record of a batch's bodies begins.
+pub(crate) fn bodies_offset(batch_offset: u64, batch_bytes: usize) -> u64 {
+    batch_offset + HEADER_BYTES + batch_bytes as u64
+}
+
+/// An intact batch in a segment.
+pub(crate) struct Entry {
+    pub place: Place,
+    /// Where the next entry may begin.
+    pub end: u64,
+    pub batch: Batch,
+    pub contents: Contents,
+}
+
+/// What a segment says of a batch's bodies.
+pub(crate) enum Contents {
+    Absent,
+    Rotten,
+    Small(Bytes),
+    Large,
+}
+
+/// Walks a segment's entries. It must not be used again after an error.
+pub(crate) struct Entries {
+    mesh: MeshId,
+    log: LogName,
+    to: u64,
+    records: std::iter::Peekable<Reader>,
+}
+
+impl Entries {
+    pub fn new(mesh: MeshId, log: &Log, from: u64, to: u64) -> Self {
+        Self { mesh, log: log.name(), to, records: log.reader(from, to).peekable() }
+    }
+
+    fn next_entry(&mut self) -> Result<Option<Entry>> {
+        while let Some(record) = self.records.next().transpose()? {
+            if ![LISTED_BATCH, WHOLE_BATCH].contains(&record.kind) {
+                continue;
+            }
+            let Ok(batch) = Batch::parse_trusted(self.mesh, record.payload.clone()) else { continue };
+            let (contents, end) = match record.kind {
+                LISTED_BATCH => (Contents::Absent, record.end()),
+                _ if batch.is_large() => (Contents::Large, record.end()),
+                _ => self.bodies_after(&record, batch.body_bytes())?,
+            };
+            return Ok(Some(Entry {
+                place: Place { log: self.log, offset: record.offset },
+                end,
+                batch,
+                contents,
+            }));
+        }
+        Ok(None)
+    }
+
+    fn bodies_after(&mut self, batch: &Record, len: u64) -> Result<(Contents, u64)> {
+        let end = batch.end() + HEADER_BYTES + len;
+        let fits = |record: &Record| (record.kind, record.offset, record.end()) == (BODIES, batch.end(), end);
+        Ok(match self.records.next_if(|next| next.as_ref().map_or(true, fits)).transpose()? {
+            Some(bodies) => (Contents::Small(bodies.payload), end),
+            // A write that a crash cut short is not rot.
+            None if end > self.to => (Contents::Absent, batch.end()),
+            None => (Contents::Rotten, batch.end()),
+        })
+    }
+}
+
+impl Iterator for Entries {
+    type Item = Result<Entry>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.next_entry().transpose()
+    }
+}

@@ -1,0 +1,244 @@
+//! Making writes durable, many at once and off the owner's thread.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::sync::Arc;
+
+use blindmesh_seal::MachineId;
+
+use super::Store;
+use crate::index::Checkpoint;
+use crate::index::rows::{Place, Tag};
+use crate::key_record::{ERASED, KEYS};
+use crate::log::{Log, LogName};
+use crate::log_set::Unsynced;
+use crate::segment::{LARGE, SEGMENTS};
+use crate::{Disk, Error, Result, Run, Shelf};
+
+/// Bounds what a restart must read again.
+const CHECKPOINT_BYTES: u64 = 64 << 20;
+
+/// A point in the order of writes since the store was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Mark(u64);
+
+/// What has been written, and how much of it is safe.
+#[derive(Default)]
+pub(super) struct Progress {
+    written: Mark,
+    durable: Mark,
+    unsynced_bytes: u64,
+    bytes_since_checkpoint: u64,
+    /// The index has changes that reading the logs' tails again would not repeat.
+    needs_checkpoint: bool,
+    committing: bool,
+    pub failed: bool,
+    /// Large files whose names are not durable yet.
+    pub linked: Vec<String>,
+    /// Records to overwrite, with their lengths.
+    pub blanks: Vec<(Place, usize)>,
+}
+
+impl Progress {
+    pub fn wrote(&mut self, bytes: u64) {
+        self.written.0 += 1;
+        self.unsynced_bytes += bytes;
+        self.bytes_since_checkpoint += bytes;
+    }
+
+    pub fn corrected(&mut self) {
+        self.needs_checkpoint = true;
+    }
+}
+
+/// The fsyncs for everything written before it began. It may run on any thread.
+#[must_use = "no other commit can begin until this one has run and ended"]
+pub struct Commit {
+    flush: Flush,
+    durable: Durable,
+    bytes: u64,
+}
+
+/// A commit that has run, to be handed back to [`Store::end_commit`].
+#[must_use = "no other commit can begin until this one has ended"]
+pub struct Committed {
+    commit: Commit,
+    outcome: Result<()>,
+}
+
+/// What a commit made durable.
+#[derive(Clone, Debug, Default)]
+pub struct Durable {
+    /// Every write up to and including this one.
+    pub through: Mark,
+    /// The held runs, as they were when the commit began, of each producer whose runs had changed.
+    pub held: Vec<(MachineId, Vec<Run>)>,
+}
+
+impl Commit {
+    /// Blocks until the disk has it all.
+    pub fn run(mut self) -> Committed {
+        let outcome = self.flush.run();
+        Committed { commit: self, outcome }
+    }
+}
+
+/// The disk's part of a commit.
+struct Flush {
+    disk: Arc<dyn Disk>,
+    logs: Vec<Unsynced>,
+    dirs: Vec<&'static str>,
+    blanks: BTreeMap<LogName, Vec<(u64, usize)>>,
+    checkpoint: Option<Checkpoint>,
+    finished: Vec<String>,
+}
+
+impl Flush {
+    fn run(&mut self) -> Result<()> {
+        self.logs.iter().try_for_each(|unsynced| unsynced.log.file().sync())?;
+        self.dirs.iter().try_for_each(|dir| self.disk.sync_dir(dir))?;
+        for (&name, records) in &self.blanks {
+            let log = match Log::open(&*self.disk, KEYS, name) {
+                Err(Error::Missing) => continue,
+                log => log?,
+            };
+            let size = log.file().size()?;
+            let mut present = records.iter().filter(|record| record.0 < size);
+            present.try_for_each(|&(offset, len)| log.blank(offset, len, ERASED))?;
+            log.file().sync()?;
+        }
+        self.checkpoint.iter_mut().for_each(Checkpoint::write);
+        self.finished.iter().for_each(|path| self.disk.finish(path));
+        Ok(())
+    }
+}
+
+impl Store {
+    /// The latest write of any kind.
+    pub fn mark(&self) -> Mark {
+        self.progress.written
+    }
+
+    /// The latest write that a commit has made durable.
+    pub fn durable(&self) -> Mark {
+        self.progress.durable
+    }
+
+    /// How much has been written and is not yet durable.
+    pub fn unsynced_bytes(&self) -> u64 {
+        self.progress.unsynced_bytes
+    }
+
+    /// Begins a commit, unless one is running or there is nothing to do or to report.
+    ///
+    /// This is also when the store looks after itself: it rebuilds a wrong index and keeps to its
+    /// budget. So call it after reads too, and now and then when idle. It is cheap if nothing is due.
+    pub fn begin_commit(&mut self) -> Option<Commit> {
+        if self.progress.committing || self.progress.failed {
+            return None;
+        }
+        if let Err(error) = self.maintain() {
+            tracing::debug!(%error, "the store's upkeep must wait");
+        }
+        let Progress { written, durable, needs_checkpoint, failed, .. } = self.progress;
+        if failed || (written == durable && !needs_checkpoint && self.ledger.unreported.is_empty()) {
+            return None;
+        }
+        self.progress.committing = true;
+        let changed = take(&mut self.ledger.unreported).into_iter();
+        let held = changed.map(|producer| (producer, self.runs(Shelf::Held, producer).to_vec())).collect();
+        let flush = self.begin_flush(needs_checkpoint || self.is_checkpoint_due());
+        Some(Commit {
+            flush,
+            durable: Durable { through: written, held },
+            bytes: self.progress.unsynced_bytes,
+        })
+    }
+
+    /// Ends a commit. If it failed, nothing that it covered may be acknowledged, and the store has failed.
+    pub fn end_commit(&mut self, committed: Committed) -> Result<Durable> {
+        let Committed { commit: Commit { flush, durable, bytes }, outcome } = committed;
+        self.progress.committing = false;
+        self.end_flush(flush, outcome)?;
+        self.progress.durable = durable.through;
+        self.progress.unsynced_bytes -= bytes;
+        Ok(durable)
+    }
+
+    /// Commits on this thread.
+    pub fn commit(&mut self) -> Result<Durable> {
+        match self.begin_commit() {
+            Some(commit) => self.end_commit(commit.run()),
+            None if self.is_failed() => Err(Error::Failed),
+            None => Ok(Durable { through: self.durable(), held: Vec::new() }),
+        }
+    }
+
+    pub(super) fn is_checkpoint_due(&self) -> bool {
+        self.ledger.index.pending_rows() >= self.options.checkpoint_rows
+            || self.progress.bytes_since_checkpoint >= CHECKPOINT_BYTES
+    }
+
+    /// Syncs everything and saves the index, on this thread. No commit may be running.
+    pub(super) fn checkpoint(&mut self) -> Result<()> {
+        let mut flush = self.begin_flush(true);
+        let outcome = flush.run();
+        self.end_flush(flush, outcome)
+    }
+
+    fn begin_flush(&mut self, with_checkpoint: bool) -> Flush {
+        let (mut logs, mut dirs, mut finished) = (Vec::new(), Vec::new(), take(&mut self.progress.linked));
+        // Adopting a segment's tail adopts the large files that it names, too.
+        if !finished.is_empty() || self.segments.has_unsynced_names {
+            dirs.push(LARGE);
+        }
+        for set in [&mut self.key_logs, &mut self.segments] {
+            logs.extend(take(&mut set.unsynced).into_values());
+            dirs.extend(take(&mut set.has_unsynced_names).then_some(set.dir));
+        }
+        // Key logs stay where their records can be erased.
+        self.key_logs.finished.clear();
+        finished.extend(take(&mut self.segments.finished).iter().map(|name| name.path(SEGMENTS)));
+        let mut blanks = BTreeMap::<_, Vec<_>>::new();
+        for (place, len) in take(&mut self.progress.blanks) {
+            blanks.entry(place.log).or_default().push((place.offset, len));
+        }
+        let checkpoint = (with_checkpoint && !self.ledger.index.is_broken()).then(|| self.begin_checkpoint());
+        Flush { disk: self.disk.clone(), logs, dirs, blanks, checkpoint, finished }
+    }
+
+    fn begin_checkpoint(&mut self) -> Checkpoint {
+        self.progress.needs_checkpoint = false;
+        self.progress.bytes_since_checkpoint = 0;
+        self.ledger.save();
+        self.segments.save(&mut self.ledger.index);
+        self.key_logs.save(&mut self.ledger.index);
+        let head = self.head();
+        self.ledger.index.set(Tag::Head.key(&[]), &head);
+        self.ledger.index.begin_checkpoint()
+    }
+
+    fn end_flush(&mut self, flush: Flush, outcome: Result<()>) -> Result<()> {
+        if let Err(error) = outcome {
+            tracing::error!(%error, "an fsync failed; nothing more will be written until a restart");
+            self.progress.failed = true;
+            self.take_back(&flush.logs);
+            return Err(Error::Failed);
+        }
+        if let Some(checkpoint) = flush.checkpoint {
+            self.ledger.index.end_checkpoint(checkpoint);
+        }
+        Ok(())
+    }
+
+    /// After a failed fsync, Linux goes on serving the pages that it could not write, and the next
+    /// fsync succeeds. A restart would take them for durable, so they are cut off now.
+    fn take_back(&self, logs: &[Unsynced]) {
+        let later = self.segments.unsynced.values().chain(self.key_logs.unsynced.values());
+        for Unsynced { log, from } in later.chain(logs) {
+            if let Err(error) = log.file().truncate(*from) {
+                tracing::error!(%error, log = %log.name(), "cannot cut off writes that may be lost");
+            }
+        }
+    }
+}

@@ -1,0 +1,280 @@
+//! Capsules and notes, and which batches they make whole.
+
+use blindmesh_seal::{BatchRef, Capsule, CapsuleId, GenerationId, MachineId, Note, NoteId, Subject};
+use minicbor::{Decode, Encode};
+
+use super::Store;
+use super::read::is_rot;
+use crate::index::rows::{Filed, Place, Row, Tag, after};
+use crate::key_record::KeyRecord;
+use crate::{Error, Result};
+
+const KEY_LOG_BYTES: u64 = 64 << 20;
+
+/// What the index knows of a capsule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CapsuleSummary {
+    /// Which it is.
+    pub id: CapsuleId,
+    /// Whose it is.
+    pub producer: MachineId,
+    /// The generation that it is sealed to, or `None` if it is sealed straight to analysts.
+    pub generation: Option<GenerationId>,
+    /// Whether its reader seal is here.
+    pub has_reader_seal: bool,
+}
+
+/// Where a key log's record is, and what it is.
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub(super) struct KeyRow {
+    #[n(0)]
+    pub place: Place,
+    #[n(1)]
+    pub len: usize,
+    #[n(2)]
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub(super) enum Kind {
+    #[n(0)]
+    Capsule(#[n(0)] CapsuleId, #[n(1)] MachineId, #[n(2)] Option<GenerationId>),
+    #[n(1)]
+    ReaderSeal(#[n(0)] CapsuleId),
+    #[n(2)]
+    Rewrap(#[n(0)] NoteId, #[n(1)] CapsuleId),
+    #[n(3)]
+    Envelope(#[n(0)] NoteId),
+}
+
+impl Kind {
+    fn of(record: &KeyRecord) -> Self {
+        match record {
+            KeyRecord::Capsule(capsule) => {
+                Self::Capsule(capsule.id(), capsule.producer(), capsule.generation())
+            }
+            KeyRecord::ReaderSeal(id, _) => Self::ReaderSeal(*id),
+            KeyRecord::Note(note) => match note.subject() {
+                Subject::Rewrap { capsule } => Self::Rewrap(note.id(), capsule),
+                Subject::Envelope { .. } => Self::Envelope(note.id()),
+            },
+        }
+    }
+
+    pub fn key(&self) -> Vec<u8> {
+        match self {
+            Self::Capsule(id, ..) => Tag::Capsule.key(&[id.as_bytes()]),
+            Self::ReaderSeal(id) => Tag::Seal.key(&[id.as_bytes()]),
+            Self::Rewrap(id, _) | Self::Envelope(id) => Tag::Note.key(&[id.as_bytes()]),
+        }
+    }
+
+    /// A note's other key, by its subject.
+    pub fn alias(&self) -> Option<(Vec<u8>, NoteId)> {
+        match *self {
+            Self::Rewrap(id, capsule) => Some((Tag::Rewrap.key(&[capsule.as_bytes(), id.as_bytes()]), id)),
+            Self::Envelope(id) => Some((Tag::Envelope.key(&[id.as_bytes()]), id)),
+            _ => None,
+        }
+    }
+
+    /// The capsule that it is, or helps to open.
+    pub fn capsule(&self) -> Option<CapsuleId> {
+        match *self {
+            Self::Capsule(id, ..) | Self::ReaderSeal(id) | Self::Rewrap(_, id) => Some(id),
+            Self::Envelope(_) => None,
+        }
+    }
+}
+
+impl Store {
+    /// Writes whichever of a capsule and its reader seal are not here yet.
+    pub fn put_capsule(&mut self, capsule: &Capsule) -> Result<()> {
+        self.put_key(&KeyRecord::Capsule(capsule.without_reader_seal()))?;
+        if let Some(seal) = capsule.reader_seal().filter(|_| self.options.keep_reader_seals) {
+            self.put_key(&KeyRecord::ReaderSeal(capsule.id(), seal))?;
+        }
+        Ok(())
+    }
+
+    /// Writes a note, and says whether it was new.
+    pub fn put_note(&mut self, note: &Note) -> Result<bool> {
+        self.put_key(&KeyRecord::Note(note.clone()))
+    }
+
+    /// A capsule, with its reader seal if that is here. What has rotted is not here.
+    pub fn capsule(&mut self, id: &CapsuleId) -> Result<Option<Capsule>> {
+        let Some(KeyRecord::Capsule(capsule)) = self.read_key(&Tag::Capsule.key(&[id.as_bytes()]))? else {
+            return Ok(None);
+        };
+        Ok(Some(match self.read_key(&Kind::ReaderSeal(*id).key())? {
+            Some(KeyRecord::ReaderSeal(_, seal)) => capsule.with_reader_seal(&seal).unwrap_or(capsule),
+            _ => capsule,
+        }))
+    }
+
+    /// Whether a capsule is here with its reader seal or a rewrap; or, in a store that keeps no reader
+    /// seals, whether it is here at all.
+    pub fn has_capsule(&self, id: &CapsuleId) -> bool {
+        matches!(self.whole_capsule(id), Ok(Some(_)))
+    }
+
+    /// What the index knows of a capsule, without reading it.
+    pub fn capsule_summary(&self, id: &CapsuleId) -> Result<Option<CapsuleSummary>> {
+        let row = self.ledger.index.get(&Tag::Capsule.key(&[id.as_bytes()]))?;
+        row.map(|row| self.summarise(row)).transpose()
+    }
+
+    /// A page of the capsules, by id.
+    pub fn capsules(&self, after: Option<CapsuleId>, max: usize) -> Result<Vec<CapsuleSummary>> {
+        let rows = self.key_rows(Tag::Capsule, after.as_ref().map(CapsuleId::as_bytes));
+        rows.take(max).map(|row| self.summarise(row?)).collect()
+    }
+
+    /// A note. One that has rotted is not here.
+    pub fn note(&mut self, id: &NoteId) -> Result<Option<Note>> {
+        Ok(match self.read_key(&Tag::Note.key(&[id.as_bytes()]))? {
+            Some(KeyRecord::Note(note)) => Some(note),
+            _ => None,
+        })
+    }
+
+    /// Whether a note is here.
+    pub fn has_note(&self, id: &NoteId) -> bool {
+        matches!(self.ledger.index.get::<KeyRow>(&Tag::Note.key(&[id.as_bytes()])), Ok(Some(_)))
+    }
+
+    /// A page of the notes' ids, in order.
+    pub fn note_ids(&self, after: Option<NoteId>, max: usize) -> Result<Vec<NoteId>> {
+        let rows = self.key_rows(Tag::Note, after.as_ref().map(NoteId::as_bytes));
+        rows.take(max).filter_map(|row| row.map(|row| Some(row.kind.alias()?.1)).transpose()).collect()
+    }
+
+    /// The rewraps of a capsule.
+    pub fn rewraps(&mut self, capsule: &CapsuleId) -> Result<Vec<Note>> {
+        self.notes_under(Tag::Rewrap.key(&[capsule.as_bytes()]))
+    }
+
+    /// Every envelope.
+    pub fn envelopes(&mut self) -> Result<Vec<Note>> {
+        self.notes_under(Tag::Envelope.key(&[]))
+    }
+
+    fn notes_under(&mut self, prefix: Vec<u8>) -> Result<Vec<Note>> {
+        let ids: Vec<NoteId> = self.ledger.index.values(prefix).collect::<Result<_>>()?;
+        ids.iter().filter_map(|id| self.note(id).transpose()).collect()
+    }
+
+    pub(super) fn key_rows(
+        &self,
+        tag: Tag,
+        last: Option<&[u8; 32]>,
+    ) -> impl Iterator<Item = Result<KeyRow>> + use<'_> {
+        let from = last.map_or(tag.key(&[]), |id| after(tag.key(&[id])));
+        self.ledger.index.scan(from, 1).map(|row| Ok(row?.1))
+    }
+
+    fn summarise(&self, row: KeyRow) -> Result<CapsuleSummary> {
+        let Kind::Capsule(id, producer, generation) = row.kind else {
+            return Err(self.ledger.index.distrust("a capsule's row is of another kind"));
+        };
+        let has_reader_seal = self.ledger.index.get::<KeyRow>(&Kind::ReaderSeal(id).key())?.is_some();
+        Ok(CapsuleSummary { id, producer, generation, has_reader_seal })
+    }
+
+    fn whole_capsule(&self, id: &CapsuleId) -> Result<Option<CapsuleSummary>> {
+        let Some(summary) = self.capsule_summary(id)? else { return Ok(None) };
+        let rewrap =
+            || self.ledger.index.values::<NoteId>(Tag::Rewrap.key(&[id.as_bytes()])).next().transpose();
+        Ok((summary.has_reader_seal || !self.options.keep_reader_seals || rewrap()?.is_some())
+            .then_some(summary))
+    }
+
+    /// Whether all these capsules are whole, and are this producer's own.
+    pub(super) fn has_capsules(
+        &self,
+        producer: MachineId,
+        ids: impl Iterator<Item = CapsuleId>,
+    ) -> Result<bool> {
+        for id in ids {
+            if self.whole_capsule(&id)?.is_none_or(|capsule| capsule.producer != producer) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn put_key(&mut self, record: &KeyRecord) -> Result<bool> {
+        self.check_writable()?;
+        if self.ledger.index.get::<KeyRow>(&Kind::of(record).key())?.is_some() {
+            return Ok(false);
+        }
+        let (kind, payload) = record.encode();
+        let place = self.key_logs.append(&[(kind, &payload)], |extent| extent.size >= KEY_LOG_BYTES)?;
+        self.progress.wrote(payload.len() as u64);
+        self.file_key(record, place, payload.len())?;
+        Ok(true)
+    }
+
+    /// Records that something is at a place in a key log, and shelves the batches that waited for it.
+    pub(super) fn file_key(&mut self, record: &KeyRecord, place: Place, len: usize) -> Result<()> {
+        let row = KeyRow { place, len, kind: Kind::of(record) };
+        if let Some(earlier) =
+            self.ledger.index.get::<KeyRow>(&row.kind.key())?.filter(|earlier| *earlier != row)
+        {
+            // No row will name that copy, so it could never be erased later.
+            self.blank(earlier);
+        }
+        self.ledger.index.set(row.kind.key(), &row);
+        if let Some((alias, id)) = row.kind.alias() {
+            self.ledger.index.set(alias, &id);
+        }
+        let whole = row.kind.capsule().map(|id| self.whole_capsule(&id)).transpose()?.flatten();
+        let Some(capsule) = whole else { return Ok(()) };
+        let waiting = self.ledger.index.values::<BatchRef>(Tag::Unkeyed.key(&[capsule.producer.as_bytes()]));
+        let rows = waiting.map(|batch| self.ledger.named_row(&batch?));
+        self.rekey(using(capsule.id, rows)?)
+    }
+
+    /// Forgets a key log's record, and takes the batches that needed it off the held shelf.
+    pub(super) fn forget_key(&mut self, row: KeyRow) -> Result<()> {
+        let whole = row.kind.capsule().map(|id| self.whole_capsule(&id)).transpose()?.flatten();
+        self.progress.corrected();
+        self.blank(row);
+        self.ledger.index.delete(row.kind.key());
+        if let Some((alias, _)) = row.kind.alias() {
+            self.ledger.index.delete(alias);
+        }
+        match whole {
+            Some(capsule) if self.whole_capsule(&capsule.id)?.is_none() => {
+                self.rekey(using(capsule.id, self.ledger.rows_after(capsule.producer, 0))?)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn rekey(&mut self, rows: Vec<Row>) -> Result<()> {
+        rows.into_iter().try_for_each(|row| {
+            let keyed = self.has_capsules(row.batch.producer, row.capsules())?;
+            self.ledger.update(Some(row), Some(Row { filed: Filed { keyed, ..row.filed }, ..row }))
+        })
+    }
+
+    /// Reads the record under a key. If it has rotted, it is forgotten.
+    pub(super) fn read_key(&mut self, key: &[u8]) -> Result<Option<KeyRecord>> {
+        let Some(row) = self.ledger.index.get::<KeyRow>(key)? else { return Ok(None) };
+        let read = self.key_logs.log(row.place.log).and_then(|log| {
+            let record = KeyRecord::parse(self.mesh, &log.read(row.place.offset, row.len)?);
+            record.filter(|record| Kind::of(record) == row.kind).ok_or(Error::Damaged)
+        });
+        if is_rot(&read) {
+            tracing::warn!(place = ?row.place, "a capsule, seal or note has rotted");
+            return self.forget_key(row).map(|()| None);
+        }
+        read.map(Some)
+    }
+}
+
+fn using(capsule: CapsuleId, rows: impl Iterator<Item = Result<Row>>) -> Result<Vec<Row>> {
+    rows.filter(|row| !matches!(row, Ok(row) if row.capsules().all(|id| id != capsule))).collect()
+}

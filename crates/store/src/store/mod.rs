@@ -1,0 +1,175 @@
+//! The [`Store`], and the questions that it answers from its runs and its index.
+
+mod arrivals;
+mod commit;
+mod erase;
+mod files;
+mod keys;
+mod open;
+mod put;
+mod read;
+mod scrub;
+mod spool;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use blindmesh_seal::{Batch, BatchRef, MachineId, MeshId};
+
+use crate::index::IndexLocation;
+use crate::index::rows::Tag;
+use crate::ledger::Ledger;
+use crate::log_set::LogSet;
+use crate::{Disk, Error, Result, Run, Shelf};
+
+pub use arrivals::Cursor;
+use commit::Progress;
+pub use commit::{Commit, Committed, Durable, Mark};
+pub use keys::CapsuleSummary;
+pub use put::Bodies;
+pub use scrub::{Scrub, ScrubStep};
+pub use spool::Spool;
+
+/// How a store is kept.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Whether to store capsules' reader seals. Only an archive should.
+    pub keep_reader_seals: bool,
+    /// If set, the oldest segments are dropped to stay within it. Never for an archive.
+    pub budget_bytes: Option<u64>,
+    /// Where the index lives.
+    pub index: IndexLocation,
+    /// The length at which a segment is finished.
+    pub segment_bytes: u64,
+    /// The free space that batches must leave, so that the roster and the index can still be written.
+    pub reserve_bytes: u64,
+    /// How many changes the index may collect in memory.
+    pub checkpoint_rows: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            keep_reader_seals: true,
+            budget_bytes: None,
+            index: IndexLocation::Memory,
+            segment_bytes: 128 << 20,
+            reserve_bytes: 16 << 20,
+            checkpoint_rows: 4096,
+        }
+    }
+}
+
+/// A machine's batches, bodies, capsules and notes.
+///
+/// A write can be read at once, and is durable after a [`Commit`] that began after it. Questions that
+/// cannot fail answer "not here" if they find the index wrong; the next commit rebuilds it.
+pub struct Store {
+    disk: Arc<dyn Disk>,
+    mesh: MeshId,
+    options: Options,
+    ledger: Ledger,
+    segments: LogSet,
+    key_logs: LogSet,
+    progress: Progress,
+    /// A reader asks for a batch's objects one after another.
+    last_read: Option<Batch>,
+    /// The spools that someone is writing or checking, by path.
+    claims: BTreeMap<String, Weak<()>>,
+}
+
+impl Store {
+    /// The disk that it is on.
+    pub fn disk(&self) -> &Arc<dyn Disk> {
+        &self.disk
+    }
+
+    /// Every producer with a batch listed, in order.
+    pub fn producers(&self) -> impl Iterator<Item = MachineId> {
+        self.ledger.producers()
+    }
+
+    /// A producer's runs: sorted, and split at every fork and hole but nowhere else. Two stores with
+    /// the same batches have the same runs.
+    pub fn runs(&self, shelf: Shelf, producer: MachineId) -> &[Run] {
+        self.ledger.runs(shelf, producer).as_slice()
+    }
+
+    /// How many objects a producer has on a shelf. One that is in two batches counts once.
+    pub fn objects(&self, shelf: Shelf, producer: MachineId) -> u64 {
+        self.ledger.objects(shelf, producer)
+    }
+
+    /// Whether a batch is on a shelf.
+    pub fn contains(&self, shelf: Shelf, batch: &BatchRef) -> bool {
+        matches!(self.ledger.row(batch), Ok(Some(row)) if row.is_on(shelf))
+    }
+
+    /// The parts of my [`runs`](Self::runs) on the chain behind a claim's tip, newest first, down to
+    /// the claim's start or a hole. `None` if that tip is not on the shelf. If it is one of my own
+    /// tips, this needs no index.
+    pub fn cover(&self, shelf: Shelf, producer: MachineId, claim: &Run) -> Option<Vec<(usize, Range<u64>)>> {
+        self.ledger.cover(shelf, producer, claim).ok().flatten()
+    }
+
+    /// The batches that overlap `positions` on the chain behind a run's tip, each with the length of
+    /// the batch and its bodies. The run may be a peer's, and the chain goes on past its start, as far
+    /// as a hole. Empty if the tip is not on the shelf.
+    pub fn chain(
+        &self,
+        shelf: Shelf,
+        producer: MachineId,
+        tip: &Run,
+        positions: Range<u64>,
+        newest_first: bool,
+        max_batches: usize,
+    ) -> Result<Vec<(BatchRef, u64)>> {
+        let rows = self.ledger.chain(shelf, producer, tip, positions, newest_first, max_batches)?;
+        Ok(rows
+            .iter()
+            .map(|row| (row.batch, u64::from(row.filed.batch_bytes) + row.filed.body_bytes))
+            .collect())
+    }
+
+    /// Every batch that covers a position.
+    pub fn at(&self, shelf: Shelf, producer: MachineId, position: u64) -> Result<Vec<BatchRef>> {
+        let rows = self.ledger.covering(producer, position)?;
+        Ok(rows.iter().filter(|row| row.is_on(shelf)).map(|row| row.batch).collect())
+    }
+
+    /// The listed batches whose bodies have rotted.
+    pub fn damaged(&self) -> Vec<BatchRef> {
+        self.ledger.index.values(Tag::Rotten.key(&[])).map_while(Result::ok).collect()
+    }
+
+    /// The length of all segments and large files.
+    pub fn stored_bytes(&self) -> u64 {
+        self.segments.extents().values().map(|extent| extent.size + extent.large_bytes).sum()
+    }
+
+    /// Whether an fsync has failed. If so, every write is refused until the store is opened again.
+    pub fn is_failed(&self) -> bool {
+        self.progress.failed
+    }
+
+    /// Whether batches are refused for want of room. Asks the disk.
+    pub fn is_full(&self) -> bool {
+        !self.has_room(0)
+    }
+
+    fn has_room(&self, bytes: u64) -> bool {
+        // A disk that cannot say is left to refuse the write itself.
+        self.disk.free_bytes().map_or(true, |free| free >= self.options.reserve_bytes.saturating_add(bytes))
+    }
+
+    fn check_writable(&self) -> Result<()> {
+        if self.is_failed() {
+            Err(Error::Failed)
+        } else if self.ledger.index.is_broken() {
+            Err(Error::Index)
+        } else {
+            Ok(())
+        }
+    }
+}

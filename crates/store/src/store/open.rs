@@ -1,0 +1,195 @@
+//! Opening a store, and bringing the index level with the logs.
+//!
+//! A start costs a look at each file's name, each producer's runs, and the logs' tails since the last
+//! checkpoint. The same code, with every log counted as tail, rebuilds the index.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use blindmesh_seal::{BatchRef, MeshId};
+
+use super::read::is_rot;
+use super::{Options, Progress, Store};
+use crate::index::rows::{Condition, Head, Place, Tag};
+use crate::index::{Index, IndexLocation};
+use crate::key_record::{KEYS, KeyRecord};
+use crate::large::file_bytes;
+use crate::ledger::Ledger;
+use crate::log::LogName;
+use crate::log_set::{Extent, LogSet};
+use crate::segment::{Contents, Entries, Entry, LARGE, SEGMENTS, large_path};
+use crate::{Disk, Error, Result};
+
+const INDEX_VERSION: u8 = 1;
+
+impl Store {
+    /// Opens the store on a disk, or starts an empty one. All that it then lists is there and durable,
+    /// whatever has happened to the disk or the index since it was last open.
+    pub fn open(disk: Arc<dyn Disk>, mesh: MeshId, options: Options) -> Result<Self> {
+        disk.create_dir(LARGE)?;
+        let mut store = Self {
+            segments: LogSet::open(disk.clone(), SEGMENTS, Tag::Segment)?,
+            key_logs: LogSet::open(disk.clone(), KEYS, Tag::KeyLog)?,
+            ledger: Ledger::load(Index::open(&IndexLocation::Memory)?)?,
+            disk,
+            mesh,
+            options,
+            progress: Progress::default(),
+            last_read: None,
+            claims: BTreeMap::new(),
+        };
+        match store.resume() {
+            Err(Error::Index) => store.rebuild()?,
+            resumed => resumed?,
+        }
+        store.check_large_files()?;
+        store.checkpoint()?;
+        store.ledger.unreported.clear();
+        Ok(store)
+    }
+
+    /// How much of the segments the index has yet to see, because they are in object storage.
+    pub fn unread_bytes(&self) -> u64 {
+        self.segments.unread().map(|(_, extent)| extent.size - extent.indexed).sum()
+    }
+
+    pub(super) fn head(&self) -> Head {
+        let (keep_reader_seals, producers) = (self.options.keep_reader_seals, self.ledger.producers().len());
+        Head { version: INDEX_VERSION, mesh: self.mesh, keep_reader_seals, producers }
+    }
+
+    /// Does what cannot be done while a commit runs.
+    pub(super) fn maintain(&mut self) -> Result<()> {
+        if self.ledger.index.is_broken() {
+            self.rebuild()?;
+        }
+        self.keep_budget()?;
+        self.read_key_logs()?;
+        let oldest = self.segments.unread().next();
+        oldest.map_or(Ok(()), |(name, extent)| self.read_segment(name, extent))
+    }
+
+    /// Goes on from the index's last checkpoint.
+    fn resume(&mut self) -> Result<()> {
+        self.ledger = Ledger::load(Index::open(&self.options.index)?)?;
+        if self.ledger.index.get(&Tag::Head.key(&[]))? != Some(self.head()) {
+            return Err(Error::Index);
+        }
+        // A key log that has shrunk may have been put back as it was before an erasure.
+        if !self.key_logs.load(&self.ledger.index)?.is_empty() {
+            return Err(self.ledger.index.distrust("a key log is missing or cut short"));
+        }
+        for segment in self.segments.load(&self.ledger.index)? {
+            tracing::warn!(%segment, "a segment is missing or cut short");
+            self.forget_segment(segment)?;
+        }
+        self.read_tails()
+    }
+
+    fn rebuild(&mut self) -> Result<()> {
+        let mut unreported = std::mem::take(&mut self.ledger.unreported);
+        unreported.extend(self.ledger.producers());
+        // The old files must be closed before new ones take their names.
+        self.ledger = Ledger::load(Index::open(&IndexLocation::Memory)?)?;
+        self.ledger.index = Index::create(&self.options.index)?;
+        self.ledger.unreported = unreported;
+        self.segments.rewind();
+        self.key_logs.rewind();
+        self.progress.corrected();
+        self.read_tails()
+    }
+
+    /// Indexes all that is unread, but for segments that are cold: those wait for [`Store::maintain`].
+    fn read_tails(&mut self) -> Result<()> {
+        self.read_key_logs()?;
+        for (name, extent) in self.segments.unread().collect::<Vec<_>>() {
+            match self.read_segment(name, extent) {
+                Err(Error::Cold) => {}
+                read => read?,
+            }
+        }
+        Ok(())
+    }
+
+    fn read_key_logs(&mut self) -> Result<()> {
+        for (name, extent) in self.key_logs.unread().collect::<Vec<_>>() {
+            let log = self.key_logs.adopt(name);
+            if !is_rot(&log) {
+                for record in log?.reader(extent.indexed, extent.size) {
+                    let record = record?;
+                    if let Some(key) = KeyRecord::parse(self.mesh, &record) {
+                        self.file_key(
+                            &key,
+                            Place { log: name, offset: record.offset },
+                            record.payload.len(),
+                        )?;
+                    }
+                    self.key_logs.update(name, |extent| extent.indexed = record.end());
+                    self.checkpoint_if_due()?;
+                }
+            }
+            self.key_logs.update(name, |extent| extent.indexed = extent.size);
+        }
+        Ok(())
+    }
+
+    fn read_segment(&mut self, name: LogName, extent: Extent) -> Result<()> {
+        let log = self.segments.adopt(name);
+        if !is_rot(&log) {
+            for entry in Entries::new(self.mesh, &log?, extent.indexed, extent.size) {
+                let entry = entry?;
+                self.adopt(&entry)?;
+                self.segments.update(name, |extent| extent.indexed = entry.end);
+                self.checkpoint_if_due()?;
+            }
+        }
+        self.segments.update(name, |extent| extent.indexed = extent.size);
+        Ok(())
+    }
+
+    fn checkpoint_if_due(&mut self) -> Result<()> {
+        if self.is_checkpoint_due() { self.checkpoint() } else { Ok(()) }
+    }
+
+    /// Files an entry that was found in a segment, unless the index knows of a better copy.
+    pub(super) fn adopt(&mut self, entry: &Entry) -> Result<()> {
+        let batch = &entry.batch;
+        let condition = match entry.contents {
+            Contents::Absent => Condition::Absent,
+            Contents::Rotten => Condition::Rotten,
+            Contents::Small(_) => Condition::Intact,
+            Contents::Large => match self.disk.open(&large_path(batch.id())).and_then(|file| file.size()) {
+                Ok(size) if size >= file_bytes(batch.body_bytes()) => Condition::Intact,
+                Ok(_) => Condition::Rotten,
+                Err(error) => match error.into() {
+                    Error::Missing => Condition::Absent,
+                    error => return Err(error),
+                },
+            },
+        };
+        let old = self.ledger.row(&batch.reference())?;
+        if old.is_none_or(|old| old.filed.bodies < condition) {
+            self.learn_twins(batch)?;
+            self.file(batch, old, entry.place, condition)?;
+        }
+        Ok(())
+    }
+
+    /// Stops claiming large objects whose files are gone, and lets the disk know of the rest.
+    fn check_large_files(&mut self) -> Result<()> {
+        let names = self.disk.list(LARGE)?;
+        let is_gone = |batch: &BatchRef| names.binary_search(&batch.id.to_string()).is_err();
+        let claimed = self.ledger.index.values(Tag::Large.key(&[]));
+        let gone: Result<Vec<BatchRef>> =
+            claimed.filter(|batch| batch.as_ref().map_or(true, is_gone)).collect();
+        let checked = gone.and_then(|gone| {
+            gone.iter()
+                .try_for_each(|batch| self.set_condition(self.ledger.named_row(batch)?, Condition::Rotten))
+        });
+        self.progress.linked = names.iter().map(|name| format!("{LARGE}/{name}")).collect();
+        match checked {
+            Err(Error::Index) => self.rebuild(),
+            checked => checked,
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Taking batches in, and dropping the oldest when there is a budget.
+
+use blindmesh_seal::{Batch, VerifiedBodies};
+
+use super::{Mark, Store};
+use crate::index::rows::{Condition, Filed, Place, Row};
+use crate::log::LogName;
+use crate::log_set::Extent;
+use crate::segment::{BODIES, LISTED_BATCH, WHOLE_BATCH, large_path};
+use crate::{Error, Result, VerifiedFile};
+
+/// A budget is split into this many segments, so that dropping one costs only a part of it.
+const SEGMENTS_IN_BUDGET: u64 = 8;
+
+/// What comes with a batch.
+pub enum Bodies {
+    /// Nothing: the batch is only to be listed.
+    Absent,
+    /// Its small objects.
+    Small(VerifiedBodies),
+    /// Its one large object.
+    Large(VerifiedFile),
+}
+
+impl Store {
+    /// Writes a batch, or adds bodies to one that is listed or damaged. If there is nothing to add, it
+    /// writes nothing. The batch is held once it has bodies and its capsules, in either order.
+    pub fn put(&mut self, batch: &Batch, bodies: Bodies) -> Result<Mark> {
+        self.check_writable()?;
+        check_belong(batch, &bodies)?;
+        let condition = if matches!(bodies, Bodies::Absent) { Condition::Absent } else { Condition::Intact };
+        let old = self.ledger.row(&batch.reference())?;
+        if old.is_none_or(|old| condition == Condition::Intact && old.filed.bodies != Condition::Intact) {
+            self.learn_twins(batch)?;
+            let place = self.write(batch, &bodies)?;
+            self.file(batch, old, place, condition).map_err(|error| self.ledger.index.distrust(error))?;
+        }
+        if let Bodies::Large(VerifiedFile { file, claim: Some(_) }) = &bodies {
+            // If this fails, the spool is only a spare name for the file.
+            self.disk.remove(file.path()).ok();
+        }
+        Ok(self.mark())
+    }
+
+    fn write(&mut self, batch: &Batch, bodies: &Bodies) -> Result<Place> {
+        let small = if let Bodies::Small(small) = bodies { &small.bytes()[..] } else { &[] };
+        let len = (batch.bytes().len() + small.len()) as u64;
+        if self.is_full() {
+            return Err(Error::Full);
+        }
+        if let Bodies::Large(large) = bodies {
+            let path = large_path(batch.id());
+            self.disk.link(large.file.path(), &path)?;
+            self.progress.linked.push(path);
+        }
+        let records: &[(u8, &[u8])] = match bodies {
+            Bodies::Absent => &[(LISTED_BATCH, batch.bytes())],
+            Bodies::Small(_) => &[(WHOLE_BATCH, batch.bytes()), (BODIES, small)],
+            Bodies::Large(_) => &[(WHOLE_BATCH, batch.bytes())],
+        };
+        let share = self.options.budget_bytes.map_or(u64::MAX, |budget| budget / SEGMENTS_IN_BUDGET);
+        let limit = self.options.segment_bytes;
+        let is_full = |extent: &Extent| extent.size >= limit || extent.size + extent.large_bytes > share;
+        let place = self.segments.append(records, is_full)?;
+        self.progress.wrote(len);
+        Ok(place)
+    }
+
+    /// If a batch shares positions with others, makes sure that the index knows the objects of all.
+    pub(super) fn learn_twins(&mut self, batch: &Batch) -> Result<()> {
+        let neighbours = self.ledger.neighbours(&batch.reference())?;
+        for neighbour in &neighbours {
+            if !self.ledger.knows_objects(&neighbour.batch)? {
+                match self.batch(&neighbour.batch) {
+                    Ok(other) => self.ledger.learn_objects(&other),
+                    // Reading it has taken it off the shelves.
+                    Err(Error::Damaged) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        if !neighbours.is_empty() {
+            self.ledger.learn_objects(batch);
+        }
+        Ok(())
+    }
+
+    /// Records that a batch is at a place.
+    pub(super) fn file(
+        &mut self,
+        batch: &Batch,
+        old: Option<Row>,
+        place: Place,
+        bodies: Condition,
+    ) -> Result<()> {
+        let filed = Filed {
+            count: batch.count(),
+            prev: batch.prev(),
+            place,
+            batch_bytes: batch.bytes().len() as u32,
+            body_bytes: batch.body_bytes(),
+            large: batch.is_large(),
+            bodies,
+            keyed: self.has_capsules(batch.producer(), batch.capsules())?,
+            capsule: batch.capsule(),
+            cover: batch.cover(),
+        };
+        if filed.large && bodies == Condition::Intact {
+            self.segments.update(place.log, |extent| extent.large_bytes += filed.body_bytes);
+        }
+        self.ledger.update(old, Some(Row { batch: batch.reference(), filed }))
+    }
+
+    /// Drops the oldest segments, with their large files, until the rest fit the budget.
+    pub(super) fn keep_budget(&mut self) -> Result<()> {
+        while self.options.budget_bytes.is_some_and(|budget| self.stored_bytes() > budget) {
+            let Some(&oldest) = self.segments.extents().keys().next() else { break };
+            if self.segments.active_name() == Some(oldest) {
+                break;
+            }
+            // Large files go first: without their segment, nothing would name them again.
+            for row in self.rows_in(oldest)?.iter().filter(|row| row.filed.large) {
+                self.disk.remove(&large_path(row.batch.id))?;
+            }
+            self.forget_segment(oldest)?;
+            self.segments.remove(oldest)?;
+        }
+        Ok(())
+    }
+
+    /// Takes all of a segment's batches off the shelves.
+    pub(super) fn forget_segment(&mut self, segment: LogName) -> Result<()> {
+        self.progress.corrected();
+        self.rows_in(segment)?.into_iter().try_for_each(|row| self.ledger.update(Some(row), None))
+    }
+
+    fn rows_in(&self, log: LogName) -> Result<Vec<Row>> {
+        self.ledger.rows_between(log, 0..u64::MAX)
+    }
+}
+
+fn check_belong(batch: &Batch, bodies: &Bodies) -> Result<()> {
+    let belong = match bodies {
+        Bodies::Absent => true,
+        Bodies::Small(small) => small.batch() == batch.id(),
+        Bodies::Large(VerifiedFile { file, .. }) => {
+            batch.is_large() && batch.items().all(|item| (item.id, item.size) == (file.id(), file.size()))
+        }
+    };
+    if belong { Ok(()) } else { Err(Error::Invalid("the bodies are not this batch's")) }
+}

@@ -1,0 +1,131 @@
+//! Reading batches and bodies. Nothing is returned unchecked, and rot that a read finds becomes a hole.
+
+use std::ops::Range;
+
+use blindmesh_seal::{Batch, BatchRef, ObjectId, range};
+use bytes::Bytes;
+
+use super::Store;
+use crate::index::rows::{Condition, Filed, Row};
+use crate::large::clamp;
+use crate::log::HEADER_BYTES;
+use crate::segment::{bodies_offset, large_path};
+use crate::{Error, LargeFile, Result};
+
+impl Store {
+    /// A listed batch.
+    pub fn batch(&mut self, batch: &BatchRef) -> Result<Batch> {
+        let row = self.listed(batch)?;
+        let Filed { place, batch_bytes, .. } = row.filed;
+        let record =
+            self.segments.log(place.log).and_then(|log| log.read(place.offset, batch_bytes as usize));
+        let read = record.and_then(|record| {
+            let parsed = Batch::parse_trusted(self.mesh, record.payload).ok();
+            parsed.filter(|parsed| parsed.reference() == *batch).ok_or(Error::Damaged)
+        });
+        if is_rot(&read) {
+            self.lose(row)?;
+            return Err(Error::Damaged);
+        }
+        read
+    }
+
+    /// Up to `max` bytes of a batch's joined bodies. Small bodies are checked as a whole at each call,
+    /// so ask for them in one.
+    pub fn bodies(&mut self, batch: &BatchRef, offset: u64, max: usize) -> Result<Bytes> {
+        let row = self.with_bodies(batch)?;
+        let Filed { place, batch_bytes, body_bytes, .. } = row.filed;
+        if row.filed.bodies == Condition::Rotten {
+            return Err(Error::Damaged);
+        }
+        if row.filed.large {
+            return self.read_large(row, |file| file.read(offset, max));
+        }
+        let at = bodies_offset(place.offset, batch_bytes as usize);
+        let record = self.segments.log(place.log).and_then(|log| log.read(at, body_bytes as usize));
+        let wanted = clamp(offset, max, body_bytes);
+        Ok(self.noting_rot(row, record)?.payload.slice(wanted.start as usize..wanted.end as usize))
+    }
+
+    /// One small object. Rot in its neighbours does not matter.
+    pub fn object(&mut self, batch: &BatchRef, index: u32) -> Result<Bytes> {
+        Ok(self.small_object(self.with_bodies(batch)?, index)?.1)
+    }
+
+    /// Proves a range of one object, for [`range::check`].
+    pub fn prove(&mut self, batch: &BatchRef, index: u32, range: Range<u64>) -> Result<Bytes> {
+        let row = self.with_bodies(batch)?;
+        if row.filed.large && index == 0 {
+            return self.read_large(row, |file| file.prove(range));
+        }
+        let (id, object) = self.small_object(row, index)?;
+        Ok(range::prove_small(id, &object, range)?)
+    }
+
+    fn small_object(&mut self, row: Row, index: u32) -> Result<(ObjectId, Bytes)> {
+        let batch = self.recent_batch(&row.batch)?;
+        let item = batch.items().nth(index as usize).filter(|_| !row.filed.large);
+        let item = item.ok_or(Error::Invalid("the batch has no such small object"))?;
+        let before: u64 = batch.items().take(index as usize).map(|item| item.size).sum();
+        let at = bodies_offset(row.filed.place.offset, batch.bytes().len()) + HEADER_BYTES + before;
+        let read = self.segments.log(row.filed.place.log).and_then(|log| {
+            let object = log.file().read_at(at, item.size as usize)?;
+            if ObjectId::of(&object) == item.id { Ok((item.id, object)) } else { Err(Error::Damaged) }
+        });
+        self.noting_rot(row, read)
+    }
+
+    pub(super) fn read_large<T>(&mut self, row: Row, read: impl FnOnce(LargeFile) -> Result<T>) -> Result<T> {
+        let batch = self.recent_batch(&row.batch)?;
+        let item = batch.items().next().ok_or(Error::Missing)?;
+        let file = LargeFile::open(&*self.disk, &large_path(batch.id()), item.id, item.size);
+        self.noting_rot(row, file.and_then(read))
+    }
+
+    fn recent_batch(&mut self, wanted: &BatchRef) -> Result<Batch> {
+        let batch = match self.last_read.take() {
+            Some(batch) if batch.id() == wanted.id => batch,
+            _ => self.batch(wanted)?,
+        };
+        Ok(self.last_read.insert(batch).clone())
+    }
+
+    fn listed(&self, batch: &BatchRef) -> Result<Row> {
+        self.ledger.row(batch)?.ok_or(Error::Missing)
+    }
+
+    fn with_bodies(&self, batch: &BatchRef) -> Result<Row> {
+        Some(self.listed(batch)?).filter(|row| row.filed.bodies != Condition::Absent).ok_or(Error::Missing)
+    }
+
+    /// Passes on the result of reading a batch's bodies, and takes it off the held shelf if that was rot.
+    fn noting_rot<T>(&mut self, row: Row, read: Result<T>) -> Result<T> {
+        if is_rot(&read) {
+            self.set_condition(row, Condition::Rotten)?;
+            return Err(Error::Damaged);
+        }
+        read
+    }
+
+    pub(super) fn set_condition(&mut self, row: Row, bodies: Condition) -> Result<()> {
+        if row.filed.bodies == bodies {
+            return Ok(());
+        }
+        tracing::warn!(batch = ?row.batch, now = ?bodies, "a batch's bodies are not as they were");
+        self.progress.corrected();
+        let keyed = self.has_capsules(row.batch.producer, row.capsules())?;
+        self.ledger.update(Some(row), Some(Row { filed: Filed { bodies, keyed, ..row.filed }, ..row }))
+    }
+
+    /// Takes a batch off both shelves, because its own record has rotted.
+    pub(super) fn lose(&mut self, row: Row) -> Result<()> {
+        tracing::warn!(batch = ?row.batch, "a batch has rotted");
+        self.progress.corrected();
+        self.ledger.update(Some(row), None)
+    }
+}
+
+/// Whether a read shows that bytes which the index names are gone. Other errors show nothing.
+pub(super) fn is_rot<T>(read: &Result<T>) -> bool {
+    matches!(read, Err(Error::Damaged | Error::Missing))
+}

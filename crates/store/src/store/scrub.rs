@@ -1,0 +1,204 @@
+//! Reading everything back, a little at a time, to find rot before it is needed.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use blindmesh_seal::BatchRef;
+use blindmesh_seal::range::GROUP_BYTES;
+
+use super::Store;
+use super::keys::KeyRow;
+use super::read::is_rot;
+use crate::index::rows::{Condition, Place, Row, Tag, after};
+use crate::log::LogName;
+use crate::segment::{Contents, Entries, Entry};
+use crate::{Error, Result};
+
+const LARGE_STEP_BYTES: u64 = 4 * GROUP_BYTES;
+
+/// How far a pass over the store has come. The default is the start.
+#[derive(Clone, Debug, Default)]
+pub struct Scrub {
+    /// The table of key records that it is in, and the key to go on from.
+    key_table: usize,
+    next_key: Option<Vec<u8>>,
+    next_place: Option<Place>,
+    /// Large objects that it has come to, with the bytes checked so far.
+    large: VecDeque<(BatchRef, u64)>,
+}
+
+/// What one step of a scrub found.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ScrubStep {
+    /// Objects whose bodies it checked.
+    pub checked: u64,
+    /// Objects in batches that have rotted and are not yet repaired, and capsules, seals and notes that
+    /// it found rotten.
+    pub damaged: u64,
+    /// Those batches.
+    pub batches: Vec<BatchRef>,
+    /// How much it read.
+    pub bytes: u64,
+    /// It stopped early, to wait for object storage or for the next commit. Go on a little later.
+    pub waiting: bool,
+    /// The pass is over. The next step begins another.
+    pub done: bool,
+}
+
+impl ScrubStep {
+    fn found_rotten(&mut self, batch: BatchRef) {
+        self.damaged += u64::from(batch.count);
+        self.batches.push(batch);
+    }
+}
+
+impl Store {
+    /// Checks about `max_bytes` more. What has rotted comes off the shelves, and what the index had
+    /// missed goes on them.
+    pub fn scrub(&mut self, scrub: &mut Scrub, max_bytes: u64) -> Result<ScrubStep> {
+        let mut step = ScrubStep::default();
+        while !step.done && step.bytes < max_bytes.max(1) {
+            let left = max_bytes.saturating_sub(step.bytes);
+            match self.scrub_something(scrub, left, &mut step) {
+                Err(Error::Cold | Error::Index) => return Ok(ScrubStep { waiting: true, ..step }),
+                scrubbed => scrubbed?,
+            }
+        }
+        Ok(step)
+    }
+
+    fn scrub_something(&mut self, scrub: &mut Scrub, max_bytes: u64, step: &mut ScrubStep) -> Result<()> {
+        if self.ledger.index.is_broken() {
+            Err(Error::Index)
+        } else if let Some(&table) = [Tag::Capsule, Tag::Seal, Tag::Note].get(scrub.key_table) {
+            self.scrub_key(table, scrub, step)
+        } else if let Some((batch, offset)) = scrub.large.front_mut() {
+            match self.scrub_large(batch, *offset, step)? {
+                Some(next) => *offset = next,
+                None => drop(scrub.large.pop_front()),
+            }
+            Ok(())
+        } else if let Some((from, size)) = self.next_stretch(scrub.next_place) {
+            self.scrub_segment(from, size, max_bytes, scrub, step)
+        } else {
+            (*scrub, step.done) = (Scrub::default(), true);
+            Ok(())
+        }
+    }
+
+    fn scrub_key(&mut self, table: Tag, scrub: &mut Scrub, step: &mut ScrubStep) -> Result<()> {
+        let from = scrub.next_key.clone().unwrap_or_else(|| table.key(&[]));
+        let Some((key, row)) = self.ledger.index.scan::<KeyRow>(from, 1).next().transpose()? else {
+            (scrub.key_table, scrub.next_key) = (scrub.key_table + 1, None);
+            return Ok(());
+        };
+        // An open handle would go on reading a file that has been deleted.
+        self.key_logs.reopen(row.place.log).ok();
+        step.damaged += u64::from(self.read_key(&key)?.is_none());
+        step.bytes += row.len as u64;
+        scrub.next_key = Some(after(key));
+        Ok(())
+    }
+
+    /// Checks the next part of a large object, and returns where to go on, if anywhere.
+    fn scrub_large(&mut self, batch: &BatchRef, offset: u64, step: &mut ScrubStep) -> Result<Option<u64>> {
+        let Some(row) = self.ledger.row(batch)? else { return Ok(None) };
+        let read =
+            self.read_large(row, |file| file.prove(offset..file.size().min(offset + LARGE_STEP_BYTES)));
+        if is_rot(&read) {
+            step.found_rotten(*batch);
+        } else {
+            step.bytes += read?.len() as u64;
+            if offset + LARGE_STEP_BYTES < row.filed.body_bytes {
+                return Ok(Some(offset + LARGE_STEP_BYTES));
+            }
+        }
+        step.checked += 1;
+        Ok(None)
+    }
+
+    /// The first place at or after `from` that is inside a segment, and how far that segment is indexed.
+    fn next_stretch(&self, from: Option<Place>) -> Option<(Place, u64)> {
+        let from = from.unwrap_or(Place { log: LogName { number: 0, marker: 0 }, offset: 0 });
+        let starts = self.segments.extents().range(from.log..);
+        let mut stretches = starts.map(|(&log, extent)| (from.max(Place { log, offset: 0 }), extent.indexed));
+        stretches.find(|(start, size)| start.offset < *size)
+    }
+
+    /// Compares a stretch of a segment with the rows that point into it.
+    fn scrub_segment(
+        &mut self,
+        from: Place,
+        size: u64,
+        max_bytes: u64,
+        scrub: &mut Scrub,
+        step: &mut ScrubStep,
+    ) -> Result<()> {
+        let (mut entries, end) = self.read_stretch(from, size, max_bytes)?;
+        for row in self.ledger.rows_between(from.log, from.offset..end)? {
+            self.compare(row, entries.remove(&row.filed.place.offset), scrub, step)?;
+        }
+        // Most entries that no row names have a better copy elsewhere.
+        for entry in entries.values() {
+            let is_known = self.ledger.row(&entry.batch.reference())?.is_some();
+            if !is_known || matches!(entry.contents, Contents::Small(_)) {
+                self.adopt(entry)?;
+            }
+        }
+        step.bytes += end - from.offset;
+        scrub.next_place = Some(Place { offset: end, ..from });
+        Ok(())
+    }
+
+    /// The entries in about `max_bytes` of a segment, by offset, and where that stretch ends.
+    fn read_stretch(
+        &mut self,
+        from: Place,
+        size: u64,
+        max_bytes: u64,
+    ) -> Result<(BTreeMap<u64, Entry>, u64)> {
+        let (mut entries, mut end) = (BTreeMap::new(), from.offset);
+        let log = match self.segments.reopen(from.log) {
+            Err(Error::Missing) => return Ok((entries, size)),
+            log => log?,
+        };
+        for entry in Entries::new(self.mesh, &log, from.offset, size) {
+            let entry = match entry {
+                Err(Error::Cold) if end > from.offset => return Ok((entries, end)),
+                entry => entry?,
+            };
+            end = entry.end;
+            entries.insert(entry.place.offset, entry);
+            if end - from.offset >= max_bytes {
+                return Ok((entries, end));
+            }
+        }
+        Ok((entries, size))
+    }
+
+    fn compare(
+        &mut self,
+        row: Row,
+        entry: Option<Entry>,
+        scrub: &mut Scrub,
+        step: &mut ScrubStep,
+    ) -> Result<()> {
+        let Some(entry) = entry.filter(|entry| entry.batch.reference() == row.batch) else {
+            step.found_rotten(row.batch);
+            return self.lose(row);
+        };
+        match entry.contents {
+            _ if row.filed.bodies == Condition::Absent => return Ok(()),
+            Contents::Large => {
+                scrub.large.push_back((row.batch, 0));
+                return Ok(());
+            }
+            Contents::Small(_) => self.set_condition(row, Condition::Intact)?,
+            Contents::Absent | Contents::Rotten => {
+                step.found_rotten(row.batch);
+                self.set_condition(row, Condition::Rotten)?;
+            }
+        }
+        step.checked += u64::from(row.batch.count);
+        Ok(())
+    }
+}
