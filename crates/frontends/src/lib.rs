@@ -1,0 +1,3 @@
+//! The ways in and out for people who never learn the protocol. Each is a thin client of a `Node`.
+
+pub mod watch;

@@ -1,0 +1,171 @@
+//! How far each file has been saved. Cursors hold only numbers and hashes: no name, no plaintext.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use minicbor::bytes::ByteArray;
+use minicbor::{Decode, Encode};
+
+use super::files::Stamp;
+use super::fingerprint::Fingerprint;
+
+/// Cursors are spread over this many files, so that one growing file among thousands of finished ones
+/// does not wear out a memory card.
+const SHARDS: u64 = 61;
+
+/// The names that a cursor remembers: its first, and its latest.
+const MAX_NAMES: usize = 8;
+
+pub type NameHash = ByteArray<32>;
+
+pub fn hash_name(name: &str) -> NameHash {
+    blake3::derive_key("blindmesh/1 watched name", name.as_bytes()).into()
+}
+
+/// One incarnation of a file, which lasts for as long as the file only grows.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Cursor {
+    /// Every name that it has had, the present one last.
+    #[n(0)]
+    pub names: Vec<NameHash>,
+    /// Whether a part has been saved under the present name.
+    #[n(1)]
+    pub is_announced: bool,
+    #[n(2)]
+    pub is_compressed: bool,
+    /// The file, as it was when it last matched.
+    #[n(3)]
+    pub stamp: Stamp,
+    /// What has been saved.
+    #[n(4)]
+    pub saved: Fingerprint,
+    /// What may have been. No other bytes may ever be saved at those offsets of this incarnation.
+    #[n(5)]
+    pub promised: Fingerprint,
+    /// Where the next part begins for a reader. Compression makes it less than `saved.len`.
+    #[n(6)]
+    pub offset: u64,
+}
+
+impl Cursor {
+    pub fn new(name: NameHash, stamp: Stamp, is_compressed: bool) -> Self {
+        let (saved, promised) = (Fingerprint::EMPTY, Fingerprint::EMPTY);
+        Self { names: vec![name], is_announced: false, is_compressed, stamp, saved, promised, offset: 0 }
+    }
+
+    pub fn is_named(&self, name: &NameHash) -> bool {
+        self.names.last() == Some(name)
+    }
+
+    pub fn rename(&mut self, name: NameHash) {
+        if self.names.len() == MAX_NAMES {
+            self.names.remove(1);
+        }
+        self.names.push(name);
+        self.is_announced = false;
+    }
+}
+
+/// The highest number ever given out, and some of the cursors.
+type Shard = (u64, BTreeMap<u64, Cursor>);
+
+/// Every cursor, by the number of its incarnation.
+pub struct Cursors {
+    dir: PathBuf,
+    all: BTreeMap<u64, Cursor>,
+    highest: u64,
+    dirty_shards: BTreeSet<u64>,
+}
+
+impl Cursors {
+    /// A damaged shard costs only radio bytes: its files are saved again, as new versions.
+    pub fn load(dir: &Path) -> io::Result<Self> {
+        fs::create_dir_all(dir)?;
+        dir.parent().map_or(Ok(()), sync_dir)?;
+        let mut cursors =
+            Self { dir: dir.to_owned(), all: BTreeMap::new(), highest: 0, dirty_shards: [].into() };
+        for shard in 0..SHARDS {
+            match fs::read(cursors.path(shard)).map(|bytes| decode(&bytes)) {
+                Ok(Some((highest, some))) => {
+                    cursors.highest = cursors.highest.max(highest);
+                    cursors.all.extend(some);
+                }
+                Ok(None) => tracing::warn!(shard, "damaged cursors: some watched files will be saved again"),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(cursors)
+    }
+
+    pub fn get(&self, number: u64) -> Option<&Cursor> {
+        self.all.get(&number)
+    }
+
+    /// Oldest first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (u64, &Cursor)> {
+        self.all.iter().map(|(number, cursor)| (*number, cursor))
+    }
+
+    /// Readers order a name's versions by this number, so it is the time, but never goes back.
+    pub fn next_number(&mut self) -> u64 {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+        self.highest = now.max(self.highest + 1);
+        self.highest
+    }
+
+    pub fn set(&mut self, number: u64, cursor: Cursor) {
+        if self.get(number) != Some(&cursor) {
+            self.all.insert(number, cursor);
+            self.dirty_shards.insert(number % SHARDS);
+        }
+    }
+
+    pub fn remove(&mut self, number: u64) {
+        self.all.remove(&number);
+        self.dirty_shards.insert(number % SHARDS);
+    }
+
+    pub fn remove_named(&mut self, name: &NameHash) {
+        let named = self.all.extract_if(.., |_, cursor| cursor.is_named(name));
+        self.dirty_shards.extend(named.map(|(number, _)| number % SHARDS));
+    }
+
+    /// Makes every change durable.
+    pub fn commit(&mut self) -> io::Result<()> {
+        if self.dirty_shards.is_empty() {
+            return Ok(());
+        }
+        self.dirty_shards.iter().try_for_each(|&shard| self.write(shard))?;
+        sync_dir(&self.dir)?;
+        self.dirty_shards.clear();
+        Ok(())
+    }
+
+    fn write(&self, shard: u64) -> io::Result<()> {
+        let some: BTreeMap<_, _> = self.iter().filter(|(number, _)| number % SHARDS == shard).collect();
+        let mut bytes = minicbor::to_vec((self.highest, some)).map_err(io::Error::other)?;
+        bytes.extend(blake3::hash(&bytes).as_bytes());
+        let draft = self.dir.join("draft");
+        let mut file = File::create(&draft)?;
+        file.write_all(&bytes)?;
+        file.sync_all()?;
+        fs::rename(draft, self.path(shard))
+    }
+
+    fn path(&self, shard: u64) -> PathBuf {
+        self.dir.join(format!("cursors-{shard:02}"))
+    }
+}
+
+fn decode(bytes: &[u8]) -> Option<Shard> {
+    let (cbor, checksum) = bytes.split_last_chunk::<32>()?;
+    minicbor::decode(cbor).ok().filter(|_| blake3::hash(cbor) == *checksum)
+}
+
+fn sync_dir(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}

@@ -1,0 +1,94 @@
+//! Recognising a file by how it begins, without reading a year of it again at every append.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use minicbor::{Decode, Encode};
+
+const BLOCK_BYTES: u64 = 64 << 10;
+
+/// A hash of a file's first `len` bytes, chained block by block so that it can be extended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Fingerprint {
+    #[n(0)]
+    pub len: u64,
+    /// The chain up to [`Fingerprint::anchor`].
+    #[cbor(n(1), with = "minicbor::bytes")]
+    at_anchor: [u8; 32],
+    #[cbor(n(2), with = "minicbor::bytes")]
+    at_end: [u8; 32],
+}
+
+impl Fingerprint {
+    /// That of no bytes, which every file matches.
+    pub const EMPTY: Self = Self { len: 0, at_anchor: [0; 32], at_end: [0; 32] };
+
+    /// Whether the file still has the last block or two that this covers.
+    pub fn matches_end(&self, file: &File) -> io::Result<bool> {
+        Ok(self.extend(file, self.len)? == Some(*self))
+    }
+
+    /// Whether the file still has every byte that this covers.
+    pub fn matches_all(&self, file: &File) -> io::Result<bool> {
+        Ok(self.matches_end(file)? && Self::EMPTY.extend(file, self.len)? == Some(*self))
+    }
+
+    /// The fingerprint of the first `len` bytes, or `None` if the file does not go on from this one.
+    pub fn extend(&self, file: &File, len: u64) -> io::Result<Option<Self>> {
+        let mut walk = Walk::new(*self, len);
+        while !walk.is_done() {
+            if walk.next(file)?.is_none() {
+                return Ok(None);
+            }
+        }
+        Ok(Some(walk.reached))
+    }
+
+    /// A block boundary that is at least a block before the end, where there is one.
+    fn anchor(&self) -> u64 {
+        self.len.saturating_sub(BLOCK_BYTES) / BLOCK_BYTES * BLOCK_BYTES
+    }
+}
+
+/// Reads on from a fingerprint, first checking its end. The bytes given out are the bytes hashed.
+pub struct Walk {
+    from: Fingerprint,
+    offset: u64,
+    /// The fingerprint of what has been read, once [`Walk::is_done`].
+    pub reached: Fingerprint,
+}
+
+impl Walk {
+    /// A walk that ends at `len`.
+    pub fn new(from: Fingerprint, len: u64) -> Self {
+        let reached = Fingerprint { len: len.max(from.len), at_end: from.at_anchor, ..from };
+        Self { from, offset: from.anchor(), reached }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.offset == self.reached.len
+    }
+
+    /// What the next block has that is new, or `None` if the file is too short or has been rewritten.
+    pub fn next(&mut self, file: &File) -> io::Result<Option<Vec<u8>>> {
+        let mut block = vec![0; BLOCK_BYTES.min(self.reached.len - self.offset) as usize];
+        match file.read_exact_at(&mut block, self.offset) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+            read => read?,
+        }
+        let chain = self.reached.at_end;
+        let link = |bytes: &[u8]| *blake3::keyed_hash(&chain, bytes).as_bytes();
+        let known = self.from.len.saturating_sub(self.offset);
+        if (1..=block.len() as u64).contains(&known) && link(&block[..known as usize]) != self.from.at_end {
+            return Ok(None);
+        }
+        if self.offset == self.reached.anchor() {
+            self.reached.at_anchor = chain;
+        }
+        self.reached.at_end = link(&block);
+        self.offset += block.len() as u64;
+        block.drain(..block.len().min(known as usize));
+        Ok(Some(block))
+    }
+}

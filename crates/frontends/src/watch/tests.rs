@@ -1,0 +1,335 @@
+//! The tracker against a real folder, with a list of parts in place of a node and a clock of our own.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use blindmesh_seal::Part;
+use tempfile::TempDir;
+
+use super::piece::{Piece, Sent};
+use super::{Options, Tracker};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+struct Logger {
+    dir: TempDir,
+    options: Options,
+    tracker: Tracker,
+    now: Instant,
+    saved: Vec<(String, Part, Vec<u8>)>,
+}
+
+impl Logger {
+    fn new() -> Self {
+        Self::with(|_| ())
+    }
+
+    fn with(change: impl FnOnce(&mut Options)) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = dir.path().canonicalize().unwrap().join("in");
+        fs::create_dir(&folder).unwrap();
+        let mut options =
+            Options { folder, interval: HOUR, finished_after: HOUR, delete: false, compress: false };
+        change(&mut options);
+        let tracker = Tracker::open(&dir.path().join("state"), options.clone()).unwrap();
+        Self { dir, options, tracker, now: Instant::now(), saved: Vec::new() }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.options.folder.join(name)
+    }
+
+    fn append(&self, name: &str, text: &str) {
+        let mut file = File::options().create(true).append(true).open(self.path(name)).unwrap();
+        file.write_all(text.as_bytes()).unwrap();
+    }
+
+    fn rename(&self, from: &str, to: &str) {
+        fs::rename(self.path(from), self.path(to)).unwrap();
+    }
+
+    fn restart(&mut self) {
+        self.tracker = Tracker::open(&self.dir.path().join("state"), self.options.clone()).unwrap();
+    }
+
+    fn scan(&mut self) -> Vec<Piece> {
+        self.now += Duration::from_secs(1);
+        self.tracker.scan(self.now)
+    }
+
+    fn save(&mut self, piece: Piece) -> Option<Sent> {
+        let (mut reader, mut bytes) = (piece.into_reader(), Vec::new());
+        while !reader.is_done() {
+            bytes.extend(reader.next().unwrap()?);
+        }
+        let (meta, sent) = reader.finish();
+        self.saved.push((meta.name, meta.part.unwrap(), bytes));
+        Some(sent)
+    }
+
+    /// One whole round. Returns how many bytes it saved.
+    fn round(&mut self) -> usize {
+        let sent: Vec<_> = self.scan().into_iter().filter_map(|piece| self.save(piece)).collect();
+        self.tracker.settle(&sent);
+        assert!(self.tracker.take_trouble().is_none());
+        sent.iter().map(|sent| sent.len as usize).sum()
+    }
+
+    fn crash_after_saving(&mut self) {
+        for piece in self.scan() {
+            self.save(piece);
+        }
+        self.restart();
+    }
+
+    /// The latest version of a name, as a reader lays it out. A gap or a disagreement fails the test.
+    fn read_bytes(&self, name: &str) -> Vec<u8> {
+        let own = self.saved.iter().filter(|saved| saved.0 == name);
+        let (file, len) =
+            own.map(|(_, part, bytes)| (part.file, part.offset as usize + bytes.len())).max().unwrap();
+        let mut whole = Vec::new();
+        for (_, part, bytes) in self.saved.iter().filter(|saved| saved.1.file == file) {
+            let repeated = whole.split_off(part.offset as usize);
+            assert!(repeated.is_empty() || repeated == *bytes);
+            whole.extend(bytes);
+        }
+        whole[..len].to_vec()
+    }
+
+    fn read(&self, name: &str) -> String {
+        String::from_utf8(self.read_bytes(name)).unwrap()
+    }
+}
+
+fn rows(tag: &str, count: usize) -> String {
+    (0..count).map(|row| format!("{tag},{row:06},12.5\n")).collect()
+}
+
+#[test]
+fn an_unended_line_waits_until_it_is_whole_or_the_file_is_finished() {
+    let mut logger = Logger::new();
+    logger.append("a.csv", "time,level\n1,2");
+    logger.round();
+    logger.round();
+    assert_eq!(logger.read("a.csv"), "time,level\n");
+
+    logger.append("a.csv", ".5\n2,3");
+    assert_eq!(logger.round(), "1,2.5\n".len());
+    logger.now += HOUR;
+    logger.round();
+    assert_eq!(logger.read("a.csv"), "time,level\n1,2.5\n2,3");
+}
+
+#[test]
+fn a_file_that_grows_across_blocks_and_restarts_is_saved_once() {
+    let mut logger = Logger::new();
+    let mut whole = String::new();
+    for count in [1, 4095, 1, 4095, 4096, 3, 300_000, 1, 1_100_000, 7] {
+        let more = rows("xyz", count);
+        logger.append("a.csv", &more);
+        logger.restart();
+        assert_eq!(logger.round() + logger.round(), more.len());
+        whole += &more;
+    }
+    assert!(logger.read("a.csv") == whole);
+}
+
+#[test]
+fn any_other_file_is_saved_whole_once_it_holds_still() {
+    let mut logger = Logger::new();
+    logger.append("photo.jpg", "first\n");
+    assert_eq!(logger.round(), 0);
+    logger.append("photo.jpg", "second");
+    assert_eq!(logger.round(), 0);
+    logger.round();
+    assert_eq!((logger.saved.len(), logger.read("photo.jpg").as_str()), (1, "first\nsecond"));
+}
+
+#[test]
+fn a_chain_of_rotations_saves_nothing_twice_and_loses_no_last_line() {
+    let mut logger = Logger::new();
+    let (old, new) = (rows("old", 1000), rows("new", 1000));
+    logger.append("a.csv", &old);
+    logger.round();
+    logger.append("a.csv", "last\n");
+    logger.rename("a.csv", "a.csv.1");
+    logger.append("a.csv", &new);
+    assert_eq!(logger.round(), "last\n".len() + new.len());
+
+    logger.rename("a.csv.1", "a.csv.2");
+    logger.rename("a.csv", "a.csv.1");
+    logger.append("a.csv", "fresh\n");
+    logger.restart();
+    assert_eq!(logger.round(), "fresh\n".len());
+    assert_eq!(
+        ["a.csv", "a.csv.1", "a.csv.2"].map(|name| logger.read(name)),
+        ["fresh\n", &new, &(old + "last\n")]
+    );
+}
+
+#[test]
+fn rotation_by_copying_and_truncating_is_followed_even_if_the_file_has_regrown() {
+    let mut logger = Logger::new();
+    let (old, new) = (rows("old", 1000), rows("new", 2000));
+    logger.append("a.csv", &old);
+    logger.round();
+    fs::copy(logger.path("a.csv"), logger.path("a.csv-20270104")).unwrap();
+    fs::write(logger.path("a.csv"), &new).unwrap();
+
+    assert_eq!(logger.round(), new.len());
+    assert_eq!([logger.read("a.csv"), logger.read("a.csv-20270104")], [new, old]);
+}
+
+#[test]
+fn an_older_file_moved_onto_a_name_becomes_its_latest_version() {
+    let mut logger = Logger::new();
+    for name in ["older.csv", "a.csv"] {
+        logger.append(name, &rows(name, 1000));
+        logger.round();
+    }
+    logger.rename("a.csv", "b.csv");
+    logger.round();
+    logger.rename("older.csv", "a.csv");
+    logger.round();
+    assert_eq!(logger.read("a.csv"), rows("older.csv", 1000));
+}
+
+#[test]
+fn a_crash_repeats_at_most_the_very_same_part() {
+    let mut logger = Logger::new();
+    logger.append("a.csv", "1\n");
+    logger.crash_after_saving();
+    logger.append("a.csv", "2\n");
+    assert_eq!(logger.round() + logger.round(), 4);
+    assert_eq!(logger.read("a.csv"), "1\n2\n");
+}
+
+#[test]
+fn rows_saved_just_before_a_crash_never_mix_with_a_new_file_of_the_same_header() {
+    let mut logger = Logger::new();
+    logger.append("a.csv", "header\n");
+    logger.round();
+    logger.append("a.csv", "old\n");
+    logger.crash_after_saving();
+    fs::write(logger.path("a.csv"), "header\nnew\nnewer\n").unwrap();
+    logger.round();
+    assert_eq!(logger.read("a.csv"), "header\nnew\nnewer\n");
+}
+
+#[test]
+fn a_file_rewritten_between_the_scan_and_the_save_is_not_saved_as_the_old_one() {
+    let mut logger = Logger::new();
+    logger.append("a.csv", "old\n");
+    let piece = logger.scan().remove(0);
+    fs::write(logger.path("a.csv"), "new\nnewer\n").unwrap();
+    assert!(logger.save(piece).is_none());
+    logger.round();
+    assert_eq!(logger.read("a.csv"), "new\nnewer\n");
+}
+
+#[test]
+fn a_card_that_is_taken_out_and_put_back_is_not_saved_again() {
+    let mut logger = Logger::new();
+    logger.append("a.csv", "1\n");
+    logger.round();
+    fs::remove_file(logger.path("a.csv")).unwrap();
+    logger.round();
+    logger.append("a.csv", "1\n2\n");
+    assert_eq!(logger.round(), 2);
+}
+
+#[test]
+fn a_file_is_deleted_only_once_it_is_finished_saved_and_closed() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    logger.append("a.csv", "1\n2");
+    logger.round();
+    logger.now += HOUR;
+    drop(logger.scan());
+    logger.tracker.settle(&[]);
+    assert!(logger.path("a.csv").exists(), "its last line could not be saved");
+
+    let held = File::open(logger.path("a.csv")).unwrap();
+    logger.round();
+    assert!(logger.path("a.csv").exists(), "the logger has it open");
+    drop(held);
+    logger.round();
+    assert!(!logger.path("a.csv").exists());
+    assert_eq!(logger.read("a.csv"), "1\n2");
+}
+
+#[test]
+fn a_file_that_follows_a_deleted_one_is_the_latest_version() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    for text in ["header\n", "other\n", "header\nrow\n"] {
+        let was_deleted = !logger.path("a.csv").exists();
+        fs::write(logger.path("a.csv"), text).unwrap();
+        logger.round();
+        assert_eq!(logger.read("a.csv"), text);
+        if !was_deleted {
+            logger.now += HOUR;
+            logger.round();
+        }
+    }
+}
+
+#[test]
+fn an_edit_deep_in_a_long_file_is_saved_before_the_file_is_deleted() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    logger.append("a.csv", &rows("xyz", 300_000));
+    logger.round();
+    File::options().write(true).open(logger.path("a.csv")).unwrap().write_all_at(b"EDIT", 16).unwrap();
+    logger.append("a.csv", "more\n");
+    let edited = fs::read(logger.path("a.csv")).unwrap();
+    for _ in 0..3 {
+        logger.round();
+        logger.now += HOUR;
+    }
+    assert!(!logger.path("a.csv").exists());
+    assert!(logger.read_bytes("a.csv") == edited);
+}
+
+#[test]
+fn links_hidden_files_and_unfinished_downloads_are_left_alone() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    fs::write(logger.dir.path().join("secret.txt"), "key\n").unwrap();
+    std::os::unix::fs::symlink("../secret.txt", logger.path("link.txt")).unwrap();
+    std::os::unix::fs::symlink("..", logger.path("up")).unwrap();
+    logger.append(".hidden.csv", "1\n");
+    logger.append("a.csv.part", "1\n");
+    logger.round();
+    logger.now += HOUR;
+    logger.round();
+    assert_eq!((logger.saved.len(), fs::read_dir(logger.path("")).unwrap().count()), (0, 4));
+}
+
+#[test]
+fn damaged_cursors_cost_a_second_saving_and_nothing_else() {
+    let mut logger = Logger::new();
+    logger.append("a.csv", "1\n");
+    logger.round();
+    for shard in fs::read_dir(logger.dir.path().join("state")).unwrap() {
+        File::options().write(true).open(shard.unwrap().path()).unwrap().write_all_at(b"rot", 30).unwrap();
+    }
+    logger.append("a.csv", "2\n");
+    logger.restart();
+    assert_eq!((logger.round(), logger.read("a.csv").as_str()), (4, "1\n2\n"));
+}
+
+#[test]
+fn compressed_parts_join_into_one_gzip_file_even_after_a_crash() {
+    let mut logger = Logger::with(|options| options.compress = true);
+    let (first, second) = (rows("first", 20_000), rows("second", 20_000));
+    logger.append("a.csv", &first);
+    logger.crash_after_saving();
+    logger.append("a.csv", &second);
+    assert!(logger.round() + logger.round() < (first.len() + second.len()) / 3);
+
+    let mut unzipped = String::new();
+    flate2::read::MultiGzDecoder::new(&logger.read_bytes("a.csv.gz")[..])
+        .read_to_string(&mut unzipped)
+        .unwrap();
+    assert!(unzipped == first + &second);
+}
