@@ -48,6 +48,8 @@ pub enum Error {
     #[error("{path}: {source}")]
     File { path: PathBuf, source: io::Error },
     #[error(transparent)]
+    Admin(#[from] crate::admin::AdminError),
+    #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
     Seal(#[from] blindmesh_seal::Error),

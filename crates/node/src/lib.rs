@@ -4,6 +4,7 @@
 //! lends it all three: `net` carries its frames, and `driver` keeps its time and runs its jobs. Beside
 //! it, `save` fills the outbox that it publishes from.
 
+pub mod admin;
 mod budget;
 mod driver;
 mod error;

@@ -57,6 +57,7 @@ impl Node {
         let node = Self(Arc::new(blocking(move || Shared::open(folder, &options, runtime)).await?));
         // The store's roster may be ahead of the identity's.
         node.with_engine(|engine, _| node.roster_changed(engine.roster()));
+        node.restore_envelopes()?;
         Ok(node)
     }
 

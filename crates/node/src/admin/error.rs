@@ -1,0 +1,28 @@
+//! Why an act of administration was refused.
+
+use std::path::PathBuf;
+
+use blindmesh_roster::Role;
+
+/// Why an act of administration was refused. Nothing has changed after any of these.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum AdminError {
+    #[error("{} already holds the keys of the {role} {name}: choose another --dir", path.display())]
+    HasIdentity { path: PathBuf, role: Role, name: String },
+    #[error("this machine belongs to another mesh: to join this one, make a request in another --dir")]
+    OtherMesh,
+    #[error("this ticket does not admit {0}: run `blindmesh admit` on this machine's request")]
+    NotInTicket(String),
+
+    #[error("{0} is not an admin of this mesh: run this on an admin's laptop")]
+    NotAdmin(String),
+    #[error("there is no machine called {0}: `blindmesh members` lists them")]
+    UnknownName(String),
+    #[error("there are no requests in that: each machine prints its own with `blindmesh request`")]
+    NoRequests,
+    #[error("request {number}: {source}")]
+    BadRequest { number: usize, source: blindmesh_roster::Error },
+    #[error("{name} asks to be a {asked}, and not a {expected}: admit each role on its own")]
+    WrongRole { name: String, asked: Role, expected: Role },
+}

@@ -1,0 +1,52 @@
+//! Administration: founding a mesh, and every change that a person makes to its roster.
+//!
+//! All of it works offline. A change is signed on the roster that this machine has, stored durably,
+//! and then travels as any record does.
+
+mod admit;
+mod enrol;
+mod error;
+mod keys;
+
+use blindmesh_roster::{Record, Roster};
+use blindmesh_seal::MachineId;
+use bytes::Bytes;
+
+pub use admit::Admitted;
+pub use enrol::{Founded, Joined, init, join, request};
+pub use error::AdminError;
+
+use crate::{Node, Result};
+
+impl Node {
+    /// A copy of the roster to sign on, if this machine has the right.
+    fn roster_as_admin(&self) -> Result<Roster> {
+        let roster = Roster::clone(&self.roster());
+        if !roster.is_admin(self.id()) {
+            return Err(AdminError::NotAdmin(self.name().to_owned()).into());
+        }
+        Ok(roster)
+    }
+
+    /// Stores records that this machine has signed, and tells its peers.
+    fn enact(&self, records: &[Record]) -> Result<()> {
+        let records: Vec<Bytes> = records.iter().map(|record| record.bytes().clone()).collect();
+        self.with_engine(|engine, now| engine.add_records(now, &records))?;
+        Ok(())
+    }
+}
+
+/// The machines, present or past, that have these names or ids.
+fn find_all(roster: &Roster, names: &[String]) -> Result<Vec<MachineId>> {
+    let find = |name: &String| roster.find(name).ok_or_else(|| AdminError::UnknownName(name.clone()));
+    names.iter().map(|name| Ok(find(name)?.id)).collect()
+}
+
+/// The machines' names, in order.
+fn names_of(roster: &Roster, machines: impl IntoIterator<Item = MachineId>) -> Vec<String> {
+    let mut names: Vec<_> =
+        machines.into_iter().filter_map(|id| Some(roster.machine(id)?.name.clone())).collect();
+    names.sort_unstable();
+    names.dedup();
+    names
+}
