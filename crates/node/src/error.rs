@@ -24,6 +24,8 @@ pub enum Error {
     DamagedIdentity(PathBuf),
     #[error("{0} is in use by another blindmesh process: stop that one, or choose another --dir")]
     InUse(PathBuf),
+    #[error("a disk budget works only on a gateway or an analyst with `--keep own`")]
+    BudgetWhileKeeping,
 
     #[error("an archive saves no objects of its own: run this on a gateway or an analyst")]
     CannotWrite,

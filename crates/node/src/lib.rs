@@ -21,6 +21,7 @@ mod status;
 mod sync;
 mod threads;
 mod verify;
+mod walk;
 
 pub use blindmesh_roster::Role;
 pub use blindmesh_seal::{MachineId, MeshId, ObjectId, Part};

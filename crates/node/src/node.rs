@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::{MachineId, MeshId, OsEntropy, Signer};
-use blindmesh_store::{Disk, FsDisk, Outbox};
+use blindmesh_store::{Disk, FsDisk, Outbox, Store};
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use tokio::task::AbortHandle;
@@ -83,7 +83,11 @@ impl Node {
         self.0.tasks.close();
         self.0.tasks.wait().await;
         let node = self.clone();
-        blocking(move || node.save_spending()).await;
+        blocking(move || {
+            node.with_engine(|engine, _| engine.flush());
+            node.save_spending();
+        })
+        .await;
         self.0.followers.end();
     }
 
@@ -198,7 +202,7 @@ impl Shared {
         let roster = RosterCopy::load(&folder, mesh)?;
 
         let disk: Arc<dyn Disk> = Arc::new(FsDisk::new(folder.data_dir()));
-        let store = ();
+        let store = Store::open(disk.clone(), mesh, options.store(role, &folder)?)?;
         let mut entropy = OsEntropy;
         let outbox = (role != Role::Archive).then(|| Outbox::open(disk, mesh, &mut entropy)).transpose()?;
         let outbox = outbox.map(Arc::new);

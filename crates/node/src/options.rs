@@ -4,8 +4,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
+use blindmesh_store::{self as store, IndexLocation};
 
 use crate::sync::{Config, Keep};
+use crate::{Error, Folder, Result};
 
 /// How a node keeps its folder. What is unset has the default for the node's role.
 #[derive(Clone, Debug, Default)]
@@ -20,7 +22,7 @@ pub struct Options {
     pub retire_after: Option<Duration>,
     /// How often an archive audits another.
     pub audit_interval: Option<Duration>,
-    /// Beyond this, a gateway or an analyst drops the oldest of what is replicated.
+    /// Beyond this, a node that keeps only its own objects drops the oldest of what is replicated.
     pub disk_budget_bytes: Option<u64>,
     /// How long to wait for another process to let go of the folder.
     pub lock_patience: Duration,
@@ -50,5 +52,18 @@ impl Options {
             audit_interval: self.audit_interval.unwrap_or(defaults.audit_interval),
             ..defaults
         }
+    }
+
+    pub(crate) fn store(&self, role: Role, folder: &Folder) -> Result<store::Options> {
+        // It would fetch again whatever it had just dropped.
+        if self.disk_budget_bytes.is_some() && self.config(role).keep != Keep::Own {
+            return Err(Error::BudgetWhileKeeping);
+        }
+        Ok(store::Options {
+            keep_reader_seals: role == Role::Archive,
+            budget_bytes: self.disk_budget_bytes,
+            index: IndexLocation::File(folder.data_dir().join("index.db")),
+            ..store::Options::default()
+        })
     }
 }

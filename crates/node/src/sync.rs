@@ -145,6 +145,7 @@ pub struct Engine {
     roster: Roster,
     outbox: Option<Arc<Outbox>>,
     actions: Vec<Action>,
+    store: blindmesh_store::Store,
 }
 
 impl Engine {
@@ -152,12 +153,12 @@ impl Engine {
         _: Config,
         signer: Signer,
         roster: Roster,
-        _: (),
+        store: blindmesh_store::Store,
         outbox: Option<Arc<Outbox>>,
         _: Box<dyn Entropy>,
         _: Now,
     ) -> Self {
-        Self { signer, roster, outbox, actions: Vec::new() }
+        Self { signer, roster, outbox, actions: Vec::new(), store }
     }
     pub fn opened(&mut self, _: Now, _: MachineId, _: Option<DialId>) -> ConnId {
         0
@@ -179,6 +180,18 @@ impl Engine {
     pub fn finished(&mut self, _: Now, _: Done) {}
     pub fn poll(&mut self, _: Now) -> Option<Action> {
         self.actions.pop()
+    }
+    pub fn store(&mut self) -> &mut blindmesh_store::Store {
+        &mut self.store
+    }
+    pub fn flush(&mut self) {
+        self.store.commit().ok();
+    }
+    pub fn copies(&mut self, _: Now, _: &blindmesh_seal::BatchRef) -> usize {
+        0
+    }
+    pub fn is_suspect(&self, _: &blindmesh_seal::BatchRef) -> bool {
+        false
     }
     pub fn saved(&mut self, _: Now) {}
     pub fn set_frugal(&mut self, _: Now, _: bool) {}

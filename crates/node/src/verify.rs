@@ -1,8 +1,14 @@
 //! Checking every byte that a node holds, now.
 
+use blindmesh_store::{self as store, CutBodies, LargeFile, Scrub};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Node, Result};
+use crate::threads::blocking;
+use crate::walk::{OutboxWalk, if_intact};
+use crate::{Node, Result};
+
+/// Checked under one hold of the engine's lock, which takes about a millisecond.
+const STEP_BYTES: usize = 1 << 20;
 
 /// What a check has found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,8 +20,50 @@ pub struct Verified {
 }
 
 impl Node {
-    /// Checks the store and the outbox, and tells `progress` how far it has come.
-    pub async fn verify(&self, _progress: impl FnMut(Verified)) -> Result<Verified> {
-        Err(Error::Stopped)
+    /// Checks the outbox and the store, and tells `progress` how far it has come. What is damaged stops
+    /// being claimed, and is fetched again if this node should have it.
+    pub async fn verify(&self, mut progress: impl FnMut(Verified)) -> Result<Verified> {
+        let mut found = Verified::default();
+        if let Some(outbox) = OutboxWalk::new(self) {
+            found = self.verify_outbox(outbox, &mut progress).await?;
+        }
+        let mut scrub = Scrub::default();
+        loop {
+            let step = self.read_store(|store| store.scrub(&mut scrub, STEP_BYTES as u64)).await?;
+            found.checked += step.checked;
+            found.damaged += step.damaged;
+            progress(found);
+            if step.done {
+                return Ok(found);
+            }
+            if step.waiting {
+                self.wait_for_store().await;
+            }
+            tokio::task::yield_now().await;
+        }
     }
+
+    /// Reading the outbox checks it. What is lost there counts as damage for as long as it is unreleased.
+    async fn verify_outbox(
+        &self,
+        mut walk: OutboxWalk,
+        mut progress: impl FnMut(Verified),
+    ) -> Result<Verified> {
+        let mut checked = 0;
+        while let Some(cut) = walk.next().await? {
+            checked += cut.draft.items.len() as u64;
+            if let CutBodies::Large(file) = cut.bodies {
+                let _turn = self.long_turn().await;
+                if if_intact(blocking(move || read_all(&file)).await)?.is_none() {
+                    walk.outbox().mark_lost(cut.draft.first);
+                }
+            }
+            progress(Verified { checked, damaged: walk.outbox().lost_unreleased() });
+        }
+        Ok(Verified { checked, damaged: walk.outbox().lost_unreleased() })
+    }
+}
+
+fn read_all(file: &LargeFile) -> store::Result<()> {
+    (0..file.size()).step_by(STEP_BYTES).try_for_each(|offset| file.read(offset, STEP_BYTES).map(drop))
 }

@@ -5,6 +5,8 @@ mod link;
 mod meter;
 mod socks;
 mod tcp;
+#[cfg(test)]
+mod tests;
 mod tls;
 
 use std::collections::VecDeque;

@@ -158,6 +158,11 @@ impl Outbox {
         self.view.lock().lost()
     }
 
+    /// How many of those are not yet released.
+    pub fn lost_unreleased(&self) -> u64 {
+        self.view.lock().lost_unreleased()
+    }
+
     /// Says that a large body has turned out to be damaged, so that later cuts step over it.
     pub fn mark_lost(&self, position: u64) {
         self.view.lock().lose(position..position.saturating_add(1));

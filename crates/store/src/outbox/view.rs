@@ -67,7 +67,7 @@ impl View {
     }
 
     pub fn pending(&self) -> u64 {
-        self.end - self.cursor.position - self.lost_within(self.cursor.position..self.end)
+        self.end - self.cursor.position - self.lost_unreleased()
     }
 
     pub fn is_drained(&self) -> bool {
@@ -75,7 +75,11 @@ impl View {
     }
 
     pub fn lost(&self) -> u64 {
-        self.lost_before_cursor + self.lost_within(self.cursor.position..self.end)
+        self.lost_before_cursor + self.lost_unreleased()
+    }
+
+    pub fn lost_unreleased(&self) -> u64 {
+        self.lost_within(self.cursor.position..self.end)
     }
 
     pub fn is_lost(&self, position: u64) -> bool {

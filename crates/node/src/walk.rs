@@ -1,0 +1,156 @@
+//! Going through all the batches in the store, or in the outbox, a little at a time.
+//!
+//! The engine's lock is let go between steps, so a long listing holds up no connection.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindmesh_seal::{Batch, MachineId};
+use blindmesh_store::{self as store, Cut, Outbox, Run, Shelf, Store};
+
+use crate::threads::blocking;
+use crate::{Node, Result};
+
+/// One step reads at most this many batches, and stops sooner if they come to this many positions.
+const STEP_BATCHES: usize = 64;
+const STEP_POSITIONS: u64 = 4096;
+
+/// How bytes that are on their way from object storage, or an index that is being rebuilt, are waited for.
+const COLD_RETRY: Duration = Duration::from_millis(20);
+const COLD_RETRIES: usize = 3000;
+
+/// The listed batches, producer by producer and run by run.
+pub(crate) struct StoreWalk {
+    producers: Vec<MachineId>,
+    current: Option<ProducerWalk>,
+}
+
+/// A producer's runs as they were when its turn came.
+pub(crate) struct ProducerWalk {
+    pub producer: MachineId,
+    pub runs: Vec<Run>,
+    /// The run that the last step was in.
+    pub run: usize,
+    position: u64,
+}
+
+/// The objects that were unreleased when it began, less any that are released before it gets to them.
+pub(crate) struct OutboxWalk {
+    outbox: Arc<Outbox>,
+    positions: Range<u64>,
+}
+
+impl StoreWalk {
+    pub fn new(node: &Node) -> Self {
+        Self { producers: node.with_engine(|engine, _| engine.store().producers().collect()), current: None }
+    }
+
+    /// Some batches of one run, and where that run is.
+    pub async fn next(&mut self, node: &Node) -> Result<Option<(&ProducerWalk, Vec<Batch>)>> {
+        tokio::task::yield_now().await;
+        let batches = node.read_store(|store| self.step(store)).await?;
+        Ok(self.current.as_ref().zip(batches))
+    }
+
+    fn step(&mut self, store: &mut Store) -> store::Result<Option<Vec<Batch>>> {
+        loop {
+            if let Some(batches) = self.current.as_mut().map_or(Ok(None), |walk| walk.step(store))? {
+                return Ok(Some(batches));
+            }
+            let Some(producer) = self.producers.pop() else { return Ok(None) };
+            let runs = store.runs(Shelf::Listed, producer).to_vec();
+            self.current = Some(ProducerWalk { producer, runs, run: 0, position: 0 });
+        }
+    }
+}
+
+impl ProducerWalk {
+    fn step(&mut self, store: &mut Store) -> store::Result<Option<Vec<Batch>>> {
+        while self.runs.get(self.run).is_some_and(|run| self.position >= run.end) {
+            (self.run, self.position) = (self.run + 1, 0);
+        }
+        let Some(run) = self.runs.get(self.run) else { return Ok(None) };
+        let start = self.position.max(run.start);
+        let end = run.end.min(start + STEP_POSITIONS);
+        let (batches, reached) = self.read(store, run, start..end, STEP_BATCHES)?;
+        self.position = reached.unwrap_or(end);
+        Ok(Some(batches))
+    }
+
+    /// The intact batches of a run that overlap `positions`, and where the last of them ends.
+    pub fn read(
+        &self,
+        store: &mut Store,
+        run: &Run,
+        positions: Range<u64>,
+        max_batches: usize,
+    ) -> store::Result<(Vec<Batch>, Option<u64>)> {
+        let chain = store.chain(Shelf::Listed, self.producer, run, positions, false, max_batches);
+        let chain = if_intact(chain)?.unwrap_or_default();
+        let batches = chain.iter().filter_map(|(batch, _)| if_intact(store.batch(batch)).transpose());
+        Ok((batches.collect::<store::Result<_>>()?, chain.last().map(|(batch, _)| batch.end())))
+    }
+}
+
+impl OutboxWalk {
+    /// `None` on an archive, which has no outbox.
+    pub fn new(node: &Node) -> Option<Self> {
+        Self::over(node, 0..u64::MAX)
+    }
+
+    pub fn over(node: &Node, positions: Range<u64>) -> Option<Self> {
+        let outbox = node.0.saver.as_ref()?.outbox.clone();
+        Some(Self { positions: positions.start..positions.end.min(outbox.end()), outbox })
+    }
+
+    pub fn outbox(&self) -> &Arc<Outbox> {
+        &self.outbox
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Cut>> {
+        if self.positions.is_empty() {
+            return Ok(None);
+        }
+        let (outbox, from) = (self.outbox.clone(), self.positions.start);
+        let cut = blocking(move || outbox.cut(from, usize::MAX)).await?;
+        self.positions.start = cut.as_ref().map_or(u64::MAX, |cut| positions_of(cut).end);
+        Ok(cut)
+    }
+}
+
+impl Node {
+    /// Reads the store under the engine's lock, and again for as long as the bytes are on their way.
+    pub(crate) async fn read_store<T>(
+        &self,
+        mut read: impl FnMut(&mut Store) -> store::Result<T>,
+    ) -> store::Result<T> {
+        for _ in 0..COLD_RETRIES {
+            match self.with_engine(|engine, _| read(engine.store())) {
+                Err(store::Error::Cold | store::Error::Index) => self.wait_for_store().await,
+                outcome => return outcome,
+            }
+        }
+        Err(store::Error::Cold)
+    }
+
+    /// The store mends its index as it commits, which a node that is not started does only when told.
+    pub(crate) async fn wait_for_store(&self) {
+        if !self.is_started() {
+            self.with_engine(|engine, _| engine.flush());
+        }
+        tokio::time::sleep(COLD_RETRY).await;
+    }
+}
+
+pub(crate) fn positions_of(cut: &Cut) -> Range<u64> {
+    cut.draft.first..cut.draft.first + cut.draft.items.len() as u64
+}
+
+/// What has rotted, or has been dropped since the walk began, is simply no longer there.
+pub(crate) fn if_intact<T>(read: store::Result<T>) -> store::Result<Option<T>> {
+    match read {
+        Err(store::Error::Missing | store::Error::Damaged) => Ok(None),
+        read => read.map(Some),
+    }
+}
