@@ -4,7 +4,9 @@ use std::fmt::Display;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
+use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::de::DeserializeOwned;
 
 use super::{Error, Listed, Member, Node, PATIENCE, Result, Saved, Status, wait_within};
@@ -32,6 +34,19 @@ impl Node {
     /// `status`.
     pub fn status(&self) -> Result<Status> {
         self.json(&["status"])
+    }
+
+    /// `status`, from a node that may be frozen at any moment.
+    pub fn status_within(&self, limit: Duration) -> Result<Status> {
+        let mut command = self.command(["status"]);
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+        let mut stdout = [PollFd::new(child.stdout.as_ref().expect("stdout was piped"), PollFlags::IN)];
+        if poll(&mut stdout, Timespec::try_from(limit).ok().as_ref()) == Ok(0) {
+            child.kill()?;
+        }
+        let output = child.wait_with_output()?;
+        self.succeeded(&command, output.status, &output.stderr)?;
+        Ok(serde_json::from_slice(&output.stdout)?)
     }
 
     /// Asks for `status` until it satisfies `condition`.

@@ -26,6 +26,7 @@ mod events;
 mod fleet;
 mod launcher;
 mod node;
+mod parallel;
 mod replies;
 mod wait;
 
@@ -34,18 +35,6 @@ pub use events::{Event, Events};
 pub use fleet::Fleet;
 pub use launcher::Launcher;
 pub use node::Node;
+pub use parallel::{at_most, side_by_side};
 pub use replies::{Alert, Id, Listed, Member, Role, Saved, State, Status};
 pub use wait::{PATIENCE, wait_until, wait_within};
-
-use rayon::prelude::*;
-
-/// Threads that wait on other processes use little CPU, so there may be more of them than cores.
-const SIDE_BY_SIDE: usize = 64;
-
-/// Calls `work` on every item, many at a time, and returns the results in order.
-pub fn side_by_side<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
-    match rayon::ThreadPoolBuilder::new().num_threads(items.len().clamp(1, SIDE_BY_SIDE)).build() {
-        Ok(pool) => pool.install(|| items.par_iter().with_max_len(1).map(&work).collect()),
-        Err(_) => items.iter().map(work).collect(),
-    }
-}

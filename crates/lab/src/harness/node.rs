@@ -93,7 +93,14 @@ impl Node {
 
     /// Starts the node, unless it runs, and waits until it answers. It may still be catching up.
     pub fn start(&self) -> Result<()> {
-        self.spawn()?;
+        self.start_with(|run| run.spawn())
+    }
+
+    /// Like [`start`](Self::start), but `spawn` has the last word on the command and where it runs.
+    pub fn start_with(&self, spawn: impl FnOnce(&mut Command) -> io::Result<Child>) -> Result<()> {
+        if !self.is_running() {
+            *self.process.lock() = Some(spawn(&mut self.run_command()?)?);
+        }
         wait_until(&format!("{} to start", self.name), || {
             if !self.is_running() {
                 return Err(self.exited());
@@ -106,18 +113,14 @@ impl Node {
         self.status().is_ok_and(|status| status.state != State::Stopped)
     }
 
-    fn spawn(&self) -> Result<()> {
-        if self.is_running() {
-            return Ok(());
-        }
+    fn run_command(&self) -> io::Result<Command> {
         let mut run = self.plain_command(["run"]);
         if let Some(address) = self.address {
             run.args(["--listen", &address.to_string()]);
         }
         let log = File::options().create(true).append(true).open(&self.log)?;
         run.args(self.flags.lock().iter()).stdout(Stdio::null()).stderr(log);
-        *self.process.lock() = Some(run.spawn()?);
-        Ok(())
+        Ok(run)
     }
 
     /// Whether its process is alive, paused or not.

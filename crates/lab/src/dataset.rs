@@ -1,0 +1,263 @@
+//! The objects of a run. The seed fixes them all, so none has to be kept in order to be compared.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use memchr::memmem;
+use rand::{Rng, SeedableRng};
+use rand_distr::{Distribution, Exp1, StandardNormal, Zipf};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use crate::workload::{Size, Workload};
+
+const WORD_BYTES: usize = 8;
+const FOLDER_LETTERS: usize = 8;
+
+/// When an object is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// Long ago: it is everywhere when the clock starts.
+    History,
+    /// Offline, before the clock starts.
+    Backlog,
+    /// While the clock runs.
+    Live,
+}
+
+/// Each kind of draw has its own stream, so that a change to one leaves the others as they were.
+#[derive(Clone, Copy, Debug)]
+pub enum Draw {
+    /// The folder's name, and the rule that the bytes follow.
+    Disguise,
+    /// One object's size.
+    Size,
+    /// One object's bytes.
+    Bytes,
+    /// The times and gateways of live writes.
+    Writes,
+    /// The times, analysts and objects of live reads.
+    Reads,
+    /// What a `corrupt` event hits.
+    Damage,
+    /// What the checker samples.
+    Sample,
+}
+
+/// A save of the live load.
+#[derive(Clone, Copy, Debug)]
+pub struct LiveWrite {
+    /// From the clock's start.
+    pub at: Duration,
+    /// The gateway's number.
+    pub gateway: usize,
+    /// The object's number.
+    pub object: usize,
+}
+
+/// Objects are numbered from zero: the history, then the backlog, then the live writes.
+#[derive(Debug)]
+pub struct Dataset {
+    /// Each gateway's history.
+    pub history: Vec<Range<usize>>,
+    /// Each gateway's backlog.
+    pub backlog: Vec<Range<usize>>,
+    /// In order of time.
+    pub live: Vec<LiveWrite>,
+    seed: u64,
+    /// Where each phase ends, and its sizes.
+    phases: [(Phase, usize, Size); 3],
+    folder: String,
+    word_key: u64,
+}
+
+impl Dataset {
+    /// Draws what a workload describes.
+    pub fn new(workload: &Workload) -> Self {
+        let Workload { seed, fleet, objects, history, backlog, .. } = workload;
+        let (old, old_writers, old_size) = history.as_ref().map_or((0, None, None), |it| (it.objects, it.gateways, it.size));
+        let (new, new_writers, new_size) = backlog.as_ref().map_or((0, None, None), |it| (it.objects, it.gateways, it.size));
+        let live = live_writes(workload, old + new);
+        let mut disguise = rng(*seed, Draw::Disguise, 0);
+        Self {
+            history: share_out(0..old, old_writers.unwrap_or(fleet.gateways), objects.skew),
+            backlog: share_out(old..old + new, new_writers.unwrap_or(fleet.gateways), objects.skew),
+            seed: *seed,
+            phases: [
+                (Phase::History, old, old_size.unwrap_or(objects.size)),
+                (Phase::Backlog, old + new, new_size.unwrap_or(objects.size)),
+                (Phase::Live, old + new + live.len(), objects.size),
+            ],
+            live,
+            folder: (0..FOLDER_LETTERS).map(|_| disguise.random_range('a'..='z')).collect(),
+            word_key: disguise.random(),
+        }
+    }
+
+    /// The objects of one phase.
+    pub fn of(&self, phase: Phase) -> Range<usize> {
+        let start = (phase as usize).checked_sub(1).map_or(0, |before| self.phases[before].1);
+        start..self.phases[phase as usize].1
+    }
+
+    /// The backlog and the live writes.
+    pub fn new_objects(&self) -> Range<usize> {
+        self.of(Phase::Backlog).start..self.of(Phase::Live).end
+    }
+
+    /// When an object is saved.
+    pub fn phase(&self, object: usize) -> Phase {
+        self.phases.iter().find(|(_, end, _)| object < *end).map_or(Phase::Live, |(phase, ..)| *phase)
+    }
+
+    /// A stream of random numbers that the seed fixes.
+    pub fn rng(&self, draw: Draw, index: usize) -> impl Rng + use<> {
+        rng(self.seed, draw, index)
+    }
+
+    /// An object's size in bytes.
+    pub fn size(&self, object: usize) -> u64 {
+        let Size { median, sigma, max } = self.phases[self.phase(object) as usize].2;
+        let deviation: f64 = self.rng(Draw::Size, object).sample(StandardNormal);
+        ((median.0 as f64 * (sigma * deviation).exp()).round() as u64).min(max.map_or(u64::MAX, |max| max.0))
+    }
+
+    /// The size of some objects together.
+    pub fn payload(&self, objects: Range<usize>) -> u64 {
+        objects.map(|object| self.size(object)).sum()
+    }
+
+    /// An object's name under its producer.
+    pub fn name(&self, object: usize) -> String {
+        format!("{}/{object}", self.folder)
+    }
+
+    /// Undoes [`name`](Self::name), with or without the producer in front.
+    pub fn object_named(&self, name: &str) -> Option<usize> {
+        name.rsplit_once('/')?.1.parse().ok()
+    }
+
+    /// An object's bytes.
+    ///
+    /// They are random to any compressor, yet each word follows from the one before. So a piece of
+    /// any object can be recognised on a disk without a table of two million of them.
+    pub fn bytes(&self, object: usize) -> Vec<u8> {
+        let size = self.size(object) as usize;
+        let mut bytes = Vec::with_capacity(size + WORD_BYTES);
+        let mut word: u64 = self.rng(Draw::Bytes, object).random();
+        while bytes.len() < size {
+            bytes.extend_from_slice(&word.to_le_bytes());
+            word = self.word_after(word);
+        }
+        bytes.truncate(size);
+        bytes
+    }
+
+    /// Where `haystack` holds plaintext. It finds any object's first 16 bytes, and any other 23 in a row.
+    pub fn find_plaintext(&self, haystack: &[u8]) -> Option<usize> {
+        haystack.array_windows::<{ 2 * WORD_BYTES }>().position(|pair| {
+            let pair = u128::from_le_bytes(*pair);
+            self.word_after(pair as u64) == (pair >> u64::BITS) as u64
+        })
+    }
+
+    /// Where `haystack` holds an object's name.
+    pub fn find_name(&self, haystack: &[u8]) -> Option<usize> {
+        memmem::find(haystack, self.folder.as_bytes())
+    }
+
+    fn word_after(&self, word: u64) -> u64 {
+        (word ^ self.word_key).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
+    }
+}
+
+fn rng(seed: u64, draw: Draw, index: usize) -> Xoshiro256PlusPlus {
+    let stream: u64 = Xoshiro256PlusPlus::seed_from_u64(seed.rotate_left(8) ^ draw as u64).random();
+    Xoshiro256PlusPlus::seed_from_u64(stream ^ index as u64)
+}
+
+/// One of `count` ranks, from zero, with the first the likeliest.
+pub fn zipf(rng: &mut impl Rng, count: usize, skew: f64) -> usize {
+    Zipf::new(count as f64, skew).map_or(0, |ranks| ranks.sample(rng) as usize - 1)
+}
+
+/// The times of independent arrivals at a mean rate.
+pub fn arrivals(rng: &mut impl Rng, per_s: f64, lasts: Duration) -> Vec<Duration> {
+    let mut at_s = 0.0;
+    let next = || {
+        at_s += rng.sample::<f64, _>(Exp1) / per_s;
+        (at_s < lasts.as_secs_f64()).then(|| Duration::from_secs_f64(at_s))
+    };
+    std::iter::from_fn(next).collect()
+}
+
+fn live_writes(workload: &Workload, first_object: usize) -> Vec<LiveWrite> {
+    let Some(live) = &workload.live else { return Vec::new() };
+    let mut rng = rng(workload.seed, Draw::Writes, 0);
+    let times = arrivals(&mut rng, live.writes_per_s, live.lasts.0);
+    let mut gateway = || zipf(&mut rng, workload.fleet.gateways, workload.objects.skew);
+    times.into_iter().zip(first_object..).map(|(at, object)| LiveWrite { at, gateway: gateway(), object }).collect()
+}
+
+/// Cuts `objects` into a run for each gateway, in Zipf's proportions. The busiest get what is left over.
+fn share_out(objects: Range<usize>, gateways: usize, skew: f64) -> Vec<Range<usize>> {
+    let weights = (1..=gateways).map(|rank| (rank as f64).powf(-skew));
+    let total: f64 = weights.clone().sum();
+    let counts: Vec<_> = weights.map(|weight| (objects.len() as f64 * weight / total) as usize).collect();
+    let left_over = objects.len().saturating_sub(counts.iter().sum());
+    let mut end = objects.start;
+    let run = |(gateway, count)| {
+        let start = end;
+        end += count + usize::from(gateway < left_over);
+        start..end
+    };
+    counts.into_iter().enumerate().map(run).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn dataset(seed: u64) -> Dataset {
+        let text = format!(
+            "name = 'x'\nseed = {seed}\nfleet = {{ gateways = 7, archives = 3, analysts = 1 }}
+             objects = {{ size = {{ median = '1KiB', sigma = 0.5, max = '2KiB' }}, skew = 1.0 }}
+             history = {{ objects = 100, per_sync = 5, size.median = '64B' }}
+             backlog = {{ objects = 10_001, gateways = 5 }}"
+        );
+        Dataset::new(&text.parse().unwrap())
+    }
+
+    #[test]
+    fn the_seed_fixes_the_bytes_and_no_two_objects_share_them() {
+        assert_eq!(dataset(1).bytes(7), dataset(1).bytes(7));
+        assert_ne!(dataset(1).bytes(7), dataset(2).bytes(7));
+        assert_ne!(dataset(1).bytes(7), dataset(1).bytes(8));
+    }
+
+    #[test]
+    fn every_object_goes_to_one_gateway_and_the_first_is_the_busiest() {
+        let backlog = dataset(1).backlog;
+        assert!(backlog.iter().cloned().flatten().eq(100..10_101));
+        assert_eq!(backlog.len(), 5);
+        assert_eq!((backlog[0].len() + 5) / backlog[4].len(), 5);
+    }
+
+    #[test]
+    fn sizes_keep_their_median_and_their_cap() {
+        let dataset = dataset(1);
+        let mut sizes: Vec<_> = dataset.of(Phase::Backlog).map(|object| dataset.size(object)).collect();
+        sizes.sort_unstable();
+        assert!((990..1060).contains(&sizes[sizes.len() / 2]));
+        assert_eq!(sizes.last(), Some(&2048));
+        assert_eq!(dataset.size(0), 64);
+    }
+
+    #[test]
+    fn a_scrap_of_plaintext_is_found_among_other_random_bytes() {
+        let (ours, theirs) = (dataset(1), dataset(2));
+        let mut disk: Vec<u8> = (100..200).flat_map(|object| theirs.bytes(object)).collect();
+        assert_eq!(ours.find_plaintext(&disk), None);
+        disk.splice(333..333, ours.bytes(500)[41..64].iter().copied());
+        assert_eq!(ours.find_plaintext(&disk), Some(340));
+    }
+}

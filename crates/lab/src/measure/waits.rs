@@ -1,0 +1,115 @@
+//! How long each new object waited, and how long its link alone would have needed.
+
+use std::time::{Duration, Instant};
+
+use blindmesh_links::Link;
+
+use super::Spread;
+use crate::dataset::{Dataset, Phase};
+use crate::harness::Role;
+use crate::record::{Book, Fate, Record, Save};
+use crate::workload::{Name, Workload};
+
+const ROUND_TRIPS: u32 = 4;
+
+/// One object's wait.
+#[derive(Clone, Copy, Debug)]
+pub struct Wait {
+    /// Infinite if it was never replicated.
+    pub wait_s: f64,
+    /// Its floor.
+    pub floor_s: f64,
+    /// When it was saved, if it was a live write on a gateway that had connected.
+    pub live_at: Option<Instant>,
+}
+
+/// The waits of each gateway, in the order in which its objects were replicated.
+#[derive(Debug)]
+pub struct Waits(Vec<Vec<Wait>>);
+
+impl Waits {
+    /// Reads them from the record. `disk` is the floor of gateways whose rate has no limit.
+    pub fn new(workload: &Workload, dataset: &Dataset, record: &Record, disk: Duration) -> Self {
+        let archives = (0..workload.fleet.archives).map(|number| Name { role: Role::Archive, number });
+        let nearest_archive = archives.map(|name| workload.link_of(name).rtt).min().unwrap_or_default();
+        let of_gateway = |(number, book): (usize, &Book)| {
+            let mut link = workload.link_of(Name::gateway(number));
+            link.rtt += nearest_archive;
+            waits_of(book, link, disk, |object| dataset.size(object))
+        };
+        Self(record.books().enumerate().map(|(number, book)| of_gateway((number, &book))).collect())
+    }
+
+    /// Every wait.
+    pub fn iter(&self) -> impl Iterator<Item = &Wait> {
+        self.0.iter().flatten()
+    }
+
+    /// The gateway whose last wait is the largest multiple of its last floor, and that multiple.
+    pub fn worst_gateway(&self) -> Option<(Name, f64)> {
+        let ratio = |(number, waits): (usize, &Vec<Wait>)| {
+            waits.last().map(|last| (Name::gateway(number), last.wait_s / last.floor_s))
+        };
+        self.0.iter().enumerate().filter_map(ratio).max_by(|a, b| a.1.total_cmp(&b.1))
+    }
+
+    /// The p99 wait of the live writes that were saved at certain times, in milliseconds.
+    pub fn live_p99_ms(&self, when: impl Fn(Instant) -> bool) -> Option<f64> {
+        let chosen = self.iter().filter(|wait| wait.live_at.is_some_and(&when));
+        Spread::of(chosen.map(|wait| wait.wait_s * 1e3)).map(|spread| spread.p99)
+    }
+}
+
+fn waits_of(book: &Book, link: Link, disk: Duration, size: impl Fn(usize) -> u64) -> Vec<Wait> {
+    let replicated = book.replicated().filter(|save| save.phase != Phase::History);
+    let stuck = book.saves().iter().filter(|save| save.fate == Fate::Waiting);
+    // When an ideal link would be done with all that came before. A backlog keeps it busy from the
+    // first connect; a live write that finds it idle owes nothing to the objects before it.
+    let mut link_free: Option<Instant> = None;
+    let wait = |save: &Save| {
+        let connected = book.first_connect().unwrap_or(save.at);
+        let start = connected.max(save.at);
+        let carrying = link.bits_per_s.map_or(disk, |rate| {
+            let own = Duration::from_secs_f64(size(save.object) as f64 * 8.0 / rate as f64);
+            *link_free.insert(link_free.map_or(start, |free| free.max(start)) + own) - start
+        });
+        let (wait_s, down) = match save.fate {
+            Fate::Replicated { at, .. } => ((at - start).as_secs_f64(), book.down_between(start, at)),
+            _ => (f64::INFINITY, Duration::ZERO),
+        };
+        Wait {
+            wait_s,
+            floor_s: (link.rtt * ROUND_TRIPS + carrying + down).as_secs_f64(),
+            live_at: (save.phase == Phase::Live && save.at >= connected).then_some(save.at),
+        }
+    };
+    replicated.chain(stuck).map(wait).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::harness::Id;
+    use crate::record::Claim;
+
+    #[test]
+    fn the_floor_is_four_round_trips_the_payload_so_far_and_the_outages() {
+        let (mut book, start) = (Book::default(), Instant::now());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let replicate = |book: &mut Book, object, second| {
+            book.claimed(Claim { at: at(second), ids: vec![Id([object; 32])], holders: Vec::new() });
+        };
+        (0..4).for_each(|object| book.saved(object.into(), Id([object; 32]), Phase::Backlog, at(0)));
+        book.link_changed(at(10), true);
+        replicate(&mut book, 1, 15);
+        book.link_changed(at(16), false);
+        book.link_changed(at(23), true);
+        replicate(&mut book, 0, 30);
+        book.lose(|save| save.object == 3);
+
+        let link = Link { rtt: Duration::from_millis(500), bits_per_s: Some(8_000), loss: 0.0 };
+        let waits = waits_of(&book, link, Duration::ZERO, |object| 1_000 * (object as u64 + 1));
+        let pairs: Vec<_> = waits.iter().map(|wait| (wait.wait_s, wait.floor_s)).collect();
+        assert_eq!(pairs, [(5.0, 2.0 + 2.0), (20.0, 2.0 + 3.0 + 7.0), (f64::INFINITY, 2.0 + 6.0)]);
+    }
+}

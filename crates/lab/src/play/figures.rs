@@ -1,0 +1,181 @@
+//! Turning what a run measured into its report.
+
+use std::time::{Duration, Instant};
+
+use super::stage::Stage;
+use super::watch::{Metered, Repairs, RosterNews};
+use crate::dataset::Phase;
+use crate::harness::{Role, side_by_side};
+use crate::measure::{DiskFloor, Spread, Waits, disk_bytes, own_cpu};
+use crate::record::{Answer, Fate};
+use crate::report::{ByRole, Counts, Curve, IdleBytes, LabCost, LiveWait, Moment, Report};
+use crate::workload::Name;
+
+/// What was measured between the clock's start and convergence.
+pub struct Played {
+    pub clock: Instant,
+    pub metered: Metered,
+    pub converged_at: Option<Instant>,
+    pub catalog_at: Option<Instant>,
+    pub cost: Cost,
+    pub alarm: Option<Duration>,
+    pub repairs: Repairs,
+    pub roster: RosterNews,
+}
+
+/// All that a run measured.
+pub struct Measured {
+    pub disk_floor: DiskFloor,
+    pub setup: Duration,
+    pub played: Played,
+    pub empty_syncs: Vec<u64>,
+    pub idle: IdleBytes,
+    pub peak_rss: ByRole,
+}
+
+/// What the archives have used, each by itself.
+pub struct Cost {
+    cpu: Duration,
+    disk_bytes: Vec<u64>,
+    /// The lab's CPU time when the count began.
+    lab_cpu_before: Duration,
+}
+
+impl Cost {
+    pub fn of(stage: &Stage) -> Self {
+        let archives: Vec<_> = stage.of(Role::Archive).collect();
+        Self {
+            cpu: archives.iter().map(|archive| archive.usage().cpu).sum(),
+            disk_bytes: side_by_side(&archives, |archive| disk_bytes(archive.node.dir())),
+            lab_cpu_before: own_cpu(),
+        }
+    }
+
+    pub fn since(self, before: Self) -> Self {
+        let grown = self.disk_bytes.iter().zip(&before.disk_bytes).map(|(now, then)| now.saturating_sub(*then));
+        Self { cpu: self.cpu.saturating_sub(before.cpu), disk_bytes: grown.collect(), ..before }
+    }
+}
+
+impl Stage {
+    pub(super) fn peak_rss(&self) -> ByRole {
+        let peak_mib = |role| self.of(role).map(|it| it.usage().peak_rss_kib).max().unwrap_or(0) as f64 / 1024.0;
+        let [gateway, archive, analyst] = Role::ALL.map(peak_mib);
+        ByRole { gateway, archive, analyst }
+    }
+
+    pub(super) fn report(&self, measured: Measured) -> Report {
+        let Measured { disk_floor, setup, played, empty_syncs, idle, peak_rss } = measured;
+        let waits = Waits::new(&self.workload, &self.dataset, &self.record, disk_floor.three_copies);
+        let wait_s = Spread::of(waits.iter().map(|wait| wait.wait_s));
+        let floor_s = Spread::of(waits.iter().map(|wait| wait.floor_s));
+        let since_clock = |at: Instant| (at - played.clock).as_secs_f64();
+        let converged_s = played.converged_at.map(since_clock);
+        let converged_floor_s = disk_floor.every_copy.as_secs_f64().max(floor_s.map_or(0.0, |floor| floor.max));
+        let counts = self.counts();
+        let (cpu_us_per_copy, disk_bytes_per_copy) = self.per_copy(&played.cost, &counts).unzip();
+        let link_bytes = played.metered.bytes.iter().sum::<u64>() as f64;
+        let worst = waits.worst_gateway();
+        let millis = |time: &Duration| time.as_secs_f64() * 1e3;
+
+        Report {
+            name: self.workload.name.clone(),
+            scale: self.options.scale,
+            links: self.link_kind(),
+            fleet: self.workload.fleet,
+            wait_s,
+            floor_p99_s: floor_s.map(|floor| floor.p99),
+            p99_over_floor: wait_s.zip(floor_s).map(|(wait, floor)| wait.p99 / floor.p99),
+            worst_gateway_over_floor: worst.map(|(_, ratio)| ratio),
+            worst_gateway: worst.map(|(name, _)| name.to_string()),
+            converged_s,
+            converged_floor_s,
+            converged_over_floor: converged_s.map(|time| time / converged_floor_s),
+            catalog_s: played.catalog_at.map(since_clock),
+            link_bytes_per_payload_byte: (counts.new_payload_bytes > 0).then(|| link_bytes / counts.new_payload_bytes as f64),
+            empty_sync_bytes: self.idle_gateways(&played.metered).chain(empty_syncs).max(),
+            cpu_us_per_copy,
+            disk_bytes_per_copy,
+            peak_rss_mib: peak_rss,
+            save_ms: Spread::of(self.record.save_times.lock().iter().map(millis)),
+            read_ms: Spread::of(self.record.reads.lock().iter().filter(|it| it.answer == Answer::Right).map(|it| millis(&it.took))),
+            live_wait_p99_ms: self.live_wait(&waits, &played.roster),
+            idle_bytes_per_day: idle,
+            roster_converged_s: played.roster.converged.map(|time| time.as_secs_f64()),
+            rewrap_s: played.roster.rewrap.as_ref().map(|span| (span.end - span.start).as_secs_f64()),
+            alarm_s: played.alarm.map(|time| time.as_secs_f64()),
+            repair_s: played.repairs.slowest.map(|time| time.as_secs_f64()),
+            census: played.repairs.census,
+            promises: self.findings.verdicts(),
+            evidence: self.findings.evidence(),
+            not_applied: self.not_applied(),
+            counts,
+            lab: lab_cost(setup, &played),
+            timeline: self.record.timeline.lock().iter().map(|(at, what)| Moment { at_s: since_clock(*at), what: what.clone() }).collect(),
+            curve: Curve::new(waits.iter().map(|wait| wait.wait_s), waits.iter().map(|wait| wait.floor_s)),
+        }
+    }
+
+    fn link_kind(&self) -> &'static str {
+        if self.machine(Name::FOUNDER).link.proxy().is_some() { "stream" } else { "packet" }
+    }
+
+    fn counts(&self) -> Counts {
+        let mut counts = Counts::default();
+        for book in self.record.books() {
+            for save in book.saves() {
+                if save.phase == Phase::History {
+                    counts.history += 1;
+                    continue;
+                }
+                counts.new += 1;
+                counts.new_payload_bytes += self.dataset.size(save.object);
+                counts.never_replicated += u64::from(save.fate == Fate::Waiting);
+                counts.excused += u64::from(save.fate == Fate::Excused);
+                counts.replicated_unheard += u64::from(matches!(save.fate, Fate::Replicated { claim: None, .. }));
+            }
+        }
+        counts.saves_refused = self.record.refused_saves.lock().len() as u64;
+        let reads = self.record.reads.lock();
+        counts.reads = reads.len() as u64;
+        counts.reads_refused = reads.iter().filter(|read| matches!(read.answer, Answer::Refused(_))).count() as u64;
+        counts
+    }
+
+    /// CPU microseconds, and disk bytes beyond the payload.
+    fn per_copy(&self, cost: &Cost, counts: &Counts) -> Option<(f64, f64)> {
+        let members = self.of(Role::Archive).zip(&cost.disk_bytes).filter(|(archive, _)| archive.condition().is_member());
+        let grown: Vec<_> = members.map(|(_, bytes)| *bytes as f64).collect();
+        let copies = counts.new as f64 * grown.len() as f64;
+        let beyond_payload = grown.iter().map(|bytes| bytes - counts.new_payload_bytes as f64).sum::<f64>();
+        (copies > 0.0).then(|| (cost.cpu.as_secs_f64() * 1e6 / copies, beyond_payload / copies))
+    }
+
+    /// What the gateways with nothing new spent during the drain, unless a fault made them connect again.
+    fn idle_gateways(&self, metered: &Metered) -> impl Iterator<Item = u64> {
+        let undisturbed = self.record.marks().first_fault.is_none() && self.record.marks().roster_changed.is_none();
+        let gateways = self.record.books().zip(metered.bytes.iter().copied()).filter(move |_| undisturbed);
+        gateways.filter(|(book, _)| book.saves().iter().all(|save| save.phase == Phase::History)).map(|(_, bytes)| bytes)
+    }
+
+    fn live_wait(&self, waits: &Waits, roster: &RosterNews) -> LiveWait {
+        let first_fault = self.record.marks().first_fault;
+        LiveWait {
+            before: waits.live_p99_ms(|saved_at| first_fault.is_none_or(|fault| saved_at < fault)),
+            during_rewrap: waits.live_p99_ms(|saved_at| roster.rewrap.as_ref().is_some_and(|span| span.contains(&saved_at))),
+        }
+    }
+
+    fn not_applied(&self) -> Vec<String> {
+        let mut parts = self.record.not_applied.lock().clone();
+        parts.sort();
+        parts.dedup();
+        parts
+    }
+}
+
+fn lab_cost(setup: Duration, played: &Played) -> LabCost {
+    let cpu_s = played.metered.lab_cpu.saturating_sub(played.cost.lab_cpu_before).as_secs_f64();
+    let drain_s = (played.metered.at - played.clock).as_secs_f64();
+    LabCost { setup_s: setup.as_secs_f64(), cpu_s, cores: (drain_s > 0.0).then(|| cpu_s / drain_s) }
+}

@@ -1,0 +1,166 @@
+//! After the last event: healing every fault, and waiting for the drain and for convergence.
+
+use std::thread::Scope;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use super::actions::resume;
+use super::director::nudge;
+use super::machine::{Life, Machine};
+use super::patience::Patience;
+use super::stage::Stage;
+use crate::check::Promise;
+use crate::harness::{Role, State, Status, side_by_side};
+use crate::workload::Action;
+
+const DRAIN_TICK: Duration = Duration::from_millis(5);
+const STATUS_TICK: Duration = Duration::from_millis(50);
+const ASK_RESTARTED_EVERY: Duration = Duration::from_millis(500);
+const SAY_EVERY: Duration = Duration::from_secs(5);
+/// How long faults that the file never lifts may hold up the drain, before the lab lifts them.
+const STANDSTILL_BEFORE_HEALING: Duration = Duration::from_secs(10);
+
+impl Stage {
+    /// Lets the drain get as far as it can under the faults that the file leaves in place.
+    pub(super) fn drain_under_faults(&self, clock: Instant) -> Result<()> {
+        let can_move = |gateway: &Machine| gateway.condition().is_live() && self.record.book(gateway.name.number).waiting() > 0;
+        let patience = Patience::new(STANDSTILL_BEFORE_HEALING + self.slowest_step);
+        self.drain_while(clock, patience, || self.of(Role::Gateway).any(can_move))
+    }
+
+    /// Waits for every object that is still owed.
+    pub(super) fn drain(&self, clock: Instant) -> Result<()> {
+        self.drain_while(clock, self.patience(), || self.record.waiting() > 0)
+    }
+
+    fn drain_while(&self, clock: Instant, mut patience: Patience, unfinished: impl Fn() -> bool) -> Result<()> {
+        let (mut asked_at, mut said_at) = (Instant::now(), Instant::now());
+        while unfinished() && patience.lasts(self.record.replicated() as u64) {
+            if asked_at.elapsed() > ASK_RESTARTED_EVERY {
+                self.ask_restarted_gateways(clock);
+                asked_at = Instant::now();
+            }
+            if said_at.elapsed() > SAY_EVERY {
+                self.say(format_args!("{} objects are waiting", self.record.waiting()));
+                said_at = Instant::now();
+            }
+            self.rest(DRAIN_TICK)?;
+        }
+        Ok(())
+    }
+
+    /// A gateway may be killed between noting its receipts and telling `events` of them.
+    fn ask_restarted_gateways(&self, clock: Instant) {
+        for gateway in self.of(Role::Gateway).filter(|it| self.record.book(it.name.number).waiting() > 0) {
+            let Some(started_at) = gateway.condition().started_at.filter(|at| *at > clock) else { continue };
+            if gateway.status().is_some_and(|status| status.is_settled()) {
+                let at = Instant::now();
+                // Events that are still in their pipe come first, for they name the holders.
+                let _ = self.rest(STATUS_TICK);
+                self.record.update(gateway.name.number, |book| book.replicated_unheard(started_at, at));
+            }
+        }
+    }
+
+    /// Ends every fault but a destruction or a removal.
+    pub(super) fn heal_all<'s>(&'s self, scope: &'s Scope<'s, '_>) {
+        let exists = |it: &&Machine| !matches!(it.condition().life, Life::Unadmitted | Life::Destroyed);
+        let machines: Vec<_> = self.machines().filter(exists).collect();
+        self.note_crashes(&machines);
+        let is_ailing = |it: &&Machine| {
+            let condition = it.condition();
+            condition.life != Life::Up || !condition.connected || condition.side.is_some()
+        };
+        let ailing: Vec<_> = machines.iter().copied().filter(is_ailing).collect();
+        if !ailing.is_empty() {
+            self.say("healing every fault");
+            self.record.note("the lab heals every fault");
+            self.record.mark(&Action::Heal {}, Instant::now());
+            self.partition(&[]);
+            ailing.iter().for_each(|machine| resume(machine));
+            self.set_links(&ailing, true);
+            self.restart(&ailing);
+        }
+        // After a fault, a gateway may hold the only copy of what it has long called replicated.
+        let after_faults = self.record.marks().first_fault.is_some();
+        nudge(scope, if after_faults { machines } else { ailing });
+    }
+
+    /// When the last member of a role had all of `objects`, if they get there.
+    ///
+    /// One laggard is asked often, and the rest only when it is done, so that asking costs little.
+    pub(super) fn await_all_have(&self, role: Role, objects: u64) -> Result<Option<Instant>> {
+        let has_all = |status: &Status| status.objects.known >= objects && status.is_settled();
+        let mut behind = self.members(role);
+        let mut patience = self.patience();
+        while let Some(laggard) = behind.first() {
+            match laggard.status() {
+                Some(status) if has_all(&status) => {
+                    let mut done = side_by_side(&behind, |it| it.status().is_some_and(|it| has_all(&it))).into_iter();
+                    behind.retain(|_| done.next() != Some(true));
+                }
+                status if patience.lasts(status.as_ref().map_or(0, progress)) => self.rest(STATUS_TICK)?,
+                _ => return Ok(None),
+            }
+        }
+        Ok(Some(Instant::now()))
+    }
+
+    /// Waits until all members agree and nothing is amiss, and tells the checker how that ended.
+    pub(super) fn await_agreement(&self) -> Result<()> {
+        let mut patience = self.patience();
+        loop {
+            self.note_void_admissions();
+            let members: Vec<_> = Role::ALL.into_iter().rev().flat_map(|role| self.members(role)).collect();
+            let statuses = side_by_side(&members, |member| member.status());
+            let model = statuses.iter().flatten().find(|status| status.role == Role::Archive);
+            let complaints = statuses.iter().map(|status| complaint(status.as_ref(), model));
+            let amiss: Vec<_> = members.iter().zip(complaints).filter_map(|(it, complaint)| Some((*it, complaint?))).collect();
+            let alarmed: Vec<_> = statuses.iter().flatten().filter(|it| self.has_false_alarm(it)).collect();
+
+            let settled = amiss.is_empty() && alarmed.is_empty();
+            if settled || !patience.lasts(statuses.iter().flatten().map(progress).sum()) {
+                self.findings.count(Promise::Converges, "members that agree on the roster and the objects", members.len() - amiss.len());
+                amiss.iter().for_each(|(it, why)| self.findings.broken(Promise::Converges, format!("{} {why}", it.name)));
+                alarmed.iter().for_each(|it| self.findings.broken(Promise::Noticed, format!("{} ends with {:?}", it.name, it.alerts)));
+                return Ok(());
+            }
+            // A gateway learns the digest of the whole set only when it syncs.
+            let gateways: Vec<_> = amiss.iter().map(|(it, _)| *it).filter(|it| it.name.role == Role::Gateway).collect();
+            side_by_side(&gateways, |gateway| self.sync(gateway));
+            self.rest(ASK_RESTARTED_EVERY)?;
+        }
+    }
+
+    /// Runs `sync` to its end, and says whether it succeeded.
+    pub(super) fn sync(&self, gateway: &Machine) -> bool {
+        let timeout = format!("{}s", (STANDSTILL_BEFORE_HEALING + self.slowest_step).as_secs());
+        gateway.visit(|node| node.output(node.command(["sync", "--timeout", &timeout])).is_ok()) == Some(true)
+    }
+
+    /// Whether a node complains of copies or holders, though every archive in the roster is back.
+    fn has_false_alarm(&self, status: &Status) -> bool {
+        let none_gone = self.of(Role::Archive).all(|it| it.condition().life != Life::Destroyed);
+        let all_well = none_gone && self.members(Role::Archive).len() >= 3;
+        all_well && (status.has_alert("holders_dark") || status.has_alert("below_three"))
+    }
+}
+
+fn progress(status: &Status) -> u64 {
+    status.objects.known + status.objects.held
+}
+
+fn complaint(status: Option<&Status>, model: Option<&Status>) -> Option<String> {
+    let Some(status) = status else { return Some("does not answer".into()) };
+    let model = model.unwrap_or(status);
+    if status.state != State::Ready {
+        Some(format!("is {:?}", status.state))
+    } else if status.roster.digest != model.roster.digest || status.roster.generation != model.roster.generation {
+        Some(format!("has another roster than {}", model.name))
+    } else if !status.agrees_with(model) {
+        Some(format!("has other objects ({}) than {} ({})", status.objects.known, model.name, model.objects.known))
+    } else {
+        (!status.is_settled()).then(|| format!("has work left: {:?}", status.objects))
+    }
+}

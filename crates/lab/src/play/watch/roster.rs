@@ -1,0 +1,112 @@
+//! How long a change of the roster, and the rewrap that follows a removal, take to be everywhere.
+
+use std::ops::Range;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use super::{LastCall, TICK};
+use crate::check::Promise;
+use crate::harness::{Role, Status, at_most, side_by_side};
+use crate::play::director::joined;
+use crate::play::machine::Machine;
+use crate::play::stage::Stage;
+use crate::workload::Action;
+
+const ROUND: Duration = Duration::from_millis(200);
+/// Few, so that asking every gateway does not disturb the writes that are being timed.
+const ASKING_THREADS: usize = 2;
+
+/// What became of the latest change of the roster.
+#[derive(Default)]
+pub struct RosterNews {
+    /// From the change, or the heal that let it through, until every live archive and analyst had it.
+    pub converged: Option<Duration>,
+    /// From the same moment until none of them had anything left to rewrap.
+    pub rewrap: Option<Range<Instant>>,
+    /// Gateways, each with a moment after which all that it saved was published in the knowledge of every
+    /// removal. `None` means all its new objects, for it had yet to connect.
+    pub informed: Vec<(usize, Option<Instant>)>,
+}
+
+impl Stage {
+    /// Follows each change of the roster, once no partition stands in its way.
+    pub(in crate::play) fn watch_roster(&self, last_call: &LastCall) -> Result<RosterNews> {
+        let (mut news, mut handled) = (RosterNews::default(), None);
+        loop {
+            let closing = last_call.given();
+            let changed = self.record.marks().roster_changed;
+            let partitioned = self.machines().any(|machine| machine.condition().side.is_some());
+            if changed != handled && !partitioned && self.has_one_roster() {
+                handled = changed;
+                news = self.follow_up(last_call)?;
+            } else if closing {
+                return Ok(news);
+            } else {
+                self.rest(if changed == handled || partitioned { TICK } else { ROUND })?;
+            }
+        }
+    }
+
+    fn has_one_roster(&self) -> bool {
+        let mut admins = self.workload.actions().filter_map(Action::admin).map(|name| self.machine(name).condition());
+        if admins.any(|admin| admin.is_member() && !admin.is_live()) {
+            return false;
+        }
+        let removals = self.record.removals.lock().len() as u64;
+        let Some(all) = self.core_statuses() else { return false };
+        all.iter().all(|it| it.roster.removed >= removals && it.roster.digest == all[0].roster.digest)
+    }
+
+    fn core_statuses(&self) -> Option<Vec<Status>> {
+        side_by_side(&self.live_core(), |machine| machine.status()).into_iter().collect()
+    }
+
+    fn follow_up(&self, last_call: &LastCall) -> Result<RosterNews> {
+        let marks = self.record.marks();
+        let since = marks.roster_changed.max(marks.healed).unwrap_or_else(Instant::now);
+        let converged = Some(since.elapsed());
+        if self.record.removals.lock().is_empty() {
+            return Ok(RosterNews { converged, ..RosterNews::default() });
+        }
+        thread::scope(|scope| {
+            let informed = scope.spawn(|| self.informed_gateways());
+            let rewrap = self.await_rewrap(last_call)?.map(|end| since..end);
+            Ok(RosterNews { converged, rewrap, informed: joined(informed) })
+        })
+    }
+
+    /// It may need a laptop that is shut, so it is not given up on before every fault is healed.
+    fn await_rewrap(&self, last_call: &LastCall) -> Result<Option<Instant>> {
+        let mut patience = self.patience();
+        loop {
+            let left = self.core_statuses().map(|all| all.iter().map(|it| it.access.to_rewrap).sum::<u64>());
+            if left == Some(0) {
+                return Ok(Some(Instant::now()));
+            }
+            if !last_call.given() {
+                patience = self.patience();
+            } else if !patience.lasts(left.unwrap_or(0)) {
+                if !self.members(Role::Analyst).is_empty() {
+                    self.findings.broken(Promise::Converges, format!("the rewrap stopped with {left:?} left in all"));
+                }
+                return Ok(None);
+            }
+            self.rest(ROUND)?;
+        }
+    }
+
+    fn informed_gateways(&self) -> Vec<(usize, Option<Instant>)> {
+        let removals = self.record.removals.lock().len() as u64;
+        // A publisher syncs the roster first, so whichever archives it meets from now on will tell it.
+        let no_archive_is_behind = self.members(Role::Archive).iter().all(|it| it.condition().is_live());
+        let (waiting, connected): (Vec<&Machine>, Vec<_>) = (self.members(Role::Gateway).into_iter())
+            .partition(|it| no_archive_is_behind && self.record.book(it.name.number).first_connect().is_none());
+        let ask = |gateway: &&Machine| {
+            gateway.status().filter(|it| it.roster.removed >= removals).map(|_| (gateway.name.number, Some(Instant::now())))
+        };
+        let told = at_most(ASKING_THREADS, &connected, ask).into_iter().flatten();
+        waiting.iter().map(|gateway| (gateway.name.number, None)).chain(told).collect()
+    }
+}
