@@ -71,6 +71,11 @@ impl Link {
         Self(self.0.derive(&[b"next"]))
     }
 
+    /// Its bytes, which must never be found on a disk.
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0.0
+    }
+
     /// Wraps an object's key, or unwraps it: the operation is its own inverse.
     pub fn mask_key(&self, id: &ObjectId, key: &[u8; 32]) -> [u8; 32] {
         self.mask(b"wrap", id, key)

@@ -36,7 +36,8 @@ impl Seed {
         self.capsule
     }
 
-    pub(crate) fn as_bytes(&self) -> &[u8; 32] {
+    /// Its bytes.
+    pub fn as_bytes(&self) -> &[u8; 32] {
         self.seed.as_bytes()
     }
 

@@ -16,7 +16,7 @@ impl Case<'_> {
         let archives: Vec<_> = self.of(Role::Archive).collect();
         let audit = |archive: &&Witness| {
             ensure!(!stop(), "interrupted");
-            let Audit { holdings, batches, invalid } = disks::audit(archive.node.dir())?;
+            let Audit { holdings, batches, invalid } = disks::audit(archive.node.dir(), self.recovery.mesh_id())?;
             for what in invalid {
                 self.findings.broken(Promise::Authentic, format!("{} stores {what}", archive.name));
             }

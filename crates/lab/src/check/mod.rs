@@ -4,6 +4,8 @@ mod answers;
 mod blind;
 mod copies;
 mod findings;
+mod needles;
+mod opening;
 mod revoked;
 
 use std::num::NonZero;
@@ -11,6 +13,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Result;
+use blindmesh_unseal::RecoveryKey;
 
 pub use findings::{Evidence, Findings, Promise, Verdict};
 
@@ -43,7 +46,7 @@ pub struct Case<'a> {
     /// Copies of gateways' disks as a kill left them.
     pub seized: Vec<PathBuf>,
     /// With it the checker learns every secret, in order to look for them.
-    pub recovery_phrase: &'a str,
+    pub recovery: &'a RecoveryKey,
     /// Gateways that had seen every removal before they published what they saved after a moment.
     pub informed: &'a [(usize, Option<Instant>)],
 }
@@ -57,9 +60,9 @@ impl<'a> Case<'a> {
         self.audit_archives(&stop)?;
         self.check_survivors();
         self.check_claims();
-        let secrets = self.open_everything()?;
-        self.check_blindness(&secrets, &stop)?;
-        self.attack_with_removed_disks(&secrets)
+        let opened = self.open_everything()?;
+        self.check_blindness(&opened.secrets, &stop)?;
+        self.attack_with_removed_disks(&opened)
     }
 
     fn of(&self, role: Role) -> impl Iterator<Item = &Witness<'a>> {

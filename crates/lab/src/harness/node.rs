@@ -170,6 +170,11 @@ impl Node {
         }
     }
 
+    /// Where its `run` processes' standard error goes.
+    pub fn log_path(&self) -> &Path {
+        &self.log
+    }
+
     /// Everything that its `run` processes have written to standard error.
     pub fn log(&self) -> String {
         String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned()

@@ -19,7 +19,7 @@ impl Stage {
     pub(super) fn examine(&self, machine: &Machine, then_harmed: bool) -> Result<()> {
         match machine.name.role {
             Role::Archive => {
-                let holdings = disks::audit(machine.node.dir())?.holdings;
+                let holdings = disks::audit(machine.node.dir(), self.recovery.mesh_id())?.holdings;
                 self.record.custody(machine.name.number).looked(holdings, then_harmed);
             }
             Role::Gateway => {
@@ -70,7 +70,7 @@ impl Stage {
         machine.node.pause();
         self.examine(machine, true)?;
         let mut rng = self.dataset.rng(Draw::Damage, machine.name.number * Role::ALL.len() + machine.name.role as usize);
-        let damaged = disks::corrupt(machine.node.dir(), share, &mut rng)?;
+        let damaged = disks::corrupt(machine.node.dir(), self.recovery.mesh_id(), share, &mut rng)?;
         self.record.note(format_args!("{} objects rot on {}", damaged.len(), machine.name));
         *self.record.damaged.lock() += damaged.len();
         match machine.name.role {

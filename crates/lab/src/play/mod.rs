@@ -195,7 +195,7 @@ impl Stage {
             findings: &self.findings,
             witnesses: witnesses.collect(),
             seized: self.seized.lock().clone(),
-            recovery_phrase: self.fleet.recovery_phrase(),
+            recovery: &self.recovery,
             informed: &played.roster.informed,
         };
         self.say("reading objects back");

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use blindmesh_links::{self as links, Disk, Kind, Network};
+use blindmesh_unseal::RecoveryKey;
 use parking_lot::Mutex;
 
 use super::Options;
@@ -34,6 +35,8 @@ pub struct Stage {
     pub options: Options,
     /// Its objects.
     pub dataset: Dataset,
+    /// The mesh's recovery key, with which the lab reads the disks.
+    pub recovery: RecoveryKey,
     /// What happened.
     pub record: Arc<Record>,
     /// What has been found out about the promises.
@@ -60,55 +63,36 @@ impl Stage {
         let has_reads = workload.live.as_ref().is_some_and(|live| live.reads_per_s > 0.0);
         let record = Record::new(workload.headcount(Role::Gateway), workload.headcount(Role::Archive), has_reads);
         let launcher = options.env.iter().fold(Launcher::new(&options.binary)?, |it, (key, value)| it.with_env(key, value));
+        let mut fleet = Fleet::empty(launcher, &options.work_dir)?;
+        if options.keep_files {
+            fleet.keep_files();
+        }
+        let network = network(&workload, options.links, &record)?;
+        let names = Role::ALL.into_iter().flat_map(|role| (0..workload.headcount(role)).map(move |number| Name { role, number }));
+        let machines = names.map(|name| Ok((name, machine(name, &workload, &mut fleet, &network, &record)?)));
+        let machines: BTreeMap<_, _> = machines.collect::<Result<_>>()?;
+
+        let founder = &machines[&Name::FOUNDER];
+        fleet.init(&founder.node).with_context(|| format!("could not found a mesh with {}", options.binary.display()))?;
+        founder.change(|it| it.life = Life::Down);
+
         let largest_object = dataset.new_objects().map(|object| dataset.size(object)).max();
-        let mut stage = Self {
-            network: network(&workload, options.links, &record)?,
-            fleet: Fleet::empty(launcher, &options.work_dir)?,
+        Ok(Self {
+            recovery: RecoveryKey::from_phrase(fleet.recovery_phrase())?,
+            slowest_step: slowest_step(&workload, largest_object.unwrap_or(0)),
             findings: Findings::default(),
-            machines: BTreeMap::new(),
             snapshots: Mutex::default(),
             seized: Mutex::default(),
-            slowest_step: slowest_step(&workload, largest_object.unwrap_or(0)),
             created: Instant::now(),
             closing: AtomicBool::new(false),
             record: Arc::new(record),
             workload,
             dataset,
             options,
-        };
-        if stage.options.keep_files {
-            stage.fleet.keep_files();
-        }
-        for role in Role::ALL {
-            (0..stage.workload.headcount(role)).try_for_each(|number| stage.add(Name { role, number }))?;
-        }
-        stage.found()?;
-        Ok(stage)
-    }
-
-    fn add(&mut self, name: Name) -> Result<()> {
-        let link = self.network.add_node()?;
-        let node = self.fleet.add_at(name.role, (name.role == Role::Archive).then(|| link.address()));
-        let done_to_it = || self.workload.actions().filter(|it| it.targets().iter().any(|nodes| nodes.contains(name)));
-        if done_to_it().any(|action| matches!(action, Action::Corrupt { .. })) {
-            node.add_flags(SCRUB_SOON);
-        }
-        let loses_power = done_to_it().any(|action| matches!(action, Action::Kill { lose_unsynced: true, .. }));
-        let disk = match loses_power.then(|| Disk::check_available().and_then(|()| Disk::create(node.dir(), POWER_CUT_DISK_BYTES))) {
-            Some(Err(error @ links::Error::CannotApply { .. })) => {
-                self.record.could_not_apply(format!("lose_unsynced: {error}"));
-                None
-            }
-            disk => disk.transpose()?,
-        };
-        self.machines.insert(name, Machine::new(name, node, link, disk));
-        Ok(())
-    }
-
-    fn found(&mut self) -> Result<()> {
-        let founder = &self.machines[&Name::FOUNDER];
-        founder.change(|it| it.life = Life::Down);
-        self.fleet.init(&founder.node).with_context(|| format!("could not found a mesh with {}", self.options.binary.display()))
+            machines,
+            network,
+            fleet,
+        })
     }
 
     /// One machine. The workload was checked to name no other.
@@ -188,4 +172,23 @@ fn network(workload: &Workload, kind: Kind, record: &Record) -> Result<Network> 
         lossy.for_each(|link| record.could_not_apply(format!("loss on {}: needs --links packet", link.nodes)));
     }
     Ok(network)
+}
+
+fn machine(name: Name, workload: &Workload, fleet: &mut Fleet, network: &Network, record: &Record) -> Result<Machine> {
+    let link = network.add_node()?;
+    let node = fleet.add_at(name.role, (name.role == Role::Archive).then(|| link.address()));
+    let done_to_it = || workload.actions().filter(|it| it.targets().iter().any(|nodes| nodes.contains(name)));
+    if done_to_it().any(|action| matches!(action, Action::Corrupt { .. })) {
+        node.add_flags(SCRUB_SOON);
+    }
+    let loses_power = done_to_it().any(|action| matches!(action, Action::Kill { lose_unsynced: true, .. }));
+    let mount = || Disk::check_available().and_then(|()| Disk::create(node.dir(), POWER_CUT_DISK_BYTES));
+    let disk = match loses_power.then(mount) {
+        Some(Err(error @ links::Error::CannotApply { .. })) => {
+            record.could_not_apply(format!("lose_unsynced: {error}"));
+            None
+        }
+        disk => disk.transpose()?,
+    };
+    Ok(Machine::new(name, node, link, disk))
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use blindmesh_seal::MeshId;
 
 use super::{LastCall, NOTICE_WITHIN, TICK};
 use crate::check::Promise;
@@ -128,7 +129,7 @@ impl Stage {
         let mut survey = Survey::default();
         for island in &islands {
             let possible = island.len().min(COPIES);
-            for copies in short_of_three(island, ids) {
+            for copies in short_of_three(island, self.recovery.mesh_id(), ids) {
                 survey.deficit += if copies == 0 { 0 } else { (possible - copies) as u64 };
                 survey.stuck += u64::from(islands.len() == 1 && (copies == 0 || possible < COPIES));
                 survey.at_none += u64::from(copies == 0);
@@ -147,11 +148,11 @@ impl Survey {
 }
 
 /// The copies of each object that has fewer than three. It reads no more disks than it must.
-fn short_of_three(archives: &[&Machine], ids: &[Id]) -> Vec<usize> {
+fn short_of_three(archives: &[&Machine], mesh: MeshId, ids: &[Id]) -> Vec<usize> {
     let mut short: Vec<_> = ids.iter().map(|id| (id, 0)).collect();
     for some in archives.chunks(COPIES) {
         // A disk that is being wiped under us holds nothing.
-        let disks = side_by_side(some, |archive| disks::holdings(archive.node.dir()).unwrap_or_default());
+        let disks = side_by_side(some, |archive| disks::holdings(archive.node.dir(), mesh).unwrap_or_default());
         short.retain_mut(|(id, copies)| {
             *copies += disks.iter().filter(|disk| disk.contains(id)).count();
             *copies < COPIES
