@@ -74,8 +74,10 @@ impl Dataset {
     /// Draws what a workload describes.
     pub fn new(workload: &Workload) -> Self {
         let Workload { seed, fleet, objects, history, backlog, .. } = workload;
-        let (old, old_writers, old_size) = history.as_ref().map_or((0, None, None), |it| (it.objects, it.gateways, it.size));
-        let (new, new_writers, new_size) = backlog.as_ref().map_or((0, None, None), |it| (it.objects, it.gateways, it.size));
+        let (old, old_writers, old_size) =
+            history.as_ref().map_or((0, None, None), |it| (it.objects, it.gateways, it.size));
+        let (new, new_writers, new_size) =
+            backlog.as_ref().map_or((0, None, None), |it| (it.objects, it.gateways, it.size));
         let live = live_writes(workload, old + new);
         let mut disguise = rng(*seed, Draw::Disguise, 0);
         Self {
@@ -195,7 +197,11 @@ fn live_writes(workload: &Workload, first_object: usize) -> Vec<LiveWrite> {
     let mut rng = rng(workload.seed, Draw::Writes, 0);
     let times = arrivals(&mut rng, live.writes_per_s, live.lasts.0);
     let mut gateway = || zipf(&mut rng, workload.fleet.gateways, workload.objects.skew);
-    times.into_iter().zip(first_object..).map(|(at, object)| LiveWrite { at, gateway: gateway(), object }).collect()
+    times
+        .into_iter()
+        .zip(first_object..)
+        .map(|(at, object)| LiveWrite { at, gateway: gateway(), object })
+        .collect()
 }
 
 /// Cuts `objects` into a run for each gateway, in Zipf's proportions. The busiest get what is left over.

@@ -31,7 +31,8 @@ impl Case<'_> {
     }
 
     fn check_listing(&self, analyst: &Witness, survivors: &[(usize, Save)], by_id: &HashMap<Id, usize>) {
-        let broken = |how: String| self.findings.broken(Promise::Converges, format!("{} {how}", analyst.name));
+        let broken =
+            |how: String| self.findings.broken(Promise::Converges, format!("{} {how}", analyst.name));
         let mut listed = vec![false; survivors.len()];
         let each = |line: Listed| {
             let Some(&index) = by_id.get(&line.id) else { return };
@@ -47,7 +48,11 @@ impl Case<'_> {
             return broken(format!("cannot list: {error}"));
         }
         match listed.iter().filter(|listed| !**listed).count() {
-            0 => self.findings.count(Promise::Converges, "analysts that list every object once, under its name", 1),
+            0 => self.findings.count(
+                Promise::Converges,
+                "analysts that list every object once, under its name",
+                1,
+            ),
             missing => broken(format!("does not list {missing} objects")),
         }
     }
@@ -63,11 +68,16 @@ impl Case<'_> {
         side_by_side(&reads, |(turn, (gateway, save))| {
             let analyst = analysts[turn / 2 % analysts.len()];
             // The objects of a gateway that is out may be suspect, and so hidden from reads by name.
-            let by_name = turn % 2 == 1 && self.witness(Name::gateway(*gateway)).is_some_and(|it| it.is_member);
+            let by_name =
+                turn % 2 == 1 && self.witness(Name::gateway(*gateway)).is_some_and(|it| it.is_member);
             let which = if by_name { self.full_name(*gateway, save) } else { save.id.to_string() };
             match Answer::to(analyst.node.get(&which), &self.dataset.bytes(save.object)) {
-                Answer::Right => self.findings.count(Promise::Saved, "objects, a sample, read back by analysts", 1),
-                Answer::Wrong => self.findings.broken(Promise::Authentic, format!("{} read other bytes for {which}", analyst.name)),
+                Answer::Right => {
+                    self.findings.count(Promise::Saved, "objects, a sample, read back by analysts", 1)
+                }
+                Answer::Wrong => self
+                    .findings
+                    .broken(Promise::Authentic, format!("{} read other bytes for {which}", analyst.name)),
                 Answer::Refused(error) => self.findings.broken(Promise::Saved, error),
             }
         });
@@ -77,8 +87,13 @@ impl Case<'_> {
     fn judge_live_reads(&self) {
         for read in self.record.reads.lock().iter() {
             match read.answer {
-                Answer::Right => self.findings.count(Promise::Saved, "live reads of the bytes that were written", 1),
-                Answer::Wrong => self.findings.broken(Promise::Authentic, format!("a live read of object {} gave other bytes", read.object)),
+                Answer::Right => {
+                    self.findings.count(Promise::Saved, "live reads of the bytes that were written", 1)
+                }
+                Answer::Wrong => self.findings.broken(
+                    Promise::Authentic,
+                    format!("a live read of object {} gave other bytes", read.object),
+                ),
                 Answer::Refused(_) => {}
             }
         }

@@ -16,18 +16,27 @@ impl Case<'_> {
         let archives: Vec<_> = self.of(Role::Archive).collect();
         let audit = |archive: &&Witness| {
             ensure!(!stop(), "interrupted");
-            let Audit { holdings, batches, invalid } = disks::audit(archive.node.dir(), self.recovery.mesh_id())?;
+            let Audit { holdings, batches, invalid } =
+                disks::audit(archive.node.dir(), self.recovery.mesh_id())?;
             for what in invalid {
                 self.findings.broken(Promise::Authentic, format!("{} stores {what}", archive.name));
             }
             // Unless the run made some bad bytes, there were none to refuse.
             if *self.record.damaged.lock() > 0 {
-                self.findings.count(Promise::Authentic, "stored batches with a good signature and good bodies", batches);
+                self.findings.count(
+                    Promise::Authentic,
+                    "stored batches with a good signature and good bodies",
+                    batches,
+                );
             }
             self.record.custody(archive.name.number).looked(holdings, false);
             Ok(())
         };
-        self.findings.count(Promise::Authentic, "objects damaged on their disks", *self.record.damaged.lock());
+        self.findings.count(
+            Promise::Authentic,
+            "objects damaged on their disks",
+            *self.record.damaged.lock(),
+        );
         at_most(cores(), &archives, audit).into_iter().collect()
     }
 
@@ -35,12 +44,18 @@ impl Case<'_> {
     pub(super) fn check_survivors(&self) {
         let survivors = self.record.survivors();
         let custodies: Vec<_> = self.record.custodies().collect();
-        let last_look = |archive: &Witness| Some((archive.name, &custodies[archive.name.number].looks().last()?.holdings));
+        let last_look = |archive: &Witness| {
+            Some((archive.name, &custodies[archive.name.number].looks().last()?.holdings))
+        };
         let disks: Vec<_> = self.members(Role::Archive).filter_map(last_look).collect();
         let Some((fullest, most)) = disks.iter().max_by_key(|(_, holdings)| holdings.len()) else { return };
 
         for (name, holdings) in disks.iter().filter(|(_, holdings)| holdings != most) {
-            let how = format!("{name} holds {} objects, and not the same as the {} of {fullest}", holdings.len(), most.len());
+            let how = format!(
+                "{name} holds {} objects, and not the same as the {} of {fullest}",
+                holdings.len(),
+                most.len()
+            );
             self.findings.broken(Promise::Converges, how);
         }
         self.findings.count(Promise::Converges, "archives' disks compared", disks.len());
@@ -50,9 +65,15 @@ impl Case<'_> {
             let how = format!("{} saved {}, which no archive holds", Name::gateway(*gateway), save.id);
             self.findings.broken(Promise::Saved, how);
         }
-        self.findings.count(Promise::Saved, "saved objects looked for on the archives' disks", survivors.len());
+        self.findings.count(
+            Promise::Saved,
+            "saved objects looked for on the archives' disks",
+            survivors.len(),
+        );
 
-        for (gateway, save) in survivors.iter().filter(|(_, save)| save.fate == Fate::Waiting && disks.len() >= 3) {
+        for (gateway, save) in
+            survivors.iter().filter(|(_, save)| save.fate == Fate::Waiting && disks.len() >= 3)
+        {
             let how = format!("{} never reported {} replicated", Name::gateway(*gateway), save.id);
             self.findings.broken(Promise::Converges, how);
         }
@@ -67,12 +88,20 @@ impl Case<'_> {
             for claim in self.record.book(gateway.number).claims() {
                 match falsehood(claim, &custodies) {
                     Some(how) => self.findings.broken(Promise::Replicated, format!("{gateway} {how}")),
-                    None => self.findings.count(Promise::Replicated, "objects found on the three disks that signed for them", claim.ids.len()),
+                    None => self.findings.count(
+                        Promise::Replicated,
+                        "objects found on the three disks that signed for them",
+                        claim.ids.len(),
+                    ),
                 }
             }
         });
         let stops = custodies.iter().map(|custody| custody.looks().len().saturating_sub(1)).sum();
-        self.findings.count(Promise::Replicated, "looks at an archive's disk in mid-run, as a fault left it", stops);
+        self.findings.count(
+            Promise::Replicated,
+            "looks at an archive's disk in mid-run, as a fault left it",
+            stops,
+        );
     }
 }
 

@@ -24,7 +24,15 @@ pub enum Promise {
 }
 
 impl Promise {
-    const ALL: [Self; 7] = [Self::Saved, Self::Replicated, Self::Converges, Self::Blind, Self::Revoked, Self::Authentic, Self::Noticed];
+    const ALL: [Self; 7] = [
+        Self::Saved,
+        Self::Replicated,
+        Self::Converges,
+        Self::Blind,
+        Self::Revoked,
+        Self::Authentic,
+        Self::Noticed,
+    ];
 }
 
 /// How a promise fared.
@@ -93,7 +101,9 @@ impl Findings {
     /// The verdict on every promise.
     pub fn verdicts(&self) -> BTreeMap<Promise, Verdict> {
         let all = self.0.lock();
-        Promise::ALL.map(|promise| (promise, all.get(&promise).map_or(Verdict::Untested, Evidence::verdict))).into()
+        Promise::ALL
+            .map(|promise| (promise, all.get(&promise).map_or(Verdict::Untested, Evidence::verdict)))
+            .into()
     }
 
     /// The grounds for them.

@@ -39,17 +39,26 @@ impl Case<'_> {
         let (parcels, roster) = (disks::parcels(folder, mesh)?, disks::roster(folder, mesh)?);
 
         // Gateways count too: a capsule that was never published still guards what was saved under it.
-        let folders: Vec<_> = self.witnesses.iter().map(|it| it.node.dir()).chain(self.seized.iter().map(|it| &**it)).collect();
-        let keys: Keys = at_most(cores(), &folders, |folder| disks::keys(folder, mesh)).into_iter().collect::<Result<_>>()?;
+        let folders: Vec<_> =
+            self.witnesses.iter().map(|it| it.node.dir()).chain(self.seized.iter().map(|it| &**it)).collect();
+        let keys: Keys = at_most(cores(), &folders, |folder| disks::keys(folder, mesh))
+            .into_iter()
+            .collect::<Result<_>>()?;
         let capsules: Vec<_> = keys.capsules.values().collect();
-        let seeds: Seeds = at_most(cores(), &capsules, |capsule| self.recover(capsule)).into_iter().flatten().collect();
+        let seeds: Seeds =
+            at_most(cores(), &capsules, |capsule| self.recover(capsule)).into_iter().flatten().collect();
 
-        let expected: HashMap<_, _> = self.record.survivors().into_iter().map(|(_, it)| (it.id, it.object)).collect();
+        let expected: HashMap<_, _> =
+            self.record.survivors().into_iter().map(|(_, it)| (it.id, it.object)).collect();
         let mut secrets = at_most(cores(), &parcels, |parcel| self.open(parcel, &seeds, &expected)).concat();
         for (id, seed) in &seeds {
-            secrets.extend([(*seed.as_bytes(), Secret::CapsuleSeed), (*seed.first_link(id).as_bytes(), Secret::ChainLink)]);
+            secrets.extend([
+                (*seed.as_bytes(), Secret::CapsuleSeed),
+                (*seed.first_link(id).as_bytes(), Secret::ChainLink),
+            ]);
         }
-        let analysts = self.of(Role::Analyst).filter_map(|analyst| disks::opening_key(analyst.node.dir()).ok());
+        let analysts =
+            self.of(Role::Analyst).filter_map(|analyst| disks::opening_key(analyst.node.dir()).ok());
         let own_keys: Vec<_> = analysts.chain([self.recovery.opening_key().clone()]).collect();
         let generations = self.generations(&own_keys, &keys, &roster);
         secrets.extend(own_keys.iter().chain(&generations).map(|key| (*key.to_seed(), Secret::OpeningKey)));
@@ -61,8 +70,14 @@ impl Case<'_> {
     }
 
     /// The key of every generation that any envelope gives to any of `holders`, whoever it is addressed to.
-    pub(super) fn generations(&self, holders: &[OpeningKey], keys: &Keys, roster: &Roster) -> Vec<OpeningKey> {
-        let envelopes: Vec<_> = keys.notes.values().filter(|it| matches!(it.subject(), Subject::Envelope { .. })).collect();
+    pub(super) fn generations(
+        &self,
+        holders: &[OpeningKey],
+        keys: &Keys,
+        roster: &Roster,
+    ) -> Vec<OpeningKey> {
+        let envelopes: Vec<_> =
+            keys.notes.values().filter(|it| matches!(it.subject(), Subject::Envelope { .. })).collect();
         let open = |note: &&Note| {
             let expected = roster.generation_key(note.generation())?;
             holders.iter().find_map(|key| key.open_envelope(roster.mesh(), note, expected).ok())
@@ -89,7 +104,10 @@ impl Case<'_> {
             if self.is_as_written(batch, &item, &key, &body, object) {
                 right += 1;
             } else {
-                self.findings.broken(Promise::Saved, format!("{} does not open to the name and bytes that were saved", item.id));
+                self.findings.broken(
+                    Promise::Saved,
+                    format!("{} does not open to the name and bytes that were saved", item.id),
+                );
             }
         }
         self.findings.count(Promise::Saved, "objects opened from an archive's disk, and compared", right);

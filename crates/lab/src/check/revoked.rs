@@ -21,7 +21,9 @@ impl Case<'_> {
             return Ok(());
         }
         let mut loot = Vec::new();
-        for file in removed.iter().filter_map(|name| self.witness(*name)).flat_map(|it| disks::files(it.node.dir())) {
+        for file in
+            removed.iter().filter_map(|name| self.witness(*name)).flat_map(|it| disks::files(it.node.dir()))
+        {
             disks::read_overlapping(&file, |piece| loot.extend(opened.secrets.find(piece)))?;
         }
         let seeds = self.stolen_seeds(&loot, opened);
@@ -29,15 +31,25 @@ impl Case<'_> {
         if let Some((_, kind)) = loot.iter().find(|(_, kind)| *kind != Secret::OpeningKey) {
             self.findings.broken(Promise::Revoked, format!("a removed disk holds a secret: {kind:?}"));
         }
-        let open: HashSet<Id> = at_most(cores(), &opened.parcels, |parcel| self.opens(parcel, &seeds)).concat().into_iter().collect();
+        let open: HashSet<Id> = at_most(cores(), &opened.parcels, |parcel| self.opens(parcel, &seeds))
+            .concat()
+            .into_iter()
+            .collect();
 
         let closed = self.published_after_every_removal();
         for id in closed.iter().filter(|id| open.contains(id)) {
-            self.findings.broken(Promise::Revoked, format!("a removed disk opens {id}, which was published after the removal"));
+            self.findings.broken(
+                Promise::Revoked,
+                format!("a removed disk opens {id}, which was published after the removal"),
+            );
         }
         // An attack that opens nothing at all may be a broken attack, and proves nothing.
         if !open.is_empty() && !closed.is_empty() {
-            self.findings.count(Promise::Revoked, "later objects attacked with all that the removed disks hold", closed.len());
+            self.findings.count(
+                Promise::Revoked,
+                "later objects attacked with all that the removed disks hold",
+                closed.len(),
+            );
             self.findings.count(Promise::Revoked, "objects that the same attack opens", open.len());
         }
         Ok(())
@@ -47,7 +59,9 @@ impl Case<'_> {
         let mut ids = Vec::new();
         for &(gateway, informed_at) in self.informed {
             let book = self.record.book(gateway);
-            let later = book.replicated().filter(|it| it.phase != Phase::History && informed_at.is_none_or(|at| it.at > at));
+            let later = book
+                .replicated()
+                .filter(|it| it.phase != Phase::History && informed_at.is_none_or(|at| it.at > at));
             ids.extend(later.map(|save| save.id));
         }
         ids
@@ -55,12 +69,15 @@ impl Case<'_> {
 
     /// Every seed that the loot opens: by a reader's seal or by a rewrap.
     fn stolen_seeds(&self, loot: &[Needle], opened: &Opened) -> Seeds {
-        let own: HashSet<_> = loot.iter().filter(|(_, kind)| *kind == Secret::OpeningKey).map(|(bytes, _)| *bytes).collect();
+        let own: HashSet<_> =
+            loot.iter().filter(|(_, kind)| *kind == Secret::OpeningKey).map(|(bytes, _)| *bytes).collect();
         let mut keys: Vec<_> = own.into_iter().map(OpeningKey::from_seed).collect();
         keys.extend(self.generations(&keys, &opened.keys, &opened.roster));
 
         let capsules: Vec<_> = opened.keys.capsules.values().collect();
-        let unseal = |capsule: &&Capsule| Some((capsule.id(), bare(keys.iter().find_map(|key| open_reader_seal(key, capsule))?)));
+        let unseal = |capsule: &&Capsule| {
+            Some((capsule.id(), bare(keys.iter().find_map(|key| open_reader_seal(key, capsule))?)))
+        };
         let mut seeds: Seeds = at_most(cores(), &capsules, unseal).into_iter().flatten().collect();
         for note in opened.keys.notes.values() {
             if let Subject::Rewrap { capsule } = note.subject()
@@ -77,7 +94,9 @@ impl Case<'_> {
         let batch = &parcel.batch;
         let Some(seed) = seeds.get(&batch.capsule()) else { return Vec::new() };
         let cover = cover_link(batch, seeds);
-        let opens = |(item, _, key): &(_, _, _)| open_label(self.recovery.mesh_id(), batch.producer(), key, item).is_ok();
+        let opens = |(item, _, key): &(_, _, _)| {
+            open_label(self.recovery.mesh_id(), batch.producer(), key, item).is_ok()
+        };
         unwrap(batch, seed, cover.as_ref()).filter(opens).map(|(item, ..)| Id(*item.id.as_bytes())).collect()
     }
 }
@@ -85,7 +104,9 @@ impl Case<'_> {
 fn open_reader_seal(key: &OpeningKey, capsule: &Capsule) -> Option<Seed> {
     match capsule.target() {
         Target::Generation(_) => key.open_capsule(capsule).ok(),
-        Target::Direct(analysts) => analysts.iter().find_map(|analyst| key.open_direct_capsule(*analyst, capsule).ok()),
+        Target::Direct(analysts) => {
+            analysts.iter().find_map(|analyst| key.open_direct_capsule(*analyst, capsule).ok())
+        }
     }
 }
 

@@ -27,7 +27,12 @@ impl DiskFloor {
     pub const OVERHEAD_BYTES: u64 = 200;
 
     /// Times the writers in `folder`, and leaves no file behind. `stop` ends it early.
-    pub fn measure(folder: &Path, archives: usize, copy_bytes: u64, stop: impl Fn() -> bool + Sync) -> io::Result<Self> {
+    pub fn measure(
+        folder: &Path,
+        archives: usize,
+        copy_bytes: u64,
+        stop: impl Fn() -> bool + Sync,
+    ) -> io::Result<Self> {
         let mut block = vec![0; BLOCK_BYTES];
         rand::rng().fill_bytes(&mut block);
         let writers = Writers { folder, count: archives, block: &block, stop: &stop };
@@ -53,9 +58,12 @@ impl Writers<'_> {
     }
 
     fn trial(&self, bytes_each: u64) -> io::Result<Duration> {
-        let files = (0..self.count).map(|_| tempfile::tempfile_in(self.folder)).collect::<io::Result<Vec<_>>>()?;
+        let files =
+            (0..self.count).map(|_| tempfile::tempfile_in(self.folder)).collect::<io::Result<Vec<_>>>()?;
         let start = Instant::now();
-        at_most(self.count, &files, |file| self.write(file, bytes_each)).into_iter().collect::<io::Result<()>>()?;
+        at_most(self.count, &files, |file| self.write(file, bytes_each))
+            .into_iter()
+            .collect::<io::Result<()>>()?;
         let took = start.elapsed();
         at_most(self.count, &files, |file| file.set_len(0));
         Ok(took)

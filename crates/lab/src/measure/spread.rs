@@ -28,7 +28,8 @@ mod tests {
 
     #[test]
     fn objects_that_never_arrive_reach_the_p99_once_they_are_over_one_in_a_hundred() {
-        let with_lost = |lost| Spread::of((0..200).map(|it| if it < lost { f64::INFINITY } else { 1.0 })).unwrap();
+        let with_lost =
+            |lost| Spread::of((0..200).map(|it| if it < lost { f64::INFINITY } else { 1.0 })).unwrap();
         assert_eq!(with_lost(2), Spread { p50: 1.0, p99: 1.0, max: f64::INFINITY });
         assert_eq!(with_lost(3).p99, f64::INFINITY);
     }

@@ -32,14 +32,17 @@ impl Stage {
             Action::Partition { sides } => self.partition(sides),
             Action::Heal {} => self.partition(&[]),
             Action::Remove { by, .. } => self.remove(&targets, self.machine(*by)),
-            Action::Admit { role, by } => return Ok(self.admit(*role, self.machine(*by)).into_iter().collect()),
+            Action::Admit { role, by } => {
+                return Ok(self.admit(*role, self.machine(*by)).into_iter().collect());
+            }
         }
         let link_came_up = |machine: &&Machine| match action {
             Action::Connect { .. } => true,
             // A gateway starts with its link held down, so it needs the hook as well.
-            Action::Start { .. } | Action::Wipe { .. } | Action::Snapshot { .. } | Action::Rollback { .. } => {
-                machine.name.role == Role::Gateway
-            }
+            Action::Start { .. }
+            | Action::Wipe { .. }
+            | Action::Snapshot { .. }
+            | Action::Rollback { .. } => machine.name.role == Role::Gateway,
             _ => false,
         };
         Ok(targets.into_iter().filter(link_came_up).collect())
@@ -49,7 +52,8 @@ impl Stage {
     fn present(&self, groups: &[Nodes]) -> Vec<&Machine> {
         let exists = |machine: &&Machine| match machine.condition().life {
             Life::Unadmitted => {
-                self.record.could_not_apply(format!("an event on {}, which was not admitted yet", machine.name));
+                self.record
+                    .could_not_apply(format!("an event on {}, which was not admitted yet", machine.name));
                 false
             }
             life => life != Life::Destroyed,
@@ -75,8 +79,10 @@ impl Stage {
             // Its link stays down until it is followed, so that no receipt goes unheard.
             machine.link.disconnect();
             machine.launch(true)?;
-            let (events, record, gateway) = (machine.node.events()?, self.record.clone(), machine.name.number);
-            *machine.follower.lock() = Some(thread::Builder::new().spawn(move || follow(events, record, gateway))?);
+            let (events, record, gateway) =
+                (machine.node.events()?, self.record.clone(), machine.name.number);
+            *machine.follower.lock() =
+                Some(thread::Builder::new().spawn(move || follow(events, record, gateway))?);
             if machine.condition().connected {
                 machine.link.connect();
             }
@@ -134,7 +140,8 @@ impl Stage {
     }
 
     fn while_down(&self, machines: &[&Machine], work: fn(&Self, &Machine) -> Result<()>) -> Result<()> {
-        let running: Vec<_> = machines.iter().copied().filter(|it| it.condition().life != Life::Down).collect();
+        let running: Vec<_> =
+            machines.iter().copied().filter(|it| it.condition().life != Life::Down).collect();
         self.halt(&running);
         each(machines, |machine| work(self, machine))?;
         self.restart(&running);

@@ -31,7 +31,8 @@ impl Stage {
                 self.rest(TICK)?;
             } else {
                 for event in by_share.drain(..) {
-                    self.record.could_not_apply(format!("{}: the drain stalled before its share", event.action));
+                    self.record
+                        .could_not_apply(format!("{}: the drain stalled before its share", event.action));
                 }
             }
         }
@@ -55,7 +56,12 @@ impl Stage {
         }
     }
 
-    fn fire<'s>(&'s self, scope: &'s Scope<'s, '_>, action: &'s Action, admins: &mut Admins<'s>) -> Result<()> {
+    fn fire<'s>(
+        &'s self,
+        scope: &'s Scope<'s, '_>,
+        action: &'s Action,
+        admins: &mut Admins<'s>,
+    ) -> Result<()> {
         // Admins work at the same time as each other, and are done before anything else happens.
         admins.finish(|busy| action.admin().is_none_or(|admin| admin == busy))?;
         self.say(action);

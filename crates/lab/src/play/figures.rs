@@ -52,14 +52,16 @@ impl Cost {
     }
 
     pub fn since(self, before: Self) -> Self {
-        let grown = self.disk_bytes.iter().zip(&before.disk_bytes).map(|(now, then)| now.saturating_sub(*then));
+        let grown =
+            self.disk_bytes.iter().zip(&before.disk_bytes).map(|(now, then)| now.saturating_sub(*then));
         Self { cpu: self.cpu.saturating_sub(before.cpu), disk_bytes: grown.collect(), ..before }
     }
 }
 
 impl Stage {
     pub(super) fn peak_rss(&self) -> ByRole {
-        let peak_mib = |role| self.of(role).map(|it| it.usage().peak_rss_kib).max().unwrap_or(0) as f64 / 1024.0;
+        let peak_mib =
+            |role| self.of(role).map(|it| it.usage().peak_rss_kib).max().unwrap_or(0) as f64 / 1024.0;
         let [gateway, archive, analyst] = Role::ALL.map(peak_mib);
         ByRole { gateway, archive, analyst }
     }
@@ -71,7 +73,8 @@ impl Stage {
         let floor_s = Spread::of(waits.iter().map(|wait| wait.floor_s));
         let since_clock = |at: Instant| (at - played.clock).as_secs_f64();
         let converged_s = played.converged_at.map(since_clock);
-        let converged_floor_s = disk_floor.every_copy.as_secs_f64().max(floor_s.map_or(0.0, |floor| floor.max));
+        let converged_floor_s =
+            disk_floor.every_copy.as_secs_f64().max(floor_s.map_or(0.0, |floor| floor.max));
         let counts = self.counts();
         let (cpu_us_per_copy, disk_bytes_per_copy) = self.per_copy(&played.cost, &counts).unzip();
         let link_bytes = played.metered.bytes.iter().sum::<u64>() as f64;
@@ -92,13 +95,21 @@ impl Stage {
             converged_floor_s,
             converged_over_floor: converged_s.map(|time| time / converged_floor_s),
             catalog_s: played.catalog_at.map(since_clock),
-            link_bytes_per_payload_byte: (counts.new_payload_bytes > 0).then(|| link_bytes / counts.new_payload_bytes as f64),
+            link_bytes_per_payload_byte: (counts.new_payload_bytes > 0)
+                .then(|| link_bytes / counts.new_payload_bytes as f64),
             empty_sync_bytes: self.idle_gateways(&played.metered).chain(empty_syncs).max(),
             cpu_us_per_copy,
             disk_bytes_per_copy,
             peak_rss_mib: peak_rss,
             save_ms: Spread::of(self.record.save_times.lock().iter().map(millis)),
-            read_ms: Spread::of(self.record.reads.lock().iter().filter(|it| it.answer == Answer::Right).map(|it| millis(&it.took))),
+            read_ms: Spread::of(
+                self.record
+                    .reads
+                    .lock()
+                    .iter()
+                    .filter(|it| it.answer == Answer::Right)
+                    .map(|it| millis(&it.took)),
+            ),
             live_wait_p99_ms: self.live_wait(&waits, &played.roster),
             idle_bytes_per_day: idle,
             roster_converged_s: played.roster.converged.map(|time| time.as_secs_f64()),
@@ -111,7 +122,13 @@ impl Stage {
             not_applied: self.not_applied(),
             counts,
             lab: lab_cost(setup, &played),
-            timeline: self.record.timeline.lock().iter().map(|(at, what)| Moment { at_s: since_clock(*at), what: what.clone() }).collect(),
+            timeline: self
+                .record
+                .timeline
+                .lock()
+                .iter()
+                .map(|(at, what)| Moment { at_s: since_clock(*at), what: what.clone() })
+                .collect(),
             curve: Curve::new(waits.iter().map(|wait| wait.wait_s), waits.iter().map(|wait| wait.floor_s)),
         }
     }
@@ -132,19 +149,24 @@ impl Stage {
                 counts.new_payload_bytes += self.dataset.size(save.object);
                 counts.never_replicated += u64::from(save.fate == Fate::Waiting);
                 counts.excused += u64::from(save.fate == Fate::Excused);
-                counts.replicated_unheard += u64::from(matches!(save.fate, Fate::Replicated { claim: None, .. }));
+                counts.replicated_unheard +=
+                    u64::from(matches!(save.fate, Fate::Replicated { claim: None, .. }));
             }
         }
         counts.saves_refused = self.record.refused_saves.lock().len() as u64;
         let reads = self.record.reads.lock();
         counts.reads = reads.len() as u64;
-        counts.reads_refused = reads.iter().filter(|read| matches!(read.answer, Answer::Refused(_))).count() as u64;
+        counts.reads_refused =
+            reads.iter().filter(|read| matches!(read.answer, Answer::Refused(_))).count() as u64;
         counts
     }
 
     /// CPU microseconds, and disk bytes beyond the payload.
     fn per_copy(&self, cost: &Cost, counts: &Counts) -> Option<(f64, f64)> {
-        let members = self.of(Role::Archive).zip(&cost.disk_bytes).filter(|(archive, _)| archive.condition().is_member());
+        let members = self
+            .of(Role::Archive)
+            .zip(&cost.disk_bytes)
+            .filter(|(archive, _)| archive.condition().is_member());
         let grown: Vec<_> = members.map(|(_, bytes)| *bytes as f64).collect();
         let copies = counts.new as f64 * grown.len() as f64;
         let beyond_payload = grown.iter().map(|bytes| bytes - counts.new_payload_bytes as f64).sum::<f64>();
@@ -153,16 +175,20 @@ impl Stage {
 
     /// What the gateways with nothing new spent during the drain, unless a fault made them connect again.
     fn idle_gateways(&self, metered: &Metered) -> impl Iterator<Item = u64> {
-        let undisturbed = self.record.marks().first_fault.is_none() && self.record.marks().roster_changed.is_none();
+        let undisturbed =
+            self.record.marks().first_fault.is_none() && self.record.marks().roster_changed.is_none();
         let gateways = self.record.books().zip(metered.bytes.iter().copied()).filter(move |_| undisturbed);
-        gateways.filter(|(book, _)| book.saves().iter().all(|save| save.phase == Phase::History)).map(|(_, bytes)| bytes)
+        gateways
+            .filter(|(book, _)| book.saves().iter().all(|save| save.phase == Phase::History))
+            .map(|(_, bytes)| bytes)
     }
 
     fn live_wait(&self, waits: &Waits, roster: &RosterNews) -> LiveWait {
         let first_fault = self.record.marks().first_fault;
         LiveWait {
             before: waits.live_p99_ms(|saved_at| first_fault.is_none_or(|fault| saved_at < fault)),
-            during_rewrap: waits.live_p99_ms(|saved_at| roster.rewrap.as_ref().is_some_and(|span| span.contains(&saved_at))),
+            during_rewrap: waits
+                .live_p99_ms(|saved_at| roster.rewrap.as_ref().is_some_and(|span| span.contains(&saved_at))),
         }
     }
 

@@ -69,12 +69,16 @@ impl Stage {
         let running = machine.condition().life == Life::Up;
         machine.node.pause();
         self.examine(machine, true)?;
-        let mut rng = self.dataset.rng(Draw::Damage, machine.name.number * Role::ALL.len() + machine.name.role as usize);
+        let mut rng = self
+            .dataset
+            .rng(Draw::Damage, machine.name.number * Role::ALL.len() + machine.name.role as usize);
         let damaged = disks::corrupt(machine.node.dir(), self.recovery.mesh_id(), share, &mut rng)?;
         self.record.note(format_args!("{} objects rot on {}", damaged.len(), machine.name));
         *self.record.damaged.lock() += damaged.len();
         match machine.name.role {
-            Role::Gateway => self.record.update(machine.name.number, |book| book.lose(|save| damaged.contains(&save.id))),
+            Role::Gateway => {
+                self.record.update(machine.name.number, |book| book.lose(|save| damaged.contains(&save.id)))
+            }
             Role::Archive if running => self.record.custody(machine.name.number).runs_again(Instant::now()),
             _ => {}
         }
@@ -85,7 +89,10 @@ impl Stage {
     }
 
     fn image(&self, machine: &Machine) -> io::Result<PathBuf> {
-        let image = tempfile::Builder::new().prefix(&format!("{}.image-", machine.name)).tempdir_in(self.fleet.root())?.keep();
+        let image = tempfile::Builder::new()
+            .prefix(&format!("{}.image-", machine.name))
+            .tempdir_in(self.fleet.root())?
+            .keep();
         copy_folder(machine.node.dir(), &image)?;
         Ok(image)
     }

@@ -36,7 +36,12 @@ impl InFlight {
 
 impl Stage {
     /// Starts each write when it is due, and returns once the last has started.
-    pub(super) fn write_live<'s>(&'s self, scope: &'s Scope<'s, '_>, clock: Instant, in_flight: &'s InFlight) -> Result<()> {
+    pub(super) fn write_live<'s>(
+        &'s self,
+        scope: &'s Scope<'s, '_>,
+        clock: Instant,
+        in_flight: &'s InFlight,
+    ) -> Result<()> {
         for write in &self.dataset.live {
             self.rest(write.at.saturating_sub(clock.elapsed()))?;
             self.launch(scope, &in_flight.writes, move || self.write(write, clock + write.at));
@@ -45,7 +50,12 @@ impl Stage {
     }
 
     /// The same for reads, which ask for objects that are replicated: the oldest are the most popular.
-    pub(super) fn read_live<'s>(&'s self, scope: &'s Scope<'s, '_>, clock: Instant, in_flight: &'s InFlight) -> Result<()> {
+    pub(super) fn read_live<'s>(
+        &'s self,
+        scope: &'s Scope<'s, '_>,
+        clock: Instant,
+        in_flight: &'s InFlight,
+    ) -> Result<()> {
         let Some(live) = &self.workload.live else { return Ok(()) };
         let mut rng = self.dataset.rng(Draw::Reads, 0);
         for at in arrivals(&mut rng, live.reads_per_s, live.lasts.0) {
@@ -60,9 +70,16 @@ impl Stage {
         self.rest(live.lasts.0.saturating_sub(clock.elapsed()))
     }
 
-    fn launch<'s>(&'s self, scope: &'s Scope<'s, '_>, in_flight: &'s AtomicUsize, operation: impl FnOnce() + Send + 's) {
+    fn launch<'s>(
+        &'s self,
+        scope: &'s Scope<'s, '_>,
+        in_flight: &'s AtomicUsize,
+        operation: impl FnOnce() + Send + 's,
+    ) {
         if in_flight.load(Ordering::SeqCst) >= MOST_IN_FLIGHT {
-            return self.record.could_not_apply(format!("live load beyond {MOST_IN_FLIGHT} operations in flight"));
+            return self
+                .record
+                .could_not_apply(format!("live load beyond {MOST_IN_FLIGHT} operations in flight"));
         }
         in_flight.fetch_add(1, Ordering::SeqCst);
         scope.spawn(move || {
@@ -87,7 +104,6 @@ impl Stage {
 
     fn read(&self, analyst: &Machine, object: usize, id: Id, due: Instant) {
         if let Some(answer) = analyst.visit(|node| Answer::to(node.get(id), &self.dataset.bytes(object))) {
-            
             self.record.reads.lock().push(Read { object, took: due.elapsed(), answer });
         }
     }

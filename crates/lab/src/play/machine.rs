@@ -86,9 +86,25 @@ pub struct Machine {
 impl Machine {
     /// A machine that has not been admitted yet.
     pub fn new(name: Name, node: Arc<Node>, link: blindmesh_links::Node, disk: Option<Disk>) -> Self {
-        let condition = Condition { life: Life::Unadmitted, connected: true, side: None, removed: false, admitted_by: None, started_at: None };
+        let condition = Condition {
+            life: Life::Unadmitted,
+            connected: true,
+            side: None,
+            removed: false,
+            admitted_by: None,
+            started_at: None,
+        };
         let (follower, visitors, earlier_lives) = Default::default();
-        Self { name, node, link, disk: disk.into(), follower, condition: condition.into(), visitors, earlier_lives }
+        Self {
+            name,
+            node,
+            link,
+            disk: disk.into(),
+            follower,
+            condition: condition.into(),
+            visitors,
+            earlier_lives,
+        }
     }
 
     /// How it stands now.

@@ -20,14 +20,17 @@ impl Stage {
                     self.put_out(target);
                     self.record.removals.lock().push((target.name, Instant::now()));
                 }
-                Err(error) => self.record.could_not_apply(format!("the removal of {}: {error:#}", target.name)),
+                Err(error) => {
+                    self.record.could_not_apply(format!("the removal of {}: {error:#}", target.name))
+                }
             }
         }
     }
 
     /// The flags that keep `remove` from taking along the analysts that `target` admitted.
     fn sparing(&self, target: Name) -> Vec<String> {
-        let admitted = self.members(Role::Analyst).into_iter().filter(|it| self.descends_from(it.name, target));
+        let admitted =
+            self.members(Role::Analyst).into_iter().filter(|it| self.descends_from(it.name, target));
         admitted.flat_map(|it| ["--keep".to_owned(), it.name.to_string()]).collect()
     }
 
@@ -38,12 +41,14 @@ impl Stage {
 
     /// Admits and starts the next machine of a role.
     pub(super) fn admit(&self, role: Role, admin: &Machine) -> Option<&Machine> {
-        let admitted = self.next_newcomer(role, admin.name).context("no machine is left").and_then(|newcomer| {
-            let nodes = [newcomer.node.clone()];
-            self.as_admin(admin, |node| Ok(self.fleet.admit(node, &nodes, role == Role::Analyst)?))?;
-            Ok(newcomer)
-        });
-        let newcomer = admitted.map_err(|error| self.record.could_not_apply(format!("an admission: {error:#}"))).ok()?;
+        let admitted =
+            self.next_newcomer(role, admin.name).context("no machine is left").and_then(|newcomer| {
+                let nodes = [newcomer.node.clone()];
+                self.as_admin(admin, |node| Ok(self.fleet.admit(node, &nodes, role == Role::Analyst)?))?;
+                Ok(newcomer)
+            });
+        let newcomer =
+            admitted.map_err(|error| self.record.could_not_apply(format!("an admission: {error:#}"))).ok()?;
         newcomer.link.join_side_of(&admin.link);
         let side = admin.condition().side;
         newcomer.change(|it| (it.life, it.side) = (Life::Down, side));
@@ -78,9 +83,14 @@ impl Stage {
     pub(super) fn note_void_admissions(&self) {
         let removed: Vec<_> = self.record.removals.lock().iter().map(|(name, _)| *name).collect();
         let newcomers = self.machines().filter(|it| it.name.number >= self.workload.fleet.of(it.name.role));
-        let in_doubt = |it: &&Machine| it.condition().is_member() && removed.iter().any(|out| self.descends_from(it.name, *out));
+        let in_doubt = |it: &&Machine| {
+            it.condition().is_member() && removed.iter().any(|out| self.descends_from(it.name, *out))
+        };
         for newcomer in newcomers.filter(in_doubt) {
-            let Some(Ok(roster)) = self.live_core().first().and_then(|member| member.visit(Node::members)) else { return };
+            let Some(Ok(roster)) = self.live_core().first().and_then(|member| member.visit(Node::members))
+            else {
+                return;
+            };
             if roster.iter().any(|member| member.name == newcomer.node.name() && member.removed) {
                 newcomer.change(|it| it.removed = true);
                 self.put_out(newcomer);

@@ -139,7 +139,9 @@ impl Stage {
         self.say("timing the disk");
         let new = self.dataset.new_objects();
         let copy_bytes = self.dataset.payload(new.clone()) + new.len() as u64 * DiskFloor::OVERHEAD_BYTES;
-        Ok(DiskFloor::measure(self.fleet.root(), self.workload.fleet.archives, copy_bytes, || self.is_closing())?)
+        Ok(DiskFloor::measure(self.fleet.root(), self.workload.fleet.archives, copy_bytes, || {
+            self.is_closing()
+        })?)
     }
 
     /// From the clock's start until all members agree.
@@ -188,7 +190,11 @@ impl Stage {
     /// Questions the analysts, kills every node, and searches the disks.
     fn check(&self, played: &Played) -> Result<()> {
         let machines: Vec<_> = self.machines().filter(|it| it.condition().life != Life::Unadmitted).collect();
-        let witnesses = machines.iter().map(|it| Witness { name: it.name, node: &it.node, is_member: it.condition().is_member() });
+        let witnesses = machines.iter().map(|it| Witness {
+            name: it.name,
+            node: &it.node,
+            is_member: it.condition().is_member(),
+        });
         let case = Case {
             dataset: &self.dataset,
             record: &self.record,

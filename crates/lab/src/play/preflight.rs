@@ -37,17 +37,25 @@ pub fn check(workload: &Workload, dataset: &Dataset, options: &Options) -> Resul
         enough("memory", processes + objects as u64 * LAB_BYTES_PER_OBJECT, available)?;
     }
 
-    let needed = (gateways + archives + analysts) * FILES_PER_NODE + archives * (archives + analysts) * 2 + SPARE_FILES;
+    let needed = (gateways + archives + analysts) * FILES_PER_NODE
+        + archives * (archives + analysts) * 2
+        + SPARE_FILES;
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let allowed = maximum.unwrap_or(u64::MAX);
-    ensure!(needed <= allowed, "this run needs {needed} open files, and {allowed} are allowed; raise `ulimit -Hn`");
+    ensure!(
+        needed <= allowed,
+        "this run needs {needed} open files, and {allowed} are allowed; raise `ulimit -Hn`"
+    );
     Ok(())
 }
 
 fn enough(what: &str, needed: u64, free: u64) -> Result<()> {
     let (needed, free) = (needed / MIB, free / MIB);
-    ensure!(needed <= free, "this run needs about {needed} MiB of {what}, and {free} MiB are free; try --scale");
+    ensure!(
+        needed <= free,
+        "this run needs about {needed} MiB of {what}, and {free} MiB are free; try --scale"
+    );
     Ok(())
 }
 

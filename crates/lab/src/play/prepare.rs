@@ -54,7 +54,8 @@ impl Stage {
         let per_sync = self.workload.history.as_ref().map_or(1, |history| history.per_sync);
         each(core, |machine| Ok(machine.launch(false)?))?;
         self.await_core(core)?;
-        let writers: Vec<_> = gateways.iter().zip(&self.dataset.history).filter(|(_, it)| !it.is_empty()).collect();
+        let writers: Vec<_> =
+            gateways.iter().zip(&self.dataset.history).filter(|(_, it)| !it.is_empty()).collect();
         each(&writers, |(gateway, history)| {
             gateway.launch(false)?;
             for first in (*history).clone().step_by(per_sync) {
@@ -78,9 +79,16 @@ impl Stage {
         let files = objects.clone().map(|object| (self.dataset.name(object), self.dataset.bytes(object)));
         gateway.node.put_many(flags, files, |saved| answers.push((saved, Instant::now())))?;
 
-        let numbers: Option<Vec<_>> = answers.iter().map(|(saved, _)| self.dataset.object_named(&saved.name)).collect();
+        let numbers: Option<Vec<_>> =
+            answers.iter().map(|(saved, _)| self.dataset.object_named(&saved.name)).collect();
         let numbers = numbers.context("`put` answered with a name that it was not given")?;
-        ensure!(numbers.len() == objects.len(), "{} saved {} objects of {}", gateway.name, numbers.len(), objects.len());
+        ensure!(
+            numbers.len() == objects.len(),
+            "{} saved {} objects of {}",
+            gateway.name,
+            numbers.len(),
+            objects.len()
+        );
         self.record.update(gateway.name.number, |book| {
             for (object, (saved, at)) in numbers.into_iter().zip(answers) {
                 book.saved(object, saved.id, self.dataset.phase(object), at);
@@ -95,7 +103,10 @@ impl Stage {
         let fleet = self.workload.fleet;
         let members = (fleet.gateways + fleet.archives + fleet.analysts) as u64;
         let ready = |it: &Status| {
-            it.is_settled() && it.roster.members == members && it.objects.known == objects && it.holders.live == it.holders.total
+            it.is_settled()
+                && it.roster.members == members
+                && it.objects.known == objects
+                && it.holders.live == it.holders.total
         };
         core.iter().try_for_each(|machine| {
             let mut patience = self.patience();
@@ -106,7 +117,11 @@ impl Stage {
                     return Ok(());
                 }
                 if !patience.lasts(status.objects.known + status.objects.held) {
-                    return Err(harness::Error::TimedOut(format!("{} to be ready: {status:?}", machine.name)).into());
+                    return Err(harness::Error::TimedOut(format!(
+                        "{} to be ready: {status:?}",
+                        machine.name
+                    ))
+                    .into());
                 }
                 self.rest(POLL)?;
             }

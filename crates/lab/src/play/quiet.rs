@@ -26,7 +26,10 @@ impl Stage {
             self.rest(STILL_FOR + 2 * self.workload.link_of(gateway.name).rtt)?;
             Ok(synced.then(|| gateway.link.traffic().total() - before))
         };
-        at_most(GATEWAYS_AT_ONCE, &self.members(Role::Gateway), reconnect).into_iter().filter_map(Result::transpose).collect()
+        at_most(GATEWAYS_AT_ONCE, &self.members(Role::Gateway), reconnect)
+            .into_iter()
+            .filter_map(Result::transpose)
+            .collect()
     }
 
     /// The mean machine's traffic in a quiet spell, scaled to a day. Gateways pay for their syncs too.
@@ -35,7 +38,8 @@ impl Stage {
             return Ok(IdleBytes::default());
         }
         self.say("listening to the idle mesh");
-        let (start, before) = (Instant::now(), [Role::Gateway, Role::Archive].map(|role| self.mean_traffic(role)));
+        let (start, before) =
+            (Instant::now(), [Role::Gateway, Role::Archive].map(|role| self.mean_traffic(role)));
         self.rest(self.options.quiet_spell)?;
         let spells_per_day = DAY.div_duration_f64(start.elapsed());
         let per_day = |role, before: Option<f64>| Some((self.mean_traffic(role)? - before?) * spells_per_day);

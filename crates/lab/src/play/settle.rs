@@ -24,7 +24,9 @@ const STANDSTILL_BEFORE_HEALING: Duration = Duration::from_secs(10);
 impl Stage {
     /// Lets the drain get as far as it can under the faults that the file leaves in place.
     pub(super) fn drain_under_faults(&self, clock: Instant) -> Result<()> {
-        let can_move = |gateway: &Machine| gateway.condition().is_live() && self.record.book(gateway.name.number).waiting() > 0;
+        let can_move = |gateway: &Machine| {
+            gateway.condition().is_live() && self.record.book(gateway.name.number).waiting() > 0
+        };
         let patience = Patience::new(STANDSTILL_BEFORE_HEALING + self.slowest_step);
         self.drain_while(clock, patience, || self.of(Role::Gateway).any(can_move))
     }
@@ -34,7 +36,12 @@ impl Stage {
         self.drain_while(clock, self.patience(), || self.record.waiting() > 0)
     }
 
-    fn drain_while(&self, clock: Instant, mut patience: Patience, unfinished: impl Fn() -> bool) -> Result<()> {
+    fn drain_while(
+        &self,
+        clock: Instant,
+        mut patience: Patience,
+        unfinished: impl Fn() -> bool,
+    ) -> Result<()> {
         let (mut asked_at, mut said_at) = (Instant::now(), Instant::now());
         while unfinished() && patience.lasts(self.record.replicated() as u64) {
             if asked_at.elapsed() > ASK_RESTARTED_EVERY {
@@ -97,7 +104,8 @@ impl Stage {
         while let Some(laggard) = behind.first() {
             match laggard.status() {
                 Some(status) if has_all(&status) => {
-                    let mut done = side_by_side(&behind, |it| it.status().is_some_and(|it| has_all(&it))).into_iter();
+                    let mut done =
+                        side_by_side(&behind, |it| it.status().is_some_and(|it| has_all(&it))).into_iter();
                     behind.retain(|_| done.next() != Some(true));
                 }
                 status if patience.lasts(status.as_ref().map_or(0, progress)) => self.rest(STATUS_TICK)?,
@@ -116,18 +124,31 @@ impl Stage {
             let statuses = side_by_side(&members, |member| member.status());
             let model = statuses.iter().flatten().find(|status| status.role == Role::Archive);
             let complaints = statuses.iter().map(|status| complaint(status.as_ref(), model));
-            let amiss: Vec<_> = members.iter().zip(complaints).filter_map(|(it, complaint)| Some((*it, complaint?))).collect();
+            let amiss: Vec<_> = members
+                .iter()
+                .zip(complaints)
+                .filter_map(|(it, complaint)| Some((*it, complaint?)))
+                .collect();
             let alarmed: Vec<_> = statuses.iter().flatten().filter(|it| self.has_false_alarm(it)).collect();
 
             let settled = amiss.is_empty() && alarmed.is_empty();
             if settled || !patience.lasts(statuses.iter().flatten().map(progress).sum()) {
-                self.findings.count(Promise::Converges, "members that agree on the roster and the objects", members.len() - amiss.len());
-                amiss.iter().for_each(|(it, why)| self.findings.broken(Promise::Converges, format!("{} {why}", it.name)));
-                alarmed.iter().for_each(|it| self.findings.broken(Promise::Noticed, format!("{} ends with {:?}", it.name, it.alerts)));
+                self.findings.count(
+                    Promise::Converges,
+                    "members that agree on the roster and the objects",
+                    members.len() - amiss.len(),
+                );
+                amiss.iter().for_each(|(it, why)| {
+                    self.findings.broken(Promise::Converges, format!("{} {why}", it.name))
+                });
+                alarmed.iter().for_each(|it| {
+                    self.findings.broken(Promise::Noticed, format!("{} ends with {:?}", it.name, it.alerts))
+                });
                 return Ok(());
             }
             // A gateway learns the digest of the whole set only when it syncs.
-            let gateways: Vec<_> = amiss.iter().map(|(it, _)| *it).filter(|it| it.name.role == Role::Gateway).collect();
+            let gateways: Vec<_> =
+                amiss.iter().map(|(it, _)| *it).filter(|it| it.name.role == Role::Gateway).collect();
             side_by_side(&gateways, |gateway| self.sync(gateway));
             self.rest(ASK_RESTARTED_EVERY)?;
         }
@@ -156,10 +177,15 @@ fn complaint(status: Option<&Status>, model: Option<&Status>) -> Option<String> 
     let model = model.unwrap_or(status);
     if status.state != State::Ready {
         Some(format!("is {:?}", status.state))
-    } else if status.roster.digest != model.roster.digest || status.roster.generation != model.roster.generation {
+    } else if status.roster.digest != model.roster.digest
+        || status.roster.generation != model.roster.generation
+    {
         Some(format!("has another roster than {}", model.name))
     } else if !status.agrees_with(model) {
-        Some(format!("has other objects ({}) than {} ({})", status.objects.known, model.name, model.objects.known))
+        Some(format!(
+            "has other objects ({}) than {} ({})",
+            status.objects.known, model.name, model.objects.known
+        ))
     } else {
         (!status.is_settled()).then(|| format!("has work left: {:?}", status.objects))
     }

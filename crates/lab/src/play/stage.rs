@@ -61,19 +61,27 @@ impl Stage {
     /// Founds the mesh. Only its founder is a member yet, and nothing runs.
     pub fn new(workload: Workload, dataset: Dataset, options: Options) -> Result<Self> {
         let has_reads = workload.live.as_ref().is_some_and(|live| live.reads_per_s > 0.0);
-        let record = Record::new(workload.headcount(Role::Gateway), workload.headcount(Role::Archive), has_reads);
-        let launcher = options.env.iter().fold(Launcher::new(&options.binary)?, |it, (key, value)| it.with_env(key, value));
+        let record =
+            Record::new(workload.headcount(Role::Gateway), workload.headcount(Role::Archive), has_reads);
+        let launcher = options
+            .env
+            .iter()
+            .fold(Launcher::new(&options.binary)?, |it, (key, value)| it.with_env(key, value));
         let mut fleet = Fleet::empty(launcher, &options.work_dir)?;
         if options.keep_files {
             fleet.keep_files();
         }
         let network = network(&workload, options.links, &record)?;
-        let names = Role::ALL.into_iter().flat_map(|role| (0..workload.headcount(role)).map(move |number| Name { role, number }));
+        let names = Role::ALL
+            .into_iter()
+            .flat_map(|role| (0..workload.headcount(role)).map(move |number| Name { role, number }));
         let machines = names.map(|name| Ok((name, machine(name, &workload, &mut fleet, &network, &record)?)));
         let machines: BTreeMap<_, _> = machines.collect::<Result<_>>()?;
 
         let founder = &machines[&Name::FOUNDER];
-        fleet.init(&founder.node).with_context(|| format!("could not found a mesh with {}", options.binary.display()))?;
+        fleet
+            .init(&founder.node)
+            .with_context(|| format!("could not found a mesh with {}", options.binary.display()))?;
         founder.change(|it| it.life = Life::Down);
 
         let largest_object = dataset.new_objects().map(|object| dataset.size(object)).max();
@@ -169,12 +177,19 @@ fn network(workload: &Workload, kind: Kind, record: &Record) -> Result<Network> 
     };
     if kind == Kind::Stream {
         let lossy = workload.links.iter().filter(|link| link.loss.is_some_and(|loss| loss.0 > 0.0));
-        lossy.for_each(|link| record.could_not_apply(format!("loss on {}: needs --links packet", link.nodes)));
+        lossy
+            .for_each(|link| record.could_not_apply(format!("loss on {}: needs --links packet", link.nodes)));
     }
     Ok(network)
 }
 
-fn machine(name: Name, workload: &Workload, fleet: &mut Fleet, network: &Network, record: &Record) -> Result<Machine> {
+fn machine(
+    name: Name,
+    workload: &Workload,
+    fleet: &mut Fleet,
+    network: &Network,
+    record: &Record,
+) -> Result<Machine> {
     let link = network.add_node()?;
     let node = fleet.add_at(name.role, (name.role == Role::Archive).then(|| link.address()));
     let done_to_it = || workload.actions().filter(|it| it.targets().iter().any(|nodes| nodes.contains(name)));

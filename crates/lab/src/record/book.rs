@@ -179,7 +179,8 @@ impl Book {
     }
 
     fn waiting_where(&self, condition: impl Fn(&Save) -> bool) -> Vec<usize> {
-        let chosen = |index: &usize| self.saves[*index].fate == Fate::Waiting && condition(&self.saves[*index]);
+        let chosen =
+            |index: &usize| self.saves[*index].fate == Fate::Waiting && condition(&self.saves[*index]);
         let mut indexes: Vec<_> = self.open.values().copied().filter(chosen).collect();
         indexes.sort_unstable();
         indexes

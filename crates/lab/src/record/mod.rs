@@ -133,7 +133,9 @@ impl Record {
         self.backlog_waiting.fetch_add(after.backlog_waiting.wrapping_sub(before.backlog_waiting), SeqCst);
         self.receipts.fetch_add(after.replicated - before.replicated, SeqCst);
         if let Some(readable) = &self.readable {
-            readable.lock().extend(book.replicated().skip(before.replicated).map(|save| (save.object, save.id)));
+            readable
+                .lock()
+                .extend(book.replicated().skip(before.replicated).map(|save| (save.object, save.id)));
         }
     }
 
@@ -165,8 +167,12 @@ impl Record {
             Fate::Waiting => true,
             Fate::Excused => false,
             Fate::Replicated { .. } if !book.lost_since(save.at) => true,
-            Fate::Replicated { claim: Some(claim), .. } => book.claims()[claim].archives().any(|it| it < self.custodies.len() && intact(it)),
-            Fate::Replicated { claim: None, .. } => (0..self.custodies.len()).filter(|it| !intact(*it)).count() < 3,
+            Fate::Replicated { claim: Some(claim), .. } => {
+                book.claims()[claim].archives().any(|it| it < self.custodies.len() && intact(it))
+            }
+            Fate::Replicated { claim: None, .. } => {
+                (0..self.custodies.len()).filter(|it| !intact(*it)).count() < 3
+            }
         }
     }
 
@@ -174,7 +180,9 @@ impl Record {
     pub fn survivors(&self) -> Vec<(usize, Save)> {
         let mut survivors = Vec::new();
         for (gateway, book) in self.books().enumerate() {
-            survivors.extend(book.saves().iter().filter(|it| self.must_survive(&book, it)).map(|it| (gateway, *it)));
+            survivors.extend(
+                book.saves().iter().filter(|it| self.must_survive(&book, it)).map(|it| (gateway, *it)),
+            );
         }
         survivors
     }
@@ -200,7 +208,9 @@ impl Record {
             Action::Remove { .. } | Action::Admit { .. } => marks.roster_changed = Some(at),
             Action::Heal {} => marks.healed = Some(at),
             _ if action.is_fault() && touches(Role::Archive) => marks.copies_lost = Some(at),
-            _ if !action.is_fault() && (touches(Role::Archive) || touches(Role::Analyst)) => marks.healed = Some(at),
+            _ if !action.is_fault() && (touches(Role::Archive) || touches(Role::Analyst)) => {
+                marks.healed = Some(at)
+            }
             _ => {}
         }
     }

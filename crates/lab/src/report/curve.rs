@@ -31,7 +31,9 @@ impl Curve {
 
 fn quantiles(mut values: Vec<f64>) -> Vec<f64> {
     values.sort_unstable_by(f64::total_cmp);
-    (0..=STEPS).filter_map(|step| values.get((values.len() * step).div_ceil(STEPS).saturating_sub(1)).copied()).collect()
+    (0..=STEPS)
+        .filter_map(|step| values.get((values.len() * step).div_ceil(STEPS).saturating_sub(1)).copied())
+        .collect()
 }
 
 /// A plot in text, with a bar for the time in which each share was replicated.

@@ -57,7 +57,11 @@ pub struct Report {
 impl Report {
     /// The promises that were broken.
     pub fn broken(&self) -> Vec<Promise> {
-        self.promises.iter().filter(|(_, verdict)| **verdict == Verdict::Broken).map(|(promise, _)| *promise).collect()
+        self.promises
+            .iter()
+            .filter(|(_, verdict)| **verdict == Verdict::Broken)
+            .map(|(promise, _)| *promise)
+            .collect()
     }
 }
 

@@ -31,7 +31,10 @@ impl Report {
         }
         for (style, times) in [(FLOOR, &self.curve.floor_s), (MESH, &self.curve.wait_s)] {
             let reached = times.iter().enumerate().filter(|(_, time)| time.is_finite());
-            parts.push(line(style, reached.map(|(step, time)| (x(*time), y(step as f64 / (times.len() - 1) as f64)))));
+            parts.push(line(
+                style,
+                reached.map(|(step, time)| (x(*time), y(step as f64 / (times.len() - 1) as f64))),
+            ));
         }
         format!(
             "<svg xmlns=\"http://www.w3.org/2000/svg\" viewBox=\"0 0 {WIDTH} {HEIGHT}\" font-family=\"sans-serif\" \
@@ -41,8 +44,13 @@ impl Report {
     }
 
     fn captions(&self) -> Vec<String> {
-        let ratio = self.p99_over_floor.map_or(String::new(), |ratio| format!("; the p99 wait is {ratio:.2} times its floor"));
-        let title = format!("{}: {} new objects, {} gateways{ratio}", self.name, self.counts.new, self.fleet.gateways);
+        let ratio = self
+            .p99_over_floor
+            .map_or(String::new(), |ratio| format!("; the p99 wait is {ratio:.2} times its floor"));
+        let title = format!(
+            "{}: {} new objects, {} gateways{ratio}",
+            self.name, self.counts.new, self.fleet.gateways
+        );
         vec![
             format!(r#"<g font-size="16" font-weight="bold">{}</g>"#, text(LEFT, 26.0, "start", &title)),
             line(MESH, [(LEFT, 45.0), (LEFT + 28.0, 45.0)]),
@@ -57,7 +65,11 @@ impl Report {
 /// A round step that cuts `span` into at most ten.
 fn tick(span: f64) -> f64 {
     let decade = 10f64.powf((span / 10.0).log10().floor());
-    [1.0, 2.0, 5.0].into_iter().map(|step| step * decade).find(|step| span / step <= 10.0).unwrap_or(10.0 * decade)
+    [1.0, 2.0, 5.0]
+        .into_iter()
+        .map(|step| step * decade)
+        .find(|step| span / step <= 10.0)
+        .unwrap_or(10.0 * decade)
 }
 
 fn line(style: &str, points: impl IntoIterator<Item = (f64, f64)>) -> String {

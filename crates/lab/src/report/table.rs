@@ -32,7 +32,9 @@ impl fmt::Display for Report {
 
 impl Report {
     fn drain(&self) -> Vec<Row> {
-        let over = |ratio: Option<f64>, floor_s: Option<f64>| ratio.zip(floor_s).map(|(ratio, floor_s)| format!("{ratio:.3} (floor {floor_s:.2} s)"));
+        let over = |ratio: Option<f64>, floor_s: Option<f64>| {
+            ratio.zip(floor_s).map(|(ratio, floor_s)| format!("{ratio:.3} (floor {floor_s:.2} s)"))
+        };
         let worst = self.worst_gateway_over_floor.zip(self.worst_gateway.as_ref());
         vec![
             ("wait", self.wait_s.map(|it| spread(it, "s"))),
@@ -53,10 +55,24 @@ impl Report {
             ("link bytes a payload byte", self.link_bytes_per_payload_byte.map(|it| format!("{it:.4}"))),
             ("empty sync", self.empty_sync_bytes.map(|it| format!("{it} B"))),
             ("archive CPU a copy", self.cpu_us_per_copy.map(|it| format!("{it:.2} µs"))),
-            ("archive disk a copy", self.disk_bytes_per_copy.map(|it| format!("{it:.0} B beyond the payload"))),
-            ("peak memory", Some(format!("gateway {gateway:.1}, archive {archive:.1}, analyst {analyst:.1} MiB"))),
-            ("idle bytes a day", idle.map(|(gateway, archive)| format!("gateway {}, archive {}", bytes(gateway), bytes(archive)))),
-            ("the lab's CPU in the drain", Some(format!("{cpu_s:.1} s, or {:.2} cores", cores.unwrap_or(0.0)))),
+            (
+                "archive disk a copy",
+                self.disk_bytes_per_copy.map(|it| format!("{it:.0} B beyond the payload")),
+            ),
+            (
+                "peak memory",
+                Some(format!("gateway {gateway:.1}, archive {archive:.1}, analyst {analyst:.1} MiB")),
+            ),
+            (
+                "idle bytes a day",
+                idle.map(|(gateway, archive)| {
+                    format!("gateway {}, archive {}", bytes(gateway), bytes(archive))
+                }),
+            ),
+            (
+                "the lab's CPU in the drain",
+                Some(format!("{cpu_s:.1} s, or {:.2} cores", cores.unwrap_or(0.0))),
+            ),
             ("setting up", Some(seconds(setup_s))),
         ]
     }
@@ -67,7 +83,10 @@ impl Report {
             ("save", self.save_ms.map(|it| spread(it, "ms"))),
             ("read", self.read_ms.map(|it| spread(it, "ms"))),
             ("saves refused", some(self.counts.saves_refused)),
-            ("reads refused", some(self.counts.reads_refused).map(|it| format!("{it} of {}", self.counts.reads))),
+            (
+                "reads refused",
+                some(self.counts.reads_refused).map(|it| format!("{it} of {}", self.counts.reads)),
+            ),
             ("p99 wait before any fault", self.live_wait_p99_ms.before.map(millis)),
             ("p99 wait during the rewrap", self.live_wait_p99_ms.during_rewrap.map(millis)),
         ]
@@ -75,7 +94,9 @@ impl Report {
 
     fn faults(&self) -> Vec<Row> {
         let census = |Census { below_three, at_none, least_reported, reported_s }| {
-            format!("{below_three} ({at_none} at none); all reported at least {least_reported} after {reported_s:.2} s")
+            format!(
+                "{below_three} ({at_none} at none); all reported at least {least_reported} after {reported_s:.2} s"
+            )
         };
         vec![
             ("roster converged", self.roster_converged_s.map(seconds)),
@@ -121,6 +142,7 @@ fn spread(Spread { p50, p99, max }: Spread, unit: &str) -> String {
 }
 
 fn bytes(count: f64) -> String {
-    let (unit, size) = [("GB", 1e9), ("MB", 1e6)].into_iter().find(|(_, size)| count >= *size).unwrap_or(("kB", 1e3));
+    let (unit, size) =
+        [("GB", 1e9), ("MB", 1e6)].into_iter().find(|(_, size)| count >= *size).unwrap_or(("kB", 1e3));
     format!("{:.1} {unit}", count / size)
 }

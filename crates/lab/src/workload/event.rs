@@ -33,25 +33,54 @@ pub enum Trigger {
 #[serde(tag = "do", rename_all = "lowercase", deny_unknown_fields)]
 #[allow(missing_docs, reason = "named as in workloads/README.md")]
 pub enum Action {
-    Connect { nodes: Nodes },
-    Disconnect { nodes: Nodes },
+    Connect {
+        nodes: Nodes,
+    },
+    Disconnect {
+        nodes: Nodes,
+    },
     Kill {
         nodes: Nodes,
         #[serde(default)]
         lose_unsynced: bool,
     },
-    Start { nodes: Nodes },
-    Pause { nodes: Nodes },
-    Resume { nodes: Nodes },
-    Wipe { nodes: Nodes },
-    Snapshot { nodes: Nodes },
-    Rollback { nodes: Nodes },
-    Corrupt { nodes: Nodes, share: Share },
-    Destroy { nodes: Nodes },
-    Partition { sides: Vec<Nodes> },
+    Start {
+        nodes: Nodes,
+    },
+    Pause {
+        nodes: Nodes,
+    },
+    Resume {
+        nodes: Nodes,
+    },
+    Wipe {
+        nodes: Nodes,
+    },
+    Snapshot {
+        nodes: Nodes,
+    },
+    Rollback {
+        nodes: Nodes,
+    },
+    Corrupt {
+        nodes: Nodes,
+        share: Share,
+    },
+    Destroy {
+        nodes: Nodes,
+    },
+    Partition {
+        sides: Vec<Nodes>,
+    },
     Heal {},
-    Remove { nodes: Nodes, by: Name },
-    Admit { role: Role, by: Name },
+    Remove {
+        nodes: Nodes,
+        by: Name,
+    },
+    Admit {
+        role: Role,
+        by: Name,
+    },
 }
 
 impl Action {
@@ -87,7 +116,11 @@ impl Action {
     pub fn is_fault(&self) -> bool {
         !matches!(
             self,
-            Self::Connect { .. } | Self::Start { .. } | Self::Resume { .. } | Self::Heal {} | Self::Admit { .. }
+            Self::Connect { .. }
+                | Self::Start { .. }
+                | Self::Resume { .. }
+                | Self::Heal {}
+                | Self::Admit { .. }
         )
     }
 }
@@ -123,7 +156,9 @@ impl TryFrom<toml::Table> for Event {
 
     fn try_from(mut table: toml::Table) -> Result<Self, String> {
         let at = match table.remove("at") {
-            Some(toml::Value::String(at)) if at.ends_with('%') => Trigger::Drained(Share::try_from(Written::Text(at))?.0),
+            Some(toml::Value::String(at)) if at.ends_with('%') => {
+                Trigger::Drained(Share::try_from(Written::Text(at))?.0)
+            }
             Some(toml::Value::String(at)) => Trigger::After(Span::try_from(at)?.0),
             _ => return Err("an event needs an `at`, such as \"10s\" or \"30%\"".into()),
         };

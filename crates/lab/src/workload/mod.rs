@@ -153,7 +153,8 @@ impl Workload {
 
     /// How many machines of a role there ever are, newcomers included.
     pub fn headcount(&self, role: Role) -> usize {
-        let admits = |action: &&Action| matches!(action, Action::Admit { role: theirs, .. } if *theirs == role);
+        let admits =
+            |action: &&Action| matches!(action, Action::Admit { role: theirs, .. } if *theirs == role);
         self.fleet.of(role) + self.actions().filter(admits).count()
     }
 

@@ -73,7 +73,9 @@ impl TryFrom<String> for Name {
 
     fn try_from(text: String) -> Result<Self, String> {
         match range(&text) {
-            Some((role, numbers)) if numbers.len() == 1 => Ok(Self { role, number: (*numbers.start()).into() }),
+            Some((role, numbers)) if numbers.len() == 1 => {
+                Ok(Self { role, number: (*numbers.start()).into() })
+            }
             _ => Err(format!("{text:?} is not one machine, such as \"analyst-0\"")),
         }
     }
@@ -89,7 +91,8 @@ impl TryFrom<OneOrMany> for Nodes {
         };
         let mut names = Vec::new();
         for text in texts {
-            let (role, numbers) = range(&text).ok_or(format!("{text:?} is not like \"archive-3\" or \"archive-0..9\""))?;
+            let (role, numbers) =
+                range(&text).ok_or(format!("{text:?} is not like \"archive-3\" or \"archive-0..9\""))?;
             names.extend(numbers.map(|number| Name { role, number: number.into() }));
         }
         names.sort_unstable();

@@ -56,7 +56,8 @@ impl Written {
 }
 
 fn quantity(text: &str, units: &[(&str, f64)]) -> Result<f64, String> {
-    let (number, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit() && c != '.').unwrap_or(text.len()));
+    let (number, unit) =
+        text.split_at(text.find(|c: char| !c.is_ascii_digit() && c != '.').unwrap_or(text.len()));
     let factor = units.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit.trim()));
     match (number.parse::<f64>(), factor) {
         (Ok(number), Some((_, factor))) => Ok(number * factor),

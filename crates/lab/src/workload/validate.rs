@@ -21,7 +21,8 @@ fn counts(Workload { fleet, history, backlog, .. }: &Workload) -> Result<(), Err
     require(fleet.analysts >= 1, "a mesh needs an analyst to found it")?;
     require(fleet.gateways >= 1, "a workload needs a gateway to write")?;
     require(history.iter().all(|history| history.per_sync >= 1), "`per_sync` is at least 1")?;
-    let mut writers = history.iter().flat_map(|it| it.gateways).chain(backlog.iter().flat_map(|it| it.gateways));
+    let mut writers =
+        history.iter().flat_map(|it| it.gateways).chain(backlog.iter().flat_map(|it| it.gateways));
     require(
         writers.all(|count| (1..=fleet.gateways).contains(&count)),
         "`gateways` of a history or a backlog lies between 1 and the fleet's",
@@ -41,9 +42,12 @@ fn distributions(Workload { objects, history, backlog, live, .. }: &Workload) ->
 }
 
 fn names(workload: &Workload) -> Result<(), Error> {
-    let groups = workload.links.iter().map(|link| &link.nodes).chain(workload.actions().flat_map(Action::targets));
+    let groups =
+        workload.links.iter().map(|link| &link.nodes).chain(workload.actions().flat_map(Action::targets));
     let mut names = groups.flat_map(|nodes| nodes.iter()).chain(workload.actions().filter_map(Action::admin));
-    names.find(|name| name.number >= workload.headcount(name.role)).map_or(Ok(()), |name| Err(Error::NoSuchNode(name)))
+    names
+        .find(|name| name.number >= workload.headcount(name.role))
+        .map_or(Ok(()), |name| Err(Error::NoSuchNode(name)))
 }
 
 fn events(workload: &Workload) -> Result<(), Error> {
@@ -54,7 +58,10 @@ fn events(workload: &Workload) -> Result<(), Error> {
         if let Action::Partition { sides } = &event.action {
             let mut seen = HashSet::new();
             require(sides.len() >= 2, "a partition has at least two sides")?;
-            require(sides.iter().flat_map(|side| side.iter()).all(|name| seen.insert(name)), "a node is on one side at most")?;
+            require(
+                sides.iter().flat_map(|side| side.iter()).all(|name| seen.insert(name)),
+                "a node is on one side at most",
+            )?;
         }
     }
     Ok(())
@@ -65,14 +72,18 @@ mod tests {
     use super::*;
 
     fn parse(rest: &str) -> Result<Workload, Error> {
-        let head = "name = 'x'\nfleet = { gateways = 2, archives = 3, analysts = 1 }\nobjects.size.median = '1KiB'";
+        let head =
+            "name = 'x'\nfleet = { gateways = 2, archives = 3, analysts = 1 }\nobjects.size.median = '1KiB'";
         format!("{head}\n{rest}").parse()
     }
 
     #[test]
     fn every_workload_of_the_project_is_valid() {
         let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap();
-        let files: Vec<_> = folder.map(|entry| entry.unwrap().path()).filter(|path| path.extension().is_some_and(|it| it == "toml")).collect();
+        let files: Vec<_> = folder
+            .map(|entry| entry.unwrap().path())
+            .filter(|path| path.extension().is_some_and(|it| it == "toml"))
+            .collect();
         assert!(files.len() >= 6);
         for file in files {
             let parsed = std::fs::read_to_string(&file).unwrap().parse::<Workload>();

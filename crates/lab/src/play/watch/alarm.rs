@@ -56,11 +56,15 @@ impl Stage {
         let dark_to = |observer: Condition| {
             archives.iter().filter(|it| !(it.is_live() && (bridged || observer.reaches(**it)))).count()
         };
-        self.live_core().iter().map(|observer| (observer.name, dark_to(observer.condition()) as u64)).collect()
+        self.live_core()
+            .iter()
+            .map(|observer| (observer.name, dark_to(observer.condition()) as u64))
+            .collect()
     }
 
     fn collect_alarms(&self, alarms: &mut Alarms) {
-        let answers = side_by_side(&alarms.owed, |owed| (self.machine(owed.by).status(), owed.since.elapsed()));
+        let answers =
+            side_by_side(&alarms.owed, |owed| (self.machine(owed.by).status(), owed.since.elapsed()));
         for (owed, (status, waited)) in std::mem::take(&mut alarms.owed).into_iter().zip(answers) {
             if status.is_some_and(|status| reports(&status, owed.dark)) {
                 alarms.slowest = alarms.slowest.max(Some(waited));
@@ -68,7 +72,10 @@ impl Stage {
             } else if waited > NOTICE_WITHIN {
                 alarms.unanswered = alarms.unanswered.max(waited);
                 let Owed { by, dark, .. } = owed;
-                self.findings.broken(Promise::Noticed, format!("{by} did not report {dark} dark archives in {waited:.0?}"));
+                self.findings.broken(
+                    Promise::Noticed,
+                    format!("{by} did not report {dark} dark archives in {waited:.0?}"),
+                );
             } else {
                 alarms.owed.push(owed);
             }

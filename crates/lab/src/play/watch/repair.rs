@@ -59,7 +59,10 @@ impl Stage {
     }
 
     fn replicated_ids(&self) -> Vec<Id> {
-        self.record.books().flat_map(|book| book.replicated().map(|save| save.id).collect::<Vec<_>>()).collect()
+        self.record
+            .books()
+            .flat_map(|book| book.replicated().map(|save| save.id).collect::<Vec<_>>())
+            .collect()
     }
 
     /// With fewer than three archives in reach the count is settled at once, so the census goes first.
@@ -72,11 +75,18 @@ impl Stage {
             let survey = self.survey(ids);
             if survey.deficit == 0 {
                 repairs.slowest = repairs.slowest.max(Some(since.elapsed()));
-                self.findings.count(Promise::Noticed, "faults after which the live disks were back at three copies", 1);
+                self.findings.count(
+                    Promise::Noticed,
+                    "faults after which the live disks were back at three copies",
+                    1,
+                );
                 return Ok(Some(survey));
             }
             if !patience.lasts(survey.deficit) {
-                self.findings.broken(Promise::Noticed, format!("repair stopped with {} copies still to make", survey.deficit));
+                self.findings.broken(
+                    Promise::Noticed,
+                    format!("repair stopped with {} copies still to make", survey.deficit),
+                );
                 return Ok(None);
             }
             self.rest(ROUND)?;
@@ -84,25 +94,43 @@ impl Stage {
     }
 
     /// Waits until every live archive and analyst counts what the disks show, or the fault changes.
-    fn await_census(&self, ids: &[Id], mut survey: Survey, since: Instant, repairs: &mut Repairs) -> Result<()> {
+    fn await_census(
+        &self,
+        ids: &[Id],
+        mut survey: Survey,
+        since: Instant,
+        repairs: &mut Repairs,
+    ) -> Result<()> {
         let (marks, mut surveyed_at) = (self.record.marks(), Instant::now());
         let deadline = Instant::now() + NOTICE_WITHIN;
-        let unchanged = || (self.record.marks().copies_lost, self.record.marks().healed) == (Some(since), marks.healed);
+        let unchanged =
+            || (self.record.marks().copies_lost, self.record.marks().healed) == (Some(since), marks.healed);
         while survey.stuck > 0 && unchanged() {
             let saved = self.record.books().map(|book| book.saves().len() as u64).sum();
-            let statuses: Vec<_> = side_by_side(&self.live_core(), |it| it.status()).into_iter().flatten().collect();
-            let Some(wrong) = statuses.iter().find(|status| !survey.matches(status, ids.len() as u64, saved)) else {
-                self.findings.count(Promise::Noticed, "counts of objects below three that matched the disks", statuses.len());
-                let least_reported = statuses.iter().map(|status| status.objects.below_three).min().unwrap_or(0);
+            let statuses: Vec<_> =
+                side_by_side(&self.live_core(), |it| it.status()).into_iter().flatten().collect();
+            let Some(wrong) = statuses.iter().find(|status| !survey.matches(status, ids.len() as u64, saved))
+            else {
+                self.findings.count(
+                    Promise::Noticed,
+                    "counts of objects below three that matched the disks",
+                    statuses.len(),
+                );
+                let least_reported =
+                    statuses.iter().map(|status| status.objects.below_three).min().unwrap_or(0);
                 if repairs.census.is_none_or(|census| census.below_three < survey.stuck) {
-                    let (below_three, at_none, reported_s) = (survey.stuck, survey.at_none, since.elapsed().as_secs_f64());
+                    let (below_three, at_none, reported_s) =
+                        (survey.stuck, survey.at_none, since.elapsed().as_secs_f64());
                     repairs.census = Some(Census { below_three, at_none, least_reported, reported_s });
                 }
                 break;
             };
             if Instant::now() > deadline {
                 let (name, counted) = (&wrong.name, wrong.objects.below_three);
-                self.findings.broken(Promise::Noticed, format!("{name} counts {counted} objects below three, and the disks {}", survey.stuck));
+                self.findings.broken(
+                    Promise::Noticed,
+                    format!("{name} counts {counted} objects below three, and the disks {}", survey.stuck),
+                );
                 break;
             }
             self.rest(ROUND)?;
@@ -152,7 +180,8 @@ fn short_of_three(archives: &[&Machine], mesh: MeshId, ids: &[Id]) -> Vec<usize>
     let mut short: Vec<_> = ids.iter().map(|id| (id, 0)).collect();
     for some in archives.chunks(COPIES) {
         // A disk that is being wiped under us holds nothing.
-        let disks = side_by_side(some, |archive| disks::holdings(archive.node.dir(), mesh).unwrap_or_default());
+        let disks =
+            side_by_side(some, |archive| disks::holdings(archive.node.dir(), mesh).unwrap_or_default());
         short.retain_mut(|(id, copies)| {
             *copies += disks.iter().filter(|disk| disk.contains(id)).count();
             *copies < COPIES

@@ -50,7 +50,8 @@ impl Stage {
     }
 
     fn has_one_roster(&self) -> bool {
-        let mut admins = self.workload.actions().filter_map(Action::admin).map(|name| self.machine(name).condition());
+        let mut admins =
+            self.workload.actions().filter_map(Action::admin).map(|name| self.machine(name).condition());
         if admins.any(|admin| admin.is_member() && !admin.is_live()) {
             return false;
         }
@@ -89,7 +90,8 @@ impl Stage {
                 patience = self.patience();
             } else if !patience.lasts(left.unwrap_or(0)) {
                 if !self.members(Role::Analyst).is_empty() {
-                    self.findings.broken(Promise::Converges, format!("the rewrap stopped with {left:?} left in all"));
+                    self.findings
+                        .broken(Promise::Converges, format!("the rewrap stopped with {left:?} left in all"));
                 }
                 return Ok(None);
             }
@@ -102,9 +104,14 @@ impl Stage {
         // A publisher syncs the roster first, so whichever archives it meets from now on will tell it.
         let no_archive_is_behind = self.members(Role::Archive).iter().all(|it| it.condition().is_live());
         let (waiting, connected): (Vec<&Machine>, Vec<_>) = (self.members(Role::Gateway).into_iter())
-            .partition(|it| no_archive_is_behind && self.record.book(it.name.number).first_connect().is_none());
+            .partition(|it| {
+                no_archive_is_behind && self.record.book(it.name.number).first_connect().is_none()
+            });
         let ask = |gateway: &&Machine| {
-            gateway.status().filter(|it| it.roster.removed >= removals).map(|_| (gateway.name.number, Some(Instant::now())))
+            gateway
+                .status()
+                .filter(|it| it.roster.removed >= removals)
+                .map(|_| (gateway.name.number, Some(Instant::now())))
         };
         let told = at_most(ASKING_THREADS, &connected, ask).into_iter().flatten();
         waiting.iter().map(|gateway| (gateway.name.number, None)).chain(told).collect()
