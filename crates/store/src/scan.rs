@@ -4,11 +4,12 @@
 
 use std::collections::BTreeMap;
 
-use blindmesh_seal::{Batch, Capsule, CapsuleId, MeshId, Note};
+use blindmesh_seal::{Batch, Capsule, CapsuleId, MeshId, Note, ObjectId};
 use bytes::Bytes;
 
 use crate::key_record::{KEYS, KeyRecord};
 use crate::log::{HEADER_BYTES, Log, LogName};
+use crate::outbox::{self, entry};
 use crate::segment::{Contents, Entries, Entry, SEGMENTS, bodies_offset, large_path};
 use crate::{Disk, Error, LargeFile, Result};
 
@@ -43,6 +44,15 @@ pub struct Keys {
     pub capsules: BTreeMap<CapsuleId, Capsule>,
     /// In the order in which they were written.
     pub notes: Vec<Note>,
+}
+
+/// What lies in an outbox, released or not.
+#[derive(Default)]
+pub struct Unsent {
+    /// The capsules that its objects were saved under.
+    pub capsules: Vec<Capsule>,
+    /// Each object, with the file and the offset at which its record ends.
+    pub objects: Vec<(ObjectId, String, u64)>,
 }
 
 /// Hands over each intact batch, in the order in which they were written.
@@ -80,6 +90,26 @@ pub fn keys(disk: &dyn Disk, mesh: MeshId) -> Result<Keys> {
         }
     }
     Ok(keys)
+}
+
+/// Reads every intact record of the outbox.
+pub fn unsent(disk: &dyn Disk, mesh: MeshId) -> Result<Unsent> {
+    let mut unsent = Unsent::default();
+    for log in logs(disk, outbox::DIR)? {
+        let (log, size) = log?;
+        for record in log.reader(0, size) {
+            let record = record?;
+            let place = |it: entry::Entry| (it.item.id, log.name().path(outbox::DIR), record.end());
+            match record.kind {
+                entry::CAPSULE => unsent.capsules.extend(Capsule::parse(mesh, record.payload.clone())),
+                entry::OBJECT => {
+                    unsent.objects.extend(entry::Entry::decode(record.payload.clone()).map(place))
+                }
+                _ => {}
+            }
+        }
+    }
+    Ok(unsent)
 }
 
 /// Each log with its size, leaving out any that its owner drops in the meantime.

@@ -12,7 +12,7 @@
 
 mod cursor;
 mod cut;
-mod entry;
+pub(crate) mod entry;
 mod scan;
 mod staged;
 mod tail;
@@ -37,7 +37,7 @@ use view::View;
 use crate::log::LogName;
 use crate::{Disk, Result};
 
-const DIR: &str = "outbox";
+pub(crate) const DIR: &str = "outbox";
 /// A new outbox starts anywhere below this, so that a wiped machine does not collide with its past.
 const START_BITS: u32 = 48;
 
