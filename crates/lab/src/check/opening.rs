@@ -100,7 +100,7 @@ impl Case<'_> {
         let (mut secrets, mut right) = (Vec::new(), 0);
         for ((item, link, key), body) in unwrap(batch, seed, cover.as_ref()).zip(bodies) {
             secrets.extend([(*link.as_bytes(), Secret::ChainLink), (*key.as_bytes(), Secret::ObjectKey)]);
-            let Some(&object) = expected.get(&Id(*item.id.as_bytes())) else { continue };
+            let Some(&object) = expected.get(&item.id.into()) else { continue };
             if self.is_as_written(batch, &item, &key, &body, object) {
                 right += 1;
             } else {

@@ -97,7 +97,7 @@ impl Case<'_> {
         let opens = |(item, _, key): &(_, _, _)| {
             open_label(self.recovery.mesh_id(), batch.producer(), key, item).is_ok()
         };
-        unwrap(batch, seed, cover.as_ref()).filter(opens).map(|(item, ..)| Id(*item.id.as_bytes())).collect()
+        unwrap(batch, seed, cover.as_ref()).filter(opens).map(|(item, ..)| item.id.into()).collect()
     }
 }
 

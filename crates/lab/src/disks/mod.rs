@@ -1,53 +1,29 @@
-//! x
-#![allow(missing_docs, unused)]
+//! Nodes' folders, read from outside. Only this module knows how they are laid out.
+
+mod audit;
 mod holdings;
+mod keys;
+mod parcel;
 mod raw;
-use crate::harness::Id;
-use anyhow::Result;
-use blindmesh_seal::*;
+mod rot;
+
+use std::path::{Path, PathBuf};
+
+pub use audit::{Audit, audit, holdings};
 pub use holdings::Holdings;
-pub use raw::*;
-use std::{collections::*, path::Path};
-pub struct Audit {
-    pub holdings: Holdings,
-    pub batches: usize,
-    pub invalid: Vec<String>,
-}
-pub struct Parcel {
-    pub batch: Batch,
-}
-impl Parcel {
-    pub fn bodies(&self) -> Result<Vec<bytes::Bytes>> {
-        todo!()
+pub use keys::{Keys, keys, opening_key, roster};
+pub use parcel::{Parcel, parcels};
+pub use raw::{files, read_overlapping};
+pub use rot::corrupt;
+
+use crate::harness::Id;
+
+impl From<blindmesh_seal::ObjectId> for Id {
+    fn from(id: blindmesh_seal::ObjectId) -> Self {
+        Self(*id.as_bytes())
     }
 }
-pub struct Keys {
-    pub capsules: HashMap<CapsuleId, Capsule>,
-    pub notes: HashMap<NoteId, Note>,
-}
-impl FromIterator<Keys> for Keys {
-    fn from_iter<I: IntoIterator<Item = Keys>>(i: I) -> Self {
-        todo!()
-    }
-}
-pub fn audit(p: &Path, m: MeshId) -> Result<Audit> {
-    todo!()
-}
-pub fn holdings(p: &Path, m: MeshId) -> Result<Holdings> {
-    todo!()
-}
-pub fn parcels(p: &Path, m: MeshId) -> Result<Vec<Parcel>> {
-    todo!()
-}
-pub fn keys(p: &Path, m: MeshId) -> Result<Keys> {
-    todo!()
-}
-pub fn roster(p: &Path, m: MeshId) -> Result<blindmesh_roster::Roster> {
-    todo!()
-}
-pub fn opening_key(p: &Path) -> Result<blindmesh_unseal::OpeningKey> {
-    todo!()
-}
-pub fn corrupt(p: &Path, m: MeshId, s: f64, r: &mut impl rand::Rng) -> Result<HashSet<Id>> {
-    todo!()
+
+fn data_dir(folder: &Path) -> PathBuf {
+    folder.join("data")
 }
