@@ -1,0 +1,219 @@
+//! The product's readers, applied to each kind of case.
+
+use std::{collections::BTreeMap, fs};
+
+use blindmesh_roster::{Request, Roster, Ticket};
+use blindmesh_seal::{
+    Batch, Capsule, Item, MachineId, MeshId, Note, ObjectId, ObjectKey, SealingKey, Subject,
+};
+use blindmesh_unseal::{OpeningKey, RecoveryKey, decrypt, object_keys, open_label};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::{THREE_CHUNKS, Verdict, reason::Reason};
+
+type Outcome = Result<Value, Reason>;
+
+/// Judges one kind of case.
+#[derive(Clone, Copy)]
+pub struct Judge(fn(Given) -> Outcome);
+
+/// Each kind of case, which is also the name of its file.
+pub const KINDS: [(&str, Judge); 9] = [
+    ("phrases", Judge(phrase)),
+    ("objects", Judge(object)),
+    ("labels", Judge(label)),
+    ("capsules", Judge(capsule)),
+    ("batches", Judge(batch)),
+    ("reads", Judge(read)),
+    ("notes", Judge(note)),
+    ("rosters", Judge(roster)),
+    ("lines", Judge(line)),
+];
+
+impl Judge {
+    /// What the product makes of these inputs.
+    pub fn verdict(self, given: &Value) -> Verdict {
+        self.0(Given(given)).map_or_else(|reason| Verdict::Refused(reason.0.to_owned()), Verdict::Gives)
+    }
+}
+
+fn phrase(given: Given) -> Outcome {
+    let key = given.recovery_key()?;
+    Ok(json!({
+        "signing_seed": hex::encode(*key.machine_key().to_seed()),
+        "opening_seed": hex::encode(*key.opening_key().to_seed()),
+        "machine": key.id(),
+        "sealing_key": hex::encode(key.sealing_key().as_bytes()),
+        "mesh": key.mesh_id(),
+    }))
+}
+
+fn object(given: Given) -> Outcome {
+    let ciphertext = match given.get::<Option<Vec<(usize, usize)>>>("slices") {
+        Some(slices) => {
+            let file = fs::read(crate::folder().join(THREE_CHUNKS)).expect("the vectors are all there");
+            slices.into_iter().flat_map(|(start, end)| &file[start..end]).copied().collect()
+        }
+        None => given.bytes("ciphertext"),
+    };
+    let key = ObjectKey::from_bytes(given.secret("key"));
+    let plaintext = decrypt(given.mesh(), given.get("producer"), &key, &ciphertext)?;
+    let hash = blake3::hash(&plaintext).to_string();
+    Ok(json!({ "id": ObjectId::of(&ciphertext), "plaintext_len": plaintext.len(), "plaintext_blake3": hash }))
+}
+
+fn label(given: Given) -> Outcome {
+    let item = Item { id: given.get("id"), size: 0, label: &given.bytes("sealed") };
+    let key = ObjectKey::from_bytes(given.secret("key"));
+    let label = open_label(given.mesh(), given.get("producer"), &key, &item)?;
+    Ok(json!({
+        "name": label.name,
+        "time_ns": label.time_ns,
+        "media_type": label.media_type,
+        "part": label.part.map(|part| json!({ "file": part.file, "offset": part.offset })),
+        "md5": label.md5.map(hex::encode),
+    }))
+}
+
+fn capsule(given: Given) -> Outcome {
+    let capsule = Capsule::parse(given.mesh(), given.bytes("capsule"))?;
+    let key = || OpeningKey::from_seed(given.secret("opening_seed"));
+    match given.get::<Option<MachineId>>("analyst") {
+        Some(analyst) => key().open_direct_capsule(analyst, &capsule)?,
+        None if given.has("opening_seed") => key().open_capsule(&capsule)?,
+        None => given.recovery_key()?.open_capsule(&capsule)?,
+    };
+    Ok(json!({
+        "id": capsule.id(),
+        "producer": capsule.producer(),
+        "heads": capsule.heads().as_slice(),
+        "generation": capsule.generation(),
+        "commitment": hex::encode(capsule.commitment()),
+        "has_reader_seal": capsule.has_reader_seal(),
+    }))
+}
+
+fn batch(given: Given) -> Outcome {
+    let batch = Batch::verify(given.mesh(), given.bytes("batch"))?;
+    Ok(json!({
+        "id": batch.id(),
+        "producer": batch.producer(),
+        "first": batch.first(),
+        "prev": batch.prev(),
+        "capsule": batch.capsule(),
+        "first_link": batch.first_link(),
+        "cover": batch.cover(),
+        "cover_link": batch.cover_link(),
+        "objects": batch.items().map(|item| json!({ "id": item.id, "size": item.size })).collect::<Value>(),
+    }))
+}
+
+/// The whole way, from the phrase to the plaintext.
+fn read(given: Given) -> Outcome {
+    let recovery = given.recovery_key()?;
+    let mesh = recovery.mesh_id();
+    let batch = Batch::verify(mesh, given.bytes("batch"))?;
+    let mut bodies = batch.check_bodies(given.bytes("bodies"))?.bytes().clone();
+    let mut seeds = BTreeMap::new();
+    for bytes in given.list("capsules") {
+        let capsule = Capsule::parse(mesh, bytes)?;
+        seeds.insert(capsule.id(), recovery.open_capsule(&capsule)?);
+    }
+    let seed = seeds.get(&batch.capsule()).ok_or(blindmesh_unseal::Error::WrongCapsule)?;
+    let keys = object_keys(&batch, seed, batch.cover().and_then(|cover| seeds.get(&cover)))?;
+    let open = |(item, key): (Item, ObjectKey)| {
+        let name = open_label(mesh, batch.producer(), &key, &item)?.name;
+        let plaintext = decrypt(mesh, batch.producer(), &key, &bodies.split_to(item.size as usize))?;
+        Ok(json!({ "key": hex::encode(key.as_bytes()), "name": name, "plaintext": hex::encode(plaintext) }))
+    };
+    batch.items().zip(keys).map(open).collect()
+}
+
+fn note(given: Given) -> Outcome {
+    let note = Note::verify(given.mesh(), given.bytes("note"))?;
+    let key = OpeningKey::from_seed(given.secret("opening_seed"));
+    let mut gives = json!({ "id": note.id(), "author": note.author(), "generation": note.generation() });
+    match note.subject() {
+        Subject::Envelope { recipient } => {
+            let expected = SealingKey::from_bytes(&given.bytes("generation_key"))?;
+            gives["secret"] =
+                hex::encode(*key.open_envelope(given.mesh(), &note, &expected)?.to_seed()).into();
+            gives["recipient"] = json!(recipient);
+        }
+        Subject::Rewrap { capsule } => {
+            key.open_rewrap(&note, &Capsule::parse(given.mesh(), given.bytes("capsule"))?)?;
+            gives["capsule"] = json!(capsule);
+        }
+    }
+    Ok(gives)
+}
+
+fn roster(given: Given) -> Outcome {
+    let records = given.list("records");
+    let roster = Roster::from_records(given.mesh(), records.iter().map(|record| &record[..]))?;
+    let machines = roster.machines().map(|machine| {
+        let trusted = roster.trusted(machine.id);
+        json!({
+            "id": machine.id,
+            "name": machine.name,
+            "role": machine.role,
+            "standing": roster.standing(machine.id),
+            "trusted": trusted.map(|tips| tips.iter().map(|tip| json!([tip.start, tip.end, tip.id])).collect::<Value>()),
+        })
+    });
+    Ok(json!({
+        "heads": roster.heads().as_slice(),
+        "machines": machines.collect::<Value>(),
+        "generation": roster.current_generation(),
+        "retracted": roster.retracted().collect::<Vec<_>>(),
+    }))
+}
+
+fn line(given: Given) -> Outcome {
+    if given.has("request") {
+        let request: Request = given.get::<String>("request").parse()?;
+        return Ok(json!({ "id": request.id(), "name": request.name(), "role": request.role() }));
+    }
+    let Ticket { roster, envelopes } = given.get::<String>("ticket").parse()?;
+    let envelopes: Vec<_> = envelopes.iter().map(Note::id).collect();
+    Ok(json!({ "mesh": roster.mesh(), "heads": roster.heads().as_slice(), "envelopes": envelopes }))
+}
+
+/// A case's inputs. They are ours, so a missing one is a bug.
+struct Given<'a>(&'a Value);
+
+impl Given<'_> {
+    fn has(&self, field: &str) -> bool {
+        !self.0[field].is_null()
+    }
+
+    fn get<T: DeserializeOwned>(&self, field: &str) -> T {
+        T::deserialize(&self.0[field]).unwrap_or_else(|error| panic!("{field}: {error}"))
+    }
+
+    fn bytes(&self, field: &str) -> Bytes {
+        from_hex(self.get(field))
+    }
+
+    fn list(&self, field: &str) -> Vec<Bytes> {
+        self.get::<Vec<String>>(field).into_iter().map(from_hex).collect()
+    }
+
+    fn secret(&self, field: &str) -> [u8; 32] {
+        self.bytes(field)[..].try_into().expect("a secret is 32 bytes")
+    }
+
+    fn mesh(&self) -> MeshId {
+        self.get("mesh")
+    }
+
+    fn recovery_key(&self) -> Result<RecoveryKey, Reason> {
+        Ok(RecoveryKey::from_phrase(&self.get::<String>("phrase"))?)
+    }
+}
+
+fn from_hex(text: String) -> Bytes {
+    hex::decode(text).expect("bytes are in hexadecimal").into()
+}
