@@ -44,8 +44,15 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    /// Opens the index as it is.
+    /// Opens the index as it is, if there is one.
     pub fn open(location: &IndexLocation) -> Result<Self> {
+        match location {
+            IndexLocation::File(path) if path.exists() => Self::connect(location),
+            _ => Err(Error::Index),
+        }
+    }
+
+    fn connect(location: &IndexLocation) -> Result<Self> {
         let tables = match location {
             IndexLocation::Memory => Table::open(None).map(|table| (table.clone(), table)),
             IndexLocation::File(path) => {
@@ -65,7 +72,12 @@ impl Index {
         if let IndexLocation::File(path) = location {
             remove_database(path);
         }
-        Self::open(location).or_else(|_| Self::open(&IndexLocation::Memory))
+        let start = |location| {
+            let index = Self::connect(location)?;
+            index.writer.start().map_err(|fault| index.distrust(fault))?;
+            Ok(index)
+        };
+        start(location).or_else(|_: Error| start(&IndexLocation::Memory))
     }
 
     /// Notes that the index cannot be trusted, so that the store rebuilds it.

@@ -80,8 +80,6 @@ pub(crate) struct Head {
     pub mesh: MeshId,
     #[n(2)]
     pub keep_reader_seals: bool,
-    #[n(3)]
-    pub producers: usize,
 }
 
 /// Where a record begins.

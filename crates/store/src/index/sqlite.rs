@@ -1,7 +1,7 @@
 //! An ordered table of checksummed rows in SQLite.
 //!
-//! SQLite hands back a flipped bit without complaint. So each row carries a checksum of its key and
-//! value, and a row is reported absent only if the rows on both sides of the gap are intact.
+//! SQLite hands back a flipped bit without complaint, and a flip in a page's header hides whole rows.
+//! So each row has a checksum, and names the row after it: a read proves what is there, and what is not.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -22,15 +22,17 @@ const SETUP: &str = "
     PRAGMA cache_size = -2048;
     PRAGMA journal_size_limit = 4194304;
     PRAGMA cell_size_check = ON;
-    CREATE TABLE IF NOT EXISTS rows (key BLOB PRIMARY KEY, value BLOB, crc INTEGER) WITHOUT ROWID;";
-const BEFORE: &str = "SELECT key, value, crc FROM rows WHERE key < ?1 ORDER BY key DESC LIMIT 1";
-const FROM: &str = "SELECT key, value, crc FROM rows WHERE key >= ?1 ORDER BY key";
+    CREATE TABLE IF NOT EXISTS rows (key BLOB PRIMARY KEY, value BLOB, next INT, crc INT) WITHOUT ROWID;";
+/// The row before a key, and all after that one. In one statement, so that it sees one version.
+const AROUND: &str = "
+    SELECT key, value, next, crc FROM rows
+    WHERE key >= (SELECT max(key) FROM rows WHERE key < ?1) ORDER BY key";
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Fault {
     #[error(transparent)]
     Sqlite(#[from] rusqlite::Error),
-    #[error("a row fails its checksum, or is out of order")]
+    #[error("a row fails its checksum, or is missing")]
     Row,
 }
 
@@ -51,49 +53,83 @@ impl Table {
         Ok(Self(Arc::new(Mutex::new(connection))))
     }
 
+    /// Gives a new table the row that comes before all others.
+    pub fn start(&self) -> Result<(), Fault> {
+        Link { key: Vec::new(), value: Vec::new(), next: None }.write(&self.0.lock())
+    }
+
     /// Up to `limit` rows from `from` on.
     pub fn rows(&self, from: &[u8], limit: usize) -> Result<Vec<Pair>, Fault> {
-        let connection = self.0.lock();
-        let rows = select(&connection, FROM, from, limit)?;
-        let ordered = rows.is_sorted_by(|a, b| a.0 < b.0) && rows.first().is_none_or(|row| *row.0 >= *from);
-        let exact = rows.first().is_some_and(|row| row.0 == from);
-        if ordered && (exact || select(&connection, BEFORE, from, 1)?.iter().all(|row| *row.0 < *from)) {
-            Ok(rows)
-        } else {
-            Err(Fault::Row)
-        }
+        let (_, rows) = around(&self.0.lock(), from, limit)?;
+        Ok(rows.into_iter().map(|row| (row.key, row.value)).collect())
     }
 
     /// Applies all the changes, or none.
     pub fn apply(&self, changes: &[Change]) -> Result<(), Fault> {
         let mut connection = self.0.lock();
         let transaction = connection.transaction()?;
-        {
-            let mut replace = transaction.prepare_cached("REPLACE INTO rows VALUES (?1, ?2, ?3)")?;
-            let mut delete = transaction.prepare_cached("DELETE FROM rows WHERE key = ?1")?;
-            for (key, value) in changes {
-                match value {
-                    Some(value) => replace.execute(params![key, value, checksum(key, value)])?,
-                    None => delete.execute([key])?,
-                };
-            }
-        }
+        changes.iter().try_for_each(|change| apply(&transaction, change))?;
         Ok(transaction.commit()?)
     }
 }
 
-fn select(connection: &Connection, sql: &str, key: &[u8], limit: usize) -> Result<Vec<Pair>, Fault> {
-    let mut statement = connection.prepare_cached(sql)?;
-    let rows = statement.query_and_then([key], |row| {
-        let (key, value): Pair = (row.get(0)?, row.get(1)?);
-        if checksum(&key, &value) == row.get::<_, u32>(2)? { Ok((key, value)) } else { Err(Fault::Row) }
-    })?;
-    rows.take(limit).collect()
+/// A row as it is stored.
+struct Link {
+    key: Vec<u8>,
+    value: Vec<u8>,
+    /// The checksum of the next row's key.
+    next: Option<u32>,
 }
 
-fn checksum(key: &[u8], value: &[u8]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new_with_initial(key.len() as u32);
-    hasher.update(key);
-    hasher.update(value);
-    hasher.finalize()
+impl Link {
+    fn read(row: &rusqlite::Row) -> Result<Self, Fault> {
+        let link = Self { key: row.get(0)?, value: row.get(1)?, next: row.get(2)? };
+        if link.checksum() == row.get::<_, u32>(3)? { Ok(link) } else { Err(Fault::Row) }
+    }
+
+    fn write(&self, connection: &Connection) -> Result<(), Fault> {
+        let mut replace = connection.prepare_cached("REPLACE INTO rows VALUES (?1, ?2, ?3, ?4)")?;
+        replace.execute(params![self.key, self.value, self.next, self.checksum()])?;
+        Ok(())
+    }
+
+    fn checksum(&self) -> u32 {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.key.len() as u32);
+        hasher.update(&self.key);
+        hasher.update(&self.value);
+        hasher.update(&self.next.map_or(u64::MAX, u64::from).to_le_bytes());
+        hasher.finalize()
+    }
+}
+
+/// The row before a key, and up to `limit` rows after that one, with none left out.
+fn around(connection: &Connection, key: &[u8], limit: usize) -> Result<(Link, Vec<Link>), Fault> {
+    let mut statement = connection.prepare_cached(AROUND)?;
+    let mut links = statement.query_and_then([key], Link::read)?;
+    let before = links.next().transpose()?.filter(|before| *before.key < *key).ok_or(Fault::Row)?;
+    let (mut rows, mut expected) = (Vec::new(), before.next);
+    while let Some(next) = expected.filter(|_| rows.len() < limit) {
+        let is_next = |link: &Link| crc32fast::hash(&link.key) == next && *link.key >= *key;
+        let link = links.next().transpose()?.filter(is_next).ok_or(Fault::Row)?;
+        expected = link.next;
+        rows.push(link);
+    }
+    Ok((before, rows))
+}
+
+fn apply(connection: &Connection, (key, value): &Change) -> Result<(), Fault> {
+    let (before, mut after) = around(connection, key, 1)?;
+    let link = |value: &Vec<u8>, next| Link { key: key.clone(), value: value.clone(), next };
+    match (after.pop().filter(|old| old.key == *key), value) {
+        (None, None) => Ok(()),
+        (Some(old), Some(value)) => link(value, old.next).write(connection),
+        (None, Some(value)) => {
+            link(value, before.next).write(connection)?;
+            Link { next: Some(crc32fast::hash(key)), ..before }.write(connection)
+        }
+        (Some(old), None) => {
+            connection.prepare_cached("DELETE FROM rows WHERE key = ?1")?.execute([key])?;
+            Link { next: old.next, ..before }.write(connection)
+        }
+    }
 }

@@ -56,7 +56,7 @@ impl Ledger {
         }
     }
 
-    pub fn producers(&self) -> impl ExactSizeIterator<Item = MachineId> {
+    pub fn producers(&self) -> impl Iterator<Item = MachineId> {
         self.producers.keys().copied()
     }
 
@@ -160,11 +160,7 @@ impl Ledger {
             return Ok(None);
         }
         let key = Tag::Batch.batch_key(producer, end, id);
-        match self.index.get(&key)? {
-            Some(filed) => Ok(Row::parse(&key, filed)),
-            // The runs say that some batch is there. Unless it turns up, a row has gone astray.
-            None => self.covering(producer, last).map(|_| None),
-        }
+        Ok(self.index.get(&key)?.and_then(|filed| Row::parse(&key, filed)))
     }
 
     fn shelved(&self, shelf: Shelf, producer: MachineId) -> &Shelved {

@@ -30,7 +30,7 @@ impl Store {
         let mut store = Self {
             segments: LogSet::open(disk.clone(), SEGMENTS, Tag::Segment)?,
             key_logs: LogSet::open(disk.clone(), KEYS, Tag::KeyLog)?,
-            ledger: Ledger::load(Index::open(&IndexLocation::Memory)?)?,
+            ledger: Ledger::load(Index::create(&IndexLocation::Memory)?)?,
             disk,
             mesh,
             options,
@@ -54,8 +54,7 @@ impl Store {
     }
 
     pub(super) fn head(&self) -> Head {
-        let (keep_reader_seals, producers) = (self.options.keep_reader_seals, self.ledger.producers().len());
-        Head { version: INDEX_VERSION, mesh: self.mesh, keep_reader_seals, producers }
+        Head { version: INDEX_VERSION, mesh: self.mesh, keep_reader_seals: self.options.keep_reader_seals }
     }
 
     /// Does what cannot be done while a commit runs.
@@ -90,7 +89,7 @@ impl Store {
         let mut unreported = std::mem::take(&mut self.ledger.unreported);
         unreported.extend(self.ledger.producers());
         // The old files must be closed before new ones take their names.
-        self.ledger = Ledger::load(Index::open(&IndexLocation::Memory)?)?;
+        self.ledger = Ledger::load(Index::create(&IndexLocation::Memory)?)?;
         self.ledger.index = Index::create(&self.options.index)?;
         self.ledger.unreported = unreported;
         self.segments.rewind();
