@@ -1,0 +1,92 @@
+//! The index can be lost or wrong without the store being so.
+
+use std::fs;
+
+use blindmesh_store::{Error, FsDisk, MemDisk, Options, Shelf, Store};
+
+use crate::fixture::{Parcel, Producer, open, options_with_index, scrub};
+
+/// Asks about each batch. Any answer must be right; the store may decline until its next commit.
+fn check(store: &mut Store, producer: &Producer, log: &[Parcel]) {
+    assert_eq!(store.objects(Shelf::Held, producer.id()), 3 * log.len() as u64);
+    for parcel in log {
+        let ask = |store: &mut Store| {
+            let at = store.at(Shelf::Held, producer.id(), parcel.batch.first())?;
+            Ok((
+                at,
+                store.bodies(&parcel.reference(), 0, usize::MAX)?,
+                store.capsule(&producer.capsule.id())?,
+            ))
+        };
+        let answer = match ask(store) {
+            Err(Error::Index) => store.commit().and_then(|_| ask(store)),
+            answer => answer,
+        };
+        let (at, bodies, capsule) = answer.unwrap();
+        assert_eq!((at, bodies), (vec![parcel.reference()], parcel.bodies.clone()));
+        assert!(capsule.unwrap().has_reader_seal());
+    }
+}
+
+#[test]
+fn a_missing_garbled_or_truncated_index_is_rebuilt() {
+    let (producer, dir) = (Producer::new(0), tempfile::tempdir().unwrap());
+    let (disk, options) = (FsDisk::new(dir.path()), options_with_index(dir.path()));
+    let (log, index) = (producer.small_log(40), dir.path().join("index.db"));
+    producer.fill(&mut open(&disk, &options), &log);
+    let intact = fs::read(&index).unwrap();
+
+    fs::remove_file(&index).unwrap();
+    check(&mut open(&disk, &options), &producer, &log);
+    for damaged in [vec![0x5a; intact.len()], intact[..intact.len() / 2].to_vec()] {
+        fs::write(&index, damaged).unwrap();
+        check(&mut open(&disk, &options), &producer, &log);
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_the_index_never_gives_a_wrong_answer() {
+    let (producer, disk, dir) = (Producer::new(0), MemDisk::new(), tempfile::tempdir().unwrap());
+    let (log, options) = (producer.small_log(24), options_with_index(dir.path()));
+    producer.fill(&mut open(&disk, &options), &log);
+    drop(open(&disk, &options));
+    let (index, segments) = (dir.path().join("index.db"), disk.snapshot());
+    let intact = fs::read(&index).unwrap();
+
+    // Every page's header, where a flip hides rows, and a spread of all the rest.
+    let offsets =
+        (0..intact.len()).filter(|offset| offset % 4096 < 16 || (offset % 41 == 0 && intact[*offset] != 0));
+    for offset in offsets {
+        let mut flipped = intact.clone();
+        flipped[offset] ^= 1 << (offset % 8);
+        fs::write(&index, flipped).unwrap();
+        disk.restore(&segments);
+        let mut store = open(&disk, &options);
+        check(&mut store, &producer, &log);
+        assert_eq!(scrub(&mut store).1, 0, "offset {offset}");
+        assert_eq!(store.arrivals(Default::default(), 100).unwrap().0.len(), log.len(), "offset {offset}");
+    }
+}
+
+#[test]
+fn an_index_that_cannot_be_written_does_not_stop_the_store() {
+    let (producer, disk, dir) = (Producer::new(0), MemDisk::new(), tempfile::tempdir().unwrap());
+    let options = options_with_index(&dir.path().join("no such folder"));
+    let log = producer.small_log(10);
+    producer.fill(&mut open(&disk, &options), &log);
+    check(&mut open(&disk, &options), &producer, &log);
+}
+
+#[test]
+fn a_start_reads_only_the_tail() {
+    let (producer, disk, dir) = (Producer::new(0), MemDisk::new(), tempfile::tempdir().unwrap());
+    let (log, options) = (producer.small_log(40), options_with_index(dir.path()));
+    producer.fill(&mut open(&disk, &options), &log);
+    // Reading the first batch again would find this rot.
+    assert!(crate::fixture::rot(&disk, log[0].batch.bytes()));
+    assert!(open(&disk, &options).contains(Shelf::Held, &log[0].reference()));
+    assert!(
+        !open(&disk, &Options { index: Default::default(), ..options })
+            .contains(Shelf::Listed, &log[0].reference())
+    );
+}

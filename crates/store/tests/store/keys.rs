@@ -1,0 +1,116 @@
+//! Capsules, notes and erasure.
+
+use blindmesh_seal::{Capsule, Subject};
+use blindmesh_store::{MemDisk, Options, Shelf};
+
+use crate::fixture::{Producer, find, open, options, options_with_index, rot, scrub};
+
+#[test]
+fn a_batch_is_held_only_while_its_capsule_can_be_opened() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let (log, mut store) = (producer.small_log(2), open(&disk, &options()));
+    let held = |store: &blindmesh_store::Store| store.objects(Shelf::Held, producer.id());
+    log.iter().for_each(|parcel| drop(parcel.put(&mut store)));
+    store.put_capsule(&producer.capsule.without_reader_seal()).unwrap();
+    assert_eq!(held(&store), 0);
+    store.put_capsule(&producer.capsule).unwrap();
+    assert_eq!(held(&store), 6);
+
+    assert!(rot(&disk, &producer.capsule.reader_seal().unwrap()));
+    assert!(!store.capsule(&producer.capsule.id()).unwrap().unwrap().has_reader_seal());
+    assert_eq!(held(&store), 0);
+    assert!(store.put_note(&producer.rewrap(0)).unwrap());
+    assert_eq!(held(&store), 6);
+
+    assert!(rot(&disk, producer.capsule.recovery_seal()));
+    assert_eq!(scrub(&mut store).1, 1);
+    assert_eq!(held(&store), 0);
+}
+
+#[test]
+fn another_producers_capsule_makes_nothing_held() {
+    let thief = Producer { capsule: Producer::new(0).capsule, ..Producer::new(1) };
+    let mut store = open(&MemDisk::new(), &options());
+    thief.fill(&mut store, &thief.small_log(1));
+    assert_eq!(store.objects(Shelf::Held, thief.id()), 0);
+}
+
+#[test]
+fn a_store_that_keeps_no_reader_seals_never_writes_one() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let mut store = open(&disk, &Options { keep_reader_seals: false, ..options() });
+    producer.fill(&mut store, &producer.small_log(1));
+    assert_eq!(store.objects(Shelf::Held, producer.id()), 3);
+    assert!(find(&disk, &producer.capsule.reader_seal().unwrap()[..32]).is_empty());
+}
+
+#[test]
+fn what_is_erased_leaves_the_files_and_the_last_way_in_does_not() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let (capsule, old, new) = (producer.capsule.id(), producer.rewrap(1), producer.rewrap(2));
+    let mut store = open(&disk, &options());
+    producer.fill(&mut store, &producer.small_log(1));
+    assert_eq!(store.erase(&[capsule], &[]).unwrap(), 0);
+    for note in [&old, &new] {
+        store.put_note(note).unwrap();
+    }
+    assert_eq!(store.erase(&[capsule], &[old.id(), new.id()]).unwrap(), 2);
+    store.commit().unwrap();
+
+    disk.crash(0);
+    let seal = producer.capsule.reader_seal().unwrap();
+    assert!(seal.chunks_exact(16).chain([old.payload()]).all(|piece| find(&disk, piece).is_empty()));
+    let mut store = open(&disk, &options());
+    assert!(store.rewraps(&capsule).unwrap() == [new]);
+    assert_eq!(store.capsule(&capsule).unwrap().unwrap().recovery_seal(), producer.capsule.recovery_seal());
+    assert_eq!(scrub(&mut store), (3, 0));
+}
+
+#[test]
+fn a_power_cut_during_erasure_leaves_a_way_in_and_it_can_be_finished() {
+    let producer = Producer::new(0);
+    let (capsule, seal) = (producer.capsule.id(), producer.capsule.reader_seal().unwrap());
+    for (point, seed) in (0..6).flat_map(|point| (0..8).map(move |seed| (point, seed))) {
+        let (disk, dir) = (MemDisk::new(), tempfile::tempdir().unwrap());
+        let options = options_with_index(dir.path());
+        producer.fill(&mut open(&disk, &options), &producer.small_log(1));
+        let erase = |store: &mut blindmesh_store::Store| {
+            store.put_note(&producer.rewrap(0))?;
+            store.erase(&[capsule], &[])?;
+            store.commit()
+        };
+        let mut store = open(&disk, &options);
+        disk.halt_after(point);
+        erase(&mut store).ok();
+        drop(store);
+        disk.crash(seed);
+
+        let mut store = open(&disk, &options);
+        let has_rewrap = !store.rewraps(&capsule).unwrap().is_empty();
+        assert!(has_rewrap || store.capsule(&capsule).unwrap().unwrap().has_reader_seal());
+        erase(&mut store).unwrap();
+        assert!(seal.chunks_exact(16).all(|piece| find(&disk, piece).is_empty()));
+    }
+}
+
+#[test]
+fn capsules_and_notes_page_in_order_of_id() {
+    let mut store = open(&MemDisk::new(), &options());
+    let producers: Vec<_> = (0..7).map(Producer::new).collect();
+    for producer in &producers {
+        store.put_capsule(&producer.capsule).unwrap();
+        store.commit().unwrap();
+        store.put_note(&producer.rewrap(0)).unwrap();
+        store.put_note(&producer.note(Subject::Envelope { recipient: producer.id() }, 0)).unwrap();
+    }
+    let mut expected: Vec<_> = producers.iter().map(|producer| &producer.capsule).map(Capsule::id).collect();
+    expected.sort();
+    let page: Vec<_> =
+        store.capsules(Some(expected[1]), 3).unwrap().iter().map(|summary| summary.id).collect();
+    assert_eq!(page, expected[2..5]);
+
+    let notes = store.note_ids(None, 100).unwrap();
+    assert!(notes.len() == 14 && notes.is_sorted());
+    assert_eq!(store.note_ids(Some(notes[4]), 100).unwrap(), notes[5..]);
+    assert_eq!(store.envelopes().unwrap().len(), 7);
+}

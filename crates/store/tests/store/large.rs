@@ -1,0 +1,73 @@
+//! Large objects and their spools.
+
+use blindmesh_seal::{ObjectId, range};
+use blindmesh_store::{Bodies, Error, FsDisk, MemDisk, Shelf};
+
+use crate::fixture::{LARGE_BYTES, Producer, noise, open, options, rot};
+
+const SIZE: u64 = LARGE_BYTES as u64;
+
+#[test]
+fn a_large_object_resumes_after_a_restart_and_proves_any_range() {
+    let (producer, dir) = (Producer::new(0), tempfile::tempdir().unwrap());
+    let (disk, parcel) = (FsDisk::new(dir.path()), producer.log(&[&[LARGE_BYTES]]).remove(0));
+    let id = ObjectId::of(&parcel.bodies);
+    open(&disk, &options()).spool(producer.id(), id, SIZE).unwrap().append(&parcel.bodies[..1000]).unwrap();
+
+    let mut store = open(&disk, &options());
+    assert_eq!(store.spools(), [(producer.id(), id, 1000)]);
+    parcel.put(&mut store).unwrap();
+    assert!(store.spools().is_empty());
+    let proof = store.prove(&parcel.reference(), 0, 65_000..140_000).unwrap();
+    assert_eq!(range::check(id, SIZE, 65_000..140_000, &proof).unwrap(), parcel.bodies[65_000..140_000]);
+    assert_eq!(store.bodies(&parcel.reference(), SIZE - 5, 100).unwrap(), parcel.bodies[LARGE_BYTES - 5..]);
+    assert!(matches!(store.prove(&parcel.reference(), 0, 0..SIZE + 1), Err(Error::Invalid(_))));
+}
+
+#[test]
+fn wrong_bytes_are_discarded() {
+    let (producer, mut store) = (Producer::new(0), open(&MemDisk::new(), &options()));
+    let mut spool = store.spool(producer.id(), ObjectId::of(b"something else"), SIZE).unwrap();
+    spool.append(&noise(0, LARGE_BYTES)).unwrap();
+    assert!(matches!(spool.append(b"more"), Err(Error::Invalid(_))));
+    assert!(matches!(spool.finish(), Err(Error::Damaged)));
+    assert!(store.spools().is_empty());
+}
+
+#[test]
+fn nobody_can_write_to_an_object_between_its_check_and_its_put() {
+    let (producer, mut store) = (Producer::new(0), open(&MemDisk::new(), &options()));
+    let log = producer.log(&[&[LARGE_BYTES], &[LARGE_BYTES]]);
+    let id = ObjectId::of(&log[0].bodies);
+    let mut spool = store.spool(producer.id(), id, SIZE).unwrap();
+    spool.append(&log[0].bodies).unwrap();
+    let verified = spool.finish().unwrap();
+    assert!(matches!(store.spool(producer.id(), id, SIZE), Err(Error::Busy)));
+    assert!(matches!(store.put(&log[1].batch, Bodies::Large(verified)), Err(Error::Invalid(_))));
+    assert_eq!(store.spool(producer.id(), id, SIZE).unwrap().len(), SIZE);
+}
+
+#[test]
+fn one_producer_cannot_pile_up_spools_or_push_out_anothers() {
+    let (honest, hostile, mut store) =
+        (Producer::new(0), Producer::new(1), open(&MemDisk::new(), &options()));
+    store.spool(honest.id(), ObjectId::of(b""), SIZE).unwrap();
+    for number in 0..50 {
+        store.spool(hostile.id(), ObjectId::of(&[number]), SIZE).unwrap().append(b"start").unwrap();
+    }
+    let spools = store.spools();
+    assert!(spools.len() == 5 && spools.iter().any(|spool| spool.0 == honest.id()));
+}
+
+#[test]
+fn rot_in_a_large_object_leaves_its_other_ranges_provable() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let (log, mut store) = (producer.log(&[&[LARGE_BYTES]]), open(&disk, &options()));
+    producer.fill(&mut store, &log);
+    let batch = log[0].reference();
+    assert!(rot(&disk, &log[0].bodies[200_000..200_100]));
+    assert!(matches!(store.bodies(&batch, 199_000, 2000), Err(Error::Damaged)));
+    assert!(!store.contains(Shelf::Held, &batch) && store.prove(&batch, 0, 0..1000).is_ok());
+    producer.fill(&mut store, &log);
+    log[0].assert_readable(&mut store);
+}

@@ -1,0 +1,11 @@
+//! The store, through its public interface.
+
+mod crashes;
+mod fixture;
+mod index;
+mod keys;
+mod large;
+mod log;
+mod model;
+mod restarts;
+mod rot;

@@ -1,0 +1,96 @@
+//! A store says only what its disk has now, whatever its index remembers.
+
+use blindmesh_store::{Bodies, Cursor, Disk, MemDisk, Options, Shelf};
+
+use crate::fixture::{LARGE_BYTES, Producer, find, open, options, options_with_index};
+
+#[test]
+fn missing_and_truncated_files_are_not_claimed() {
+    let (producer, disk, dir) = (Producer::new(0), MemDisk::new(), tempfile::tempdir().unwrap());
+    let options = options_with_index(dir.path());
+    let log = producer.log(&[&[5000], &[60], &[5000], &[LARGE_BYTES], &[70]]);
+    producer.fill(&mut open(&disk, &options), &log);
+    drop(open(&disk, &options));
+
+    let place = |index: usize| find(&disk, &log[index].bodies).remove(0);
+    disk.remove(&place(0).0).unwrap();
+    disk.open(&place(2).0).unwrap().truncate(place(2).1 + 10).unwrap();
+    disk.remove(&place(3).0).unwrap();
+
+    let store = open(&disk, &options);
+    let on = |shelf| log.iter().map(|parcel| store.contains(shelf, &parcel.reference())).collect::<Vec<_>>();
+    assert_eq!(on(Shelf::Held), [false, true, false, false, true]);
+    assert_eq!(on(Shelf::Listed), [false, true, true, true, true]);
+}
+
+#[test]
+fn an_index_newer_than_the_segments_is_not_believed() {
+    let (producer, disk, dir) = (Producer::new(0), MemDisk::new(), tempfile::tempdir().unwrap());
+    let (log, options) = (producer.small_log(30), options_with_index(dir.path()));
+    let mut store = open(&disk, &options);
+    producer.fill(&mut store, &log[..10]);
+    let (old, (_, old_cursor)) = (disk.snapshot(), store.arrivals(Cursor::default(), 100).unwrap());
+    producer.fill(&mut store, &log[10..]);
+    let (_, new_cursor) = store.arrivals(old_cursor, 100).unwrap();
+    drop(store);
+
+    disk.restore(&old);
+    let mut store = open(&disk, &options);
+    assert_eq!(store.objects(Shelf::Listed, producer.id()), 30);
+    producer.fill(&mut store, &log);
+    assert!(store.is_current(old_cursor) && !store.is_current(new_cursor));
+    assert_eq!(store.arrivals(old_cursor, 100).unwrap().0.len(), 20);
+    assert_eq!(store.arrivals(new_cursor, 100).unwrap().0.len(), 30);
+}
+
+#[test]
+fn arrivals_come_in_order_across_restarts() {
+    let (log, disk) = (Producer::new(0).small_log(12), MemDisk::new());
+    let (mut cursor, mut seen) = (Cursor::default(), Vec::new());
+    for parcel in log.iter().rev() {
+        let mut store = open(&disk, &options());
+        store.put(&parcel.batch, Bodies::Absent).unwrap();
+        let (batches, next) = store.arrivals(cursor, 5).unwrap();
+        seen.extend(batches);
+        cursor = minicbor::decode(&minicbor::to_vec(next).unwrap()).unwrap();
+    }
+    assert_eq!(seen, log.iter().rev().map(|parcel| parcel.reference()).collect::<Vec<_>>());
+}
+
+#[test]
+fn putting_a_batch_again_writes_nothing() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let (log, mut store) = (producer.small_log(3), open(&disk, &options()));
+    producer.fill(&mut store, &log);
+    let changes = disk.changes();
+    producer.fill(&mut store, &log);
+    store.put(&log[0].batch, Bodies::Absent).unwrap();
+    assert_eq!(disk.changes(), changes);
+}
+
+#[test]
+fn a_put_is_one_write_and_a_commit_one_fsync() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let (log, mut store) = (producer.small_log(3), open(&disk, &Options::default()));
+    producer.fill(&mut store, &log[..1]);
+    let changes = disk.changes();
+    log[1..].iter().for_each(|parcel| drop(parcel.put(&mut store)));
+    store.commit().unwrap();
+    assert_eq!(disk.changes() - changes, 3);
+}
+
+#[test]
+fn a_budget_drops_the_oldest_and_keeps_the_newest() {
+    let (producer, disk, dir) = (Producer::new(0), MemDisk::new(), tempfile::tempdir().unwrap());
+    let options =
+        Options { budget_bytes: Some(1 << 20), segment_bytes: 1 << 30, ..options_with_index(dir.path()) };
+    let log = producer.log(&[&[LARGE_BYTES][..], &[50_000]].repeat(10));
+    producer.fill(&mut open(&disk, &options), &log);
+
+    let mut store = open(&disk, &options);
+    let used: u64 = disk.files().iter().map(|file| file.1).sum();
+    assert!((600_000..1_060_000).contains(&used), "{used}");
+    let [run] = store.runs(Shelf::Held, producer.id()) else { panic!("what is left is one run") };
+    assert_eq!(run.tip, log[19].batch.id());
+    log[17..].iter().for_each(|parcel| parcel.assert_readable(&mut store));
+}
