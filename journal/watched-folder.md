@@ -1,0 +1,36 @@
+# A watched file is known by its bytes
+
+**The problem.** A logger appends to one CSV file all year, and something else rotates it. The gateway loses
+power. Each byte should cross the radio once, and an analyst should get the file back whole. A stolen
+gateway's cursors must give away no name and no plaintext. These options were reasoned through and not
+raced; each losing case is a test in `crates/frontends/src/watch/tests.rs`.
+
+**Which file is this?**
+
+| Option | Fails when |
+|---|---|
+| Name and length | The file is truncated, and regrows past its old length between two scans. |
+| Inode | A FAT card is mounted again; an inode is reused; rotation copies and truncates. |
+| A hash of the first kilobyte | Every file from one logger has the same header. |
+| A hash of everything, at each change | The file is 14 GB by December. |
+| **A hash chained over 64 KiB blocks** | An edit deep inside a file of over 4 MiB comes in the same scan as an append. Only the end is checked then, though the whole is before the file is deleted. |
+
+**A crash between saving a part and moving the cursor.** The outbox and the cursors cannot commit together
+without the front end reaching into the store. Moving the cursor first loses rows. Saving first looks
+harmless, since readers trim overlaps, and that was our first design. It is not: if the file is then
+replaced by one with the same header, the old cursor still fits, and old rows and new are saved at the same
+offsets. So a scan first makes a durable *promise* of the exact bytes. After a crash either the same part is
+saved again, or the file is a new version. The radio may carry one scan's parts twice; no reader sees a row
+twice.
+
+**Rotation.** Saving `level.csv.1` afresh would send a year again. The cursor follows the file, and later
+parts carry the new name with the old file number, so the reader joins them across names. Files under 4 kB
+are not followed, because one that is only a header would match every other.
+
+**Time.** A gateway boots in 1970 and then leaps decades, which by modification times would make a live file
+look finished, and delete it. Only uptime counts. The price is that a gateway which is never up for
+`--watch-finished-after` at a stretch deletes nothing.
+
+**Not solved.** Rows that are written and removed between two scans are never seen. While a file exists, and
+for a week after something else removes it, its cursor's hashes can confirm a guess at its name or contents.
+A file that the watcher deletes takes its cursors with it.
