@@ -55,7 +55,7 @@ pub struct Outbox {
 }
 
 /// How far publishing has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct OutboxCursor {
     /// The first position that is not released.
     pub position: u64,

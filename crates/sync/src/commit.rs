@@ -1,0 +1,134 @@
+//! Group commit, and the receipts that wait for it. This is the only place where one is signed.
+
+use std::collections::VecDeque;
+
+use blindmesh_seal::{BatchRef, planted};
+use blindmesh_store::{Committed, Mark, Shelf};
+
+use crate::job::{Job, Work};
+use crate::limits::{LAZY_COMMIT, UNSYNCED_BYTES};
+use crate::statement::{VerifiedReceipt, prefix};
+use crate::wire::Message;
+use crate::{Action, ConnId, Engine, Event, Now};
+
+pub(crate) struct Commits {
+    /// Every write through this mark is on the disk.
+    pub durable: Mark,
+    due: Option<Now>,
+    running: bool,
+    /// Batches to sign for once a mark is durable, and the partner that asked. `None` is our own relay.
+    waiting: VecDeque<(Mark, BatchRef, Option<ConnId>)>,
+}
+
+impl Commits {
+    pub fn new(durable: Mark) -> Self {
+        Self { durable, due: None, running: false, waiting: VecDeque::new() }
+    }
+}
+
+impl Engine {
+    /// Makes everything durable, and blocks until it is. For a clean shutdown.
+    pub fn flush(&mut self) {
+        if let Some(commit) = self.store.begin_commit() {
+            self.on_committed(commit.run());
+        }
+        self.release_blocking();
+    }
+
+    /// For writes that someone is waiting for.
+    pub(crate) fn commit_now(&mut self) {
+        self.commits.due = Some(Now::ZERO);
+    }
+
+    /// For the rest. Every fsync saved on a shared disk is time saved for a receipt.
+    pub(crate) fn commit_soon(&mut self) {
+        let due =
+            if self.store.unsynced_bytes() > UNSYNCED_BYTES / 2 { self.now } else { self.now + LAZY_COMMIT };
+        self.commits.due = Some(self.commits.due.map_or(due, |earlier| earlier.min(due)));
+        self.tick_commits();
+    }
+
+    pub(crate) fn tick_commits(&mut self) {
+        if let Some(due) = self.commits.due {
+            self.is_due(due);
+        }
+    }
+
+    pub(crate) fn start_commit_if_due(&mut self) {
+        if self.commits.running || self.commits.due.take_if(|due| *due <= self.now).is_none() {
+            return;
+        }
+        if let Some(commit) = self.store.begin_commit() {
+            self.commits.running = true;
+            self.actions.push_back(Action::Run(Job(Work::Commit(commit))));
+        }
+    }
+
+    pub(crate) fn on_committed(&mut self, committed: Committed) {
+        self.commits.running = false;
+        match self.store.end_commit(committed) {
+            Ok(durable) => {
+                self.commits.durable = durable.through;
+                self.claim(durable.held);
+                self.emit(Event::Stored);
+            }
+            Err(error) => {
+                tracing::error!(%error, "a commit failed, and nothing that it covered will be acknowledged");
+                for (_, batch, asker) in std::mem::take(&mut self.commits.waiting) {
+                    self.decline(batch, asker);
+                }
+            }
+        }
+        self.sign_durable_batches();
+        self.release_if_stored();
+        self.fetch_soon();
+    }
+
+    /// Whether we hold a batch. Small bodies are read back, so that rot is not signed for.
+    pub(crate) fn holds_intact(&mut self, batch: &BatchRef) -> bool {
+        self.store.contains(Shelf::Held, batch)
+            && self
+                .store
+                .batch(batch)
+                .is_ok_and(|signed| signed.capsules().all(|id| self.store.has_capsule(&id)))
+            && self.store.bodies(batch, 0, blindmesh_seal::LARGE_OBJECT_BYTES as usize).is_ok()
+    }
+
+    pub(crate) fn sign_when_durable(&mut self, batch: BatchRef, asker: Option<ConnId>) {
+        let mark =
+            if planted::active("receipt-before-fsync") { self.commits.durable } else { self.store.mark() };
+        self.commits.waiting.push_back((mark, batch, asker));
+        self.commit_now();
+        self.sign_durable_batches();
+    }
+
+    fn sign_durable_batches(&mut self) {
+        let durable = self.commits.durable;
+        while let Some((_, batch, asker)) = self.commits.waiting.pop_front_if(|(mark, ..)| *mark <= durable) {
+            if !self.quorum.is_reached() || self.store.is_failed() {
+                self.decline(batch, asker);
+                continue;
+            }
+            let receipt = VerifiedReceipt::sign(&self.signer, batch.id, self.roster.heads());
+            self.counters.receipts_signed += 1;
+            match asker {
+                Some(conn) => self.send_receipts(conn, batch, &[receipt]),
+                None => self.add_receipt(batch.id, receipt),
+            }
+        }
+    }
+
+    fn decline(&mut self, batch: BatchRef, asker: Option<ConnId>) {
+        match asker {
+            Some(conn) => self.send(conn, &Message::Decline(batch.id)),
+            None => self.end_relay(batch.id, Some(Message::Decline(batch.id))),
+        }
+    }
+
+    pub(crate) fn send_receipts(&mut self, conn: ConnId, batch: BatchRef, receipts: &[VerifiedReceipt]) {
+        if let Some(open) = self.conns.get(conn) {
+            let receipts = receipts.iter().map(|receipt| receipt.to_wire(&open.our_heads)).collect();
+            self.send(conn, &Message::Receipts { batch: prefix(batch.id.as_bytes()), receipts });
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! What an operator can choose.
+
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use serde::{Deserialize, Serialize};
+
+/// How much of the dataset a node keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Keep {
+    /// Only what it produced.
+    Own,
+    /// Every batch, without the bodies.
+    Catalog,
+    /// Every byte.
+    All,
+}
+
+/// The settings of an [`Engine`](crate::Engine).
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How much of the dataset to keep.
+    pub keep: Keep,
+    /// How often a gateway with nothing to send checks in.
+    pub sync_interval: Duration,
+    /// How long one pass over the whole disk takes.
+    pub scrub_interval: Duration,
+    /// How long an archive keeps a seal after its rewrap has arrived.
+    pub retire_after: Duration,
+    /// The time between this node's audits of archives.
+    pub audit_interval: Duration,
+    /// The most new suspect bytes that an archive takes from one producer.
+    pub suspect_cap_bytes: u64,
+}
+
+impl Config {
+    /// The defaults for a role.
+    pub fn for_role(role: Role) -> Self {
+        const DAY: Duration = Duration::from_secs(24 * 3600);
+        Self {
+            keep: match role {
+                Role::Gateway => Keep::Own,
+                Role::Analyst => Keep::Catalog,
+                Role::Archive => Keep::All,
+            },
+            sync_interval: Duration::from_secs(3600),
+            scrub_interval: 7 * DAY,
+            retire_after: 7 * DAY,
+            audit_interval: Duration::from_secs(300),
+            suspect_cap_bytes: 1 << 30,
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! When too few copies is news.
+//!
+//! An object that had three and fell raises the alarm at once. One that is still on its way to three
+//! does so only once it is late. So a healthy mesh raises none, even in a storm.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
+use rangemap::RangeSet;
+
+use super::census::Tally;
+use crate::limits::{ALARM_GRACE, CENSUS, COPIES};
+use crate::{Engine, Now};
+
+#[derive(Default)]
+pub(crate) struct Alarm {
+    watched: BTreeMap<MachineId, Watch>,
+    next_census: Now,
+    next_darkness: Now,
+    /// The version of the claims at the last census, and whether that found anything below three.
+    last: (u64, bool),
+}
+
+#[derive(Default)]
+struct Watch {
+    /// Positions that have had three copies.
+    was_safe: RangeSet<u64>,
+    /// Positions that are below three, by when they were first seen to be. Oldest first.
+    below: VecDeque<(Now, RangeSet<u64>)>,
+}
+
+impl Watch {
+    /// Takes in a census, and says whether it is alarming.
+    fn observe(&mut self, tally: &Tally, now: Now) -> bool {
+        let below: RangeSet<u64> = tally.below_three().map(|stretch| stretch.positions.clone()).collect();
+        let safe = tally.stretches.iter().filter(|stretch| stretch.copies >= COPIES);
+        let safe: RangeSet<u64> = safe.map(|stretch| stretch.positions.clone()).collect();
+        self.was_safe.extend(safe.iter().cloned());
+        // Where a fork has one safe side, the other may well be new.
+        let mut fallen = &below & &self.was_safe;
+        safe.into_iter().for_each(|positions| fallen.remove(positions));
+
+        let mut new = below.clone();
+        for (_, earlier) in &mut self.below {
+            *earlier = &*earlier & &below;
+            earlier.iter().for_each(|positions| new.remove(positions.clone()));
+        }
+        self.below.push_back((now, new));
+        self.below.retain(|(_, positions)| !positions.is_empty());
+        while let [(_, oldest), (since, next), ..] = self.below.make_contiguous()
+            && now >= *since + ALARM_GRACE
+        {
+            next.extend(std::mem::take(oldest));
+            self.below.pop_front();
+        }
+        !fallen.is_empty() || self.below.front().is_some_and(|(since, _)| now >= *since + ALARM_GRACE)
+    }
+}
+
+impl Engine {
+    /// Takes in a census, and says whether it is alarming.
+    pub(crate) fn observe(&mut self, census: &BTreeMap<MachineId, Tally>) -> bool {
+        let mut is_alarming = false;
+        for (&producer, tally) in census.iter().filter(|(_, tally)| !tally.stretches.is_empty()) {
+            is_alarming |= self.alarm.watched.entry(producer).or_default().observe(tally, self.now);
+        }
+        self.alarm.last =
+            (self.claims.version(), census.values().any(|tally| tally.below_three().next().is_some()));
+        self.alarm.next_census = self.now + CENSUS;
+        is_alarming
+    }
+
+    pub(crate) fn tick_alarm(&mut self) {
+        if self.now >= self.alarm.next_darkness {
+            self.alarm.next_darkness = self.now + CENSUS / 2;
+            if self.role == Role::Archive {
+                self.announce_darkness();
+            }
+        }
+        if self.now >= self.alarm.next_census && self.alarm.last != (self.claims.version(), false) {
+            let census = self.census();
+            self.observe(&census);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::super::census::Stretch;
+    use super::*;
+
+    fn observe(watch: &mut Watch, at_s: u64, stretches: &[(std::ops::Range<u64>, usize)]) -> bool {
+        let stretch = |(positions, copies): &(std::ops::Range<u64>, usize)| Stretch {
+            positions: positions.clone(),
+            copies: *copies,
+            is_listed: true,
+        };
+        watch.observe(
+            &Tally { stretches: stretches.iter().map(stretch).collect(), twins: 0 },
+            Duration::from_secs(at_s),
+        )
+    }
+
+    #[test]
+    fn an_endless_drain_raises_no_alarm_while_each_object_reaches_three_in_time() {
+        let mut watch = Watch::default();
+        assert!((1..100).all(|s| !observe(&mut watch, s, &[(0..s, 3), (s..s + 20, 1)])));
+    }
+
+    #[test]
+    fn an_object_that_stays_below_three_raises_it_after_the_grace() {
+        let mut watch = Watch::default();
+        let raised = (0..100).find(|&s| observe(&mut watch, s, &[(0..1 + s, 2)]));
+        assert_eq!(raised, Some(ALARM_GRACE.as_secs()));
+    }
+
+    #[test]
+    fn an_object_that_falls_raises_it_at_once_and_repair_clears_it() {
+        let mut watch = Watch::default();
+        assert!(!observe(&mut watch, 0, &[(0..9, 3)]));
+        assert!(observe(&mut watch, 1, &[(0..8, 3), (8..9, 2)]));
+        assert!(!observe(&mut watch, 2, &[(0..9, 3)]));
+    }
+}

@@ -1,0 +1,170 @@
+//! Counting live copies, from fresh heartbeats alone. The work follows the runs, not the objects.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{BatchRef, MachineId};
+use blindmesh_store::{Run, Shelf};
+use rangemap::RangeSet;
+
+use super::need::depths;
+use crate::limits::COPIES;
+use crate::wire::Summary;
+use crate::{Engine, Now};
+
+/// One producer's known objects, in stretches that have the same number of live copies.
+pub(crate) struct Tally {
+    pub stretches: Vec<Stretch>,
+    /// Objects that the stretches count twice, because two batches have them.
+    pub twins: u64,
+}
+
+pub(crate) struct Stretch {
+    pub positions: Range<u64>,
+    pub copies: usize,
+    /// Whether we have the batches, or only an archive's word for them.
+    pub is_listed: bool,
+}
+
+impl Stretch {
+    pub fn len(&self) -> u64 {
+        self.positions.end - self.positions.start
+    }
+}
+
+impl Tally {
+    pub fn below_three(&self) -> impl Iterator<Item = &Stretch> {
+        self.stretches.iter().filter(|stretch| stretch.copies < COPIES)
+    }
+}
+
+/// Where a claim lies on our listed runs: which run, and which positions of it.
+type Parts = Vec<(usize, Range<u64>)>;
+
+impl Engine {
+    pub(crate) fn census(&mut self) -> BTreeMap<MachineId, Tally> {
+        self.known_producers().into_iter().map(|producer| (producer, self.tally(producer))).collect()
+    }
+
+    fn known_producers(&self) -> BTreeSet<MachineId> {
+        let writers = self.roster.machines().filter(|machine| machine.role != Role::Archive);
+        writers.map(|machine| machine.id).collect()
+    }
+
+    fn tally(&mut self, producer: MachineId) -> Tally {
+        let ours = self.store.runs(Shelf::Listed, producer).to_vec();
+        let live: Vec<_> = self.claims.live_runs(producer).map(|(_, runs)| runs.to_vec()).collect();
+        let mut covers = vec![Vec::new(); ours.len()];
+        let mut placed = BTreeMap::new();
+        for runs in &live {
+            let parts = runs
+                .iter()
+                .flat_map(|run| placed.entry(*run).or_insert_with(|| self.place(producer, run)).clone());
+            // Merged for each archive, so that one that repeats itself still counts once.
+            let mut merged = BTreeMap::<usize, RangeSet<u64>>::new();
+            parts.for_each(|(run, positions)| merged.entry(run).or_default().insert(positions));
+            merged.into_iter().for_each(|(run, positions)| covers[run].extend(positions));
+        }
+        let listed =
+            ours.iter().zip(covers).flat_map(|(run, covers)| depths(run.positions(), covers.into_iter()));
+        let mut stretches: Vec<_> =
+            listed.map(|(positions, copies)| Stretch { positions, copies, is_listed: true }).collect();
+
+        let believed = self.claims.iter().filter(|(_, holder)| !holder.is_discounted);
+        let claimed: Vec<_> = believed.flat_map(|(_, holder)| holder.list.runs(producer)).copied().collect();
+        for gap in self.unlisted(producer, &claimed) {
+            let covers =
+                live.iter().flat_map(|runs| runs.iter().map(Run::positions).collect::<RangeSet<_>>());
+            let unlisted = depths(gap, covers).into_iter();
+            stretches.extend(unlisted.map(|(positions, copies)| Stretch {
+                positions,
+                copies,
+                is_listed: false,
+            }));
+        }
+        Tally {
+            stretches,
+            twins: super::have::length(&ours).saturating_sub(self.store.objects(Shelf::Listed, producer)),
+        }
+    }
+
+    /// A claim counts along the chain behind its tip. If we have another batch where its tip is, it
+    /// counts for nothing. Where we have none, it cannot be checked yet, and position has to do.
+    fn place(&mut self, producer: MachineId, claim: &Run) -> Parts {
+        let mut parts = self.store.cover(Shelf::Listed, producer, claim).unwrap_or_default();
+        let reached = parts.last().map_or(claim.end, |(_, positions)| positions.start);
+        let ours = self.store.runs(Shelf::Listed, producer);
+        if reached > claim.start && !ours.iter().any(|run| run.positions().contains(&(reached - 1))) {
+            let clipped = ours.iter().map(|run| run.start.max(claim.start)..run.end.min(reached));
+            parts.extend(clipped.enumerate());
+        }
+        parts.retain(|(_, positions)| !positions.is_empty());
+        parts
+    }
+
+    /// The live archives that hold a batch which we list.
+    pub(crate) fn holders_of(&mut self, batch: &BatchRef) -> Vec<MachineId> {
+        let covering =
+            self.claims.live_runs(batch.producer).filter(|(archive, _)| self.claims.covers(*archive, batch));
+        let ours = self.store.runs(Shelf::Listed, batch.producer);
+        if ours.iter().filter(|run| run.positions().contains(&batch.first)).count() <= 1 {
+            return covering.map(|(archive, _)| archive).collect();
+        }
+        let covering: Vec<_> = covering.map(|(archive, runs)| (archive, runs.to_vec())).collect();
+        let own = Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
+        let Some((branch, _)) = self.place(batch.producer, &own).into_iter().next() else {
+            return Vec::new();
+        };
+        let mut is_on_branch = |run: &Run| {
+            self.place(batch.producer, run)
+                .iter()
+                .any(|(r, positions)| *r == branch && positions.contains(&batch.first))
+        };
+        covering
+            .into_iter()
+            .filter(|(_, runs)| runs.iter().any(&mut is_on_branch))
+            .map(|(archive, _)| archive)
+            .collect()
+    }
+
+    /// How many live copies a batch has. A gateway takes no census, and knows only of its three receipts.
+    pub fn copies(&mut self, now: Now, batch: &BatchRef) -> usize {
+        self.now = now;
+        self.refresh_liveness();
+        let holders = self.holders_of(batch).len();
+        if self.role == Role::Gateway {
+            COPIES.min(self.publisher.summary.live_archives as usize)
+        } else {
+            holders
+        }
+    }
+
+    /// The count and digest of the object set: what we list, and what only dark archives have.
+    ///
+    /// The digest names, for each producer, the count and the batch that ends each stretch of positions.
+    /// It leaves out how twins were batched, since that is no part of the set.
+    pub(crate) fn summary(&self) -> Summary {
+        let (mut objects, mut bytes) = (0u64, Vec::new());
+        let dark: Vec<_> =
+            self.claims.iter().filter(|(_, holder)| !holder.is_live && !holder.is_discounted).collect();
+        for producer in self.known_producers() {
+            let mut runs: Vec<_> =
+                dark.iter().flat_map(|(_, holder)| holder.list.runs(producer)).copied().collect();
+            let stranded = self.unlisted(producer, &runs);
+            runs.retain(|run| stranded.contains(&(run.end - 1)));
+            runs.extend(self.store.runs(Shelf::Listed, producer));
+            let count = stranded
+                .iter()
+                .fold(self.store.objects(Shelf::Listed, producer), |n, p| n + (p.end - p.start));
+            for stretch in runs.iter().map(Run::positions).collect::<RangeSet<_>>() {
+                let tip = runs.iter().filter(|run| run.end == stretch.end).map(|run| run.tip).min();
+                bytes.extend(count.to_le_bytes().into_iter().chain(stretch.start.to_le_bytes()));
+                bytes.extend(tip.iter().flat_map(|tip| tip.as_bytes()));
+            }
+            objects = objects.saturating_add(count);
+        }
+        let digest = blake3::derive_key("blindmesh 1 object set", &bytes);
+        Summary { objects, digest, live_archives: self.claims.live() as u32 }
+    }
+}

@@ -1,0 +1,144 @@
+//! What each archive says that it holds, and whether that counts right now.
+
+use std::collections::BTreeMap;
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::{BatchRef, MachineId};
+use blindmesh_store::Run;
+
+use super::HaveList;
+use crate::Now;
+use crate::limits::{LIVE_AFTER_CLOSE, LIVE_FOR};
+
+/// One entry for each current archive. An archive's own is among them, and states only what is durable.
+#[derive(Default)]
+pub(crate) struct Claims {
+    holders: BTreeMap<MachineId, Holder>,
+    /// Goes up whenever a census could come out differently.
+    version: u64,
+}
+
+pub(crate) struct Holder {
+    pub list: HaveList,
+    pub is_live: bool,
+    live_until: Now,
+    /// When its last heartbeat was asked for.
+    pub heard_at: Option<Now>,
+    known_since: Now,
+    /// It failed our audits. This is our verdict alone, and is never passed on.
+    pub is_discounted: bool,
+}
+
+impl Holder {
+    /// Whether its copies count.
+    pub fn counts(&self) -> bool {
+        self.is_live && !self.is_discounted
+    }
+
+    /// Not live, and not merely because we have only just started.
+    pub fn is_dark(&self, now: Now) -> bool {
+        !self.is_live && (self.heard_at.is_some() || now > self.known_since + LIVE_FOR / 2)
+    }
+}
+
+impl Claims {
+    pub fn set_archives(&mut self, roster: &Roster, me: MachineId, now: Now) {
+        self.holders.retain(|&id, _| roster.member(id).is_some());
+        for archive in roster.archives() {
+            let is_me = archive.id == me;
+            self.holders.entry(archive.id).or_insert_with(|| Holder {
+                list: HaveList::default(),
+                is_live: is_me,
+                live_until: if is_me { Now::MAX } else { Now::ZERO },
+                heard_at: None,
+                known_since: now,
+                is_discounted: false,
+            });
+        }
+        self.version += 1;
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn touch(&mut self) {
+        self.version += 1;
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (MachineId, &Holder)> {
+        self.holders.iter().map(|(&id, holder)| (id, holder))
+    }
+
+    pub fn get(&self, archive: MachineId) -> Option<&Holder> {
+        self.holders.get(&archive)
+    }
+
+    pub fn list_of(&self, archive: MachineId) -> Option<&HaveList> {
+        self.get(archive).map(|holder| &holder.list)
+    }
+
+    pub fn list_mut(&mut self, archive: MachineId) -> Option<&mut HaveList> {
+        self.version += 1;
+        self.holders.get_mut(&archive).map(|holder| &mut holder.list)
+    }
+
+    pub fn runs(&self, archive: MachineId, producer: MachineId) -> &[Run] {
+        self.list_of(archive).map_or(&[], |list| list.runs(producer))
+    }
+
+    /// The runs of one producer that live archives claim.
+    pub fn live_runs(&self, producer: MachineId) -> impl Iterator<Item = (MachineId, &[Run])> {
+        self.iter()
+            .filter(|(_, holder)| holder.counts())
+            .map(move |(id, holder)| (id, holder.list.runs(producer)))
+    }
+
+    /// Whether an archive claims a batch's positions. Across a fork that is only a guess.
+    pub fn covers(&self, archive: MachineId, batch: &BatchRef) -> bool {
+        self.runs(archive, batch.producer)
+            .iter()
+            .any(|run| run.start <= batch.first && batch.end() <= run.end)
+    }
+
+    pub fn counts(&self, archive: MachineId) -> bool {
+        self.get(archive).is_some_and(Holder::counts)
+    }
+
+    pub fn live(&self) -> usize {
+        self.holders.values().filter(|holder| holder.counts()).count()
+    }
+
+    pub fn is_discounted(&self, archive: MachineId) -> bool {
+        self.get(archive).is_some_and(|holder| holder.is_discounted)
+    }
+
+    pub fn set_discounted(&mut self, archive: MachineId, is_discounted: bool) {
+        self.version += 1;
+        self.holders.entry(archive).and_modify(|holder| holder.is_discounted = is_discounted);
+    }
+
+    pub fn heartbeat(&mut self, archive: MachineId, asked_at: Now, until_closed: bool) {
+        if let Some(holder) = self.holders.get_mut(&archive) {
+            holder.heard_at = holder.heard_at.max(Some(asked_at));
+            holder.live_until =
+                if until_closed { Now::MAX } else { holder.live_until.max(asked_at + LIVE_FOR) };
+        }
+    }
+
+    pub fn lose_contact(&mut self, archive: MachineId, now: Now) {
+        self.holders
+            .entry(archive)
+            .and_modify(|holder| holder.live_until = holder.live_until.min(now + LIVE_AFTER_CLOSE));
+    }
+
+    /// Whether any archive has come or gone.
+    pub fn refresh_liveness(&mut self, now: Now) -> bool {
+        let mut changed = false;
+        for holder in self.holders.values_mut() {
+            changed |= std::mem::replace(&mut holder.is_live, now < holder.live_until) != holder.is_live;
+        }
+        self.version += u64::from(changed);
+        changed
+    }
+}

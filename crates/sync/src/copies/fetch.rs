@@ -1,0 +1,360 @@
+//! Fetching what others claim and we lack. The same rules spread new batches, repair losses, refill an
+//! empty disk and keep an analyst's catalog.
+//!
+//! Each producer has at most one request open, so each byte is fetched once and none starves another.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
+use blindmesh_store::Run;
+
+use super::Claims;
+use super::need::{Need, depths};
+use crate::limits::{COPIES, RELAY_GRACE, SHUN, UNSYNCED_BYTES, WANT_TIMEOUT, WANTS, WANTS_PER_CONN};
+use crate::refusal::Handled;
+use crate::wire::{Message, Want};
+use crate::{ConnId, Engine, Keep, Now};
+
+/// The least time between two rankings of the producers.
+const RANK_EVERY: Duration = Duration::from_millis(40);
+/// Claims are looked at afresh this often, in case something has rotted or been refused since.
+const RECONSIDER_EVERY: Duration = Duration::from_secs(10);
+/// How long an offer waits for the claims of the archives that have just signed for it.
+const OFFER_GRACE: Duration = Duration::from_secs(3);
+/// While first copies arrive faster than this, further copies wait, though not for longer than [`YIELD_FOR`].
+const URGENT_BYTES_PER_S: f64 = 4e6;
+const URGENT_MEMORY: Duration = Duration::from_millis(250);
+const YIELD_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Fetcher {
+    /// Producers of which somebody may have what we lack.
+    pending: BTreeMap<MachineId, Pending>,
+    /// Producers to ask for, the most pressing last.
+    ranked: Vec<MachineId>,
+    next_ranking: Now,
+    next_reconsidering: Now,
+    open: BTreeMap<MachineId, Request>,
+    /// The rate at which first copies have been arriving, as of a time.
+    urgent: (f64, Now),
+}
+
+struct Pending {
+    /// Archives whose claims we have not found to be all ours.
+    claimers: BTreeSet<MachineId>,
+    since: Now,
+    /// Positions below this had too few copies at that time.
+    scarce: Option<(u64, Now)>,
+    /// Archives whose last answer brought nothing, and when to try them again.
+    fruitless: BTreeMap<MachineId, Now>,
+}
+
+struct Request {
+    number: u64,
+    conn: ConnId,
+    at: Now,
+    /// What the shelf had of this producer when we asked.
+    before: Vec<Run>,
+}
+
+/// What to ask for next, and how many live copies it has.
+struct Choice {
+    copies: usize,
+    need: Need,
+    /// Who has it, and in which run.
+    sources: Vec<(ConnId, Run)>,
+}
+
+impl Fetcher {
+    pub fn note_urgent(&mut self, bytes: u64, now: Now) {
+        self.urgent = (self.urgent_rate(now) + bytes as f64 / URGENT_MEMORY.as_secs_f64(), now);
+    }
+
+    fn urgent_rate(&self, now: Now) -> f64 {
+        let (rate, at) = self.urgent;
+        rate * (-(now - at).div_duration_f64(URGENT_MEMORY)).exp()
+    }
+
+    /// The archives that may have something of a producer that we lack.
+    pub(super) fn unsettled(&self) -> impl Iterator<Item = (MachineId, MachineId)> {
+        self.pending
+            .iter()
+            .flat_map(|(&producer, pending)| pending.claimers.iter().map(move |&archive| (archive, producer)))
+    }
+
+    pub(super) fn is_unsettled(&self, archive: MachineId, producer: MachineId) -> bool {
+        self.pending.get(&producer).is_some_and(|pending| pending.claimers.contains(&archive))
+    }
+
+    /// Whether a live archive claims a position in a run that we have yet to fetch or compare.
+    pub fn is_unsettled_at(&self, claims: &Claims, producer: MachineId, position: u64) -> bool {
+        let mut unsettled =
+            claims.live_runs(producer).filter(|&(archive, _)| self.is_unsettled(archive, producer));
+        unsettled.any(|(_, runs)| runs.iter().any(|run| run.positions().contains(&position)))
+    }
+
+    fn pending(&mut self, producer: MachineId, now: Now) -> &mut Pending {
+        let (claimers, fruitless) = Default::default();
+        self.pending.entry(producer).or_insert(Pending { claimers, since: now, scarce: None, fruitless })
+    }
+}
+
+impl Engine {
+    pub(super) fn consider_claim(&mut self, archive: MachineId, producer: MachineId) {
+        let is_news = self.claims.runs(archive, producer) != self.store.runs(self.shelf(), producer);
+        if is_news && archive != self.me() && self.roster.machine(producer).is_some() {
+            self.fetcher.pending(producer, self.now).claimers.insert(archive);
+            self.fetch_soon();
+        }
+    }
+
+    /// A publisher has said what it could send again.
+    pub(crate) fn consider_offer(&mut self, producer: MachineId) {
+        if self.offer_of(producer).is_some() {
+            self.fetcher.pending(producer, self.now);
+            self.fetch_soon();
+        }
+    }
+
+    pub(super) fn reconsider_claims_of(&mut self, producer: MachineId) {
+        let archives: Vec<_> = self.claims.live_runs(producer).map(|(archive, _)| archive).collect();
+        archives.into_iter().for_each(|archive| self.consider_claim(archive, producer));
+        self.consider_offer(producer);
+    }
+
+    pub(crate) fn reconsider_all_claims(&mut self) {
+        self.fetcher.next_reconsidering = self.now;
+        self.fetch_soon();
+    }
+
+    pub(crate) fn fetch_soon(&mut self) {
+        self.wake_by(if self.fetcher.ranked.is_empty() { self.fetcher.next_ranking } else { self.now });
+    }
+
+    pub(crate) fn tick_fetcher(&mut self) {
+        if !self.is_follower() {
+            return;
+        }
+        self.expire_wants();
+        if self.now >= self.fetcher.next_reconsidering {
+            self.fetcher.next_reconsidering = self.now + RECONSIDER_EVERY;
+            let writers = self.roster.machines().filter(|machine| machine.role != Role::Archive);
+            writers
+                .map(|machine| machine.id)
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|id| self.reconsider_claims_of(id));
+        }
+        let is_stale = self.now > self.fetcher.next_ranking + RELAY_GRACE / 2;
+        if (self.fetcher.ranked.is_empty() || is_stale)
+            && self.can_fetch()
+            && self.is_due(self.fetcher.next_ranking)
+        {
+            self.rank_producers();
+        }
+        while self.can_fetch()
+            && let Some(producer) = self.fetcher.ranked.pop()
+        {
+            self.fetch(producer);
+        }
+    }
+
+    fn can_fetch(&self) -> bool {
+        let fetcher = &self.fetcher;
+        let has_capacity = fetcher.open.len() < WANTS && self.store.unsynced_bytes() < UNSYNCED_BYTES;
+        has_capacity && fetcher.pending.len() > fetcher.open.len() && self.has_room()
+    }
+
+    /// Fewest copies first, and among equals whoever has waited longest.
+    fn rank_producers(&mut self) {
+        let is_busy = self.role == Role::Archive && self.fetcher.urgent_rate(self.now) > URGENT_BYTES_PER_S;
+        let idle =
+            self.fetcher.pending.iter().filter(|(producer, _)| !self.fetcher.open.contains_key(producer));
+        let idle: Vec<_> = idle.map(|(&producer, pending)| (producer, pending.since)).collect();
+        let mut ranked = Vec::new();
+        for &(producer, since) in &idle {
+            let Some(Choice { copies, .. }) = self.choose(producer) else { continue };
+            if copies < COPIES || !is_busy || self.now > since + YIELD_FOR {
+                ranked.push((copies.min(COPIES), since, producer));
+            }
+        }
+        ranked.sort_unstable_by(|a, b| b.cmp(a));
+        self.fetcher.ranked = ranked.into_iter().map(|(.., producer)| producer).collect();
+        // Ranking takes time in proportion to the producers, so with many it is done less often.
+        self.fetcher.next_ranking = self.now + RANK_EVERY.max(Duration::from_micros(500) * idle.len() as u32);
+    }
+
+    fn choose(&mut self, producer: MachineId) -> Option<Choice> {
+        if self.staging.is_finishing_for(producer) {
+            return None;
+        }
+        let claims = self.reachable_claims(producer);
+        let runs: Vec<_> = claims.iter().map(|&(_, run)| run).collect();
+        let gaps = self.gaps(self.shelf(), producer, &runs);
+        if gaps.is_empty() {
+            return self.choose_fork(producer, claims).or_else(|| self.choose_offer(producer));
+        }
+        let (positions, copies) = self.choose_gap(producer, gaps.into_iter())?;
+        let sources = claims.into_iter().filter(|(_, run)| run.positions().contains(&positions.start));
+        Some(Choice { copies, need: Need::Gap(positions.clone()), sources: sources.collect() })
+    }
+
+    /// The unsettled claims of archives that we can ask now.
+    fn reachable_claims(&mut self, producer: MachineId) -> Vec<(ConnId, Run)> {
+        let (now, is_capped) = (self.now, self.is_capped(producer));
+        let Some(pending) = self.fetcher.pending.get_mut(&producer) else { return Vec::new() };
+        pending.fruitless.retain(|_, until| now < *until);
+        pending.claimers.retain(|&archive| self.conns.to_archive(archive).is_some());
+        let usable = pending.claimers.iter().filter(|archive| !pending.fruitless.contains_key(archive));
+        let usable = usable.filter_map(|&archive| {
+            Some((self.conns.to_archive(archive)?, self.claims.runs(archive, producer)))
+        });
+        let claims = usable.flat_map(|(conn, runs)| runs.iter().map(move |&run| (conn, run)));
+        claims.filter(|(_, run)| !is_capped || self.claims.is_attested(producer, run.end - 1)).collect()
+    }
+
+    /// The first part with the fewest copies. But a part that has only just appeared with fewer than
+    /// three is being relayed, perhaps to us, and asking its first archive would only slow that down.
+    fn choose_gap(
+        &mut self,
+        producer: MachineId,
+        gaps: impl Iterator<Item = Range<u64>>,
+    ) -> Option<(Range<u64>, usize)> {
+        let live: Vec<_> =
+            self.claims.live_runs(producer).flat_map(|(_, runs)| runs).map(Run::positions).collect();
+        let parts: Vec<_> = gaps.take(64).flat_map(|gap| depths(gap, live.iter().cloned())).collect();
+        let scarce = || parts.iter().filter(|(_, copies)| *copies < COPIES);
+        let (now, waits) = (self.now, self.role == Role::Archive);
+        let noticed = &mut self.fetcher.pending.get_mut(&producer)?.scarce;
+        noticed.take_if(|(end, _)| scarce().all(|(part, _)| part.start >= *end));
+        *noticed = noticed.or(scarce().map(|(part, _)| (part.end, now)).next_back());
+        let overdue_end =
+            noticed.filter(|&(_, since)| !waits || now >= since + RELAY_GRACE).map_or(0, |(end, _)| end);
+        if let Some((part, copies)) =
+            scarce().filter(|(part, _)| part.start < overdue_end).min_by_key(|(_, copies)| *copies)
+        {
+            return Some((part.clone(), *copies));
+        }
+        let mut safe = parts.iter().filter(|(_, copies)| *copies >= COPIES).map(|(part, _)| part.clone());
+        let mut stretch = safe.next()?;
+        safe.for_each(|part| stretch.end = if part.start == stretch.end { part.end } else { stretch.end });
+        Some((stretch, COPIES))
+    }
+
+    /// With no gaps left, the fingerprints are compared. A claim that matches is settled.
+    fn choose_fork(&mut self, producer: MachineId, claims: Vec<(ConnId, Run)>) -> Option<Choice> {
+        let mut compared = BTreeSet::new();
+        for &(_, run) in &claims {
+            if let Some(need) = compared.insert(run).then(|| self.fork(producer, &run)).flatten() {
+                let sources: Vec<_> = claims.iter().copied().filter(|&(_, other)| other == run).collect();
+                return Some(Choice { copies: sources.len(), need, sources });
+            }
+        }
+        let pending = self.fetcher.pending.get_mut(&producer)?;
+        pending.claimers.retain(|archive| pending.fruitless.contains_key(archive));
+        None
+    }
+
+    /// The last resort: the producer's own radio, for what no live archive has.
+    fn choose_offer(&mut self, producer: MachineId) -> Option<Choice> {
+        let Some((conn, run, positions)) = self.offer_of(producer) else {
+            if self.fetcher.pending.get(&producer)?.claimers.is_empty() {
+                self.fetcher.pending.remove(&producer);
+            }
+            return None;
+        };
+        let has_heard_all = self.claims.iter().all(|(_, holder)| holder.is_live || holder.is_dark(self.now));
+        let is_rested = self.fetcher.pending.get(&producer)?.fruitless.is_empty();
+        let is_due = has_heard_all && is_rested && self.now > self.conns[conn].guest.visited_at + OFFER_GRACE;
+        is_due.then(|| Choice { copies: 0, need: Need::Gap(positions), sources: vec![(conn, run)] })
+    }
+
+    fn offer_of(&self, producer: MachineId) -> Option<(ConnId, Run, Range<u64>)> {
+        let (conn, open) = self.conns.of_peer(producer).last()?;
+        let mut gaps = self.gaps(self.shelf(), producer, &open.guest.offered);
+        if !gaps.is_empty() {
+            self.claims
+                .live_runs(producer)
+                .flat_map(|(_, runs)| runs)
+                .for_each(|run| gaps.remove(run.positions()));
+        }
+        let gap = gaps.first()?;
+        let run = open.guest.offered.iter().find(|run| run.positions().contains(&gap.start))?;
+        Some((conn, *run, gap.clone()))
+    }
+
+    fn fetch(&mut self, producer: MachineId) {
+        let Some(Choice { need, sources, .. }) = self.choose(producer) else { return };
+        let (Need::Gap(positions) | Need::Fork(positions)) = need.clone();
+        let Some((conn, run)) = self.pick_source(sources) else { return };
+        let (number, bodies) = (self.next_number(), self.config.keep == Keep::All);
+        let positions = positions.start..positions.end.min(run.end);
+        let before = self.store.runs(self.shelf(), producer).to_vec();
+        self.fetcher.open.insert(producer, Request { number, conn, at: self.now, before });
+        if bodies && self.conns[conn].is_archive() && self.role == Role::Archive {
+            self.hint_spools(conn, Some(producer));
+        }
+        let newest_first = matches!(need, Need::Fork(_));
+        self.send(conn, &Message::Want(Want { number, producer, run, positions, newest_first, bodies }));
+    }
+
+    /// The least busy source, so that a slow one, whose requests pile up, is asked less.
+    fn pick_source(&mut self, sources: Vec<(ConnId, Run)>) -> Option<(ConnId, Run)> {
+        let turn = self.random_below(sources.len() as u64) as usize;
+        let ranked = sources.iter().enumerate().map(|(n, &(conn, run))| {
+            let open = &self.conns[conn];
+            let load = self.fetcher.open.values().filter(|request| request.conn == conn).count();
+            let is_last_choice = self.now < open.shunned_until || !self.claims.counts(open.peer);
+            ((load >= WANTS_PER_CONN, is_last_choice, load, (n + turn) % sources.len()), conn, run)
+        });
+        ranked.min().filter(|((is_full, ..), ..)| !is_full).map(|(_, conn, run)| (conn, run))
+    }
+
+    pub(crate) fn on_served(&mut self, conn: ConnId, number: u64) -> Handled {
+        self.conns[conn].inbound.bulk_at = self.now;
+        let served = self
+            .fetcher
+            .open
+            .extract_if(.., |_, request| request.conn == conn && request.number == number)
+            .next();
+        let Some((producer, request)) = served else { return Ok(()) };
+        let has_gained = self.store.runs(self.shelf(), producer) != request.before
+            || self.staging.is_finishing_for(producer);
+        let (now, peer) = (self.now, self.conns[conn].peer);
+        let pending = self.fetcher.pending(producer, now);
+        pending.since = now;
+        if has_gained {
+            // With few producers to share the link, there is no need to wait for the next ranking.
+            if self.fetcher.ranked.is_empty() && self.fetcher.pending.len() <= WANTS {
+                self.fetcher.ranked.push(producer);
+            }
+        } else {
+            pending.fruitless.insert(peer, now + RELAY_GRACE);
+            self.doubt(peer, producer);
+        }
+        self.fetch_soon();
+        Ok(())
+    }
+
+    fn expire_wants(&mut self) {
+        let now = self.now;
+        let late = self.fetcher.open.extract_if(.., |_, request| {
+            let open = &self.conns[request.conn];
+            let is_stuck = now > request.at.max(open.inbound.bulk_at) + open.patience();
+            // A radio is slow and has no rival, so there only silence counts.
+            let is_radio = self.role == Role::Gateway || !open.is_archive();
+            let is_slow = now > request.at + WANT_TIMEOUT && !open.inbound.is_fetching_large();
+            if is_radio { now > request.at.max(open.heard_at) + WANT_TIMEOUT } else { is_stuck || is_slow }
+        });
+        for (_, request) in late.collect::<Vec<_>>() {
+            self.conns[request.conn].shunned_until = now + SHUN;
+        }
+    }
+
+    pub(crate) fn drop_wants_on(&mut self, conn: ConnId) {
+        self.fetcher.open.retain(|_, request| request.conn != conn);
+    }
+}

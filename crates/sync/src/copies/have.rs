@@ -1,0 +1,83 @@
+//! A have-list: all that one archive claims to hold.
+
+use std::collections::BTreeMap;
+
+use blindmesh_seal::{MAX_POSITION, MachineId};
+use blindmesh_store::Run;
+
+use crate::limits::{RUNS_PER_LIST, RUNS_PER_PRODUCER};
+use crate::wire::ProducerRuns;
+
+/// Runs by producer. Its size follows the number of producers, forks and holes, never of objects.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) struct HaveList {
+    runs: BTreeMap<MachineId, Vec<Run>>,
+    total_runs: usize,
+}
+
+impl HaveList {
+    pub fn runs(&self, producer: MachineId) -> &[Run] {
+        self.runs.get(&producer).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (MachineId, &[Run])> {
+        self.runs.iter().map(|(&producer, runs)| (producer, runs.as_slice()))
+    }
+
+    pub fn producers(&self) -> impl Iterator<Item = MachineId> {
+        self.runs.keys().copied()
+    }
+
+    /// How many positions it claims.
+    pub fn objects(&self) -> u64 {
+        self.runs.values().fold(0, |sum, runs| sum.saturating_add(length(runs)))
+    }
+
+    /// Replaces one producer's runs. What is malformed or beyond the bounds is left unclaimed.
+    pub fn set(&mut self, producer: MachineId, mut runs: Vec<Run>) {
+        self.total_runs -= self.runs.remove(&producer).map_or(0, |old| old.len());
+        runs.retain(|run| run.start < run.end && run.end <= MAX_POSITION);
+        runs.truncate(RUNS_PER_PRODUCER.min(RUNS_PER_LIST - self.total_runs));
+        runs.shrink_to_fit();
+        self.total_runs += runs.len();
+        if !runs.is_empty() {
+            self.runs.insert(producer, runs);
+        }
+    }
+
+    pub fn apply(&mut self, changes: Vec<ProducerRuns>, fresh: bool) {
+        if fresh {
+            *self = Self::default();
+        }
+        changes.into_iter().for_each(|change| self.set(change.producer, change.runs));
+    }
+
+    /// What turns `old` into this list.
+    pub fn changes_since(&self, old: &Self) -> Vec<ProducerRuns> {
+        let gone = old.producers().filter(|producer| !self.runs.contains_key(producer));
+        let changed = self.producers().filter(|&producer| self.runs(producer) != old.runs(producer));
+        gone.chain(changed).map(|producer| self.entry(producer)).collect()
+    }
+
+    pub fn entry(&self, producer: MachineId) -> ProducerRuns {
+        ProducerRuns { producer, runs: self.runs(producer).to_vec() }
+    }
+
+    pub fn digest(&self) -> [u8; 32] {
+        let mut bytes = Vec::with_capacity(self.total_runs * 80);
+        for (producer, runs) in self.iter() {
+            for run in runs {
+                bytes.extend(producer.as_bytes());
+                bytes.extend(run.start.to_le_bytes());
+                bytes.extend(run.end.to_le_bytes());
+                bytes.extend(run.tip.as_bytes());
+            }
+        }
+        blake3::derive_key("blindmesh 1 have-list", &bytes)
+    }
+}
+
+/// How many positions some runs claim.
+pub(crate) fn length(runs: &[Run]) -> u64 {
+    runs.iter().fold(0, |sum, run| sum.saturating_add(run.end - run.start))
+}

@@ -1,0 +1,202 @@
+//! Our own disk: finding rot, and mending what no single peer can replace.
+//!
+//! Rot takes a batch out of our have-list, and it is fetched again like any other. But when every copy
+//! of a batch has rotted somewhere, nobody claims it. Then it is salvaged, one intact piece at a time.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use blindmesh_seal::{Batch, BatchRef, MachineId, range};
+use blindmesh_store::{Bodies, Scrub, Shelf, Spool};
+
+use crate::limits::QUERY_RANGE_BYTES;
+use crate::query::Asker;
+use crate::wire::{Query, Reply};
+use crate::{Engine, Event, Keep, Now};
+
+/// One step of the scrub. At four steps a second, a pass covers about 10 TB in a week.
+const SCRUB_STEP_BYTES: u64 = 4 << 20;
+const SALVAGE_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Mender {
+    scrub: Option<Scrub>,
+    /// When the last pass began.
+    scrubbed_at: Option<Now>,
+    /// Rot was found by a read, and where there is some there may be more.
+    is_scrub_wanted: bool,
+    salvage: Option<Salvage>,
+    /// The batch that was tried last, so that a hopeless one does not starve the rest.
+    salvaged: Option<BatchRef>,
+    next_salvage: Now,
+}
+
+struct Salvage {
+    batch: Batch,
+    /// The object that we are at, and how much of it we have.
+    index: u32,
+    offset: u64,
+    gathered: Gathered,
+    /// Archives not yet asked for this piece.
+    unasked: Vec<MachineId>,
+}
+
+enum Gathered {
+    Small(Vec<u8>),
+    Large(Spool),
+}
+
+impl Salvage {
+    /// The next piece: its object's id and size, and its range. `None` when all are in.
+    fn piece(&self) -> Option<(blindmesh_seal::ObjectId, u64, Range<u64>)> {
+        let item = self.batch.items().nth(self.index as usize)?;
+        let step = if self.batch.is_large() { range::GROUP_BYTES } else { QUERY_RANGE_BYTES };
+        Some((item.id, item.size, self.offset..item.size.min(self.offset + step)))
+    }
+
+    /// Takes the next piece, if the proof is good.
+    fn take(&mut self, proof: &[u8]) -> bool {
+        let Some((id, size, wanted)) = self.piece() else { return false };
+        let Ok(bytes) = range::check(id, size, wanted.clone(), proof) else { return false };
+        match &mut self.gathered {
+            Gathered::Small(gathered) => gathered.extend_from_slice(&bytes),
+            Gathered::Large(spool) => {
+                let Ok(()) = spool.append(&bytes) else { return false };
+            }
+        }
+        (self.index, self.offset) =
+            if wanted.end == size { (self.index + 1, 0) } else { (self.index, wanted.end) };
+        true
+    }
+}
+
+impl Engine {
+    pub(super) fn scrub_soon(&mut self) {
+        self.mender.is_scrub_wanted |= self.mender.scrub.is_none();
+    }
+
+    pub(crate) fn tick_mender(&mut self) {
+        self.scrub_step();
+        if self.mender.salvage.is_none()
+            && self.config.keep == Keep::All
+            && self.now >= self.mender.next_salvage
+        {
+            self.mender.next_salvage = self.now + SALVAGE_EVERY;
+            self.begin_salvage();
+        }
+    }
+
+    fn scrub_step(&mut self) {
+        let interval = self.config.scrub_interval;
+        // A node that restarts often must still get scrubbed, so the first pass does not wait a whole interval.
+        let due = self
+            .mender
+            .scrubbed_at
+            .map_or(self.started_at + interval.min(Duration::from_secs(3600)), |at| at + interval);
+        if self.mender.scrub.is_none()
+            && (self.now >= due || std::mem::take(&mut self.mender.is_scrub_wanted))
+        {
+            (self.mender.scrub, self.mender.scrubbed_at) = (Some(Scrub::default()), Some(self.now));
+        }
+        let Some(scrub) = &mut self.mender.scrub else { return };
+        match self.store.scrub(scrub, SCRUB_STEP_BYTES) {
+            Ok(step) => {
+                self.mender.scrub.take_if(|_| step.done);
+                self.note_damage(step.damaged);
+            }
+            Err(blindmesh_store::Error::Cold) => {}
+            Err(error) => {
+                tracing::warn!(%error, "the scrub was cut short");
+                self.mender.scrub = None;
+            }
+        }
+    }
+
+    /// A scrub, ours or the operator's, found this many damaged records. They are fetched again.
+    pub fn note_damage(&mut self, records: u64) {
+        if records > 0 {
+            self.counters.damaged += records;
+            self.emit(Event::Damaged { records });
+            self.commit_now();
+            self.reconsider_all_claims();
+        }
+    }
+
+    fn begin_salvage(&mut self) {
+        let mut damaged = self.store.damaged();
+        damaged.retain(|batch| {
+            self.claims.live_runs(batch.producer).all(|(archive, _)| !self.claims.covers(archive, batch))
+        });
+        damaged.sort_unstable();
+        let Some(&next) =
+            damaged.iter().find(|&&batch| Some(batch) > self.mender.salvaged).or(damaged.first())
+        else {
+            return;
+        };
+        self.mender.salvaged = Some(next);
+        let Ok(batch) = self.store.batch(&next) else { return };
+        let gathered = match batch.items().next().filter(|_| batch.is_large()) {
+            None => Ok(Gathered::Small(Vec::new())),
+            Some(item) => self.fresh_spool(next.producer, item.id, item.size).map(Gathered::Large),
+        };
+        let Ok(gathered) = gathered else { return };
+        self.mender.salvage = Some(Salvage { batch, index: 0, offset: 0, gathered, unasked: Vec::new() });
+        self.continue_salvage(true);
+    }
+
+    fn continue_salvage(&mut self, mut is_new_piece: bool) {
+        let Some(mut salvage) = self.mender.salvage.take() else { return };
+        let batch = salvage.batch.reference();
+        while let Some((.., range)) = salvage.piece() {
+            if self.store.contains(Shelf::Held, &batch) {
+                return;
+            }
+            if is_new_piece {
+                if self
+                    .store
+                    .prove(&batch, salvage.index, range.clone())
+                    .is_ok_and(|proof| salvage.take(&proof))
+                {
+                    continue;
+                }
+                salvage.unasked = self.conns.archives().map(|(_, conn)| conn.peer).collect();
+                is_new_piece = false;
+            }
+            let Some(archive) = salvage.unasked.pop() else { return };
+            if let Some(conn) = self.conns.to_archive(archive) {
+                self.put_query(conn, Asker::Salvage, Query::Range { batch, index: salvage.index, range });
+                self.mender.salvage = Some(salvage);
+                return;
+            }
+        }
+        self.finish_salvage(salvage);
+    }
+
+    pub(crate) fn on_salvage_reply(&mut self, reply: Option<Reply>) {
+        let Some(salvage) = &mut self.mender.salvage else { return };
+        let is_taken = matches!(reply, Some(Reply::Range(proof)) if salvage.take(&proof));
+        self.continue_salvage(is_taken);
+    }
+
+    fn finish_salvage(&mut self, Salvage { batch, gathered, .. }: Salvage) {
+        let bodies = match gathered {
+            Gathered::Small(bytes) => batch.check_bodies(bytes.into()).ok().map(Bodies::Small),
+            Gathered::Large(spool) => spool.finish().ok().map(Bodies::Large),
+        };
+        if bodies.is_some_and(|bodies| self.store.put(&batch, bodies).is_ok()) {
+            self.counters.salvaged += 1;
+            self.mender.next_salvage = self.now;
+            self.commit_now();
+        }
+    }
+
+    fn fresh_spool(
+        &mut self,
+        producer: MachineId,
+        id: blindmesh_seal::ObjectId,
+        size: u64,
+    ) -> blindmesh_store::Result<Spool> {
+        self.store.discard_spool(producer, id)?;
+        self.store.spool(producer, id, size)
+    }
+}

@@ -1,0 +1,28 @@
+//! After the third receipt: getting every batch to every archive, and knowing how many copies live.
+//!
+//! - `announce` tells followers what we hold, and `claims` keeps what the archives tell us.
+//! - `fetch` asks for what `need` finds missing. Repair is nothing more than that.
+//! - `census` counts live copies, and `alarm` decides when too few is news.
+//! - `audit` checks the claims of others, and `mend` checks and repairs our own disk.
+//! - `goal` decides when this node has caught up.
+
+mod alarm;
+mod announce;
+mod audit;
+mod census;
+mod claims;
+mod fetch;
+mod goal;
+mod have;
+mod mend;
+mod need;
+mod suspect;
+
+pub(crate) use alarm::Alarm;
+pub(crate) use announce::Announcer;
+pub(crate) use audit::Audits;
+pub(crate) use claims::Claims;
+pub(crate) use fetch::Fetcher;
+pub(crate) use goal::Goals;
+pub(crate) use have::HaveList;
+pub(crate) use mend::Mender;

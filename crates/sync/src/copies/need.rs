@@ -1,0 +1,91 @@
+//! Reconciliation: what a peer's run has that we lack.
+
+use std::ops::Range;
+
+use blindmesh_seal::MachineId;
+use blindmesh_store::{Run, Shelf};
+use rangemap::RangeSet;
+
+use crate::{Engine, Keep};
+
+/// Part of a claimed run that we lack.
+#[derive(Clone, Debug)]
+pub(super) enum Need {
+    /// Positions at which we have nothing.
+    Gap(Range<u64>),
+    /// Positions at which we have something else. Asked for newest first, until the chains meet.
+    Fork(Range<u64>),
+}
+
+impl Engine {
+    /// The shelf that this node fills.
+    pub(super) fn shelf(&self) -> Shelf {
+        if self.config.keep == Keep::Catalog { Shelf::Listed } else { Shelf::Held }
+    }
+
+    /// The parts of some runs at whose positions a shelf has nothing.
+    pub(super) fn gaps(&self, shelf: Shelf, producer: MachineId, runs: &[Run]) -> RangeSet<u64> {
+        let ours = self.store.runs(shelf, producer);
+        let is_inside = |run: &&Run| {
+            ours.len() <= 8 && ours.iter().any(|our| our.start <= run.start && run.end <= our.end)
+        };
+        let mut gaps: RangeSet<u64> = runs.iter().filter(|run| !is_inside(run)).map(Run::positions).collect();
+        if !gaps.is_empty() {
+            ours.iter().for_each(|our| gaps.remove(our.positions()));
+        }
+        gaps
+    }
+
+    pub(super) fn unlisted(&self, producer: MachineId, runs: &[Run]) -> RangeSet<u64> {
+        self.gaps(Shelf::Listed, producer, runs)
+    }
+
+    /// The next thing to ask for from a run that has no gaps for us, if its fingerprint is not ours.
+    ///
+    /// Each step back is as long as the branch found so far. So a fork costs at most twice its own
+    /// length, in a logarithmic number of round trips, however long the shared history is.
+    pub(super) fn fork(&mut self, producer: MachineId, run: &Run) -> Option<Need> {
+        let parts = self.store.cover(self.shelf(), producer, run).unwrap_or_default();
+        let reached = parts.last().map_or(run.end, |(_, positions)| positions.start);
+        let step = (run.end - reached).max(1);
+        (reached > run.start).then(|| Need::Fork(reached.saturating_sub(step).max(run.start)..reached))
+    }
+
+    /// Whether we have all of some runs.
+    pub(super) fn has_all(&mut self, producer: MachineId, runs: &[Run]) -> bool {
+        self.gaps(self.shelf(), producer, runs).is_empty()
+            && runs.iter().all(|run| self.fork(producer, run).is_none())
+    }
+}
+
+/// Splits `within` where the number of `covers` over it changes, and gives that number for each part.
+pub(super) fn depths(
+    within: Range<u64>,
+    covers: impl Iterator<Item = Range<u64>>,
+) -> Vec<(Range<u64>, usize)> {
+    let clipped = covers.map(|cover| cover.start.max(within.start)..cover.end.min(within.end));
+    let mut edges: Vec<_> =
+        clipped.filter(|cover| !cover.is_empty()).flat_map(|c| [(c.start, 1), (c.end, -1)]).collect();
+    edges.sort_unstable();
+    edges.push((within.end, 0));
+    let (mut parts, mut from, mut depth) = (Vec::new(), within.start, 0usize);
+    for (position, step) in edges {
+        if position > from {
+            parts.push((from..position, depth));
+            from = position;
+        }
+        depth = depth.wrapping_add_signed(step);
+    }
+    parts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn depths_count_what_covers_each_part_and_ignore_what_is_outside() {
+        let parts = depths(10..50, [0..30, 20..30, 30..35, 45..99, 60..70].into_iter());
+        assert_eq!(parts, [(10..20, 1), (20..30, 2), (30..35, 1), (35..45, 0), (45..50, 1)]);
+    }
+}

@@ -1,0 +1,87 @@
+//! The batches of machines that are out, beyond those that an admin trusted.
+
+use blindmesh_seal::{Batch, BatchRef, MachineId};
+use blindmesh_store::{Run, Shelf};
+
+use super::Claims;
+use crate::Engine;
+use crate::limits::COPIES;
+
+impl Claims {
+    /// Whether three archives, live or dark, have claimed a position.
+    pub(super) fn is_attested(&self, producer: MachineId, position: u64) -> bool {
+        let claims_it = |runs: &[Run]| runs.iter().any(|run| run.positions().contains(&position));
+        self.iter().filter(|(_, holder)| claims_it(holder.list.runs(producer))).count() >= COPIES
+    }
+}
+
+impl Engine {
+    /// Whether a batch's producer is out, and nobody has vouched for the batch.
+    pub fn is_suspect(&mut self, batch: &BatchRef) -> bool {
+        let Some(trusted) = self.trusted_parts(batch.producer) else { return false };
+        let own = Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
+        let found =
+            self.store.cover(Shelf::Listed, batch.producer, &own).and_then(|parts| parts.into_iter().next());
+        found.is_none_or(|(run, _)| {
+            !trusted.iter().any(|(r, positions)| *r == run && positions.contains(&batch.first))
+        })
+    }
+
+    /// How many of a producer's listed objects are suspect.
+    pub(crate) fn suspect_objects(&mut self, producer: MachineId) -> u64 {
+        let Some(mut trusted) = self.trusted_parts(producer) else { return 0 };
+        trusted.sort_unstable_by_key(|(run, _)| *run);
+        let by_run = trusted.chunk_by(|a, b| a.0 == b.0);
+        let distinct =
+            by_run.flat_map(|parts| parts.iter().map(|(_, p)| p.clone()).collect::<rangemap::RangeSet<_>>());
+        self.store.objects(Shelf::Listed, producer).saturating_sub(distinct.map(|p| p.end - p.start).sum())
+    }
+
+    /// The parts of our runs that lie behind a trusted tip. `None` if the producer is a member.
+    fn trusted_parts(&mut self, producer: MachineId) -> Option<Vec<(usize, std::ops::Range<u64>)>> {
+        let tips = self.roster.trusted(producer)?.into_iter().filter(|tip| tip.start < tip.end);
+        let runs = tips.map(|tip| Run { start: tip.start, end: tip.end, base: None, tip: tip.id });
+        Some(
+            runs.flat_map(|run| self.store.cover(Shelf::Listed, producer, &run).unwrap_or_default())
+                .collect(),
+        )
+    }
+
+    pub(crate) fn is_capped(&self, producer: MachineId) -> bool {
+        self.suspect_bytes.get(&producer).is_some_and(|&taken| taken >= self.config.suspect_cap_bytes)
+    }
+
+    /// Counts a batch against its producer's cap, if it is new and suspect. False if it is over.
+    pub(crate) fn is_within_suspect_cap(&mut self, batch: &Batch) -> bool {
+        let (producer, reference) = (batch.producer(), batch.reference());
+        let Some(trusted) = self.roster.trusted(producer) else { return true };
+        // Its trusted tip may not have arrived yet, so position has to do. A fork gets no such benefit.
+        let is_fork = self
+            .store
+            .runs(Shelf::Listed, producer)
+            .iter()
+            .any(|run| run.start < batch.end() && batch.first() < run.end);
+        let is_trusted =
+            !is_fork && trusted.iter().any(|tip| tip.start <= batch.first() && batch.end() <= tip.end);
+        if is_trusted || self.store.contains(Shelf::Listed, &reference) {
+            return true;
+        }
+        if !is_fork && self.claims.is_attested(producer, batch.end() - 1) {
+            return true;
+        }
+        let is_within = !self.is_capped(producer) || self.claims.has_three_tips(producer, &reference);
+        *self.suspect_bytes.entry(producer).or_default() += batch.body_bytes() + batch.bytes().len() as u64;
+        is_within
+    }
+}
+
+impl Claims {
+    /// Whether three archives claim a second run over a batch, besides the run that it forks from.
+    fn has_three_tips(&self, producer: MachineId, batch: &BatchRef) -> bool {
+        let over = |run: &&Run| run.start <= batch.first && batch.end() <= run.end;
+        let mut runs: Vec<_> =
+            self.iter().flat_map(|(_, holder)| holder.list.runs(producer)).filter(over).collect();
+        runs.sort_unstable();
+        runs.chunk_by(|a, b| a == b).filter(|same| same.len() >= COPIES).count() > 1
+    }
+}

@@ -1,0 +1,353 @@
+//! The engine's state, and the doors through which everything comes in.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindmesh_roster::{Role, Roster};
+use blindmesh_seal::{Entropy, MachineId, Signer};
+use blindmesh_store::{Outbox, Store};
+use bytes::Bytes;
+
+use crate::commit::Commits;
+use crate::copies::{Alarm, Announcer, Audits, Claims, Fetcher, Goals, Mender};
+use crate::job::Outcome;
+use crate::limits::{HOUSEKEEPING, TRANSMIT_BYTES};
+use crate::parcel::Staging;
+use crate::peers::{Challenges, Conns, Dialler, Quorum, Sightings};
+use crate::publish::Publisher;
+use crate::query::Queries;
+use crate::refusal::Handled;
+use crate::relay::Relays;
+use crate::wire::{Frame, Message};
+use crate::{Action, Config, ConnId, Counters, Done, Event, Nonce, Now, Refusal, SyncId};
+
+/// One machine's side of the protocol.
+///
+/// Each part of the protocol keeps its state in one field here, and its rules in an `impl Engine`
+/// block in its own module. After any call, drain [`poll`](Self::poll).
+pub struct Engine {
+    pub(crate) config: Config,
+    pub(crate) signer: Signer,
+    pub(crate) role: Role,
+    pub(crate) roster: Roster,
+    pub(crate) store: Store,
+    pub(crate) entropy: Box<dyn Entropy>,
+    pub(crate) now: Now,
+    pub(crate) started_at: Now,
+    /// The link's budget is spent: only the roster moves.
+    pub(crate) frugal: bool,
+    pub(crate) actions: VecDeque<Action>,
+    pub(crate) counters: Counters,
+    next_tick: Now,
+    next_housekeeping: Now,
+    next_number: u64,
+
+    pub(crate) conns: Conns,
+    pub(crate) dialler: Dialler,
+    pub(crate) quorum: Quorum,
+    pub(crate) challenges: Challenges,
+    pub(crate) sightings: Sightings,
+
+    pub(crate) publisher: Publisher,
+    pub(crate) staging: Staging,
+    pub(crate) relays: Relays,
+    pub(crate) commits: Commits,
+
+    pub(crate) claims: Claims,
+    pub(crate) announcer: Announcer,
+    pub(crate) fetcher: Fetcher,
+    pub(crate) goals: Goals,
+    pub(crate) alarm: Alarm,
+    pub(crate) audits: Audits,
+    pub(crate) mender: Mender,
+    pub(crate) queries: Queries,
+    /// Suspect bytes taken from each producer that is out.
+    pub(crate) suspect_bytes: BTreeMap<MachineId, u64>,
+}
+
+impl Engine {
+    /// Starts from what the disk has. Every start is treated as if that disk had been rolled back.
+    pub fn new(
+        config: Config,
+        signer: Signer,
+        roster: Roster,
+        store: Store,
+        outbox: Option<Arc<Outbox>>,
+        entropy: Box<dyn Entropy>,
+        now: Now,
+    ) -> Self {
+        let role = roster.machine(signer.id()).map_or(Role::Gateway, |me| me.role);
+        let mut engine = Self {
+            publisher: Publisher::new(outbox),
+            commits: Commits::new(store.mark()),
+            config,
+            signer,
+            role,
+            roster,
+            store,
+            entropy,
+            now,
+            started_at: now,
+            frugal: false,
+            actions: VecDeque::new(),
+            counters: Counters::default(),
+            next_tick: now,
+            next_housekeeping: now,
+            next_number: 0,
+            conns: Conns::default(),
+            dialler: Dialler::default(),
+            quorum: Quorum::default(),
+            challenges: Challenges::default(),
+            sightings: Sightings::default(),
+            staging: Staging::default(),
+            relays: Relays::default(),
+            claims: Claims::default(),
+            announcer: Announcer::default(),
+            fetcher: Fetcher::default(),
+            goals: Goals::default(),
+            alarm: Alarm::default(),
+            audits: Audits::default(),
+            mender: Mender::default(),
+            queries: Queries::default(),
+            suspect_bytes: BTreeMap::new(),
+        };
+        engine.load_roster();
+        engine.load_spools();
+        engine.load_claims();
+        engine.set_goal(None);
+        engine
+    }
+
+    /// The roster as this node knows it.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// The store, for local reads.
+    pub fn store(&mut self) -> &mut Store {
+        &mut self.store
+    }
+
+    /// This machine's key.
+    pub fn signer(&self) -> &Signer {
+        &self.signer
+    }
+
+    /// The link is up: try now. [`Event::Synced`] follows once this node has caught up, and all that it
+    /// has saved so far is replicated.
+    pub fn sync(&mut self, now: Now) -> SyncId {
+        self.now = now;
+        let id = SyncId(self.next_number());
+        self.redial_now();
+        self.nudge_publisher();
+        self.set_goal(Some(id));
+        self.wake_by(now);
+        id
+    }
+
+    /// Says whether the link's budget is spent. While it is, only the roster is exchanged.
+    pub fn set_frugal(&mut self, now: Now, frugal: bool) {
+        self.now = now;
+        if std::mem::replace(&mut self.frugal, frugal) != frugal {
+            self.conns.ids().into_iter().for_each(|conn| self.close(conn, true));
+        }
+    }
+
+    /// Takes one frame, as `split_frame` gave it.
+    pub fn receive(&mut self, now: Now, conn: ConnId, frame: Bytes) {
+        self.heard(now, conn);
+        if let Err(reason) = Frame::decode(frame).and_then(|frame| self.on_frame(conn, frame)) {
+            self.refuse(conn, reason);
+        }
+    }
+
+    /// Appends the next frames for a connection, or nothing.
+    ///
+    /// Call it only when the socket has taken the last lot: a batch is signed here, as it leaves.
+    pub fn transmit(&mut self, now: Now, conn: ConnId, out: &mut Vec<u8>) {
+        self.now = now;
+        let start = out.len();
+        self.take_control(conn, out);
+        self.transmit_flights(conn, out);
+        self.transmit_parcels(conn, out, start + TRANSMIT_BYTES);
+        if let Some(open) = self.conns.get_mut(conn).filter(|_| out.len() > start) {
+            open.sent_at = now;
+        }
+    }
+
+    /// Takes the result of a job.
+    pub fn finished(&mut self, now: Now, done: Done) {
+        self.now = now;
+        match done.0 {
+            Outcome::Committed(committed) => self.on_committed(committed),
+            Outcome::Hashed(arrival, file) => self.on_hashed(*arrival, file),
+            Outcome::Released(cursor, result) => self.on_released(cursor, result),
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self, now: Now) -> Option<Action> {
+        self.now = now;
+        if self.actions.is_empty() {
+            self.start_commit_if_due();
+        }
+        let action = self.actions.pop_front()?;
+        if let Action::Wake(conn) = action {
+            self.conns.woken(conn);
+        }
+        Some(action)
+    }
+
+    /// When to call [`tick`](Self::tick). Any other call may bring it forward.
+    pub fn next_tick(&self) -> Now {
+        self.next_tick
+    }
+
+    /// Lets time pass.
+    pub fn tick(&mut self, now: Now) {
+        self.now = now;
+        if now >= self.next_housekeeping {
+            self.next_housekeeping = now + self.housekeeping_interval();
+            self.housekeeping();
+        }
+        self.next_tick = self.next_housekeeping;
+        self.tick_dialler();
+        self.tick_publisher();
+        self.tick_announcer();
+        self.tick_fetcher();
+        self.tick_goals();
+        self.tick_commits();
+    }
+
+    /// A gateway may run on a battery, and has few slow deadlines.
+    fn housekeeping_interval(&self) -> Duration {
+        if self.role == Role::Gateway { 4 * HOUSEKEEPING } else { HOUSEKEEPING }
+    }
+
+    fn housekeeping(&mut self) {
+        self.expire_conns();
+        self.expire_queries();
+        self.retry_errands();
+        self.refresh_liveness();
+        self.tick_mender();
+        // Reads by the driver may have found rot, which only a commit reports.
+        self.commit_soon();
+        if self.role != Role::Gateway {
+            self.tick_heartbeats();
+            self.tick_relays();
+            self.tick_sightings();
+            self.tick_alarm();
+            self.tick_audits();
+            self.tick_notes();
+        }
+    }
+
+    fn on_frame(&mut self, conn: ConnId, frame: Frame) -> Handled {
+        let Some(open) = self.conns.get(conn) else { return Ok(()) };
+        let (greeted, role) = (open.their_heads.is_some(), open.role);
+        match (frame, role) {
+            (Frame::Message(Message::Hello { version, mesh, heads }), _) if !greeted => {
+                self.on_hello(conn, version, mesh, heads)
+            }
+            _ if !greeted => Err(Refusal::Unexpected),
+            (Frame::Message(Message::Records { records, heads }), _) => self.on_records(conn, records, heads),
+            (Frame::Message(Message::KnownRecords(ids)), _) => self.on_known_records(conn, ids),
+            // It may have been admitted by a record that is still on its way, and be speaking in good faith.
+            (_, None) => Ok(()),
+            (Frame::Data(lane, bytes), _) => self.on_data(conn, lane, &bytes),
+            (Frame::Batch(lane, bytes), _) => self.on_batch(conn, lane, bytes),
+            (Frame::Message(message), Some(role)) => self.on_message(conn, role, message),
+        }
+    }
+
+    /// Who may say what to whom.
+    fn on_message(&mut self, conn: ConnId, sender: Role, message: Message) -> Handled {
+        use Message::*;
+        let (from_archive, to_archive) = (sender == Role::Archive, self.role == Role::Archive);
+        let no_gateway = sender != Role::Gateway && self.role != Role::Gateway;
+        match message {
+            Offer { lane, contents, offset, producer } => {
+                self.on_offer(conn, lane, contents, offset, producer)
+            }
+            Abort(lane) => self.on_abort(conn, lane),
+            Capsule(keyed) => self.on_capsule(conn, keyed),
+            Resume { contents, offset } if from_archive => self.on_resume(conn, contents, offset),
+            Want(want) => self.on_want(conn, want),
+            Served(number) => self.on_served(conn, number),
+
+            Attest(batch) if to_archive && from_archive => self.on_partner_attest(conn, batch),
+            Receipts { batch, receipts } if to_archive && from_archive => {
+                self.on_partner_receipts(conn, batch, receipts)
+            }
+            Lack(batch) if to_archive && from_archive => self.on_partner_lack(conn, batch),
+            Decline(batch) if to_archive && from_archive => self.on_partner_decline(conn, batch),
+            Challenge { nonce, with_list } if to_archive && from_archive => {
+                self.on_challenge(conn, nonce, with_list)
+            }
+
+            Visit { challenge, runs } if to_archive && !from_archive => self.on_visit(conn, challenge, runs),
+            Attest(batch) if to_archive => self.on_publisher_attest(conn, batch),
+            Welcome { summary, has_room } if from_archive => self.on_welcome(conn, summary, has_room),
+            Progress(bytes) if from_archive => self.on_progress(conn, bytes),
+            Receipts { batch, receipts } if from_archive => self.on_receipts(conn, batch, receipts),
+            Lack(batch) if from_archive => self.on_lack(conn, batch),
+            Lack(_) => self.on_follower_lack(conn),
+            Decline(_) if from_archive => self.on_decline(conn),
+
+            Ping(number) if to_archive => self.on_ping(conn, number),
+            Pong(number) if from_archive => self.on_pong(conn, number),
+            Probe { nonce, archive } if to_archive && no_gateway => self.on_probe(conn, nonce, archive),
+            Answer(answer) if from_archive => self.on_answer(conn, answer),
+            Deaf(archives) if from_archive => self.on_deaf(conn, archives),
+            Sightings(sightings) if from_archive => self.on_sightings(sightings),
+
+            Follow(digest) if to_archive => self.on_follow(conn, digest),
+            Have { changes, fresh, of } if from_archive => self.on_have(conn, changes, fresh, of),
+            Stranded { archive, runs } if from_archive => self.on_stranded(archive, runs),
+
+            Query { number, query } if to_archive => self.on_query(conn, sender, number, query),
+            Reply { number, reply } if from_archive => self.on_reply(conn, number, reply),
+            Notes(notes) if no_gateway => self.on_notes(conn, notes),
+            _ => Err(Refusal::Unexpected),
+        }
+    }
+
+    pub(crate) fn me(&self) -> MachineId {
+        self.signer.id()
+    }
+
+    pub(crate) fn emit(&mut self, event: Event) {
+        self.actions.push_back(Action::Event(event));
+    }
+
+    /// Asks for a tick no later than `at`.
+    pub(crate) fn wake_by(&mut self, at: Now) {
+        self.next_tick = self.next_tick.min(at);
+    }
+
+    /// Whether a deadline has passed. If not, a tick is asked for when it does.
+    pub(crate) fn is_due(&mut self, at: Now) -> bool {
+        if at > self.now {
+            self.wake_by(at);
+        }
+        at <= self.now
+    }
+
+    /// A number that this engine has not used before.
+    pub(crate) fn next_number(&mut self) -> u64 {
+        self.next_number += 1;
+        self.next_number
+    }
+
+    pub(crate) fn nonce(&mut self) -> Nonce {
+        let mut bytes = [0; 16];
+        self.entropy.fill(&mut bytes);
+        Nonce(bytes)
+    }
+
+    /// A random number below `bound`, or zero if that is zero.
+    pub(crate) fn random_below(&mut self, bound: u64) -> u64 {
+        (u128::from_le_bytes(self.nonce().0) % u128::from(bound.max(1))) as u64
+    }
+}

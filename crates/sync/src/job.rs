@@ -1,0 +1,41 @@
+//! Work that blocks for too long to be done while the engine is held.
+
+use std::sync::Arc;
+
+use blindmesh_store::{Commit, Committed, Outbox, OutboxCursor, Spool, VerifiedFile};
+
+use crate::parcel::Arrival;
+
+/// Blocking work. [`run`](Self::run) it on any thread.
+pub struct Job(pub(crate) Work);
+
+/// The result of a [`Job`], for [`Engine::finished`](crate::Engine::finished).
+pub struct Done(pub(crate) Outcome);
+
+pub(crate) enum Work {
+    Commit(Commit),
+    Hash(Box<Arrival>, Spool),
+    Release(Arc<Outbox>, OutboxCursor),
+}
+
+pub(crate) enum Outcome {
+    Committed(Committed),
+    Hashed(Box<Arrival>, blindmesh_store::Result<VerifiedFile>),
+    Released(OutboxCursor, blindmesh_store::Result<()>),
+}
+
+impl Job {
+    /// Does the work.
+    pub fn run(self) -> Done {
+        Done(match self.0 {
+            Work::Commit(commit) => Outcome::Committed(commit.run()),
+            Work::Hash(arrival, spool) => Outcome::Hashed(arrival, spool.finish()),
+            Work::Release(outbox, cursor) => Outcome::Released(cursor, outbox.release(cursor)),
+        })
+    }
+
+    /// Whether receipts should not have to queue behind it.
+    pub fn is_long(&self) -> bool {
+        !matches!(self.0, Work::Commit(_))
+    }
+}

@@ -1,0 +1,44 @@
+//! The blindmesh protocol, as one state machine: the [`Engine`].
+//!
+//! It is handed frames and the time, and says what to do. It has no sockets, clock or threads, so the
+//! same code runs in a node and, from a seed, in the simulator.
+//!
+//! One object's way to its third receipt:
+//!
+//! 1. `publish` cuts a batch from the outbox, sends its bodies, and signs it as it leaves.
+//! 2. `parcel::receive`, on the first archive, checks and stores it.
+//! 3. `relay` sends it to two more, and `commit`, on each of the three, signs a receipt after fsync.
+//! 4. `publish` checks the receipts.
+//!
+//! From there `copies` takes over: it spreads the batch to every archive, and keeps count.
+//! `peers` is what all this stands on: who is connected, who is a member, and who is alive.
+
+mod action;
+mod commit;
+mod config;
+mod copies;
+mod engine;
+mod job;
+pub mod limits;
+mod notes;
+mod parcel;
+mod peers;
+mod publish;
+mod query;
+mod refusal;
+mod relay;
+mod statement;
+mod status;
+pub mod wire;
+
+pub use action::{Action, ConnId, DialId, Event, QueryId, SyncId};
+pub use config::{Config, Keep};
+pub use engine::Engine;
+pub use job::{Done, Job};
+pub use refusal::Refusal;
+pub use statement::{Answer, Nonce, Receipt};
+pub use status::*;
+pub use wire::{Keyed, Query, Reply};
+
+/// A monotonic time, since any fixed moment. No rule depends on the wall clock.
+pub type Now = std::time::Duration;

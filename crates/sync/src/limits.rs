@@ -1,0 +1,131 @@
+//! Every bound on memory and on waiting, in one place.
+
+use std::time::Duration;
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+const fn millis(n: u64) -> Duration {
+    Duration::from_millis(n)
+}
+
+/// How many distinct archives make an object replicated.
+pub const COPIES: usize = 3;
+
+// Connections.
+
+/// The largest frame. A roster record is the largest thing that needs one to itself.
+pub const FRAME_BYTES: usize = MIB;
+/// The most body bytes in a frame, so that control messages wait little behind them.
+pub const DATA_FRAME_BYTES: usize = 64 * KIB;
+/// One call to `transmit` stops adding parcels at this size.
+pub const TRANSMIT_BYTES: usize = 192 * KIB;
+/// With this much unsent, we stop reading requests from a gateway or an analyst.
+pub const BACKLOG_PAUSE_BYTES: usize = MIB;
+/// With this much unsent, the peer is not reading, and is dropped.
+pub const BACKLOG_BYTES: usize = 16 * MIB;
+/// Roster records held for one connection until the rest of their past arrives.
+pub const PENDING_RECORD_BYTES: usize = 4 * MIB;
+/// Connections, in all, of machines that are not members.
+pub const OUTSIDER_CONNS: usize = 16;
+/// How long a machine that is not a member may stay to trade records.
+pub const OUTSIDER_STAY: Duration = millis(20_000);
+/// The same, once it has gone quiet.
+pub const OUTSIDER_SILENCE: Duration = millis(3_000);
+/// Connections from one gateway or analyst. A second is a clone, or a link that died silently.
+pub const CONNS_PER_PEER: usize = 4;
+/// How often slow deadlines are looked at.
+pub const HOUSEKEEPING: Duration = millis(250);
+
+// Dialling.
+
+/// How long a dial has before another is started beside it.
+pub const DIAL_STAGGER: Duration = millis(2_500);
+/// How long a dial has at all.
+pub const DIAL_TIMEOUT: Duration = millis(30_000);
+/// The longest that an archive or an analyst waits to redial a member.
+pub const REDIAL: Duration = millis(2_000);
+/// How often machines that are out are dialled, for records alone.
+pub const REDIAL_OUT: Duration = millis(30_000);
+/// The longest that a gateway with work waits between attempts.
+pub const GATEWAY_BACKOFF: Duration = millis(120_000);
+
+// Liveness.
+
+/// The time between heartbeats.
+pub const HEARTBEAT: Duration = millis(8_000);
+/// How long an answer keeps an archive live, from the moment that we asked.
+pub const LIVE_FOR: Duration = millis(20_000);
+/// How long an archive stays live after its connection ends, so that a redial raises no alarm.
+pub const LIVE_AFTER_CLOSE: Duration = millis(5_000);
+/// How long a peer that owes us something may be silent, on top of three round trips.
+pub const SILENCE: Duration = millis(4_000);
+/// How long a half-received parcel may hold memory on a silent connection.
+pub const PARCEL_SILENCE: Duration = millis(60_000);
+/// Challenges that we are relaying for others.
+pub const RELAYED_CHALLENGES: usize = 65_536;
+
+// Publishing.
+
+/// The longest that an archive leaves a busy publisher without word.
+pub const PROGRESS: Duration = millis(1_500);
+/// How long three receipts may take once an archive has the whole batch.
+pub const RECEIPTS_DUE: Duration = millis(6_000);
+/// Batches that one publisher may have on their way to three archives.
+pub const FLIGHTS: usize = 256;
+/// The least that an archive waits for a partner before it asks another.
+pub const HEDGE: Duration = millis(1_000);
+/// How long an archive that let us down is the last choice.
+pub const SHUN: Duration = millis(10_000);
+/// Memory for small parcels that are still arriving.
+pub const STAGED_BYTES: usize = 128 * MIB;
+/// Large objects of one connection that are waiting to be hashed.
+pub const FINISHING_PER_CONN: usize = 4;
+/// Batches queued in one lane of a connection.
+pub const LANE_BATCHES: usize = 8_192;
+/// Capsules that we remember having sent on a connection.
+pub const REMEMBERED_CAPSULES: usize = 4_096;
+/// Places to resume from that we remember for a connection.
+pub const RESUME_HINTS: usize = 64;
+/// How long bytes that nobody is waiting for stay unsynced.
+pub const LAZY_COMMIT: Duration = millis(250);
+
+// Copies.
+
+/// The least time between two announcements of changes to a have-list.
+pub const ANNOUNCE: Duration = millis(100);
+/// Runs of one producer in a have-list. More are left unclaimed, and further forks are refused.
+pub const RUNS_PER_PRODUCER: usize = 2_048;
+/// Runs in one have-list.
+pub const RUNS_PER_LIST: usize = 65_536;
+/// Requests for batches that we have open, in all.
+pub const WANTS: usize = 48;
+/// Requests for batches that we have open with one peer.
+pub const WANTS_PER_CONN: usize = 8;
+/// One request for batches is answered with about this much.
+pub const WANT_BYTES: u64 = 4 << 20;
+/// One request for batches is answered with at most this many.
+pub const WANT_BATCHES: usize = 256;
+/// After this long, a request for small batches is taken to another archive.
+pub const WANT_TIMEOUT: Duration = millis(15_000);
+/// With this much unsynced, nothing more is fetched.
+pub const UNSYNCED_BYTES: u64 = 32 << 20;
+/// How long a batch with fewer than three copies is left to the archive that is relaying it.
+pub const RELAY_GRACE: Duration = millis(1_000);
+/// How long an object may be on its way to three copies before that raises the alarm.
+pub const ALARM_GRACE: Duration = millis(30_000);
+/// How often the alarm takes a census.
+pub const CENSUS: Duration = millis(2_000);
+
+// Queries.
+
+/// How long a query waits for its reply, from the last byte heard.
+pub const QUERY_SILENCE: Duration = millis(5_000);
+/// How long a query waits for its reply at all.
+pub const QUERY_TIMEOUT: Duration = millis(60_000);
+/// The most ciphertext that one query asks for.
+pub const QUERY_RANGE_BYTES: u64 = 256 << 10;
+/// The most capsules that one query asks for.
+pub const QUERY_CAPSULES: usize = 64;
+/// A reply stops growing at this size.
+pub const REPLY_BYTES: usize = 512 * KIB;

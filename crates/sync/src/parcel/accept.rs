@@ -1,0 +1,164 @@
+//! Checking a parcel against its batch, and storing it.
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{Batch, CapsuleId, MachineId, planted};
+use blindmesh_store::{Bodies, Shelf, VerifiedFile};
+use bytes::Bytes;
+
+use super::staging::{Place, Staged};
+use crate::job::{Job, Work};
+use crate::limits::RUNS_PER_PRODUCER;
+use crate::refusal::Handled;
+use crate::wire::{Contents, Lane, Message};
+use crate::{Action, ConnId, Engine, Keep, Refusal};
+
+/// A batch with a good signature, and where it came from.
+pub(crate) struct Arrival {
+    batch: Batch,
+    conn: ConnId,
+    sender: MachineId,
+    lane: Lane,
+}
+
+impl Engine {
+    pub(crate) fn on_batch(&mut self, conn: ConnId, lane: Lane, bytes: Bytes) -> Handled {
+        let open = &mut self.conns[conn];
+        open.inbound.count(lane, bytes.len(), self.now);
+        let (staged, sender) = (open.inbound.lanes[lane as usize].take(), open.peer);
+        let batch = Batch::verify(self.roster.mesh(), bytes).or(Err(Refusal::BadBatch))?;
+        self.check_sender(conn, lane, batch.producer())?;
+        let is_whole =
+            |staged: &Staged| staged.contents == Contents::of(&batch) && staged.offset == batch.body_bytes();
+        if !staged.as_ref().map_or(self.config.keep == Keep::Catalog, is_whole) {
+            return Err(Refusal::Unexpected);
+        }
+        let arrival = Arrival { batch, conn, sender, lane };
+        if !self.will_take(&arrival.batch) {
+            self.turn_away(&arrival, Message::Decline(arrival.batch.id()));
+        } else if self.store_capsules(&arrival)? {
+            return self.check_bodies(arrival, staged);
+        } else {
+            self.ask_for_capsules(&arrival, staged);
+        }
+        Ok(())
+    }
+
+    fn will_take(&mut self, batch: &Batch) -> bool {
+        let is_writer =
+            self.roster.machine(batch.producer()).is_some_and(|machine| machine.role != Role::Archive);
+        is_writer && self.has_room() && !self.forks_endlessly(batch) && self.is_within_suspect_cap(batch)
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        !self.store.is_full() && !self.store.is_failed()
+    }
+
+    fn forks_endlessly(&self, batch: &Batch) -> bool {
+        let runs = self.store.runs(Shelf::Listed, batch.producer());
+        runs.len() >= RUNS_PER_PRODUCER
+            && !runs.iter().any(|run| Some(run.tip) == batch.prev() || run.base == Some(batch.id()))
+            && !self.store.contains(Shelf::Listed, &batch.reference())
+    }
+
+    /// Stores the capsules that came with a batch, and says whether we now have all that it needs.
+    fn store_capsules(&mut self, arrival: &Arrival) -> Result<bool, Refusal> {
+        let batch = &arrival.batch;
+        for (capsule, rewraps) in std::mem::take(&mut self.conns[arrival.conn].inbound.capsules) {
+            if capsule.producer() != batch.producer() || !batch.capsules().any(|id| id == capsule.id()) {
+                return Err(Refusal::BadCapsule);
+            }
+            if self.roster.knows(capsule.heads()) {
+                self.take_capsule(arrival.conn, &capsule, rewraps)?;
+            }
+        }
+        Ok(batch.capsules().all(|id| self.has_capsule(id)))
+    }
+
+    /// Only an archive needs what opens a capsule.
+    fn has_capsule(&mut self, id: CapsuleId) -> bool {
+        self.store.has_capsule(&id)
+            || self.role != Role::Archive && matches!(self.store.capsule(&id), Ok(Some(_)))
+    }
+
+    /// The bodies are kept, so that only the capsules and the batch are sent again.
+    fn ask_for_capsules(&mut self, arrival: &Arrival, staged: Option<Staged>) {
+        if let Some(staged) = staged.filter(|staged| !matches!(staged.place, Place::Nowhere)) {
+            if arrival.lane != Lane::Bulk && arrival.sender == staged.producer {
+                self.send(
+                    arrival.conn,
+                    &Message::Resume { contents: staged.contents, offset: staged.offset },
+                );
+            }
+            self.staging.keep(staged);
+        }
+        self.send(arrival.conn, &Message::Lack(arrival.batch.id()));
+    }
+
+    fn check_bodies(&mut self, arrival: Arrival, staged: Option<Staged>) -> Handled {
+        match staged.map(|staged| (staged.place, staged.contents)) {
+            None => self.store_arrival(&arrival, Bodies::Absent),
+            Some((Place::Memory(mut buffer), _)) => {
+                let bodies = arrival.batch.check_bodies(std::mem::take(&mut buffer.bytes).into());
+                self.store_arrival(&arrival, Bodies::Small(bodies.or(Err(Refusal::BadHash))?));
+            }
+            Some((Place::Spool(spool), Contents::Large { id, .. })) => {
+                self.staging.finishing.insert(arrival.batch.id(), (arrival.batch.producer(), id));
+                self.conns[arrival.conn].inbound.finishing += 1;
+                self.actions.push_back(Action::Run(Job(Work::Hash(Box::new(arrival), spool))));
+            }
+            Some(_) => self.turn_away(&arrival, Message::Decline(arrival.batch.id())),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_hashed(&mut self, arrival: Arrival, file: blindmesh_store::Result<VerifiedFile>) {
+        self.staging.finishing.remove(&arrival.batch.id());
+        if let Some(open) = self.conns.get_mut(arrival.conn) {
+            open.inbound.finishing -= 1;
+            self.wake(arrival.conn);
+        }
+        match file {
+            Ok(file) => self.store_arrival(&arrival, Bodies::Large(file)),
+            Err(blindmesh_store::Error::Damaged) => {
+                // An earlier sender may have written the bad part, so this one gets to start again.
+                self.count_refusal(arrival.sender, Refusal::BadHash);
+                self.turn_away(&arrival, Message::Lack(arrival.batch.id()));
+            }
+            Err(_) => self.turn_away(&arrival, Message::Decline(arrival.batch.id())),
+        }
+        self.advance_relay(arrival.batch.id());
+        self.fetch_soon();
+    }
+
+    fn store_arrival(&mut self, arrival: &Arrival, bodies: Bodies) {
+        let batch = arrival.batch.reference();
+        if arrival.lane != Lane::Bulk {
+            // If we have it already, and it has rotted, this takes it off the shelf so that the put mends it.
+            self.holds_intact(&batch);
+        }
+        let bodies = if planted::active("drop-bodies") { Bodies::Absent } else { bodies };
+        if let Err(error) = self.store.put(&arrival.batch, bodies) {
+            tracing::warn!(%error, "a batch could not be stored");
+            return self.turn_away(arrival, Message::Decline(batch.id));
+        }
+        self.counters.batches_received += 1;
+        self.counters.objects_received += u64::from(batch.count);
+        self.commit_soon();
+        let size = arrival.batch.body_bytes() + arrival.batch.bytes().len() as u64;
+        match arrival.lane {
+            Lane::Bulk => {}
+            _ if arrival.sender == batch.producer => self.start_relay(arrival.conn, batch, size),
+            _ => self.sign_when_durable(batch, Some(arrival.conn)),
+        }
+        if arrival.lane != Lane::Bulk {
+            self.fetcher.note_urgent(size, self.now);
+        }
+    }
+
+    /// Whoever sent an urgent parcel is waiting to hear. For the rest, the fetcher notices by itself.
+    fn turn_away(&mut self, arrival: &Arrival, message: Message) {
+        if arrival.lane != Lane::Bulk {
+            self.send(arrival.conn, &message);
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Receiving a parcel's bodies and capsules. Nothing is believed yet.
+
+use std::collections::VecDeque;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{Capsule, LARGE_OBJECT_BYTES, MachineId, ObjectId};
+use bytes::Bytes;
+
+use super::staging::{Place, Staged};
+use crate::refusal::Handled;
+use crate::wire::{Contents, Keyed, Lane};
+use crate::{ConnId, Engine, Keep, Now, Refusal};
+
+/// A batch needs at most its capsule and a cover, and they come just before it.
+const WAITING_CAPSULES: usize = 2;
+
+/// The receiving side of a connection.
+#[derive(Default)]
+pub(crate) struct Inbound {
+    pub(super) lanes: [Option<Staged>; 3],
+    /// Capsules are not signed, so none is stored until a signed batch names it.
+    pub(super) capsules: VecDeque<(Capsule, Vec<Bytes>)>,
+    /// Bytes of bodies and batches, ever.
+    pub received: u64,
+    /// When the bulk lane last moved.
+    pub bulk_at: Now,
+    /// Large objects that are being hashed.
+    pub finishing: usize,
+}
+
+impl Inbound {
+    pub fn is_open(&self) -> bool {
+        self.lanes.iter().any(Option::is_some)
+    }
+
+    pub fn is_fetching_large(&self) -> bool {
+        matches!(self.lanes[Lane::Bulk as usize], Some(Staged { contents: Contents::Large { .. }, .. }))
+    }
+
+    pub(super) fn count(&mut self, lane: Lane, bytes: usize, now: Now) {
+        self.received += bytes as u64;
+        if lane == Lane::Bulk {
+            self.bulk_at = now;
+        }
+    }
+
+    fn spooling(&mut self, wanted: ObjectId) -> Option<&mut Staged> {
+        self.lanes.iter_mut().flatten().find(|staged| {
+            matches!((staged.contents, &staged.place), (Contents::Large { id, .. }, Place::Spool(_)) if id == wanted)
+        })
+    }
+}
+
+impl Engine {
+    /// Only an archive takes what it did not ask for, and only an archive speaks for another producer.
+    pub(super) fn check_sender(&self, conn: ConnId, lane: Lane, producer: MachineId) -> Handled {
+        let open = &self.conns[conn];
+        let is_wanted = self.role == Role::Archive || (lane == Lane::Bulk && self.config.keep != Keep::Own);
+        if is_wanted && (open.is_archive() || open.peer == producer) {
+            Ok(())
+        } else {
+            Err(Refusal::Unexpected)
+        }
+    }
+
+    pub(crate) fn on_offer(
+        &mut self,
+        conn: ConnId,
+        lane: Lane,
+        contents: Contents,
+        offset: u64,
+        producer: Option<MachineId>,
+    ) -> Handled {
+        let producer = producer.unwrap_or(self.conns[conn].peer);
+        self.check_sender(conn, lane, producer)?;
+        if offset > contents.size()
+            || matches!(contents, Contents::Large { .. }) != (contents.size() > LARGE_OBJECT_BYTES)
+        {
+            return Err(Refusal::Malformed);
+        }
+        self.on_abort(conn, lane)?;
+        let place = match contents {
+            Contents::Small { .. } => self.staging.buffer(producer, contents, offset).map(Place::Memory),
+            Contents::Large { id, size } => self.place_large(conn, producer, id, size, offset),
+        };
+        match place {
+            Some(place) => {
+                self.conns[conn].inbound.lanes[lane as usize] =
+                    Some(Staged { producer, contents, offset, place })
+            }
+            // We are out of memory, or have lost what it would resume from. Hanging up wastes the fewest bytes.
+            None => self.close(conn, true),
+        }
+        Ok(())
+    }
+
+    fn place_large(
+        &mut self,
+        conn: ConnId,
+        producer: MachineId,
+        id: ObjectId,
+        size: u64,
+        offset: u64,
+    ) -> Option<Place> {
+        let is_hashing = self.staging.finishing.values().any(|&(_, hashing)| hashing == id);
+        if is_hashing || self.roster.machine(producer).is_none() || !self.claim_spool(conn, producer, id) {
+            return Some(Place::Nowhere);
+        }
+        self.staging.take_spool(producer, id);
+        match self.store.spool(producer, id, size) {
+            Ok(spool) => (offset <= spool.len()).then_some(Place::Spool(spool)),
+            Err(error) => {
+                tracing::warn!(%error, "a large object could not be spooled");
+                self.conns[conn].is_archive().then_some(Place::Nowhere)
+            }
+        }
+    }
+
+    /// A spool has one writer. Its producer can take it from anyone; an archive, from one that has stalled.
+    fn claim_spool(&mut self, conn: ConnId, producer: MachineId, id: ObjectId) -> bool {
+        let (now, is_producer) = (self.now, self.conns[conn].peer == producer);
+        let mut rivals = self.conns.archive_ids();
+        rivals.extend(self.conns.of_peer(producer).map(|(id, _)| id));
+        for rival in rivals {
+            let open = &mut self.conns[rival];
+            let has_stalled = now < open.shunned_until || now > open.heard_at + open.patience();
+            match open.inbound.spooling(id) {
+                Some(staged) if is_producer || has_stalled => staged.place = Place::Nowhere,
+                Some(_) => return false,
+                None => {}
+            }
+        }
+        true
+    }
+
+    pub(crate) fn on_data(&mut self, conn: ConnId, lane: Lane, bytes: &[u8]) -> Handled {
+        let open = &mut self.conns[conn];
+        let from_archive = open.is_archive();
+        open.inbound.count(lane, bytes.len(), self.now);
+        let staged = open.inbound.lanes[lane as usize].as_mut().ok_or(Refusal::Unexpected)?;
+        if bytes.len() as u64 > staged.contents.size() - staged.offset {
+            return Err(Refusal::TooMuch);
+        }
+        let written = match &mut staged.place {
+            Place::Memory(buffer) => {
+                buffer.bytes.extend_from_slice(bytes);
+                Ok(())
+            }
+            Place::Spool(spool) => {
+                let already = spool.len().saturating_sub(staged.offset).min(bytes.len() as u64);
+                spool.append(&bytes[already as usize..])
+            }
+            Place::Nowhere => Ok(()),
+        };
+        staged.offset += bytes.len() as u64;
+        if let Err(error) = written {
+            tracing::warn!(%error, "a large object could not be spooled");
+            staged.place = Place::Nowhere;
+            if !from_archive {
+                self.close(conn, true);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_abort(&mut self, conn: ConnId, lane: Lane) -> Handled {
+        if let Some(staged) = self.conns[conn].inbound.lanes[lane as usize].take() {
+            self.staging.keep(staged);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_capsule(&mut self, conn: ConnId, keyed: Keyed) -> Handled {
+        let capsule = Capsule::parse(self.roster.mesh(), keyed.capsule).or(Err(Refusal::BadCapsule))?;
+        let waiting = &mut self.conns[conn].inbound.capsules;
+        if waiting.len() == WAITING_CAPSULES {
+            waiting.pop_front();
+        }
+        waiting.push_back((capsule, keyed.rewraps));
+        Ok(())
+    }
+}

@@ -1,0 +1,133 @@
+//! Bodies that have arrived without their batch, and what a cut leaves of them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use blindmesh_seal::{BatchId, MachineId, ObjectId};
+use blindmesh_store::Spool;
+
+use super::Inbound;
+use crate::limits::{RESUME_HINTS, STAGED_BYTES};
+use crate::wire::{Contents, Message};
+use crate::{ConnId, Engine};
+
+/// A parcel that is arriving.
+pub(super) struct Staged {
+    pub producer: MachineId,
+    pub contents: Contents,
+    /// Where the next byte belongs.
+    pub offset: u64,
+    pub place: Place,
+}
+
+pub(super) enum Place {
+    Memory(Buffer),
+    Spool(Spool),
+    /// We cannot keep it, and will say so when its batch comes.
+    Nowhere,
+}
+
+/// Memory that counts against [`STAGED_BYTES`] until it is dropped.
+pub(super) struct Buffer {
+    pub bytes: Vec<u8>,
+    reserved: usize,
+    total: Arc<AtomicUsize>,
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.reserved, Relaxed);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Staging {
+    reserved: Arc<AtomicUsize>,
+    /// The last small parcel of each producer that was cut short.
+    cut_short: BTreeMap<MachineId, (Contents, Buffer)>,
+    /// The length of each spool that nobody is writing to.
+    idle_spools: BTreeMap<(MachineId, ObjectId), u64>,
+    /// The large objects that are being hashed.
+    pub(super) finishing: BTreeMap<BatchId, (MachineId, ObjectId)>,
+}
+
+impl Staging {
+    /// A buffer that has the first `offset` bytes of a parcel already, if there is one and room for it.
+    pub(super) fn buffer(&mut self, producer: MachineId, contents: Contents, offset: u64) -> Option<Buffer> {
+        if offset > 0 {
+            let (cut, mut buffer) = self.cut_short.remove(&producer)?;
+            buffer.bytes.truncate(offset as usize);
+            return (cut == contents && buffer.bytes.len() as u64 == offset).then_some(buffer);
+        }
+        let size = contents.size() as usize;
+        while self.reserved.load(Relaxed) + size > STAGED_BYTES {
+            self.cut_short.pop_first()?;
+        }
+        self.reserved.fetch_add(size, Relaxed);
+        Some(Buffer { bytes: Vec::with_capacity(size), reserved: size, total: Arc::clone(&self.reserved) })
+    }
+
+    pub(super) fn take_spool(&mut self, producer: MachineId, id: ObjectId) {
+        self.idle_spools.remove(&(producer, id));
+    }
+
+    /// Keeps what arrived, for the sender to resume from.
+    pub(super) fn keep(&mut self, staged: Staged) {
+        match (staged.place, staged.contents) {
+            (Place::Memory(buffer), contents) if !buffer.bytes.is_empty() => {
+                self.cut_short.insert(staged.producer, (contents, buffer));
+            }
+            (Place::Spool(spool), Contents::Large { id, .. })
+                if self.spools_of(staged.producer).count() < RESUME_HINTS =>
+            {
+                self.idle_spools.insert((staged.producer, id), spool.len());
+            }
+            _ => {}
+        }
+    }
+
+    fn spools_of(&self, producer: MachineId) -> impl Iterator<Item = (&(MachineId, ObjectId), &u64)> {
+        let (first, last) = (ObjectId::from_bytes([0; 32]), ObjectId::from_bytes([0xff; 32]));
+        self.idle_spools.range((producer, first)..=(producer, last))
+    }
+
+    pub fn is_finishing(&self, batch: BatchId) -> bool {
+        self.finishing.contains_key(&batch)
+    }
+
+    pub fn is_finishing_for(&self, producer: MachineId) -> bool {
+        self.finishing.values().any(|&(of, _)| of == producer)
+    }
+}
+
+impl Engine {
+    pub(crate) fn load_spools(&mut self) {
+        let spools = self.store.spools().into_iter();
+        self.staging.idle_spools = spools.map(|(producer, id, len)| ((producer, id), len)).collect();
+    }
+
+    pub(crate) fn keep_unfinished(&mut self, inbound: Inbound) {
+        inbound.lanes.into_iter().flatten().for_each(|staged| self.staging.keep(staged));
+    }
+
+    /// Tells a peer where to resume large objects: one producer's, or anyone's.
+    pub(crate) fn hint_spools(&mut self, conn: ConnId, producer: Option<MachineId>) {
+        let hint =
+            |(&(_, id), &offset)| Message::Resume { contents: Contents::Large { id, size: 0 }, offset };
+        let hints: Vec<_> = match producer {
+            Some(producer) => self.staging.spools_of(producer).map(hint).collect(),
+            None => self.staging.idle_spools.iter().take(RESUME_HINTS).map(hint).collect(),
+        };
+        hints.iter().for_each(|hint| self.send(conn, hint));
+    }
+
+    /// Tells a publisher where to resume whatever it was sending.
+    pub(crate) fn hint_publisher(&mut self, conn: ConnId) {
+        let producer = self.conns[conn].peer;
+        self.hint_spools(conn, Some(producer));
+        if let Some((contents, buffer)) = self.staging.cut_short.get(&producer) {
+            self.send(conn, &Message::Resume { contents: *contents, offset: buffer.bytes.len() as u64 });
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Hearing archives through another archive: signed answers to a fresh nonce.
+//!
+//! A publisher needs them to catch up over its one connection. An archive or an analyst needs them for
+//! the heartbeats, and with them the have-lists, of archives that it cannot reach.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+
+use crate::copies::HaveList;
+use crate::limits::{HEARTBEAT, LIVE_FOR, RELAYED_CHALLENGES};
+use crate::refusal::Handled;
+use crate::wire::{Message, ProducerRuns};
+use crate::{Answer, ConnId, Engine, Nonce, Now, Refusal};
+
+/// How long a direct dial gets before we try going round, and how soon we try again.
+const PROBE_RETRY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Challenges {
+    /// Challenges that we passed on: where the answers go, and since when.
+    relayed: BTreeMap<Nonce, (ConnId, Now)>,
+    /// Our own probes: of whom, and when.
+    probes: BTreeMap<Nonce, (MachineId, Now)>,
+    next_probe: BTreeMap<MachineId, Now>,
+    /// Who relayed each archive's last heartbeat, and so can send its list as changes.
+    relays: BTreeMap<MachineId, ConnId>,
+}
+
+/// Third archives' have-lists as they stand on one connection, so that only changes travel.
+#[derive(Default)]
+pub(crate) struct Mirrors {
+    sent: BTreeMap<MachineId, HaveList>,
+    received: BTreeMap<MachineId, HaveList>,
+}
+
+impl Engine {
+    pub(crate) fn on_challenge(&mut self, conn: ConnId, nonce: Nonce, with_list: bool) -> Handled {
+        let list = with_list.then(|| {
+            self.announce();
+            self.claims.list_of(self.me()).map(HaveList::digest).unwrap_or_default()
+        });
+        self.send(conn, &Message::Answer(Answer::sign(&self.signer, nonce, self.roster.heads(), list)));
+        Ok(())
+    }
+
+    /// Challenges an archive on behalf of whoever is at `asker`.
+    pub(crate) fn pass_on_challenge(&mut self, asker: ConnId, to: ConnId, nonce: Nonce, with_list: bool) {
+        if self.challenges.relayed.len() < RELAYED_CHALLENGES {
+            self.challenges.relayed.entry(nonce).or_insert((asker, self.now));
+            self.send(to, &Message::Challenge { nonce, with_list });
+        }
+    }
+
+    pub(crate) fn on_probe(&mut self, conn: ConnId, nonce: Nonce, archive: MachineId) -> Handled {
+        if let Some(to) = self.conns.to_archive(archive) {
+            self.pass_on_challenge(conn, to, nonce, true);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_answer(&mut self, conn: ConnId, answer: Answer) -> Handled {
+        if !answer.is_signed(self.roster.mesh()) {
+            return Err(Refusal::BadStatement);
+        }
+        if let Some(&(archive, asked_at)) = self.challenges.probes.get(&answer.nonce) {
+            if archive == answer.signer {
+                self.on_relayed_heartbeat(conn, answer, asked_at);
+            }
+        } else if let Some(&(asker, _)) = self.challenges.relayed.get(&answer.nonce) {
+            if answer.signer == self.conns[conn].peer && self.conns.get(asker).is_some() {
+                self.pass_back_answer(asker, answer);
+            }
+        } else {
+            self.on_session_answer(conn, answer);
+        }
+        Ok(())
+    }
+
+    fn pass_back_answer(&mut self, asker: ConnId, answer: Answer) {
+        if answer.list.is_none() {
+            return self.answer_guest(asker, answer);
+        }
+        let Some(list) = self.claims.list_of(answer.signer).cloned() else { return };
+        let before = self.conns[asker].mirrors.sent.insert(answer.signer, list.clone());
+        let changes = list.changes_since(before.as_ref().unwrap_or(&HaveList::default()));
+        self.send_have(&[asker], changes, before.is_none(), Some(answer.signer));
+        self.send(asker, &Message::Answer(answer));
+    }
+
+    /// A relayed list counts for nothing until its owner's signed heartbeat names it.
+    pub(crate) fn on_mirrored_have(
+        &mut self,
+        conn: ConnId,
+        of: MachineId,
+        changes: Vec<ProducerRuns>,
+        fresh: bool,
+    ) {
+        if self.claims.list_of(of).is_some() {
+            self.conns[conn].mirrors.received.entry(of).or_default().apply(changes, fresh);
+        }
+    }
+
+    fn on_relayed_heartbeat(&mut self, conn: ConnId, answer: Answer, asked_at: Now) {
+        let archive = answer.signer;
+        self.challenges.probes.remove(&answer.nonce);
+        self.count_towards_quorum(archive, answer.heads);
+        let list = self.conns[conn].mirrors.received.get(&archive);
+        let Some(list) = list.filter(|list| Some(list.digest()) == answer.list) else { return };
+        if self.conns.to_archive(archive).is_none() {
+            let changes = list.changes_since(&HaveList::default());
+            self.take_claims(archive, changes, true);
+            self.claims.heartbeat(archive, asked_at, false);
+            self.challenges.relays.insert(archive, conn);
+            self.challenges.next_probe.insert(archive, asked_at + HEARTBEAT);
+        }
+    }
+
+    pub(super) fn probe_unheard_archives(&mut self) {
+        let now = self.now;
+        self.challenges.relayed.retain(|_, (_, since)| now < *since + LIVE_FOR);
+        self.challenges.probes.retain(|_, (_, since)| now < *since + LIVE_FOR);
+        for archive in self.unheard_archives() {
+            let due = self.challenges.next_probe.entry(archive).or_insert(self.started_at + PROBE_RETRY);
+            if now >= *due {
+                *due = now + PROBE_RETRY;
+                self.probe(archive);
+            }
+        }
+    }
+
+    pub(crate) fn unheard_archives(&self) -> Vec<MachineId> {
+        let others = self.roster.archives().map(|archive| archive.id).filter(|&id| id != self.me());
+        others.filter(|&id| self.conns.to_archive(id).is_none()).collect()
+    }
+
+    /// Asks whoever relayed it last. If that fails, the next try is a random peer that can reach it.
+    fn probe(&mut self, archive: MachineId) {
+        let hearers = self.conns.archives().filter(|(_, conn)| !conn.pulse.deaf_to.contains(&archive));
+        let hearers: Vec<_> = hearers.map(|(id, _)| id).collect();
+        let last = self.challenges.relays.remove(&archive).filter(|conn| hearers.contains(conn));
+        let random = self.random_below(hearers.len() as u64) as usize;
+        if let Some(through) = last.or(hearers.get(random).copied()) {
+            let nonce = self.nonce();
+            self.challenges.probes.insert(nonce, (archive, self.now));
+            self.send(through, &Message::Probe { nonce, archive });
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! What we keep for each connection.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{Heads, MachineId};
+use bytes::Bytes;
+
+use super::{Mirrors, Pulse};
+use crate::limits::{BACKLOG_BYTES, BACKLOG_PAUSE_BYTES, FINISHING_PER_CONN, SILENCE};
+use crate::parcel::{Inbound, Outbound};
+use crate::relay::Guest;
+use crate::wire::{self, Message};
+use crate::{Action, ConnId, Engine, Now};
+
+/// One connection, after TLS.
+pub(crate) struct Conn {
+    pub peer: MachineId,
+    /// The peer's role, if both ends are members. If not, only roster records pass. A change of
+    /// standing ends the connection, so this never changes.
+    pub role: Option<Role>,
+    pub dialled: bool,
+    pub opened_at: Now,
+    pub heard_at: Now,
+    pub sent_at: Now,
+    pub rtt: Duration,
+    /// Until then, this peer is the last choice for anything.
+    pub shunned_until: Now,
+
+    /// The heads that the peer last declared. `None` until its `Hello`.
+    pub their_heads: Option<Heads>,
+    /// The heads that we last declared.
+    pub our_heads: Heads,
+    /// Our heads when we last made sure that the peer had all our records.
+    pub shared_heads: Heads,
+    pub pending_records: Vec<Bytes>,
+
+    /// Whether the peer follows our have-list.
+    pub follows: bool,
+    pub pulse: Pulse,
+    pub mirrors: Mirrors,
+    pub guest: Guest,
+    pub inbound: Inbound,
+    pub outbound: Outbound,
+    control: Vec<u8>,
+}
+
+impl Conn {
+    pub fn new(
+        peer: MachineId,
+        role: Option<Role>,
+        heads: Heads,
+        dial_time: Option<Duration>,
+        now: Now,
+    ) -> Self {
+        Self {
+            peer,
+            role,
+            dialled: dial_time.is_some(),
+            opened_at: now,
+            heard_at: now,
+            sent_at: now,
+            // A dial takes one round trip for TCP, and one for TLS.
+            rtt: dial_time.map_or(Duration::from_millis(500), |time| time / 2),
+            shunned_until: Now::ZERO,
+            their_heads: None,
+            our_heads: heads,
+            shared_heads: Heads::default(),
+            pending_records: Vec::new(),
+            follows: false,
+            pulse: Pulse::default(),
+            mirrors: Mirrors::default(),
+            guest: Guest::default(),
+            inbound: Inbound::default(),
+            outbound: Outbound::default(),
+            control: Vec::new(),
+        }
+    }
+
+    pub fn is_archive(&self) -> bool {
+        self.role == Some(Role::Archive)
+    }
+
+    /// How long the peer may be silent while it owes us something.
+    pub fn patience(&self) -> Duration {
+        SILENCE + 3 * self.rtt
+    }
+
+    /// Two archives never stop reading for a backlog, since each could then wait for the other.
+    fn wants_input(&self) -> bool {
+        (self.is_archive() || self.control.len() < BACKLOG_PAUSE_BYTES)
+            && self.inbound.finishing < FINISHING_PER_CONN
+    }
+}
+
+/// The open connections.
+#[derive(Default)]
+pub(crate) struct Conns {
+    open: BTreeMap<ConnId, Conn>,
+    by_peer: BTreeSet<(MachineId, ConnId)>,
+    /// The one connection to each archive, while both ends are members.
+    archives: BTreeMap<MachineId, ConnId>,
+    /// The last frames of connections that we have closed.
+    farewells: BTreeMap<ConnId, Vec<u8>>,
+    waking: BTreeSet<ConnId>,
+}
+
+impl Conns {
+    pub fn get(&self, id: ConnId) -> Option<&Conn> {
+        self.open.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: ConnId) -> Option<&mut Conn> {
+        self.open.get_mut(&id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (ConnId, &Conn)> {
+        self.open.iter().map(|(&id, conn)| (id, conn))
+    }
+
+    pub fn ids(&self) -> Vec<ConnId> {
+        self.open.keys().copied().collect()
+    }
+
+    pub fn select(&self, wanted: impl Fn(&Conn) -> bool) -> Vec<ConnId> {
+        self.iter().filter(|(_, conn)| wanted(conn)).map(|(id, _)| id).collect()
+    }
+
+    /// A peer's connections, oldest first.
+    pub fn of_peer(&self, peer: MachineId) -> impl Iterator<Item = (ConnId, &Conn)> {
+        let ids = self.by_peer.range((peer, ConnId(0))..=(peer, ConnId(u64::MAX)));
+        ids.map(|&(_, id)| (id, &self.open[&id]))
+    }
+
+    pub fn to_archive(&self, archive: MachineId) -> Option<ConnId> {
+        self.archives.get(&archive).copied()
+    }
+
+    pub fn archives(&self) -> impl Iterator<Item = (ConnId, &Conn)> {
+        self.archives.values().map(|&id| (id, &self.open[&id]))
+    }
+
+    pub fn archive_ids(&self) -> Vec<ConnId> {
+        self.archives.values().copied().collect()
+    }
+
+    pub(super) fn insert(&mut self, id: ConnId, conn: Conn) {
+        if conn.is_archive() {
+            self.archives.insert(conn.peer, id);
+        }
+        self.by_peer.insert((conn.peer, id));
+        self.open.insert(id, conn);
+    }
+
+    /// With `flush`, the connection's unsent control messages can still be transmitted.
+    pub(super) fn remove(&mut self, id: ConnId, flush: bool) -> Option<Conn> {
+        self.farewells.remove(&id);
+        let mut conn = self.open.remove(&id)?;
+        self.by_peer.remove(&(conn.peer, id));
+        if self.to_archive(conn.peer) == Some(id) {
+            self.archives.remove(&conn.peer);
+        }
+        if flush {
+            self.farewells.insert(id, std::mem::take(&mut conn.control));
+        }
+        Some(conn)
+    }
+
+    pub fn woken(&mut self, id: ConnId) {
+        self.waking.remove(&id);
+    }
+}
+
+impl std::ops::Index<ConnId> for Conns {
+    type Output = Conn;
+
+    /// For a connection known to be open, such as the one whose message is being handled.
+    fn index(&self, id: ConnId) -> &Conn {
+        &self.open[&id]
+    }
+}
+
+impl std::ops::IndexMut<ConnId> for Conns {
+    fn index_mut(&mut self, id: ConnId) -> &mut Conn {
+        self.open.get_mut(&id).expect("the connection is open")
+    }
+}
+
+impl Engine {
+    /// Whether to go on reading from a connection. If not, wait for [`Action::Wake`].
+    pub fn wants_input(&self, conn: ConnId) -> bool {
+        self.conns.get(conn).is_none_or(Conn::wants_input)
+    }
+
+    /// Queues a control message. It never closes the connection, so a handler need not check.
+    pub(crate) fn send(&mut self, conn: ConnId, message: &Message) {
+        self.send_all(&[conn], message);
+    }
+
+    pub(crate) fn send_all(&mut self, conns: &[ConnId], message: &Message) {
+        let mut frame = Vec::new();
+        wire::put_message(&mut frame, message);
+        for &conn in conns {
+            // Once over the limit it stays over, taking nothing more, until housekeeping drops it.
+            if let Some(open) = self.conns.get_mut(conn).filter(|open| !open.is_overflowing()) {
+                open.control.extend_from_slice(&frame);
+                self.wake(conn);
+            }
+        }
+    }
+
+    pub(crate) fn wake(&mut self, conn: ConnId) {
+        if self.conns.waking.insert(conn) {
+            self.actions.push_back(Action::Wake(conn));
+        }
+    }
+
+    pub(crate) fn take_control(&mut self, conn: ConnId, out: &mut Vec<u8>) {
+        let Some(open) = self.conns.get_mut(conn) else {
+            return out.extend(self.conns.farewells.remove(&conn).unwrap_or_default());
+        };
+        if open.is_overflowing() {
+            return self.close(conn, false);
+        }
+        let was_paused = !open.wants_input();
+        out.extend(std::mem::take(&mut open.control));
+        if was_paused && open.wants_input() {
+            self.wake(conn);
+        }
+    }
+}
+
+impl Conn {
+    pub fn is_overflowing(&self) -> bool {
+        self.control.len() > BACKLOG_BYTES
+    }
+}

@@ -1,0 +1,30 @@
+//! Who is connected, who is a member, and who is alive.
+
+mod challenge;
+mod conn;
+mod dial;
+mod heartbeat;
+mod lifecycle;
+mod membership;
+mod quorum;
+mod sightings;
+
+use blindmesh_seal::MachineId;
+pub(crate) use challenge::{Challenges, Mirrors};
+pub(crate) use conn::{Conn, Conns};
+pub(crate) use dial::Dialler;
+pub(crate) use heartbeat::Pulse;
+pub(crate) use quorum::{Quorum, quorum_of};
+pub(crate) use sightings::Sightings;
+
+use crate::statement::prefix;
+
+/// Ranks the archives for one producer, lowest first, the same way on every machine.
+///
+/// A gateway dials its first choice, which relays to the second and third. So load is spread with no
+/// coordinator, and when the first fails, the gateway turns to one that has its latest batches.
+pub(crate) fn affinity(producer: MachineId, archive: MachineId) -> u64 {
+    let mixed =
+        (prefix(producer.as_bytes()) ^ prefix(archive.as_bytes())).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mixed ^ (mixed >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93)
+}

@@ -1,0 +1,109 @@
+//! The producer's side: from the outbox to three checked receipts.
+//!
+//! - `route` picks an archive, and another when it lets us down.
+//! - `session` catches up on the roster through it, and watches it.
+//! - `adopt` finds what an earlier life of this disk has published already.
+//! - `flight` cuts batches, as large as `pace` says, sends them, and signs each as it leaves.
+//! - `land` checks the receipts, and moves the batch from the outbox to the store.
+
+mod adopt;
+mod flight;
+mod land;
+mod pace;
+mod route;
+mod session;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use blindmesh_seal::Chain;
+use blindmesh_store::Outbox;
+
+use self::adopt::Adoption;
+use self::flight::Flight;
+use self::land::Landed;
+use self::pace::Pace;
+use self::route::Route;
+use self::session::Session;
+use crate::wire::Summary;
+use crate::{Engine, Now};
+
+/// Nothing here is written to disk. After a crash, what was in flight is found again by `adopt`.
+#[derive(Default)]
+pub(crate) struct Publisher {
+    outbox: Option<Arc<Outbox>>,
+    /// Batches that were cut and are not yet replicated, or wait behind one that is not.
+    flights: VecDeque<Flight>,
+    /// The position of the first object that is in no flight.
+    next_cut: u64,
+    /// The capsule under which stale pages are sealed a second time.
+    cover: Option<Chain>,
+    landed: Landed,
+    adoption: Adoption,
+    pace: Pace,
+    route: Route,
+    session: Option<Session>,
+    /// What an archive last told us of the whole set.
+    pub summary: Summary,
+}
+
+impl Publisher {
+    pub fn new(outbox: Option<Arc<Outbox>>) -> Self {
+        let Some(outbox) = outbox else { return Self::default() };
+        let cursor = outbox.cursor();
+        Self {
+            next_cut: cursor.position,
+            landed: Landed::at(cursor),
+            adoption: Adoption::of(cursor.position..outbox.end()),
+            outbox: Some(outbox),
+            ..Self::default()
+        }
+    }
+
+    /// The position after the last object saved.
+    pub fn saved_end(&self) -> u64 {
+        self.outbox.as_ref().map_or(0, |outbox| outbox.end())
+    }
+
+    /// How many saved objects lack three receipts.
+    pub fn unreplicated(&self) -> u64 {
+        let in_flight = self.flights.iter().filter(|flight| !flight.is_replicated()).map(Flight::count);
+        self.saved_end().saturating_sub(self.next_cut) + in_flight.sum::<u64>()
+    }
+
+    /// How many saved objects had rotted in the outbox by the time they were to be sent.
+    pub fn lost(&self) -> u64 {
+        self.outbox.as_ref().map_or(0, |outbox| outbox.lost())
+    }
+
+    fn has_work(&self) -> bool {
+        !self.flights.is_empty() || self.next_cut < self.saved_end()
+    }
+}
+
+impl Engine {
+    /// The outbox has grown.
+    pub fn saved(&mut self, now: Now) {
+        self.now = now;
+        self.wake_session();
+        self.wake_by(now);
+    }
+
+    pub(crate) fn tick_publisher(&mut self) {
+        if self.publisher.outbox.is_some() || self.role == blindmesh_roster::Role::Gateway {
+            self.tick_session();
+            self.tick_adoption();
+            self.tick_route();
+        }
+    }
+
+    fn wants_to_publish(&self) -> bool {
+        self.publisher.has_work() && !self.frugal
+    }
+
+    fn wake_session(&mut self) {
+        if let Some(conn) = self.publisher.session.as_ref().map(|session| session.conn) {
+            self.wake(conn);
+        }
+    }
+}

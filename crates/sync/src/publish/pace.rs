@@ -1,0 +1,101 @@
+//! How large to cut batches, and how many to have in flight.
+//!
+//! An object waits for the end of its batch, and every batch costs about 500 bytes of signatures. So a
+//! batch is sized by time: what the link moves in half a second.
+
+use std::time::Duration;
+
+use crate::Now;
+
+const BATCH_TIME: Duration = Duration::from_millis(500);
+/// Below this, signatures and receipts would cost more than 1.5% of the bytes.
+const MIN_BATCH_BYTES: u64 = 48 << 10;
+const MAX_BATCH_BYTES: u64 = 512 << 10;
+/// In flight beyond the round trip, so that a late receipt does not leave the link idle.
+const SLACK: Duration = Duration::from_secs(3);
+const MIN_WINDOW_BYTES: u64 = 256 << 10;
+const MAX_WINDOW_BYTES: u64 = 6 << 20;
+
+#[derive(Default)]
+pub(super) struct Pace {
+    delivered: u64,
+    /// Bytes a second: recent samples, weighted towards the best.
+    rate: u64,
+    least_wait: Option<Duration>,
+}
+
+/// Where things stood when a flight set out.
+#[derive(Clone, Copy)]
+pub(super) struct Departure {
+    at: Now,
+    delivered: u64,
+}
+
+impl Pace {
+    pub fn depart(&self, now: Now) -> Departure {
+        Departure { at: now, delivered: self.delivered }
+    }
+
+    /// A flight is replicated. All that was delivered while it was out gives a sample of the rate.
+    pub fn arrive(&mut self, departure: Departure, bytes: u64, now: Now) {
+        self.delivered += bytes;
+        let wait = (now - departure.at).max(Duration::from_millis(1));
+        let sample = ((self.delivered - departure.delivered) as f64 / wait.as_secs_f64()) as u64;
+        self.rate = sample.max(self.rate - self.rate / 8);
+        self.least_wait = Some(self.least_wait.map_or(wait, |least| least.min(wait)));
+    }
+
+    pub fn rate(&self) -> u64 {
+        self.rate
+    }
+
+    pub fn batch_bytes(&self) -> usize {
+        self.moved_in(BATCH_TIME).clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES) as usize
+    }
+
+    pub fn window_bytes(&self) -> u64 {
+        let round_trip = self.least_wait.unwrap_or_default();
+        self.moved_in(2 * round_trip + SLACK).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+    }
+
+    fn moved_in(&self, time: Duration) -> u64 {
+        (self.rate as f64 * time.as_secs_f64()) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Plays a link that always has work, and returns the pace that it settles at.
+    fn settle(bytes_per_s: u64, round_trip: Duration) -> Pace {
+        let (mut pace, mut now, mut link_free_at) = (Pace::default(), Now::ZERO, Now::ZERO);
+        let mut flights = std::collections::VecDeque::new();
+        for _ in 0..200 {
+            while flights.iter().map(|&(_, bytes, _)| bytes).sum::<u64>() < pace.window_bytes() {
+                let bytes = pace.batch_bytes() as u64;
+                link_free_at =
+                    link_free_at.max(now) + Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64);
+                flights.push_back((pace.depart(now), bytes, link_free_at + round_trip));
+            }
+            let (departure, bytes, arrives_at) = flights.pop_front().unwrap();
+            now = arrives_at;
+            pace.arrive(departure, bytes, now);
+        }
+        pace
+    }
+
+    #[test]
+    fn the_rate_of_a_long_thin_link_is_found_and_kept_full() {
+        let (rate, round_trip) = (500_000, Duration::from_secs(3));
+        let pace = settle(rate, round_trip);
+        assert!(pace.rate().abs_diff(rate) < rate / 10, "{}", pace.rate());
+        assert!(pace.window_bytes() > rate * round_trip.as_secs());
+    }
+
+    #[test]
+    fn a_slow_link_gets_the_smallest_batches_and_a_fast_one_the_largest() {
+        assert_eq!(settle(4_000, Duration::from_secs(1)).batch_bytes() as u64, MIN_BATCH_BYTES);
+        assert_eq!(settle(50_000_000, Duration::from_millis(20)).batch_bytes() as u64, MAX_BATCH_BYTES);
+    }
+}

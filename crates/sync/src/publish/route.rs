@@ -1,0 +1,222 @@
+//! Which archive a publisher uses, and when a gateway dials.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
+
+use super::flight::Stage;
+use crate::limits::{DIAL_STAGGER, GATEWAY_BACKOFF};
+use crate::peers::affinity;
+use crate::{ConnId, Engine, Now};
+
+/// This many failures in a row are retried at once. They are what a storm looks like.
+const FREE_FAILURES: u32 = 3;
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+/// What is worth a second try at reaching the archive that has the start of a large object.
+const WORTH_RESUMING_BYTES: u64 = 128 << 10;
+
+#[derive(Default)]
+pub(super) struct Route {
+    /// The archive of the last session, unless it let us down. It has whatever was cut short.
+    home: Option<MachineId>,
+    /// We reached another archive while home had half an object, and have gone back to try home.
+    has_retried_home: bool,
+    /// Archives that let us down, the latest last.
+    shunned: Vec<MachineId>,
+    /// Those that this round has still to dial.
+    round: VecDeque<MachineId>,
+    next_dial: Now,
+    next_visit: Now,
+    next_nudge: Now,
+    /// Sessions and rounds of dials that came to nothing, since the last that did not.
+    failures: u32,
+    pub crawls: u32,
+    /// The latest visit that was welcomed, by the engine's counter.
+    pub welcomed: u64,
+}
+
+impl Route {
+    /// Deadlines stretch when they keep being missed, since then it is the link that is slow.
+    pub fn leniency(&self) -> u32 {
+        1 << (self.failures / 2).min(4)
+    }
+
+    pub fn has_tried_enough(&self) -> bool {
+        self.failures >= 2
+    }
+
+    pub fn note_visit(&mut self, next: Now) {
+        self.next_visit = next;
+    }
+
+    fn fail(&mut self, now: Now, sync_interval: Duration) {
+        self.failures = self.failures.saturating_add(1);
+        let backoff = self
+            .failures
+            .checked_sub(FREE_FAILURES)
+            .map_or(Duration::ZERO, |n| FIRST_BACKOFF * (1 << n.min(16)));
+        self.next_dial = now + backoff.min(GATEWAY_BACKOFF).min(sync_interval.max(FIRST_BACKOFF));
+    }
+
+    /// Lower is better.
+    fn rank(&self, me: MachineId, archive: MachineId) -> impl Ord + use<> {
+        (self.home != Some(archive), self.shunned.iter().position(|&id| id == archive), affinity(me, archive))
+    }
+}
+
+impl Engine {
+    pub(super) fn best_connected_archive(&mut self) -> Option<ConnId> {
+        if self.publisher.session.is_some() {
+            return None;
+        }
+        let ranked = self
+            .conns
+            .archives()
+            .map(|(id, conn)| (self.publisher.route.rank(self.me(), conn.peer), id, conn.peer));
+        let (_, conn, archive) = ranked.min()?;
+        if self.role == Role::Gateway && self.should_retry_home(archive) {
+            self.close(conn, false);
+            self.reset_route();
+            self.publisher.route.has_retried_home = true;
+            return None;
+        }
+        let route = &mut self.publisher.route;
+        (route.home, route.has_retried_home) = (Some(archive), false);
+        route.round.clear();
+        Some(conn)
+    }
+
+    /// If the link came back in the middle of a round, whoever answered first is not the right one.
+    fn should_retry_home(&self, reached: MachineId) -> bool {
+        let route = &self.publisher.route;
+        self.has_half_sent_object()
+            && !route.has_retried_home
+            && route.home.is_some_and(|home| home != reached)
+    }
+
+    fn has_half_sent_object(&self) -> bool {
+        let mut large = self.publisher.flights.iter().filter(|flight| flight.is_large());
+        large.any(|flight| match flight.stage {
+            Stage::Sending(offset) => offset > WORTH_RESUMING_BYTES,
+            stage => matches!(stage, Stage::Sent(_)),
+        })
+    }
+
+    /// The archive let us down. It goes to the back of the line.
+    pub(super) fn leave_archive(&mut self) {
+        let Some(conn) = self.publisher.session.as_ref().map(|session| session.conn) else { return };
+        self.shun(self.conns[conn].peer);
+        self.counters.archives_left += 1;
+        self.close(conn, false);
+    }
+
+    /// Silence may be the link's doing, so an archive that has half an object is given another chance.
+    pub(super) fn leave_silent_archive(&mut self) {
+        match &self.publisher.session {
+            Some(session) if self.has_half_sent_object() && !self.publisher.route.has_tried_enough() => {
+                self.close(session.conn, false);
+            }
+            _ => self.leave_archive(),
+        }
+    }
+
+    fn shun(&mut self, archive: MachineId) {
+        let route = &mut self.publisher.route;
+        route.home.take_if(|home| *home == archive);
+        route.shunned.retain(|&id| id != archive);
+        route.shunned.push(archive);
+    }
+
+    /// A session has ended, perhaps owing us something.
+    pub(super) fn after_session(&mut self, was_owed: bool) {
+        if !was_owed {
+            return;
+        }
+        let route = &mut self.publisher.route;
+        route.fail(self.now, self.config.sync_interval);
+        route.next_visit = self.now;
+        // It keeps hanging up.
+        if let Some(home) = route.home.filter(|_| route.failures >= FREE_FAILURES) {
+            self.shun(home);
+        }
+    }
+
+    pub(super) fn note_success(&mut self) {
+        self.publisher.route.failures = 0;
+    }
+
+    pub(crate) fn nudge_publisher(&mut self) {
+        // A hook that fires in a loop must not cost a handshake each time.
+        if self.now >= self.publisher.route.next_nudge {
+            self.publisher.route.next_nudge = self.now + DIAL_STAGGER / 2;
+            self.reset_route();
+        }
+        self.publisher.route.next_visit = self.now;
+        if self.role == Role::Gateway {
+            self.probe_session();
+        }
+    }
+
+    pub(super) fn reset_route(&mut self) {
+        let route = &mut self.publisher.route;
+        (route.failures, route.next_dial, route.next_visit) = (0, self.now, self.now);
+        route.round.clear();
+        self.wake_by(self.now);
+    }
+
+    /// A gateway's dial failed outright.
+    pub(crate) fn try_next_archive(&mut self) {
+        let route = &mut self.publisher.route;
+        if !route.round.is_empty() {
+            route.next_dial = self.now;
+        } else if self.publisher.session.is_none() && self.dialler.is_idle() {
+            route.fail(self.now + FIRST_BACKOFF, self.config.sync_interval);
+        }
+    }
+
+    /// A gateway has traded records with an archive, while one of the two was out.
+    pub(crate) fn after_outside_visit(&mut self, archive: MachineId) {
+        self.shun(archive);
+        if self.roster.member(self.me()).is_none() {
+            self.publisher.route.round.clear();
+            self.publisher.route.next_visit = self.now + self.config.sync_interval;
+        } else if self.role_of(archive).is_some() {
+            self.reset_route();
+        }
+    }
+
+    pub(super) fn tick_route(&mut self) {
+        if self.role != Role::Gateway {
+            return;
+        }
+        let is_visit_due = self.is_due(self.publisher.route.next_visit);
+        if self.publisher.session.is_some() {
+            if is_visit_due {
+                self.publisher.route.next_visit = self.now + self.config.sync_interval;
+                self.probe_session();
+            }
+            return;
+        }
+        let has_work = self.wants_to_publish() && self.roster.member(self.me()).is_some();
+        if (is_visit_due || has_work) && self.is_due(self.publisher.route.next_dial) {
+            self.dial_next_archive();
+        }
+    }
+
+    fn dial_next_archive(&mut self) {
+        if self.publisher.route.round.is_empty() {
+            let mut archives = self.dialable_archives();
+            archives.sort_by_cached_key(|&id| {
+                (self.roster.member(id).is_none(), self.publisher.route.rank(self.me(), id))
+            });
+            self.publisher.route.round = archives.into();
+        }
+        self.publisher.route.next_dial = self.now + DIAL_STAGGER;
+        self.wake_by(self.publisher.route.next_dial);
+        if let Some(archive) = self.publisher.route.round.pop_front() {
+            self.dial(archive);
+        }
+    }
+}

@@ -1,0 +1,322 @@
+//! A publisher's dealings with one archive: catching up through it, and noticing when to leave.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{BatchId, Heads};
+use blindmesh_store::Shelf;
+
+use super::flight::Stage;
+use crate::limits::{PROGRESS, RECEIPTS_DUE, RUNS_PER_PRODUCER};
+use crate::peers::Quorum;
+use crate::refusal::Handled;
+use crate::wire::{Message, Summary};
+use crate::{Answer, ConnId, Engine, Nonce, Now, Refusal};
+
+/// Allowed for hashing, relaying and syncing a large object, on top of [`RECEIPTS_DUE`].
+const ARCHIVE_BYTES_PER_MS: u64 = 500;
+/// A session is judged a crawl over this long, doubled each time that leaving did not help.
+const CRAWL_WINDOW: Duration = Duration::from_secs(20);
+const CRAWL_BYTES_PER_S: u64 = 1_500;
+/// Leaving loses what was sent of a large object, so it takes much more.
+const LARGE_CRAWL_BYTES_PER_S: u64 = 50;
+
+pub(super) struct Session {
+    pub conn: ConnId,
+    nonce: Nonce,
+    quorum: Quorum,
+    began_at: Now,
+    /// Visits that await their welcome, by the engine's counter.
+    visits: VecDeque<u64>,
+    is_welcomed: bool,
+    has_room: bool,
+    /// Heads that an archive signed and we have not been given, and since when.
+    withheld: Option<(Heads, Now)>,
+    /// Bytes of bodies and batches: those that we sent, and those that the archive admits to.
+    pub sent: u64,
+    pub received: u64,
+    /// Since when the archive has owed us something.
+    owed_since: Option<Now>,
+    /// The batch whose receipts we are waiting for, and since when the archive has had it.
+    awaited: Option<(BatchId, Now)>,
+    /// When the current window for judging a crawl began, and `received` then.
+    crawl: (Now, u64),
+    /// After a nudge: when it came, and by when we must have heard something.
+    probe: Option<(Now, Now)>,
+    resent: BTreeMap<BatchId, u8>,
+}
+
+impl Session {
+    pub fn is_welcomed(&self) -> bool {
+        self.is_welcomed && self.has_room
+    }
+
+    /// Whether pages may leave: we have the roster of three archives, and of every signer since.
+    pub fn is_cleared(&self) -> bool {
+        self.is_welcomed() && self.quorum.is_reached() && self.withheld.is_none()
+    }
+
+    /// An archive may ask for a batch again for want of a capsule, or a spoilt resume, but not forever.
+    pub fn may_resend(&mut self, batch: BatchId) -> bool {
+        let times = self.resent.entry(batch).or_default();
+        *times += 1;
+        *times <= 2
+    }
+}
+
+impl Engine {
+    /// Starts on the best archive that is connected, unless there is a session already.
+    pub(crate) fn begin_session(&mut self) {
+        let Some(conn) = self.best_connected_archive().filter(|_| self.publisher.session.is_none()) else {
+            return;
+        };
+        let (now, nonce) = (self.now, self.nonce());
+        self.publisher.session = Some(Session {
+            conn,
+            nonce,
+            quorum: Quorum::default(),
+            began_at: now,
+            visits: VecDeque::new(),
+            is_welcomed: false,
+            has_room: true,
+            withheld: None,
+            sent: 0,
+            received: 0,
+            owed_since: Some(now),
+            awaited: None,
+            crawl: (now, 0),
+            probe: None,
+            resent: BTreeMap::new(),
+        });
+        for capsule in self.publisher.landed.capsules.clone() {
+            self.conns[conn].outbound.needs_capsule(capsule);
+        }
+        self.reopen_flights(conn);
+        self.visit(Some(nonce));
+    }
+
+    /// What has left before may have arrived, so it is asked about before it is sent again.
+    fn reopen_flights(&mut self, conn: ConnId) {
+        let mut questions = Vec::new();
+        for flight in self.publisher.flights.iter_mut().filter(|flight| !flight.is_replicated()) {
+            questions.extend(flight.batch().map(|batch| Message::Attest(batch.reference())));
+            flight.stage = if flight.signed.is_some() { Stage::Sent(0) } else { Stage::Queued };
+            flight.departure = None;
+        }
+        questions.iter().for_each(|question| self.send(conn, question));
+    }
+
+    pub(super) fn visit(&mut self, challenge: Option<Nonce>) {
+        let number = self.next_number();
+        let Some(session) = &mut self.publisher.session else { return };
+        session.visits.push_back(number);
+        let conn = session.conn;
+        // An analyst keeps no seals, so its copy could not mend anything.
+        let held = if self.role == Role::Gateway { self.store.runs(Shelf::Held, self.me()) } else { &[] };
+        let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
+        self.publisher.route.note_visit(self.now + self.config.sync_interval);
+        self.send(conn, &Message::Visit { challenge, runs });
+    }
+
+    /// Whether an archive has welcomed a visit that was made after `number`. If not, sees that one is.
+    pub(crate) fn is_visited_since(&mut self, number: u64) -> bool {
+        if self.publisher.route.welcomed > number {
+            return self.quorum.is_reached();
+        }
+        match &self.publisher.session {
+            Some(session) if session.visits.back().is_none_or(|&latest| latest < number) => self.visit(None),
+            _ => {}
+        }
+        false
+    }
+
+    pub(crate) fn on_welcome(&mut self, conn: ConnId, summary: Summary, has_room: bool) -> Handled {
+        let session = self
+            .publisher
+            .session
+            .as_mut()
+            .filter(|session| session.conn == conn)
+            .ok_or(Refusal::Unexpected)?;
+        self.publisher.route.welcomed = session.visits.pop_front().ok_or(Refusal::Unexpected)?;
+        (session.is_welcomed, session.has_room) = (true, has_room);
+        self.publisher.summary = summary;
+        self.recount_session();
+        Ok(())
+    }
+
+    pub(crate) fn on_session_answer(&mut self, conn: ConnId, answer: Answer) {
+        let is_ours = |session: &&mut Session| session.conn == conn && session.nonce == answer.nonce;
+        let is_archive =
+            self.roster.machine(answer.signer).is_some_and(|machine| machine.role == Role::Archive);
+        if let Some(session) = self.publisher.session.as_mut().filter(is_ours).filter(|_| is_archive) {
+            session.quorum.add(answer.signer, answer.heads.clone());
+            self.expect_heads(&answer.heads);
+            self.recount_session();
+        }
+    }
+
+    /// An archive signed these heads. Nothing more is published until we have them.
+    pub(super) fn expect_heads(&mut self, heads: &Heads) {
+        if let Some(session) = self.publisher.session.as_mut().filter(|_| !self.roster.knows(heads)) {
+            session.withheld.get_or_insert((heads.clone(), self.now));
+        }
+    }
+
+    pub(super) fn recount_session(&mut self) {
+        let Some(session) = &mut self.publisher.session else { return };
+        session.withheld.take_if(|(heads, _)| self.roster.knows(heads));
+        if session.quorum.recount(&self.roster) {
+            self.quorum.set_reached();
+            if session.is_welcomed && !self.wants_to_publish() {
+                self.note_success();
+            }
+        }
+        self.wake_session();
+        self.wake_by(self.now);
+    }
+
+    pub(crate) fn on_progress(&mut self, conn: ConnId, received: u64) -> Handled {
+        if let Some(session) = self.publisher.session.as_mut().filter(|session| session.conn == conn) {
+            session.received = received.clamp(session.received, session.sent);
+        }
+        Ok(())
+    }
+
+    /// A flight that was at `stage` is replicated.
+    pub(super) fn note_delivery(&mut self, stage: Stage) {
+        self.note_success();
+        let Some(session) = &mut self.publisher.session else { return };
+        session.resent.clear();
+        if let Stage::Sent(at) = stage {
+            session.received = session.received.max(at);
+        }
+    }
+
+    pub(crate) fn on_decline(&mut self, conn: ConnId) -> Handled {
+        if self.publisher.session.as_ref().is_some_and(|session| session.conn == conn) {
+            self.leave_archive();
+        }
+        Ok(())
+    }
+
+    /// The link has just come up, so a connection from before is probably dead. Finds out quickly.
+    pub(super) fn probe_session(&mut self) {
+        let Some(session) = &mut self.publisher.session else { return };
+        let open = &self.conns[session.conn];
+        let deadline = match session.owed_since {
+            Some(since) => open.heard_at.max(since) + PROGRESS + PROGRESS / 3 + 2 * open.rtt,
+            None => self.now + 2 * open.rtt + Duration::from_millis(300),
+        };
+        session.probe.get_or_insert((self.now, deadline));
+        if session.visits.is_empty() {
+            self.visit(None);
+        }
+    }
+
+    pub(crate) fn end_session_on(&mut self, conn: ConnId) {
+        if let Some(session) = self.publisher.session.take_if(|session| session.conn == conn) {
+            self.after_session(session.owed_since.is_some());
+        }
+    }
+
+    pub(super) fn tick_session(&mut self) {
+        self.begin_session();
+        let is_publishing = self.wants_to_publish();
+        let Some(session) = &mut self.publisher.session else { return };
+        let is_owed = is_publishing || !session.visits.is_empty() || !session.quorum.is_reached();
+        if is_owed != session.owed_since.is_some() {
+            session.owed_since = is_owed.then_some(self.now);
+            session.crawl = (self.now, session.received);
+        }
+        let (conn, is_full) = (session.conn, !session.has_room);
+        if self.is_probe_unanswered() {
+            self.close(conn, false);
+            self.reset_route();
+        } else if self.is_silent() {
+            self.leave_silent_archive();
+        } else if is_publishing && is_full
+            || self.is_uncleared()
+            || self.are_receipts_overdue()
+            || self.is_crawling()
+        {
+            self.leave_archive();
+        }
+    }
+
+    fn is_probe_unanswered(&mut self) -> bool {
+        let Some(session) = &mut self.publisher.session else { return false };
+        session.probe.take_if(|&mut (nudged_at, _)| self.conns[session.conn].heard_at >= nudged_at);
+        session.probe.is_some_and(|(_, deadline)| self.is_due(deadline))
+    }
+
+    fn is_silent(&mut self) -> bool {
+        let Some(Session { conn, owed_since: Some(since), .. }) = self.publisher.session else {
+            return false;
+        };
+        let open = &self.conns[conn];
+        self.is_due(open.heard_at.max(since) + open.patience() * self.publisher.route.leniency())
+    }
+
+    /// The archive cannot produce the roster of three, or is hiding part of it.
+    fn is_uncleared(&mut self) -> bool {
+        let Some(session) = &mut self.publisher.session else { return false };
+        let open = &self.conns[session.conn];
+        let (peer, patience) = (open.peer, open.patience() * self.publisher.route.leniency());
+        if session.withheld.as_ref().is_some_and(|(_, since)| self.now > *since + patience) {
+            self.count_refusal(peer, Refusal::Withholding);
+            return true;
+        }
+        if session.quorum.is_reached() || self.now < session.began_at + patience {
+            return false;
+        }
+        // One copy is better than none. If we caught up since our start, and three archives in a row
+        // could not show that they have, we settle for this one's roster.
+        if self.quorum.is_reached() && session.is_welcomed && self.publisher.route.has_tried_enough() {
+            session.quorum.set_reached();
+            self.recount_session();
+            return false;
+        }
+        true
+    }
+
+    fn are_receipts_overdue(&mut self) -> bool {
+        let (Some(session), Some(flight)) = (&mut self.publisher.session, self.publisher.flights.front())
+        else {
+            return false;
+        };
+        let has_arrived = matches!(flight.stage, Stage::Sent(at) if at <= session.received);
+        let Some(batch) = flight.batch().filter(|_| has_arrived && !self.frugal).map(|batch| batch.id())
+        else {
+            session.awaited = None;
+            return false;
+        };
+        session.awaited.take_if(|(awaited, _)| *awaited != batch);
+        let (_, since) = *session.awaited.get_or_insert((batch, self.now));
+        let allowed = RECEIPTS_DUE
+            + Duration::from_millis(flight.bytes() / ARCHIVE_BYTES_PER_MS)
+            + self.conns[session.conn].rtt;
+        self.now > since + allowed * self.publisher.route.leniency()
+    }
+
+    /// A slow archive cannot be told from a slow link, except by trying another now and then.
+    fn is_crawling(&mut self) -> bool {
+        let publisher = &mut self.publisher;
+        let Some(session) = &mut publisher.session else { return false };
+        let ((since, received_then), window) =
+            (session.crawl, CRAWL_WINDOW * (1 << publisher.route.crawls.min(10)));
+        if session.received == session.sent {
+            session.crawl = (self.now, session.received);
+        }
+        if session.received == session.sent || self.now < since + window {
+            return false;
+        }
+        session.crawl = (self.now, session.received);
+        let is_large = publisher.flights.front().is_some_and(|flight| flight.is_large());
+        let least =
+            if is_large { LARGE_CRAWL_BYTES_PER_S } else { CRAWL_BYTES_PER_S.max(publisher.pace.rate() / 8) };
+        let is_crawling = session.received - received_then < least * window.as_secs();
+        publisher.route.crawls += u32::from(is_crawling);
+        is_crawling
+    }
+}

@@ -1,0 +1,131 @@
+//! An archive as host to a publisher: answering its visits, and letting it know that we are still here.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+use blindmesh_store::Run;
+
+use crate::limits::{PROGRESS, RUNS_PER_PRODUCER, SHUN};
+use crate::peers::{affinity, quorum_of};
+use crate::refusal::Handled;
+use crate::wire::Message;
+use crate::{Answer, ConnId, Engine, Nonce, Now};
+
+/// How long archives get to answer a publisher's challenge before more are asked.
+const ASK_MORE_AFTER: Duration = Duration::from_millis(500);
+
+/// What an archive keeps for a publisher's connection.
+#[derive(Default)]
+pub(crate) struct Guest {
+    /// Its batches that we are relaying.
+    pub(super) relays: usize,
+    /// Visits that we have not answered, because we are catching up ourselves.
+    unwelcomed: usize,
+    challenge: Option<Gathering>,
+    /// What it could send again, and when it said so.
+    pub offered: Vec<Run>,
+    pub visited_at: Now,
+}
+
+/// A publisher's challenge, while we gather answers to it.
+struct Gathering {
+    nonce: Nonce,
+    since: Now,
+    asked_at: Option<Now>,
+    asked: BTreeSet<ConnId>,
+    answered: BTreeSet<MachineId>,
+}
+
+impl Engine {
+    pub(crate) fn on_visit(&mut self, conn: ConnId, challenge: Option<Nonce>, mut runs: Vec<Run>) -> Handled {
+        runs.retain(|run| run.start < run.end);
+        runs.truncate(RUNS_PER_PRODUCER);
+        let now = self.now;
+        let open = &mut self.conns[conn];
+        open.guest.unwelcomed += 1;
+        (open.guest.offered, open.guest.visited_at) = (runs, now);
+        if let Some(nonce) = challenge {
+            let (asked, answered) = Default::default();
+            open.guest.challenge = Some(Gathering { nonce, since: now, asked_at: None, asked, answered });
+        }
+        let (publisher, heads) = (open.peer, open.their_heads.clone().unwrap_or_default());
+        self.sight(publisher, heads);
+        self.consider_offer(publisher);
+        self.welcome(conn);
+        Ok(())
+    }
+
+    pub(crate) fn welcome_waiting_guests(&mut self) {
+        self.conns.select(|conn| conn.guest.unwelcomed > 0).into_iter().for_each(|conn| self.welcome(conn));
+    }
+
+    fn welcome(&mut self, conn: ConnId) {
+        if !self.quorum.is_reached() {
+            return;
+        }
+        self.gather_answers(conn);
+        self.hint_publisher(conn);
+        let welcome = Message::Welcome { summary: self.summary(), has_room: self.has_room() };
+        for _ in 0..std::mem::take(&mut self.conns[conn].guest.unwelcomed) {
+            self.send(conn, &welcome);
+        }
+    }
+
+    /// Answers a guest's challenge, and puts it to as many other archives as it still needs.
+    fn gather_answers(&mut self, conn: ConnId) {
+        let (now, publisher) = (self.now, self.conns[conn].peer);
+        let Some(mut gathering) = self.conns[conn].guest.challenge.take() else { return };
+        let (nonce, is_first) = (gathering.nonce, gathering.asked_at.is_none());
+        if gathering.asked_at.is_none_or(|at| now > at + ASK_MORE_AFTER) {
+            gathering.asked_at = Some(now);
+            let missing = quorum_of(&self.roster).saturating_sub(gathering.answered.len().max(1));
+            let fresh = self.conns.archives().filter(|(id, _)| !gathering.asked.contains(id));
+            let mut ranked: Vec<_> =
+                fresh.map(|(id, c)| (now < c.shunned_until, affinity(publisher, c.peer), id)).collect();
+            ranked.sort_unstable();
+            // The first ones were not enough, so this time there is a spare for each.
+            for (.., archive) in ranked.into_iter().take(if is_first { missing } else { 2 * missing }) {
+                gathering.asked.insert(archive);
+                self.pass_on_challenge(conn, archive, nonce, false);
+            }
+        }
+        self.conns[conn].guest.challenge = Some(gathering).filter(|gathering| now < gathering.since + SHUN);
+        if is_first {
+            self.answer_guest(conn, Answer::sign(&self.signer, nonce, self.roster.heads(), None));
+        }
+    }
+
+    /// Passes on no more answers than the guest needs: each costs it radio bytes.
+    pub(crate) fn answer_guest(&mut self, conn: ConnId, answer: Answer) {
+        let (needed, is_usable) = (quorum_of(&self.roster), self.roster.knows(&answer.heads));
+        let challenge = &mut self.conns[conn].guest.challenge;
+        let Some(gathering) =
+            challenge.as_mut().filter(|gathering| is_usable && gathering.nonce == answer.nonce)
+        else {
+            return;
+        };
+        if gathering.answered.insert(answer.signer) {
+            challenge.take_if(|gathering| gathering.answered.len() >= needed);
+            self.send(conn, &Message::Answer(answer));
+        }
+    }
+
+    pub(super) fn tick_guests(&mut self) {
+        if !self.quorum.is_reached() {
+            return;
+        }
+        for conn in self.conns.select(|conn| conn.guest.challenge.is_some()) {
+            self.gather_answers(conn);
+        }
+        let now = self.now;
+        let kept_waiting = self.conns.select(|conn| {
+            let is_busy = conn.guest.relays > 0 || conn.inbound.is_open() && conn.heard_at > conn.sent_at;
+            conn.role.is_some() && !conn.is_archive() && is_busy && now >= conn.sent_at + PROGRESS
+        });
+        for conn in kept_waiting {
+            self.conns[conn].sent_at = now;
+            self.send(conn, &Message::Progress(self.conns[conn].inbound.received));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! What an archive signs: that it holds a batch, and that it is there now.
+//!
+//! Both name the signer's roster heads, so the archive that passes them on cannot hide a removal.
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::{BatchId, Domain, Heads, MachineId, MeshId, Signature, Signer};
+use minicbor::{Decode, Encode};
+
+/// Makes a challenge fresh.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Nonce(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 16]);
+
+/// An archive's word that it has a batch, its bodies and its capsules, verified and synced.
+///
+/// Three of these cross the radio for every batch, so whatever the reader knows is left out.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Receipt {
+    /// The first bytes of the signer's key. The signature settles any doubt.
+    #[n(0)]
+    pub signer: u32,
+    /// The signature, over the batch's id and the signer's heads.
+    #[n(1)]
+    pub signature: Signature,
+    /// The signer's heads, unless they are those that the sender last declared.
+    #[n(2)]
+    pub heads: Option<Heads>,
+}
+
+/// A receipt whose signature has been checked, or that we signed.
+#[derive(Clone, Debug)]
+pub(crate) struct VerifiedReceipt {
+    signer: MachineId,
+    heads: Heads,
+    signature: Signature,
+}
+
+impl Receipt {
+    /// Finds the current archive that signed this. `declared` are the sender's heads.
+    pub(crate) fn verify(self, batch: BatchId, declared: &Heads, roster: &Roster) -> Option<VerifiedReceipt> {
+        let heads = self.heads.unwrap_or_else(|| declared.clone());
+        let signed = with_heads(batch.as_bytes(), &heads);
+        let signer = roster
+            .archives()
+            .map(|archive| archive.id)
+            .filter(|&id| key_prefix(id) == self.signer)
+            .find(|&id| self.signature.verify(roster.mesh(), id, Domain::Receipt, &signed).is_ok())?;
+        Some(VerifiedReceipt { signer, heads, signature: self.signature })
+    }
+}
+
+impl VerifiedReceipt {
+    pub fn sign(signer: &Signer, batch: BatchId, heads: &Heads) -> Self {
+        let signature = signer.sign(Domain::Receipt, &with_heads(batch.as_bytes(), heads));
+        Self { signer: signer.id(), heads: heads.clone(), signature }
+    }
+
+    pub fn signer(&self) -> MachineId {
+        self.signer
+    }
+
+    pub fn heads(&self) -> &Heads {
+        &self.heads
+    }
+
+    /// The wire form, for a peer to whom we last declared these heads.
+    pub fn to_wire(&self, declared: &Heads) -> Receipt {
+        let heads = (self.heads != *declared).then(|| self.heads.clone());
+        Receipt { signer: key_prefix(self.signer), signature: self.signature, heads }
+    }
+}
+
+/// An archive's answer to a challenge. With a `list`, it is a heartbeat that others can relay.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Answer {
+    /// The challenge.
+    #[n(0)]
+    pub nonce: Nonce,
+    /// Who answers.
+    #[n(1)]
+    pub signer: MachineId,
+    /// Its roster heads.
+    #[n(2)]
+    pub heads: Heads,
+    /// The signature, over all the rest.
+    #[n(3)]
+    pub signature: Signature,
+    /// The hash of its have-list, if that was asked for.
+    #[cbor(n(4), with = "minicbor::bytes")]
+    pub list: Option<[u8; 32]>,
+}
+
+impl Answer {
+    pub(crate) fn sign(signer: &Signer, nonce: Nonce, heads: &Heads, list: Option<[u8; 32]>) -> Self {
+        let signature = signer.sign(Domain::Answer, &Self::signed_bytes(nonce, heads, list));
+        Self { nonce, signer: signer.id(), heads: heads.clone(), signature, list }
+    }
+
+    pub(crate) fn is_signed(&self, mesh: MeshId) -> bool {
+        let signed = Self::signed_bytes(self.nonce, &self.heads, self.list);
+        self.signature.verify(mesh, self.signer, Domain::Answer, &signed).is_ok()
+    }
+
+    fn signed_bytes(nonce: Nonce, heads: &Heads, list: Option<[u8; 32]>) -> Vec<u8> {
+        with_heads(&[&nonce.0[..], &list.unwrap_or_default()].concat(), heads)
+    }
+}
+
+fn with_heads(subject: &[u8], heads: &Heads) -> Vec<u8> {
+    let mut bytes = subject.to_vec();
+    heads.iter().for_each(|head| bytes.extend(head.as_bytes()));
+    bytes
+}
+
+fn key_prefix(id: MachineId) -> u32 {
+    (prefix(id.as_bytes()) >> 32) as u32
+}
+
+/// The first eight bytes of an id, in the same order as the ids.
+pub(crate) fn prefix(id: &[u8; 32]) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|i| id[i]))
+}

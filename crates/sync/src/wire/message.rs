@@ -1,0 +1,158 @@
+//! The control messages.
+
+#![allow(missing_docs, reason = "a message's comment covers its fields")]
+
+use std::ops::Range;
+
+use blindmesh_seal::{BatchId, BatchRef, Heads, MachineId, MeshId, ObjectId, RecordId};
+use blindmesh_store::Run;
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+
+use super::{Keyed, Query, Reply, blob};
+use crate::{Answer, Nonce, Receipt};
+
+/// Every control message. A later version may add fields at the end of any of them.
+#[derive(Clone, Debug, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Message {
+    // The roster: between any two machines.
+
+    /// The first message, each way.
+    #[n(0)] Hello { #[n(0)] version: u32, #[n(1)] mesh: MeshId, #[n(2)] heads: Heads },
+    /// Records that the peer lacks, parents first. The last message of a lot declares the sender's heads.
+    #[n(1)] Records { #[cbor(n(0), with = "blob::list")] records: Vec<Bytes>, #[n(1)] heads: Option<Heads> },
+    /// The sender does not know the peer's heads, so it says what it does know.
+    #[n(2)] KnownRecords(#[n(0)] Vec<RecordId>),
+
+    // Parcels. `Data` and `Batch` frames follow an `Offer`.
+
+    /// Opens a parcel, whose data will start at `offset`. Without a `producer`, the sender is it.
+    #[n(3)] Offer { #[n(0)] lane: Lane, #[n(1)] contents: Contents, #[n(2)] offset: u64, #[n(3)] producer: Option<MachineId> },
+    /// The sender could not read the rest of the open parcel.
+    #[n(4)] Abort(#[n(0)] Lane),
+    /// A capsule that the next batch needs.
+    #[n(5)] Capsule(#[n(0)] Keyed),
+    /// The sender has this many bytes of a parcel that was cut. A large one is known by its id alone.
+    #[n(6)] Resume { #[n(0)] contents: Contents, #[n(1)] offset: u64 },
+
+    // Receipts.
+
+    /// Asks for receipts for a batch that was sent before.
+    #[n(7)] Attest(#[n(0)] BatchRef),
+    /// Receipts for the batch whose id starts with `batch`.
+    #[n(8)] Receipts { #[n(0)] batch: u64, #[n(1)] receipts: Vec<Receipt> },
+    /// The sender does not have this batch. Send it, with its capsules.
+    #[n(9)] Lack(#[n(0)] BatchId),
+    /// The sender will not take this batch.
+    #[n(10)] Decline(#[n(0)] BatchId),
+
+    // A publisher and its archive.
+
+    /// Checks in. The archive gathers answers to the `challenge`. `runs` is what the publisher could send again.
+    #[n(11)] Visit { #[n(0)] challenge: Option<Nonce>, #[n(1)] runs: Vec<Run> },
+    /// Answers a `Visit`, after any `Resume`.
+    #[n(12)] Welcome { #[n(0)] summary: Summary, #[n(1)] has_room: bool },
+    /// The archive is still there, and has had this many bytes of data and batches on this connection.
+    #[n(13)] Progress(#[n(0)] u64),
+
+    // Liveness.
+
+    /// Asks for a heartbeat.
+    #[n(14)] Ping(#[n(0)] u32),
+    /// A heartbeat. It follows any change to the have-list, and TLS vouches for both.
+    #[n(15)] Pong(#[n(0)] u32),
+    /// Asks for a signed answer, for someone else.
+    #[n(16)] Challenge { #[n(0)] nonce: Nonce, #[n(1)] with_list: bool },
+    /// Asks the peer to challenge an archive that the sender cannot reach, and to pass on its have-list.
+    #[n(17)] Probe { #[n(0)] nonce: Nonce, #[n(1)] archive: MachineId },
+    #[n(18)] Answer(#[n(0)] Answer),
+    /// The archives that the sender has no connection to.
+    #[n(19)] Deaf(#[n(0)] Vec<MachineId>),
+    /// When the sender last heard from publishers.
+    #[n(20)] Sightings(#[n(0)] Vec<Sighting>),
+
+    // Copies.
+
+    /// Asks for the have-list, unless it still has this hash, and then for its changes.
+    #[n(21)] Follow(#[cbor(n(0), with = "minicbor::bytes")] Option<[u8; 32]>),
+    /// Changes to a have-list: the sender's own, or that `of` a probed archive. `fresh` starts from nothing.
+    #[n(22)] Have { #[n(0)] changes: Vec<ProducerRuns>, #[n(1)] fresh: bool, #[n(2)] of: Option<MachineId> },
+    /// What a dark archive last claimed and the sender lacks.
+    #[n(23)] Stranded { #[n(0)] archive: MachineId, #[n(1)] runs: Vec<ProducerRuns> },
+    #[n(24)] Want(#[n(0)] Want),
+    /// Follows the last batch that answers the `Want` with this number.
+    #[n(25)] Served(#[n(0)] u64),
+
+    // Reads and keys.
+
+    #[n(26)] Query { #[n(0)] number: u64, #[n(1)] query: Query },
+    #[n(27)] Reply { #[n(0)] number: u64, #[n(1)] reply: Reply },
+    /// Envelopes and rewraps.
+    #[n(28)] Notes(#[cbor(n(0), with = "blob::list")] Vec<Bytes>),
+}
+
+/// A connection carries one parcel at a time in each lane, and an earlier lane goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+#[rustfmt::skip]
+pub enum Lane {
+    /// Small objects on their way to three archives.
+    #[n(0)] Urgent,
+    /// A large object on its way to three archives.
+    #[n(1)] UrgentLarge,
+    /// What was asked for with a `Want`. It earns no receipt.
+    #[n(2)] Bulk,
+}
+
+impl Lane {
+    pub const ALL: [Self; 3] = [Self::Urgent, Self::UrgentLarge, Self::Bulk];
+}
+
+/// What is in a parcel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Contents {
+    /// The bodies of small objects, end to end, from the one at position `first`.
+    #[n(0)] Small { #[n(0)] first: u64, #[n(1)] size: u64 },
+    /// One large object.
+    #[n(1)] Large { #[n(0)] id: ObjectId, #[n(1)] size: u64 },
+}
+
+/// All the runs of one producer in a have-list.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct ProducerRuns {
+    #[n(0)] pub producer: MachineId,
+    #[n(1)] pub runs: Vec<Run>,
+}
+
+/// Asks for the batches at `positions` on the chain behind the tip of a run that the peer claims.
+#[derive(Clone, Debug, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Want {
+    #[n(0)] pub number: u64,
+    #[n(1)] pub producer: MachineId,
+    #[n(2)] pub run: Run,
+    #[n(3)] pub positions: Range<u64>,
+    #[n(4)] pub newest_first: bool,
+    #[n(5)] pub bodies: bool,
+}
+
+/// The whole object set, in the few bytes that a gateway learns of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Summary {
+    #[n(0)] pub objects: u64,
+    #[cbor(n(1), with = "minicbor::bytes")] pub digest: [u8; 32],
+    #[n(2)] pub live_archives: u32,
+}
+
+/// An archive heard from `machine` this long ago, when it had these heads.
+#[derive(Clone, Debug, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Sighting {
+    #[n(0)] pub machine: MachineId,
+    #[n(1)] pub age_s: u32,
+    #[n(2)] pub heads: Heads,
+}

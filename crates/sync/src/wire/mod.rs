@@ -1,0 +1,114 @@
+//! Frames: a three-byte big-endian length, a kind byte, and a payload.
+//!
+//! Bodies and batches travel bare, so that they are never copied to be decoded. All else is CBOR.
+
+mod blob;
+mod message;
+mod query;
+
+use bytes::{Buf, Bytes, BytesMut};
+pub use message::{Contents, Lane, Message, ProducerRuns, Sighting, Summary, Want};
+pub use query::{Keyed, Query, Reply};
+
+use crate::Refusal;
+use crate::limits::FRAME_BYTES;
+
+/// The version of the protocol, stated in every `Hello`.
+pub const VERSION: u32 = 1;
+
+const LENGTH_BYTES: usize = 3;
+const KIND_MESSAGE: u8 = 0x00;
+const KIND_DATA: u8 = 0x10;
+const KIND_BATCH: u8 = 0x20;
+
+/// One decoded frame.
+#[derive(Debug)]
+pub enum Frame {
+    /// A control message.
+    Message(Message),
+    /// The next body bytes of the parcel that is open in a lane.
+    Data(Lane, Bytes),
+    /// The signed batch that ends a lane's parcel, or that travels without its bodies.
+    Batch(Lane, Bytes),
+}
+
+impl Frame {
+    /// Decodes what [`split_frame`] gave.
+    pub fn decode(mut frame: Bytes) -> Result<Self, Refusal> {
+        let kind = frame.try_get_u8().map_err(|_| Refusal::Malformed)?;
+        let lane = Lane::ALL.get(usize::from(kind & 0x0f)).copied().ok_or(Refusal::Malformed)?;
+        match kind & 0xf0 {
+            KIND_DATA => Ok(Self::Data(lane, frame)),
+            KIND_BATCH => Ok(Self::Batch(lane, frame)),
+            _ if kind == KIND_MESSAGE => {
+                minicbor::decode(&frame).map(Self::Message).or(Err(Refusal::Malformed))
+            }
+            _ => Err(Refusal::Malformed),
+        }
+    }
+}
+
+/// Takes the first frame off `buffer`, without its length, if all of it has arrived.
+pub fn split_frame(buffer: &mut BytesMut) -> Result<Option<Bytes>, Refusal> {
+    let Some(&[a, b, c]) = buffer.first_chunk() else { return Ok(None) };
+    let length = u32::from_be_bytes([0, a, b, c]) as usize;
+    if length > FRAME_BYTES {
+        return Err(Refusal::Oversized);
+    }
+    if buffer.len() < LENGTH_BYTES + length {
+        return Ok(None);
+    }
+    buffer.advance(LENGTH_BYTES);
+    Ok(Some(buffer.split_to(length).freeze()))
+}
+
+/// Appends a control message.
+pub fn put_message(out: &mut Vec<u8>, message: &Message) {
+    put_frame(out, KIND_MESSAGE, |out| minicbor::encode(message, out).expect("a Vec takes any write"));
+}
+
+/// Appends body bytes.
+pub fn put_data(out: &mut Vec<u8>, lane: Lane, bytes: &[u8]) {
+    put_frame(out, KIND_DATA | lane as u8, |out| out.extend_from_slice(bytes));
+}
+
+/// Appends a signed batch.
+pub fn put_batch(out: &mut Vec<u8>, lane: Lane, bytes: &[u8]) {
+    put_frame(out, KIND_BATCH | lane as u8, |out| out.extend_from_slice(bytes));
+}
+
+fn put_frame(out: &mut Vec<u8>, kind: u8, payload: impl FnOnce(&mut Vec<u8>)) {
+    let start = out.len();
+    out.extend([0, 0, 0, kind]);
+    payload(out);
+    let length = (out.len() - start - LENGTH_BYTES) as u32;
+    out[start..start + LENGTH_BYTES].copy_from_slice(&length.to_be_bytes()[1..]);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_is_given_only_once_all_of_it_has_arrived() {
+        let mut sent = Vec::new();
+        put_data(&mut sent, Lane::Bulk, b"river");
+        let mut buffer = BytesMut::from(&sent[..sent.len() - 1]);
+        assert_eq!(split_frame(&mut buffer), Ok(None));
+        buffer.extend_from_slice(b"r");
+        let frame = Frame::decode(split_frame(&mut buffer).unwrap().unwrap()).unwrap();
+        assert!(matches!(frame, Frame::Data(Lane::Bulk, bytes) if bytes == "river"));
+    }
+
+    #[test]
+    fn an_oversized_frame_is_refused_from_its_length_alone() {
+        assert_eq!(split_frame(&mut BytesMut::from(&[0xff; 3][..])), Err(Refusal::Oversized));
+    }
+
+    #[test]
+    fn empty_frames_and_unknown_kinds_are_refused() {
+        for frame in [&[][..], &[0x01], &[0x13], &[0x30], &[0x00, 0xff]] {
+            assert!(Frame::decode(Bytes::copy_from_slice(frame)).is_err(), "{frame:?}");
+        }
+    }
+}

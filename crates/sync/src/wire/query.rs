@@ -1,0 +1,44 @@
+//! Questions that a member can put to an archive.
+
+#![allow(missing_docs, reason = "a message's comment covers its fields")]
+
+use std::ops::Range;
+
+use blindmesh_seal::{BatchRef, CapsuleId, ObjectId};
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+
+use super::blob;
+
+/// A question.
+#[derive(Clone, Debug, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Query {
+    /// These capsules, with whatever opens them. The reply leaves out those that it lacks or has no room for.
+    #[n(0)] Capsules(#[n(0)] Vec<CapsuleId>),
+    /// A range of the ciphertext of a batch's `index`th object, with its proof.
+    #[n(1)] Range { #[n(0)] batch: BatchRef, #[n(1)] index: u32, #[n(2)] range: Range<u64> },
+    /// The asker's own batch that has this object at this position, and those that follow, up to `end`.
+    #[n(2)] Published { #[n(0)] position: u64, #[n(1)] id: ObjectId, #[n(2)] end: u64 },
+}
+
+/// An answer. The asker checks it.
+#[derive(Clone, Debug, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Reply {
+    /// The archive does not have it.
+    #[n(0)] Missing,
+    /// The archive cannot say yet. Ask later, or elsewhere.
+    #[n(1)] Behind,
+    #[n(2)] Capsules(#[n(0)] Vec<Keyed>),
+    #[n(3)] Range(#[cbor(n(0), with = "blob")] Bytes),
+    #[n(4)] Batches(#[cbor(n(0), with = "blob::list")] Vec<Bytes>),
+}
+
+/// A capsule, with its reader seal if that has not been erased, and its rewraps.
+#[derive(Clone, Debug, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Keyed {
+    #[cbor(n(0), with = "blob")] pub capsule: Bytes,
+    #[cbor(n(1), with = "blob::list")] pub rewraps: Vec<Bytes>,
+}
