@@ -49,6 +49,7 @@ impl Past {
     fn compact(&mut self) {
         let full = self.rest.iter().take_while(|&&word| word == u64::MAX).count();
         self.rest.drain(..full);
+        self.rest.shrink_to_fit();
         self.full_words += full;
     }
 }

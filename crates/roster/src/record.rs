@@ -185,13 +185,17 @@ impl Record {
     /// Parses a record, and checks its signature.
     pub fn verify(mesh: MeshId, bytes: &[u8]) -> Result<Self, Error> {
         let (signed, signature) = split(bytes)?;
-        let body: Body = match signed {
+        let mut body: Body = match signed {
             [VERSION, SUITE, cbor @ ..] => decode(cbor).ok_or(Error::Malformed("bad encoding"))?,
             [_, _, ..] => return Err(Error::UnknownVersion),
             _ => return Err(Error::Malformed("too short")),
         };
         let id = hash(mesh, signed);
         signature.verify(mesh, body.author, Domain::Record, signed).map_err(|_| Error::BadSignature)?;
+        if let Deed::Admit { machines, .. } = &mut body.deed {
+            // Decoding leaves room for four, and there may be thousands of admissions of one.
+            machines.shrink_to_fit();
+        }
         // A copy, because a slice would keep a whole network buffer alive for good.
         Ok(Self(Arc::new(Parsed { id, bytes: Bytes::copy_from_slice(bytes), body })))
     }
