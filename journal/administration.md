@@ -1,0 +1,43 @@
+# Administration: what `remove` signs, and how the phrase gets back in
+
+## Sign on the roster that the operator saw
+
+`remove` shows a plan and waits for an answer. Meanwhile a thief may admit another key, and the running
+node may receive that. Signing on the *latest* roster would mark the admission as seen, and so make it
+valid, though the operator was never shown it. So the removal is signed on the roster of the plan, which
+makes any later admission void. Only the new generation is minted on the latest roster.
+
+The target and the analysts that it admitted go in one record. One record each, as first designed, leaves
+a moment in which only some have arrived, and cannot work when the remover was itself admitted by the target.
+
+## The secret before the record
+
+Once a generation's record is out, gateways seal to it. If the laptop crashed between storing the record
+and committing the envelopes, only the recovery phrase could read what followed. So the admin's own
+envelope and the recovery key's are written to `identity/` first, and handed to the store at every start.
+
+## Pulling trust back
+
+| Way | Good | Bad |
+|---|---|---|
+| By when the laptop received each batch | A thief cannot set that clock | A laptop that was shut for a week received everything "today" |
+| By the time in each object's label (`--trust-before`) | It is what an operator knows: "stolen on Tuesday" | A thief can backdate what it adds straight after the last honest batch |
+| By the last good object (`--trust-through`) | Rests on the hash chain alone | The operator must find that object |
+
+The last two are offered. Either way the record names hashes and no time, so every node draws the same
+line. Trust ends at a batch's edge: one with any late object is suspect as a whole.
+
+## Whom a restatement lists
+
+Nobody types 458 names, and after a thief's outage the current members are nobody. So the operator names
+the stolen machines, and the proposal is the roster as it would be without their removals, less the
+analysts that they admitted. A stolen admin's removal is still believed if an honest admin had seen it when
+removing that admin. Otherwise a gateway that was honestly removed last year would come back. The plan
+lists who returns, apart from who stays.
+
+## Every laptop lost
+
+One command that made a new laptop and restated the roster would have signed on whatever old roster it was
+handed, and so left out every machine admitted since. So there are two steps. `recover join` only admits the
+new laptop, on the recovery key's authority, syncs, and opens the recovery key's envelopes. After that it is
+an ordinary admin with the latest roster, and can `remove` or `recover restate`.
