@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use blindmesh_seal::MachineId;
+use blindmesh_sync::{self as sync, Action, ConnId, DialId, Engine, Job, Now, Query, QueryId, Reply};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
 
 use crate::net::{self, Bell};
-use crate::sync::{self, Action, ConnId, DialId, Engine, Job, Now, Query, QueryId, Reply};
 use crate::threads::blocking;
 use crate::{Event, Node};
 
@@ -179,9 +179,7 @@ impl Node {
                 self.tell(Event::Refused { peer: self.name_of(peer), reason: reason.to_string() });
             }
             sync::Event::Synced(id) => drop(self.0.synced.send_replace(Some(id))),
-            damaged @ sync::Event::Damaged { .. } => {
-                self.tell(Event::Damaged { detail: format!("{damaged:?}") })
-            }
+            sync::Event::Damaged { records } => self.tell(Event::Damaged { records }),
         }
     }
 }

@@ -26,8 +26,8 @@ pub enum Event {
     Disconnected { peer: String },
     /// A peer, or something that it sent, was refused.
     Refused { peer: String, reason: String },
-    /// Stored bytes were found to have rotted.
-    Damaged { detail: String },
+    /// This many stored records were found to have rotted.
+    Damaged { records: u64 },
     /// The follower was too slow, and this many events were dropped here.
     Missed { events: u64 },
 }
@@ -127,7 +127,7 @@ impl Event {
             Self::Connected { peer } => tracing::debug!(peer, "connected"),
             Self::Disconnected { peer } => tracing::debug!(peer, "disconnected"),
             Self::Refused { peer, reason } => tracing::debug!(peer, reason, "refused"),
-            Self::Damaged { detail } => tracing::warn!(detail, "found damage"),
+            Self::Damaged { records } => tracing::warn!(records, "found damage"),
             Self::Missed { .. } => {}
         }
     }

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::{MachineId, MeshId, OsEntropy, Signer};
 use blindmesh_store::{Disk, FsDisk, Outbox, Store};
+use blindmesh_sync::{Engine, Now, SyncId};
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use tokio::task::AbortHandle;
@@ -20,7 +21,6 @@ use crate::events::Followers;
 use crate::net::{self, Network};
 use crate::roster_copy::RosterCopy;
 use crate::save::Saver;
-use crate::sync::{Engine, Now, SyncId};
 use crate::threads::{self, blocking};
 use crate::{Error, Event, Events, Folder, FolderLock, NetOptions, Options, Profile, Result};
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_store::{self as store, IndexLocation};
+use blindmesh_sync::{Config, Keep};
 
-use crate::sync::{Config, Keep};
 use crate::{Error, Folder, Result};
 
 /// How a node keeps its folder. What is unset has the default for the node's role.

@@ -3,9 +3,9 @@
 use std::ops::Deref;
 use std::sync::atomic::Ordering::Relaxed;
 
+use blindmesh_sync::{self as sync, Alert, State};
 use serde::{Deserialize, Serialize};
 
-use crate::sync::{self, Alert, State};
 use crate::{Node, Spending};
 
 /// The `status` of docs/INTERFACE.md. The engine's fields can be named as if they were its own.
@@ -25,7 +25,7 @@ pub struct LinkStatus {
     pub sent: u64,
     /// Likewise.
     pub received: u64,
-    /// Connections that were dropped for a bad handshake or a frame beyond its bounds.
+    /// Connections that were dropped for bad TLS, or that ended inside a frame.
     pub refused: u64,
     /// This month, across restarts.
     #[serde(flatten)]

@@ -30,6 +30,7 @@ impl Node {
         let mut scrub = Scrub::default();
         loop {
             let step = self.read_store(|store| store.scrub(&mut scrub, STEP_BYTES as u64)).await?;
+            self.with_engine(|engine, _| engine.note_damage(step.damaged));
             found.checked += step.checked;
             found.damaged += step.damaged;
             progress(found);

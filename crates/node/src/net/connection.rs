@@ -6,13 +6,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use blindmesh_seal::MachineId;
+use blindmesh_sync::{ConnId, DialId, Now, Refusal, wire};
 use bytes::{Bytes, BytesMut};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::link::Link;
 use crate::Node;
-use crate::sync::{ConnId, DialId, Now, wire};
 
 /// After moving this much, a connection lets the others go first.
 const TURN_BYTES: usize = 64 << 10;
@@ -56,6 +56,8 @@ pub async fn serve(node: Node, link: Link, peer: MachineId, dial: Option<DialId>
         tracing::debug!(peer = node.name_of(peer), %error, "connection ended");
         if error.kind() == ErrorKind::InvalidData {
             node.refused(node.name_of(peer), &error);
+        } else if error.kind() == ErrorKind::UnexpectedEof && !link.inbox.is_empty() {
+            node.refused(node.name_of(peer), &"a connection that ended inside a frame");
         }
         link.reset();
     }
@@ -95,7 +97,7 @@ impl Connection {
 
     /// Under one lock, hands over every whole frame and takes the next lot. Returns that lot's size.
     fn meet_engine(&mut self, received: bool, may_transmit: bool) -> io::Result<usize> {
-        let frames = take_frames(&mut self.link.inbox)?;
+        let (frames, fault) = take_frames(&mut self.link.inbox);
         PLAINTEXT.with_borrow_mut(|lot| {
             lot.clear();
             self.node.with_engine(|engine, now| {
@@ -104,6 +106,7 @@ impl Connection {
                     engine.heard(now, self.id);
                 }
                 frames.into_iter().for_each(|frame| engine.receive(now, self.id, frame));
+                fault.inspect(|&reason| engine.refuse(self.id, reason));
                 if may_transmit {
                     engine.transmit(now, self.id, lot);
                 }
@@ -124,12 +127,18 @@ impl Connection {
     }
 }
 
-fn take_frames(inbox: &mut BytesMut) -> io::Result<Vec<Bytes>> {
-    let frames = std::iter::from_fn(|| wire::split_frame(inbox).transpose()).collect::<Result<Vec<_>, _>>();
-    let frames = frames.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+/// The whole frames in `inbox`, and what is wrong with the one after them, if anything.
+fn take_frames(inbox: &mut BytesMut) -> (Vec<Bytes>, Option<Refusal>) {
+    let mut frames = Vec::new();
+    let fault = loop {
+        match wire::split_frame(inbox) {
+            Ok(Some(frame)) => frames.push(frame),
+            end => break end.err(),
+        }
+    };
     if !frames.is_empty() {
         // The frames keep the old buffer, so that a connection that falls idle holds only its leftover.
         *inbox = BytesMut::from(&inbox[..]);
     }
-    Ok(frames)
+    (frames, fault)
 }

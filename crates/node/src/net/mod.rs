@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_seal::{MachineId, MachineKey};
+use blindmesh_sync::DialId;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -27,7 +28,6 @@ use link::Link;
 use meter::{Meter, Metered};
 use tls::Tls;
 
-use crate::sync::DialId;
 use crate::{Error, NetOptions, Node, Result};
 
 /// Long enough for a few lost packets on a satellite link.
@@ -48,6 +48,7 @@ pub struct Network {
 
 impl Network {
     pub fn new(key: &MachineKey, options: &NetOptions) -> Result<Self> {
+        raise_file_limit();
         let meter = Arc::new(Meter::new(options.bytes_per_s));
         Ok(Self { tls: Tls::new(key)?, proxy: options.proxy.clone(), meter })
     }
@@ -85,7 +86,7 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
 
 /// Accepts connections for as long as the node runs.
 pub async fn accept(node: Node, listener: TcpListener) {
-    let capacity = raise_file_limit().saturating_sub(RESERVED_FILES).clamp(64, MAX_ACCEPTED) as usize;
+    let capacity = file_limit().saturating_sub(RESERVED_FILES).clamp(64, MAX_ACCEPTED) as usize;
     let places = Arc::new(Semaphore::new(capacity));
     let mut handshakes = Handshakes { tasks: VecDeque::new(), max: MAX_HANDSHAKES.min(capacity / 2) };
     while let Ok(place) = places.clone().acquire_owned().await {
@@ -134,9 +135,12 @@ impl Handshakes {
     }
 }
 
-/// Returns the limit. The usual default, 1,024, is less than a fleet.
-fn raise_file_limit() -> u64 {
+/// The usual default, 1,024, is less than a fleet.
+fn raise_file_limit() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+}
+
+fn file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

@@ -1,6 +1,6 @@
 use tokio::io::AsyncWriteExt;
 
-use super::*;
+use crate::net::*;
 
 struct Pair {
     server: Network,
