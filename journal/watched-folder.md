@@ -3,7 +3,7 @@
 **The problem.** A logger appends to one CSV file all year, and something else rotates it. The gateway loses
 power. Each byte should cross the radio once, and an analyst should get the file back whole. A stolen
 gateway's cursors must give away no name and no plaintext. These options were reasoned through and not
-raced; each losing case is a test in `crates/frontends/src/watch/tests.rs`.
+raced; the ways to get a wrong answer are tests in `crates/frontends/src/watch/tests.rs`.
 
 **Which file is this?**
 

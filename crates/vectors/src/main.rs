@@ -10,5 +10,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         let json = serde_json::to_string_pretty(&make().into_cases(judge))?;
         fs::write(folder().join(format!("{kind}.json")), json + "\n")?;
     }
+    // Its logs have random names, so it is made only once.
+    if !folder().join("archive").exists() {
+        let contents = cases::write_archive(&folder().join("archive/data"))?;
+        fs::write(folder().join("archive.json"), serde_json::to_string_pretty(&contents)? + "\n")?;
+    }
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! The cases. Each that must be refused has exactly one thing wrong with it, and says what.
 
+mod archive;
 mod batches;
 mod keys;
 mod objects;
@@ -11,6 +12,7 @@ use blindmesh_seal::{
 use blindmesh_unseal::{OpeningKey, RecoveryKey};
 use serde_json::Value;
 
+pub use archive::write_archive;
 pub use objects::three_chunks;
 
 use crate::{Case, Judge, Verdict};

@@ -10,15 +10,15 @@ use super::{Cases, Mesh, OTHER_MESH, flipped, lengthened, patched, resigned};
 const TIP: Tip = Tip { start: 100, end: 200, id: BatchId::from_bytes([0x33; 32]) };
 
 /// A mesh with two admins, a gateway, an archive and a generation, and what may be signed on top of it.
-struct Founded {
-    mesh: Mesh,
-    ada: Signer,
+pub(super) struct Founded {
+    pub mesh: Mesh,
+    pub ada: Signer,
     bob: Signer,
     records: Vec<Record>,
 }
 
 impl Founded {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let mut mesh = Mesh::new();
         let (ada, bob, archive, recovery) =
             (mesh.machine(), mesh.machine(), mesh.machine(), mesh.recovery.signer());
@@ -40,6 +40,11 @@ impl Founded {
     /// A record whose author has seen the founding records, and no others.
     fn next(&self, author: &Signer, deed: Deed) -> Record {
         sign(author, self.records.last(), deed)
+    }
+
+    pub fn roster(&self) -> Roster {
+        Roster::from_records(self.mesh.id, self.records.iter().map(|record| &record.bytes()[..]))
+            .expect("founded")
     }
 
     fn with(&self, more: &[&Record]) -> Value {
@@ -156,9 +161,9 @@ fn add_damage(founded: &Founded, cases: &mut Cases) {
 }
 
 pub(super) fn lines() -> Cases {
-    let Founded { mut mesh, ada, bob, records } = Founded::new();
-    let roster =
-        Roster::from_records(mesh.id, records.iter().map(|record| &record.bytes()[..])).expect("founded");
+    let founded = Founded::new();
+    let roster = founded.roster();
+    let Founded { mut mesh, ada, bob, .. } = founded;
     let generation = roster.current_generation().expect("minted");
     let bob_key = SealingKey::from_seed(&bob.key().to_seed());
     let [ticket, forged] = [&ada, &mesh.gateway].map(|author| {
