@@ -1,0 +1,123 @@
+//! One archive's part of a bucket, and how to tell a lost object from an outage.
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::path::Path;
+use object_store::{MultipartUpload, ObjectStoreExt, RetryConfig};
+
+use crate::Error;
+
+/// An object that is always there. A wrong endpoint, a wrong prefix and a bucket still being restored
+/// all say "not found" too, so that answer is believed only beside this one.
+const LANDMARK: &str = "blindmesh";
+
+pub(crate) type Result<T> = object_store::Result<T>;
+
+/// A bucket and a prefix within it: `s3://BUCKET/PREFIX`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Location {
+    bucket: String,
+    prefix: Path,
+}
+
+impl Location {
+    /// A place within this one.
+    pub fn join(&self, name: &str) -> Self {
+        Self { bucket: self.bucket.clone(), prefix: self.prefix.clone().join(name) }
+    }
+}
+
+impl FromStr for Location {
+    type Err = Error;
+
+    fn from_str(text: &str) -> std::result::Result<Self, Error> {
+        let rest = text.strip_prefix("s3://").ok_or(Error::BadLocation)?;
+        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        if bucket.is_empty()
+            || !bucket.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte))
+        {
+            return Err(Error::BadLocation);
+        }
+        Ok(Self { bucket: bucket.to_owned(), prefix: Path::parse(prefix).map_err(|_| Error::BadLocation)? })
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "s3://{}/{}", self.bucket, self.prefix)
+    }
+}
+
+pub(crate) struct Bucket {
+    client: AmazonS3,
+    prefix: Path,
+}
+
+impl Bucket {
+    /// Makes a client from the `AWS_*` variables and then from `settings`. Sends nothing.
+    pub fn new(location: &Location, settings: &[(String, String)]) -> Result<Self> {
+        // This fails only if the process has a provider already.
+        #[allow(
+            deprecated,
+            reason = "it lacks a hybrid key exchange, but all that is sent is sealed already"
+        )]
+        rustls::crypto::ring::default_provider().install_default().ok();
+        // The callers try again for ever, and should hear of an outage soon.
+        let retry =
+            RetryConfig { max_retries: 2, retry_timeout: Duration::from_secs(30), ..RetryConfig::default() };
+        let mut builder = AmazonS3Builder::from_env().with_bucket_name(&location.bucket).with_retry(retry);
+        for (key, value) in settings {
+            builder = builder.with_config(key.parse()?, value);
+        }
+        Ok(Self { client: builder.build()?, prefix: location.prefix.clone() })
+    }
+
+    pub async fn set_landmark(&self) -> Result<()> {
+        self.put(
+            LANDMARK,
+            Bytes::from_static(b"A blindmesh archive keeps its files here. Do not delete this.\n"),
+        )
+        .await
+    }
+
+    /// Succeeds if this is the place to which files have moved, and it answers.
+    pub async fn check_landmark(&self) -> Result<()> {
+        self.size(LANDMARK).await.map(drop)
+    }
+
+    /// Reads a range. It comes back short, or empty, only if the bucket has surely lost those bytes.
+    pub async fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+        let error = match self.client.get_range(&self.key(path), range.clone()).await {
+            Ok(bytes) => return Ok(bytes),
+            Err(error) => error,
+        };
+        self.check_landmark().await?;
+        match self.size(path).await {
+            Ok(size) if size > range.start => Err(error),
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(Bytes::new()),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub async fn size(&self, path: &str) -> Result<u64> {
+        Ok(self.client.head(&self.key(path)).await?.size)
+    }
+
+    /// The request's signature covers the bytes, so the server refuses any that change on the way.
+    pub async fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
+        self.client.put(&self.key(path), bytes.into()).await.map(drop)
+    }
+
+    pub async fn put_in_parts(&self, path: &str) -> Result<Box<dyn MultipartUpload>> {
+        self.client.put_multipart(&self.key(path)).await
+    }
+
+    fn key(&self, path: &str) -> Path {
+        self.prefix.parts().chain(Path::from(path).parts()).collect()
+    }
+}

@@ -1,0 +1,286 @@
+//! The [`Disk`] that the store sees: local files, and moved ones that look like them.
+
+use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use blindmesh_store::{Disk, File};
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+use tokio::runtime::{self, Handle};
+use tokio::sync::{Notify, oneshot};
+
+use crate::bucket::{self, Bucket};
+use crate::cache::{BLOCK_BYTES, Block, Cache};
+use crate::mover::{self, Queue};
+use crate::{Error, Location, stubs};
+
+const READ_AHEAD_BLOCKS: u64 = 4;
+/// How long a failed request keeps its place, so that an outage is not met with a storm.
+pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// How to use the bucket.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// Finished files move, oldest first, until no more than this much of them is local. With `None`
+    /// nothing moves.
+    pub local_bytes: Option<u64>,
+    /// How long a read may wait for the bucket. A running node must leave this at zero.
+    pub patience: Duration,
+    /// Settings of `object_store`'s S3 client, such as `endpoint`, that override the `AWS_*` variables.
+    pub settings: Vec<(String, String)>,
+}
+
+/// How the bucket is doing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// The finished files that are still local.
+    pub local_bytes: u64,
+    /// Why the last request failed, if it did.
+    pub outage: Option<String>,
+}
+
+/// A local disk with a bucket behind it. It has a thread of its own, until it is dropped.
+pub struct TieredDisk {
+    tier: Arc<Tier>,
+    worker: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+pub(crate) struct Tier {
+    pub local: Arc<dyn Disk>,
+    pub bucket: Bucket,
+    pub options: Options,
+    pub queue: Mutex<Queue>,
+    pub queued: Notify,
+    pub cache: Mutex<Cache>,
+    /// For readers that block, and for those that do not.
+    fetched: (Condvar, Notify),
+    outage: Mutex<Option<String>>,
+    runtime: Handle,
+}
+
+impl TieredDisk {
+    /// Makes a disk remember a bucket, from now on. If files have moved already, they must have been
+    /// copied there, along with all else under the old prefix; until then the bucket counts as down.
+    pub fn attach(local: &dyn Disk, location: &Location) -> Result<(), Error> {
+        Ok(stubs::set_location(local, location)?)
+    }
+
+    /// Opens a disk with the bucket that it remembers, or gives `None` if it has none. Needs no network.
+    pub fn open(local: Arc<dyn Disk>, options: Options) -> Result<Option<Self>, Error> {
+        let Some(location) = stubs::location(&*local)? else { return Ok(None) };
+        let bucket = Bucket::new(&location, &options.settings)?;
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let tier = Arc::new(Tier {
+            local,
+            bucket,
+            options,
+            queue: Mutex::default(),
+            queued: Notify::new(),
+            cache: Mutex::default(),
+            fetched: Default::default(),
+            outage: Mutex::default(),
+            runtime: runtime.handle().clone(),
+        });
+        runtime.spawn(mover::run(tier.clone()));
+        let (stop, stopped) = oneshot::channel();
+        let thread = thread::Builder::new().name("tier".into()).spawn(move || {
+            runtime.block_on(stopped).ok();
+            runtime.shutdown_timeout(RETRY_AFTER);
+        })?;
+        Ok(Some(Self { tier, worker: Some((stop, thread)) }))
+    }
+
+    /// How the bucket is doing.
+    pub fn status(&self) -> Status {
+        Status { local_bytes: self.tier.queue.lock().bytes(), outage: self.tier.outage.lock().clone() }
+    }
+
+    /// Waits until cold bytes have been fetched since the last call, so that reads are worth trying again.
+    pub async fn fetched(&self) {
+        self.tier.fetched.1.notified().await;
+    }
+
+    /// Puts a new file at a path. If the old one is being moved, that must not remove the new.
+    fn replacing<T>(&self, path: &str, replace: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let mut queue = self.tier.queue.lock();
+        let replaced = replace()?;
+        queue.withdraw(path);
+        Ok(replaced)
+    }
+}
+
+impl Drop for TieredDisk {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.worker.take() {
+            drop(stop);
+            thread.join().ok();
+        }
+    }
+}
+
+impl Disk for TieredDisk {
+    fn create_dir(&self, dir: &str) -> io::Result<()> {
+        self.tier.local.create_dir(dir)
+    }
+
+    fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        // In this order, a file that is moving just now shows up at least once.
+        let mut names = self.tier.local.list(dir)?;
+        names.extend(self.tier.local.list(&stubs::of(dir))?);
+        names.sort();
+        names.dedup();
+        Ok(names)
+    }
+
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.replacing(path, || self.tier.local.create(path))
+    }
+
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        match self.tier.local.open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                let size = stubs::read(&*self.tier.local, path)?;
+                Ok(Arc::new(MovedFile { tier: self.tier.clone(), path: path.into(), size }))
+            }
+            file => file,
+        }
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.replacing(to, || self.tier.local.rename(from, to))
+    }
+
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        self.replacing(to, || self.tier.local.link(from, to))
+    }
+
+    /// Nothing is ever deleted from the bucket, so its credentials need no right to.
+    fn remove(&self, path: &str) -> io::Result<()> {
+        self.replacing(path, || self.tier.local.remove(path))?;
+        self.tier.local.remove(&stubs::of(path))
+    }
+
+    fn sync_dir(&self, dir: &str) -> io::Result<()> {
+        self.tier.local.sync_dir(dir)
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.tier.local.free_bytes()
+    }
+
+    fn nonce(&self) -> io::Result<u64> {
+        self.tier.local.nonce()
+    }
+
+    fn finish(&self, path: &str) {
+        if let Ok(size) = self.tier.local.open(path).and_then(|file| file.size()) {
+            self.tier.queue.lock().push(path, size);
+            self.tier.queued.notify_one();
+        }
+    }
+}
+
+impl Tier {
+    /// Notes how a request went, and logs when an outage begins and ends.
+    pub fn note<T>(&self, result: bucket::Result<T>) -> Option<T> {
+        let now = result.as_ref().err().map(ToString::to_string);
+        match (std::mem::replace(&mut *self.outage.lock(), now), &result) {
+            (None, Err(error)) => tracing::warn!(%error, "the bucket does not answer"),
+            (Some(_), Ok(_)) => tracing::info!("the bucket answers again"),
+            _ => {}
+        }
+        result.ok()
+    }
+
+    async fn fetch(self: Arc<Self>, block: Block, size: u64) {
+        let start = block.1 * BLOCK_BYTES;
+        let bytes = self.note(self.bucket.read(&block.0, start..size.min(start + BLOCK_BYTES)).await);
+        if bytes.is_none() {
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+        self.cache.lock().end_fetch(block, bytes);
+        self.fetched.0.notify_all();
+        self.fetched.1.notify_one();
+    }
+}
+
+/// A file that is in the bucket.
+struct MovedFile {
+    tier: Arc<Tier>,
+    path: Arc<str>,
+    size: u64,
+}
+
+impl MovedFile {
+    /// These blocks, if they are all here. Asks for those that are not.
+    fn blocks(&self, cache: &mut Cache, numbers: RangeInclusive<u64>) -> Option<Vec<Bytes>> {
+        let block = |number| (self.path.clone(), number);
+        let (first, last) = (*numbers.start(), *numbers.end());
+        let is_streaming = first.checked_sub(1).is_some_and(|before| cache.has(&block(before)));
+        let ahead = if is_streaming { READ_AHEAD_BLOCKS } else { 0 };
+        for number in first..self.size.div_ceil(BLOCK_BYTES).min(last + 1 + ahead) {
+            if cache.begin_fetch(&block(number)) {
+                self.tier.runtime.spawn(self.tier.clone().fetch(block(number), self.size));
+            }
+        }
+        numbers.map(|number| cache.get(&block(number))).collect()
+    }
+
+    fn wait_for_blocks(&self, numbers: RangeInclusive<u64>) -> io::Result<Vec<Bytes>> {
+        let deadline = Instant::now() + self.tier.options.patience;
+        let mut cache = self.tier.cache.lock();
+        loop {
+            if let Some(blocks) = self.blocks(&mut cache, numbers.clone()) {
+                return Ok(blocks);
+            }
+            if self.tier.options.patience.is_zero() {
+                return Err(ErrorKind::WouldBlock.into());
+            }
+            if self.tier.fetched.0.wait_until(&mut cache, deadline).timed_out() {
+                let why = self.tier.outage.lock().clone().unwrap_or_else(|| "it is too slow".into());
+                return Err(io::Error::new(
+                    ErrorKind::TimedOut,
+                    format!("cannot read from the bucket: {why}"),
+                ));
+            }
+        }
+    }
+}
+
+impl File for MovedFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.size)
+    }
+
+    fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        let end = self.size.min(offset.saturating_add(len as u64));
+        if offset >= end {
+            return Ok(Bytes::new());
+        }
+        let mut bytes = Vec::with_capacity((end - offset) as usize);
+        for block in self.wait_for_blocks(offset / BLOCK_BYTES..=(end - 1) / BLOCK_BYTES)? {
+            let at = offset + bytes.len() as u64;
+            let rest = block.get((at % BLOCK_BYTES) as usize..).unwrap_or_default();
+            bytes.extend_from_slice(&rest[..rest.len().min((end - at) as usize)]);
+            if (block.len() as u64) < BLOCK_BYTES {
+                break;
+            }
+        }
+        Ok(bytes.into())
+    }
+
+    fn write_at(&self, _offset: u64, _parts: &[&[u8]]) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn truncate(&self, _len: u64) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+}

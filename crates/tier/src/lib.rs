@@ -1,0 +1,31 @@
+//! A disk whose finished files move to an S3 bucket, for an archive that has outgrown its own.
+//!
+//! [`TieredDisk`] stands between the store and the real disk. A finished segment or large file is
+//! uploaded, a *stub* is written durably, and only then is the local file removed. The index, the
+//! capsules and the notes never leave, so the archive knows what it has without the bucket.
+//!
+//! The store's owner never waits for the network: a read of moved bytes fails as *cold*, and works once
+//! they have been fetched. An outage looks the same, for longer. It is never taken for rot.
+
+mod bucket;
+mod cache;
+mod disk;
+mod mover;
+mod stubs;
+
+pub use bucket::Location;
+pub use disk::{Options, Status, TieredDisk};
+
+/// Why a disk could not be tiered.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The location is not one.
+    #[error("a bucket is written as s3://BUCKET or s3://BUCKET/PREFIX")]
+    BadLocation,
+    /// The settings make no S3 client.
+    #[error("cannot use the bucket: {0}")]
+    Client(#[from] object_store::Error),
+    /// The local disk failed.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}

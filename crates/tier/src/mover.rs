@@ -1,0 +1,186 @@
+//! Moving finished files to the bucket, one at a time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindmesh_store::File;
+use bytes::Bytes;
+use object_store::MultipartUpload;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::disk::{RETRY_AFTER, Tier};
+use crate::stubs;
+
+const PART_BYTES: u64 = 8 << 20;
+/// S3's limit.
+const MAX_PARTS: u64 = 10_000;
+/// With less free space than this, files move although they are within their allowance.
+const LOW_DISK_BYTES: u64 = 1 << 30;
+/// How often an idle archive makes sure that its bucket answers.
+const PROBE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The finished files that are still local, oldest first.
+#[derive(Default)]
+pub(crate) struct Queue {
+    order: VecDeque<String>,
+    sizes: BTreeMap<String, u64>,
+    bytes: u64,
+    /// The file that is being moved, unless another has taken its path since.
+    moving: Option<String>,
+}
+
+impl Queue {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn push(&mut self, path: &str, size: u64) {
+        if !self.sizes.contains_key(path) {
+            self.sizes.insert(path.to_owned(), size);
+            self.order.push_back(path.to_owned());
+            self.bytes += size;
+        }
+    }
+
+    pub fn withdraw(&mut self, path: &str) {
+        self.moving.take_if(|moving| moving == path);
+        if let Some(size) = self.sizes.remove(path) {
+            self.bytes -= size;
+            self.order.retain(|other| other != path);
+        }
+    }
+
+    /// Picks the oldest file if there is too much. It goes to the back, so that one that cannot move
+    /// holds up no other.
+    fn next(&mut self, allowance: u64) -> Option<String> {
+        let path = self.order.pop_front_if(|_| self.bytes > allowance)?;
+        self.order.push_back(path.clone());
+        Some(self.moving.insert(path).clone())
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Local(#[from] io::Error),
+    #[error(transparent)]
+    Bucket(#[from] object_store::Error),
+}
+
+/// Moves files, and does the tier's other chores, for ever.
+pub(crate) async fn run(tier: Arc<Tier>) {
+    let mut next_probe = Instant::now();
+    loop {
+        tier.cache.lock().expire();
+        let next = allowance(&tier).and_then(|allowance| tier.queue.lock().next(allowance));
+        let outcome = match next {
+            Some(path) => move_file(&tier, path).await,
+            None if tier.options.local_bytes.is_some() && Instant::now() >= next_probe => reach(&tier).await,
+            None => {
+                timeout(RETRY_AFTER, tier.queued.notified()).await.ok();
+                continue;
+            }
+        };
+        let succeeded = match outcome {
+            Ok(()) => tier.note(Ok(())),
+            Err(Failure::Bucket(error)) => tier.note(Err(error)),
+            Err(Failure::Local(error)) => {
+                tracing::warn!(%error, "cannot move a file to the bucket");
+                None
+            }
+        };
+        match succeeded {
+            Some(()) => next_probe = Instant::now() + PROBE_INTERVAL,
+            None => sleep(RETRY_AFTER).await,
+        }
+    }
+}
+
+fn allowance(tier: &Tier) -> Option<u64> {
+    let is_low = || tier.local.free_bytes().is_ok_and(|free| free < LOW_DISK_BYTES);
+    tier.options.local_bytes.map(|bytes| if is_low() { 0 } else { bytes })
+}
+
+/// Makes sure that the bucket is the one to which files have moved before, or makes it so for the first.
+async fn reach(tier: &Arc<Tier>) -> Result<(), Failure> {
+    if on_disk(tier, |tier| stubs::is_in_use(&*tier.local)).await? {
+        return Ok(tier.bucket.check_landmark().await?);
+    }
+    tier.bucket.set_landmark().await?;
+    Ok(on_disk(tier, |tier| stubs::set_in_use(&*tier.local)).await?)
+}
+
+/// A crash at any point leaves the file local, or in the bucket with its stub, or both.
+async fn move_file(tier: &Arc<Tier>, path: String) -> Result<(), Failure> {
+    reach(tier).await?;
+    let size = match upload(tier, &path).await {
+        // What cannot be read is for the scrub to report, and is queued again once it is repaired.
+        Err(Failure::Local(error)) => {
+            tier.queue.lock().withdraw(&path);
+            return Err(error.into());
+        }
+        size => size?,
+    };
+    if tier.bucket.size(&path).await? != size {
+        return Err(io::Error::other("the bucket has not kept all of an upload").into());
+    }
+    Ok(on_disk(tier, move |tier| leave_stub(tier, &path, size)).await?)
+}
+
+fn leave_stub(tier: &Tier, path: &str, size: u64) -> io::Result<()> {
+    stubs::write(&*tier.local, path, size)?;
+    // Freeing a big file's blocks is slow. With a handle open, that happens after the lock is let go.
+    let _handle = tier.local.open(path)?;
+    let mut queue = tier.queue.lock();
+    if queue.moving.as_deref() == Some(path) {
+        tier.cache.lock().forget(path);
+        tier.local.remove(path)?;
+        queue.withdraw(path);
+    }
+    Ok(())
+}
+
+async fn upload(tier: &Arc<Tier>, path: &str) -> Result<u64, Failure> {
+    let file = tier.local.open(path)?;
+    let size = file.size()?;
+    if size <= PART_BYTES {
+        tier.bucket.put(path, read(tier, &file, 0, size).await?).await?;
+        return Ok(size);
+    }
+    let mut parts = tier.bucket.put_in_parts(path).await?;
+    let sent = send_parts(tier, &file, size, &mut *parts).await;
+    if sent.is_err() {
+        parts.abort().await.ok();
+    }
+    sent.map(|()| size)
+}
+
+async fn send_parts(
+    tier: &Arc<Tier>,
+    file: &Arc<dyn File>,
+    size: u64,
+    parts: &mut dyn MultipartUpload,
+) -> Result<(), Failure> {
+    let part_bytes = PART_BYTES.max(size.div_ceil(MAX_PARTS));
+    for offset in (0..size).step_by(part_bytes as usize) {
+        parts.put_part(read(tier, file, offset, part_bytes).await?.into()).await?;
+    }
+    parts.complete().await?;
+    Ok(())
+}
+
+async fn read(tier: &Arc<Tier>, file: &Arc<dyn File>, offset: u64, len: u64) -> io::Result<Bytes> {
+    let file = file.clone();
+    on_disk(tier, move |_| file.read_at(offset, len as usize)).await
+}
+
+/// Waits for the local disk without holding up fetches.
+async fn on_disk<T: Send + 'static>(
+    tier: &Arc<Tier>,
+    work: impl FnOnce(&Tier) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let tier = tier.clone();
+    tokio::task::spawn_blocking(move || work(&tier)).await?
+}

@@ -1,0 +1,69 @@
+//! What stays on the local disk: where the bucket is, and a stub with the size of each moved file.
+//!
+//! The stub of `large/NAME` is `cold-large/NAME`. A local file always wins over its stub.
+
+use std::io::{self, ErrorKind};
+
+use blindmesh_store::Disk;
+
+use crate::{Error, Location};
+
+const SETTINGS: &str = "cold";
+const LOCATION: &str = "cold/location";
+/// Present once the bucket has its landmark, which must then never be set again.
+const IN_USE: &str = "cold/in-use";
+const MAX_LOCATION_BYTES: usize = 4096;
+
+/// The path of the stub, or of the folder of stubs, for a path.
+pub(crate) fn of(path: &str) -> String {
+    format!("cold-{path}")
+}
+
+pub(crate) fn folder(path: &str) -> &str {
+    path.split_once('/').map_or(path, |(folder, _)| folder)
+}
+
+/// The size of a file that has moved. A rotten stub counts as none, so the file is fetched from peers.
+pub(crate) fn read(disk: &dyn Disk, path: &str) -> io::Result<u64> {
+    let bytes = disk.open(&of(path))?.read_at(0, 16)?;
+    let size = bytes.first_chunk().map(|size| u64::from_le_bytes(*size));
+    size.filter(|&size| bytes == encode(size)).ok_or_else(|| ErrorKind::NotFound.into())
+}
+
+pub(crate) fn write(disk: &dyn Disk, path: &str, size: u64) -> io::Result<()> {
+    replace(disk, &of(path), &encode(size))
+}
+
+pub(crate) fn location(disk: &dyn Disk) -> Result<Option<Location>, Error> {
+    let bytes = match disk.open(LOCATION) {
+        Err(error) if error.kind() == ErrorKind::NotFound && !is_in_use(disk)? => return Ok(None),
+        file => file?.read_at(0, MAX_LOCATION_BYTES)?,
+    };
+    String::from_utf8_lossy(&bytes).trim_end().parse().map(Some)
+}
+
+pub(crate) fn set_location(disk: &dyn Disk, location: &Location) -> io::Result<()> {
+    replace(disk, LOCATION, format!("{location}\n").as_bytes())
+}
+
+pub(crate) fn is_in_use(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list(SETTINGS)?.iter().any(|name| format!("{SETTINGS}/{name}") == IN_USE))
+}
+
+pub(crate) fn set_in_use(disk: &dyn Disk) -> io::Result<()> {
+    replace(disk, IN_USE, &[])
+}
+
+fn encode(size: u64) -> Vec<u8> {
+    [size.to_le_bytes(), (!size).to_le_bytes()].concat()
+}
+
+fn replace(disk: &dyn Disk, path: &str, contents: &[u8]) -> io::Result<()> {
+    let draft = format!("{path}.new");
+    disk.create_dir(folder(path))?;
+    let file = disk.create(&draft)?;
+    file.write_at(0, &[contents])?;
+    file.sync()?;
+    disk.rename(&draft, path)?;
+    disk.sync_dir(folder(path))
+}

@@ -1,0 +1,77 @@
+//! A real S3 server on loopback, which keeps its objects as files and can be taken down.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
+use s3s::auth::SimpleAuth;
+use s3s::service::S3ServiceBuilder;
+use tempfile::TempDir;
+use tokio::net::TcpSocket;
+use tokio::runtime::{self, Runtime};
+
+pub const LOCATION: &str = "s3://history/river";
+const KEYS: (&str, &str) = ("archive", "not-a-real-secret");
+
+pub struct Server {
+    root: TempDir,
+    /// Bound for the server's whole life, so that no other test takes its port during an outage.
+    port: TcpSocket,
+    running: Option<Runtime>,
+}
+
+impl Server {
+    pub fn start() -> Self {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::create_dir(root.path().join("history")).unwrap();
+        let mut server = Self { root, port: bind((Ipv4Addr::LOCALHOST, 0).into()), running: None };
+        server.resume();
+        server
+    }
+
+    pub fn stop(&mut self) {
+        self.running = None;
+    }
+
+    pub fn resume(&mut self) {
+        let mut builder = S3ServiceBuilder::new(s3s_fs::FileSystem::new(self.root.path()).unwrap());
+        builder.set_auth(SimpleAuth::from_single(KEYS.0, KEYS.1));
+        let service = builder.build();
+        let runtime = runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let socket = bind(self.port.local_addr().unwrap());
+        let listener = runtime.block_on(async { socket.listen(128).unwrap() });
+        runtime.spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                stream.set_nodelay(true).ok();
+                let http = auto::Builder::new(TokioExecutor::new());
+                tokio::spawn(http.serve_connection(TokioIo::new(stream), service.clone()).into_owned());
+            }
+        });
+        self.running = Some(runtime);
+    }
+
+    /// The folder in which the objects under [`LOCATION`] lie.
+    pub fn folder(&self) -> PathBuf {
+        self.root.path().join("history/river")
+    }
+
+    /// The variables with which a client reaches it.
+    pub fn environment(&self) -> Vec<(String, String)> {
+        let endpoint = format!("http://{}", self.port.local_addr().unwrap());
+        let variables = [
+            ("AWS_ENDPOINT", &*endpoint),
+            ("AWS_ALLOW_HTTP", "true"),
+            ("AWS_ACCESS_KEY_ID", KEYS.0),
+            ("AWS_SECRET_ACCESS_KEY", KEYS.1),
+        ];
+        variables.map(|(name, value)| (name.to_owned(), value.to_owned())).into()
+    }
+}
+
+fn bind(address: SocketAddr) -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(address).unwrap();
+    socket
+}
