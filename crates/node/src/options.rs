@@ -63,6 +63,8 @@ impl Options {
             keep_reader_seals: role == Role::Archive,
             budget_bytes: self.disk_budget_bytes,
             index: IndexLocation::File(folder.data_dir().join("index.db")),
+            // A gateway has no thread to spare, and nobody waits for its commits.
+            checkpoint_in_background: role != Role::Gateway,
             ..store::Options::default()
         })
     }

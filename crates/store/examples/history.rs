@@ -43,7 +43,7 @@ fn main() {
 
 fn open(dir: &str) -> Store {
     let index = IndexLocation::File(Path::new(dir).join("index.db"));
-    fixture::open(&FsDisk::new(dir), &Options { index, ..Options::default() })
+    fixture::open(&FsDisk::new(dir), &Options { index, checkpoint_in_background: true, ..Options::default() })
 }
 
 /// The producers take turns. Only the store's calls are timed.

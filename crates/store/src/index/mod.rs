@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
 
 use minicbor::{Decode, Encode};
 
@@ -40,6 +41,8 @@ pub(crate) struct Index {
     writer: Table,
     /// Changes since the last checkpoint. `None` is a deletion.
     pending: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    /// A checkpoint that is being written on a thread of its own.
+    writing: Option<JoinHandle<Checkpoint>>,
     broken: AtomicBool,
 }
 
@@ -63,7 +66,7 @@ impl Index {
             tracing::warn!(%fault, "cannot open the index");
             Error::Index
         })?;
-        Ok(Self { reader, writer, pending: BTreeMap::new(), broken: AtomicBool::new(false) })
+        Ok(Self { reader, writer, pending: BTreeMap::new(), writing: None, broken: AtomicBool::new(false) })
     }
 
     /// Starts an empty index in place of whatever was there. If the disk will not take one, it is
@@ -153,9 +156,29 @@ impl Index {
         Checkpoint { table: self.writer.clone(), changes, outcome: None }
     }
 
-    /// Forgets the changes that SQLite now has.
-    pub fn end_checkpoint(&mut self, checkpoint: Checkpoint) {
+    pub fn is_writing(&self) -> bool {
+        self.writing.is_some()
+    }
+
+    /// Ends the checkpoint that a thread is writing, if it has finished or `wait` is set.
+    pub fn collect(&mut self, wait: bool) {
+        let finished = self.writing.take_if(|thread| wait || thread.is_finished());
+        if let Some(Ok(checkpoint)) = finished.map(JoinHandle::join) {
+            self.end_checkpoint(checkpoint);
+        }
+    }
+
+    /// Forgets the changes that SQLite now has. A checkpoint that is not yet written gets a thread.
+    /// If one fails, its changes go with the next.
+    pub fn end_checkpoint(&mut self, mut checkpoint: Checkpoint) {
         match checkpoint.outcome {
+            None => {
+                let write = move || {
+                    checkpoint.write();
+                    checkpoint
+                };
+                self.writing = thread::Builder::new().name("checkpoint".into()).spawn(write).ok();
+            }
             Some(Ok(())) => {
                 for (key, value) in checkpoint.changes {
                     if self.pending.get(&key) == Some(&value) {
@@ -164,7 +187,7 @@ impl Index {
                 }
             }
             Some(Err(fault)) if !fault.is_full() => drop(self.distrust(fault)),
-            _ => {}
+            Some(Err(_)) => {}
         }
     }
 
@@ -185,6 +208,12 @@ impl Index {
 
     fn decode<T: Value>(&self, value: &[u8]) -> Result<T> {
         minicbor::decode(value).map_err(|error| self.distrust(error))
+    }
+}
+
+impl Drop for Index {
+    fn drop(&mut self) {
+        self.collect(true);
     }
 }
 

@@ -17,6 +17,8 @@ use crate::{Disk, Error, Result, Run, Shelf};
 
 /// Bounds what a restart must read again.
 const CHECKPOINT_BYTES: u64 = 64 << 20;
+/// With this many checkpoints' worth of changes in memory, commits wait for the index after all.
+const MAX_CHECKPOINT_LAG: usize = 16;
 
 /// A point in the order of writes since the store was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -90,6 +92,8 @@ struct Flush {
     dirs: Vec<&'static str>,
     blanks: BTreeMap<LogName, Vec<(u64, usize)>>,
     checkpoint: Option<Checkpoint>,
+    /// Leaves the checkpoint unwritten, for the index to write once this has ended.
+    defers_checkpoint: bool,
     finished: Vec<String>,
 }
 
@@ -107,7 +111,9 @@ impl Flush {
             present.try_for_each(|&(offset, len)| log.blank(offset, len, ERASED))?;
             log.file().sync()?;
         }
-        self.checkpoint.iter_mut().for_each(Checkpoint::write);
+        if let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| !self.defers_checkpoint) {
+            checkpoint.write();
+        }
         self.finished.iter().for_each(|path| self.disk.finish(path));
         Ok(())
     }
@@ -141,13 +147,21 @@ impl Store {
             tracing::debug!(%error, "the store's upkeep must wait");
         }
         let Progress { written, durable, needs_checkpoint, failed, .. } = self.progress;
+        let index = &mut self.ledger.index;
+        index.collect(
+            needs_checkpoint || index.pending_rows() / MAX_CHECKPOINT_LAG > self.options.checkpoint_rows,
+        );
+        let may_checkpoint = !index.is_writing();
         if failed || (written == durable && !needs_checkpoint && self.ledger.unreported.is_empty()) {
             return None;
         }
         self.progress.committing = true;
         let changed = take(&mut self.ledger.unreported).into_iter();
         let held = changed.map(|producer| (producer, self.runs(Shelf::Held, producer).to_vec())).collect();
-        let flush = self.begin_flush(needs_checkpoint || self.is_checkpoint_due());
+        let flush = self.begin_flush(needs_checkpoint || (may_checkpoint && self.is_checkpoint_due()));
+        // Rot that has been reported must not be forgotten by a restart.
+        let defers_checkpoint = self.options.checkpoint_in_background && !needs_checkpoint;
+        let flush = Flush { defers_checkpoint, ..flush };
         Some(Commit {
             flush,
             durable: Durable { through: written, held },
@@ -181,6 +195,7 @@ impl Store {
 
     /// Syncs everything and saves the index, on this thread. No commit may be running.
     pub(super) fn checkpoint(&mut self) -> Result<()> {
+        self.ledger.index.collect(true);
         let mut flush = self.begin_flush(true);
         let outcome = flush.run();
         self.end_flush(flush, outcome)
@@ -204,7 +219,7 @@ impl Store {
             blanks.entry(place.log).or_default().push((place.offset, len));
         }
         let checkpoint = (with_checkpoint && !self.ledger.index.is_broken()).then(|| self.begin_checkpoint());
-        Flush { disk: self.disk.clone(), logs, dirs, blanks, checkpoint, finished }
+        Flush { disk: self.disk.clone(), logs, dirs, blanks, checkpoint, defers_checkpoint: false, finished }
     }
 
     fn begin_checkpoint(&mut self) -> Checkpoint {

@@ -46,6 +46,8 @@ pub struct Options {
     pub reserve_bytes: u64,
     /// How many changes the index may collect in memory.
     pub checkpoint_rows: usize,
+    /// Whether to write those changes on a short-lived thread. Otherwise they lengthen one commit.
+    pub checkpoint_in_background: bool,
 }
 
 impl Default for Options {
@@ -57,6 +59,7 @@ impl Default for Options {
             segment_bytes: 128 << 20,
             reserve_bytes: 16 << 20,
             checkpoint_rows: 4096,
+            checkpoint_in_background: false,
         }
     }
 }

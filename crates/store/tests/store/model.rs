@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use blindmesh_seal::{Batch, BatchId, BatchRef};
-use blindmesh_store::{Bodies, Error, MemDisk, Run, Shelf, Store};
+use blindmesh_store::{Bodies, Error, MemDisk, Options, Run, Shelf, Store};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -153,7 +153,8 @@ fn rot_bodies(disk: &MemDisk, parcel: &Parcel) {
 
 fn play(shapes: &[Shape], actions: &[(Index, Action)], window: &Range<u64>, index_on_file: bool) {
     let (parcels, disk, dir) = (history(shapes), MemDisk::new(), tempfile::tempdir().unwrap());
-    let options = if index_on_file { options_with_index(dir.path()) } else { options() };
+    let on_file = Options { checkpoint_in_background: true, ..options_with_index(dir.path()) };
+    let options = if index_on_file { on_file } else { options() };
     let mut store = open(&disk, &options);
     store.put_capsule(&PRODUCER.capsule).unwrap();
     store.commit().unwrap();
