@@ -46,7 +46,7 @@ fn open(dir: &str) -> Store {
     fixture::open(&FsDisk::new(dir), &Options { index, checkpoint_in_background: true, ..Options::default() })
 }
 
-/// The producers take turns. Only the store's calls are timed.
+/// The producers take turns. Only the store's calls are timed; for a large object, those include its spool.
 fn fill(mut store: Store, objects: u64, count: u64, object_bytes: u64, batches_a_commit: u64) {
     let mut producers: Vec<(Producer, Option<Parcel>)> =
         (0..PRODUCERS).map(|n| (Producer::new(n), None)).collect();
@@ -60,8 +60,10 @@ fn fill(mut store: Store, objects: u64, count: u64, object_bytes: u64, batches_a
         let first = last.as_ref().map_or(0, |last| last.batch.end());
         let parcel =
             producer.parcel(first, last.as_ref(), vec![vec![1; object_bytes as usize]; count as usize]);
-        let bodies = Bodies::Small(parcel.batch.check_bodies(parcel.bodies.clone()).unwrap());
-        putting += timed(|| store.put(&parcel.batch, bodies).unwrap());
+        putting += match parcel.batch.check_bodies(parcel.bodies.clone()) {
+            Ok(small) => timed(|| store.put(&parcel.batch, Bodies::Small(small)).unwrap()),
+            Err(_) => timed(|| parcel.put(&mut store).unwrap()),
+        };
         *last = Some(parcel);
         if (number + 1) % batches_a_commit == 0 || number + 1 == batches {
             commits.push(timed(|| store.commit().unwrap()));
