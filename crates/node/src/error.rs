@@ -26,6 +26,8 @@ pub enum Error {
     InUse(PathBuf),
     #[error("a disk budget works only on a gateway or an analyst with `--keep own`")]
     BudgetWhileKeeping,
+    #[error("only an archive can have a cold store")]
+    ColdStoreOffArchive,
 
     #[error("an archive saves no objects of its own: run this on a gateway or an analyst")]
     CannotWrite,
@@ -59,6 +61,8 @@ pub enum Error {
     Roster(#[from] blindmesh_roster::Error),
     #[error(transparent)]
     Store(#[from] blindmesh_store::Error),
+    #[error(transparent)]
+    Tier(#[from] blindmesh_tier::Error),
 }
 
 impl Error {

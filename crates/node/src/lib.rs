@@ -6,6 +6,7 @@
 
 pub mod admin;
 mod budget;
+mod cold;
 mod driver;
 mod error;
 mod events;
@@ -25,7 +26,9 @@ mod walk;
 pub use blindmesh_roster::Role;
 pub use blindmesh_seal::{MachineId, MeshId, ObjectId, Part};
 pub use blindmesh_sync::{Alert, Keep, State};
+pub use blindmesh_tier::Location as BucketLocation;
 pub use budget::Spending;
+pub use cold::ColdStore;
 pub use error::{Error, Result};
 pub use events::{Event, Events};
 pub use folder::{Folder, FolderLock, IdentityFile, Profile};

@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::{MachineId, MeshId, OsEntropy, Signer};
-use blindmesh_store::{Disk, FsDisk, Outbox, Store};
+use blindmesh_store::{Outbox, Store};
 use blindmesh_sync::{Engine, Now, SyncId};
+use blindmesh_tier::TieredDisk;
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use tokio::task::AbortHandle;
@@ -16,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::budget::Budget;
+use crate::cold::Data;
 use crate::driver::Driver;
 use crate::events::Followers;
 use crate::net::{self, Network};
@@ -38,6 +40,8 @@ pub(crate) struct Shared {
     pub saver: Option<Arc<Saver>>,
     pub network: SetOnce<Network>,
     pub budget: Budget,
+    /// Only an archive with a bucket has one.
+    pub tier: Option<Arc<TieredDisk>>,
     /// Handshakes and frames too broken to reach the engine.
     pub refused: AtomicU64,
     pub synced: watch::Sender<Option<SyncId>>,
@@ -73,6 +77,7 @@ impl Node {
         }
         self.spawn(self.clone().keep_time());
         self.spawn(self.clone().keep_budget());
+        self.spawn(self.clone().follow_bucket());
         Ok(address)
     }
 
@@ -201,7 +206,7 @@ impl Shared {
         let signer = Signer::new(folder.machine_key()?, mesh);
         let roster = RosterCopy::load(&folder, mesh)?;
 
-        let disk: Arc<dyn Disk> = Arc::new(FsDisk::new(folder.data_dir()));
+        let Data { disk, tier } = Data::open(&folder, role, signer.id(), options.cold_store.as_ref())?;
         let store = Store::open(disk.clone(), mesh, options.store(role, &folder)?)?;
         let mut entropy = OsEntropy;
         let outbox = (role != Role::Archive).then(|| Outbox::open(disk, mesh, &mut entropy)).transpose()?;
@@ -229,6 +234,7 @@ impl Shared {
             folder,
             profile,
             signer,
+            tier,
             roster,
             runtime,
             _lock: lock,

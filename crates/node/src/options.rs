@@ -7,7 +7,7 @@ use blindmesh_roster::Role;
 use blindmesh_store::{self as store, IndexLocation};
 use blindmesh_sync::{Config, Keep};
 
-use crate::{Error, Folder, Result};
+use crate::{ColdStore, Error, Folder, Result};
 
 /// How a node keeps its folder. What is unset has the default for the node's role.
 #[derive(Clone, Debug, Default)]
@@ -24,6 +24,8 @@ pub struct Options {
     pub audit_interval: Option<Duration>,
     /// Beyond this, a node that keeps only its own objects drops the oldest of what is replicated.
     pub disk_budget_bytes: Option<u64>,
+    /// Where an archive moves what it has no room for.
+    pub cold_store: Option<ColdStore>,
     /// How long to wait for another process to let go of the folder.
     pub lock_patience: Duration,
 }

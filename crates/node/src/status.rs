@@ -56,6 +56,7 @@ impl Node {
                 "this month's byte budget is spent: until next month, only roster news is exchanged";
             engine.alerts.push(Alert { code: "budget_spent".into(), message: message.into() });
         }
+        engine.alerts.extend(self.bucket_alert());
         Status { engine, link }
     }
 }

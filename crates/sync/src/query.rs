@@ -182,7 +182,12 @@ impl Engine {
     ) -> Result<Option<blindmesh_seal::Batch>, Error> {
         let candidates =
             self.store.at(Shelf::Listed, producer, position.min(blindmesh_seal::MAX_POSITION))?;
-        Ok(candidates.iter().filter_map(|batch| self.store.batch(batch).ok()).find(is_it))
+        // A batch that is in object storage must not pass for one that was never published.
+        let batches = candidates.iter().map(|batch| self.store.batch(batch));
+        batches
+            .filter(|batch| !matches!(batch, Err(Error::Missing | Error::Damaged)))
+            .find(|batch| batch.as_ref().map_or(true, &is_it))
+            .transpose()
     }
 }
 

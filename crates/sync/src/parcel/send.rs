@@ -123,6 +123,13 @@ impl Engine {
         self.conns.select(|conn| conn.outbound.has_errands()).into_iter().for_each(|conn| self.wake(conn));
     }
 
+    /// Bytes that were cold have been fetched, so what waited for them need not wait for housekeeping.
+    pub fn warmed(&mut self, now: crate::Now) {
+        self.now = now;
+        self.retry_errands();
+        self.commit_soon();
+    }
+
     /// Appends parcels until `out` reaches `limit`.
     pub(crate) fn transmit_parcels(&mut self, conn: ConnId, out: &mut Vec<u8>, limit: usize) {
         if self.conns.get(conn).is_some() {
