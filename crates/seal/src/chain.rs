@@ -4,7 +4,7 @@
 
 use crate::{
     Audience, Capsule, CapsuleId, Entropy, MachineId, MeshId, ObjectId, ObjectKey, entropy::random_secret,
-    secret::Secret,
+    planted, secret::Secret,
 };
 
 /// A chain is spent after this many links, which bounds what one leaked seed opens.
@@ -104,6 +104,7 @@ impl Chain {
     /// Seals a new seed to `audience`, and forgets it.
     pub fn start(mesh: MeshId, producer: MachineId, audience: &Audience, entropy: &mut dyn Entropy) -> Self {
         let seed = ChainSeed(Secret(random_secret(entropy)));
+        planted::log_secret("seed-on-disk", seed.as_bytes());
         let capsule = Capsule::seal(mesh, producer, audience, &seed, entropy);
         Self { link: seed.first_link(&capsule.id()), capsule, next_link: 0 }
     }

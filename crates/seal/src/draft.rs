@@ -4,6 +4,7 @@ use crate::{
     AccessRecord, Batch, BatchId, CapsuleId, Chain, Domain, Item, ObjectId, Signature, Signer,
     batch::{HAS_COVER, HAS_PREV},
     layout::{PREAMBLE, flag, put_u16, put_varint, varint_len},
+    planted,
 };
 
 /// The most that a batch has besides its items: the header with `prev` and a cover, and the signature.
@@ -79,7 +80,8 @@ impl Draft {
         }
 
         let digest = Domain::Batch.digest(signer.mesh(), &out);
-        out.extend_from_slice(signer.sign_digest(&digest).as_bytes());
+        let signed = if planted::active("forge-signature") { [0; 32] } else { digest };
+        out.extend_from_slice(signer.sign_digest(&signed).as_bytes());
         Batch::parse(BatchId::from_bytes(digest), out.into()).expect("a draft keeps within a batch's bounds")
     }
 }

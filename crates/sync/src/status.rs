@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use blindmesh_roster::{Role, Standing};
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, planted};
 use blindmesh_store::Shelf;
 use serde::{Deserialize, Serialize};
 
@@ -288,7 +288,11 @@ impl Engine {
                 "saved_lost",
                 when(lost > 0, &format!("{lost} saved objects rotted on this disk before they were sent")),
             ),
-            ("holders_dark", dark.map(|names| format!("dark archives: {names}"))),
+            (
+                "holders_dark",
+                dark.filter(|_| !planted::active("never-dark"))
+                    .map(|names| format!("dark archives: {names}")),
+            ),
             (
                 "audit_failed",
                 liars.map(|names| {

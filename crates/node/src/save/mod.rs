@@ -3,6 +3,7 @@
 //! An [`Upload`] encrypts on its caller's task. The [`Saver`] then wraps the keys of all that is waiting
 //! and writes it under one fsync. Neither touches the network, nor the engine's lock.
 
+mod planted;
 mod saver;
 mod upload;
 

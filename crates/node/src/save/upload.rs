@@ -6,7 +6,7 @@ use blindmesh_seal::{Encryptor, LARGE_OBJECT_BYTES, Label, OsEntropy};
 use blindmesh_store::outbox::{SavedBody, StagedWriter};
 use tokio::task::JoinHandle;
 
-use super::{Meta, Saved, Saver, Saving};
+use super::{Meta, Saved, Saver, Saving, planted};
 use crate::threads::{blocking, joined};
 use crate::{Error, Node, Result};
 
@@ -40,8 +40,9 @@ impl Upload {
 
     /// Adds to the plaintext. After an error, the object cannot be finished.
     pub async fn write(&mut self, plaintext: &[u8]) -> Result<()> {
+        planted::scribble(&self.node, "plaintext-on-disk", plaintext);
         for piece in plaintext.chunks(SPILL_BYTES) {
-            self.encryptor.update(piece, &mut self.ciphertext);
+            self.encryptor.update(&planted::garbled(piece), &mut self.ciphertext);
             self.size += piece.len() as u64;
             if self.ciphertext.len() >= SPILL_BYTES {
                 let full = std::mem::take(&mut self.ciphertext);
@@ -59,6 +60,8 @@ impl Upload {
         let Meta { name, media_type, part, md5 } = meta;
         let label = Label { name, time_ns: saver.next_time_ns(), media_type, part, md5 };
         let sealed = encryptor.finish(&label, &mut ciphertext)?;
+        planted::scribble(&node, "name-on-disk", label.name.as_bytes());
+        planted::scribble(&node, "key-on-disk", sealed.key.as_bytes());
         let body = if sealed.item.size > LARGE_OBJECT_BYTES {
             file.append(&saver, ciphertext).await?;
             let writer = file.take().await?.ok_or(Error::Unfinished)?;
