@@ -1,0 +1,184 @@
+//! `init`, `request`, `admit` and `join`: how machines come to be members.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result, ensure};
+use blindmesh_node::{Node, admin};
+use blindmesh_roster::Role;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::Context;
+use crate::local::{Call, Caller};
+use crate::output::{BOLD, COMMAND, GOOD, WARN, count, paint, say, say_json, short};
+use crate::whole_file::WholeFile;
+
+/// Far more than the ticket, or the requests, of ten thousand machines.
+const MAX_TEXT_BYTES: u64 = 32 << 20;
+
+const WORDS_A_LINE: usize = 6;
+
+#[derive(clap::Args)]
+pub struct Init {
+    /// This machine's name in the roster
+    #[arg(long)]
+    name: String,
+}
+
+#[derive(clap::Args)]
+pub struct Request {
+    /// A gateway only writes, an archive only holds, and an analyst reads everything
+    #[arg(long, value_parser = roles())]
+    role: Role,
+    /// This machine's name in the roster. Its objects are named under it
+    #[arg(long)]
+    name: String,
+    /// Where others dial this archive. With none, it only dials
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// Archives at one site may fail together, so the first three copies avoid sharing one
+    #[arg(long)]
+    site: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Admit {
+    /// The role that every request must ask for
+    #[arg(long, value_parser = roles())]
+    role: Role,
+    /// Let these analysts admit and remove machines
+    #[arg(long)]
+    admin: bool,
+    /// Where to write the ticket, which holds no secret and serves all of them
+    #[arg(long, value_name = "TICKET")]
+    out: PathBuf,
+    /// Files of requests, one a line, or - for standard input
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct Join {
+    /// The file that `admit` wrote, or - for standard input
+    ticket: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Admission {
+    requests: String,
+    role: Role,
+    admin: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Admitted {
+    names: Vec<String>,
+    ticket: String,
+}
+
+impl Init {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let founded = admin::init(&context.folder, &self.name)?;
+        let phrase = founded.recovery_phrase.as_str();
+        if context.json {
+            return Ok(say_json(
+                &json!({"mesh": founded.mesh, "id": founded.id, "recovery_phrase": phrase}),
+            )?);
+        }
+        say!("{} mesh {}, with {} as its admin.\n", paint(GOOD, "Founded"), short(founded.mesh), self.name)?;
+        say!(
+            "{}",
+            paint(WARN, "Write this recovery phrase on paper, and lock it away. It is not shown again.")
+        )?;
+        say!("It opens the whole dataset, for ever, even if every laptop is lost.\n")?;
+        for words in phrase.split(' ').collect::<Vec<_>>().chunks(WORDS_A_LINE) {
+            say!("    {}", paint(BOLD, words.join(" ")))?;
+        }
+        let request = "blindmesh request --role archive --name NAME --address HOST:PORT";
+        Ok(say!("\nNext, on each of at least three archives: {}", paint(COMMAND, request))?)
+    }
+}
+
+impl Request {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let (address, site) = (self.address.as_deref(), self.site.as_deref());
+        let request = admin::request(&context.folder, self.role, &self.name, address, site)?;
+        if context.json {
+            return Ok(say_json(&json!({"id": request.id(), "request": request.to_string()}))?);
+        }
+        // Only the request goes to standard output, so that it can be appended to a file.
+        say!("{request}")?;
+        let admit = paint(COMMAND, format!("blindmesh admit --role {} --out TICKET FILE", self.role));
+        let (name, id) = (self.name, short(request.id()));
+        Ok(writeln!(
+            anstream::stderr(),
+            "{name} has the id {id}. Next, an admin runs, with this line in FILE: {admit}"
+        )?)
+    }
+}
+
+impl Admit {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let requests: Vec<_> = self.files.iter().map(|file| read_text(file)).collect::<Result<_>>()?;
+        // Before anything changes, so that nobody is admitted without a ticket.
+        let cannot_write = || format!("cannot write {}", self.out.display());
+        let mut out = WholeFile::create(&self.out).with_context(cannot_write)?;
+
+        let admission = Admission { requests: requests.join("\n"), role: self.role, admin: self.admin };
+        let Admitted { names, ticket } = context.client()?.ask(&admission)?;
+        out.write_all(ticket.as_bytes()).and_then(|()| out.commit()).with_context(cannot_write)?;
+        if context.json {
+            return Ok(say_json(&json!({"admitted": names}))?);
+        }
+        say!(
+            "{} {}: {}",
+            paint(GOOD, "Admitted"),
+            count(names.len() as u64, &self.role.to_string()),
+            names.join(", ")
+        )?;
+        Ok(say!("Next, on each: {}", paint(COMMAND, format!("blindmesh join {}", self.out.display())))?)
+    }
+}
+
+impl Call for Admission {
+    const NAME: &str = "admit";
+    type Reply = Admitted;
+
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        let admitted = node.admit(&self.requests, self.role, self.admin).await?;
+        caller.output.message(&Admitted { names: admitted.admitted, ticket: admitted.ticket }).await
+    }
+}
+
+impl Join {
+    pub fn run(self, context: &Context) -> Result<()> {
+        crate::folder::check_owner(&context.folder)?;
+        let joined = admin::join(&context.folder, &read_text(&self.ticket)?)?;
+        if context.json {
+            return Ok(say_json(&json!({"mesh": joined.mesh, "name": joined.name}))?);
+        }
+        say!("{} mesh {} as {}.", paint(GOOD, "Joined"), short(joined.mesh), joined.name)?;
+        Ok(say!("Next: {}", paint(COMMAND, "blindmesh run"))?)
+    }
+}
+
+fn roles() -> impl TypedValueParser<Value = Role> {
+    PossibleValuesParser::new(["gateway", "archive", "analyst"]).try_map(|role| role.parse::<Role>())
+}
+
+/// Bytes that are not text are left for the parser to refuse, which can say more about them.
+fn read_text(path: &Path) -> Result<String> {
+    let mut bytes = Vec::new();
+    let source = if path.as_os_str() == "-" {
+        Ok(Box::new(io::stdin()) as Box<dyn Read>)
+    } else {
+        File::open(path).map(|file| Box::new(file) as _)
+    };
+    let read = source.and_then(|source| source.take(MAX_TEXT_BYTES).read_to_end(&mut bytes));
+    let len = read.with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!((len as u64) < MAX_TEXT_BYTES, "{} is too large to be a ticket or requests", path.display());
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
+}

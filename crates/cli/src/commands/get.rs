@@ -1,0 +1,186 @@
+//! `get`: one object, or every file under a prefix.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Component, Path, PathBuf};
+
+use anyhow::{Context as _, Result, ensure};
+use blindmesh_node::Node;
+use blindmesh_roster::Role;
+use indicatif::ProgressBar;
+use serde::{Deserialize, Serialize};
+
+use super::{Context, usage};
+use crate::local::{Call, Caller, Client, Failure, Receiver};
+use crate::output::{self, BAD, count, paint, printable, say, say_json, size};
+use crate::whole_file::WholeFile;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// An id, or a full name such as gauge-7/2027/01/04.csv; with -r, a prefix of names
+    #[arg(value_name = "ID|NAME")]
+    target: String,
+    /// Write to this file; with -r, into this folder [default: standard output; with -r, here]
+    #[arg(short, long, value_name = "PATH")]
+    output: Option<PathBuf>,
+    /// Get the latest version of every file under the prefix
+    #[arg(short, long)]
+    recursive: bool,
+    /// Write the ciphertext that this node holds, whose BLAKE3 hash is the id
+    #[arg(long, conflicts_with = "recursive")]
+    raw: bool,
+}
+
+/// Replies with one [`Heading`] and a stream of bytes.
+#[derive(Serialize, Deserialize)]
+pub struct Read {
+    target: String,
+    raw: bool,
+}
+
+/// Replies with a [`Heading`] and a stream of bytes for each file. One stream can fail, and the rest go on.
+#[derive(Serialize, Deserialize)]
+pub struct ReadAll {
+    prefix: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Heading {
+    name: String,
+    size: u64,
+}
+
+impl Args {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let client = context.client()?;
+        if !self.raw && context.folder.role()? == Role::Analyst {
+            client.go_online()?;
+        }
+        match self.output.as_deref().filter(|path| path.as_os_str() != "-") {
+            None if self.recursive && self.output.is_some() => Err(usage("-r writes into a folder")),
+            folder if self.recursive => self.get_all(&client, folder.unwrap_or(Path::new(".")), context.json),
+            path => self.get_one(&client, path),
+        }
+    }
+
+    fn get_one(&self, client: &Client, path: Option<&Path>) -> Result<()> {
+        let mut replies = client.call(&Read { target: self.target.clone(), raw: self.raw })?;
+        let heading = replies.next()?.context("the node sent nothing")?;
+        let Some(path) = path else {
+            return copy(&mut replies, &mut io::stdout().lock(), &ProgressBar::hidden());
+        };
+        let cannot_write = || format!("cannot write {}", path.display());
+        let mut file = WholeFile::create(path).with_context(cannot_write)?;
+        copy(&mut replies, &mut file, &output::byte_bar("Reading", Some(heading.size)))?;
+        file.commit().with_context(cannot_write)
+    }
+
+    fn get_all(&self, client: &Client, folder: &Path, json: bool) -> Result<()> {
+        let mut replies = client.call(&ReadAll { prefix: self.target.clone() })?;
+        let bar = output::byte_bar("Reading", None);
+        let (mut files, mut bytes, mut failed) = (0, 0, 0);
+        while let Some(heading) = replies.next()? {
+            if let Err(error) = receive_under(folder, &heading.name, &mut replies, &bar) {
+                failed += 1;
+                let said = printable(&format!("{}: {}", heading.name, crate::describe(&error)));
+                bar.suspend(|| writeln!(anstream::stderr(), "{} {said}", paint(BAD, "failed:")))?;
+                continue;
+            }
+            (files, bytes) = (files + 1, bytes + heading.size);
+            if json {
+                say_json(&heading)?;
+            }
+        }
+        drop(bar);
+        ensure!(files + failed > 0, "no name starts with {:?}: see `blindmesh ls`", self.target);
+        if !json {
+            say!("Wrote {} ({}) under {}", count(files, "file"), size(bytes), folder.display())?;
+        }
+        ensure!(failed == 0, "{} could not be read or written", count(failed, "file"));
+        Ok(())
+    }
+}
+
+/// Takes one stream off the socket, whether or not it can be written.
+fn receive_under(
+    folder: &Path,
+    name: &str,
+    replies: &mut Receiver<Heading>,
+    bar: &ProgressBar,
+) -> Result<()> {
+    let written =
+        create_under(folder, name).and_then(|mut file| copy(replies, &mut file, bar).map(|()| file));
+    if written.as_ref().is_err_and(|error| !error.is::<Failure>()) {
+        let _ = copy(replies, &mut io::sink(), bar);
+    }
+    Ok(written?.commit()?)
+}
+
+fn create_under(folder: &Path, name: &str) -> Result<WholeFile> {
+    let path = path_under(folder, name)?;
+    fs::create_dir_all(path.parent().unwrap_or(folder))?;
+    Ok(WholeFile::create(&path)?)
+}
+
+/// Names come from gateways, and gateways get stolen.
+fn path_under(folder: &Path, name: &str) -> Result<PathBuf> {
+    let mut path = folder.to_owned();
+    for component in Path::new(name).components() {
+        ensure!(matches!(component, Component::Normal(_)), "this name would lead out of the folder");
+        path.push(component);
+        ensure!(!path.is_symlink(), "{} is a link, which may lead out of the folder", path.display());
+    }
+    ensure!(path != folder, "this name is empty");
+    Ok(path)
+}
+
+fn copy(replies: &mut Receiver<Heading>, to: &mut impl Write, bar: &ProgressBar) -> Result<()> {
+    while let Some(bytes) = replies.data()? {
+        to.write_all(bytes)?;
+        bar.inc(bytes.len() as u64);
+    }
+    Ok(to.flush()?)
+}
+
+impl Call for Read {
+    const NAME: &str = "get";
+    type Reply = Heading;
+
+    async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
+        if self.raw {
+            let id =
+                self.target.parse().ok().context("--raw takes an id of 64 hex digits: see `blindmesh ls`")?;
+            let mut raw = node.raw(id).await?;
+            output.message(&Heading { name: self.target, size: raw.size() }).await?;
+            while let Some(bytes) = raw.next().await? {
+                output.data(&bytes).await?;
+            }
+            return Ok(());
+        }
+        anyhow::bail!("this build cannot read yet")
+    }
+}
+
+impl Call for ReadAll {
+    const NAME: &str = "get-all";
+    type Reply = Heading;
+
+    async fn serve(self, _: &Node, _: &mut Caller) -> Result<()> {
+        anyhow::bail!("this build cannot read yet")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_name_leads_out_of_the_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink("/etc", folder.path().join("link")).unwrap();
+        for name in ["", ".", "/etc/passwd", "../up", "gauge/../../up", "link/passwd", "link"] {
+            assert!(path_under(folder.path(), name).is_err(), "{name:?} was allowed");
+        }
+        assert_eq!(path_under(folder.path(), "gauge/a..b").unwrap(), folder.path().join("gauge/a..b"));
+    }
+}

@@ -1,0 +1,83 @@
+//! `ls`: every object that the node knows of, streamed a page at a time.
+
+use std::io::{self, Write};
+use std::mem;
+
+use anyhow::Result;
+use blindmesh_node::{KnownObject, Node};
+use serde::{Deserialize, Serialize};
+
+use super::Context;
+use crate::local::{Call, Caller, Output};
+use crate::output::{BAD, DIM, WARN, paint, printable, size};
+
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Args {
+    /// Only names that start with this. A machine that reads no names matches it against PRODUCER/
+    #[arg(default_value = "", hide_default_value = true)]
+    prefix: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Line {
+    #[serde(flatten)]
+    object: KnownObject,
+    /// Only an analyst can read it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    retracted: bool,
+}
+
+impl Args {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let mut is_first = true;
+        context.client()?.call(&self)?.print(context.json, |line, out| {
+            if mem::take(&mut is_first) {
+                let heading = format!("{:<64}  {:>10}  COPIES  HELD  NAME", "ID", "SIZE");
+                writeln!(out, "{}", paint(DIM, heading))?;
+            }
+            line.describe(out)
+        })
+    }
+
+    async fn list_blind(&self, node: &Node, output: &mut Output) -> Result<()> {
+        let mut listing = node.known();
+        while let Some(page) = listing.next_page().await? {
+            for object in page.into_iter().filter(|object| self.matches(&object.producer)) {
+                output.message(&Line { object, name: None, retracted: false }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn matches(&self, producer: &str) -> bool {
+        producer.starts_with(&self.prefix) || self.prefix.strip_suffix('/') == Some(producer)
+    }
+}
+
+impl Line {
+    fn describe(&self, out: &mut dyn Write) -> io::Result<()> {
+        let KnownObject { id, producer, copies, held, suspect, .. } = &self.object;
+        let copies = paint(if *copies < 3 { WARN } else { anstyle::Style::new() }, copies);
+        let held = if *held { "yes" } else { "no" };
+        write!(out, "{}  {:>10}  {copies:>6}  {held:<4}  ", paint(DIM, id), size(self.object.size))?;
+        match &self.name {
+            Some(name) => write!(out, "{}", printable(name))?,
+            None => write!(out, "{}/{}", printable(producer), paint(DIM, "(sealed)"))?,
+        }
+        for (_, mark) in [(*suspect, "suspect"), (self.retracted, "retracted")].iter().filter(|(is, _)| *is) {
+            write!(out, "  {}", paint(BAD, mark))?;
+        }
+        writeln!(out)
+    }
+}
+
+impl Call for Args {
+    const NAME: &str = "ls";
+    type Reply = Line;
+
+    async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
+        self.list_blind(node, output).await
+    }
+}

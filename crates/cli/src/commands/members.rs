@@ -1,0 +1,52 @@
+//! `members`: every machine that the roster has ever named.
+
+use anyhow::Result;
+use blindmesh_node::{Machine, Node};
+use serde::{Deserialize, Serialize};
+
+use super::Context;
+use crate::local::{Call, Caller};
+use crate::output::{self, BAD, DIM, WARN, paint, printable, say_json, short};
+
+#[derive(Serialize, Deserialize)]
+pub struct Members;
+
+pub fn run(context: &Context) -> Result<()> {
+    let mut machines = context.client()?.ask(&Members)?;
+    machines.sort_by_cached_key(|machine| {
+        (machine.removed, machine.role.to_string(), machine.name.len(), machine.name.clone())
+    });
+    if context.json {
+        return Ok(machines.iter().try_for_each(say_json)?);
+    }
+    let rows: Vec<_> = machines.iter().map(row).collect();
+    Ok(output::table(["NAME", "ROLE", "STANDING", "ID", "ADDRESS", "SITE"], &rows)?)
+}
+
+fn row(machine: &Machine) -> [String; 6] {
+    let standing = match machine {
+        Machine { void: true, .. } => paint(WARN, "void").to_string(),
+        Machine { removed: true, .. } => paint(BAD, "removed").to_string(),
+        Machine { admin: true, .. } => "admin".to_owned(),
+        _ => "member".to_owned(),
+    };
+    let optional = |text: &Option<String>| printable(text.as_deref().unwrap_or_default());
+    let id = paint(DIM, short(machine.id)).to_string();
+    [
+        printable(&machine.name),
+        machine.role.to_string(),
+        standing,
+        id,
+        optional(&machine.address),
+        optional(&machine.site),
+    ]
+}
+
+impl Call for Members {
+    const NAME: &str = "members";
+    type Reply = Vec<Machine>;
+
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        caller.output.message(&node.members()).await
+    }
+}

@@ -1,0 +1,126 @@
+//! The commands, a file each. `verify.rs` is a short one to learn from.
+
+mod enrol;
+mod events;
+mod get;
+mod ls;
+mod manual;
+mod members;
+mod put;
+mod run;
+mod status;
+mod sync;
+mod verify;
+
+use anyhow::{Result, bail};
+use blindmesh_node::{Folder, Node};
+
+use crate::demo;
+use crate::local::{Call, Caller, Client};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a small mesh of real processes, and show it working
+    Demo(demo::Args),
+    /// Found a mesh, with this machine as its first admin analyst
+    Init(enrol::Init),
+    /// Make this machine's keys, and print a request to join
+    Request(enrol::Request),
+    /// Admit the machines that made these requests, and write their ticket
+    Admit(enrol::Admit),
+    /// Join a mesh with a ticket, offline
+    Join(enrol::Join),
+    /// Run the node until it is told to stop
+    Run(Box<run::Args>),
+    /// Try the network now, and wait until caught up and all that is saved is replicated
+    Sync(sync::Args),
+    /// Save files, folders, standard input or a tar stream
+    Put(put::Args),
+    /// List the objects that this node knows of
+    Ls(ls::Args),
+    /// Read an object, or every file under a prefix
+    Get(get::Args),
+    /// Say whether the data is safe, and what is wrong
+    Status(status::Args),
+    /// Follow the running node as things happen
+    Events,
+    /// List the roster
+    Members,
+    /// Check every byte that this node holds, now
+    Verify,
+    /// Print a shell's completions
+    Completions(manual::Completions),
+    /// Write the man pages
+    #[command(hide = true)]
+    ManPages(manual::ManPages),
+}
+
+/// What every command is given.
+pub struct Context {
+    pub folder: Folder,
+    pub json: bool,
+}
+
+/// Ends a command with exit code 3. The command has already said what is wrong.
+#[derive(Debug, thiserror::Error)]
+#[error("unhealthy")]
+pub struct Unhealthy;
+
+impl Command {
+    pub fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Demo(args) => demo::run(args),
+            Self::Init(args) => args.run(context),
+            Self::Request(args) => args.run(context),
+            Self::Admit(args) => args.run(context),
+            Self::Join(args) => args.run(context),
+            Self::Run(args) => args.run(context),
+            Self::Sync(args) => args.run(context),
+            Self::Put(args) => args.run(context),
+            Self::Ls(args) => args.run(context),
+            Self::Get(args) => args.run(context),
+            Self::Status(args) => args.run(context),
+            Self::Events => events::run(context),
+            Self::Members => members::run(context),
+            Self::Verify => verify::run(context),
+            Self::Completions(args) => args.run(),
+            Self::ManPages(args) => args.run(),
+        }
+    }
+}
+
+/// Serves the call of this name, beside the node.
+pub async fn dispatch(name: &str, node: &Node, caller: &mut Caller) -> Result<()> {
+    macro_rules! one_of {
+        ($($call:ty,)*) => {
+            match name {
+                $(<$call>::NAME => caller.serve::<$call>(node).await,)*
+                _ => bail!("the running node is too old to know `{name}`: restart it"),
+            }
+        };
+    }
+    one_of![
+        enrol::Admission,
+        events::Follow,
+        get::Read,
+        get::ReadAll,
+        ls::Args,
+        members::Members,
+        put::Save,
+        status::Report,
+        sync::Args,
+        verify::Verify,
+    ]
+}
+
+impl Context {
+    /// Finds the running node, or else opens the folder for as long as the client is kept.
+    pub fn client(&self) -> Result<Client> {
+        Client::open(&self.folder)
+    }
+}
+
+/// The error for arguments that cannot go together, which exits 2 like any other bad usage.
+fn usage(message: &str) -> anyhow::Error {
+    clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, format!("{message}\n")).into()
+}

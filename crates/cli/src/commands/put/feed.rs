@@ -1,0 +1,170 @@
+//! Reading files, folders and tar streams, and sending them to the node.
+
+use std::cell::RefCell;
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read, Write};
+use std::path::{Component, Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::ProgressBar;
+use walkdir::WalkDir;
+
+use crate::local::{CHUNK_BYTES, Sender};
+use crate::output::{WARN, paint};
+
+/// Where objects come from.
+pub enum Source {
+    Stdin {
+        name: String,
+    },
+    /// A file, or standard input.
+    Tar(Option<PathBuf>),
+    File {
+        path: PathBuf,
+        name: PathBuf,
+    },
+    Folder {
+        path: PathBuf,
+        name: PathBuf,
+    },
+}
+
+/// The node has stopped listening, and will say why itself.
+#[derive(Debug, thiserror::Error)]
+#[error("the node takes no more")]
+struct Refused;
+
+struct Feed<'a> {
+    sender: &'a RefCell<Sender>,
+    progress: &'a ProgressBar,
+    chunk: Vec<u8>,
+}
+
+/// A stream that may go quiet. All that was sent so far leaves before each wait for more.
+struct Live<'a, R> {
+    stream: R,
+    sender: &'a RefCell<Sender>,
+}
+
+impl Source {
+    /// A file or a folder, under its own name unless given another.
+    pub fn path(path: &Path, name: Option<String>) -> io::Result<Self> {
+        let name = name.map_or_else(|| path.file_name().unwrap_or_default().into(), PathBuf::from);
+        let path = path.to_owned();
+        Ok(if fs::metadata(&path)?.is_dir() {
+            Self::Folder { path, name }
+        } else {
+            Self::File { path, name }
+        })
+    }
+}
+
+/// Sends every source. A failure is reported before the node can notice that its input was cut.
+pub fn all(sources: &[Source], sender: Sender, progress: &ProgressBar, report: impl FnOnce(anyhow::Error)) {
+    let sender = RefCell::new(sender);
+    let mut feed = Feed { sender: &sender, progress, chunk: vec![0; CHUNK_BYTES] };
+    match sources.iter().try_for_each(|source| feed.source(source)) {
+        Ok(()) => drop(feed.send(Sender::end)),
+        Err(error) if error.is::<Refused>() => {}
+        Err(error) => report(error),
+    }
+    sender.into_inner().hang_up();
+}
+
+impl Feed<'_> {
+    fn source(&mut self, source: &Source) -> Result<()> {
+        let within = |path: &Path| path.display().to_string();
+        match source {
+            Source::Stdin { name } => self.object(name, io::stdin().lock(), None),
+            Source::Tar(None) => self.tar(io::stdin().lock()).context("the tar stream"),
+            Source::Tar(Some(path)) => self.tar(File::open(path).with_context(|| within(path))?),
+            Source::File { path, name } => self.file(path, name),
+            Source::Folder { path, name } => self.folder(path, name),
+        }
+    }
+
+    fn folder(&mut self, folder: &Path, name: &Path) -> Result<()> {
+        for entry in WalkDir::new(folder).sort_by_file_name() {
+            let entry = entry?;
+            if entry.file_type().is_file() {
+                self.file(entry.path(), &name.join(entry.path().strip_prefix(folder)?))?;
+            } else if !entry.path().is_dir() || (entry.path_is_symlink() && entry.depth() > 0) {
+                self.skip(entry.path());
+            }
+        }
+        Ok(())
+    }
+
+    fn file(&mut self, path: &Path, name: &Path) -> Result<()> {
+        let mut send = || self.object(&object_name(name)?, File::open(path)?, None);
+        send().with_context(|| path.display().to_string())
+    }
+
+    fn tar(&mut self, stream: impl Read) -> Result<()> {
+        let stream = BufReader::with_capacity(CHUNK_BYTES, Live { stream, sender: self.sender });
+        for entry in tar::Archive::new(stream).entries()? {
+            let entry = entry?;
+            let kind = entry.header().entry_type();
+            if kind.is_file() || kind.is_gnu_sparse() || kind.is_contiguous() {
+                let (name, size) = (object_name(&entry.path()?)?, entry.size());
+                self.object(&name, entry, Some(size))?;
+            } else if !kind.is_dir() && !kind.is_pax_global_extensions() {
+                self.skip(&entry.path()?);
+            }
+        }
+        Ok(())
+    }
+
+    /// An object that falls short of `expected_size` is never ended, and so never saved.
+    fn object(&mut self, name: &str, mut bytes: impl Read, expected_size: Option<u64>) -> Result<()> {
+        self.send(|sender| sender.message(&name))?;
+        let mut size = 0;
+        loop {
+            let len = match bytes.read(&mut self.chunk) {
+                Ok(0) => break,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                read => read?,
+            };
+            self.send(|sender| sender.data(&self.chunk[..len]))?;
+            self.progress.inc(len as u64);
+            size += len as u64;
+        }
+        ensure!(
+            expected_size.is_none_or(|expected| size == expected),
+            "it ends inside {name:?}, which is not saved"
+        );
+        self.send(Sender::end)
+    }
+
+    fn send(&self, send: impl FnOnce(&mut Sender) -> io::Result<()>) -> Result<()> {
+        Ok(send(&mut self.sender.borrow_mut()).map_err(|_| Refused)?)
+    }
+
+    fn skip(&self, path: &Path) {
+        let warning = format!("{} {path:?} is not a plain file\n", paint(WARN, "skipped:"));
+        let _ = self.progress.suspend(|| anstream::stderr().write_all(warning.as_bytes()));
+    }
+}
+
+impl<R: Read> Read for Live<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        // If the node has gone, the next send finds that out.
+        let _ = self.sender.borrow_mut().flush();
+        self.stream.read(buffer)
+    }
+}
+
+/// As `tar` does, this drops a leading `/` or `./`.
+fn object_name(path: &Path) -> Result<String> {
+    let mut steps = Vec::new();
+    for component in path.components() {
+        match component {
+            Component::Normal(step) => {
+                steps.push(step.to_str().with_context(|| format!("{path:?} is not UTF-8"))?)
+            }
+            Component::ParentDir => bail!("{path:?} cannot be a name, because it has `..` in it"),
+            _ => {}
+        }
+    }
+    Ok(steps.join("/"))
+}

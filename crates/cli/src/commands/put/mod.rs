@@ -1,0 +1,157 @@
+//! `put`: saves objects, and prints a line for each once it is safe from a power cut.
+
+mod feed;
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::sync::mpsc as blocking;
+use std::thread;
+
+use anyhow::{Context as _, Result, anyhow};
+use blindmesh_node::{Meta, Node, Saving};
+use blindmesh_seal::ObjectId;
+use futures_util::FutureExt;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use self::feed::Source;
+use super::{Context, sync, usage};
+use crate::local::{Call, Caller, Client, Input, Output, Receiver};
+use crate::output::{self, DIM, paint, printable, size};
+
+/// This many objects can wait for the disk, and so share an fsync.
+const MAX_UNACKNOWLEDGED: usize = 8192;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Files and folders, named as `cp -r` would name them, or - for standard input
+    #[arg(value_name = "PATH", required = true)]
+    paths: Vec<PathBuf>,
+    /// The name for standard input, or for the one file or folder given
+    #[arg(long)]
+    name: Option<String>,
+    /// Save each file of the tar streams given
+    #[arg(long, conflicts_with = "name")]
+    tar: bool,
+    /// Print an object's line only once three archives have it
+    #[arg(long)]
+    wait: bool,
+}
+
+/// Its input is a name and a stream of bytes for each object.
+#[derive(Serialize, Deserialize)]
+pub struct Save;
+
+#[derive(Serialize, Deserialize)]
+pub struct Line {
+    id: ObjectId,
+    name: String,
+    size: u64,
+}
+
+impl Args {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let sources = self.sources()?;
+        let client = context.client()?;
+        let (sender, mut saved) = client.converse(&Save)?;
+        let bar = output::byte_bar("Saving", None);
+
+        // Not joined: if the node fails, this may be waiting on standard input for ever.
+        let (report, reported) = blocking::channel();
+        let progress = bar.clone();
+        thread::spawn(move || feed::all(&sources, sender, &progress, |error| drop(report.send(error))));
+
+        let has_bar = !bar.is_hidden();
+        let describe = |line: Line, out: &mut dyn Write| bar.suspend(|| line.describe(out, has_bar));
+        let outcome = if self.wait {
+            print_once_replicated(&client, saved, context.json, describe)
+        } else {
+            saved.print(context.json, describe)
+        };
+        bar.finish_and_clear();
+        // If the input failed, the node saw only that it was cut short.
+        reported.try_recv().map_or(outcome, Err)
+    }
+
+    fn sources(&self) -> Result<Vec<Source>> {
+        if self.name.is_some() && self.paths.len() > 1 {
+            return Err(usage("--name names one file, folder or stream"));
+        }
+        let source = |path: &PathBuf| match (path.as_os_str() == "-", self.tar, self.name.clone()) {
+            (true, true, _) => Ok(Source::Tar(None)),
+            (true, false, Some(name)) => Ok(Source::Stdin { name }),
+            (true, false, None) => Err(usage("standard input needs --name NAME, or --tar")),
+            (false, true, _) => Ok(Source::Tar(Some(path.clone()))),
+            (false, false, name) => Source::path(path, name).with_context(|| path.display().to_string()),
+        };
+        self.paths.iter().map(source).collect()
+    }
+}
+
+/// Holds lines back on a thread of their own, so that saving still never waits for the network.
+fn print_once_replicated(
+    client: &Client,
+    mut saved: Receiver<Line>,
+    json: bool,
+    describe: impl Fn(Line, &mut dyn Write) -> io::Result<()>,
+) -> Result<()> {
+    let (hold, held) = blocking::channel();
+    let saving = thread::spawn(move || {
+        while let Some(line) = saved.next()? {
+            hold.send(line)?;
+        }
+        anyhow::Ok(())
+    });
+    let mut out = output::lines(json);
+    while let Ok(first) = held.recv() {
+        let lines: Vec<_> = [first].into_iter().chain(held.try_iter()).collect();
+        sync::Args { timeout: None }.wait(client).context("saved, but not yet replicated")?;
+        for line in lines {
+            if json { writeln!(out, "{}", serde_json::to_string(&line)?) } else { describe(line, &mut out) }?;
+        }
+        out.flush()?;
+    }
+    saving.join().map_err(|_| anyhow!("lost track of what was saved"))?
+}
+
+impl Line {
+    fn describe(&self, out: &mut dyn Write, under_a_bar: bool) -> io::Result<()> {
+        writeln!(out, "{}  {:>10}  {}", paint(DIM, self.id), size(self.size), printable(&self.name))?;
+        // The bar is drawn again as soon as this returns.
+        if under_a_bar { out.flush() } else { Ok(()) }
+    }
+}
+
+impl Call for Save {
+    const NAME: &str = "put";
+    type Reply = Line;
+
+    async fn serve(self, node: &Node, Caller { input, output }: &mut Caller) -> Result<()> {
+        let (queue, savings) = mpsc::channel(MAX_UNACKNOWLEDGED);
+        // Bad input stops the intake, but what came before it is still acknowledged.
+        let intake = take_in(node, input, queue).map(anyhow::Ok);
+        let (taken, ()) = tokio::try_join!(intake, acknowledge(savings, output))?;
+        taken
+    }
+}
+
+async fn take_in(node: &Node, input: &mut Input, queue: mpsc::Sender<Saving>) -> Result<()> {
+    while let Some(name) = input.message::<String>().await? {
+        blindmesh_seal::Label::check_name(&name).with_context(|| format!("cannot save {name:?}"))?;
+        let mut upload = node.upload()?;
+        while let Some(bytes) = input.data().await? {
+            upload.write(bytes).await?;
+        }
+        let saving = upload.finish(Meta::named(name)).await?;
+        queue.send(saving).await.map_err(|_| blindmesh_node::Error::Stopped)?;
+    }
+    Ok(())
+}
+
+async fn acknowledge(mut savings: mpsc::Receiver<Saving>, output: &mut Output) -> Result<()> {
+    while let Some(saving) = output.flush_unless_ready(savings.recv()).await? {
+        let saved = output.flush_unless_ready(saving).await??;
+        output.message(&Line { id: saved.id, name: saved.name, size: saved.size }).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,123 @@
+//! `run`: the node, its front ends and its socket, until a signal.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
+use std::{future, io, thread};
+
+use anyhow::{Context as _, Result, ensure};
+use blindmesh_node::{Folder, NetOptions, Node, Options};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sd_notify::NotifyState;
+use tokio::net::UnixListener;
+use tokio::net::unix::pipe;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::Context;
+use crate::local::{self, Claim, Socket};
+use crate::settings::Settings;
+use crate::{folder, logging};
+
+/// Time for a node that was just killed to let go of the folder.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(1);
+const CLAIM_RETRY: Duration = Duration::from_millis(5);
+
+/// Time for a short command that has the folder to end.
+const COMMAND_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+#[command(after_help = "Any flag can also be a line of DIR/config.toml, such as: sync-interval = \"15m\"")]
+pub struct Args {
+    #[command(flatten)]
+    settings: Settings,
+    /// Also stop when the pipe on standard input closes, so as not to outlive a parent
+    #[arg(long, hide = true)]
+    until_stdin_closes: bool,
+}
+
+impl Args {
+    pub fn run(self, context: &Context) -> Result<()> {
+        logging::start(context.json)?;
+        let runtime = blindmesh_node::runtime(context.folder.role()?)?;
+        let folder = folder::unlock(&context.folder)?;
+        let claim = claim(&folder)?;
+        allow_many_files();
+        let outcome = runtime.block_on(self.run_node(&folder, &claim));
+        runtime.shutdown_background();
+        outcome
+    }
+
+    async fn run_node(&self, folder: &Folder, claim: &Claim) -> Result<()> {
+        let options = Options { lock_patience: COMMAND_PATIENCE, ..self.settings.options() };
+        let node = Node::open(folder, options).await?;
+        let outcome = self.serve(&node, claim).await;
+        let _ = sd_notify::notify(false, &[NotifyState::Stopping]);
+        node.shutdown().await;
+        tracing::info!("stopped");
+        outcome
+    }
+
+    async fn serve(&self, node: &Node, claim: &Claim) -> Result<()> {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let listen = self.settings.listen.or(advertised_port(node.folder())?);
+        let listening = node.start(NetOptions { listen, ..self.settings.network() }).await?;
+        self.start_front_ends(node).await?;
+        let socket = UnixListener::from_std(claim.listen().context("cannot make the local socket")?)?;
+
+        let listening = listening.map(tracing::field::display);
+        tracing::info!(name = node.name(), role = %node.role(), listening, version = clap::crate_version!(), "running");
+        let _ = sd_notify::notify(false, &[NotifyState::Ready]);
+        tokio::select! {
+            () = local::accept(socket, node.clone()) => {}
+            () = node.stopped() => anyhow::bail!("the node stopped by itself: see the log above"),
+            closed = self.stdin_closed() => closed?,
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        Ok(())
+    }
+
+    async fn start_front_ends(&self, node: &Node) -> Result<()> {
+        let _ = (node, self.settings.http);
+        Ok(())
+    }
+
+    async fn stdin_closed(&self) -> Result<()> {
+        if !self.until_stdin_closes {
+            return future::pending().await;
+        }
+        let mut stdin = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
+        Ok(tokio::io::copy(&mut stdin, &mut tokio::io::sink()).await.map(drop)?)
+    }
+}
+
+fn claim(folder: &Folder) -> Result<Claim> {
+    let (socket, start) = (Socket::of(folder.path()), Instant::now());
+    loop {
+        if let Some(claim) = socket.claim().with_context(|| folder.path().display().to_string())? {
+            return Ok(claim);
+        }
+        ensure!(
+            start.elapsed() < CLAIM_PATIENCE,
+            "{} is already in use by a running node: ask it with `blindmesh status`, or choose another --dir",
+            folder.path().display()
+        );
+        thread::sleep(CLAIM_RETRY);
+    }
+}
+
+/// Others dial the address in the roster, so its port is the one to listen on, on every interface.
+fn advertised_port(folder: &Folder) -> Result<Option<SocketAddr>> {
+    Ok(folder.profile()?.address.and_then(|address| match address.parse::<SocketAddr>() {
+        Ok(address) if address.ip().is_loopback() => Some(address),
+        Ok(SocketAddr::V6(address)) => Some((Ipv6Addr::UNSPECIFIED, address.port()).into()),
+        _ => Some((Ipv4Addr::UNSPECIFIED, address.rsplit_once(':')?.1.parse().ok()?).into()),
+    }))
+}
+
+/// The usual soft limit of 1,024 is fewer than the gateways of a large fleet.
+fn allow_many_files() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

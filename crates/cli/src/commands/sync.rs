@@ -1,0 +1,65 @@
+//! `sync`: the link-up nudge, and the wait for all to be replicated.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use blindmesh_node::{Node, Status};
+use serde::{Deserialize, Serialize};
+
+use super::{Context, status};
+use crate::local::{Call, Caller, Client};
+use crate::output::{self, count};
+use crate::settings;
+
+/// The node keeps the timeout itself. This much later, the command gives up on the node.
+const GRACE: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Args {
+    /// Give up waiting after this long. A running node goes on trying
+    #[arg(long, value_name = "TIME", value_parser = settings::duration)]
+    pub timeout: Option<Duration>,
+}
+
+impl Args {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let client = context.client()?;
+        let spinner = output::spinner("Syncing");
+        let status = self.wait(&client)?;
+        drop(spinner);
+        status::print(&status, context.json)
+    }
+
+    /// Returns once the node has caught up, and all that it has saved so far is replicated.
+    pub fn wait(&self, client: &Client) -> Result<Status> {
+        client.go_online()?;
+        let replies = client.call(self)?;
+        replies.limit_wait(self.timeout.map(|timeout| timeout + GRACE))?;
+        replies.only()
+    }
+}
+
+impl Call for Args {
+    const NAME: &str = "sync";
+    type Reply = Status;
+
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        let timeout = self.timeout.unwrap_or(Duration::MAX);
+        tokio::select! {
+            biased;
+            synced = node.sync() => synced?,
+            () = caller.input.hung_up() => return Ok(()),
+            () = tokio::time::sleep(timeout) => {
+                let status = node.status();
+                bail!(
+                    "timed out after {}, with {} of {} live and {} not yet replicated: see `blindmesh status`",
+                    humantime::format_duration(timeout),
+                    status.holders.live,
+                    count(status.holders.total as u64, "archive"),
+                    count(status.objects.unreplicated, "object"),
+                );
+            }
+        }
+        caller.output.message(&node.status()).await
+    }
+}

@@ -1,0 +1,241 @@
+//! The command's end of the local socket. It starts no thread and no runtime, so a command costs little.
+
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::marker::PhantomData;
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use blindmesh_node::{Error, Folder};
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, Kind};
+use super::host::Host;
+use super::{Call, Socket};
+
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// How long to wait for a node that is starting, or for another command to let go of the folder.
+const PATIENCE: Duration = Duration::from_secs(60);
+const RETRY: Duration = Duration::from_millis(5);
+
+/// A way to call a folder's node, running or not.
+pub struct Client(Reach);
+
+enum Reach {
+    /// The connection that found the node is kept for the first call.
+    Running {
+        socket: Socket,
+        unused: Mutex<Option<UnixStream>>,
+    },
+    Hosted(Host),
+}
+
+/// The node's reason for failing.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Failure(String);
+
+/// The input of a call. Nothing need leave before [`flush`](Self::flush).
+pub struct Sender(BufWriter<UnixStream>);
+
+/// The replies to a call.
+pub struct Receiver<R> {
+    socket: BufReader<UnixStream>,
+    payload: Vec<u8>,
+    reply: PhantomData<fn() -> R>,
+}
+
+impl Client {
+    /// Finds the running node, or else opens the folder until this is dropped.
+    pub fn open(folder: &Folder) -> Result<Self> {
+        let start = Instant::now();
+        loop {
+            if let Some(client) = Self::running(folder)? {
+                return Ok(client);
+            }
+            match Host::open(folder) {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::InUse(_))) => ensure!(
+                    start.elapsed() < PATIENCE,
+                    "another command still has {}: start `blindmesh run` to use several at once",
+                    folder.path().display()
+                ),
+                opened => return opened.map(|host| Self(Reach::Hosted(host))),
+            }
+            thread::sleep(RETRY);
+        }
+    }
+
+    /// Finds the running node, if there is one, and waits for one that is starting.
+    pub fn running(folder: &Folder) -> Result<Option<Self>> {
+        let (socket, start) = (Socket::of(folder.path()), Instant::now());
+        let cannot =
+            || format!("cannot reach the node in {}; is it another user's?", folder.path().display());
+        loop {
+            match socket.connect().with_context(cannot)? {
+                None if !socket.is_claimed() => return Ok(None),
+                None => ensure!(start.elapsed() < PATIENCE, "the node is still starting: try again soon"),
+                connected => return Ok(Some(Self(Reach::Running { socket, unused: connected.into() }))),
+            }
+            thread::sleep(RETRY);
+        }
+    }
+
+    /// Lets the node reach its peers. A running node already can.
+    pub fn go_online(&self) -> Result<()> {
+        match &self.0 {
+            Reach::Running { .. } => Ok(()),
+            Reach::Hosted(host) => host.go_online(),
+        }
+    }
+
+    /// Makes a call that has one reply.
+    pub fn ask<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        self.call(call)?.only()
+    }
+
+    /// Makes a call that takes no input.
+    pub fn call<C: Call>(&self, call: &C) -> Result<Receiver<C::Reply>> {
+        Ok(self.converse(call)?.1)
+    }
+
+    /// Makes a call that takes input. Feed it from one thread and read from another, or both may stall.
+    pub fn converse<C: Call>(&self, call: &C) -> Result<(Sender, Receiver<C::Reply>)> {
+        let socket = self.connect()?;
+        let mut sender = Sender(BufWriter::with_capacity(BUFFER_BYTES, socket.try_clone()?));
+        sender
+            .message(&C::NAME)
+            .and_then(|()| sender.message(call))
+            .and_then(|()| sender.flush())
+            .map_err(cut)?;
+        let socket = BufReader::with_capacity(BUFFER_BYTES, socket);
+        Ok((sender, Receiver { socket, payload: Vec::new(), reply: PhantomData }))
+    }
+
+    fn connect(&self) -> Result<UnixStream> {
+        match &self.0 {
+            Reach::Hosted(host) => host.connect(),
+            Reach::Running { socket, unused } => match unused.lock().take() {
+                Some(connection) => Ok(connection),
+                None => socket.connect()?.ok_or_else(|| cut(io::ErrorKind::ConnectionReset.into())),
+            },
+        }
+    }
+}
+
+impl Sender {
+    pub fn message(&mut self, message: &impl Serialize) -> io::Result<()> {
+        self.send(Kind::Message, &serde_json::to_vec(message)?)
+    }
+
+    pub fn data(&mut self, bytes: &[u8]) -> io::Result<()> {
+        bytes.chunks(CHUNK_BYTES).try_for_each(|chunk| self.send(Kind::Data, chunk))
+    }
+
+    pub fn end(&mut self) -> io::Result<()> {
+        self.send(Kind::End, &[])
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+
+    /// Sends no more. A stream that was not ended is thrown away.
+    pub fn hang_up(&mut self) {
+        let _ = self.flush();
+        let _ = self.0.get_ref().shutdown(Shutdown::Write);
+    }
+
+    fn send(&mut self, kind: Kind, payload: &[u8]) -> io::Result<()> {
+        self.0.write_all(&frame::header(kind, payload.len())?)?;
+        self.0.write_all(payload)
+    }
+}
+
+impl<R: DeserializeOwned> Receiver<R> {
+    /// The next reply, or `None` once the call has succeeded.
+    pub fn next(&mut self) -> Result<Option<R>> {
+        self.next_json()?.map(parse).transpose()
+    }
+
+    /// The one reply, once the call has succeeded.
+    pub fn only(mut self) -> Result<R> {
+        let reply = self.next()?.ok_or_else(frame::out_of_step)?;
+        self.next()?;
+        Ok(reply)
+    }
+
+    /// The next reply, unparsed.
+    pub fn next_json(&mut self) -> Result<Option<&[u8]>> {
+        self.frame(Kind::Message)
+    }
+
+    /// The next bytes of a stream, or `None` at its end.
+    pub fn data(&mut self) -> Result<Option<&[u8]>> {
+        self.frame(Kind::Data)
+    }
+
+    /// Prints each reply as it comes: a line of JSON, or else what `for_people` makes of it.
+    pub fn print(
+        &mut self,
+        json: bool,
+        mut for_people: impl FnMut(R, &mut dyn Write) -> io::Result<()>,
+    ) -> Result<()> {
+        let mut out = crate::output::lines(json);
+        while let Some(reply) = self.next_json()? {
+            if json {
+                out.write_all(reply)?;
+                out.write_all(b"\n")?;
+            } else {
+                for_people(parse(reply)?, &mut out)?;
+            }
+            if self.may_wait() {
+                out.flush()?;
+            }
+        }
+        Ok(out.flush()?)
+    }
+
+    /// Whether the next reply has yet to arrive whole.
+    pub fn may_wait(&self) -> bool {
+        let Some((header, rest)) = self.socket.buffer().split_first_chunk() else { return true };
+        frame::parse_header(*header).is_ok_and(|(_, len)| rest.len() < len)
+    }
+
+    /// Gives up on a node that says nothing for this long.
+    pub fn limit_wait(&self, limit: Option<Duration>) -> io::Result<()> {
+        self.socket.get_ref().set_read_timeout(limit)
+    }
+
+    fn frame(&mut self, expected: Kind) -> Result<Option<&[u8]>> {
+        let mut header = [0; HEADER_BYTES];
+        self.socket.read_exact(&mut header).map_err(cut)?;
+        let (kind, len) = frame::parse_header(header)?;
+        self.payload.resize(len, 0);
+        self.socket.read_exact(&mut self.payload).map_err(cut)?;
+        match kind {
+            Kind::End => Ok(None),
+            Kind::Failure => bail!(Failure(String::from_utf8_lossy(&self.payload).into_owned())),
+            _ if kind == expected => Ok(Some(&self.payload)),
+            _ => bail!(frame::out_of_step()),
+        }
+    }
+}
+
+fn parse<R: DeserializeOwned>(json: &[u8]) -> Result<R> {
+    serde_json::from_slice(json).context(frame::out_of_step())
+}
+
+fn cut(error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => {
+            anyhow!("the node does not answer: is it frozen?")
+        }
+        io::ErrorKind::InvalidInput | io::ErrorKind::InvalidData => error.into(),
+        _ => anyhow!("the node stopped before this was done: see its log, and start it with `blindmesh run`"),
+    }
+}

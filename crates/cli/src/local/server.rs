@@ -1,0 +1,160 @@
+//! The node's end of the local socket.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Duration;
+
+use anyhow::Result;
+use blindmesh_node::Node;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{UnixListener, UnixStream};
+
+use super::Call;
+use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, Kind};
+
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// A process that is out of descriptors gets some back as calls end.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+/// The command at the other end of a call.
+pub struct Caller {
+    pub input: Input,
+    pub output: Output,
+}
+
+/// What a caller sends.
+pub struct Input {
+    socket: BufReader<OwnedReadHalf>,
+    payload: Vec<u8>,
+}
+
+/// What a caller is sent. It leaves once enough has gathered, on [`flush`](Self::flush), or at the end.
+pub struct Output {
+    socket: OwnedWriteHalf,
+    gathered: Vec<u8>,
+}
+
+/// Answers every call that comes.
+pub async fn accept(listener: UnixListener, node: Node) {
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => drop(tokio::spawn(answer(socket, node.clone()))),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a command");
+                tokio::time::sleep(ACCEPT_RETRY).await;
+            }
+        }
+    }
+}
+
+/// Answers one call.
+pub async fn answer(socket: UnixStream, node: Node) {
+    let (read, write) = socket.into_split();
+    let mut caller = Caller {
+        input: Input { socket: BufReader::with_capacity(BUFFER_BYTES, read), payload: Vec::new() },
+        output: Output { socket: write, gathered: Vec::new() },
+    };
+    let outcome = async {
+        let name: String = caller.input.message().await?.ok_or_else(frame::out_of_step)?;
+        crate::commands::dispatch(&name, &node, &mut caller).await
+    }
+    .await;
+    // If the caller has gone, there is nobody to tell.
+    let _ = caller.output.end(outcome).await;
+    let _ = caller.output.flush().await;
+}
+
+impl Caller {
+    /// Reads the arguments of a call whose name has been read, and serves it.
+    pub async fn serve<C: Call>(&mut self, node: &Node) -> Result<()> {
+        let call: C = self.input.message().await?.ok_or_else(frame::out_of_step)?;
+        Box::pin(call.serve(node, self)).await
+    }
+}
+
+impl Input {
+    /// The next message, or `None` at the end of the stream.
+    pub async fn message<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        let Some(json) = self.next(Kind::Message).await? else { return Ok(None) };
+        serde_json::from_slice(json).map(Some).map_err(|_| frame::out_of_step())
+    }
+
+    /// The next bytes, or `None` at the end of the stream.
+    pub async fn data(&mut self) -> io::Result<Option<&[u8]>> {
+        self.next(Kind::Data).await
+    }
+
+    /// Returns once the caller has gone. For calls that take no input, and could wait for ever.
+    pub async fn hung_up(&mut self) {
+        let _ = self.socket.fill_buf().await;
+    }
+
+    async fn next(&mut self, expected: Kind) -> io::Result<Option<&[u8]>> {
+        let mut header = [0; HEADER_BYTES];
+        self.socket.read_exact(&mut header).await?;
+        let (kind, len) = frame::parse_header(header)?;
+        self.payload.resize(len, 0);
+        self.socket.read_exact(&mut self.payload).await?;
+        match kind {
+            Kind::End => Ok(None),
+            _ if kind == expected => Ok(Some(&self.payload)),
+            _ => Err(frame::out_of_step()),
+        }
+    }
+}
+
+impl Output {
+    /// Sends a reply.
+    pub async fn message(&mut self, reply: &impl Serialize) -> Result<()> {
+        let json = serde_json::to_vec(reply)?;
+        self.send(Kind::Message, &json).await
+    }
+
+    /// Sends part of a stream of bytes.
+    pub async fn data(&mut self, bytes: &[u8]) -> Result<()> {
+        for chunk in bytes.chunks(CHUNK_BYTES) {
+            self.send(Kind::Data, chunk).await?;
+        }
+        Ok(())
+    }
+
+    /// Ends a stream, well or badly.
+    pub async fn end(&mut self, outcome: Result<()>) -> Result<()> {
+        match outcome {
+            Ok(()) => self.send(Kind::End, &[]).await,
+            Err(error) => self.send(Kind::Failure, crate::describe(&error).as_bytes()).await,
+        }
+    }
+
+    /// Sends what has gathered.
+    pub async fn flush(&mut self) -> Result<()> {
+        self.socket.write_all(&self.gathered).await?;
+        self.gathered.clear();
+        Ok(())
+    }
+
+    /// Waits for `next`, but never while replies sit here unsent.
+    pub async fn flush_unless_ready<T>(&mut self, next: impl Future<Output = T>) -> Result<T> {
+        let mut next = pin!(next);
+        if let Poll::Ready(value) = poll_fn(|context| Poll::Ready(next.as_mut().poll(context))).await {
+            return Ok(value);
+        }
+        self.flush().await?;
+        Ok(next.await)
+    }
+
+    async fn send(&mut self, kind: Kind, payload: &[u8]) -> Result<()> {
+        self.gathered.extend(frame::header(kind, payload.len())?);
+        self.gathered.extend(payload);
+        if self.gathered.len() >= BUFFER_BYTES {
+            self.flush().await?;
+        }
+        Ok(())
+    }
+}

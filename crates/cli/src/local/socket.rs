@@ -1,0 +1,87 @@
+//! `DIR/run/`: the socket, and the lock that tells a `run` from a short command.
+//!
+//! Whoever can connect can read the dataset, so only the folder's owner may enter it.
+
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
+
+/// A socket's address holds about this many bytes of path.
+const MAX_ADDRESS_BYTES: usize = 100;
+
+/// The place where a folder's node can be reached.
+pub struct Socket {
+    folder: PathBuf,
+}
+
+/// The right to be the folder's one `run`. It ends with the process, however that ends.
+pub struct Claim {
+    socket: Socket,
+    _lock: File,
+}
+
+impl Socket {
+    pub fn of(dir: &Path) -> Self {
+        Self { folder: dir.join("run") }
+    }
+
+    /// `None` if nothing listens.
+    pub fn connect(&self) -> io::Result<Option<UnixStream>> {
+        use io::ErrorKind::{ConnectionRefused, NotFound};
+        match self.with_address(|address| UnixStream::connect(address)) {
+            Err(error) if matches!(error.kind(), NotFound | ConnectionRefused) => Ok(None),
+            connected => connected.map(Some),
+        }
+    }
+
+    /// Whether a `run` is alive, though it may not listen yet.
+    pub fn is_claimed(&self) -> bool {
+        File::open(self.folder.join("lock"))
+            .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
+    /// `None` if another process has the claim, or is asking [`is_claimed`](Self::is_claimed) just now.
+    pub fn claim(&self) -> io::Result<Option<Claim>> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
+        fs::set_permissions(&self.folder, Permissions::from_mode(0o700))?;
+        let lock = File::create(self.folder.join("lock"))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Some(Claim { socket: Self { folder: self.folder.clone() }, _lock: lock })),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+
+    fn path(&self) -> PathBuf {
+        self.folder.join("socket")
+    }
+
+    /// A path too long for an address is reached through a descriptor of its folder.
+    fn with_address<T>(&self, open: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        let path = self.path();
+        if path.as_os_str().len() <= MAX_ADDRESS_BYTES {
+            return open(&path);
+        }
+        let folder = File::open(&self.folder)?;
+        open(format!("/proc/self/fd/{}/socket", folder.as_raw_fd()).as_ref())
+    }
+}
+
+impl Claim {
+    /// Replaces whatever socket a killed node left.
+    pub fn listen(&self) -> io::Result<UnixListener> {
+        let _ = fs::remove_file(self.socket.path());
+        let listener = self.socket.with_address(|address| UnixListener::bind(address))?;
+        listener.set_nonblocking(true)?;
+        Ok(listener)
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(self.socket.path());
+    }
+}

@@ -1,0 +1,155 @@
+//! The flags of `run`, any of which can also be a line of `config.toml`.
+//!
+//! The file is turned into flags, so that there is one parser, and a new flag needs nothing more.
+
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::{Context, Result, anyhow, bail};
+use blindmesh_node::{Folder, Keep, NetOptions, Options};
+use clap::Parser;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use humantime::parse_duration;
+
+/// No timer needs more, and a far longer one would overflow a clock.
+const MAX_DURATION: Duration = Duration::from_secs(100 * 365 * 86_400);
+
+#[derive(Parser)]
+pub struct Settings {
+    /// Accept connections here [default: on an archive with an address, that address's port]
+    #[arg(long, value_name = "ADDR", value_parser = address)]
+    pub listen: Option<SocketAddr>,
+    /// Dial everything through this proxy
+    #[arg(long, value_name = "socks5://ADDR", value_parser = proxy)]
+    proxy: Option<String>,
+    /// What to keep of the mesh's objects [default: by role]
+    #[arg(long, value_parser = PossibleValuesParser::new(["own", "catalog", "all"]).map(keep))]
+    keep: Option<Keep>,
+
+    /// Serve the dashboard, /metrics and /healthz here. A bare port is on loopback
+    #[arg(long, value_name = "ADDR", value_parser = local_address, help_heading = "Front ends")]
+    pub http: Option<SocketAddr>,
+
+    /// The longest that a gateway goes without syncing [default: at most 1h]
+    #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
+    sync_interval: Option<Duration>,
+    /// How long one pass of the scrub takes
+    #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
+    scrub_interval: Option<Duration>,
+    /// How often an archive audits another
+    #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
+    audit_interval: Option<Duration>,
+    /// How long an archive keeps the seals that a rewrap has replaced [default: 7d]
+    #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
+    retire_after: Option<Duration>,
+
+    /// Beyond this, drop the oldest of what is replicated. Never on an archive
+    #[arg(long, value_name = "SIZE", value_parser = bytes, help_heading = "Budgets")]
+    disk_budget: Option<u64>,
+    /// Once a calendar month's traffic reaches this, exchange only the roster
+    #[arg(long, value_name = "SIZE", value_parser = bytes, help_heading = "Budgets")]
+    monthly_budget: Option<u64>,
+    /// The most to send, and to receive, in a second
+    #[arg(long, value_name = "SIZE", value_parser = bytes, help_heading = "Budgets")]
+    rate_limit: Option<u64>,
+}
+
+impl Settings {
+    /// What the folder's `config.toml` says, if it has one.
+    pub fn from_file(folder: &Folder) -> Result<Self> {
+        let flags = file_flags(folder)?.into_iter().map(|(_, flag)| flag);
+        Self::try_parse_from(["run".to_owned()].into_iter().chain(flags)).map_err(|error| {
+            let error = error.to_string();
+            let problem = error.lines().next().unwrap_or_default().trim_start_matches("error: ");
+            anyhow!("{}/config.toml: {problem}; see `blindmesh run --help`", folder.path().display())
+        })
+    }
+
+    pub fn options(&self) -> Options {
+        Options {
+            keep: self.keep,
+            sync_interval: self.sync_interval,
+            scrub_interval: self.scrub_interval,
+            audit_interval: self.audit_interval,
+            retire_after: self.retire_after,
+            disk_budget_bytes: self.disk_budget,
+            ..Options::default()
+        }
+    }
+
+    pub fn network(&self) -> NetOptions {
+        NetOptions {
+            listen: self.listen,
+            proxy: self.proxy.clone(),
+            monthly_bytes: self.monthly_budget,
+            bytes_per_s: self.rate_limit,
+        }
+    }
+}
+
+/// The lines of `config.toml` as flags, each with the name of the field that it sets.
+pub fn file_flags(folder: &Folder) -> Result<Vec<(String, String)>> {
+    let path = folder.path().join("config.toml");
+    let read = || match fs::read_to_string(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        text => flags(text?.parse()?),
+    };
+    read().with_context(|| path.display().to_string())
+}
+
+fn flags(table: toml::Table) -> Result<Vec<(String, String)>> {
+    let mut flags = Vec::new();
+    for (key, value) in table {
+        let name = key.replace('_', "-");
+        let flag = match value {
+            toml::Value::Boolean(false) => continue,
+            toml::Value::Boolean(true) => format!("--{name}"),
+            toml::Value::String(text) => format!("--{name}={text}"),
+            toml::Value::Integer(number) => format!("--{name}={number}"),
+            _ => bail!("`{key}` must be a string, a whole number or a boolean"),
+        };
+        flags.push((key.replace('-', "_"), flag));
+    }
+    Ok(flags)
+}
+
+/// Such as `0s`, `90s` or `7d`.
+pub fn duration(text: &str) -> Result<Duration> {
+    Ok(parse_duration(text)?.min(MAX_DURATION))
+}
+
+/// Such as `500MB` or `2GiB`.
+pub fn bytes(text: &str) -> Result<u64> {
+    Ok(parse_size::parse_size(text)?)
+}
+
+/// An address that other machines reach, so a bare port is on every interface.
+fn address(text: &str) -> Result<SocketAddr> {
+    address_or_port(text, Ipv4Addr::UNSPECIFIED)
+}
+
+/// An address for this machine's own users, so a bare port is on loopback.
+fn local_address(text: &str) -> Result<SocketAddr> {
+    address_or_port(text, Ipv4Addr::LOCALHOST)
+}
+
+fn address_or_port(text: &str, ip: Ipv4Addr) -> Result<SocketAddr> {
+    match text.trim_start_matches(':').parse::<u16>() {
+        Ok(port) => Ok((ip, port).into()),
+        Err(_) => text.to_socket_addrs().ok().and_then(|mut all| all.next()).context("expected HOST:PORT"),
+    }
+}
+
+fn proxy(text: &str) -> Result<String> {
+    let address = text.strip_prefix("socks5://").or(text.strip_prefix("socks5h://"));
+    Ok(address.context("expected socks5://HOST:PORT")?.trim_end_matches('/').to_owned())
+}
+
+fn keep(text: String) -> Keep {
+    match text.as_str() {
+        "own" => Keep::Own,
+        "catalog" => Keep::Catalog,
+        _ => Keep::All,
+    }
+}
