@@ -1,0 +1,47 @@
+#!/usr/bin/env bash
+# Builds the Debian package for this machine's architecture, and prints its path.
+# usage: scripts/build-deb.sh [OUT_DIR [BINARY]]    (by default: target/, from a fresh release build)
+set -euo pipefail
+umask 022
+repo=$(realpath "$(dirname "$0")/..")
+out=$(realpath -m "${1:-$repo/target}")
+binary=$(realpath -m "${2:-${CARGO_TARGET_DIR:-$repo/target}/release/blindmesh}")
+cd "$repo"
+[ $# -ge 2 ] || cargo build --release --locked -p blindmesh
+
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+root=$work/debian/blindmesh
+share=$root/usr/share
+version=$("$binary" --version | cut -d' ' -f2)
+architecture=$(dpkg --print-architecture)
+
+install -D -s "$binary" "$root/usr/bin/blindmesh"
+install -D -m644 packaging/debian/blindmesh.service -t "$root/lib/systemd/system"
+for hook in etc/ppp/ip-up.d/blindmesh etc/network/if-up.d/blindmesh etc/NetworkManager/dispatcher.d/50-blindmesh; do
+    install -D packaging/debian/link-up "$root/$hook"
+done
+
+"$binary" completions bash | install -D -m644 /dev/stdin "$share/bash-completion/completions/blindmesh"
+"$binary" completions zsh | install -D -m644 /dev/stdin "$share/zsh/vendor-completions/_blindmesh"
+"$binary" completions fish | install -D -m644 /dev/stdin "$share/fish/vendor_completions.d/blindmesh.fish"
+"$binary" man-pages "$share/man/man1"
+install -D -m644 README.md docs/{OPERATIONS,INTERFACE}.md -t "$share/doc/blindmesh"
+install -m644 CHANGELOG.md "$share/doc/blindmesh/changelog"
+gzip -9n "$share"/man/man1/* "$share"/doc/blindmesh/*
+install -m644 LICENSE "$share/doc/blindmesh/copyright"
+install -D -m644 packaging/prometheus/alerts.yml -t "$share/blindmesh"
+
+install -D packaging/debian/{postinst,prerm,postrm} -t "$root/DEBIAN"
+(cd "$root" && find etc -type f -printf '/%p\n' | sort >DEBIAN/conffiles)
+(cd "$root" && find lib usr -type f -print0 | sort -z | xargs -0 md5sum >DEBIAN/md5sums)
+# dpkg-shlibdeps runs only beside a debian/control, though it needs nothing from it.
+touch "$work/debian/control"
+libraries=$(cd "$work" && dpkg-shlibdeps -O "$root/usr/bin/blindmesh" | cut -d= -f2-)
+sed -e "s/@VERSION@/$version/; s/@ARCHITECTURE@/$architecture/; s/@LIBRARIES@/$libraries/" \
+    -e "s/@SIZE@/$(du -sk "$root" | cut -f1)/" packaging/debian/control >"$root/DEBIAN/control"
+
+mkdir -p "$out"
+package=$out/blindmesh_${version}_$architecture.deb
+dpkg-deb --root-owner-group --build "$root" "$package" >/dev/null
+echo "$package"
