@@ -1,5 +1,6 @@
 //! The commands, a file each. `verify.rs` is a short one to learn from.
 
+mod admin;
 mod enrol;
 mod events;
 mod get;
@@ -46,6 +47,12 @@ pub enum Command {
     Events,
     /// List the roster
     Members,
+    /// Remove a stolen or retired machine, offline if need be
+    Remove(admin::remove::Remove),
+    /// Admit again the machines whose admission a removal made void
+    Readmit(admin::remove::Readmit),
+    /// Trust the suspect objects of a machine that is out
+    Vouch(admin::trust::Vouch),
     /// Check every byte that this node holds, now
     Verify,
     /// Print a shell's completions
@@ -82,6 +89,9 @@ impl Command {
             Self::Status(args) => args.run(context),
             Self::Events => events::run(context),
             Self::Members => members::run(context),
+            Self::Remove(args) => args.run(context),
+            Self::Readmit(args) => args.run(context),
+            Self::Vouch(args) => args.run(context),
             Self::Verify => verify::run(context),
             Self::Completions(args) => args.run(),
             Self::ManPages(args) => args.run(),
@@ -100,6 +110,9 @@ pub async fn dispatch(name: &str, node: &Node, caller: &mut Caller) -> Result<()
         };
     }
     one_of![
+        admin::remove::Readmit,
+        admin::remove::Remove,
+        admin::trust::Vouch,
         enrol::Admission,
         events::Follow,
         get::Read,

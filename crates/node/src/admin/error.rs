@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use blindmesh_roster::Role;
+use blindmesh_seal::ObjectId;
 
 /// Why an act of administration was refused. Nothing has changed after any of these.
 #[derive(Debug, thiserror::Error)]
@@ -25,4 +26,30 @@ pub enum AdminError {
     BadRequest { number: usize, source: blindmesh_roster::Error },
     #[error("{name} asks to be a {asked}, and not a {expected}: admit each role on its own")]
     WrongRole { name: String, asked: Role, expected: Role },
+
+    #[error(
+        "that would leave no admin, so that only the recovery phrase could change the roster: admit another first, or add --force"
+    )]
+    LastAdmin,
+    #[error(
+        "that would leave only {0} of the three archives that replicating anything takes: admit another first, or add --force"
+    )]
+    TooFewArchives(usize),
+    #[error(
+        "{0} is already removed: to trust less of it, add --trust-before; to trust more, run `blindmesh vouch`"
+    )]
+    AlreadyRemoved(String),
+    #[error("{0} is a member, so all its objects are trusted already")]
+    StillMember(String),
+    #[error("this laptop knows no object {object} from {name}: `blindmesh ls {name}/` lists them")]
+    NotItsObject { object: ObjectId, name: String },
+    #[error("{0} is not retracted: `blindmesh ls` marks what is")]
+    NotRetracted(String),
+
+    #[error("that is the recovery phrase of another mesh")]
+    WrongPhrase,
+    #[error("{0} is not an analyst: run this on a laptop, or make one with `blindmesh recover join`")]
+    NotAnalyst(String),
+    #[error("{0} cannot be both kept and left out")]
+    KeptAndLeftOut(String),
 }

@@ -7,14 +7,23 @@ mod admit;
 mod enrol;
 mod error;
 mod keys;
+mod recover;
+mod remove;
+mod restate;
+mod trust;
 
 use blindmesh_roster::{Record, Roster};
 use blindmesh_seal::MachineId;
 use bytes::Bytes;
 
 pub use admit::Admitted;
+pub use blindmesh_unseal::RecoveryKey;
 pub use enrol::{Founded, Joined, init, join, request};
 pub use error::AdminError;
+pub use recover::{rejoin, roster_in};
+pub use remove::{Removal, RemovalOutline, RemovalPlan, Removed};
+pub use restate::{Restated, Restatement, RestatementOutline, RestatementPlan};
+pub use trust::{Cutoff, Tally};
 
 use crate::{Node, Result};
 

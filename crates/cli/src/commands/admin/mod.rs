@@ -1,0 +1,168 @@
+//! The commands that change the roster after enrolment. All work offline, and use the network if
+//! they can: to learn the latest before they act, and to pass on what they did.
+
+pub mod remove;
+pub mod trust;
+
+use std::io::{self, IsTerminal, Write};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use blindmesh_node::{Node, Role};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Context;
+use crate::local::{Call, Caller};
+use crate::output::{COMMAND, WARN, count, paint, say_json};
+use crate::settings;
+
+/// Longer lists of gateways and archives are only counted.
+const MAX_NAMES_SHOWN: usize = 12;
+
+/// How long a command may spend on the network.
+#[derive(clap::Args, Clone, Copy, Serialize, Deserialize)]
+pub struct Patience {
+    /// How long to try to sync, before and after. With 0s, do not touch the network
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = settings::duration)]
+    sync_timeout: Duration,
+}
+
+/// How the operator agrees to a plan.
+#[derive(clap::Args, Clone, Copy, Serialize, Deserialize)]
+pub struct Consent {
+    /// Do not ask
+    #[arg(long, short)]
+    yes: bool,
+    /// Show what would happen, and change nothing
+    #[arg(long, conflicts_with = "yes")]
+    dry_run: bool,
+}
+
+/// A plan or an outcome, and whether this laptop was in step with the archives at the time.
+#[derive(Serialize, Deserialize)]
+pub struct Report<T> {
+    #[serde(flatten)]
+    what: T,
+    synced: bool,
+}
+
+/// The replies of a call that waits for consent between its plan and its work.
+#[derive(Serialize, Deserialize)]
+pub enum Step<Plan, Outcome> {
+    Planned(Report<Plan>),
+    Done(Report<Outcome>),
+}
+
+impl Patience {
+    fn client(self, context: &Context) -> Result<crate::local::Client> {
+        let client = context.client()?;
+        if !self.sync_timeout.is_zero() {
+            client.go_online()?;
+        }
+        Ok(client)
+    }
+
+    /// Whether the node got in step with the archives in time.
+    async fn sync(self, node: &Node) -> bool {
+        !self.sync_timeout.is_zero()
+            && matches!(tokio::time::timeout(self.sync_timeout, node.sync()).await, Ok(Ok(())))
+    }
+
+    /// Passes on what was done, unless the archives have only just proved to be out of reach.
+    async fn deliver<T>(self, node: &Node, was_synced: bool, what: T) -> Report<T> {
+        Report { what, synced: was_synced && self.sync(node).await }
+    }
+}
+
+impl Consent {
+    /// Makes the call, shows its plan, and asks. `None` after a dry run.
+    fn obtain<C, Plan, Outcome>(
+        self,
+        context: &Context,
+        patience: Patience,
+        call: &C,
+        show: impl FnOnce(&mut dyn Write, &Plan) -> io::Result<()>,
+    ) -> Result<Option<Report<Outcome>>>
+    where
+        C: Call<Reply = Step<Plan, Outcome>>,
+        Plan: Serialize + DeserializeOwned,
+        Outcome: Serialize + DeserializeOwned,
+    {
+        let client = patience.client(context)?;
+        let (mut answer, mut steps) = client.converse(call)?;
+        let Some(Step::Planned(plan)) = steps.next()? else { bail!("the node sent no plan") };
+        if !context.json || self.asks() {
+            let mut err = anstream::stderr();
+            show(&mut err, &plan.what)?;
+            if !plan.synced {
+                writeln!(
+                    err,
+                    "{} so this rests on what it already knew.",
+                    paint(WARN, "This laptop could not sync,")
+                )?;
+            }
+        }
+        if self.dry_run {
+            return Ok(context.json.then(|| say_json(&plan)).transpose().map(|_| None)?);
+        }
+        if self.asks() && !confirm()? {
+            bail!("nothing was changed");
+        }
+        answer.message(&true).and_then(|()| answer.flush())?;
+        let Step::Done(outcome) = steps.only()? else { bail!("the node sent a second plan") };
+        Ok(Some(outcome))
+    }
+
+    fn asks(self) -> bool {
+        !self.yes && !self.dry_run && io::stdin().is_terminal()
+    }
+}
+
+/// Beside the node: sends the plan, and returns only if the operator agrees to it.
+async fn await_consent<Plan: Serialize + Sync>(caller: &mut Caller, what: Plan, synced: bool) -> Result<()> {
+    caller.output.message(&Step::<Plan, ()>::Planned(Report { what, synced })).await?;
+    caller.output.flush().await?;
+    match caller.input.message().await? {
+        Some(true) => Ok(()),
+        _ => bail!("nothing was changed"),
+    }
+}
+
+fn confirm() -> io::Result<bool> {
+    write!(io::stderr(), "Go ahead? [y/N] ")?;
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    Ok(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"))
+}
+
+impl<T: Serialize> Report<T> {
+    /// Prints the outcome, and for people also whether the mesh has heard of it.
+    fn print(&self, context: &Context, for_people: impl FnOnce(&T) -> io::Result<()>) -> Result<()> {
+        if context.json {
+            return Ok(say_json(self)?);
+        }
+        for_people(&self.what)?;
+        if !self.synced {
+            let (warning, sync) =
+                (paint(WARN, "The archives may not have this yet."), paint(COMMAND, "blindmesh sync"));
+            writeln!(anstream::stderr(), "{warning} It is stored here, and leaves with the next {sync}")?;
+        }
+        Ok(())
+    }
+}
+
+/// A heading, and under it a line for each role. Analysts can read, so each is always named.
+fn show_machines(out: &mut dyn Write, heading: &str, machines: &[(Role, String)]) -> io::Result<()> {
+    if !machines.is_empty() {
+        writeln!(out, "{heading}")?;
+    }
+    for group in machines.chunk_by(|a, b| a.0 == b.0).rev() {
+        let role = group[0].0;
+        let shown = if role == Role::Analyst { group.len() } else { group.len().min(MAX_NAMES_SHOWN) };
+        let names: Vec<_> = group[..shown].iter().map(|(_, name)| name.as_str()).collect();
+        let more = if shown < group.len() { ", ... (--dry-run --json lists all)" } else { "" };
+        writeln!(out, "  {}: {}{more}", count(group.len() as u64, role.as_str()), names.join(", "))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,131 @@
+//! `remove` and `readmit`.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use blindmesh_node::Node;
+use blindmesh_node::admin::{Removal, RemovalOutline, Removed, Tally};
+use serde::{Deserialize, Serialize};
+
+use super::trust::CutoffFlags;
+use super::{Consent, Patience, Report, Step, await_consent, show_machines};
+use crate::commands::Context;
+use crate::local::{Call, Caller};
+use crate::output::{BOLD, COMMAND, GOOD, count, number, paint, say, short};
+
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Remove {
+    /// The machines to remove
+    #[arg(value_name = "NAME|ID", required = true)]
+    targets: Vec<String>,
+    /// Spare this analyst, which a removed admin had admitted
+    #[arg(long, value_name = "NAME")]
+    keep: Vec<String>,
+    #[command(flatten)]
+    cutoff: CutoffFlags,
+    /// Go ahead even if no admin, or fewer than three archives, would be left
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Readmit {
+    /// Machines whose admission is void, as `members` shows. Check that none is a thief's
+    #[arg(value_name = "NAME|ID", required_unless_present = "all")]
+    machines: Vec<String>,
+    /// Readmit every void machine
+    #[arg(long, conflicts_with_all = ["machines", "admin"])]
+    all: bool,
+    /// Let these analysts admit and remove machines
+    #[arg(long)]
+    admin: bool,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Readmitted {
+    admitted: Vec<String>,
+}
+
+impl Remove {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let Some(report) = self.consent.obtain(context, self.patience, &self, show)? else { return Ok(()) };
+        report.print(context, |Removed { removed, generation }| {
+            say!("{} {}.", paint(GOOD, "Removed"), removed.join(", "))?;
+            if let Some(generation) = generation {
+                say!("Whoever has seen this seals to the new generation, {}.", short(generation))?;
+            }
+            say!("To see who has not, and the rewrap's progress: {}", paint(COMMAND, "blindmesh status"))
+        })
+    }
+}
+
+impl Call for Remove {
+    const NAME: &str = "remove";
+    type Reply = Step<RemovalOutline, Removed>;
+
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        let removal = Removal {
+            targets: self.targets,
+            keep: self.keep,
+            cutoff: self.cutoff.cutoff(),
+            force: self.force,
+        };
+        let synced = self.patience.sync(node).await;
+        let plan = node.plan_removal(&removal).await?;
+        await_consent(caller, &plan.outline, synced).await?;
+        let report = self.patience.deliver(node, synced, node.remove(plan).await?).await;
+        caller.output.message(&Self::Reply::Done(report)).await
+    }
+}
+
+fn show(out: &mut dyn Write, outline: &RemovalOutline) -> io::Result<()> {
+    show_tallies(out, "This removes, for good:", &outline.targets)?;
+    let dependants = "It also removes the analysts that they admitted, unless you --keep them:";
+    show_tallies(out, dependants, &outline.dependants)?;
+    show_machines(out, "They also admitted these, which stay:", &outline.staying)?;
+    writeln!(out, "Anything else that they wrote is suspect, and is not read by name until you vouch for it.")
+}
+
+fn show_tallies(out: &mut dyn Write, heading: &str, tallies: &[Tally]) -> io::Result<()> {
+    if !tallies.is_empty() {
+        writeln!(out, "{heading}")?;
+    }
+    for Tally { name, trusted, suspect } in tallies {
+        writeln!(
+            out,
+            "  {}: {} trusted, {} suspect",
+            paint(BOLD, name),
+            count(*trusted, "object"),
+            number(*suspect)
+        )?;
+    }
+    Ok(())
+}
+
+impl Readmit {
+    pub fn run(self, context: &Context) -> Result<()> {
+        self.patience.client(context)?.ask(&self)?.print(context, |Readmitted { admitted }| {
+            if admitted.is_empty() {
+                return say!("No admission is void.");
+            }
+            say!("{} {}.", paint(GOOD, "Readmitted"), admitted.join(", "))
+        })
+    }
+}
+
+impl Call for Readmit {
+    const NAME: &str = "readmit";
+    type Reply = Report<Readmitted>;
+
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        // No sync first: `--all` must mean those that the operator has seen listed.
+        let admitted = node.readmit((!self.all).then_some(self.machines), self.admin).await?;
+        caller.output.message(&self.patience.deliver(node, true, Readmitted { admitted }).await).await
+    }
+}

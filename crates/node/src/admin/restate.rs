@@ -1,0 +1,115 @@
+//! Restating the roster with the recovery key: first a plan, for the operator to confirm.
+
+use blindmesh_roster::{Member, Role, Roster, Standing, Trust};
+use blindmesh_seal::{GenerationId, MachineId};
+use blindmesh_unseal::RecoveryKey;
+use serde::{Deserialize, Serialize};
+
+use super::{AdminError, Cutoff, enrol, find_all};
+use crate::threads::blocking;
+use crate::{Node, Result};
+
+/// What an operator asks for.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Restatement {
+    /// Stolen or lost machines. They are left out with the analysts that they admitted, and the
+    /// removals that they signed behind the other admins' backs are undone.
+    pub without: Vec<String>,
+    /// Machines to list whatever else is true of them. This machine is always listed.
+    pub keep: Vec<String>,
+}
+
+/// What a restatement would do.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RestatementOutline {
+    /// Members that it lists.
+    pub staying: Vec<(Role, String)>,
+    /// Machines that are out, and that it lists.
+    pub returning: Vec<(Role, String)>,
+    /// Machines that it leaves out, and that are members or could still be readmitted.
+    pub leaving: Vec<(Role, String)>,
+    /// Machines that were removed, and that it leaves out.
+    pub staying_out: Vec<(Role, String)>,
+}
+
+/// A restatement that is ready to be signed.
+#[derive(Debug)]
+pub struct RestatementPlan {
+    /// For the operator.
+    pub outline: RestatementOutline,
+    recovery: RecoveryKey,
+    roster: Roster,
+    stay: Vec<MachineId>,
+    trusted: Vec<Trust>,
+}
+
+/// The outcome of a restatement.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Restated {
+    /// How many machines are members now.
+    pub members: usize,
+    /// The generation that came with it.
+    pub generation: GenerationId,
+}
+
+impl Node {
+    /// Works out what a restatement would do, and changes nothing. This analyst need not be an
+    /// admin, nor even still a member.
+    pub async fn plan_restatement(
+        &self,
+        recovery: RecoveryKey,
+        asked: &Restatement,
+    ) -> Result<RestatementPlan> {
+        self.check_recovery(&recovery)?;
+        let roster = Roster::clone(&self.roster());
+        let without = find_all(&roster, &asked.without)?;
+        let keep = [find_all(&roster, &asked.keep)?, vec![self.id()]].concat();
+        if let Some(&both) = without.iter().find(|machine| keep.contains(machine)) {
+            return Err(AdminError::KeptAndLeftOut(self.name_of(both)).into());
+        }
+        let stay = roster.survivors(&without, &keep);
+
+        let mut trusted = Vec::new();
+        for member in roster.members().filter(|member| stay.binary_search(&member.id).is_err()) {
+            trusted.push(Trust { machine: member.id, tips: self.tips(member.id, Cutoff::Everything).await? });
+        }
+        Ok(RestatementPlan { outline: outline(&roster, &stay), recovery, roster, stay, trusted })
+    }
+
+    /// Signs the restatement, makes this machine an admin, and mints a generation.
+    pub async fn restate(&self, plan: RestatementPlan) -> Result<Restated> {
+        let node = self.clone();
+        blocking(move || {
+            let RestatementPlan { recovery, mut roster, stay, trusted, .. } = plan;
+            let signer = recovery.signer();
+            let mut records = roster.restate(&signer, &stay, trusted)?;
+            // A key that was once removed can be listed, but never admitted again.
+            if let Ok(promotion) = roster.admit(&signer, &[node.own_request()?], true) {
+                records.extend(promotion);
+            }
+            let generation = node.mint_on(roster, &signer, records)?;
+            Ok(Restated { members: node.roster().members().count(), generation })
+        })
+        .await
+    }
+
+    fn own_request(&self) -> Result<blindmesh_roster::Request> {
+        enrol::sign_request(&self.0.profile, self.0.signer.key(), Some(&self.folder().opening_key()?))
+    }
+}
+
+fn outline(roster: &Roster, stay: &[MachineId]) -> RestatementOutline {
+    let mut machines: Vec<&Member> = roster.machines().collect();
+    machines.sort_unstable_by_key(|machine| (machine.role, &machine.name));
+    let mut outline = RestatementOutline::default();
+    for machine in machines {
+        let group = match (stay.binary_search(&machine.id).is_ok(), roster.standing(machine.id)) {
+            (true, Standing::Member) => &mut outline.staying,
+            (true, _) => &mut outline.returning,
+            (false, Standing::Removed) => &mut outline.staying_out,
+            (false, _) => &mut outline.leaving,
+        };
+        group.push((machine.role, machine.name.clone()));
+    }
+    outline
+}
