@@ -41,6 +41,8 @@ groups:
 
       - alert: BlindmeshGatewaySilent
         expr: min by (gateway) (blindmesh_gateway_silent_seconds) > 3 * 86400
+        # One that has not been heard since the archives restarted counts as silent for ever.
+        for: 3h
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.gateway }} has been silent for over three days."

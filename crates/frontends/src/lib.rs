@@ -1,3 +1,4 @@
 //! The ways in and out for people who never learn the protocol. Each is a thin client of a `Node`.
 
+pub mod dashboard;
 pub mod watch;

@@ -41,6 +41,11 @@ impl Deref for Status {
 }
 
 impl Node {
+    /// When each member was last heard from.
+    pub fn contacts(&self) -> Vec<crate::Contact> {
+        self.with_engine(|engine, now| engine.contacts(now))
+    }
+
     /// How the node is now.
     pub fn status(&self) -> Status {
         let mut engine = self.with_engine(|engine, now| engine.status(now));

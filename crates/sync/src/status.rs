@@ -101,6 +101,8 @@ pub struct Contact {
     pub id: MachineId,
     pub ago_s: Option<u64>,
     pub has_seen_removals: Option<bool>,
+    /// How many of its objects this node lists.
+    pub objects: u64,
 }
 
 /// Totals since this process started.
@@ -139,7 +141,8 @@ impl Engine {
             let heads = if id == self.me() { Some(self.roster.heads()) } else { heads };
             let has_seen_removals =
                 heads.map(|heads| !self.roster.knows(heads) || self.roster.is_up_to_date(heads));
-            Contact { id, ago_s: ago.map(|ago| ago.as_secs()), has_seen_removals }
+            let objects = self.store.objects(Shelf::Listed, id);
+            Contact { id, ago_s: ago.map(|ago| ago.as_secs()), has_seen_removals, objects }
         };
         self.roster.members().map(|member| contact(member.id)).collect()
     }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use std::{future, io, thread};
 
 use anyhow::{Context as _, Result, ensure};
+use blindmesh_frontends::dashboard;
 use blindmesh_node::{Folder, NetOptions, Node, Options};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sd_notify::NotifyState;
@@ -79,7 +80,11 @@ impl Args {
     }
 
     async fn start_front_ends(&self, node: &Node) -> Result<()> {
-        let _ = (node, self.settings.http);
+        if let Some(address) = self.settings.http {
+            let bound = dashboard::start(node, address).await;
+            let address = bound.with_context(|| format!("cannot serve the dashboard on {address}"))?;
+            tracing::info!(url = %format_args!("http://{address}/"), "serving the dashboard");
+        }
         Ok(())
     }
 

@@ -1,0 +1,81 @@
+//! The drain, drawn as two small charts over one stretch of time.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use maud::{Markup, html};
+
+use super::history::Sample;
+use super::words::{compact, span};
+
+/// The drawing's own units. It is stretched to fit, so all text is laid out around it.
+const SIDE: f64 = 1000.0;
+const SHORTEST_WINDOW: Duration = Duration::from_secs(60);
+
+/// A value that held from one moment until the next, each as a share of the window.
+struct Step {
+    from: f64,
+    to: f64,
+    value: f64,
+}
+
+pub fn drain(samples: &[Sample]) -> Markup {
+    let (Some(first), Some(last)) = (samples.first(), samples.last()) else { return html! {} };
+    let window = (last.at - first.at).max(SHORTEST_WINDOW);
+    let steps = |value: fn(&Sample, &Sample) -> f64| -> Vec<Step> {
+        let place = |sample: &Sample| 1.0 - (last.at - sample.at).div_duration_f64(window);
+        samples
+            .array_windows()
+            .map(|[a, b]| Step { from: place(a), to: place(b), value: value(a, b) })
+            .collect()
+    };
+    let arriving =
+        steps(|a, b| b.known.saturating_sub(a.known) as f64 / (b.at - a.at).as_secs_f64().max(1.0));
+    let spreading = steps(|_, b| b.spreading as f64);
+    let below_three = steps(|_, b| b.below_three as f64);
+    html! {
+        p.legend { span.key.flow {} "Objects arriving, a second" }
+        (plot(&[("flow", arriving)]))
+        p.legend { span.key.spread {} "Not yet on every live archive" span.key.warn {} "Below three live copies" }
+        (plot(&[("spread", spreading), ("warn", below_three)]))
+        div.times { span { (span(window)) " ago" } span { (span(window / 2)) " ago" } span { "now" } }
+    }
+}
+
+fn plot(series: &[(&str, Vec<Step>)]) -> Markup {
+    let values = series.iter().flat_map(|(_, steps)| steps).map(|step| step.value);
+    let top = round_up(values.fold(0.0, f64::max));
+    html! {
+        div.plot {
+            div.axis { span { (compact(top)) } span { (compact(top / 2.0)) } span { "0" } }
+            svg viewBox={ "0 0 " (SIDE) " " (SIDE) } preserveAspectRatio="none" aria-hidden="true" {
+                @for (class, steps) in series { path class=(class) d=(outline(steps, top)) {} }
+            }
+        }
+    }
+}
+
+/// A shape for each stretch that is above zero, so that a quiet series draws nothing.
+fn outline(steps: &[Step], top: f64) -> String {
+    let mut path = String::new();
+    for stretch in steps.split(|step| step.value == 0.0) {
+        let Some(first) = stretch.first() else { continue };
+        let _ = write!(path, "M{:.0} {SIDE}", first.from * SIDE);
+        for step in stretch {
+            let _ = write!(path, "V{:.0}H{:.0}", (1.0 - step.value / top) * SIDE, step.to * SIDE);
+        }
+        let _ = write!(path, "V{SIDE}");
+    }
+    path
+}
+
+/// The next number that looks round, and whose half does too.
+fn round_up(value: f64) -> f64 {
+    let value = value.max(10.0);
+    let magnitude = 10f64.powf(value.log10().floor());
+    [1.0, 2.0, 4.0, 6.0, 8.0]
+        .map(|step| step * magnitude)
+        .into_iter()
+        .find(|top| *top >= value)
+        .unwrap_or(magnitude * 10.0)
+}

@@ -1,0 +1,106 @@
+//! `/metrics`, in Prometheus's text format. packaging/prometheus/alerts.yml has rules for them.
+
+use std::fmt::{Display, Write};
+
+use blindmesh_node::{State, Status};
+
+use super::overview::{Archive, Overview};
+
+pub const MEDIA_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+#[derive(Default)]
+struct Metrics(String);
+
+pub fn render(overview: &Overview) -> String {
+    let mut metrics = Metrics::default();
+    metrics.objects(&overview.status);
+    metrics.machines(overview);
+    metrics.this_node(&overview.status);
+    metrics.0
+}
+
+impl Metrics {
+    fn objects(&mut self, status: &Status) {
+        let objects = &status.objects;
+        self.one("objects_known", "Objects in the dataset.", objects.known);
+        self.one("objects_held", "Objects on this node's disk.", objects.held);
+        self.one(
+            "objects_unreplicated",
+            "This node's own objects that lack three receipts.",
+            objects.unreplicated,
+        );
+        self.one("objects_below_three", "Objects with fewer than three live copies.", objects.below_three);
+        self.one(
+            "objects_suspect",
+            "Objects of removed machines that nobody has vouched for.",
+            objects.suspect,
+        );
+        self.each("objects_by_copies", "Objects by live copies.", "copies", status.copies.iter().enumerate());
+        self.one("access_to_rewrap", "What a removal has left to rewrap.", status.access.to_rewrap);
+        self.one("access_to_erase", "Old seals that are yet to be erased.", status.access.to_erase);
+    }
+
+    fn machines(&mut self, Overview { status, archives, gateways, .. }: &Overview) {
+        self.one("members", "Machines in the roster.", status.roster.members);
+        self.one("members_removed", "Machines that were removed.", status.roster.removed);
+        let unaware = status.unaware_of_removal.len();
+        self.one("members_unaware_of_removal", "Members not known to have seen every removal.", unaware);
+        self.one("archives", "Archives in the roster.", status.holders.total);
+        self.one("archives_live", "Archives whose copies count.", status.holders.live);
+
+        let live = archives.iter().map(|archive| (&archive.name, u8::from(archive.is_live())));
+        self.each("archive_live", "Whether an archive's copies count.", "archive", live);
+        let lacks = |archive: &Archive| status.objects.known.saturating_sub(archive.held);
+        let behind = archives.iter().map(|archive| (&archive.name, lacks(archive)));
+        self.each("archive_behind_objects", "Objects that an archive lacks.", "archive", behind);
+        let silent = gateways.iter().map(|gateway| {
+            (&gateway.name, gateway.silent_for.map_or("+Inf".to_owned(), |time| time.as_secs().to_string()))
+        });
+        self.each("gateway_silent_seconds", "Time since an archive heard from a gateway.", "gateway", silent);
+    }
+
+    fn this_node(&mut self, status: &Status) {
+        let (link, counters) = (&status.link, &status.counters);
+        self.one("ready", "Whether this node has caught up.", u8::from(status.state == State::Ready));
+        self.each(
+            "alert",
+            "The alerts of status.",
+            "code",
+            status.alerts.iter().map(|alert| (&alert.code, 1)),
+        );
+        self.one("sent_bytes_total", "Bytes sent.", link.sent);
+        self.one("received_bytes_total", "Bytes received.", link.received);
+        self.one("month_bytes", "Bytes spent this month, both ways.", link.spending.spent);
+        self.one("received_objects_total", "Objects received.", counters.objects_received);
+        self.one("receipts_total", "Receipts signed.", counters.receipts_signed);
+        self.one("audits_total", "Audits of archives.", counters.audits);
+        self.one("damaged_total", "Records found rotten on this disk.", counters.damaged);
+        let refused = counters.refused.iter().map(|(reason, times)| (format!("{reason:?}"), *times));
+        let refused = refused.chain([("Handshake".to_owned(), link.refused)]);
+        self.each("refused_total", "Things from peers that were refused.", "reason", refused);
+    }
+
+    fn one(&mut self, name: &str, help: &str, value: impl Display) {
+        self.describe(name, help);
+        let _ = writeln!(self.0, "blindmesh_{name} {value}");
+    }
+
+    fn each(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        values: impl Iterator<Item = (impl Display, impl Display)>,
+    ) {
+        self.describe(name, help);
+        for (key, value) in values {
+            // A machine's name has no character that needs escaping: the roster refuses them.
+            let _ = writeln!(self.0, "blindmesh_{name}{{{label}=\"{key}\"}} {value}");
+        }
+    }
+
+    fn describe(&mut self, name: &str, help: &str) {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        let _ = writeln!(self.0, "# HELP blindmesh_{name} {help}\n# TYPE blindmesh_{name} {kind}");
+    }
+}

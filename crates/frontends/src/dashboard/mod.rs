@@ -1,0 +1,154 @@
+//! `run --http`: a read-only dashboard, `/metrics` for Prometheus, and `/healthz`.
+//!
+//! None of them shows a secret or an object's name, so an archive can serve all three.
+
+mod chart;
+mod history;
+mod metrics;
+mod overview;
+mod page;
+mod words;
+
+use std::convert::Infallible;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{future, io};
+
+use blindmesh_node::Node;
+use hyper::header::{self, HeaderValue};
+use hyper::http::uri::Authority;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response, StatusCode};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+
+use self::history::{History, Sample, Span};
+use self::overview::Overview;
+
+const MAX_CONNECTIONS: usize = 64;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const HEADER_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A connection serves one request, so this ends a client that reads slowly.
+const CONNECTION_PATIENCE: Duration = Duration::from_secs(30);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+const HTML: &str = "text/html; charset=utf-8";
+const TEXT: &str = "text/plain; charset=utf-8";
+const POLICY: &str = "default-src 'self'; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'";
+
+struct Dashboard {
+    node: Node,
+    history: Mutex<History>,
+    on_loopback: bool,
+}
+
+/// Serves on `address` until the node shuts down. Returns the address that was bound.
+pub async fn start(node: &Node, address: SocketAddr) -> io::Result<SocketAddr> {
+    let listener = TcpListener::bind(address).await?;
+    let address = listener.local_addr()?;
+    let on_loopback = address.ip().is_loopback();
+    let dashboard = Arc::new(Dashboard { node: node.clone(), history: Mutex::default(), on_loopback });
+    node.spawn(dashboard.clone().keep_history());
+    node.spawn(dashboard.accept(listener));
+    Ok(address)
+}
+
+impl Dashboard {
+    async fn keep_history(self: Arc<Self>) {
+        loop {
+            let sample = Sample::of(&self.node.status());
+            self.history.lock().push(sample);
+            tokio::time::sleep(history::INTERVAL).await;
+        }
+    }
+
+    async fn accept(self: Arc<Self>, listener: TcpListener) {
+        let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        while let Ok(slot) = slots.clone().acquire_owned().await {
+            let Ok((socket, _)) = listener.accept().await else {
+                tokio::time::sleep(ACCEPT_RETRY).await;
+                continue;
+            };
+            let serving = self.clone().serve(socket);
+            self.node.spawn(async move {
+                let _ = tokio::time::timeout(CONNECTION_PATIENCE, serving).await;
+                drop(slot);
+            });
+        }
+    }
+
+    async fn serve(self: Arc<Self>, socket: TcpStream) -> hyper::Result<()> {
+        let service =
+            service_fn(|request| future::ready(Ok::<_, Infallible>(self.answer(request.map(drop)))));
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_PATIENCE)
+            .max_buf_size(MAX_REQUEST_BYTES)
+            .keep_alive(false)
+            .serve_connection(TokioIo::new(socket), service)
+            .await
+    }
+
+    fn answer(&self, request: Request<()>) -> Response<String> {
+        if self.on_loopback && !is_addressed_to_this_machine(&request) {
+            return respond(StatusCode::MISDIRECTED_REQUEST, TEXT, "Use localhost, or an IP address.\n");
+        }
+        if ![Method::GET, Method::HEAD].contains(request.method()) {
+            return respond(StatusCode::METHOD_NOT_ALLOWED, TEXT, "The dashboard is read-only.\n");
+        }
+        let found = |media_type, body: &str| respond(StatusCode::OK, media_type, body);
+        match request.uri().path() {
+            "/" => found(HTML, &self.page(Span::asked(request.uri().query()))),
+            "/metrics" => found(metrics::MEDIA_TYPE, &metrics::render(&Overview::of(&self.node))),
+            "/healthz" => self.health(),
+            "/style.css" => found("text/css", include_str!("assets/style.css")),
+            "/refresh.js" => found("text/javascript", include_str!("assets/refresh.js")),
+            "/icon.svg" => found("image/svg+xml", include_str!("assets/icon.svg")),
+            _ => respond(StatusCode::NOT_FOUND, TEXT, "Try /, /metrics or /healthz.\n"),
+        }
+    }
+
+    fn page(&self, span: Span) -> String {
+        let overview = Overview::of(&self.node);
+        let samples = self.history.lock().over(span);
+        page::render(&overview, &samples, span).into_string()
+    }
+
+    /// As `status --check` does, this fails on any alert.
+    fn health(&self) -> Response<String> {
+        let alerts = self.node.status().engine.alerts;
+        if alerts.is_empty() {
+            return respond(StatusCode::OK, TEXT, "ok\n");
+        }
+        let lines: String =
+            alerts.iter().map(|alert| format!("{}: {}\n", alert.code, alert.message)).collect();
+        respond(StatusCode::SERVICE_UNAVAILABLE, TEXT, &lines)
+    }
+}
+
+/// A web page can point a name of its own at 127.0.0.1, and so read what is served there.
+fn is_addressed_to_this_machine(request: &Request<()>) -> bool {
+    let Some(host) = request.headers().get(header::HOST) else { return true };
+    Authority::try_from(host.as_bytes()).is_ok_and(|authority| {
+        let host = authority.host();
+        host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+    })
+}
+
+fn respond(status: StatusCode, media_type: &'static str, body: &str) -> Response<String> {
+    let mut response = Response::new(body.to_owned());
+    *response.status_mut() = status;
+    let headers = [
+        (header::CONTENT_TYPE, media_type),
+        (header::CACHE_CONTROL, "no-store"),
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    ];
+    response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    response
+}
