@@ -1,0 +1,58 @@
+//! Founding a mesh of a random shape.
+
+use std::time::Duration;
+
+use blindmesh_roster::{Request, Role, Roster};
+use blindmesh_seal::{MachineKey, SeededEntropy, Signer};
+use blindmesh_sync::{Config, Keep};
+use blindmesh_unseal::{OpeningKey, RecoveryKey};
+use fastrand::Rng;
+
+use crate::machine::Machine;
+
+/// Analysts beyond these may be removed.
+pub const ADMINS: usize = 2;
+
+pub fn entropy(dice: &mut Rng) -> SeededEntropy {
+    SeededEntropy::new(std::array::from_fn(|_| dice.u8(..)))
+}
+
+/// The recovery key, and the machines: analysts first, all stopped.
+pub fn found(dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
+    let mut entropy = entropy(dice);
+    let recovery = RecoveryKey::generate(&mut entropy);
+    let counts = [(Role::Analyst, dice.usize(1..=4)), (Role::Archive, dice.usize(3..=6)), (Role::Gateway, dice.usize(1..=3))];
+    let (mut requests, mut signers) = (Vec::new(), Vec::new());
+    for (role, n) in counts.into_iter().flat_map(|(role, count)| (0..count).map(move |n| (role, n))) {
+        let (key, name) = (MachineKey::generate(&mut entropy), format!("{role}-{n}"));
+        // Now and then the third archive is a home server that can only dial out.
+        let address = (role == Role::Archive && (n != 2 || dice.bool())).then(|| format!("{name}:1"));
+        let sealing_key = (role == Role::Analyst).then(|| OpeningKey::generate(&mut entropy).sealing_key());
+        requests.push(Request::new(&key, role, &name, address.as_deref(), None, sealing_key).expect("a valid request"));
+        signers.push((role, name, Signer::new(key, recovery.mesh_id())));
+    }
+    let mut roster = Roster::found(&recovery.signer(), recovery.sealing_key(), &requests[0]).expect("founding");
+    let founder = &signers[0].2;
+    for (n, request) in requests.iter().enumerate().skip(1).take(counts[0].1 - 1) {
+        roster.admit(founder, std::slice::from_ref(request), n < ADMINS).expect("admitting an analyst");
+    }
+    roster.admit(founder, &requests[counts[0].1..], false).expect("admitting the rest");
+    roster.mint(founder, OpeningKey::generate(&mut entropy).sealing_key()).expect("minting");
+    let machines = signers.into_iter().map(|(role, name, signer)| {
+        let config = config(role, dice);
+        Machine::new(name, role, signer, config, roster.clone(), dice)
+    });
+    (recovery, machines.collect())
+}
+
+fn config(role: Role, dice: &mut Rng) -> Config {
+    let defaults = Config::for_role(role);
+    let keep = if dice.u8(..8) == 0 { [Keep::Catalog, Keep::All][dice.usize(..2)] } else { Keep::Own };
+    Config {
+        keep: defaults.keep.max(keep),
+        sync_interval: Duration::from_secs(15),
+        scrub_interval: Duration::from_secs(20),
+        audit_interval: Duration::from_secs(dice.u64(3..60)),
+        ..defaults
+    }
+}

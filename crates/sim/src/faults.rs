@@ -1,0 +1,217 @@
+//! What happens to the mesh: saves, nudges, removals, and faults.
+
+use std::time::Duration;
+
+use blindmesh_roster::{Role, Tip, Trust};
+use blindmesh_store::Shelf;
+use blindmesh_sync::{Engine, Now};
+use blindmesh_unseal::OpeningKey;
+
+use crate::Violation;
+use crate::cast::{ADMINS, entropy};
+use crate::liar::Liar;
+use crate::machine::Machine;
+use crate::world::World;
+
+impl World {
+    /// Does one random thing to one random machine.
+    pub fn act(&mut self) -> Result<(), Violation> {
+        let machine = self.dice.usize(..self.machines.len());
+        let roll = self.dice.u8(..100);
+        self.tally.faults += u64::from(roll >= 55);
+        match roll {
+            0..35 => self.save()?,
+            35..47 => (0..self.machines.len()).for_each(|machine| self.start(machine)),
+            47..51 => self.nudge(machine)?,
+            51..55 => self.machines.iter_mut().for_each(|machine| machine.side = 0),
+            55..60 => self.partition(),
+            60..65 => self.cut(|here, _| here == machine),
+            65..74 => self.crash(machine)?,
+            74..78 => self.machines[machine].paused_until = self.now + Duration::from_millis(self.dice.u64(..25_000)),
+            78..81 => self.fail_disk(machine),
+            81..85 => self.take_image(machine),
+            85..91 => self.replace_disk(machine)?,
+            91..93 => self.clone_gateway(),
+            93..95 => self.rot(machine),
+            95..97 => self.turn_liar(machine),
+            _ => self.remove(machine)?,
+        }
+        Ok(())
+    }
+
+    fn pick(&mut self, is_fit: impl Fn(&Machine) -> bool) -> Option<usize> {
+        let fit: Vec<_> = (0..self.machines.len()).filter(|&n| is_fit(&self.machines[n])).collect();
+        self.dice.choice(fit)
+    }
+
+    fn save(&mut self) -> Result<(), Violation> {
+        let role = if self.dice.u8(..6) == 0 { Role::Analyst } else { Role::Gateway };
+        let now = self.now;
+        let Some(machine) = self.pick(|machine| machine.role == role && machine.paused_until <= now) else { return Ok(()) };
+        let Some(process) = self.process(machine) else { return Ok(()) };
+        let (count, sizes) = [(20, 0..300), (20, 0..300), (4, 0..40_000), (1, 250_000..500_000)][self.dice.usize(..4)].clone();
+        let plaintexts: Vec<_> = (0..self.dice.usize(1..=count)).map(|_| vec![self.dice.u8(..); self.dice.usize(sizes.clone())]).collect();
+        let saved = self.machines[machine].save(&plaintexts, &mut self.dice).unwrap_or_default();
+        self.tell(machine, format_args!("saves {saved:?}"));
+        self.tally.objects += saved.len() as u64;
+        saved.into_iter().zip(plaintexts).for_each(|(id, plaintext)| self.ledger.save(id, machine, &plaintext, now));
+        self.drive(process, Engine::saved)
+    }
+
+    pub fn nudge(&mut self, machine: usize) -> Result<(), Violation> {
+        let Some(process) = self.process(machine).filter(|_| self.machines[machine].paused_until <= self.now) else { return Ok(()) };
+        self.tell(machine, "syncs");
+        let id = self.call(process, Engine::sync);
+        self.ledger.nudged.insert(machine, id);
+        self.ledger.synced.remove(&machine);
+        self.carry_out(process)
+    }
+
+    fn partition(&mut self) {
+        let sides: Vec<_> = self.machines.iter().map(|_| self.dice.u8(..3).min(1)).collect();
+        self.tell(0, format_args!("partition {sides:?}"));
+        self.machines.iter_mut().zip(&sides).for_each(|(machine, &side)| machine.side = side);
+        self.cut(|here, there| sides[here] != sides[there]);
+    }
+
+    fn crash(&mut self, machine: usize) -> Result<(), Violation> {
+        let is_power_cut = self.dice.bool();
+        self.tell(machine, if is_power_cut { "loses power" } else { "is killed" });
+        self.stop(machine, is_power_cut)?;
+        if self.dice.bool() {
+            self.start(machine);
+        }
+        Ok(())
+    }
+
+    fn fail_disk(&mut self, machine: usize) {
+        let disk = &self.machines[machine].disk;
+        if self.dice.bool() {
+            self.tell(machine, "fills its disk");
+            disk.set_capacity(Some(disk.files().iter().map(|(_, len)| len).sum::<u64>() + self.dice.u64(..200_000)));
+        } else {
+            self.tell(machine, "fails its syncs");
+            disk.fail_syncs(true);
+            self.ledger.failed_disks.insert(machine);
+        }
+    }
+
+    fn take_image(&mut self, machine: usize) {
+        self.tell(machine, "is imaged");
+        let machine = &mut self.machines[machine];
+        machine.image = Some((machine.disk.snapshot(), machine.roster.clone(), self.now));
+    }
+
+    /// Rolls a disk back to its image, or wipes it if it has none.
+    fn replace_disk(&mut self, machine: usize) -> Result<(), Violation> {
+        if !self.may_lose(machine) {
+            return Ok(());
+        }
+        self.stop(machine, true)?;
+        let since = match self.machines[machine].image.take() {
+            Some((image, roster, taken_at)) => {
+                self.machines[machine].disk.restore(&image);
+                self.machines[machine].roster = roster;
+                taken_at
+            }
+            None => {
+                self.machines[machine].disk = blindmesh_store::MemDisk::with_seed(self.dice.u64(..));
+                Now::ZERO
+            }
+        };
+        self.tell(machine, format_args!("gets its disk of {since:?}"));
+        self.ledger.forgive(machine, since);
+        self.start(machine);
+        Ok(())
+    }
+
+    /// The promises hold across the loss of any two archives, so no run harms a third.
+    fn may_lose(&mut self, machine: usize) -> bool {
+        let harmed = &mut self.ledger.harmed;
+        let is_archive = self.machines[machine].role == Role::Archive;
+        !is_archive || harmed.contains(&machine) || harmed.len() < 2 && harmed.insert(machine)
+    }
+
+    fn clone_gateway(&mut self) {
+        let Some(original) = self.pick(|machine| machine.role == Role::Gateway).filter(|_| self.machines.len() < 14) else { return };
+        self.tell(original, "is cloned");
+        let Machine { name, role, signer, config, roster, disk, .. } = &self.machines[original];
+        let twin = Machine::new(format!("{name}'"), *role, signer.clone(), config.clone(), roster.clone(), &mut self.dice);
+        twin.disk.restore(&disk.snapshot());
+        self.machines.push(twin);
+        self.start(self.machines.len() - 1);
+    }
+
+    fn rot(&mut self, machine: usize) {
+        if self.machines[machine].role != Role::Archive || !self.may_lose(machine) {
+            return;
+        }
+        for _ in 0..self.dice.u8(1..4) {
+            let disk = &self.machines[machine].disk;
+            if let Some((path, len)) = self.dice.choice(disk.files()).filter(|(_, len)| *len > 0) {
+                self.tell(machine, format_args!("rots in {path}"));
+                disk.flip_bit(&path, self.dice.u64(..8 * len));
+            }
+        }
+    }
+
+    /// Whether three honest archives, two of them with an address, would be left without this machine.
+    fn can_spare(&self, machine: usize) -> bool {
+        let is_sound = |&n: &usize| {
+            let is_liar = self.liar.as_ref().is_some_and(|liar| liar.machine == n);
+            n != machine && self.machines[n].role == Role::Archive && !is_liar && !self.ledger.removed.contains(&self.machines[n].id())
+        };
+        self.machines[machine].role != Role::Archive || (0..self.machines.len()).filter(is_sound).count() >= 3
+    }
+
+    fn turn_liar(&mut self, machine: usize) {
+        if self.liar.is_none() && self.machines[machine].role == Role::Archive && self.can_spare(machine) && self.may_lose(machine) {
+            let liar = Liar::new(machine, &mut self.dice);
+            self.tell(machine, format_args!("starts to lie: {:?}", liar.lie));
+            self.ledger.liars.insert(self.machines[machine].id());
+            self.liar = Some(liar);
+        }
+    }
+
+    fn remove(&mut self, target: usize) -> Result<(), Violation> {
+        let (admin, id) = (self.dice.usize(..ADMINS), self.machines[target].id());
+        let is_able = self.machines[admin].role == Role::Analyst && self.machines[admin].paused_until <= self.now;
+        let Some(process) = self.process(admin).filter(|_| is_able && target >= ADMINS) else { return Ok(()) };
+        if self.ledger.removed.contains(&id) || !self.can_spare(target) || !self.may_lose(target) {
+            return Ok(());
+        }
+        self.tell(admin, format_args!("removes {}", self.machines[target].name));
+        let key = OpeningKey::generate(&mut entropy(&mut self.dice)).sealing_key();
+        let roster = self.call(process, |engine, now| {
+            let mut roster = engine.roster().clone();
+            let runs = engine.store().runs(Shelf::Listed, id).iter();
+            let tips = runs.map(|run| Tip { start: run.start, end: run.end, id: run.tip }).collect();
+            roster.remove(engine.signer(), vec![Trust { machine: id, tips }]).expect("an admin may remove");
+            roster.mint(engine.signer(), key).expect("an admin may mint");
+            let records = roster.beyond(engine.roster().ids()).into_iter().map(|record| record.bytes().clone());
+            engine.add_records(now, &records.collect::<Vec<_>>()).expect("its own records are valid");
+            roster
+        });
+        self.ledger.removed.insert(id);
+        self.ledger.mint(&roster);
+        self.carry_out(process)
+    }
+
+    /// Ends every fault but the liar's, and nudges everyone, as link-up hooks would.
+    pub fn heal(&mut self) -> Result<(), Violation> {
+        self.tell(0, "== healing");
+        for machine in 0..self.machines.len() {
+            self.machines[machine].side = 0;
+            self.machines[machine].disk.set_capacity(None);
+            if self.ledger.failed_disks.contains(&machine) {
+                self.stop(machine, true)?;
+                self.machines[machine].disk.fail_syncs(false);
+            }
+            self.start(machine);
+            self.process(machine).ok_or_else(|| Violation::WillNotStart(self.machines[machine].name.clone()))?;
+        }
+        let resumed_at = self.machines.iter().map(|machine| machine.paused_until).max().unwrap_or_default();
+        self.run_for(resumed_at.saturating_sub(self.now))?;
+        (0..self.machines.len()).try_for_each(|machine| self.nudge(machine))
+    }
+}

@@ -1,0 +1,155 @@
+//! The record of a run, and the checks that are made as it goes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindmesh_roster::{Role, Roster};
+use blindmesh_seal::{Batch, BatchId, BatchRef, Capsule, CapsuleId, GenerationId, MachineId, ObjectId, Target};
+use blindmesh_store::scan::{self, FoundBodies};
+use blindmesh_store::{Error, MemDisk};
+use blindmesh_sync::wire::{Frame, Lane, Message};
+use blindmesh_sync::{Now, Refusal, SyncId};
+use bytes::Bytes;
+
+use crate::world::World;
+
+/// A broken promise.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum Violation {
+    #[error("replicated: {0}")]
+    Replicated(String),
+    #[error("saved: {0}")]
+    Saved(String),
+    #[error("converges: {0}")]
+    Converges(String),
+    #[error("revoked: {0}")]
+    Revoked(String),
+    #[error("authentic: {0}")]
+    Authentic(String),
+    #[error("an honest machine was refused: {0}")]
+    Slander(String),
+    #[error("{0} will not start on a healthy disk")]
+    WillNotStart(String),
+    #[error("the mesh never goes quiet")]
+    Livelock,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    pub objects: BTreeMap<ObjectId, Object>,
+    /// Archives that were wiped, rolled back, rotted, removed or made to lie.
+    pub harmed: BTreeSet<usize>,
+    pub liars: BTreeSet<MachineId>,
+    pub removed: BTreeSet<MachineId>,
+    pub failed_disks: BTreeSet<usize>,
+    pub nudged: BTreeMap<usize, SyncId>,
+    pub synced: BTreeMap<usize, SyncId>,
+    /// Who was given each generation's secret.
+    readers: BTreeMap<GenerationId, Vec<MachineId>>,
+    capsules: BTreeMap<CapsuleId, Target>,
+}
+
+pub struct Object {
+    pub machine: usize,
+    pub plaintext: blake3::Hash,
+    saved_at: Now,
+    pub is_replicated: bool,
+    /// The disk that it was saved on is gone.
+    pub is_forgiven: bool,
+}
+
+impl Ledger {
+    pub fn new(roster: &Roster) -> Self {
+        let mut ledger = Self::default();
+        ledger.mint(roster);
+        ledger
+    }
+
+    /// Every analyst that a minter takes for a member gets the secret.
+    pub fn mint(&mut self, roster: &Roster) {
+        let generation = roster.current_generation().expect("one has just been minted");
+        self.readers.insert(generation, roster.analysts().map(|analyst| analyst.id).collect());
+    }
+
+    pub fn save(&mut self, id: ObjectId, machine: usize, plaintext: &[u8], saved_at: Now) {
+        let plaintext = blake3::hash(plaintext);
+        self.objects.insert(id, Object { machine, plaintext, saved_at, is_replicated: false, is_forgiven: false });
+    }
+
+    pub fn forgive(&mut self, machine: usize, since: Now) {
+        let lost = self.objects.values_mut().filter(|object| object.machine == machine && object.saved_at >= since);
+        lost.for_each(|object| object.is_forgiven = true);
+    }
+}
+
+impl World {
+    /// Each holder must have it on a disk that loses power this instant.
+    pub fn check_replicated(&mut self, batch: BatchRef, ids: Vec<ObjectId>, holders: &[MachineId]) -> Result<(), Violation> {
+        let archives = self.machines.iter().enumerate().filter(|(_, m)| m.role == Role::Archive && holders.contains(&m.id()));
+        let archives: Vec<_> = archives.map(|(n, _)| n).collect();
+        self.tell(0, format_args!("replicated {batch:?} on {archives:?}"));
+        if archives.len() < 3 {
+            return Err(Violation::Replicated(format!("{batch:?} has only the holders {holders:?}")));
+        }
+        for archive in archives.into_iter().filter(|archive| !self.ledger.harmed.contains(archive)) {
+            let disk = MemDisk::new();
+            disk.restore(&self.machines[archive].disk.snapshot());
+            disk.crash(0);
+            if !self.is_on(&disk, batch.id).unwrap_or(false) {
+                return Err(Violation::Replicated(format!("{batch:?} is not durable on {}", self.machines[archive].name)));
+            }
+        }
+        ids.iter().for_each(|id| _ = self.ledger.objects.entry(*id).and_modify(|object| object.is_replicated = true));
+        Ok(())
+    }
+
+    fn is_on(&self, disk: &MemDisk, id: BatchId) -> Result<bool, Error> {
+        let (keys, mut is_there) = (scan::keys(disk, self.recovery.mesh_id())?, false);
+        scan::batches(disk, self.recovery.mesh_id(), |found| {
+            let has_keys = || found.batch.capsules().all(|id| keys.capsules.get(&id).is_some_and(Capsule::has_reader_seal));
+            is_there |= found.batch.id() == id && matches!(found.bodies, FoundBodies::Small(_) | FoundBodies::Large(_)) && has_keys();
+            Ok::<_, Error>(())
+        })?;
+        Ok(is_there)
+    }
+
+    /// Sees every frame as it leaves. A page must be closed to whoever its publisher knows to be out.
+    pub fn witness(&mut self, from: usize, to: usize, bytes: &Bytes) -> Result<(), Violation> {
+        let (mesh, frame) = (self.recovery.mesh_id(), Frame::decode(bytes.clone()).expect("the engine sends valid frames"));
+        if self.verbose && !matches!(frame, Frame::Message(Message::Ping(_) | Message::Pong(_)) | Frame::Data(..)) {
+            self.tell(from, format_args!("    > {} {:.300}", self.machines[to].name, format!("{frame:?}")));
+        }
+        match frame {
+            Frame::Message(Message::Capsule(keyed)) => {
+                let capsule = Capsule::parse(mesh, keyed.capsule).map_err(|error| Violation::Authentic(error.to_string()))?;
+                self.ledger.capsules.insert(capsule.id(), capsule.target().clone());
+            }
+            Frame::Batch(Lane::Urgent | Lane::UrgentLarge, bytes) if self.machines[from].role != Role::Archive => {
+                let batch = Batch::verify(mesh, bytes).map_err(|error| Violation::Authentic(error.to_string()))?;
+                let readers = match &self.ledger.capsules[&batch.cover().unwrap_or(batch.capsule())] {
+                    Target::Generation(generation) => &self.ledger.readers[generation],
+                    Target::Direct(analysts) => analysts,
+                };
+                if let Some(out) = readers.iter().find(|&&reader| self.machines[from].roster.member(reader).is_none()) {
+                    return Err(Violation::Revoked(format!("{} published to {out:?}", self.machines[from].name)));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Only a liar may be blamed, apart from what removals and a liar's leftovers explain.
+    pub fn check_refusal(&self, machine: usize, peer: MachineId, reason: Refusal) -> Result<(), Violation> {
+        let is_explained = match reason {
+            Refusal::Outsider | Refusal::BadRecord | Refusal::BadStatement => !self.ledger.removed.is_empty(),
+            Refusal::BadHash => !self.ledger.harmed.is_empty() || self.tally.faults > 0,
+            Refusal::Withholding => self.tally.faults > 0,
+            _ => false,
+        };
+        if is_explained || self.ledger.liars.contains(&peer) {
+            return Ok(());
+        }
+        Err(Violation::Slander(format!("{} blames {peer:?} for {reason}", self.machines[machine].name)))
+    }
+}

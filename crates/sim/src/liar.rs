@@ -1,0 +1,77 @@
+//! A lying archive: an honest engine, whose frames are rewritten on their way out.
+
+use blindmesh_seal::{BatchId, Signature};
+use blindmesh_sync::wire::{self, Frame, Message, Reply};
+use bytes::Bytes;
+use fastrand::Rng;
+
+use crate::world::World;
+
+pub struct Liar {
+    pub machine: usize,
+    pub lie: Lie,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Lie {
+    GarblesBodies,
+    GarblesCapsules,
+    ForgesReceipts,
+    RepeatsOneReceipt,
+    SwallowsReceipts,
+    HidesRecords,
+    InflatesClaims,
+    DeniesEverything,
+}
+
+impl Liar {
+    pub fn new(machine: usize, dice: &mut Rng) -> Self {
+        use Lie::*;
+        let lies = [GarblesBodies, GarblesCapsules, ForgesReceipts, RepeatsOneReceipt, SwallowsReceipts, HidesRecords, InflatesClaims, DeniesEverything];
+        Self { machine, lie: lies[dice.usize(..lies.len())] }
+    }
+}
+
+impl World {
+    /// What a machine really sends in place of a frame.
+    pub fn tamper(&mut self, from: usize, frame: Bytes) -> Option<Bytes> {
+        let Some(lie) = self.liar.as_ref().filter(|liar| liar.machine == from).map(|liar| liar.lie) else { return Some(frame) };
+        let mut message = match (lie, Frame::decode(frame.clone()).expect("the engine sends valid frames")) {
+            (Lie::GarblesBodies, Frame::Data(..)) => return Some(garbled(&frame)),
+            (_, Frame::Message(message)) => message,
+            _ => return Some(frame),
+        };
+        match (lie, &mut message) {
+            (Lie::GarblesCapsules, Message::Capsule(keyed)) => keyed.capsule = garbled(&keyed.capsule),
+            (Lie::ForgesReceipts, Message::Receipts { receipts, .. }) => {
+                receipts.iter_mut().for_each(|receipt| receipt.signature = Signature::from_bytes([7; 64]));
+            }
+            (Lie::RepeatsOneReceipt, Message::Receipts { receipts, .. }) => *receipts = vec![receipts[0].clone(); 3],
+            (Lie::SwallowsReceipts, Message::Receipts { .. }) | (Lie::HidesRecords, Message::Records { .. }) => return None,
+            (Lie::InflatesClaims, Message::Have { changes, .. }) => {
+                let runs = changes.iter_mut().flat_map(|change| change.runs.last_mut());
+                runs.for_each(|run| (run.end, run.tip) = (run.end + 1_000_000, BatchId::from_bytes([7; 32])));
+            }
+            (Lie::DeniesEverything, Message::Reply { reply, .. }) => *reply = Reply::Missing,
+            _ => {}
+        }
+        let mut out = Vec::new();
+        wire::put_message(&mut out, &message);
+        wire::split_frame(&mut out.as_slice().into()).expect("a frame within the limit")
+    }
+
+    /// The liar is restarted as an honest archive.
+    pub fn reform_liar(&mut self) -> Result<(), crate::Violation> {
+        let Some(Liar { machine, .. }) = self.liar.take() else { return Ok(()) };
+        self.tell(machine, "== reforms");
+        self.stop(machine, false)?;
+        self.start(machine);
+        Ok(())
+    }
+}
+
+fn garbled(bytes: &[u8]) -> Bytes {
+    let mut bytes = bytes.to_vec();
+    bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1);
+    bytes.into()
+}

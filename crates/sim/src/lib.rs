@@ -1,0 +1,48 @@
+//! The real engine and store, on simulated disks and links, in virtual time. A seed replays a run.
+//!
+//! A run has three acts. Machines save objects while faults rain down. Then everything is healed but
+//! the liar, and every saved object must become replicated. Then the liar reforms, and all must converge.
+
+mod cast;
+mod faults;
+mod ledger;
+mod liar;
+mod machine;
+mod network;
+mod verdict;
+mod world;
+
+use std::time::Duration;
+
+pub use ledger::Violation;
+use world::World;
+
+/// What a run that kept every promise did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// Objects saved.
+    pub objects: u64,
+    /// Faults injected.
+    pub faults: u64,
+    /// Frames delivered.
+    pub frames: u64,
+    /// A hash of every byte sent and when. Two runs of one seed have the same.
+    pub trace: u64,
+}
+
+/// Plays one seed. With `verbose`, it tells the story on standard error.
+pub fn run(seed: u64, verbose: bool) -> Result<Tally, Violation> {
+    let mut world = World::found(seed, verbose);
+    for _ in 0..world.dice.usize(10..60) {
+        world.act()?;
+        let pause_ms = [20, 300, 3_000][world.dice.usize(..3)];
+        let pause = Duration::from_millis(world.dice.u64(..pause_ms));
+        world.run_for(pause)?;
+    }
+    world.heal()?;
+    world.run_until(World::check_drained)?;
+    world.reform_liar()?;
+    world.run_until(World::check_converged)?;
+    world.check_disks()?;
+    Ok(world.tally)
+}

@@ -1,0 +1,123 @@
+//! One simulated machine: a disk, a clock of its own, and perhaps a running node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindmesh_roster::{Role, Roster};
+use blindmesh_seal::{Chain, Encryptor, LARGE_OBJECT_BYTES, Label, MachineId, ObjectId, Signer};
+use blindmesh_store::disk::Snapshot;
+use blindmesh_store::{MemDisk, Options, Outbox, Saved, SavedBody, Store};
+use blindmesh_sync::{Config, Engine, Now};
+use fastrand::Rng;
+
+use crate::cast::entropy;
+
+pub struct Machine {
+    pub name: String,
+    pub role: Role,
+    pub signer: Signer,
+    pub config: Config,
+    /// The copy in its identity folder, which a wipe leaves alone.
+    pub roster: Roster,
+    pub disk: MemDisk,
+    pub image: Option<(Snapshot, Roster, Now)>,
+    pub node: Option<Node>,
+    /// Counts its starts, so that what an earlier process was waiting for is dropped.
+    pub life: u32,
+    pub paused_until: Now,
+    /// Its side of a partition.
+    pub side: u8,
+    /// How fast its clock runs, in thousandths.
+    clock_rate: u32,
+    pub delay: Duration,
+    pub bytes_per_s: u64,
+}
+
+pub struct Node {
+    pub engine: Engine,
+    outbox: Option<Arc<Outbox>>,
+    chain: Option<Chain>,
+    started_at: Now,
+    /// When its next tick is on the agenda.
+    pub tick_at: Option<Now>,
+}
+
+impl Machine {
+    pub fn new(name: String, role: Role, signer: Signer, config: Config, roster: Roster, dice: &mut Rng) -> Self {
+        let is_radio = role == Role::Gateway;
+        Self {
+            name,
+            role,
+            signer,
+            config,
+            roster,
+            disk: MemDisk::with_seed(dice.u64(..)),
+            image: None,
+            node: None,
+            life: 0,
+            paused_until: Now::ZERO,
+            side: 0,
+            clock_rate: dice.u32(800..1250),
+            delay: Duration::from_millis(dice.u64(1..if is_radio { 500 } else { 60 })),
+            bytes_per_s: if is_radio { dice.u64(20_000..500_000) } else { dice.u64(500_000..50_000_000) },
+        }
+    }
+
+    pub fn id(&self) -> MachineId {
+        self.signer.id()
+    }
+
+    /// What its clock shows.
+    pub fn clock(&self, now: Now) -> Now {
+        self.node.as_ref().map_or(Now::ZERO, |node| (now - node.started_at) * self.clock_rate / 1000)
+    }
+
+    /// When its clock will show at least `shown`.
+    pub fn when(&self, shown: Now) -> Now {
+        self.node.as_ref().map_or(Now::ZERO, |node| node.started_at + shown * 1000 / self.clock_rate + Duration::from_micros(1))
+    }
+
+    /// A start can fail only while its disk does.
+    pub fn start(&mut self, now: Now, dice: &mut Rng) -> blindmesh_store::Result<()> {
+        let (disk, mesh) = (Arc::new(self.disk.clone()), self.signer.mesh());
+        let options = Options {
+            keep_reader_seals: self.role != Role::Analyst,
+            segment_bytes: 256 << 10,
+            reserve_bytes: 64 << 10,
+            ..Options::default()
+        };
+        let store = Store::open(disk.clone(), mesh, options)?;
+        let outbox = (self.role != Role::Archive).then(|| Outbox::open(disk, mesh, &mut entropy(dice))).transpose()?.map(Arc::new);
+        let (config, signer, roster) = (self.config.clone(), self.signer.clone(), self.roster.clone());
+        let engine = Engine::new(config, signer, roster, store, outbox.clone(), Box::new(entropy(dice)), Now::ZERO);
+        self.life += 1;
+        self.node = Some(Node { engine, outbox, chain: None, started_at: now, tick_at: None });
+        Ok(())
+    }
+
+    /// Saves objects with one fsync, as `put` does.
+    pub fn save(&mut self, plaintexts: &[Vec<u8>], dice: &mut Rng) -> blindmesh_store::Result<Vec<ObjectId>> {
+        let (mesh, me, mut entropy) = (self.signer.mesh(), self.id(), entropy(dice));
+        let Some(Node { engine, outbox: Some(outbox), chain, .. }) = &mut self.node else { return Ok(Vec::new()) };
+        chain.take_if(|chain| !engine.roster().is_usable(chain.capsule()) || dice.u8(..8) == 0);
+        let chain = chain.get_or_insert_with(|| Chain::start(mesh, me, &engine.roster().audience(), &mut entropy));
+        let mut saved = Vec::new();
+        for plaintext in plaintexts {
+            let (mut encryptor, mut ciphertext) = (Encryptor::new(mesh, me, &mut entropy), Vec::new());
+            encryptor.update(plaintext, &mut ciphertext);
+            let label = Label::new("level.csv", 0);
+            let sealed = encryptor.finish(&label, &mut ciphertext).expect("a valid label");
+            let (link, record) = chain.wrap(&sealed.key, &sealed.item.id);
+            let body = if ciphertext.len() as u64 > LARGE_OBJECT_BYTES {
+                let mut writer = outbox.large_writer()?;
+                writer.append(&ciphertext)?;
+                SavedBody::Large(writer.finish()?)
+            } else {
+                SavedBody::Small(ciphertext.into())
+            };
+            saved.push(Saved { item: sealed.item, link, record, body });
+        }
+        outbox.save(chain.capsule(), &saved)?;
+        Ok(saved.iter().map(|saved| saved.item.id).collect())
+    }
+}

@@ -1,0 +1,63 @@
+//! Runs as many seeds as asked, on every core.
+
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use clap::Parser;
+
+/// Plays the real protocol and storage code under random faults, in virtual time.
+#[derive(Parser)]
+struct Args {
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1_000)]
+    seeds: u64,
+    /// The first of them.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many to run at once. The default is one a core.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Instead, replay this one seed and tell its story.
+    #[arg(long)]
+    replay: Option<u64>,
+}
+
+#[derive(Default)]
+struct Totals {
+    started: AtomicU64,
+    failed: AtomicU64,
+    objects: AtomicU64,
+    faults: AtomicU64,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    if let Some(seed) = args.replay {
+        let outcome = blindmesh_sim::run(seed, true);
+        outcome.as_ref().map_or_else(|violation| println!("{violation}"), |tally| println!("{tally:?}"));
+        return ExitCode::from(u8::from(outcome.is_err()));
+    }
+    let totals = Totals::default();
+    let threads = args.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(|| play(&args, &totals))));
+    let [failed, objects, faults] = [totals.failed, totals.objects, totals.faults].map(AtomicU64::into_inner);
+    println!("{} seeds, {objects} objects, {faults} faults: {failed} failed", args.seeds);
+    ExitCode::from(u8::from(failed > 0))
+}
+
+fn play(args: &Args, totals: &Totals) {
+    for n in std::iter::repeat_with(|| totals.started.fetch_add(1, Relaxed)).take_while(|&n| n < args.seeds) {
+        let seed = args.from + n;
+        let outcome = std::panic::catch_unwind(|| blindmesh_sim::run(seed, false).map_err(|violation| violation.to_string()));
+        match outcome.unwrap_or_else(|_| Err("panicked".to_owned())) {
+            Ok(tally) => {
+                totals.objects.fetch_add(tally.objects, Relaxed);
+                totals.faults.fetch_add(tally.faults, Relaxed);
+            }
+            Err(violation) => {
+                totals.failed.fetch_add(1, Relaxed);
+                println!("seed {seed}: {:.100}", violation.lines().next().unwrap_or_default());
+            }
+        }
+    }
+}

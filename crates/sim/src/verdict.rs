@@ -1,0 +1,143 @@
+//! The checks that are made once the faults have stopped.
+
+use std::collections::BTreeSet;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{Batch, ObjectId};
+use blindmesh_store::scan::{self, Found, FoundBodies, Keys};
+use blindmesh_store::{Error, LargeFile};
+use blindmesh_sync::{Engine, Keep, State, Status};
+use blindmesh_unseal::{decrypt, object_keys};
+use bytes::Bytes;
+
+use crate::Violation;
+use crate::world::World;
+
+impl World {
+    /// The machines that nobody tried to remove, and that do not lie.
+    fn members(&self) -> Vec<usize> {
+        let is_liar = |n| self.liar.as_ref().is_some_and(|liar| liar.machine == n);
+        (0..self.machines.len()).filter(|&n| !self.ledger.removed.contains(&self.machines[n].id()) && !is_liar(n)).collect()
+    }
+
+    fn status(&mut self, machine: usize) -> Status {
+        self.call((machine, self.machines[machine].life), Engine::status)
+    }
+
+    /// Every publisher has had everything replicated, even while an archive lies.
+    pub fn check_drained(&mut self) -> Result<(), Violation> {
+        for machine in self.members() {
+            let status = self.status(machine);
+            if status.objects.unreplicated > 0 {
+                return Err(Violation::Saved(format!("never drained: {status:?}")));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn check_converged(&mut self) -> Result<(), Violation> {
+        let members = self.members();
+        let archive = members.iter().copied().find(|&n| self.machines[n].role == Role::Archive).expect("three remain");
+        let (expected, held) = (self.status(archive), self.objects_on(archive, true));
+        for &machine in &members {
+            let (status, role) = (self.status(machine), self.machines[machine].role);
+            let complaint = self.compare(machine, &status, &expected, &held);
+            if let Some(complaint) = complaint {
+                return Err(Violation::Converges(format!("{complaint}\n{status:?}\nagainst\n{expected:?}")));
+            }
+            let was_synced = self.ledger.synced.get(&machine) >= self.ledger.nudged.get(&machine);
+            if role != Role::Archive && !was_synced {
+                return Err(Violation::Converges(format!("{}'s sync never returned", status.name)));
+            }
+        }
+        self.check_nothing_lost(&held)
+    }
+
+    fn compare(&self, machine: usize, status: &Status, expected: &Status, held: &BTreeSet<ObjectId>) -> Option<&'static str> {
+        let keep = self.machines[machine].config.keep;
+        let has = self.objects_on(machine, keep == Keep::All);
+        // One that is no archive can have listed an object whose every copy was then lost, or removed.
+        let lists_the_lost = status.role != Role::Archive && keep != Keep::Own && !has.is_subset(held);
+        let is_twin_lost = status.role != Role::Archive && keep != Keep::Own && !self.ledger.harmed.is_empty();
+        let complaints = [
+            (status.state != State::Ready, "not ready"),
+            (status.roster.digest != expected.roster.digest, "rosters differ"),
+            (keep != Keep::Own && !has.is_superset(held), "objects are missing"),
+            (status.role == Role::Archive && has != *held, "archives differ"),
+            (!lists_the_lost && status.objects.known != held.len() as u64, "the count is wrong"),
+            (!lists_the_lost && !is_twin_lost && status.objects.digest != expected.objects.digest, "digests differ"),
+            (!lists_the_lost && status.objects.below_three > 0, "objects are below three"),
+            (!lists_the_lost && !status.alerts.is_empty(), "an alert stands"),
+        ];
+        complaints.into_iter().find_map(|(is_so, complaint)| is_so.then_some(complaint))
+    }
+
+    fn check_nothing_lost(&self, held: &BTreeSet<ObjectId>) -> Result<(), Violation> {
+        for (id, object) in self.ledger.objects.iter().filter(|(id, _)| !held.contains(id)) {
+            let producer = &self.machines[object.machine];
+            if object.is_replicated {
+                return Err(Violation::Replicated(format!("{id:?} of {} is lost", producer.name)));
+            }
+            if !object.is_forgiven && !self.ledger.removed.contains(&producer.id()) {
+                return Err(Violation::Saved(format!("{id:?} of {} is lost", producer.name)));
+            }
+        }
+        Ok(())
+    }
+
+    fn found_on(&self, machine: usize) -> Vec<Found> {
+        let mut all = Vec::new();
+        let scanned = scan::batches(&self.machines[machine].disk, self.recovery.mesh_id(), |found| {
+            all.push(found);
+            Ok::<_, Error>(())
+        });
+        scanned.expect("a healed disk can be read");
+        all
+    }
+
+    /// What a machine's disk lists, or holds intact, by a scan that does not ask the node.
+    fn objects_on(&self, machine: usize, with_bodies: bool) -> BTreeSet<ObjectId> {
+        let found = self.found_on(machine).into_iter().filter(|found| !with_bodies || bodies(found).is_some());
+        found.flat_map(|found| found.batch.items().map(|item| item.id).collect::<Vec<_>>()).collect()
+    }
+
+    /// The recovery key and one archive's disk give back exactly what was saved.
+    pub fn check_disks(&mut self) -> Result<(), Violation> {
+        let archives: Vec<_> = self.members().into_iter().filter(|&n| self.machines[n].role == Role::Archive).collect();
+        let archive = archives[self.dice.usize(..archives.len())];
+        let keys = scan::keys(&self.machines[archive].disk, self.recovery.mesh_id()).expect("a healed disk can be read");
+        for found in self.found_on(archive) {
+            if let Some(bodies) = bodies(&found) {
+                let problem = || Violation::Authentic(format!("{:?} does not open to what was saved", found.batch.reference()));
+                self.open(&found.batch, bodies, &keys).ok_or_else(problem)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn open(&self, batch: &Batch, mut bodies: Bytes, keys: &Keys) -> Option<()> {
+        let seeds: Option<Vec<_>> = batch.capsules().map(|id| self.recovery.open_capsule(keys.capsules.get(&id)?).ok()).collect();
+        let seeds = seeds?;
+        for (item, key) in batch.items().zip(object_keys(batch, &seeds[0], seeds.get(1)).ok()?) {
+            let plaintext = decrypt(self.recovery.mesh_id(), batch.producer(), &key, &bodies.split_to(item.size as usize)).ok()?;
+            // A save that reported a failure may still have reached the disk.
+            self.ledger.objects.get(&item.id).is_none_or(|saved| saved.plaintext == blake3::hash(&plaintext)).then_some(())?;
+        }
+        Some(())
+    }
+}
+
+fn bodies(found: &Found) -> Option<Bytes> {
+    let whole = |file: &LargeFile| {
+        let mut bytes = Vec::new();
+        while (bytes.len() as u64) < file.size() {
+            bytes.extend(file.read(bytes.len() as u64, 1 << 20).ok()?);
+        }
+        Some(bytes.into())
+    };
+    match &found.bodies {
+        FoundBodies::Small(bytes) => Some(bytes.clone()),
+        FoundBodies::Large(file) => whole(file),
+        FoundBodies::Absent | FoundBodies::Rotten(_) => None,
+    }
+}
