@@ -62,7 +62,7 @@ impl Options {
             return Err(Error::BudgetWhileKeeping);
         }
         Ok(store::Options {
-            keep_reader_seals: role == Role::Archive,
+            keep_reader_seals: self.config(role).keeps_reader_seals(role),
             budget_bytes: self.disk_budget_bytes,
             index: IndexLocation::File(folder.data_dir().join("index.db")),
             // A gateway has no thread to spare, and nobody waits for its commits.

@@ -21,17 +21,24 @@ pub fn entropy(dice: &mut Rng) -> SeededEntropy {
 pub fn found(dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
     let mut entropy = entropy(dice);
     let recovery = RecoveryKey::generate(&mut entropy);
-    let counts = [(Role::Analyst, dice.usize(1..=4)), (Role::Archive, dice.usize(3..=6)), (Role::Gateway, dice.usize(1..=3))];
+    let counts = [
+        (Role::Analyst, dice.usize(1..=4)),
+        (Role::Archive, dice.usize(3..=6)),
+        (Role::Gateway, dice.usize(1..=3)),
+    ];
     let (mut requests, mut signers) = (Vec::new(), Vec::new());
     for (role, n) in counts.into_iter().flat_map(|(role, count)| (0..count).map(move |n| (role, n))) {
         let (key, name) = (MachineKey::generate(&mut entropy), format!("{role}-{n}"));
         // Now and then the third archive is a home server that can only dial out.
         let address = (role == Role::Archive && (n != 2 || dice.bool())).then(|| format!("{name}:1"));
         let sealing_key = (role == Role::Analyst).then(|| OpeningKey::generate(&mut entropy).sealing_key());
-        requests.push(Request::new(&key, role, &name, address.as_deref(), None, sealing_key).expect("a valid request"));
+        requests.push(
+            Request::new(&key, role, &name, address.as_deref(), None, sealing_key).expect("a valid request"),
+        );
         signers.push((role, name, Signer::new(key, recovery.mesh_id())));
     }
-    let mut roster = Roster::found(&recovery.signer(), recovery.sealing_key(), &requests[0]).expect("founding");
+    let mut roster =
+        Roster::found(&recovery.signer(), recovery.sealing_key(), &requests[0]).expect("founding");
     let founder = &signers[0].2;
     for (n, request) in requests.iter().enumerate().skip(1).take(counts[0].1 - 1) {
         roster.admit(founder, std::slice::from_ref(request), n < ADMINS).expect("admitting an analyst");

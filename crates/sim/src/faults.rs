@@ -27,7 +27,7 @@ impl World {
             55..60 => self.partition(),
             60..65 => self.cut(|here, _| here == machine),
             65..74 => self.crash(machine)?,
-            74..78 => self.machines[machine].paused_until = self.now + Duration::from_millis(self.dice.u64(..25_000)),
+            74..78 => self.pause(machine),
             78..81 => self.fail_disk(machine),
             81..85 => self.take_image(machine),
             85..91 => self.replace_disk(machine)?,
@@ -47,19 +47,30 @@ impl World {
     fn save(&mut self) -> Result<(), Violation> {
         let role = if self.dice.u8(..6) == 0 { Role::Analyst } else { Role::Gateway };
         let now = self.now;
-        let Some(machine) = self.pick(|machine| machine.role == role && machine.paused_until <= now) else { return Ok(()) };
+        let Some(machine) = self.pick(|machine| machine.role == role && machine.paused_until <= now) else {
+            return Ok(());
+        };
         let Some(process) = self.process(machine) else { return Ok(()) };
-        let (count, sizes) = [(20, 0..300), (20, 0..300), (4, 0..40_000), (1, 250_000..500_000)][self.dice.usize(..4)].clone();
-        let plaintexts: Vec<_> = (0..self.dice.usize(1..=count)).map(|_| vec![self.dice.u8(..); self.dice.usize(sizes.clone())]).collect();
+        let (count, sizes) =
+            [(20, 0..300), (20, 0..300), (4, 0..40_000), (1, 250_000..500_000)][self.dice.usize(..4)].clone();
+        let plaintexts: Vec<_> = (0..self.dice.usize(1..=count))
+            .map(|_| vec![self.dice.u8(..); self.dice.usize(sizes.clone())])
+            .collect();
         let saved = self.machines[machine].save(&plaintexts, &mut self.dice).unwrap_or_default();
         self.tell(machine, format_args!("saves {saved:?}"));
         self.tally.objects += saved.len() as u64;
-        saved.into_iter().zip(plaintexts).for_each(|(id, plaintext)| self.ledger.save(id, machine, &plaintext, now));
+        saved
+            .into_iter()
+            .zip(plaintexts)
+            .for_each(|(id, plaintext)| self.ledger.save(id, machine, &plaintext, now));
         self.drive(process, Engine::saved)
     }
 
     pub fn nudge(&mut self, machine: usize) -> Result<(), Violation> {
-        let Some(process) = self.process(machine).filter(|_| self.machines[machine].paused_until <= self.now) else { return Ok(()) };
+        let Some(process) = self.process(machine).filter(|_| self.machines[machine].paused_until <= self.now)
+        else {
+            return Ok(());
+        };
         self.tell(machine, "syncs");
         let id = self.call(process, Engine::sync);
         self.ledger.nudged.insert(machine, id);
@@ -84,11 +95,19 @@ impl World {
         Ok(())
     }
 
+    fn pause(&mut self, machine: usize) {
+        let until = self.now + Duration::from_millis(self.dice.u64(..25_000));
+        self.tell(machine, format_args!("is paused until {until:?}"));
+        self.machines[machine].paused_until = until.max(self.machines[machine].paused_until);
+    }
+
     fn fail_disk(&mut self, machine: usize) {
         let disk = &self.machines[machine].disk;
         if self.dice.bool() {
             self.tell(machine, "fills its disk");
-            disk.set_capacity(Some(disk.files().iter().map(|(_, len)| len).sum::<u64>() + self.dice.u64(..200_000)));
+            disk.set_capacity(Some(
+                disk.files().iter().map(|(_, len)| len).sum::<u64>() + self.dice.u64(..200_000),
+            ));
         } else {
             self.tell(machine, "fails its syncs");
             disk.fail_syncs(true);
@@ -133,10 +152,21 @@ impl World {
     }
 
     fn clone_gateway(&mut self) {
-        let Some(original) = self.pick(|machine| machine.role == Role::Gateway).filter(|_| self.machines.len() < 14) else { return };
+        let Some(original) =
+            self.pick(|machine| machine.role == Role::Gateway).filter(|_| self.machines.len() < 14)
+        else {
+            return;
+        };
         self.tell(original, "is cloned");
         let Machine { name, role, signer, config, roster, disk, .. } = &self.machines[original];
-        let twin = Machine::new(format!("{name}'"), *role, signer.clone(), config.clone(), roster.clone(), &mut self.dice);
+        let twin = Machine::new(
+            format!("{name}'"),
+            *role,
+            signer.clone(),
+            config.clone(),
+            roster.clone(),
+            &mut self.dice,
+        );
         twin.disk.restore(&disk.snapshot());
         self.machines.push(twin);
         self.start(self.machines.len() - 1);
@@ -159,13 +189,20 @@ impl World {
     fn can_spare(&self, machine: usize) -> bool {
         let is_sound = |&n: &usize| {
             let is_liar = self.liar.as_ref().is_some_and(|liar| liar.machine == n);
-            n != machine && self.machines[n].role == Role::Archive && !is_liar && !self.ledger.removed.contains(&self.machines[n].id())
+            n != machine
+                && self.machines[n].role == Role::Archive
+                && !is_liar
+                && !self.ledger.removed.contains(&self.machines[n].id())
         };
         self.machines[machine].role != Role::Archive || (0..self.machines.len()).filter(is_sound).count() >= 3
     }
 
     fn turn_liar(&mut self, machine: usize) {
-        if self.liar.is_none() && self.machines[machine].role == Role::Archive && self.can_spare(machine) && self.may_lose(machine) {
+        if self.liar.is_none()
+            && self.machines[machine].role == Role::Archive
+            && self.can_spare(machine)
+            && self.may_lose(machine)
+        {
             let liar = Liar::new(machine, &mut self.dice);
             self.tell(machine, format_args!("starts to lie: {:?}", liar.lie));
             self.ledger.liars.insert(self.machines[machine].id());
@@ -175,8 +212,11 @@ impl World {
 
     fn remove(&mut self, target: usize) -> Result<(), Violation> {
         let (admin, id) = (self.dice.usize(..ADMINS), self.machines[target].id());
-        let is_able = self.machines[admin].role == Role::Analyst && self.machines[admin].paused_until <= self.now;
-        let Some(process) = self.process(admin).filter(|_| is_able && target >= ADMINS) else { return Ok(()) };
+        let is_able =
+            self.machines[admin].role == Role::Analyst && self.machines[admin].paused_until <= self.now;
+        let Some(process) = self.process(admin).filter(|_| is_able && target >= ADMINS) else {
+            return Ok(());
+        };
         if self.ledger.removed.contains(&id) || !self.can_spare(target) || !self.may_lose(target) {
             return Ok(());
         }
@@ -188,7 +228,8 @@ impl World {
             let tips = runs.map(|run| Tip { start: run.start, end: run.end, id: run.tip }).collect();
             roster.remove(engine.signer(), vec![Trust { machine: id, tips }]).expect("an admin may remove");
             roster.mint(engine.signer(), key).expect("an admin may mint");
-            let records = roster.beyond(engine.roster().ids()).into_iter().map(|record| record.bytes().clone());
+            let records =
+                roster.beyond(engine.roster().ids()).into_iter().map(|record| record.bytes().clone());
             engine.add_records(now, &records.collect::<Vec<_>>()).expect("its own records are valid");
             roster
         });
@@ -208,7 +249,8 @@ impl World {
                 self.machines[machine].disk.fail_syncs(false);
             }
             self.start(machine);
-            self.process(machine).ok_or_else(|| Violation::WillNotStart(self.machines[machine].name.clone()))?;
+            self.process(machine)
+                .ok_or_else(|| Violation::WillNotStart(self.machines[machine].name.clone()))?;
         }
         let resumed_at = self.machines.iter().map(|machine| machine.paused_until).max().unwrap_or_default();
         self.run_for(resumed_at.saturating_sub(self.now))?;

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{Batch, BatchId, BatchRef, Capsule, CapsuleId, GenerationId, MachineId, ObjectId, Target};
+use blindmesh_seal::{
+    Batch, BatchId, BatchRef, Capsule, CapsuleId, GenerationId, MachineId, ObjectId, Target,
+};
 use blindmesh_store::scan::{self, FoundBodies};
 use blindmesh_store::{Error, MemDisk};
 use blindmesh_sync::wire::{Frame, Lane, Message};
@@ -73,19 +75,30 @@ impl Ledger {
 
     pub fn save(&mut self, id: ObjectId, machine: usize, plaintext: &[u8], saved_at: Now) {
         let plaintext = blake3::hash(plaintext);
-        self.objects.insert(id, Object { machine, plaintext, saved_at, is_replicated: false, is_forgiven: false });
+        self.objects
+            .insert(id, Object { machine, plaintext, saved_at, is_replicated: false, is_forgiven: false });
     }
 
     pub fn forgive(&mut self, machine: usize, since: Now) {
-        let lost = self.objects.values_mut().filter(|object| object.machine == machine && object.saved_at >= since);
+        let lost =
+            self.objects.values_mut().filter(|object| object.machine == machine && object.saved_at >= since);
         lost.for_each(|object| object.is_forgiven = true);
     }
 }
 
 impl World {
     /// Each holder must have it on a disk that loses power this instant.
-    pub fn check_replicated(&mut self, batch: BatchRef, ids: Vec<ObjectId>, holders: &[MachineId]) -> Result<(), Violation> {
-        let archives = self.machines.iter().enumerate().filter(|(_, m)| m.role == Role::Archive && holders.contains(&m.id()));
+    pub fn check_replicated(
+        &mut self,
+        batch: BatchRef,
+        ids: Vec<ObjectId>,
+        holders: &[MachineId],
+    ) -> Result<(), Violation> {
+        let archives = self
+            .machines
+            .iter()
+            .enumerate()
+            .filter(|(_, m)| m.role == Role::Archive && holders.contains(&m.id()));
         let archives: Vec<_> = archives.map(|(n, _)| n).collect();
         self.tell(0, format_args!("replicated {batch:?} on {archives:?}"));
         if archives.len() < 3 {
@@ -96,18 +109,27 @@ impl World {
             disk.restore(&self.machines[archive].disk.snapshot());
             disk.crash(0);
             if !self.is_on(&disk, batch.id).unwrap_or(false) {
-                return Err(Violation::Replicated(format!("{batch:?} is not durable on {}", self.machines[archive].name)));
+                return Err(Violation::Replicated(format!(
+                    "{batch:?} is not durable on {}",
+                    self.machines[archive].name
+                )));
             }
         }
-        ids.iter().for_each(|id| _ = self.ledger.objects.entry(*id).and_modify(|object| object.is_replicated = true));
+        ids.iter().for_each(|id| {
+            _ = self.ledger.objects.entry(*id).and_modify(|object| object.is_replicated = true)
+        });
         Ok(())
     }
 
     fn is_on(&self, disk: &MemDisk, id: BatchId) -> Result<bool, Error> {
         let (keys, mut is_there) = (scan::keys(disk, self.recovery.mesh_id())?, false);
         scan::batches(disk, self.recovery.mesh_id(), |found| {
-            let has_keys = || found.batch.capsules().all(|id| keys.capsules.get(&id).is_some_and(Capsule::has_reader_seal));
-            is_there |= found.batch.id() == id && matches!(found.bodies, FoundBodies::Small(_) | FoundBodies::Large(_)) && has_keys();
+            let has_keys = || {
+                found.batch.capsules().all(|id| keys.capsules.get(&id).is_some_and(Capsule::has_reader_seal))
+            };
+            is_there |= found.batch.id() == id
+                && matches!(found.bodies, FoundBodies::Small(_) | FoundBodies::Large(_))
+                && has_keys();
             Ok::<_, Error>(())
         })?;
         Ok(is_there)
@@ -115,23 +137,35 @@ impl World {
 
     /// Sees every frame as it leaves. A page must be closed to whoever its publisher knows to be out.
     pub fn witness(&mut self, from: usize, to: usize, bytes: &Bytes) -> Result<(), Violation> {
-        let (mesh, frame) = (self.recovery.mesh_id(), Frame::decode(bytes.clone()).expect("the engine sends valid frames"));
-        if self.verbose && !matches!(frame, Frame::Message(Message::Ping(_) | Message::Pong(_)) | Frame::Data(..)) {
+        let (mesh, frame) =
+            (self.recovery.mesh_id(), Frame::decode(bytes.clone()).expect("the engine sends valid frames"));
+        if self.verbose
+            && !matches!(frame, Frame::Message(Message::Ping(_) | Message::Pong(_)) | Frame::Data(..))
+        {
             self.tell(from, format_args!("    > {} {:.300}", self.machines[to].name, format!("{frame:?}")));
         }
         match frame {
             Frame::Message(Message::Capsule(keyed)) => {
-                let capsule = Capsule::parse(mesh, keyed.capsule).map_err(|error| Violation::Authentic(error.to_string()))?;
+                let capsule = Capsule::parse(mesh, keyed.capsule)
+                    .map_err(|error| Violation::Authentic(error.to_string()))?;
                 self.ledger.capsules.insert(capsule.id(), capsule.target().clone());
             }
-            Frame::Batch(Lane::Urgent | Lane::UrgentLarge, bytes) if self.machines[from].role != Role::Archive => {
-                let batch = Batch::verify(mesh, bytes).map_err(|error| Violation::Authentic(error.to_string()))?;
+            Frame::Batch(Lane::Urgent | Lane::UrgentLarge, bytes)
+                if self.machines[from].role != Role::Archive =>
+            {
+                let batch =
+                    Batch::verify(mesh, bytes).map_err(|error| Violation::Authentic(error.to_string()))?;
                 let readers = match &self.ledger.capsules[&batch.cover().unwrap_or(batch.capsule())] {
                     Target::Generation(generation) => &self.ledger.readers[generation],
                     Target::Direct(analysts) => analysts,
                 };
-                if let Some(out) = readers.iter().find(|&&reader| self.machines[from].roster.member(reader).is_none()) {
-                    return Err(Violation::Revoked(format!("{} published to {out:?}", self.machines[from].name)));
+                if let Some(out) =
+                    readers.iter().find(|&&reader| self.machines[from].roster.member(reader).is_none())
+                {
+                    return Err(Violation::Revoked(format!(
+                        "{} published to {out:?}",
+                        self.machines[from].name
+                    )));
                 }
             }
             _ => {}

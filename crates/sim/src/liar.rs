@@ -27,7 +27,16 @@ pub enum Lie {
 impl Liar {
     pub fn new(machine: usize, dice: &mut Rng) -> Self {
         use Lie::*;
-        let lies = [GarblesBodies, GarblesCapsules, ForgesReceipts, RepeatsOneReceipt, SwallowsReceipts, HidesRecords, InflatesClaims, DeniesEverything];
+        let lies = [
+            GarblesBodies,
+            GarblesCapsules,
+            ForgesReceipts,
+            RepeatsOneReceipt,
+            SwallowsReceipts,
+            HidesRecords,
+            InflatesClaims,
+            DeniesEverything,
+        ];
         Self { machine, lie: lies[dice.usize(..lies.len())] }
     }
 }
@@ -35,7 +44,9 @@ impl Liar {
 impl World {
     /// What a machine really sends in place of a frame.
     pub fn tamper(&mut self, from: usize, frame: Bytes) -> Option<Bytes> {
-        let Some(lie) = self.liar.as_ref().filter(|liar| liar.machine == from).map(|liar| liar.lie) else { return Some(frame) };
+        let Some(lie) = self.liar.as_ref().filter(|liar| liar.machine == from).map(|liar| liar.lie) else {
+            return Some(frame);
+        };
         let mut message = match (lie, Frame::decode(frame.clone()).expect("the engine sends valid frames")) {
             (Lie::GarblesBodies, Frame::Data(..)) => return Some(garbled(&frame)),
             (_, Frame::Message(message)) => message,
@@ -46,8 +57,11 @@ impl World {
             (Lie::ForgesReceipts, Message::Receipts { receipts, .. }) => {
                 receipts.iter_mut().for_each(|receipt| receipt.signature = Signature::from_bytes([7; 64]));
             }
-            (Lie::RepeatsOneReceipt, Message::Receipts { receipts, .. }) => *receipts = vec![receipts[0].clone(); 3],
-            (Lie::SwallowsReceipts, Message::Receipts { .. }) | (Lie::HidesRecords, Message::Records { .. }) => return None,
+            (Lie::RepeatsOneReceipt, Message::Receipts { receipts, .. }) => {
+                *receipts = vec![receipts[0].clone(); 3]
+            }
+            (Lie::SwallowsReceipts, Message::Receipts { .. })
+            | (Lie::HidesRecords, Message::Records { .. }) => return None,
             (Lie::InflatesClaims, Message::Have { changes, .. }) => {
                 let runs = changes.iter_mut().flat_map(|change| change.runs.last_mut());
                 runs.for_each(|run| (run.end, run.tip) = (run.end + 1_000_000, BatchId::from_bytes([7; 32])));

@@ -43,7 +43,14 @@ pub struct Node {
 }
 
 impl Machine {
-    pub fn new(name: String, role: Role, signer: Signer, config: Config, roster: Roster, dice: &mut Rng) -> Self {
+    pub fn new(
+        name: String,
+        role: Role,
+        signer: Signer,
+        config: Config,
+        roster: Roster,
+        dice: &mut Rng,
+    ) -> Self {
         let is_radio = role == Role::Gateway;
         Self {
             name,
@@ -74,22 +81,28 @@ impl Machine {
 
     /// When its clock will show at least `shown`.
     pub fn when(&self, shown: Now) -> Now {
-        self.node.as_ref().map_or(Now::ZERO, |node| node.started_at + shown * 1000 / self.clock_rate + Duration::from_micros(1))
+        self.node.as_ref().map_or(Now::ZERO, |node| {
+            node.started_at + shown * 1000 / self.clock_rate + Duration::from_micros(1)
+        })
     }
 
     /// A start can fail only while its disk does.
     pub fn start(&mut self, now: Now, dice: &mut Rng) -> blindmesh_store::Result<()> {
         let (disk, mesh) = (Arc::new(self.disk.clone()), self.signer.mesh());
         let options = Options {
-            keep_reader_seals: self.role != Role::Analyst,
+            keep_reader_seals: self.config.keeps_reader_seals(self.role),
             segment_bytes: 256 << 10,
             reserve_bytes: 64 << 10,
             ..Options::default()
         };
         let store = Store::open(disk.clone(), mesh, options)?;
-        let outbox = (self.role != Role::Archive).then(|| Outbox::open(disk, mesh, &mut entropy(dice))).transpose()?.map(Arc::new);
+        let outbox = (self.role != Role::Archive)
+            .then(|| Outbox::open(disk, mesh, &mut entropy(dice)))
+            .transpose()?
+            .map(Arc::new);
         let (config, signer, roster) = (self.config.clone(), self.signer.clone(), self.roster.clone());
-        let engine = Engine::new(config, signer, roster, store, outbox.clone(), Box::new(entropy(dice)), Now::ZERO);
+        let engine =
+            Engine::new(config, signer, roster, store, outbox.clone(), Box::new(entropy(dice)), Now::ZERO);
         self.life += 1;
         self.node = Some(Node { engine, outbox, chain: None, started_at: now, tick_at: None });
         Ok(())
@@ -98,9 +111,12 @@ impl Machine {
     /// Saves objects with one fsync, as `put` does.
     pub fn save(&mut self, plaintexts: &[Vec<u8>], dice: &mut Rng) -> blindmesh_store::Result<Vec<ObjectId>> {
         let (mesh, me, mut entropy) = (self.signer.mesh(), self.id(), entropy(dice));
-        let Some(Node { engine, outbox: Some(outbox), chain, .. }) = &mut self.node else { return Ok(Vec::new()) };
+        let Some(Node { engine, outbox: Some(outbox), chain, .. }) = &mut self.node else {
+            return Ok(Vec::new());
+        };
         chain.take_if(|chain| !engine.roster().is_usable(chain.capsule()) || dice.u8(..8) == 0);
-        let chain = chain.get_or_insert_with(|| Chain::start(mesh, me, &engine.roster().audience(), &mut entropy));
+        let chain =
+            chain.get_or_insert_with(|| Chain::start(mesh, me, &engine.roster().audience(), &mut entropy));
         let mut saved = Vec::new();
         for plaintext in plaintexts {
             let (mut encryptor, mut ciphertext) = (Encryptor::new(mesh, me, &mut entropy), Vec::new());

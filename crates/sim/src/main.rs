@@ -48,7 +48,9 @@ fn main() -> ExitCode {
 fn play(args: &Args, totals: &Totals) {
     for n in std::iter::repeat_with(|| totals.started.fetch_add(1, Relaxed)).take_while(|&n| n < args.seeds) {
         let seed = args.from + n;
-        let outcome = std::panic::catch_unwind(|| blindmesh_sim::run(seed, false).map_err(|violation| violation.to_string()));
+        let outcome = std::panic::catch_unwind(|| {
+            blindmesh_sim::run(seed, false).map_err(|violation| violation.to_string())
+        });
         match outcome.unwrap_or_else(|_| Err("panicked".to_owned())) {
             Ok(tally) => {
                 totals.objects.fetch_add(tally.objects, Relaxed);

@@ -41,16 +41,21 @@ impl World {
 
     /// A dial has had its two round trips. Into a partition or a frozen process, it just hangs.
     pub fn answer_dial(&mut self, from: Process, dial: DialId, to: usize) -> Result<(), Violation> {
-        let hangs = self.machines[from.0].side != self.machines[to].side || self.machines[to].paused_until > self.now;
+        let hangs =
+            self.machines[from.0].side != self.machines[to].side || self.machines[to].paused_until > self.now;
         if self.network.dials.remove(&(from, dial)).is_none() || hangs {
             return Ok(());
         }
-        let Some(accepter) = self.process(to) else { return self.drive(from, |engine, now| engine.dial_failed(now, dial)) };
+        let Some(accepter) = self.process(to) else {
+            return self.drive(from, |engine, now| engine.dial_failed(now, dial));
+        };
         let (dialler_id, accepter_id) = (self.machines[from.0].id(), self.machines[to].id());
         let near = self.call(from, |engine, now| engine.opened(now, accepter_id, Some(dial)));
         let far = self.call(accepter, |engine, now| engine.opened(now, dialler_id, None));
         for (here, there) in [((from, near), (accepter, far)), ((accepter, far), (from, near))] {
-            self.network.ends.insert(here, End { peer: there, is_cut: false, free_at: self.now, is_scheduled: false });
+            self.network
+                .ends
+                .insert(here, End { peer: there, is_cut: false, free_at: self.now, is_scheduled: false });
         }
         self.carry_out(from)?;
         self.carry_out(accepter)

@@ -17,7 +17,9 @@ impl World {
     /// The machines that nobody tried to remove, and that do not lie.
     fn members(&self) -> Vec<usize> {
         let is_liar = |n| self.liar.as_ref().is_some_and(|liar| liar.machine == n);
-        (0..self.machines.len()).filter(|&n| !self.ledger.removed.contains(&self.machines[n].id()) && !is_liar(n)).collect()
+        (0..self.machines.len())
+            .filter(|&n| !self.ledger.removed.contains(&self.machines[n].id()) && !is_liar(n))
+            .collect()
     }
 
     fn status(&mut self, machine: usize) -> Status {
@@ -37,7 +39,9 @@ impl World {
 
     pub fn check_converged(&mut self) -> Result<(), Violation> {
         let members = self.members();
-        let archive = members.iter().copied().find(|&n| self.machines[n].role == Role::Archive).expect("three remain");
+        let is_unharmed =
+            |n: &usize| self.machines[*n].role == Role::Archive && !self.ledger.harmed.contains(n);
+        let archive = members.iter().copied().find(is_unharmed).expect("at most two of three are harmed");
         let (expected, held) = (self.status(archive), self.objects_on(archive, true));
         for &machine in &members {
             let (status, role) = (self.status(machine), self.machines[machine].role);
@@ -53,19 +57,32 @@ impl World {
         self.check_nothing_lost(&held)
     }
 
-    fn compare(&self, machine: usize, status: &Status, expected: &Status, held: &BTreeSet<ObjectId>) -> Option<&'static str> {
+    fn compare(
+        &self,
+        machine: usize,
+        status: &Status,
+        expected: &Status,
+        held: &BTreeSet<ObjectId>,
+    ) -> Option<&'static str> {
         let keep = self.machines[machine].config.keep;
         let has = self.objects_on(machine, keep == Keep::All);
-        // One that is no archive can have listed an object whose every copy was then lost, or removed.
-        let lists_the_lost = status.role != Role::Archive && keep != Keep::Own && !has.is_subset(held);
-        let is_twin_lost = status.role != Role::Archive && keep != Keep::Own && !self.ledger.harmed.is_empty();
+        // An object that was never replicated can lose every copy. Whoever listed it must say so, for good.
+        let lists_the_lost = keep != Keep::Own && !self.objects_on(machine, false).is_subset(held);
+        let is_noticed =
+            status.role == Role::Gateway || status.alerts.iter().any(|alert| alert.code == "below_three");
+        let is_twin_lost =
+            status.role != Role::Archive && keep != Keep::Own && !self.ledger.harmed.is_empty();
         let complaints = [
+            (lists_the_lost && !is_noticed, "a loss goes unnoticed"),
             (status.state != State::Ready, "not ready"),
             (status.roster.digest != expected.roster.digest, "rosters differ"),
             (keep != Keep::Own && !has.is_superset(held), "objects are missing"),
             (status.role == Role::Archive && has != *held, "archives differ"),
             (!lists_the_lost && status.objects.known != held.len() as u64, "the count is wrong"),
-            (!lists_the_lost && !is_twin_lost && status.objects.digest != expected.objects.digest, "digests differ"),
+            (
+                !lists_the_lost && !is_twin_lost && status.objects.digest != expected.objects.digest,
+                "digests differ",
+            ),
             (!lists_the_lost && status.objects.below_three > 0, "objects are below three"),
             (!lists_the_lost && !status.alerts.is_empty(), "an alert stands"),
         ];
@@ -97,18 +114,26 @@ impl World {
 
     /// What a machine's disk lists, or holds intact, by a scan that does not ask the node.
     fn objects_on(&self, machine: usize, with_bodies: bool) -> BTreeSet<ObjectId> {
-        let found = self.found_on(machine).into_iter().filter(|found| !with_bodies || bodies(found).is_some());
+        let found =
+            self.found_on(machine).into_iter().filter(|found| !with_bodies || bodies(found).is_some());
         found.flat_map(|found| found.batch.items().map(|item| item.id).collect::<Vec<_>>()).collect()
     }
 
     /// The recovery key and one archive's disk give back exactly what was saved.
     pub fn check_disks(&mut self) -> Result<(), Violation> {
-        let archives: Vec<_> = self.members().into_iter().filter(|&n| self.machines[n].role == Role::Archive).collect();
+        let archives: Vec<_> =
+            self.members().into_iter().filter(|&n| self.machines[n].role == Role::Archive).collect();
         let archive = archives[self.dice.usize(..archives.len())];
-        let keys = scan::keys(&self.machines[archive].disk, self.recovery.mesh_id()).expect("a healed disk can be read");
+        let keys = scan::keys(&self.machines[archive].disk, self.recovery.mesh_id())
+            .expect("a healed disk can be read");
         for found in self.found_on(archive) {
             if let Some(bodies) = bodies(&found) {
-                let problem = || Violation::Authentic(format!("{:?} does not open to what was saved", found.batch.reference()));
+                let problem = || {
+                    Violation::Authentic(format!(
+                        "{:?} does not open to what was saved",
+                        found.batch.reference()
+                    ))
+                };
                 self.open(&found.batch, bodies, &keys).ok_or_else(problem)?;
             }
         }
@@ -116,12 +141,23 @@ impl World {
     }
 
     fn open(&self, batch: &Batch, mut bodies: Bytes, keys: &Keys) -> Option<()> {
-        let seeds: Option<Vec<_>> = batch.capsules().map(|id| self.recovery.open_capsule(keys.capsules.get(&id)?).ok()).collect();
+        let seeds: Option<Vec<_>> =
+            batch.capsules().map(|id| self.recovery.open_capsule(keys.capsules.get(&id)?).ok()).collect();
         let seeds = seeds?;
         for (item, key) in batch.items().zip(object_keys(batch, &seeds[0], seeds.get(1)).ok()?) {
-            let plaintext = decrypt(self.recovery.mesh_id(), batch.producer(), &key, &bodies.split_to(item.size as usize)).ok()?;
+            let plaintext = decrypt(
+                self.recovery.mesh_id(),
+                batch.producer(),
+                &key,
+                &bodies.split_to(item.size as usize),
+            )
+            .ok()?;
             // A save that reported a failure may still have reached the disk.
-            self.ledger.objects.get(&item.id).is_none_or(|saved| saved.plaintext == blake3::hash(&plaintext)).then_some(())?;
+            self.ledger
+                .objects
+                .get(&item.id)
+                .is_none_or(|saved| saved.plaintext == blake3::hash(&plaintext))
+                .then_some(())?;
         }
         Some(())
     }

@@ -51,8 +51,19 @@ impl World {
         let (recovery, machines) = cast::found(&mut dice);
         let ledger = Ledger::new(&machines[0].roster);
         let (network, tally, agenda) = Default::default();
-        let mut world =
-            Self { dice, now: Now::ZERO, recovery, machines, network, liar: None, ledger, tally, verbose, agenda, happenings: 0 };
+        let mut world = Self {
+            dice,
+            now: Now::ZERO,
+            recovery,
+            machines,
+            network,
+            liar: None,
+            ledger,
+            tally,
+            verbose,
+            agenda,
+            happenings: 0,
+        };
         (0..world.machines.len()).for_each(|machine| world.start(machine));
         world
     }
@@ -84,7 +95,8 @@ impl World {
             self.cut(|here, _| here == machine);
             self.machines[machine].disk.crash(if self.dice.bool() { self.dice.u64(..) } else { 0 });
         }
-        let conns: Vec<_> = self.network.ends.keys().filter(|(owner, _)| *owner == process).map(|&(_, conn)| conn).collect();
+        let conns: Vec<_> =
+            self.network.ends.keys().filter(|(owner, _)| *owner == process).map(|&(_, conn)| conn).collect();
         conns.into_iter().try_for_each(|conn| self.hang_up(process, conn, false))?;
         self.machines[machine].node = None;
         self.machines[machine].paused_until = Now::ZERO;
@@ -131,7 +143,10 @@ impl World {
         match happening {
             Happening::Tick => {
                 let now = self.now;
-                self.machines[process.0].node.iter_mut().for_each(|node| _ = node.tick_at.take_if(|at| *at <= now));
+                self.machines[process.0]
+                    .node
+                    .iter_mut()
+                    .for_each(|node| _ = node.tick_at.take_if(|at| *at <= now));
                 self.drive(process, |engine, now| _ = (now >= engine.next_tick()).then(|| engine.tick(now)))
             }
             Happening::Answer(dial, to) => self.answer_dial(process, dial, to),
@@ -188,7 +203,9 @@ impl World {
     fn set_timer(&mut self, process: Process) {
         let shown = self.call(process, |engine, _| engine.next_tick());
         let at = self.machines[process.0].when(shown).max(self.now);
-        if let Some(node) = self.machines[process.0].node.as_mut().filter(|node| node.tick_at.is_none_or(|set| at < set)) {
+        if let Some(node) =
+            self.machines[process.0].node.as_mut().filter(|node| node.tick_at.is_none_or(|set| at < set))
+        {
             node.tick_at = Some(at);
             self.schedule(at - self.now, process, Happening::Tick);
         }
@@ -199,7 +216,9 @@ impl World {
             self.tell(process.0, format_args!("{event:?}"));
         }
         match event {
-            Event::RosterChanged => self.machines[process.0].roster = self.call(process, |engine, _| engine.roster().clone()),
+            Event::RosterChanged => {
+                self.machines[process.0].roster = self.call(process, |engine, _| engine.roster().clone())
+            }
             Event::Replicated { batch, ids, holders } => return self.check_replicated(batch, ids, &holders),
             Event::Synced(id) => _ = self.ledger.synced.insert(process.0, id),
             Event::Refused { peer, reason } => return self.check_refusal(process.0, peer, reason),

@@ -5,6 +5,7 @@ use blindmesh_seal::{Batch, CapsuleId, MachineId, planted};
 use blindmesh_store::{Bodies, Shelf, VerifiedFile};
 use bytes::Bytes;
 
+use super::receive::Capsules;
 use super::staging::{Place, Staged};
 use crate::job::{Job, Work};
 use crate::limits::RUNS_PER_PRODUCER;
@@ -25,6 +26,7 @@ impl Engine {
         let open = &mut self.conns[conn];
         open.inbound.count(lane, bytes.len(), self.now);
         let (staged, sender) = (open.inbound.lanes[lane as usize].take(), open.peer);
+        let capsules = std::mem::take(&mut open.inbound.capsules);
         let batch = Batch::verify(self.roster.mesh(), bytes).or(Err(Refusal::BadBatch))?;
         self.check_sender(conn, lane, batch.producer())?;
         let is_whole =
@@ -35,7 +37,7 @@ impl Engine {
         let arrival = Arrival { batch, conn, sender, lane };
         if !self.will_take(&arrival.batch) {
             self.turn_away(&arrival, Message::Decline(arrival.batch.id()));
-        } else if self.store_capsules(&arrival)? {
+        } else if self.store_capsules(&arrival, capsules)? {
             return self.check_bodies(arrival, staged);
         } else {
             self.ask_for_capsules(&arrival, staged);
@@ -61,9 +63,9 @@ impl Engine {
     }
 
     /// Stores the capsules that came with a batch, and says whether we now have all that it needs.
-    fn store_capsules(&mut self, arrival: &Arrival) -> Result<bool, Refusal> {
+    fn store_capsules(&mut self, arrival: &Arrival, capsules: Capsules) -> Result<bool, Refusal> {
         let batch = &arrival.batch;
-        for (capsule, rewraps) in std::mem::take(&mut self.conns[arrival.conn].inbound.capsules) {
+        for (capsule, rewraps) in capsules {
             if capsule.producer() != batch.producer() || !batch.capsules().any(|id| id == capsule.id()) {
                 return Err(Refusal::BadCapsule);
             }

@@ -14,12 +14,15 @@ use crate::{ConnId, Engine, Keep, Now, Refusal};
 /// A batch needs at most its capsule and a cover, and they come just before it.
 const WAITING_CAPSULES: usize = 2;
 
+/// Capsules, each with its rewraps.
+pub(super) type Capsules = VecDeque<(Capsule, Vec<Bytes>)>;
+
 /// The receiving side of a connection.
 #[derive(Default)]
 pub(crate) struct Inbound {
     pub(super) lanes: [Option<Staged>; 3],
     /// Capsules are not signed, so none is stored until a signed batch names it.
-    pub(super) capsules: VecDeque<(Capsule, Vec<Bytes>)>,
+    pub(super) capsules: Capsules,
     /// Bytes of bodies and batches, ever.
     pub received: u64,
     /// When the bulk lane last moved.

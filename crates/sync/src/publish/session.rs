@@ -112,8 +112,12 @@ impl Engine {
         let Some(session) = &mut self.publisher.session else { return };
         session.visits.push_back(number);
         let conn = session.conn;
-        // An analyst keeps no seals, so its copy could not mend anything.
-        let held = if self.role == Role::Gateway { self.store.runs(Shelf::Held, self.me()) } else { &[] };
+        // Without its seals, our copy could not mend anything.
+        let held = if self.config.keeps_reader_seals(self.role) {
+            self.store.runs(Shelf::Held, self.me())
+        } else {
+            &[]
+        };
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
         self.publisher.route.note_visit(self.now + self.config.sync_interval);
         self.send(conn, &Message::Visit { challenge, runs });

@@ -1,0 +1,29 @@
+//! A few hundred seeds. `cargo run --release -p blindmesh-sim -- --seeds N` runs more.
+
+fn play(seeds: impl IntoIterator<Item = u64>) {
+    for seed in seeds {
+        if let Err(violation) = blindmesh_sim::run(seed, false) {
+            panic!("seed {seed}: {violation}\nreplay it: cargo run -p blindmesh-sim -- --replay {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_seed_replays_the_same_run() {
+    let [first, again, other] = [1, 1, 2].map(|seed| blindmesh_sim::run(seed, false).unwrap());
+    assert_eq!(first, again);
+    assert_ne!(first.trace, other.trace);
+}
+
+#[test]
+fn seeds_that_once_failed_keep_every_promise() {
+    let lines = include_str!("once-failed.txt").lines().filter(|line| !line.starts_with('#'));
+    play(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()));
+}
+
+#[test]
+fn the_first_three_hundred_seeds_keep_every_promise() {
+    std::thread::scope(|scope| {
+        (0..6).for_each(|part| _ = scope.spawn(move || play(50 * part..50 * (part + 1))))
+    });
+}
