@@ -81,6 +81,7 @@ impl Engine {
         }
         self.sign_durable_batches();
         self.release_if_stored();
+        self.notes_on_committed();
         self.fetch_soon();
     }
 

@@ -13,6 +13,7 @@ use crate::commit::Commits;
 use crate::copies::{Alarm, Announcer, Audits, Claims, Fetcher, Goals, Mender};
 use crate::job::Outcome;
 use crate::limits::{HOUSEKEEPING, TRANSMIT_BYTES};
+use crate::notes::NoteState;
 use crate::parcel::Staging;
 use crate::peers::{Challenges, Conns, Dialler, Quorum, Sightings};
 use crate::publish::Publisher;
@@ -62,6 +63,7 @@ pub struct Engine {
     pub(crate) audits: Audits,
     pub(crate) mender: Mender,
     pub(crate) queries: Queries,
+    pub(crate) notes: NoteState,
     /// Suspect bytes taken from each producer that is out.
     pub(crate) suspect_bytes: BTreeMap<MachineId, u64>,
 }
@@ -110,11 +112,13 @@ impl Engine {
             audits: Audits::default(),
             mender: Mender::default(),
             queries: Queries::default(),
+            notes: NoteState::default(),
             suspect_bytes: BTreeMap::new(),
         };
         engine.load_roster();
         engine.load_spools();
         engine.load_claims();
+        engine.load_notes();
         engine.set_goal(None);
         engine
     }
@@ -216,6 +220,7 @@ impl Engine {
         self.tick_publisher();
         self.tick_announcer();
         self.tick_fetcher();
+        self.tick_survey();
         self.tick_goals();
         self.tick_commits();
     }
@@ -308,7 +313,7 @@ impl Engine {
 
             Query { number, query } if to_archive => self.on_query(conn, sender, number, query),
             Reply { number, reply } if from_archive => self.on_reply(conn, number, reply),
-            Notes(notes) if no_gateway => self.on_notes(conn, notes),
+            Notes(message) if no_gateway => self.on_note_message(conn, message),
             _ => Err(Refusal::Unexpected),
         }
     }

@@ -129,3 +129,18 @@ pub const QUERY_RANGE_BYTES: u64 = 256 << 10;
 pub const QUERY_CAPSULES: usize = 64;
 /// A reply stops growing at this size.
 pub const REPLY_BYTES: usize = 512 * KIB;
+/// The most capsules in one page of those that await a rewrap, or a check.
+pub const QUERY_DUE_CAPSULES: usize = 1_024;
+
+// Notes.
+
+/// Notes in one message. Their signatures take about 6 ms to check.
+pub const NOTES_PER_MESSAGE: usize = 128;
+/// Twigs of a tree of notes that one message asks about.
+pub const TWIGS_PER_MESSAGE: usize = 32;
+/// Rewraps that travel with one capsule.
+pub const REWRAPS_PER_CAPSULE: usize = 32;
+/// How long a pull of notes may go on without bringing one.
+pub const PULL_FRUITLESS: Duration = millis(30_000);
+/// Capsules whose old seals are erased in one round of housekeeping.
+pub const ERASED_AT_ONCE: usize = 512;

@@ -125,6 +125,8 @@ impl Engine {
             Query::Published { position, id, end } => {
                 self.answer_published(self.conns[conn].peer, position, id, end)
             }
+            Query::Due(after) if asker == Role::Analyst => Ok(self.due_capsules(after)),
+            Query::Rewrapped(after) if asker == Role::Analyst => Ok(self.rewraps_to_check(after)),
             _ => return Err(Refusal::TooMuch),
         };
         let reply = answer.unwrap_or_else(|error| match error {

@@ -82,6 +82,7 @@ impl Engine {
         }
         self.quorum.is_reached()
             && self.roster.member(self.me()).is_some()
+            && self.notes_are_shared()
             && (!self.is_follower() || self.has_fetched(goal))
     }
 

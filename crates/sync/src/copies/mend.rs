@@ -118,6 +118,7 @@ impl Engine {
             self.counters.damaged += records;
             self.emit(Event::Damaged { records });
             self.commit_now();
+            self.recount_notes();
             self.reconsider_all_claims();
         }
     }

@@ -70,7 +70,7 @@ impl Engine {
                 return Err(Refusal::BadCapsule);
             }
             if self.roster.knows(capsule.heads()) {
-                self.take_capsule(arrival.conn, &capsule, rewraps)?;
+                self.take_capsule(&capsule, rewraps)?;
             }
         }
         Ok(batch.capsules().all(|id| self.has_capsule(id)))

@@ -105,6 +105,7 @@ impl Engine {
         self.drop_relays_of(id);
         self.drop_wants_on(id);
         self.fail_queries_on(id);
+        self.notes_on_close(id);
         self.wake_by(self.now);
     }
 

@@ -55,8 +55,8 @@ impl Engine {
             return Err(Refusal::OtherMesh);
         }
         self.note_heads(conn, heads);
+        self.notes_on_connect(conn);
         if self.conns[conn].is_archive() {
-            self.notes_on_connect(conn);
             // Last, so that its answer shows that all the above has arrived.
             self.ping(conn);
         }

@@ -52,6 +52,11 @@ impl Quorum {
 }
 
 impl Engine {
+    /// Whether enough archives have answered since the start for the roster to count as fresh.
+    pub fn has_quorum(&self) -> bool {
+        self.quorum.is_reached()
+    }
+
     pub(crate) fn count_towards_quorum(&mut self, peer: MachineId, heads: Heads) {
         if self.roster.machine(peer).is_some_and(|machine| machine.role == Role::Archive) {
             self.quorum.add(peer, heads);

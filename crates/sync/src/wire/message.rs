@@ -9,7 +9,7 @@ use blindmesh_store::Run;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use super::{Keyed, Query, Reply, blob};
+use super::{Keyed, NoteMessage, Query, Reply, blob};
 use crate::{Answer, Nonce, Receipt};
 
 /// Every control message. A later version may add fields at the end of any of them.
@@ -89,7 +89,7 @@ pub enum Message {
     #[n(26)] Query { #[n(0)] number: u64, #[n(1)] query: Query },
     #[n(27)] Reply { #[n(0)] number: u64, #[n(1)] reply: Reply },
     /// Envelopes and rewraps.
-    #[n(28)] Notes(#[cbor(n(0), with = "blob::list")] Vec<Bytes>),
+    #[n(28)] Notes(#[n(0)] NoteMessage),
 }
 
 /// A connection carries one parcel at a time in each lane, and an earlier lane goes first.

@@ -4,10 +4,12 @@
 
 mod blob;
 mod message;
+mod notes;
 mod query;
 
 use bytes::{Buf, Bytes, BytesMut};
 pub use message::{Contents, Lane, Message, ProducerRuns, Sighting, Summary, Want};
+pub use notes::{Branch, Digest, KeyReport, NoteMessage, RewrapReport, Serial, Topic, Twig};
 pub use query::{Keyed, Query, Reply};
 
 use crate::Refusal;

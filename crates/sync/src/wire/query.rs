@@ -8,7 +8,7 @@ use blindmesh_seal::{BatchRef, CapsuleId, ObjectId};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use super::blob;
+use super::{Serial, blob};
 
 /// A question.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -20,6 +20,10 @@ pub enum Query {
     #[n(1)] Range { #[n(0)] batch: BatchRef, #[n(1)] index: u32, #[n(2)] range: Range<u64> },
     /// The asker's own batch that has this object at this position, and those that follow, up to `end`.
     #[n(2)] Published { #[n(0)] position: u64, #[n(1)] id: ObjectId, #[n(2)] end: u64 },
+    /// A page of the capsules that await a rewrap, by id, after this one.
+    #[n(10)] Due(#[n(0)] Option<CapsuleId>),
+    /// A page of the live rewraps whose old seals are not erased yet, from the changes after this one.
+    #[n(11)] Rewrapped(#[n(0)] Serial),
 }
 
 /// An answer. The asker checks it.
@@ -33,6 +37,8 @@ pub enum Reply {
     #[n(2)] Capsules(#[n(0)] Vec<Keyed>),
     #[n(3)] Range(#[cbor(n(0), with = "blob")] Bytes),
     #[n(4)] Batches(#[cbor(n(0), with = "blob::list")] Vec<Bytes>),
+    #[n(10)] Due(#[n(0)] Vec<CapsuleId>),
+    #[n(11)] Rewrapped { #[cbor(n(0), with = "blob::list")] notes: Vec<Bytes>, #[n(1)] through: Serial },
 }
 
 /// A capsule, with its reader seal if that has not been erased, and its rewraps.

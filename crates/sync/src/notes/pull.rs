@@ -1,0 +1,131 @@
+//! Fetching the notes that a peer has and we lack, by walking down its tree where it differs from ours.
+//!
+//! We pull from one peer at a time, since after that the others mostly have nothing new.
+
+use blindmesh_roster::Role;
+use blindmesh_seal::NoteId;
+use bytes::Bytes;
+
+use crate::limits::{HEDGE, NOTES_PER_MESSAGE, PULL_FRUITLESS, TWIGS_PER_MESSAGE};
+use crate::refusal::Handled;
+use crate::wire::{Branch, Digest, Message, NoteMessage, Topic, Twig};
+use crate::{ConnId, Engine, Now, Refusal};
+
+/// A walk down one peer's tree, with one request on its way.
+pub(super) struct Pull {
+    topic: Topic,
+    /// The peer's root, as it last reported it before we began.
+    root: Digest,
+    /// Numbers the request, so that a late answer to an abandoned pull is not taken for this one's.
+    step: u64,
+    asked: Vec<Twig>,
+    /// Still to be looked into, depth first, so that there are never many.
+    twigs: Vec<Twig>,
+    lacking: Vec<NoteId>,
+    /// When it began, or last brought a new note. A liar's tree can go on for ever.
+    fruitful_at: Now,
+}
+
+impl Engine {
+    pub(super) fn tick_pulls(&mut self) {
+        let now = self.now;
+        self.notes.pulls.retain(|_, pull| now < pull.fruitful_at + PULL_FRUITLESS);
+        self.start_pull();
+    }
+
+    /// A pull that has stalled does not keep another from starting.
+    pub(super) fn start_pull(&mut self) {
+        let is_busy = self.notes.pulls.values().any(|pull| self.now < pull.fruitful_at + HEDGE);
+        if is_busy || self.store.is_full() || self.store.is_failed() {
+            return;
+        }
+        let mut pulls = [Topic::Envelopes, Topic::Rewraps].into_iter();
+        if let Some((conn, topic, root)) = pulls.find_map(|topic| self.peer_with_news(topic)) {
+            let (twigs, fruitful_at) = (vec![Twig::ROOT], self.now);
+            let pull =
+                Pull { topic, root, step: 0, asked: Vec::new(), twigs, lacking: Vec::new(), fruitful_at };
+            self.continue_pull(conn, pull);
+        }
+    }
+
+    /// Picked at random, so that a peer whose root never stops changing cannot keep us from the rest.
+    fn peer_with_news(&mut self, topic: Topic) -> Option<(ConnId, Topic, Digest)> {
+        if topic == Topic::Rewraps && (self.role != Role::Archive || self.is_surveying()) {
+            return None;
+        }
+        let (roster, ours) = (Digest::from(self.roster.digest()), self.notes.tree(topic).root());
+        let news = self.notes.reports.iter().filter_map(|(&conn, reports)| {
+            let report = reports.received.filter(|report| report.roster == roster)?;
+            let root = match topic {
+                Topic::Envelopes => report.envelopes,
+                Topic::Rewraps => report.rewraps.filter(|_| self.conns[conn].is_archive())?.root,
+            };
+            let is_free = !self.notes.pulls.contains_key(&conn);
+            (is_free && root != ours && reports.pulled[topic as usize] != Some(root))
+                .then_some((conn, topic, root))
+        });
+        let news: Vec<_> = news.collect();
+        if news.is_empty() { None } else { Some(news[self.random_below(news.len() as u64) as usize]) }
+    }
+
+    fn continue_pull(&mut self, conn: ConnId, mut pull: Pull) {
+        let (step, topic) = (self.next_number(), pull.topic);
+        pull.lacking.retain(|id| !self.store.has_note(id));
+        let request = if pull.lacking.len() >= NOTES_PER_MESSAGE || pull.twigs.is_empty() {
+            let ids = pull.lacking.split_off(pull.lacking.len().saturating_sub(NOTES_PER_MESSAGE));
+            if ids.is_empty() {
+                self.notes.reports.entry(conn).or_default().pulled[topic as usize] = Some(pull.root);
+                return self.start_pull();
+            }
+            NoteMessage::Want { step, ids }
+        } else {
+            pull.asked = pull.twigs.split_off(pull.twigs.len().saturating_sub(TWIGS_PER_MESSAGE));
+            NoteMessage::Explore { step, topic, twigs: pull.asked.clone() }
+        };
+        self.send(conn, &Message::Notes(request));
+        self.notes.pulls.insert(conn, Pull { step, ..pull });
+    }
+
+    fn answered_pull(&mut self, conn: ConnId, step: u64) -> Option<Pull> {
+        self.notes.pulls.extract_if(conn..=conn, |_, pull| pull.step == step).next().map(|(_, pull)| pull)
+    }
+
+    pub(super) fn on_branches(&mut self, conn: ConnId, step: u64, branches: Vec<Branch>) -> Handled {
+        if let Some(mut pull) = self.answered_pull(conn, step) {
+            for (twig, branch) in std::mem::take(&mut pull.asked).into_iter().zip(branches) {
+                self.notes.tree(pull.topic).compare(twig, branch, &mut pull.twigs, &mut pull.lacking);
+            }
+            self.continue_pull(conn, pull);
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_given_notes(&mut self, conn: ConnId, step: u64, notes: Vec<Bytes>) -> Handled {
+        let new = self.take_live_notes(notes)?;
+        if let Some(mut pull) = self.answered_pull(conn, step) {
+            if !new.is_empty() {
+                pull.fruitful_at = self.now;
+            }
+            self.continue_pull(conn, pull);
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_explore(&mut self, conn: ConnId, step: u64, topic: Topic, twigs: Vec<Twig>) -> Handled {
+        if twigs.len() > TWIGS_PER_MESSAGE {
+            return Err(Refusal::TooMuch);
+        }
+        let branches = twigs.into_iter().map(|twig| self.notes.tree(topic).branch(twig)).collect();
+        self.send(conn, &Message::Notes(NoteMessage::Branches { step, branches }));
+        Ok(())
+    }
+
+    pub(super) fn on_wanted_notes(&mut self, conn: ConnId, step: u64, ids: Vec<NoteId>) -> Handled {
+        if ids.len() > NOTES_PER_MESSAGE {
+            return Err(Refusal::TooMuch);
+        }
+        let notes = ids.iter().filter_map(|id| Some(self.store.note(id).ok()??.bytes().clone())).collect();
+        self.send(conn, &Message::Notes(NoteMessage::Give { step, notes }));
+        Ok(())
+    }
+}

@@ -1,0 +1,71 @@
+//! Carrying grace periods across restarts.
+//!
+//! They are counted in time spent running, since no clock can be trusted and analysts can check a
+//! rewrap only then. A file that is old or lost makes one longer, never shorter.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindmesh_seal::{Note, NoteId};
+use blindmesh_store::Mark;
+
+use crate::statement::prefix;
+use crate::{Engine, Now};
+
+const GRACE_FILE: &str = "grace";
+/// A crash costs at most this share of a grace period.
+const SAVES_PER_PERIOD: u32 = 64;
+const LEAST_BETWEEN_SAVES: Duration = Duration::from_secs(1);
+
+/// The seconds served so far, by the start of each rewrap's id.
+type Served = BTreeMap<u64, u64>;
+
+#[derive(Default)]
+pub(super) struct Grace {
+    /// As loaded. It is dropped once the survey has used it.
+    before: Served,
+    saved_at: Now,
+    is_file_empty: bool,
+    /// The last erasure, which has left the files once this is durable.
+    pub erasing: Option<Mark>,
+}
+
+impl Grace {
+    /// The longest that any of these rewraps had stood when the node last ran.
+    pub fn served(&self, rewraps: &[Note]) -> Duration {
+        let served = rewraps.iter().filter_map(|note| self.before.get(&key(note.id())));
+        Duration::from_secs(served.max().copied().unwrap_or(0))
+    }
+}
+
+fn key(note: NoteId) -> u64 {
+    prefix(note.as_bytes())
+}
+
+impl Engine {
+    pub(in crate::notes) fn load_grace(&mut self) {
+        let file = self.store.load_file(GRACE_FILE).ok().flatten();
+        let before: Served = file.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default();
+        self.notes.retirement.latest.session = self.random_below(u64::MAX);
+        self.notes.retirement.grace =
+            Grace { is_file_empty: before.is_empty(), before, saved_at: self.now, erasing: None };
+    }
+
+    pub(in crate::notes) fn save_grace(&mut self) {
+        let (period, now) = (self.config.retire_after, self.now);
+        let is_surveying = self.is_surveying();
+        let super::Retirement { grace, rewrapped, .. } = &mut self.notes.retirement;
+        let is_early = now < grace.saved_at + LEAST_BETWEEN_SAVES.max(period / SAVES_PER_PERIOD);
+        if is_surveying || is_early || grace.is_file_empty && rewrapped.is_empty() {
+            return;
+        }
+        let served = |erase_at: Now| period.saturating_sub(erase_at.saturating_sub(now)).as_secs();
+        let served: Served =
+            rewrapped.values().map(|entry| (key(entry.note), served(entry.erase_at))).collect();
+        (grace.before, grace.saved_at, grace.is_file_empty) = (Served::new(), now, served.is_empty());
+        let bytes = minicbor::to_vec(served).expect("a Vec takes any write");
+        if let Err(error) = self.store.save_file(GRACE_FILE, &bytes) {
+            tracing::warn!(%error, "grace periods could not be saved, and would start again after a restart");
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! An archive's part in the rewrap.
+//!
+//! A capsule is *exposed* while the archive holds a stale seal or rewrap of it. It first awaits a live
+//! rewrap, then waits out the grace period, in which analysts check that rewrap, and then loses all
+//! that is stale. The recovery seal is never touched.
+
+mod grace;
+mod survey;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{CapsuleId, GenerationId, Note, NoteId, planted};
+
+use self::grace::Grace;
+use self::survey::Survey;
+use super::{is_live, refile};
+use crate::limits::{ERASED_AT_ONCE, QUERY_DUE_CAPSULES, REPLY_BYTES};
+use crate::wire::{RewrapReport, Serial};
+use crate::{Access, Engine, Now, Reply};
+
+#[derive(Default)]
+pub(super) struct Retirement {
+    /// Exposed, with no live rewrap.
+    due: BTreeSet<CapsuleId>,
+    /// Exposed, with one.
+    rewrapped: BTreeMap<CapsuleId, Rewrapped>,
+    by_number: BTreeMap<u64, CapsuleId>,
+    by_deadline: BTreeSet<(Now, CapsuleId)>,
+    latest: Serial,
+    survey: Survey,
+    grace: Grace,
+}
+
+#[derive(Clone, Copy)]
+struct Rewrapped {
+    /// The rewrap that started the grace period.
+    note: NoteId,
+    erase_at: Now,
+    /// How many live rewraps it has, and the number of the change that brought the last.
+    rewraps: usize,
+    number: u64,
+}
+
+impl Retirement {
+    fn next_number(&mut self) -> u64 {
+        self.latest.number += 1;
+        self.latest.number
+    }
+
+    fn take_rewrapped(&mut self, capsule: CapsuleId) -> Option<Rewrapped> {
+        let entry = self.rewrapped.remove(&capsule)?;
+        self.by_number.remove(&entry.number);
+        self.by_deadline.remove(&(entry.erase_at, capsule));
+        Some(entry)
+    }
+
+    fn put_rewrapped(&mut self, capsule: CapsuleId, entry: Rewrapped) {
+        self.by_number.insert(entry.number, capsule);
+        self.by_deadline.insert((entry.erase_at, capsule));
+        self.rewrapped.insert(capsule, entry);
+    }
+}
+
+/// What the store has for one capsule, sorted by the roster.
+struct Openers {
+    is_here: bool,
+    has_stale_seal: bool,
+    live: Vec<Note>,
+    stale: Vec<Note>,
+}
+
+impl Engine {
+    /// A seal straight to analysts is stale from the start: no later analyst could open it.
+    pub(super) fn is_stale(&self, sealed_to: Option<GenerationId>) -> bool {
+        sealed_to.is_none_or(|generation| !self.roster.is_usable_generation(generation))
+    }
+
+    fn openers(&mut self, capsule: CapsuleId) -> Openers {
+        let rewraps = self.store.rewraps(&capsule).unwrap_or_default();
+        refile(&mut self.notes.rewraps, &self.roster, &rewraps);
+        let (live, stale) = rewraps.into_iter().partition(|note| is_live(&self.roster, note));
+        let summary = self.store.capsule_summary(&capsule).ok().flatten();
+        let has_stale_seal = summary.is_some_and(|it| it.has_reader_seal && self.is_stale(it.generation));
+        Openers { is_here: summary.is_some(), has_stale_seal, live, stale }
+    }
+
+    /// Puts a capsule on the list where it now belongs, if on any.
+    pub(super) fn review(&mut self, capsule: CapsuleId) {
+        let Openers { is_here, has_stale_seal, live, stale } = self.openers(capsule);
+        let is_exposed = has_stale_seal || !stale.is_empty();
+        let lists = &mut self.notes.retirement;
+        let before = lists.take_rewrapped(capsule);
+        if !(is_exposed && is_here && live.is_empty()) {
+            lists.due.remove(&capsule);
+        } else if lists.due.insert(capsule) {
+            lists.next_number();
+        }
+        let Some(first) = live.first().filter(|_| is_exposed) else { return };
+        let before = before.filter(|before| live.iter().any(|note| note.id() == before.note));
+        let (note, erase_at) = before.map_or_else(
+            || (first.id(), self.now + self.config.retire_after.saturating_sub(lists.grace.served(&live))),
+            |before| (before.note, before.erase_at),
+        );
+        let unchanged = before.filter(|before| before.rewraps == live.len());
+        let number = unchanged.map_or_else(|| lists.next_number(), |before| before.number);
+        lists.put_rewrapped(capsule, Rewrapped { note, erase_at, rewraps: live.len(), number });
+    }
+
+    /// Not before the roster is known to be fresh: an old one may take a thief's rewrap for a live one.
+    pub(super) fn erase_retired(&mut self) {
+        if !self.quorum.is_reached() || !self.notes_are_durable() || self.is_surveying() {
+            return;
+        }
+        let deadlines = self.notes.retirement.by_deadline.iter().take_while(|(at, _)| *at <= self.now);
+        let ripe: Vec<_> = deadlines.map(|(_, capsule)| *capsule).take(ERASED_AT_ONCE).collect();
+        for capsule in ripe {
+            let Openers { has_stale_seal, live, stale, .. } = self.openers(capsule);
+            if !live.is_empty() && !planted::active("keep-old-seals") {
+                let stale: Vec<_> = stale.iter().map(Note::id).collect();
+                if let Err(error) = self.store.erase(has_stale_seal.then_some(capsule).as_slice(), &stale) {
+                    return tracing::warn!(%error, "old seals could not be erased");
+                }
+                self.notes.retirement.grace.erasing = Some(self.store.mark());
+                self.commit_now();
+            }
+            self.review(capsule);
+        }
+    }
+
+    pub(super) fn rewrap_report(&mut self) -> Option<RewrapReport> {
+        if self.role != Role::Archive || self.is_surveying() {
+            return None;
+        }
+        let Access { to_rewrap, to_erase } = self.own_access();
+        Some(RewrapReport {
+            root: self.notes.rewraps.root(),
+            to_rewrap,
+            to_erase,
+            latest: self.notes.retirement.latest,
+        })
+    }
+
+    /// Neither count falls to zero before all of its work is known and on the disk.
+    pub(super) fn own_access(&mut self) -> Access {
+        self.finish_survey_if_alone();
+        let lists = &self.notes.retirement;
+        let is_unsure = self.is_surveying() && self.has_stale_generation();
+        let is_erasing = lists.grace.erasing.is_some_and(|mark| mark > self.commits.durable);
+        Access {
+            to_rewrap: lists.due.len().max(is_unsure.into()) as u64,
+            to_erase: lists.rewrapped.len().max(is_erasing.into()) as u64,
+        }
+    }
+
+    /// Answers [`Query::Due`](crate::Query::Due).
+    pub(crate) fn due_capsules(&self, after: Option<CapsuleId>) -> Reply {
+        let due = self.notes.retirement.due.range((after.map_or(Unbounded, Excluded), Unbounded));
+        Reply::Due(due.take(QUERY_DUE_CAPSULES).copied().collect())
+    }
+
+    /// Answers [`Query::Rewrapped`](crate::Query::Rewrapped).
+    pub(crate) fn rewraps_to_check(&mut self, after: Serial) -> Reply {
+        let Retirement { by_number, latest, .. } = &self.notes.retirement;
+        let after = if after.session == latest.session { after.number } else { 0 };
+        let (mut notes, mut bytes, mut through) = (Vec::new(), 0, *latest);
+        for (count, (&number, capsule)) in by_number.range((Excluded(after), Unbounded)).enumerate() {
+            if count == QUERY_DUE_CAPSULES || bytes > REPLY_BYTES / 2 {
+                through.number = number - 1;
+                break;
+            }
+            let rewraps = self.store.rewraps(capsule).unwrap_or_default();
+            for note in rewraps.iter().filter(|note| self.notes.rewraps.contains(&note.id())) {
+                bytes += note.bytes().len();
+                notes.push(note.bytes().clone());
+            }
+        }
+        Reply::Rewrapped { notes, through }
+    }
+}

@@ -1,0 +1,148 @@
+//! Which notes and seals are stored. Every one that arrives comes through here.
+
+use std::collections::BTreeMap;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{Capsule, CapsuleId, MachineId, Note, Subject};
+use bytes::Bytes;
+
+use super::{is_live, lowest_ids, slot};
+use crate::limits::{NOTES_PER_MESSAGE, REWRAPS_PER_CAPSULE};
+use crate::refusal::Handled;
+use crate::wire::{Keyed, Message, NoteMessage};
+use crate::{ConnId, Engine, Now, Refusal};
+
+type Stored<T> = Result<T, blindmesh_store::Error>;
+
+impl Engine {
+    /// Stores envelopes that this machine made or was handed, and sends the new ones to the archives.
+    pub fn add_notes(&mut self, now: Now, notes: &[Note]) -> Stored<()> {
+        self.now = now;
+        let new = self.store_notes(notes.to_vec())?;
+        self.push_notes(&self.conns.archive_ids(), &new);
+        Ok(())
+    }
+
+    /// Sends rewraps to one archive, which passes them on. An analyst keeps none.
+    pub fn send_rewraps(&mut self, archive: MachineId, rewraps: &[Note]) {
+        self.push_notes(self.conns.to_archive(archive).as_slice(), rewraps);
+    }
+
+    fn push_notes(&mut self, conns: &[ConnId], notes: &[Note]) {
+        for lot in notes.chunks(NOTES_PER_MESSAGE) {
+            let lot = lot.iter().map(|note| note.bytes().clone()).collect();
+            self.send_all(conns, &Message::Notes(NoteMessage::Push(lot)));
+        }
+    }
+
+    pub(super) fn on_pushed_notes(&mut self, conn: ConnId, notes: Vec<Bytes>) -> Handled {
+        let mut new = self.take_live_notes(notes)?;
+        if !self.conns[conn].is_archive() {
+            new.retain(|note| matches!(note.subject(), Subject::Rewrap { .. }));
+            self.push_notes(&self.conns.archive_ids(), &new);
+        }
+        Ok(())
+    }
+
+    /// Returns those that were new. One that our roster cannot judge yet is pulled later.
+    pub(super) fn take_live_notes(&mut self, notes: Vec<Bytes>) -> Result<Vec<Note>, Refusal> {
+        let mut notes = self.check_notes(notes)?;
+        notes.retain(|note| is_live(&self.roster, note));
+        // A disk that is full or has failed is reported where that is found out.
+        Ok(self.store_notes(notes).unwrap_or_default())
+    }
+
+    /// Stores a capsule that a signed batch has named. A stale seal or rewrap that came with it is kept
+    /// only if nothing else here opens it.
+    pub(crate) fn take_capsule(&mut self, capsule: &Capsule, rewraps: Vec<Bytes>) -> Handled {
+        let (id, is_archive) = (capsule.id(), self.role == Role::Archive);
+        let (is_stale, is_needy) = (self.is_stale(capsule.generation()), !self.store.has_capsule(&id));
+        // Nobody rewraps a capsule that is not stale, so there a rewrap could only be a way to drop its seal.
+        let mut rewraps = if is_archive && is_stale { self.check_notes(rewraps)? } else { Vec::new() };
+        rewraps.retain(|note| {
+            note.subject() == Subject::Rewrap { capsule: id } && (is_needy || is_live(&self.roster, note))
+        });
+        let keeps_seal = is_archive && (is_needy || !is_stale);
+        let capsule = if keeps_seal { capsule.clone() } else { capsule.without_reader_seal() };
+        if let Err(error) = self.store.put_capsule(&capsule).and_then(|()| self.store_notes(rewraps)) {
+            tracing::warn!(%error, "a capsule could not be stored");
+        }
+        if keeps_seal && is_stale {
+            self.review(id);
+        }
+        Ok(())
+    }
+
+    /// Keeps the notes that are not here yet, and whose authors had the right to sign them.
+    fn check_notes(&self, notes: Vec<Bytes>) -> Result<Vec<Note>, Refusal> {
+        if notes.len() > NOTES_PER_MESSAGE {
+            return Err(Refusal::TooMuch);
+        }
+        let (mesh, mut checked) = (self.roster.mesh(), Vec::<Note>::new());
+        for bytes in notes {
+            let note = Note::parse_trusted(mesh, bytes.clone()).or(Err(Refusal::BadNote))?;
+            let is_like = |last: &Note| (last.author(), last.heads()) == (note.author(), note.heads());
+            if !self.store.has_note(&note.id())
+                && self.roster.generation_key(note.generation()).is_some()
+                && (checked.last().is_some_and(is_like) || self.roster.may_sign(&note))
+            {
+                checked.push(Note::verify(mesh, bytes).or(Err(Refusal::BadNote))?);
+            }
+        }
+        Ok(checked)
+    }
+
+    fn store_notes(&mut self, notes: Vec<Note>) -> Stored<Vec<Note>> {
+        let mut by_capsule = BTreeMap::<_, Vec<_>>::new();
+        for note in notes {
+            match note.subject() {
+                Subject::Envelope { .. } => by_capsule.entry(None).or_default().push(note),
+                Subject::Rewrap { capsule } if self.role == Role::Archive => {
+                    by_capsule.entry(Some(capsule)).or_default().push(note);
+                }
+                Subject::Rewrap { .. } => {}
+            }
+        }
+        let mut new = Vec::new();
+        for (capsule, notes) in by_capsule {
+            let here = match &capsule {
+                Some(capsule) => self.store.rewraps(capsule)?,
+                None => self.store.envelopes()?,
+            };
+            let stored = self.store_beside(&here, notes, &mut new);
+            match capsule {
+                Some(capsule) => self.review(capsule),
+                None => self.refile_envelopes(),
+            }
+            stored?;
+        }
+        Ok(new)
+    }
+
+    fn store_beside(&mut self, here: &[Note], notes: Vec<Note>, new: &mut Vec<Note>) -> Stored<()> {
+        let mut lowest = lowest_ids(here);
+        for note in notes {
+            let is_lowest = lowest.get(&slot(&note)).is_none_or(|id| note.id() < *id);
+            if is_lowest && self.store.put_note(&note)? {
+                lowest.insert(slot(&note), note.id());
+                self.notes.written = Some(self.store.mark());
+                self.commit_now();
+                new.push(note);
+            }
+        }
+        Ok(())
+    }
+
+    /// A capsule as it is sent: bare, or with what opens it. Live rewraps come first.
+    pub(crate) fn keyed(&mut self, id: CapsuleId, with_keys: bool) -> Stored<Option<Keyed>> {
+        let Some(capsule) = self.store.capsule(&id)? else { return Ok(None) };
+        let (capsule, mut rewraps) = if with_keys {
+            (capsule, self.store.rewraps(&id)?)
+        } else {
+            (capsule.without_reader_seal(), Vec::new())
+        };
+        rewraps.sort_by_key(|note| !is_live(&self.roster, note));
+        let rewraps = rewraps.iter().take(REWRAPS_PER_CAPSULE).map(|note| note.bytes().clone()).collect();
+        Ok(Some(Keyed { capsule: capsule.to_bytes(), rewraps }))
+    }
+}
