@@ -48,7 +48,6 @@ impl Node {
     }
 
     /// Asks a connected archive. `None` means that the connection was lost, or that it did not answer.
-    #[allow(dead_code, reason = "for the reader")]
     pub(crate) async fn ask(&self, archive: MachineId, query: Query) -> Option<Reply> {
         let (sender, reply) = oneshot::channel();
         self.drive(|state, now| state.queries.insert(state.engine.ask(now, archive, query), sender));

@@ -31,6 +31,8 @@ pub enum Error {
 
     #[error("an archive saves no objects of its own: run this on a gateway or an analyst")]
     CannotWrite,
+    #[error("this machine cannot read: only an analyst has keys. `blindmesh get --raw ID` gives ciphertext")]
+    CannotRead,
     #[error("not saved: {0}")]
     NotSaved(Arc<blindmesh_store::Error>),
     #[error("not saved: an earlier part of it could not be written")]
@@ -57,6 +59,8 @@ pub enum Error {
     Io(#[from] io::Error),
     #[error(transparent)]
     Seal(#[from] blindmesh_seal::Error),
+    #[error(transparent)]
+    Read(#[from] blindmesh_reader::Error),
     #[error(transparent)]
     Roster(#[from] blindmesh_roster::Error),
     #[error(transparent)]

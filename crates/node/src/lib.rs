@@ -16,6 +16,7 @@ mod net;
 mod node;
 mod options;
 mod raw;
+mod read;
 mod roster_copy;
 mod save;
 mod status;
@@ -23,6 +24,9 @@ mod threads;
 mod verify;
 mod walk;
 
+pub use blindmesh_reader::{
+    Browse, Contents, Error as ReadError, File, Listed, Listing, Page, Reader, Stat, Target,
+};
 pub use blindmesh_roster::Role;
 pub use blindmesh_seal::{MachineId, MeshId, ObjectId, Part};
 pub use blindmesh_sync::{Alert, ArchiveStatus, Contact, Keep, State};

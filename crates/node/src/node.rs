@@ -5,11 +5,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use blindmesh_reader::Reader;
 use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::{MachineId, MeshId, OsEntropy, Signer};
 use blindmesh_store::{Outbox, Store};
 use blindmesh_sync::{Engine, Now, SyncId};
 use blindmesh_tier::TieredDisk;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use tokio::task::AbortHandle;
@@ -38,6 +40,8 @@ pub(crate) struct Shared {
     pub driver: Driver,
     /// Archives have none.
     pub saver: Option<Arc<Saver>>,
+    /// An analyst's, once it has been needed. It holds the node, so a shutdown lets go of it.
+    pub reader: Mutex<Option<Reader>>,
     pub network: SetOnce<Network>,
     pub budget: Budget,
     /// Only an archive with a bucket has one.
@@ -70,6 +74,7 @@ impl Node {
         let listener = options.listen.map(net::listen).transpose()?;
         let address = listener.as_ref().map(|listener| listener.local_addr()).transpose()?;
         let network = Network::new(&self.0.folder.machine_key()?, &options)?;
+        self.reader_if_analyst()?;
         self.set_budget(options.monthly_bytes);
         self.0.network.set(network).map_err(|_| Error::InUse(self.0.folder.path().to_owned()))?;
         if let Some(listener) = listener {
@@ -85,6 +90,7 @@ impl Node {
     pub async fn shutdown(&self) {
         self.0.saver.iter().for_each(|saver| saver.close());
         self.0.stop.cancel();
+        self.0.reader.lock().take();
         self.0.tasks.close();
         self.0.tasks.wait().await;
         let node = self.clone();
@@ -99,6 +105,15 @@ impl Node {
     /// Tries the network now, and returns once this node has caught up and all that it had saved is
     /// replicated. That may be never, so give it a timeout. The attempt goes on even if this is dropped.
     pub async fn sync(&self) -> Result<()> {
+        self.sync_store().await?;
+        if let Some(reader) = self.reader_if_analyst()? {
+            reader.sync().await?;
+        }
+        Ok(())
+    }
+
+    /// All of [`sync`](Self::sync) but waiting for an analyst's catalog.
+    pub(crate) async fn sync_store(&self) -> Result<()> {
         if !self.is_started() {
             return Err(Error::Offline);
         }
@@ -129,6 +144,10 @@ impl Node {
     /// Waits until [`shutdown`](Self::shutdown) is called.
     pub async fn stopped(&self) {
         self.0.stop.cancelled().await;
+    }
+
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.0.stop.is_cancelled()
     }
 
     /// Runs a task, until it ends or the node shuts down.
@@ -224,6 +243,7 @@ impl Shared {
             driver: Driver::new(engine, threads::long_jobs(role)),
             saver: outbox.map(|outbox| Arc::new(Saver::new(outbox))),
             budget: Budget::load(&folder),
+            reader: Mutex::default(),
             network: SetOnce::new(),
             refused: AtomicU64::new(0),
             synced: watch::Sender::new(None),

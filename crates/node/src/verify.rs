@@ -35,6 +35,9 @@ impl Node {
             found.damaged += step.damaged;
             progress(found);
             if step.done {
+                if let Some(reader) = self.reader_if_analyst()? {
+                    found.damaged += u64::from(!reader.verify().await?);
+                }
                 return Ok(found);
             }
             if step.waiting {

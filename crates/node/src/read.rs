@@ -1,0 +1,74 @@
+//! Lending an analyst's node to the reader, which keeps its catalog and its keys.
+
+use std::sync::Arc;
+
+use blindmesh_reader::{Host, Reader};
+use blindmesh_roster::{Role, Roster};
+use blindmesh_seal::MachineId;
+use blindmesh_sync::{Engine, Now, Query, Reply};
+use futures_util::future::BoxFuture;
+use tokio::sync::watch;
+
+use crate::{Error, Node, Result};
+
+impl Node {
+    /// Lists and reads by name, on an analyst. It is started when it is first needed.
+    pub fn reader(&self) -> Result<Reader> {
+        if self.role() != Role::Analyst {
+            return Err(Error::CannotRead);
+        }
+        let mut slot = self.0.reader.lock();
+        if self.is_stopped() {
+            return Err(Error::Stopped);
+        }
+        if let Some(reader) = &*slot {
+            return Ok(reader.clone());
+        }
+        let (key, catalog) = (self.folder().opening_key()?, self.folder().data_dir().join("catalog"));
+        let reader = Reader::new(Lent(self.clone()), self.0.signer.clone(), key, &catalog);
+        self.spawn(reader.run());
+        Ok(slot.insert(reader).clone())
+    }
+
+    pub(crate) fn reader_if_analyst(&self) -> Result<Option<Reader>> {
+        (self.role() == Role::Analyst).then(|| self.reader()).transpose()
+    }
+}
+
+/// Keeps the engine out of the node's public interface.
+struct Lent(Node);
+
+impl Host for Lent {
+    fn lock_engine(&self, work: &mut dyn FnMut(&mut Engine, Now)) {
+        self.0.with_engine(work);
+    }
+
+    fn ask(&self, archive: MachineId, query: Query) -> BoxFuture<'_, Option<Reply>> {
+        Box::pin(self.0.ask(archive, query))
+    }
+
+    fn is_online(&self) -> bool {
+        self.0.is_started()
+    }
+
+    fn sync(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async { self.0.sync_store().await.is_ok() })
+    }
+
+    fn mint(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {
+            match self.0.mint().await {
+                Ok(generation) => tracing::info!(%generation, "minted a generation, since none was usable"),
+                Err(error) => tracing::warn!(%error, "could not mint a generation"),
+            }
+        })
+    }
+
+    fn roster(&self) -> Arc<Roster> {
+        self.0.roster()
+    }
+
+    fn changes(&self) -> watch::Receiver<u64> {
+        self.0.changes()
+    }
+}

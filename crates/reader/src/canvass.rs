@@ -1,0 +1,170 @@
+//! Getting a true answer from archives of which any may be dead, frozen or lying.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+/// Another archive is asked once an answer has taken this many times as long as is usual.
+const PATIENCE_FACTOR: u32 = 4;
+const MIN_PATIENCE: Duration = Duration::from_millis(100);
+const MAX_PATIENCE: Duration = Duration::from_secs(20);
+/// The least that an archive is given when there is no other to ask.
+const SOLE_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How long an archive goes to the back of the queue.
+const SHUN_SLOW: Duration = Duration::from_secs(30);
+const SHUN_LIAR: Duration = Duration::from_secs(600);
+
+/// What an archive's answer was worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// Nothing more is needed.
+    Enough,
+    /// It may be honest, but lacks some or all of what is wanted.
+    Lacking,
+    /// It does not match what the producer signed.
+    False,
+}
+
+/// Asks one archive after another, and remembers which to ask last next time.
+#[derive(Default)]
+pub(crate) struct Canvasser {
+    shunned_until: Mutex<BTreeMap<MachineId, Instant>>,
+    /// A moving average of how long a good answer takes, so that a slow link is not made slower.
+    usual: Mutex<Duration>,
+}
+
+impl Canvasser {
+    /// Asks `archives`, best first, until `judge` has had enough. A silent archive is not given up
+    /// on: the next is asked as well. False if all have answered or failed without that.
+    pub async fn canvass<A, F: Future<Output = Option<A>>>(
+        &self,
+        mut archives: Vec<MachineId>,
+        mut ask: impl FnMut(MachineId) -> F,
+        mut judge: impl FnMut(A) -> Verdict,
+    ) -> bool {
+        self.put_shunned_last(&mut archives);
+        let mut archives = archives.into_iter();
+        let mut answers = FuturesUnordered::new();
+        let mut silent = BTreeMap::new();
+        loop {
+            if let Some(archive) = archives.next() {
+                let answer = ask(archive);
+                answers.push(async move { (archive, answer.await) });
+                silent.insert(archive, Instant::now());
+            }
+            let Ok(next) = timeout(self.patience(silent.len()), answers.next()).await else { continue };
+            let Some((archive, answer)) = next else { return false };
+            let asked = silent.remove(&archive).unwrap_or_else(Instant::now);
+            match answer.map(&mut judge) {
+                Some(Verdict::Enough) => {
+                    self.note_success(asked, &silent);
+                    return true;
+                }
+                Some(Verdict::Lacking) => {}
+                Some(Verdict::False) => self.shun(archive, SHUN_LIAR),
+                None => self.shun(archive, SHUN_SLOW),
+            }
+        }
+    }
+
+    /// Asks for what only this archive can say, unless it has lied lately.
+    pub async fn ask_only<A>(
+        &self,
+        archive: MachineId,
+        answer: impl Future<Output = Option<A>>,
+    ) -> Option<A> {
+        if self.shunned_until.lock().get(&archive).is_some_and(|until| *until > Instant::now() + SHUN_SLOW) {
+            return None;
+        }
+        timeout(self.patience(1).max(SOLE_PATIENCE), answer).await.ok()?
+    }
+
+    fn put_shunned_last(&self, archives: &mut [MachineId]) {
+        let mut shunned = self.shunned_until.lock();
+        let now = Instant::now();
+        shunned.retain(|_, until| *until > now);
+        archives.sort_by_key(|archive| shunned.get(archive).copied());
+    }
+
+    /// Grows with each archive that is silent, since the fault is then more likely our own link's.
+    fn patience(&self, silent: usize) -> Duration {
+        let patience = (*self.usual.lock() * PATIENCE_FACTOR).max(MIN_PATIENCE);
+        patience.saturating_mul(silent.max(1) as u32).min(MAX_PATIENCE)
+    }
+
+    fn note_success(&self, asked: Instant, silent: &BTreeMap<MachineId, Instant>) {
+        let overtaken = silent.iter().filter(|(_, since)| **since <= asked);
+        overtaken.for_each(|(archive, _)| self.shun(*archive, SHUN_SLOW));
+        let mut usual = self.usual.lock();
+        *usual = (*usual * 3 + asked.elapsed()) / 4;
+    }
+
+    fn shun(&self, archive: MachineId, period: Duration) {
+        let until = Instant::now() + period;
+        self.shunned_until.lock().entry(archive).and_modify(|old| *old = until.max(*old)).or_insert(until);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FROZEN: MachineId = MachineId::from_bytes([1; 32]);
+    const DEAD: MachineId = MachineId::from_bytes([2; 32]);
+    const LIAR: MachineId = MachineId::from_bytes([3; 32]);
+    const HONEST: MachineId = MachineId::from_bytes([4; 32]);
+
+    /// Whether an answer was found, and who was asked.
+    async fn canvass(canvasser: &Canvasser, archives: &[MachineId]) -> (bool, Vec<MachineId>) {
+        let mut asked = Vec::new();
+        let ask = |archive| {
+            asked.push(archive);
+            async move {
+                match archive {
+                    FROZEN => std::future::pending().await,
+                    DEAD => None,
+                    LIAR => Some(Verdict::False),
+                    _ => Some(Verdict::Enough),
+                }
+            }
+        };
+        (canvasser.canvass(archives.to_vec(), ask, |verdict| verdict).await, asked)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn frozen_dead_and_lying_archives_are_passed_over_and_then_asked_last() {
+        let (canvasser, all) = (Canvasser::default(), [FROZEN, DEAD, LIAR, HONEST]);
+        assert_eq!(canvass(&canvasser, &all).await, (true, all.to_vec()));
+        assert_eq!(canvass(&canvasser, &all).await, (true, vec![HONEST]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_canvass_ends_once_every_archive_has_failed() {
+        assert_eq!(canvass(&Canvasser::default(), &[DEAD, LIAR]).await, (false, vec![DEAD, LIAR]));
+        assert_eq!(canvass(&Canvasser::default(), &[]).await, (false, vec![]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_link_soon_stops_being_sent_the_same_query_twice() {
+        let canvasser = Canvasser::default();
+        let mut queries = 0;
+        for _ in 0..5 {
+            queries = 0;
+            let ask = |_| {
+                queries += 1;
+                async {
+                    tokio::time::sleep(Duration::from_secs(2)).await;
+                    Some(())
+                }
+            };
+            assert!(canvasser.canvass(vec![FROZEN, LIAR, HONEST], ask, |()| Verdict::Enough).await);
+        }
+        assert_eq!(queries, 1);
+    }
+}

@@ -1,0 +1,102 @@
+//! The catalog: every object's name, in SQLite.
+//!
+//! It holds nothing that cannot be derived again from the store's batches, and no key. So it is never
+//! synced or repaired: at the first doubt it is thrown away and rebuilt.
+
+mod hashes;
+mod query;
+mod row;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::{fs, io};
+
+use parking_lot::{Mutex, RwLock};
+use rusqlite::Connection;
+
+pub(crate) use query::Snapshot;
+pub(crate) use row::{Key, Object};
+pub(crate) use writer::{Arrival, Described, Writer};
+
+use crate::{Error, Result};
+
+/// A catalog of any other version is rebuilt.
+const SCHEMA_VERSION: i64 = 1;
+
+/// Connections beyond these are closed after their query.
+const MAX_IDLE_CONNECTIONS: usize = 4;
+
+/// The catalog's folder, and the connections that read it.
+pub(crate) struct Catalog {
+    folder: PathBuf,
+    /// Queries share the outer lock, and replacing the files takes it alone.
+    idle: RwLock<Mutex<Vec<Connection>>>,
+    /// False while the files are missing, unchecked or half rebuilt, and would give wrong answers.
+    is_readable: AtomicBool,
+}
+
+impl Catalog {
+    pub fn new(folder: &Path) -> Self {
+        Self { folder: folder.to_owned(), idle: RwLock::default(), is_readable: AtomicBool::new(false) }
+    }
+
+    /// Opens the catalog for its one writer, creating it if need be.
+    pub fn writer(&self) -> Result<Writer> {
+        fs::create_dir_all(&self.folder)?;
+        let db = self.connect()?;
+        match db.pragma_query_value(None, "user_version", |row| row.get(0))? {
+            0 => create(&db)?,
+            SCHEMA_VERSION => {}
+            _ => return Err(Error::CatalogDamaged),
+        }
+        Writer::new(db)
+    }
+
+    /// Throws the catalog away. The writer must have been dropped.
+    pub fn discard(&self) -> Result<()> {
+        let mut idle = self.idle.write();
+        idle.get_mut().clear();
+        self.is_readable.store(false, SeqCst);
+        match fs::remove_dir_all(&self.folder) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Says that the writer has caught up with the store.
+    pub fn admit_readers(&self) {
+        self.is_readable.store(true, SeqCst);
+    }
+
+    /// Runs queries that all see the same moment. Blocks, but never for the writer.
+    pub fn read<R>(&self, queries: impl FnOnce(&Snapshot) -> Result<R>) -> Result<R> {
+        let idle = self.idle.read();
+        if !self.is_readable.load(SeqCst) {
+            return Err(Error::CatalogRebuilding);
+        }
+        let pooled = idle.lock().pop();
+        let mut db = pooled.map_or_else(|| self.connect(), Ok)?;
+        let result = queries(&Snapshot::new(db.transaction()?))?;
+        let mut idle = idle.lock();
+        if idle.len() < MAX_IDLE_CONNECTIONS {
+            idle.push(db);
+        }
+        Ok(result)
+    }
+
+    fn connect(&self) -> Result<Connection> {
+        let db = Connection::open(self.folder.join("catalog.sqlite"))?;
+        db.set_prepared_statement_cache_capacity(32);
+        db.execute_batch("PRAGMA synchronous = NORMAL; PRAGMA cell_size_check = ON")?;
+        Ok(db)
+    }
+}
+
+fn create(db: &Connection) -> Result<()> {
+    db.execute_batch("PRAGMA page_size = 8192; PRAGMA journal_mode = WAL")?;
+    let schema = include_str!("schema.sql");
+    Ok(db.execute_batch(&format!("BEGIN; {schema} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT"))?)
+}

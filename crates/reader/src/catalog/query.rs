@@ -1,0 +1,151 @@
+//! Questions to the catalog. None of them knows who is suspect, or what is retracted.
+
+use std::num::Wrapping;
+
+use blindmesh_seal::{BatchRef, MAX_BATCH_OBJECTS, MachineId, ObjectId};
+use rusqlite::{OptionalExtension, Params, Transaction, params};
+
+use super::hashes;
+use super::row::{Key, Object, parse_batch};
+use crate::{Error, Result};
+
+const SELECT_BATCH: &str = "SELECT p.id, b.first, b.count, b.id, b.number
+    FROM batches b CROSS JOIN producers p ON p.number = b.producer";
+
+/// The catalog at one moment.
+pub(crate) struct Snapshot<'a> {
+    db: Transaction<'a>,
+}
+
+impl<'a> Snapshot<'a> {
+    pub(super) fn new(db: Transaction<'a>) -> Self {
+        Self { db }
+    }
+
+    /// Visits the objects after `key`, in order, for as long as `visit` returns true.
+    pub fn scan(&self, key: &Key, visit: impl FnMut(Object) -> Result<bool>) -> Result<()> {
+        let clauses = "WHERE (o.name, o.version, o.part, o.position, o.id) > (?, ?, ?, ?, ?)
+            ORDER BY o.name, o.version, o.part, o.position, o.id";
+        self.objects(
+            clauses,
+            params![key.name, key.version, key.part, key.position, key.id.as_bytes()],
+            visit,
+        )
+    }
+
+    /// Visits the objects with this name, the latest first, for as long as `visit` returns true.
+    pub fn versions(&self, name: &str, visit: impl FnMut(Object) -> Result<bool>) -> Result<()> {
+        let clauses = "WHERE o.name = ? ORDER BY o.version DESC, o.part DESC, o.position DESC, o.id DESC";
+        self.objects(clauses, [name], visit)
+    }
+
+    /// The parts of the appended file that began when `part`'s did, whatever it was called at the time.
+    pub fn parts_beside(&self, part: &Object) -> Result<Vec<Object>> {
+        let clauses = "WHERE o.version = ? AND o.part >= 0 ORDER BY o.part, o.name, o.position, o.id";
+        let mut parts = Vec::new();
+        self.objects(clauses, [part.key.version], |other| {
+            parts.extend((other.producer() == part.producer()).then_some(other));
+            Ok(true)
+        })?;
+        Ok(parts)
+    }
+
+    /// The first name that is not below `from`.
+    pub fn first_name(&self, from: &str) -> Result<Option<String>> {
+        let mut select = self.db.prepare_cached("SELECT name FROM objects WHERE name >= ? ORDER BY name")?;
+        let name: Option<String> = select.query_row([from], |row| row.get(0)).optional()?;
+        // A damaged page could otherwise send a listing round in circles.
+        if name.as_deref().is_some_and(|name| name < from) { Err(Error::CatalogDamaged) } else { Ok(name) }
+    }
+
+    fn objects(
+        &self,
+        clauses: &str,
+        params: impl Params,
+        mut visit: impl FnMut(Object) -> Result<bool>,
+    ) -> Result<()> {
+        let mut select = self.db.prepare_cached(&[Object::SELECT, clauses].join(" "))?;
+        let mut rows = select.query(params)?;
+        let Some(mut object) = rows.next()?.map(Object::parse).transpose()? else { return Ok(()) };
+        while let Some(next) = rows.next()?.map(Object::parse).transpose()? {
+            if next.key == object.key && next.producer() == object.producer() {
+                object.batches.extend(next.batches);
+            } else if !visit(std::mem::replace(&mut object, next))? {
+                return Ok(());
+            }
+        }
+        visit(object).map(drop)
+    }
+
+    /// The batches that may hold this object, and at which index. Any that does is among them.
+    pub fn places(&self, id: &ObjectId) -> Result<Vec<(BatchRef, u32)>> {
+        let mut select = self.db.prepare_cached(
+            "SELECT p.id, b.first, b.count, b.id, h.item
+            FROM runs r CROSS JOIN hashes h ON h.run = r.number AND h.prefix = ?
+            CROSS JOIN batches b ON b.number = h.batch CROSS JOIN producers p ON p.number = b.producer",
+        )?;
+        let rows = select.query_map([hashes::prefix(id)], |row| Ok((parse_batch(row)?, row.get(4)?)))?;
+        Ok(rows.collect::<Result<_, _>>()?)
+    }
+
+    /// The other batches that share a position with this one, and whose labels have been opened.
+    pub fn opened_twins(&self, batch: &BatchRef) -> Result<Vec<BatchRef>> {
+        let clauses = "WHERE b.producer = (SELECT number FROM producers WHERE id = ?1)
+            AND b.first > ?2 - ?3 AND b.first < ?4 AND b.first + b.count > ?2 AND b.id != ?5 AND NOT b.sealed";
+        let params = params![
+            batch.producer.as_bytes(),
+            batch.first,
+            MAX_BATCH_OBJECTS,
+            batch.end(),
+            batch.id.as_bytes()
+        ];
+        Ok(self.batches(clauses, params)?.into_iter().map(|(_, batch)| batch).collect())
+    }
+
+    /// A page of the batches that could not be opened yet, each with the number to go on from.
+    pub fn sealed_batches(&self, after: i64, limit: usize) -> Result<Vec<(i64, BatchRef)>> {
+        self.batches("WHERE b.sealed AND b.number > ? ORDER BY b.number LIMIT ?", params![after, limit])
+    }
+
+    /// The producers of the batches that could not be opened yet.
+    pub fn sealed_producers(&self) -> Result<Vec<MachineId>> {
+        let select = "SELECT id FROM producers p
+            WHERE EXISTS (SELECT 1 FROM batches WHERE sealed AND producer = p.number)";
+        let mut select = self.db.prepare_cached(select)?;
+        let rows = select.query_map([], |row| row.get(0).map(MachineId::from_bytes))?;
+        Ok(rows.collect::<Result<_, _>>()?)
+    }
+
+    fn batches(&self, clauses: &str, params: impl Params) -> Result<Vec<(i64, BatchRef)>> {
+        let mut select = self.db.prepare_cached(&[SELECT_BATCH, clauses].join(" "))?;
+        let rows = select.query_map(params, |row| Ok((row.get(4)?, parse_batch(row)?)))?;
+        Ok(rows.collect::<Result<_, _>>()?)
+    }
+
+    /// Reads every page and every row, and fails with [`Error::CatalogDamaged`] if any is wrong.
+    pub fn check(&self) -> Result<()> {
+        let structure: String = self.db.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+        let intact = structure == "ok" && self.sum_of_objects()? == self.sum_of_hashes()?;
+        if intact { Ok(()) } else { Err(Error::CatalogDamaged) }
+    }
+
+    /// The index by hash has no checksums, but must add up to the same as the rows, which have.
+    fn sum_of_objects(&self) -> Result<Wrapping<i64>> {
+        let mut sum = Wrapping(0);
+        self.scan(&Key::before(""), |Object { key, batches, .. }| {
+            sum += Wrapping(hashes::prefix(&key.id) ^ key.position) * Wrapping(batches.len() as i64);
+            Ok(true)
+        })?;
+        Ok(sum)
+    }
+
+    fn sum_of_hashes(&self) -> Result<Wrapping<i64>> {
+        let mut select = self.db.prepare(
+            "SELECT h.prefix, b.first + h.item
+            FROM hashes h CROSS JOIN runs r ON r.number = h.run CROSS JOIN batches b ON b.number = h.batch",
+        )?;
+        let terms =
+            select.query_map([], |row| Ok(Wrapping(row.get::<_, i64>(0)? ^ row.get::<_, i64>(1)?)))?;
+        Ok(terms.sum::<Result<_, _>>()?)
+    }
+}

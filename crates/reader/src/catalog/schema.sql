@@ -1,0 +1,42 @@
+-- How far the store's arrivals have been taken in. It changes in the same transaction as the rows.
+CREATE TABLE progress (only INTEGER PRIMARY KEY CHECK (only = 1), cursor BLOB NOT NULL);
+
+CREATE TABLE producers (number INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, name TEXT NOT NULL);
+
+CREATE TABLE batches (
+    number   INTEGER PRIMARY KEY,
+    producer INTEGER NOT NULL,
+    first    INTEGER NOT NULL,
+    count    INTEGER NOT NULL,
+    id       BLOB NOT NULL,
+    sealed   INTEGER NOT NULL -- Its labels could not be opened yet.
+);
+CREATE UNIQUE INDEX batches_by_position ON batches (producer, first, id);
+CREATE INDEX sealed_batches ON batches (number) WHERE sealed;
+CREATE INDEX sealed_batches_by_producer ON batches (producer) WHERE sealed;
+
+-- A name starts with its producer's, so a batch lands in one stretch of this table. Within a name,
+-- the last row is the latest version, and twins are neighbours. An object whose label is not known
+-- is filed under its producer's bare folder, `gauge-7/`.
+CREATE TABLE objects (
+    name       TEXT NOT NULL,
+    version    INTEGER NOT NULL, -- When it was saved; for a part, when its file began.
+    part       INTEGER NOT NULL, -- Where it ends in an appended file, or -1.
+    position   INTEGER NOT NULL,
+    id         BLOB NOT NULL,
+    batch      INTEGER NOT NULL,
+    details    BLOB NOT NULL,    -- The rest of the label, and a checksum of the whole row.
+    PRIMARY KEY (name, version, part, position, id, batch)
+) WITHOUT ROWID;
+-- A file that is renamed goes on under its new name, so its parts are found by when it began.
+CREATE INDEX parts ON objects (version, part) WHERE part >= 0;
+
+-- Where to find the ids that start with these eight bytes. See hashes.rs.
+CREATE TABLE hashes (
+    run    INTEGER NOT NULL,
+    prefix INTEGER NOT NULL,
+    batch  INTEGER NOT NULL,
+    item   INTEGER NOT NULL, -- Its index in the batch.
+    PRIMARY KEY (run, prefix, batch, item)
+) WITHOUT ROWID;
+CREATE TABLE runs (number INTEGER PRIMARY KEY AUTOINCREMENT, level INTEGER NOT NULL, entries INTEGER NOT NULL);

@@ -1,0 +1,72 @@
+//! Why something could not be listed or read, said so that the user knows what to do next.
+
+use std::io;
+
+use blindmesh_seal::ObjectId;
+use rusqlite::ErrorCode;
+
+/// The result of listing or reading.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why something could not be listed or read.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum Error {
+    #[error("{0} was not found: `blindmesh ls` shows what there is")]
+    NotFound(String),
+    #[error(
+        "{0} is not known here yet, and this node is behind: start it, run `blindmesh sync`, and try again"
+    )]
+    Behind(String),
+    #[error("{0} is not among the names that this analyst can open yet: another analyst must grant it keys")]
+    Sealed(String),
+    #[error("{0} is suspect or retracted: `blindmesh ls` shows its id, by which it can still be read")]
+    Hidden(String),
+    #[error(
+        "{name} lacks its bytes from {offset} on, which have not reached this node: `blindmesh ls` shows the parts"
+    )]
+    Incomplete { name: String, offset: u64 },
+    #[error("no archive that can be reached has {0} intact: `blindmesh status` shows which are dark")]
+    Unreachable(ObjectId),
+    #[error("this analyst has no key that opens {0} yet: any other analyst grants it once both are running")]
+    NoKey(ObjectId),
+    #[error(
+        "{0} cannot be opened: its key was sealed or rewrapped wrongly, and only `blindmesh recover` may help"
+    )]
+    Garbage(ObjectId),
+    #[error("the rewrap needs an archive and a usable generation: run `blindmesh sync`, and try again")]
+    CannotRewrap,
+    #[error("the range lies outside the file's {size} bytes")]
+    OutOfRange { size: u64 },
+    #[error("reading needs an archive: start this node with `blindmesh run`")]
+    Offline,
+    #[error("the node has stopped")]
+    Stopped,
+
+    #[error("the catalog is damaged, and is being rebuilt: try again")]
+    CatalogDamaged,
+    #[error("the catalog is being rebuilt: try again")]
+    CatalogRebuilding,
+    #[error("the catalog cannot be updated: {0}")]
+    CatalogStuck(String),
+    #[error("the catalog: {0}")]
+    Catalog(rusqlite::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Store(#[from] blindmesh_store::Error),
+}
+
+impl From<rusqlite::Error> for Error {
+    /// Our statements are fixed, so whatever is not the machine's fault is the file's.
+    fn from(error: rusqlite::Error) -> Self {
+        use ErrorCode::*;
+        match error.sqlite_error_code() {
+            Some(
+                DiskFull | SystemIoFailure | OutOfMemory | PermissionDenied | CannotOpen | DatabaseBusy
+                | DatabaseLocked,
+            ) => Self::Catalog(error),
+            _ => Self::CatalogDamaged,
+        }
+    }
+}

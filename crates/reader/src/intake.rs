@@ -1,0 +1,272 @@
+//! Keeping the catalog up with the store.
+//!
+//! One loop follows the store's arrivals: it reads a page of batches, fetches their seeds and opens
+//! their labels while the page before is being written. Another tries again those that stayed sealed.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::{Batch, BatchRef, MachineId, plaintext_len};
+use blindmesh_store::{Cursor, Store};
+use blindmesh_unseal::{object_keys, open_label};
+use futures_util::future::try_join;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::catalog::{Arrival, Described, Writer};
+use crate::rounds::Rounds;
+use crate::seeds::Seeds;
+use crate::tasks::blocking;
+use crate::{Error, Reader, Result};
+
+/// A page is one transaction. It ends once it has this many objects, or bytes of batches.
+const PAGE_OBJECTS: usize = 1 << 16;
+const PAGE_BYTES: usize = 16 << 20;
+const PAGE_BATCHES: usize = 4096;
+
+/// Read under one hold of the engine's lock.
+const BATCHES_AT_ONCE: usize = 32;
+
+/// Arrivals that nobody is waiting for gather this long, and share a transaction.
+const GATHER: Duration = Duration::from_millis(200);
+
+const FIRST_RETRY: Duration = Duration::from_millis(500);
+const LAST_RETRY: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub(crate) struct Intake {
+    /// Each round takes in all that the store had when it began.
+    pub arrivals: Rounds,
+    /// Each round tries every batch that is still sealed.
+    pub retries: Rounds,
+    writer: Mutex<Option<Writer>>,
+    damaged: AtomicBool,
+}
+
+/// Batches in order of arrival, and where the store's arrivals go on after them.
+struct Page {
+    batches: Vec<Batch>,
+    cursor: Cursor,
+    is_last: bool,
+}
+
+impl Reader {
+    pub(crate) async fn follow_arrivals(&self) {
+        let (rounds, mut changes) = (&self.0.intake.arrivals, self.0.host.changes());
+        let mut untidy = true;
+        loop {
+            let gathered = async {
+                changes.changed().await.ok()?;
+                sleep(GATHER).await;
+                Some(())
+            };
+            tokio::select! {
+                () = rounds.wanted() => {}
+                Some(()) = gathered => {}
+                () = sleep(GATHER), if untidy => {}
+            }
+            changes.mark_unchanged();
+            let round = rounds.begin();
+            let result = self.catch_up().await;
+            rounds.end(round, result.as_ref().err());
+            untidy = match result {
+                Ok(()) => self.write(Writer::tidy).await.unwrap_or(false),
+                Err(error) => {
+                    tracing::warn!(%error, "could not update the catalog");
+                    false
+                }
+            };
+        }
+    }
+
+    /// Has the catalog rebuilt, before anything more is read from it.
+    pub(crate) fn condemn_catalog(&self) {
+        self.0.intake.damaged.store(true, SeqCst);
+        self.0.intake.arrivals.nudge();
+    }
+
+    async fn catch_up(&self) -> Result<()> {
+        let damaged = self.0.intake.damaged.load(SeqCst);
+        match if damaged { Err(Error::CatalogDamaged) } else { self.take_in_arrivals().await } {
+            Err(Error::CatalogDamaged) => self.rebuild().await?,
+            result => result?,
+        }
+        self.0.catalog.admit_readers();
+        Ok(())
+    }
+
+    async fn rebuild(&self) -> Result<()> {
+        tracing::info!("rebuilding the catalog");
+        let reader = self.clone();
+        blocking(move || {
+            let mut writer = reader.0.intake.writer.lock();
+            *writer = None;
+            reader.0.catalog.discard().inspect(|()| reader.0.intake.damaged.store(false, SeqCst))
+        })
+        .await?;
+        self.take_in_arrivals().await
+    }
+
+    async fn take_in_arrivals(&self) -> Result<()> {
+        let mut saved = self.saved_cursor().await?;
+        let (mut arrivals, mut cursor, mut is_last) = self.open_page(saved).await?;
+        while !is_last {
+            let written = self.add(arrivals, Some(cursor));
+            saved = cursor;
+            ((), (arrivals, cursor, is_last)) = try_join(written, self.open_page(cursor)).await?;
+        }
+        if cursor == saved { Ok(()) } else { self.add(arrivals, Some(cursor)).await }
+    }
+
+    /// Where the catalog got to. It counts as damaged if the roster has since renamed a producer.
+    async fn saved_cursor(&self) -> Result<Cursor> {
+        let roster = self.0.host.roster();
+        let saved = self.write(move |writer| {
+            let renamed = writer.producers().any(|(producer, name)| name != folder_of(&roster, producer));
+            if renamed { Err(Error::CatalogDamaged) } else { writer.cursor() }
+        });
+        saved.await
+    }
+
+    async fn open_page(&self, after: Cursor) -> Result<(Vec<Arrival>, Cursor, bool)> {
+        let reader = self.clone();
+        let Page { batches, cursor, is_last } = blocking(move || reader.read_page(after)).await?;
+        Ok((self.open_batches(batches).await, cursor, is_last))
+    }
+
+    fn read_page(&self, after: Cursor) -> Result<Page> {
+        let mut page = Page { batches: Vec::new(), cursor: after, is_last: false };
+        while !page.is_last && !is_full(&page.batches) {
+            self.0.host.with_engine(|engine, _| {
+                // The store has been rolled back, and the catalog lists what it no longer has.
+                if !engine.store().is_current(page.cursor) {
+                    return Err(Error::CatalogDamaged);
+                }
+                let (arrived, cursor) = engine.store().arrivals(page.cursor, BATCHES_AT_ONCE)?;
+                (page.is_last, page.cursor) = (arrived.len() < BATCHES_AT_ONCE, cursor);
+                read_batches(engine.store(), &arrived, &mut page.batches)
+            })?;
+        }
+        Ok(page)
+    }
+
+    async fn open_batches(&self, batches: Vec<Batch>) -> Vec<Arrival> {
+        if batches.is_empty() {
+            return Vec::new();
+        }
+        let (seeds, roster) = (self.seeds_for(&batches).await, self.0.host.roster());
+        blocking(move || batches.iter().map(|batch| describe(&roster, batch, &seeds)).collect()).await
+    }
+
+    async fn add(&self, arrivals: Vec<Arrival>, cursor: Option<Cursor>) -> Result<()> {
+        let any_sealed = arrivals.iter().any(|arrival| arrival.sealed);
+        self.write(move |writer| writer.add(arrivals, cursor)).await?;
+        if any_sealed {
+            self.0.intake.retries.nudge();
+        }
+        Ok(())
+    }
+
+    async fn write<R: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Writer) -> Result<R> + Send + 'static,
+    ) -> Result<R> {
+        let reader = self.clone();
+        blocking(move || {
+            let mut slot = reader.0.intake.writer.lock();
+            let writer = slot.take().map_or_else(|| reader.0.catalog.writer(), Ok)?;
+            work(slot.insert(writer))
+        })
+        .await
+    }
+
+    /// Tries sealed batches again when asked, and otherwise less and less often: some never open.
+    pub(crate) async fn retry_sealed(&self) {
+        let rounds = &self.0.intake.retries;
+        let mut pause = Duration::MAX;
+        loop {
+            let was_asked = timeout(pause, rounds.wanted()).await.is_ok();
+            let round = rounds.begin();
+            let result = self.open_sealed().await;
+            if matches!(result, Err(Error::CatalogDamaged)) {
+                self.condemn_catalog();
+            }
+            rounds.end(round, None);
+            pause = match result {
+                Ok(0) => Duration::MAX,
+                _ if was_asked => FIRST_RETRY,
+                _ => pause.saturating_mul(2).min(LAST_RETRY),
+            };
+        }
+    }
+
+    /// Returns how many batches stay sealed.
+    async fn open_sealed(&self) -> Result<usize> {
+        let (mut after, mut still_sealed) = (0, 0);
+        loop {
+            let reader = self.clone();
+            let (last, batches) = blocking(move || reader.read_sealed(after)).await?;
+            let Some(last) = last else { return Ok(still_sealed) };
+            if !self.0.host.is_online() {
+                return Ok(batches.len());
+            }
+            let (sealed, opened) =
+                self.open_batches(batches).await.into_iter().partition(|batch| batch.sealed);
+            self.add(opened, None).await?;
+            still_sealed += Vec::len(&sealed);
+            after = last;
+        }
+    }
+
+    /// A page of sealed batches, and the number of the last.
+    fn read_sealed(&self, after: i64) -> Result<(Option<i64>, Vec<Batch>)> {
+        let sealed = self.0.catalog.read(|snapshot| snapshot.sealed_batches(after, PAGE_BATCHES))?;
+        let (mut last, mut batches) = (None, Vec::new());
+        for chunk in sealed.chunks(BATCHES_AT_ONCE) {
+            let (numbers, references): (Vec<_>, Vec<_>) = chunk.iter().copied().unzip();
+            self.0.host.with_engine(|engine, _| read_batches(engine.store(), &references, &mut batches))?;
+            last = numbers.last().copied();
+            if is_full(&batches) {
+                break;
+            }
+        }
+        Ok((last, batches))
+    }
+}
+
+fn is_full(page: &[Batch]) -> bool {
+    page.len() >= PAGE_BATCHES
+        || page.iter().map(|batch| batch.count() as usize).sum::<usize>() >= PAGE_OBJECTS
+        || page.iter().map(|batch| batch.bytes().len()).sum::<usize>() >= PAGE_BYTES
+}
+
+/// Skips a batch that has rotted. Sync fetches it again, and it then arrives anew.
+fn read_batches(store: &mut Store, references: &[BatchRef], batches: &mut Vec<Batch>) -> Result<()> {
+    for reference in references {
+        match store.batch(reference) {
+            Ok(batch) => batches.push(batch),
+            Err(blindmesh_store::Error::Missing | blindmesh_store::Error::Damaged) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+fn describe(roster: &Roster, batch: &Batch, seeds: &Seeds) -> Arrival {
+    let producer = batch.producer();
+    let seeds = seeds.of(batch);
+    let mut keys = seeds.and_then(|(seed, cover)| object_keys(batch, seed, cover).ok()).into_iter().flatten();
+    let objects = batch.items().map(|item| Described {
+        id: item.id,
+        size: plaintext_len(item.size).unwrap_or_default(),
+        label: keys.next().and_then(|key| open_label(roster.mesh(), producer, &key, &item).ok()),
+    });
+    let producer_name = folder_of(roster, producer);
+    Arrival { batch: batch.reference(), producer_name, sealed: seeds.is_none(), objects: objects.collect() }
+}
+
+/// What the names of this producer's objects start with, before the first slash.
+pub(crate) fn folder_of(roster: &Roster, producer: MachineId) -> String {
+    roster.machine(producer).map_or_else(|| producer.to_string(), |machine| machine.name.clone())
+}

@@ -1,0 +1,116 @@
+//! Checking other analysts' rewraps while the seals that they replace are still there.
+//!
+//! An archive cannot tell a rewrap from garbage. An analyst can: the capsule commits to its seed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindmesh_seal::{CapsuleId, MachineId, Note, Subject};
+use blindmesh_sync::wire::Serial;
+use blindmesh_sync::{Query, Reply};
+use tokio::time::Instant;
+
+use super::TURN;
+use super::rewrap::Backoff;
+use crate::Reader;
+
+/// Each analyst checks its own choice of archives, so that no liar can show them all a good rewrap
+/// that it keeps from the rest.
+const ARCHIVES_CHECKED: usize = 2;
+
+/// Beyond this many doubts, no more are taken on until some are settled.
+const MAX_DOUBTS: usize = 1 << 16;
+
+/// What is known of one archive's rewraps.
+#[derive(Default)]
+struct Checked {
+    through: Serial,
+    doubts: BTreeMap<CapsuleId, Doubt>,
+}
+
+/// The rewraps of a capsule, none of which this analyst has yet seen to be good.
+struct Doubt {
+    rewraps: Vec<Note>,
+    since: Instant,
+    backoff: Option<Backoff>,
+}
+
+impl Reader {
+    pub(super) async fn check_rewraps(&self) {
+        let mut archives = BTreeMap::<MachineId, Checked>::new();
+        loop {
+            let roster = self.next_look().await;
+            let mut reports = self.0.host.with_engine(|engine, _| engine.rewrap_reports());
+            let me = self.0.signer.id();
+            reports.sort_by_cached_key(|(archive, _)| {
+                *blake3::keyed_hash(me.as_bytes(), archive.as_bytes()).as_bytes()
+            });
+            for (archive, report) in reports.into_iter().take(ARCHIVES_CHECKED) {
+                let checked = archives.entry(archive).or_default();
+                if report.to_erase == 0 {
+                    checked.doubts.clear();
+                    continue;
+                }
+                if checked.through != report.latest && checked.doubts.len() < MAX_DOUBTS {
+                    self.check_page(archive, checked).await;
+                }
+                self.settle_doubts(archive, checked, self.wait(&roster) / 2 + TURN / 2).await;
+            }
+        }
+    }
+
+    async fn check_page(&self, archive: MachineId, checked: &mut Checked) {
+        let Some((rewraps, through)) = self.rewraps_on(archive, checked.through).await else { return };
+        checked.through = through;
+        for (capsule, rewraps) in rewraps {
+            checked.doubts.remove(&capsule);
+            if self.is_any_good(capsule, &rewraps) != Some(true) {
+                checked.doubts.insert(capsule, Doubt { rewraps, since: Instant::now(), backoff: None });
+            }
+        }
+    }
+
+    /// Puts a good rewrap beside the doubtful ones. The doubt ends when the archive lists it.
+    async fn settle_doubts(&self, archive: MachineId, checked: &mut Checked, wait: Duration) {
+        let mut ripe = Vec::new();
+        checked.doubts.retain(|capsule, doubt| {
+            if doubt.since.elapsed() < wait || !doubt.backoff.is_none_or(Backoff::is_over) {
+                return true;
+            }
+            doubt.backoff = Some(Backoff::after(doubt.backoff));
+            // The capsule, or the key, may have arrived since.
+            let is_any_good = self.is_any_good(*capsule, &doubt.rewraps);
+            ripe.extend((is_any_good == Some(false)).then_some(*capsule));
+            is_any_good != Some(true)
+        });
+        let mended = self.rewrap(archive, &ripe, None).await;
+        if mended > 0 {
+            tracing::warn!(capsules = mended, "added good rewraps beside others that did not open");
+        }
+    }
+
+    /// A page of the live rewraps whose old seals an archive has yet to erase.
+    async fn rewraps_on(
+        &self,
+        archive: MachineId,
+        after: Serial,
+    ) -> Option<(BTreeMap<CapsuleId, Vec<Note>>, Serial)> {
+        let ask = self.0.host.ask(archive, Query::Rewrapped(after));
+        let Reply::Rewrapped { notes, through } = self.0.canvasser.ask_only(archive, ask).await? else {
+            return None;
+        };
+        let mut rewraps = BTreeMap::<_, Vec<_>>::new();
+        for note in notes.into_iter().filter_map(|bytes| Note::parse_trusted(self.0.mesh, bytes).ok()) {
+            if let Subject::Rewrap { capsule } = note.subject() {
+                rewraps.entry(capsule).or_default().push(note);
+            }
+        }
+        Some((rewraps, through))
+    }
+
+    /// `None` if the capsule has not reached this node.
+    fn is_any_good(&self, capsule: CapsuleId, rewraps: &[Note]) -> Option<bool> {
+        let capsule = self.0.host.with_engine(|engine, _| engine.store().capsule(&capsule)).ok()??;
+        Some(self.0.keyring.open(&capsule.without_reader_seal(), rewraps).is_ok())
+    }
+}

@@ -1,0 +1,89 @@
+//! Rule 5: there is always a usable generation, and every analyst has every generation.
+
+use std::collections::BTreeSet;
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::{GenerationId, MachineId, Note, OsEntropy, SealingKey, Subject};
+use blindmesh_unseal::OpeningKey;
+
+use super::{TURN, Turn};
+use crate::Reader;
+
+/// An envelope that should exist.
+struct Grant {
+    generation: GenerationId,
+    secret: OpeningKey,
+    recipient: (MachineId, SealingKey),
+}
+
+impl Reader {
+    /// Even the first admin waits a turn, because a heal brings its removals one side at a time.
+    pub(super) async fn mint_when_needed(&self) {
+        let mut turn = Turn::default();
+        loop {
+            let roster = self.next_look().await;
+            let is_needed = roster.is_admin(self.0.signer.id()) && roster.current_generation().is_none();
+            if turn.has_come(is_needed, TURN + self.wait(&roster)) {
+                turn = Turn::default();
+                self.0.host.mint().await;
+            }
+        }
+    }
+
+    /// Even the first analyst waits a turn, because the envelopes that it misses may be on their way.
+    pub(super) async fn grant_when_needed(&self) {
+        let (mut turn, mut seen, mut grants) = (Turn::default(), None, Vec::new());
+        loop {
+            let roster = self.next_look().await;
+            let state =
+                Some((roster.digest(), self.0.host.with_engine(|engine, _| engine.envelopes_digest())));
+            if seen != state {
+                (seen, grants) = (state, self.missing_grants(&roster));
+            }
+            if turn.has_come(!grants.is_empty(), TURN + self.wait(&roster)) {
+                (turn, seen) = (Turn::default(), None);
+                self.grant(&roster, &grants);
+            }
+        }
+    }
+
+    /// An envelope from a machine that is out counts for nothing: only its recipient can tell if it is garbage.
+    fn missing_grants(&self, roster: &Roster) -> Vec<Grant> {
+        self.refresh_keyring();
+        let envelopes = self.0.host.with_engine(|engine, _| engine.store().envelopes()).unwrap_or_default();
+        let is_trusted =
+            |note: &&Note| roster.member(note.author()).is_some() || note.author() == roster.recovery_id();
+        let granted: BTreeSet<_> =
+            envelopes.iter().filter(is_trusted).map(|note| (note.generation(), note.subject())).collect();
+        let mut grants = Vec::new();
+        for (generation, secret) in self.0.keyring.keys() {
+            let analysts =
+                roster.analysts().filter_map(|analyst| Some((analyst.id, analyst.sealing_key.as_ref()?)));
+            for (recipient, key) in analysts.chain([(roster.recovery_id(), roster.recovery_key())]) {
+                if !granted.contains(&(generation, Subject::Envelope { recipient }))
+                    && roster.contains(&generation)
+                {
+                    grants.push(Grant {
+                        generation,
+                        secret: secret.clone(),
+                        recipient: (recipient, key.clone()),
+                    });
+                }
+            }
+        }
+        grants
+    }
+
+    fn grant(&self, roster: &Roster, grants: &[Grant]) {
+        let seal = |Grant { generation, secret, recipient: (id, key) }: &Grant| {
+            secret.seal_envelope(&self.0.signer, roster.heads(), *generation, (*id, key), &mut OsEntropy)
+        };
+        let envelopes: Vec<_> = grants.iter().map(seal).collect();
+        match self.0.host.with_engine(|engine, now| engine.add_notes(now, &envelopes)) {
+            Ok(()) => {
+                tracing::info!(envelopes = envelopes.len(), "granted generations to those who lacked them")
+            }
+            Err(error) => tracing::warn!(%error, "could not grant generations"),
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Rewrapping the capsules that archives say are due.
+//!
+//! The archives' lists are the only record of what is left to do. So a crash, a change of leader,
+//! a late backlog and a second removal all need nothing special.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindmesh_seal::{CapsuleId, GenerationId, MachineId, Note, planted};
+use blindmesh_sync::limits::{QUERY_CAPSULES, QUERY_DUE_CAPSULES};
+use blindmesh_sync::wire::{RewrapReport, Serial};
+use blindmesh_sync::{Query, Reply};
+use blindmesh_unseal::{OpeningKey, RecoveryKey, Seed};
+use futures_util::{StreamExt, stream};
+use tokio::time::Instant;
+
+use super::Turn;
+use crate::{Error, Reader, Result};
+
+const PARALLEL_QUERIES: usize = 4;
+
+const FIRST_RETRY: Duration = Duration::from_secs(1);
+const LAST_RETRY: Duration = Duration::from_secs(600);
+
+/// The capsules whose failures are remembered. A hostile gateway can make any number that never open.
+const MAX_ATTEMPTS: usize = 1 << 18;
+
+/// Less and less often.
+#[derive(Clone, Copy)]
+pub(super) struct Backoff {
+    at: Instant,
+    pause: Duration,
+}
+
+impl Backoff {
+    pub fn after(earlier: Option<Self>) -> Self {
+        let pause = earlier.map_or(FIRST_RETRY, |earlier| LAST_RETRY.min(earlier.pause * 2));
+        Self { at: Instant::now() + pause, pause }
+    }
+
+    pub fn is_over(self) -> bool {
+        self.at <= Instant::now()
+    }
+}
+
+/// What this analyst has seen of one archive's list.
+#[derive(Default)]
+struct Progress {
+    due: u64,
+    /// Starts again whenever the list shrinks, since that means that someone is at work.
+    turn: Turn,
+    is_leading: bool,
+    /// Where a sweep of the list has got to.
+    after: Option<CapsuleId>,
+    /// The list's last change when it was last swept to the end, and when to sweep it again anyway.
+    swept: Option<(Serial, Backoff)>,
+}
+
+impl Progress {
+    fn is_ours_to_sweep(&mut self, report: &RewrapReport, wait: Duration) -> bool {
+        let is_stalled = report.to_rewrap >= std::mem::replace(&mut self.due, report.to_rewrap);
+        self.is_leading |= self.turn.has_come(is_stalled, wait);
+        self.is_leading
+            && self.swept.is_none_or(|(latest, backoff)| latest != report.latest || backoff.is_over())
+    }
+}
+
+impl Reader {
+    pub(super) async fn rewrap_when_needed(&self) {
+        let (mut archives, mut attempts) = (BTreeMap::<_, Progress>::new(), BTreeMap::new());
+        let mut basis = None;
+        loop {
+            let roster = self.next_look().await;
+            let now = Some((roster.digest(), self.0.keyring.keys().len()));
+            if std::mem::replace(&mut basis, now) != now {
+                (archives, attempts) = Default::default();
+            }
+            let mut reports = self.0.host.with_engine(|engine, _| engine.rewrap_reports());
+            reports.retain(|(_, report)| report.to_rewrap > 0 && self.rewrapping_key().is_some());
+            archives.retain(|archive, _| reports.iter().any(|(other, _)| other == archive));
+            if reports.is_empty() || attempts.len() > MAX_ATTEMPTS {
+                attempts.clear();
+            }
+            for (archive, report) in reports {
+                let progress = archives.entry(archive).or_default();
+                if progress.is_ours_to_sweep(&report, self.wait(&roster)) {
+                    progress.after = self.sweep_page(archive, progress.after, &mut attempts).await;
+                    let earlier =
+                        progress.swept.filter(|(latest, _)| *latest == report.latest).map(|(_, it)| it);
+                    progress.swept =
+                        progress.after.is_none().then(|| (report.latest, Backoff::after(earlier)));
+                }
+            }
+        }
+    }
+
+    /// Rewraps a page of one archive's list, but for capsules tried lately. Returns where to go on from.
+    async fn sweep_page(
+        &self,
+        archive: MachineId,
+        after: Option<CapsuleId>,
+        attempts: &mut BTreeMap<CapsuleId, Backoff>,
+    ) -> Option<CapsuleId> {
+        let mut due = self.due_on(archive, after).await;
+        let next = due.get(QUERY_DUE_CAPSULES - 1).copied();
+        due.retain(|capsule| attempts.get(capsule).is_none_or(|backoff| backoff.is_over()));
+        self.rewrap(archive, &due, None).await;
+        for capsule in due {
+            attempts.insert(capsule, Backoff::after(attempts.get(&capsule).copied()));
+        }
+        next
+    }
+
+    async fn due_on(&self, archive: MachineId, after: Option<CapsuleId>) -> Vec<CapsuleId> {
+        let ask = self.0.host.ask(archive, Query::Due(after));
+        let Some(Reply::Due(mut due)) = self.0.canvasser.ask_only(archive, ask).await else {
+            return Vec::new();
+        };
+        due.truncate(QUERY_DUE_CAPSULES);
+        due
+    }
+
+    /// Rewraps every stale capsule from its recovery seal, for when no generation that is left opens it.
+    /// Returns how many, once an archive has them.
+    pub async fn rewrap_with(&self, recovery: &RecoveryKey) -> Result<u64> {
+        self.refresh_keyring();
+        let (roster, host) = (self.0.host.roster(), &self.0.host);
+        let archive = host.with_engine(|engine, now| engine.sources(now, None).first().copied());
+        let archive = archive.filter(|_| self.rewrapping_key().is_some()).ok_or(Error::CannotRewrap)?;
+        let (mut after, mut rewrapped) = (None, 0);
+        loop {
+            let mut page =
+                host.with_engine(|engine, _| engine.store().capsules(after, QUERY_DUE_CAPSULES))?;
+            let Some(last) = page.last() else { return Ok(rewrapped) };
+            after = Some(last.id);
+            page.retain(|capsule| capsule.generation.is_none_or(|it| !roster.is_usable_generation(it)));
+            let stale: Vec<_> = page.iter().map(|capsule| capsule.id).collect();
+            rewrapped += self.rewrap(archive, &stale, Some(recovery)).await;
+            // An archive takes its messages in order, so any answer shows that it has them.
+            host.ask(archive, Query::Due(after)).await.ok_or(Error::CannotRewrap)?;
+        }
+    }
+
+    /// The usable generation with the lowest id among those held.
+    fn rewrapping_key(&self) -> Option<(GenerationId, OpeningKey)> {
+        let roster = self.0.host.roster();
+        self.0.keyring.keys().into_iter().find(|(generation, _)| roster.is_usable_generation(*generation))
+    }
+
+    /// Opens what it can of these capsules, and sends their rewraps to `archive`. Returns how many.
+    pub(super) async fn rewrap(
+        &self,
+        archive: MachineId,
+        capsules: &[CapsuleId],
+        recovery: Option<&RecoveryKey>,
+    ) -> u64 {
+        let lots: Vec<_> =
+            capsules.chunks(QUERY_CAPSULES).map(|lot| self.rewrap_lot(archive, lot, recovery)).collect();
+        stream::iter(lots)
+            .buffer_unordered(PARALLEL_QUERIES)
+            .fold(0, |sum, count| async move { sum + count })
+            .await
+    }
+
+    async fn rewrap_lot(
+        &self,
+        archive: MachineId,
+        capsules: &[CapsuleId],
+        recovery: Option<&RecoveryKey>,
+    ) -> u64 {
+        let mut archives = self.0.host.with_engine(|engine, now| engine.sources(now, None));
+        archives.sort_by_key(|other| *other != archive);
+        let seeds = self.fetch_seeds_from(archives, capsules.iter().copied(), recovery).await;
+        // Chosen only now. The roster has the past of every capsule that opened, so no archive can have
+        // hidden a removal that their producers had seen.
+        let Some((generation, key)) = self.rewrapping_key() else { return 0 };
+        let roster = self.0.host.roster();
+        let rewrap = |seed: &Seed| {
+            spoil_if_planted(self, key.rewrap(&self.0.signer, roster.heads(), generation, seed))
+        };
+        let rewraps: Vec<_> = capsules.iter().filter_map(|capsule| seeds.get(*capsule).map(rewrap)).collect();
+        self.0.host.with_engine(|engine, _| engine.send_rewraps(archive, &rewraps));
+        rewraps.len() as u64
+    }
+}
+
+fn spoil_if_planted(reader: &Reader, note: Note) -> Note {
+    if !planted::active("garbage-rewrap") {
+        return note;
+    }
+    let garbage = vec![0; note.payload().len()];
+    Note::sign(&reader.0.signer, note.heads(), note.generation(), note.subject(), &garbage).unwrap_or(note)
+}

@@ -1,0 +1,26 @@
+//! What only an analyst does: it keeps a catalog of names, reads objects, and looks after the keys.
+//!
+//! A [`Reader`] writes names to disk, and never a seed or an object's key: a laptop that kept those
+//! would make the rewrap pointless once it is stolen. It asks an archive for them each time.
+
+mod canvass;
+mod catalog;
+mod error;
+mod file;
+mod host;
+mod intake;
+mod keys;
+mod list;
+mod object;
+mod reader;
+mod rounds;
+mod seeds;
+mod stitch;
+mod tasks;
+mod visibility;
+
+pub use error::{Error, Result};
+pub use file::{Contents, File, Stat, Target};
+pub use host::Host;
+pub use list::{Browse, Listed, Listing, Page};
+pub use reader::Reader;

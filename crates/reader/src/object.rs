@@ -1,0 +1,166 @@
+//! Reading one object: its key from a seed, and its bytes from this node or any archive.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use blindmesh_seal::{Batch, BatchRef, Label, ObjectId, ObjectKey, plaintext_len, range};
+use blindmesh_store::Shelf;
+use blindmesh_sync::{Query, Reply};
+use blindmesh_unseal::{HEADER_RANGE, RangeDecryptor, object_key, open_label};
+use bytes::Bytes;
+use futures_util::future::try_join;
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep};
+
+use crate::canvass::Verdict;
+use crate::keys::Shut;
+use crate::{Error, Reader, Result};
+
+/// How long a read waits for what it needs: for an archive to restart, or for a key to be granted.
+const READ_PATIENCE: Duration = Duration::from_secs(10);
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+/// An object, and the batches that may hold it, each with its index there.
+#[derive(Clone, Debug)]
+pub(crate) struct Located {
+    pub id: ObjectId,
+    pub places: Vec<(BatchRef, u32)>,
+}
+
+/// An object whose key is known.
+pub(crate) struct Opened {
+    pub id: ObjectId,
+    pub batch: BatchRef,
+    pub label: Label,
+    /// Of the ciphertext.
+    size: u64,
+    key: ObjectKey,
+    places: Vec<(BatchRef, u32)>,
+    decryptor: OnceCell<RangeDecryptor>,
+}
+
+impl Opened {
+    pub fn plaintext_len(&self) -> u64 {
+        plaintext_len(self.size).unwrap_or_default()
+    }
+}
+
+impl Reader {
+    /// Finds the object's key, in whichever of its batches will give it up.
+    pub(crate) async fn open_object(&self, located: &Located) -> Result<Opened> {
+        self.patiently(|| async {
+            let mut failure = Error::Behind(located.id.to_string());
+            for place in &located.places {
+                match self.open_at(located, *place).await {
+                    Ok(opened) => return Ok(opened),
+                    Err(error) => failure = error,
+                }
+            }
+            Err(failure)
+        })
+        .await
+    }
+
+    async fn open_at(&self, located: &Located, (batch, index): (BatchRef, u32)) -> Result<Opened> {
+        let id = located.id;
+        let batch = self.listed_batch(&batch, id)?;
+        let item = batch.items().nth(index as usize).filter(|item| item.id == id);
+        let item = item.ok_or_else(|| Error::NotFound(id.to_string()))?;
+        let seeds = self.seeds_for(std::slice::from_ref(&batch)).await;
+        let (seed, cover) = seeds.of(&batch).ok_or_else(|| match seeds.shut(&batch) {
+            Some(Shut::NoKey) => Error::NoKey(id),
+            Some(Shut::Garbage) => Error::Garbage(id),
+            None => Error::Unreachable(id),
+        })?;
+        let key = object_key(&batch, index, seed, cover).map_err(|_| Error::Garbage(id))?;
+        let label = open_label(self.0.mesh, batch.producer(), &key, &item).map_err(|_| Error::Garbage(id))?;
+        let (batch, size, places) = (batch.reference(), item.size, located.places.clone());
+        let opened = Opened { id, batch, label, size, key, places, decryptor: OnceCell::new() };
+        // Anyone can list another's ciphertext under a label of their own. Its header tells whose it is.
+        if opened.places.iter().any(|(other, _)| other.producer != batch.producer) {
+            self.decryptor(&opened).await?;
+        }
+        Ok(opened)
+    }
+
+    fn listed_batch(&self, batch: &BatchRef, id: ObjectId) -> Result<Batch> {
+        use blindmesh_store::Error::{Damaged, Missing};
+        match self.0.host.with_engine(|engine, _| engine.store().batch(batch)) {
+            Err(Damaged | Missing) => Err(Error::Behind(id.to_string())),
+            other => Ok(other?),
+        }
+    }
+
+    /// Reads a range of plaintext whose ciphertext, with the header, fits in one query.
+    pub(crate) async fn read_slice(&self, object: &Opened, slice: Range<u64>) -> Result<Bytes> {
+        let needed = RangeDecryptor::ciphertext_range(object.size, &slice);
+        let (decryptor, ciphertext) = if needed.start == HEADER_RANGE.end {
+            let mut start = self.fetch(object, 0..needed.end).await?;
+            let header = start.split_to(HEADER_RANGE.end as usize);
+            (object.decryptor.get_or_try_init(|| async { self.check_header(object, &header) }).await?, start)
+        } else {
+            try_join(self.decryptor(object), self.fetch(object, needed)).await?
+        };
+        Ok(decryptor.decrypt(slice, &ciphertext).map_err(|_| Error::Garbage(object.id))?.into())
+    }
+
+    async fn decryptor<'a>(&self, object: &'a Opened) -> Result<&'a RangeDecryptor> {
+        let fetch = || async { self.check_header(object, &self.fetch(object, HEADER_RANGE).await?) };
+        object.decryptor.get_or_try_init(fetch).await
+    }
+
+    fn check_header(&self, object: &Opened, header: &[u8]) -> Result<RangeDecryptor> {
+        RangeDecryptor::new(self.0.mesh, object.batch.producer, &object.key, object.size, header)
+            .map_err(|_| Error::Garbage(object.id))
+    }
+
+    /// Returns a range of ciphertext, checked against the object's id.
+    async fn fetch(&self, object: &Opened, range: Range<u64>) -> Result<Bytes> {
+        self.patiently(|| async {
+            for place in &object.places {
+                if let Some(bytes) = self.fetch_from(object, *place, &range).await {
+                    return Ok(bytes);
+                }
+            }
+            Err(Error::Unreachable(object.id))
+        })
+        .await
+    }
+
+    async fn fetch_from(&self, object: &Opened, place: (BatchRef, u32), range: &Range<u64>) -> Option<Bytes> {
+        let (host, (batch, index)) = (&self.0.host, place);
+        let check = |proof: Bytes| range::check(object.id, object.size, range.clone(), &proof).ok();
+        let local = host.with_engine(|engine, _| {
+            let store = engine.store();
+            store.contains(Shelf::Held, &batch).then(|| store.prove(&batch, index, range.clone()).ok())?
+        });
+        let mut bytes = local.and_then(check);
+        if bytes.is_none() {
+            let archives = host.with_engine(|engine, now| engine.sources(now, Some(&batch)));
+            let ask = |archive| host.ask(archive, Query::Range { batch, index, range: range.clone() });
+            let judge = |reply| {
+                let Reply::Range(proof) = reply else { return Verdict::Lacking };
+                bytes = check(proof);
+                if bytes.is_some() { Verdict::Enough } else { Verdict::False }
+            };
+            self.0.canvasser.canvass(archives, ask, judge).await;
+        }
+        bytes
+    }
+
+    /// Tries again for a while after any failure that the mesh may mend by itself.
+    async fn patiently<R, F: Future<Output = Result<R>>>(&self, attempt: impl Fn() -> F) -> Result<R> {
+        let (deadline, mut pause) = (Instant::now() + READ_PATIENCE, FIRST_PAUSE);
+        loop {
+            match attempt().await {
+                Err(Error::Unreachable(_)) if !self.0.host.is_online() => return Err(Error::Offline),
+                Err(Error::Unreachable(_) | Error::NoKey(_) | Error::Behind(_))
+                    if Instant::now() < deadline => {}
+                result => return result,
+            }
+            sleep(pause).await;
+            pause = (pause * 2).min(LONGEST_PAUSE);
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Capsules' seeds: fetched when they are needed, and kept briefly, in memory only.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId, MeshId, Note};
+use blindmesh_sync::limits::QUERY_CAPSULES;
+use blindmesh_sync::{Keyed, Query, Reply};
+use blindmesh_unseal::{RecoveryKey, Seed};
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Reader;
+use crate::canvass::Verdict;
+use crate::keys::Shut;
+
+/// Long enough to serve a burst of reads. A laptop that is stolen asleep holds no more than that.
+const SEED_LIFETIME: Duration = Duration::from_secs(30);
+const MAX_CACHED_SEEDS: usize = 4096;
+
+const PARALLEL_QUERIES: usize = 4;
+
+/// Some archive may be frozen, and the only one that has not yet said that it lacks a capsule.
+const FETCH_PATIENCE: Duration = Duration::from_secs(8);
+
+/// Two archives may lie. Once one more has shown a capsule to be beyond our keys, the rest would too.
+const ENOUGH_WITNESSES: usize = 3;
+
+/// What was learned about some capsules. One that no archive produced is absent.
+#[derive(Default)]
+pub(crate) struct Seeds(BTreeMap<CapsuleId, Result<Arc<Seed>, Shut>>);
+
+impl Seeds {
+    pub fn get(&self, capsule: CapsuleId) -> Option<&Seed> {
+        self.0.get(&capsule)?.as_deref().ok()
+    }
+
+    /// The seeds of the batch's capsule and of its cover, if all that it needs are here.
+    pub fn of(&self, batch: &Batch) -> Option<(&Seed, Option<&Seed>)> {
+        let cover = batch.cover().map_or(Some(None), |cover| self.get(cover).map(Some))?;
+        Some((self.get(batch.capsule())?, cover))
+    }
+
+    /// Why a capsule of the batch stayed shut, if one was fetched and did.
+    pub fn shut(&self, batch: &Batch) -> Option<Shut> {
+        batch.capsules().find_map(|capsule| self.0.get(&capsule)?.as_ref().err().copied())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct SeedCache {
+    seeds: BTreeMap<CapsuleId, Arc<Seed>>,
+    oldest_first: VecDeque<(Instant, CapsuleId)>,
+}
+
+impl SeedCache {
+    fn insert(&mut self, seed: Arc<Seed>) {
+        let capsule = seed.capsule();
+        if self.seeds.insert(capsule, seed).is_none() {
+            self.oldest_first.push_back((Instant::now(), capsule));
+        }
+        self.expire();
+    }
+
+    fn expire(&mut self) {
+        while let Some(&(since, capsule)) = self.oldest_first.front()
+            && (since.elapsed() >= SEED_LIFETIME || self.seeds.len() > MAX_CACHED_SEEDS)
+        {
+            self.oldest_first.pop_front();
+            self.seeds.remove(&capsule);
+        }
+    }
+}
+
+/// The capsules that a fetch still lacks, and how many archives have shown each to be beyond our keys.
+type Wanted = BTreeMap<CapsuleId, usize>;
+
+impl Reader {
+    /// The seeds that these batches need, as far as they are to be had now.
+    pub(crate) async fn seeds_for(&self, batches: &[Batch]) -> Seeds {
+        let capsules = batches.iter().flat_map(|batch| batch.capsules().map(|id| (id, batch.reference())));
+        let (mut seeds, mut missing) = (Seeds::default(), Vec::new());
+        for (capsule, batch) in capsules.collect::<BTreeMap<_, _>>() {
+            match self.0.seeds.lock().seeds.get(&capsule) {
+                Some(seed) => drop(seeds.0.insert(capsule, Ok(seed.clone()))),
+                None => missing.push((capsule, batch)),
+            }
+        }
+        let fetches: Vec<_> = missing.chunks(QUERY_CAPSULES).map(|chunk| self.fetch_seeds(chunk)).collect();
+        let mut fetched = stream::iter(fetches).buffer_unordered(PARALLEL_QUERIES);
+        while let Some(more) = fetched.next().await {
+            more.0.values().flatten().for_each(|seed| self.0.seeds.lock().insert(seed.clone()));
+            seeds.0.extend(more.0);
+        }
+        seeds
+    }
+
+    async fn fetch_seeds(&self, capsules: &[(CapsuleId, BatchRef)]) -> Seeds {
+        let newest = capsules.last().map(|(_, batch)| batch);
+        let archives = self.0.host.with_engine(|engine, now| engine.sources(now, newest));
+        self.fetch_seeds_from(archives, capsules.iter().map(|(capsule, _)| *capsule), None).await
+    }
+
+    /// Asks for at most [`QUERY_CAPSULES`], and leaves the cache alone. A capsule whose past the roster
+    /// lacks is left shut.
+    pub(crate) async fn fetch_seeds_from(
+        &self,
+        archives: Vec<MachineId>,
+        capsules: impl Iterator<Item = CapsuleId>,
+        recovery: Option<&RecoveryKey>,
+    ) -> Seeds {
+        self.refresh_keyring();
+        let wanted: Mutex<Wanted> = Mutex::new(capsules.map(|capsule| (capsule, 0)).collect());
+        let mut seeds = Seeds::default();
+        let ask =
+            |archive| self.0.host.ask(archive, Query::Capsules(wanted.lock().keys().copied().collect()));
+        let judge = |reply| match reply {
+            Reply::Capsules(found) => self.open_capsules(found, recovery, &mut wanted.lock(), &mut seeds),
+            _ => Verdict::Lacking,
+        };
+        // Whatever has been opened by then is kept either way.
+        let _ = timeout(FETCH_PATIENCE, self.0.canvasser.canvass(archives, ask, judge)).await;
+        seeds
+    }
+
+    fn open_capsules(
+        &self,
+        found: Vec<Keyed>,
+        recovery: Option<&RecoveryKey>,
+        wanted: &mut Wanted,
+        seeds: &mut Seeds,
+    ) -> Verdict {
+        let parsed = found.into_iter().map(|keyed| parse_keyed(self.0.mesh, keyed));
+        let Some(parsed) = parsed.collect::<Option<BTreeMap<_, _>>>() else { return Verdict::False };
+        let roster = self.0.host.roster();
+        for (id, (capsule, rewraps)) in parsed {
+            let Some(witnesses) = wanted.get_mut(&id).filter(|_| roster.knows(capsule.heads())) else {
+                continue;
+            };
+            let opened = match recovery {
+                Some(recovery) => recovery.open_capsule(&capsule).or(Err(Shut::Garbage)),
+                None => self.0.keyring.open(&capsule, &rewraps),
+            };
+            // An archive cannot tell garbage from a rewrap, and the next may have kept the seal.
+            *witnesses += usize::from(matches!(opened, Err(Shut::NoKey)));
+            if opened.is_ok() || *witnesses >= ENOUGH_WITNESSES {
+                wanted.remove(&id);
+            }
+            seeds.0.insert(id, opened.map(Arc::new));
+        }
+        if wanted.is_empty() { Verdict::Enough } else { Verdict::Lacking }
+    }
+
+    /// Wipes seeds as they expire, even if nothing more is read.
+    pub(crate) async fn forget_seeds(&self) {
+        loop {
+            sleep(SEED_LIFETIME / 6).await;
+            self.0.seeds.lock().expire();
+        }
+    }
+}
+
+/// A rewrap's signature is not checked: the capsule's commitment says all that matters about it.
+fn parse_keyed(mesh: MeshId, keyed: Keyed) -> Option<(CapsuleId, (Capsule, Vec<Note>))> {
+    let capsule = Capsule::parse(mesh, keyed.capsule).ok()?;
+    let rewraps = keyed.rewraps.into_iter().map(|bytes| Note::parse_trusted(mesh, bytes).ok());
+    Some((capsule.id(), (capsule, rewraps.collect::<Option<_>>()?)))
+}
