@@ -3,10 +3,12 @@
 //! The file is turned into flags, so that there is one parser, and a new flag needs nothing more.
 
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
 use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail};
+use blindmesh_frontends::watch;
 use blindmesh_node::{Folder, Keep, NetOptions, Options};
 use clap::Parser;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -53,6 +55,41 @@ pub struct Settings {
     /// The most to send, and to receive, in a second
     #[arg(long, value_name = "SIZE", value_parser = bytes, help_heading = "Budgets")]
     rate_limit: Option<u64>,
+
+    #[command(flatten)]
+    pub watch: Watch,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Watched folder", about = None, long_about = None)]
+pub struct Watch {
+    /// Save whatever a logger writes in this folder, even to a file that grows all year
+    #[arg(long, value_name = "DIR")]
+    watch: Option<PathBuf>,
+    /// The pause between scans
+    #[arg(long, value_name = "TIME", value_parser = duration, default_value = "5s")]
+    watch_interval: Duration,
+    /// A file that has not changed for this long is finished, and even an unended line is saved
+    #[arg(long, value_name = "TIME", value_parser = duration, default_value = "1h")]
+    watch_finished_after: Duration,
+    /// Delete files once they are finished and saved
+    #[arg(long)]
+    watch_delete: bool,
+    /// Save new CSV and other files of lines as NAME.gz. Archives can tell more from compressed sizes
+    #[arg(long)]
+    compress: bool,
+}
+
+impl Watch {
+    pub fn options(&self) -> Option<watch::Options> {
+        Some(watch::Options {
+            folder: self.watch.clone()?,
+            interval: self.watch_interval,
+            finished_after: self.watch_finished_after,
+            delete: self.watch_delete,
+            compress: self.compress,
+        })
+    }
 }
 
 impl Settings {
