@@ -31,6 +31,7 @@ are not followed, because one that is only a header would match every other.
 look finished, and delete it. Only uptime counts. The price is that a gateway which is never up for
 `--watch-finished-after` at a stretch deletes nothing.
 
-**Not solved.** Rows that are written and removed between two scans are never seen. While a file exists, and
+**Not solved.** Rows that are written and removed between two scans are never seen. A scan that falls in the
+middle of a rotation by copying takes the copy for a new file, and sends it again. While a file exists, and
 for a week after something else removes it, its cursor's hashes can confirm a guess at its name or contents.
 A file that the watcher deletes takes its cursors with it.
