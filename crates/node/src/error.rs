@@ -24,6 +24,10 @@ pub enum Error {
     DamagedIdentity(PathBuf),
     #[error("{0} is in use by another blindmesh process: stop that one, or choose another --dir")]
     InUse(PathBuf),
+    #[error("this machine's keys are protected by a passphrase, and none was given")]
+    Locked,
+    #[error("that is not the passphrase; if it is lost, an admin must enrol this machine again")]
+    WrongPassphrase,
     #[error("a disk budget works only on a gateway or an analyst with `--keep own`")]
     BudgetWhileKeeping,
     #[error("only an archive can have a cold store")]

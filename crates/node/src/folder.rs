@@ -4,6 +4,7 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use blindmesh_roster::Role;
@@ -11,6 +12,7 @@ use blindmesh_seal::{MachineKey, MeshId};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::passphrase::FileKey;
 use crate::{Error, Result};
 
 const LOCK_RETRY: Duration = Duration::from_millis(5);
@@ -19,6 +21,8 @@ const LOCK_RETRY: Duration = Duration::from_millis(5);
 #[derive(Clone, Debug)]
 pub struct Folder {
     root: PathBuf,
+    /// Set once a passphrase has unlocked the keys.
+    pub(crate) file_key: Option<Arc<FileKey>>,
 }
 
 /// The sole right to change a folder. The kernel takes it back when the process ends, however it ends.
@@ -40,6 +44,8 @@ pub enum IdentityFile {
     Roster,
     /// An analyst's envelopes.
     Envelopes,
+    /// What opens the two keys, if a passphrase protects them.
+    Passphrase,
 }
 
 /// What a machine asked to be, and the mesh that took it.
@@ -58,13 +64,14 @@ pub struct Profile {
 }
 
 impl IdentityFile {
-    fn name(self) -> &'static str {
+    pub(crate) fn name(self) -> &'static str {
         match self {
             Self::Profile => "profile.json",
             Self::MachineKey => "machine.key",
             Self::OpeningKey => "opening.key",
             Self::Roster => "roster",
             Self::Envelopes => "envelopes",
+            Self::Passphrase => "passphrase",
         }
     }
 }
@@ -72,7 +79,7 @@ impl IdentityFile {
 impl Folder {
     /// The folder at `root`, which need not exist yet.
     pub fn new(root: impl Into<PathBuf>) -> Self {
-        Self { root: root.into() }
+        Self { root: root.into(), file_key: None }
     }
 
     /// Where it is.
@@ -139,9 +146,9 @@ impl Folder {
 
     /// The bytes of an identity file, if it exists.
     pub fn read_identity(&self, file: IdentityFile) -> Result<Option<Zeroizing<Vec<u8>>>> {
-        let path = self.identity_dir().join(file.name());
+        let path = self.identity_path(file);
         match fs::read(&path) {
-            Ok(bytes) => Ok(Some(Zeroizing::new(bytes))),
+            Ok(bytes) => self.reveal(file, Zeroizing::new(bytes)).map(Some),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(source) => Err(Error::File { path, source }),
         }
@@ -154,13 +161,21 @@ impl Folder {
             create_private_dir(&dir)?;
             sync_dir(&self.root).map_err(Error::at(&self.root))?;
         }
-        let path = dir.join(file.name());
-        replace_file(&path, bytes).map_err(Error::at(&path))
+        let path = self.identity_path(file);
+        replace_file(&path, self.conceal(file, bytes).as_deref().unwrap_or(bytes)).map_err(Error::at(&path))
     }
 
     /// The error for an identity file that cannot be understood.
     pub fn damaged(&self, file: IdentityFile) -> Error {
-        Error::DamagedIdentity(self.identity_dir().join(file.name()))
+        Error::DamagedIdentity(self.identity_path(file))
+    }
+
+    pub(crate) fn identity_path(&self, file: IdentityFile) -> PathBuf {
+        self.identity_dir().join(file.name())
+    }
+
+    pub(crate) fn with_file_key(&self, file_key: Option<Arc<FileKey>>) -> Self {
+        Self { root: self.root.clone(), file_key }
     }
 
     fn require(&self, file: IdentityFile) -> Result<Zeroizing<Vec<u8>>> {

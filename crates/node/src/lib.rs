@@ -15,6 +15,7 @@ mod known;
 mod net;
 mod node;
 mod options;
+mod passphrase;
 mod raw;
 mod read;
 mod roster_copy;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::Context;
+use crate::folder;
 use crate::local::{Call, Caller};
 use crate::output::{BOLD, COMMAND, GOOD, WARN, count, paint, say, say_json, short};
 use crate::whole_file::WholeFile;
@@ -105,7 +106,8 @@ impl Init {
 impl Request {
     pub fn run(self, context: &Context) -> Result<()> {
         let (address, site) = (self.address.as_deref(), self.site.as_deref());
-        let request = admin::request(&context.folder, self.role, &self.name, address, site)?;
+        let request =
+            admin::request(&folder::unlock(&context.folder)?, self.role, &self.name, address, site)?;
         if context.json {
             return Ok(say_json(&json!({"id": request.id(), "request": request.to_string()}))?);
         }
@@ -155,8 +157,7 @@ impl Call for Admission {
 
 impl Join {
     pub fn run(self, context: &Context) -> Result<()> {
-        crate::folder::check_owner(&context.folder)?;
-        let joined = admin::join(&context.folder, &read_text(&self.ticket)?)?;
+        let joined = admin::join(&folder::unlock(&context.folder)?, &read_text(&self.ticket)?)?;
         if context.json {
             return Ok(say_json(&json!({"mesh": joined.mesh, "name": joined.name}))?);
         }

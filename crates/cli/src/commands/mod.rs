@@ -7,6 +7,7 @@ mod get;
 mod ls;
 mod manual;
 mod members;
+mod passphrase;
 mod put;
 mod run;
 mod status;
@@ -55,6 +56,8 @@ pub enum Command {
     Vouch(admin::trust::Vouch),
     /// Check every byte that this node holds, now
     Verify,
+    /// Protect this machine's keys with a passphrase, or change it
+    Passphrase(passphrase::Args),
     /// Print a shell's completions
     Completions(manual::Completions),
     /// Write the man pages
@@ -93,6 +96,7 @@ impl Command {
             Self::Readmit(args) => args.run(context),
             Self::Vouch(args) => args.run(context),
             Self::Verify => verify::run(context),
+            Self::Passphrase(args) => args.run(context),
             Self::Completions(args) => args.run(),
             Self::ManPages(args) => args.run(),
         }

@@ -53,12 +53,13 @@ pub struct Receiver<R> {
 impl Client {
     /// Finds the running node, or else opens the folder until this is dropped.
     pub fn open(folder: &Folder) -> Result<Self> {
-        let start = Instant::now();
+        let (mut folder, start) = (folder.clone(), Instant::now());
         loop {
-            if let Some(client) = Self::running(folder)? {
+            if let Some(client) = Self::running(&folder)? {
                 return Ok(client);
             }
-            match Host::open(folder) {
+            folder = crate::folder::unlock(&folder)?;
+            match Host::open(&folder) {
                 Err(error) if matches!(error.downcast_ref(), Some(Error::InUse(_))) => ensure!(
                     start.elapsed() < PATIENCE,
                     "another command still has {}: start `blindmesh run` to use several at once",

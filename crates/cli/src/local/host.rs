@@ -9,7 +9,6 @@ use blindmesh_node::{Folder, NetOptions, Node};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use crate::folder;
 use crate::settings::Settings;
 
 /// The node, and the thread that drives it. Dropping this shuts both down.
@@ -22,11 +21,11 @@ pub struct Host {
 }
 
 impl Host {
+    /// The folder must be unlocked.
     pub fn open(folder: &Folder) -> Result<Self> {
         let settings = Settings::from_file(folder)?;
-        let folder = folder::unlock(folder)?;
         let runtime = blindmesh_node::runtime(folder.role()?)?;
-        let node = runtime.block_on(Node::open(&folder, settings.options()))?;
+        let node = runtime.block_on(Node::open(folder, settings.options()))?;
 
         let (handle, driven) = (runtime.handle().clone(), node.clone());
         let (stop, stopped) = oneshot::channel();
