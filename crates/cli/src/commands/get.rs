@@ -5,15 +5,21 @@ use std::io::{self, Write};
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
-use blindmesh_node::Node;
+use blindmesh_node::{Browse, Node, Reader, Stat, Target};
 use blindmesh_roster::Role;
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 
 use super::{Context, usage};
-use crate::local::{Call, Caller, Client, Failure, Receiver};
+use crate::local::{Call, Caller, Client, Failure, Output, Receiver};
 use crate::output::{self, BAD, count, paint, printable, say, say_json, size};
 use crate::whole_file::WholeFile;
+
+/// Under `-r`, this many files are fetched at once, as far as their first bytes.
+const FILES_AHEAD: usize = 32;
+const PAGE_FILES: usize = 1000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -157,7 +163,9 @@ impl Call for Read {
             }
             return Ok(());
         }
-        anyhow::bail!("this build cannot read yet")
+        let file = node.reader()?.open(&Target::from(self.target.as_str())).await?;
+        output.message(&Heading { name: self.target, size: file.stat().size }).await?;
+        Begun::start(&file).await?.send(output).await
     }
 }
 
@@ -165,8 +173,49 @@ impl Call for ReadAll {
     const NAME: &str = "get-all";
     type Reply = Heading;
 
-    async fn serve(self, _: &Node, _: &mut Caller) -> Result<()> {
-        anyhow::bail!("this build cannot read yet")
+    async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
+        let (reader, mut after) = (node.reader()?, None);
+        loop {
+            let browse = Browse { prefix: self.prefix.clone(), delimiter: None, after, limit: PAGE_FILES };
+            let page = reader.browse(browse).await?;
+            let mut files = stream::iter(page.files).map(|stat| begin(&reader, stat)).buffered(FILES_AHEAD);
+            while let Some((heading, begun)) = output.flush_unless_ready(files.next()).await? {
+                output.message(&heading).await?;
+                let sent = async { begun?.send(output).await }.await;
+                output.end(sent).await?;
+            }
+            after = page.next;
+            if after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// A read whose first bytes have come.
+struct Begun {
+    first: Option<Bytes>,
+    rest: blindmesh_node::Contents,
+}
+
+async fn begin(reader: &Reader, stat: Stat) -> (Heading, Result<Begun>) {
+    let begun = async { Begun::start(&reader.open(&Target::Name(stat.name.clone())).await?).await }.await;
+    (Heading { name: stat.name, size: stat.size }, begun)
+}
+
+impl Begun {
+    async fn start(file: &blindmesh_node::File) -> Result<Self> {
+        let mut rest = file.read_all()?;
+        Ok(Self { first: rest.next().await?, rest })
+    }
+
+    async fn send(mut self, output: &mut Output) -> Result<()> {
+        let mut next = self.first;
+        while let Some(bytes) = next {
+            output.data(&bytes).await?;
+            next = self.rest.next().await?;
+        }
+        Ok(())
     }
 }
 

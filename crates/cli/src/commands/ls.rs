@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::mem;
 
 use anyhow::Result;
-use blindmesh_node::{KnownObject, Node};
+use blindmesh_node::{KnownObject, Node, Role};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
@@ -39,6 +39,21 @@ impl Args {
             }
             line.describe(out)
         })
+    }
+
+    async fn list_named(&self, node: &Node, output: &mut Output) -> Result<()> {
+        let (roster, mut listing) = (node.roster(), node.reader()?.objects(&self.prefix));
+        while let Some(page) = listing.next_page().await? {
+            for listed in page {
+                let blindmesh_node::Listed { id, size, held, copies, suspect, name, retracted, .. } = listed;
+                let producer = roster.machine(listed.producer);
+                let producer =
+                    producer.map_or_else(|| listed.producer.to_string(), |machine| machine.name.clone());
+                let object = KnownObject { id, producer, size, held, copies, suspect };
+                output.message(&Line { object, name, retracted }).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn list_blind(&self, node: &Node, output: &mut Output) -> Result<()> {
@@ -78,6 +93,9 @@ impl Call for Args {
     type Reply = Line;
 
     async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
-        self.list_blind(node, output).await
+        match node.role() {
+            Role::Analyst => self.list_named(node, output).await,
+            Role::Gateway | Role::Archive => self.list_blind(node, output).await,
+        }
     }
 }
