@@ -277,7 +277,7 @@ impl Engine {
             }
             Abort(lane) => self.on_abort(conn, lane),
             Capsule(keyed) => self.on_capsule(conn, keyed),
-            Resume { contents, offset } if from_archive => self.on_resume(conn, contents, offset),
+            Resume { contents, offset } => self.on_resume(conn, contents, offset),
             Want(want) => self.on_want(conn, want),
             Served(number) => self.on_served(conn, number),
 

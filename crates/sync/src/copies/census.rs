@@ -8,6 +8,7 @@ use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
+use super::claims::Holder;
 use super::need::depths;
 use crate::limits::COPIES;
 use crate::wire::Summary;
@@ -140,23 +141,25 @@ impl Engine {
         }
     }
 
-    /// The count and digest of the object set: what we list, and what only dark archives have.
+    /// The count and digest of the object set: what is on our shelf, and what only dark archives have.
     ///
     /// The digest names, for each producer, the count and the batch that ends each stretch of positions.
     /// It leaves out how twins were batched, since that is no part of the set.
     pub(crate) fn summary(&self) -> Summary {
         let (mut objects, mut bytes) = (0u64, Vec::new());
-        let dark: Vec<_> =
-            self.claims.iter().filter(|(_, holder)| !holder.is_live && !holder.is_discounted).collect();
+        // A gateway hears one archive at a time, and cannot tell that the others are dark.
+        let is_dark =
+            |holder: &Holder| !holder.is_live && !holder.is_discounted && self.role != Role::Gateway;
+        let dark: Vec<_> = self.claims.iter().filter(|(_, holder)| is_dark(holder)).collect();
         for producer in self.known_producers() {
             let mut runs: Vec<_> =
                 dark.iter().flat_map(|(_, holder)| holder.list.runs(producer)).copied().collect();
-            let stranded = self.unlisted(producer, &runs);
+            let stranded = self.gaps(self.shelf(), producer, &runs);
             runs.retain(|run| stranded.contains(&(run.end - 1)));
-            runs.extend(self.store.runs(Shelf::Listed, producer));
+            runs.extend(self.store.runs(self.shelf(), producer));
             let count = stranded
                 .iter()
-                .fold(self.store.objects(Shelf::Listed, producer), |n, p| n + (p.end - p.start));
+                .fold(self.store.objects(self.shelf(), producer), |n, p| n + (p.end - p.start));
             for stretch in runs.iter().map(Run::positions).collect::<RangeSet<_>>() {
                 let tip = runs.iter().filter(|run| run.end == stretch.end).map(|run| run.tip).min();
                 bytes.extend(count.to_le_bytes().into_iter().chain(stretch.start.to_le_bytes()));

@@ -294,7 +294,7 @@ impl Engine {
         let positions = positions.start..positions.end.min(run.end);
         let before = self.store.runs(self.shelf(), producer).to_vec();
         self.fetcher.open.insert(producer, Request { number, conn, at: self.now, before });
-        if bodies && self.conns[conn].is_archive() && self.role == Role::Archive {
+        if bodies {
             self.hint_spools(conn, Some(producer));
         }
         let newest_first = matches!(need, Need::Fork(_));

@@ -209,6 +209,7 @@ impl Engine {
         let Some(session) = &mut self.publisher.session else { return };
         let open = &self.conns[session.conn];
         let deadline = match session.owed_since {
+            _ if open.inbound.is_open() => open.heard_at.max(self.now) + open.patience(),
             Some(since) => open.heard_at.max(since) + PROGRESS + PROGRESS / 3 + 2 * open.rtt,
             None => self.now + 2 * open.rtt + Duration::from_millis(300),
         };
