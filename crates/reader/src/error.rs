@@ -30,6 +30,8 @@ pub enum Error {
     Unreachable(ObjectId),
     #[error("this analyst has no key that opens {0} yet: any other analyst grants it once both are running")]
     NoKey(ObjectId),
+    #[error("this folder does not hold {0} intact")]
+    NotIntact(ObjectId),
     #[error(
         "{0} cannot be opened: its key was sealed or rewrapped wrongly, and only `blindmesh recover` may help"
     )]

@@ -75,7 +75,7 @@ impl Stat {
 /// One version of a name, as the catalog has it.
 pub(crate) struct Layout {
     pub stat: Stat,
-    pieces: Vec<Piece<Located>>,
+    pub pieces: Vec<Piece<Located>>,
 }
 
 impl Layout {

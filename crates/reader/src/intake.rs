@@ -9,14 +9,13 @@ use std::time::Duration;
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, MachineId, plaintext_len};
 use blindmesh_store::{Cursor, Store};
-use blindmesh_unseal::{object_keys, open_label};
+use blindmesh_unseal::{Seed, object_keys, open_label};
 use futures_util::future::try_join;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::catalog::{Arrival, Described, Writer};
 use crate::rounds::Rounds;
-use crate::seeds::Seeds;
 use crate::tasks::blocking;
 use crate::{Error, Reader, Result};
 
@@ -156,7 +155,8 @@ impl Reader {
             return Vec::new();
         }
         let (seeds, roster) = (self.seeds_for(&batches).await, self.0.host.roster());
-        blocking(move || batches.iter().map(|batch| describe(&roster, batch, &seeds)).collect()).await
+        blocking(move || batches.iter().map(|batch| describe(&roster, batch, seeds.of(batch))).collect())
+            .await
     }
 
     async fn add(&self, arrivals: Vec<Arrival>, cursor: Option<Cursor>) -> Result<()> {
@@ -253,9 +253,9 @@ fn read_batches(store: &mut Store, references: &[BatchRef], batches: &mut Vec<Ba
     Ok(())
 }
 
-fn describe(roster: &Roster, batch: &Batch, seeds: &Seeds) -> Arrival {
+/// Opens a batch's labels, given the seeds of its capsule and its cover.
+pub(crate) fn describe(roster: &Roster, batch: &Batch, seeds: Option<(&Seed, Option<&Seed>)>) -> Arrival {
     let producer = batch.producer();
-    let seeds = seeds.of(batch);
     let mut keys = seeds.and_then(|(seed, cover)| object_keys(batch, seed, cover).ok()).into_iter().flatten();
     let objects = batch.items().map(|item| Described {
         id: item.id,

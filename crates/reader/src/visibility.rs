@@ -19,7 +19,8 @@ pub(crate) enum Latest {
 
 /// The roster's verdicts, for the length of one query.
 pub(crate) struct Visibility<'a> {
-    host: &'a dyn Host,
+    /// Asked only about batches of machines that are out.
+    judge: Box<dyn Fn(&BatchRef) -> bool + 'a>,
     pub roster: Arc<Roster>,
     /// Neighbouring objects mostly share a batch.
     last: Cell<Option<(BatchRef, bool)>>,
@@ -27,7 +28,12 @@ pub(crate) struct Visibility<'a> {
 
 impl<'a> Visibility<'a> {
     pub fn new(host: &'a dyn Host) -> Self {
-        Self { host, roster: host.roster(), last: Cell::new(None) }
+        Self::judging(host.roster(), move |batch| host.with_engine(|engine, _| engine.is_suspect(batch)))
+    }
+
+    /// For a reader that has no engine to say which batches are suspect.
+    pub fn judging(roster: Arc<Roster>, is_suspect: impl Fn(&BatchRef) -> bool + 'a) -> Self {
+        Self { judge: Box::new(is_suspect), roster, last: Cell::new(None) }
     }
 
     /// The latest version of a name that is not hidden; or, of an appended file, the last such part.
@@ -62,7 +68,7 @@ impl<'a> Visibility<'a> {
     fn is_suspect_batch(&self, batch: &BatchRef) -> bool {
         let suspect = match self.last.get() {
             Some((last, suspect)) if last == *batch => suspect,
-            _ => self.host.with_engine(|engine, _| engine.is_suspect(batch)),
+            _ => (self.judge)(batch),
         };
         self.last.set(Some((*batch, suspect)));
         suspect

@@ -35,6 +35,14 @@ impl Roster {
         Ok(self.graph().all.len() - before)
     }
 
+    /// Takes every record of another copy of the same roster.
+    pub fn absorb(&mut self, other: &Self) -> Result<(), Error> {
+        if other.mesh() != self.mesh() {
+            return Err(Error::BadSignature);
+        }
+        self.extend(&other.beyond(self.ids()))
+    }
+
     pub(crate) fn extend(&mut self, records: &[Record]) -> Result<(), Error> {
         *self = Self::of(self.mesh(), with(self.mesh(), self.graph().clone(), records)?)?;
         Ok(())

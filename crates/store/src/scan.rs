@@ -11,6 +11,7 @@ use crate::key_record::{KEYS, KeyRecord};
 use crate::log::{HEADER_BYTES, Log, LogName};
 use crate::outbox::{self, entry};
 use crate::segment::{Contents, Entries, Entry, SEGMENTS, bodies_offset, large_path};
+pub use crate::store::files::load as file;
 use crate::{Disk, Error, LargeFile, Result};
 
 /// An intact batch. The same one may be found again, with better bodies.

@@ -42,3 +42,6 @@ pub use wire::{Keyed, Query, Reply};
 
 /// A monotonic time, since any fixed moment. No rule depends on the wall clock.
 pub type Now = std::time::Duration;
+
+/// The store file in which an engine keeps its roster.
+pub const ROSTER_FILE: &str = "roster";

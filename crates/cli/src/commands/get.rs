@@ -122,7 +122,7 @@ fn receive_under(
     Ok(written?.commit()?)
 }
 
-fn create_under(folder: &Path, name: &str) -> Result<WholeFile> {
+pub(super) fn create_under(folder: &Path, name: &str) -> Result<WholeFile> {
     let path = path_under(folder, name)?;
     fs::create_dir_all(path.parent().unwrap_or(folder))?;
     Ok(WholeFile::create(&path)?)

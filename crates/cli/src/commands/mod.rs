@@ -54,6 +54,10 @@ pub enum Command {
     Readmit(admin::remove::Readmit),
     /// Trust the suspect objects of a machine that is out
     Vouch(admin::trust::Vouch),
+    /// Hide a wrong object from reads by name, or undo that
+    Retract(admin::retract::Retract),
+    /// With the recovery phrase: read an archive's folder, get back in, or restate the roster
+    Recover(admin::recover::Recover),
     /// Check every byte that this node holds, now
     Verify,
     /// Protect this machine's keys with a passphrase, or change it
@@ -95,6 +99,8 @@ impl Command {
             Self::Remove(args) => args.run(context),
             Self::Readmit(args) => args.run(context),
             Self::Vouch(args) => args.run(context),
+            Self::Retract(args) => args.run(context),
+            Self::Recover(args) => args.run(context),
             Self::Verify => verify::run(context),
             Self::Passphrase(args) => args.run(context),
             Self::Completions(args) => args.run(),
@@ -114,6 +120,9 @@ pub async fn dispatch(name: &str, node: &Node, caller: &mut Caller) -> Result<()
         };
     }
     one_of![
+        admin::recover::Keys,
+        admin::recover::Restate,
+        admin::retract::Retract,
         admin::remove::Readmit,
         admin::remove::Remove,
         admin::trust::Vouch,

@@ -13,6 +13,9 @@ use crate::output::{
     BAD, BOLD, DIM, GOOD, WARN, count, number, paint, printable, say, say_json, short, size,
 };
 
+/// `--json` names them all.
+const MAX_NAMES: usize = 12;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Exit 3 on any alert
@@ -75,6 +78,14 @@ fn print_figures(status: &Status) -> io::Result<()> {
         "roster",
         with_counts(count(roster.members as u64, "member"), &[(roster.removed as u64, "removed")]),
     )?;
+    if is_running && !status.unaware_of_removal.is_empty() {
+        let (named, others) =
+            status.unaware_of_removal.split_at(status.unaware_of_removal.len().min(MAX_NAMES));
+        row(
+            "removal",
+            with_counts(format!("not yet seen by {}", named.join(", ")), &[(others.len() as u64, "more")]),
+        )?;
+    }
     if access.to_rewrap + access.to_erase > 0 {
         row(
             "rewrap",

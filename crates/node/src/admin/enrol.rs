@@ -128,7 +128,7 @@ pub(super) fn settle(folder: &Folder, Ticket { mut roster, envelopes }: Ticket) 
     let known =
         folder.read_identity(IdentityFile::Roster)?.and_then(|bytes| Roster::from_bytes(mesh, &bytes).ok());
     if let Some(known) = known {
-        roster.merge(&known.records().map(|record| record.bytes().clone()).collect::<Vec<_>>(), true)?;
+        roster.absorb(&known)?;
     }
     if profile.role == Role::Analyst {
         keys::keep_envelopes(folder, &roster, id, &envelopes)?;

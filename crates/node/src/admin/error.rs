@@ -48,6 +48,8 @@ pub enum AdminError {
 
     #[error("that is the recovery phrase of another mesh")]
     WrongPhrase,
+    #[error("{} holds no roster of this phrase's mesh: check the folder, and the phrase", .0.display())]
+    NoRosterIn(PathBuf),
     #[error("{0} is not an analyst: run this on a laptop, or make one with `blindmesh recover join`")]
     NotAnalyst(String),
     #[error("{0} cannot be both kept and left out")]

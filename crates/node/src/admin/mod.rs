@@ -10,6 +10,7 @@ mod keys;
 mod recover;
 mod remove;
 mod restate;
+mod retract;
 mod trust;
 
 use blindmesh_roster::{Record, Roster};
@@ -17,10 +18,11 @@ use blindmesh_seal::MachineId;
 use bytes::Bytes;
 
 pub use admit::Admitted;
+pub use blindmesh_reader::{Salvage, Salvaged};
 pub use blindmesh_unseal::RecoveryKey;
 pub use enrol::{Founded, Joined, init, join, request};
 pub use error::AdminError;
-pub use recover::{rejoin, roster_in};
+pub use recover::{Recovered, rejoin, roster_in, salvage};
 pub use remove::{Removal, RemovalOutline, RemovalPlan, Removed};
 pub use restate::{Restated, Restatement, RestatementOutline, RestatementPlan};
 pub use trust::{Cutoff, Tally};

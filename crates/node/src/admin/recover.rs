@@ -1,22 +1,52 @@
 //! Getting back in with the recovery phrase, when no laptop is left or none can open something.
 
+use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
+use blindmesh_reader::Salvage;
 use blindmesh_roster::{Role, Roster, Ticket};
+use blindmesh_store::{FsDisk, scan};
+use blindmesh_sync::ROSTER_FILE;
 use blindmesh_unseal::RecoveryKey;
+use serde::{Deserialize, Serialize};
 
 use super::{AdminError, Joined, enrol, keys};
 use crate::threads::blocking;
 use crate::{Error, Folder, IdentityFile, Node, Result};
 
-/// The roster in another member's folder, which is only read.
+/// What [`Node::recover_keys`] gave back to the analysts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Recovered {
+    /// Generations that this analyst lacked.
+    pub generations: u64,
+    /// Capsules that were rewrapped from their recovery seals.
+    pub capsules: u64,
+}
+
+/// The roster in another member's folder, which is only read. Either of its two copies will do.
 pub fn roster_in(folder: &Folder, recovery: &RecoveryKey) -> Result<Roster> {
-    let mesh = folder.profile()?.mesh.ok_or(Error::NotJoined)?;
-    if mesh != recovery.mesh_id() {
-        return Err(AdminError::WrongPhrase.into());
+    let in_identity = folder.read_identity(IdentityFile::Roster).ok().flatten().map(|bytes| bytes.to_vec());
+    let in_store = scan::file(&FsDisk::new(folder.data_dir()), ROSTER_FILE).ok().flatten().map(Vec::from);
+    let copies = [in_identity, in_store].into_iter().flatten();
+    let mut copies = copies.filter_map(|bytes| Roster::from_bytes(recovery.mesh_id(), &bytes).ok());
+    let mut roster = copies.next().ok_or_else(|| AdminError::NoRosterIn(folder.path().to_owned()))?;
+    for other in copies {
+        roster.absorb(&other)?;
     }
-    let bytes = folder.read_identity(IdentityFile::Roster)?.ok_or(Error::NotJoined)?;
-    Roster::from_bytes(mesh, &bytes).map_err(|_| folder.damaged(IdentityFile::Roster))
+    Ok(roster)
+}
+
+/// Lists an archive's folder for reading, with no node. Its catalog is kept under `scratch`.
+pub fn salvage(
+    archive: &Folder,
+    recovery: RecoveryKey,
+    scratch: &Path,
+    trust_suspects: bool,
+) -> Result<Salvage> {
+    let roster = roster_in(archive, &recovery)?;
+    fs::create_dir_all(scratch).map_err(Error::at(scratch))?;
+    Ok(Salvage::open(archive.data()?, roster, recovery, scratch, trust_suspects)?)
 }
 
 /// Makes an empty folder an admin analyst, on the recovery key's authority. Any roster of the mesh
@@ -31,23 +61,34 @@ pub fn rejoin(folder: &Folder, name: &str, recovery: &RecoveryKey, mut roster: R
 }
 
 impl Node {
-    /// Grants this analyst every generation that it lacks and that the recovery key was given.
-    /// Returns how many. The envelopes come from the archives, so sync first.
-    pub async fn recover_keys(&self, recovery: &RecoveryKey) -> Result<usize> {
+    /// Lets analysts open again whatever only the recovery key can. The envelopes and capsules come
+    /// from the archives, so sync first.
+    pub async fn recover_keys(&self, recovery: &RecoveryKey) -> Result<Recovered> {
         self.check_recovery(recovery)?;
-        let (node, recovery) = (self.clone(), recovery.clone());
-        blocking(move || {
-            let roster = node.roster();
-            let me = roster.member(node.id()).ok_or(Error::Removed)?;
-            let held = node.secrets_of(node.id(), &node.folder().opening_key()?)?;
-            let mut lacking = node.secrets_of(recovery.id(), recovery.opening_key())?;
-            lacking.retain(|generation, _| !held.contains_key(generation));
-            let envelopes = keys::grant(&roster, &node.0.signer, &lacking, [me].into_iter());
-            keys::keep_envelopes(node.folder(), &roster, node.id(), &envelopes)?;
-            node.post(&envelopes)?;
-            Ok(lacking.len())
-        })
-        .await
+        let (node, key) = (self.clone(), recovery.clone());
+        let generations = blocking(move || node.recover_generations(&key)).await?;
+        Ok(Recovered { generations, capsules: self.reader()?.rewrap_with(recovery).await? })
+    }
+
+    /// Grants this analyst the generations that it lacks. It then grants them to the others, unasked.
+    fn recover_generations(&self, recovery: &RecoveryKey) -> Result<u64> {
+        let roster = self.roster();
+        let me = roster.member(self.id()).ok_or(Error::Removed)?;
+        let held = self.secrets_of(self.id(), &self.folder().opening_key()?)?;
+        let mut lacking = self.secrets_of(recovery.id(), recovery.opening_key())?;
+        lacking.retain(|generation, _| !held.contains_key(generation));
+        let envelopes = keys::grant(&roster, &self.0.signer, &lacking, [me].into_iter());
+        keys::keep_envelopes(self.folder(), &roster, self.id(), &envelopes)?;
+        self.post(&envelopes)?;
+        // The rewrap needs a usable generation, and the last admin may have left none.
+        let is_held = |generation| held.contains_key(&generation) || lacking.contains_key(&generation);
+        if !roster
+            .generations()
+            .any(|(generation, _)| roster.is_usable_generation(generation) && is_held(generation))
+        {
+            self.mint_on(Roster::clone(&roster), &recovery.signer(), Vec::new())?;
+        }
+        Ok(lacking.len() as u64)
     }
 
     /// Whether this machine can use this recovery key.

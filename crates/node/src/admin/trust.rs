@@ -97,8 +97,13 @@ impl Node {
 
     /// The producer's objects that are not known to be older than this.
     async fn saved_since(&self, producer: MachineId, time_ns: u64) -> Result<BTreeSet<ObjectId>> {
-        let _ = (producer, time_ns);
-        Err(crate::Error::Offline)
+        let mut listing = self.reader()?.objects(&format!("{}/", self.name_of(producer)));
+        let mut late = BTreeSet::new();
+        while let Some(page) = listing.next_page().await? {
+            let is_late = |object: &&crate::Listed| object.time_ns.is_none_or(|saved_ns| saved_ns >= time_ns);
+            late.extend(page.iter().filter(is_late).map(|object| object.id));
+        }
+        Ok(late)
     }
 
     fn tips_through(&self, producer: MachineId, runs: &[Run], object: ObjectId) -> Result<Vec<Tip>> {

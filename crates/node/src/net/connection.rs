@@ -1,11 +1,12 @@
 //! One connection's task: it carries frames between a [`Link`] and the engine.
 
 use std::cell::RefCell;
-use std::io::{self, ErrorKind};
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, planted};
 use blindmesh_sync::{ConnId, DialId, Now, Refusal, wire};
 use bytes::{Bytes, BytesMut};
 use tokio::sync::Notify;
@@ -112,6 +113,13 @@ impl Connection {
                 }
                 self.reading = engine.wants_input(self.id);
             });
+            if planted::active("wiretap") {
+                File::options()
+                    .create(true)
+                    .append(true)
+                    .open(self.node.folder().path().join("wiretap"))?
+                    .write_all(lot)?;
+            }
             self.link.queue(lot).map(|()| lot.len())
         })
     }

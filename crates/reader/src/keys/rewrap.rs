@@ -179,6 +179,10 @@ impl Reader {
             spoil_if_planted(self, key.rewrap(&self.0.signer, roster.heads(), generation, seed))
         };
         let rewraps: Vec<_> = capsules.iter().filter_map(|capsule| seeds.get(*capsule).map(rewrap)).collect();
+        if planted::active("stall-rewrap") && !rewraps.is_empty() {
+            self.0.host.with_engine(|engine, _| engine.send_rewraps(archive, &rewraps[..1]));
+            return std::future::pending().await;
+        }
         self.0.host.with_engine(|engine, _| engine.send_rewraps(archive, &rewraps));
         rewraps.len() as u64
     }

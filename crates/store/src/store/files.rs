@@ -5,7 +5,7 @@
 use bytes::Bytes;
 
 use super::Store;
-use crate::{Error, Result};
+use crate::{Disk, Error, Result};
 
 const FILES: &str = "files";
 const MAX_FILE_BYTES: usize = 256 << 20;
@@ -32,16 +32,21 @@ impl Store {
 
     /// What was last saved under a name, or `None` if nothing was.
     pub fn load_file(&self, name: &str) -> Result<Option<Bytes>> {
-        let file = match self.disk.open(&path(name)?).map_err(Error::from) {
-            Err(Error::Missing) => return Ok(None),
-            file => file?,
-        };
-        let half = (file.size()? / 2).min(MAX_FILE_BYTES as u64 + 4);
-        let first = file.read_at(0, half as usize).ok().and_then(checked);
-        match first {
-            Some(contents) => Ok(Some(contents)),
-            None => checked(file.read_at(half, half as usize)?).map(Some).ok_or(Error::Damaged),
-        }
+        load(&*self.disk, name)
+    }
+}
+
+/// Reads a small file that [`Store::save_file`] wrote.
+pub fn load(disk: &dyn Disk, name: &str) -> Result<Option<Bytes>> {
+    let file = match disk.open(&path(name)?).map_err(Error::from) {
+        Err(Error::Missing) => return Ok(None),
+        file => file?,
+    };
+    let half = (file.size()? / 2).min(MAX_FILE_BYTES as u64 + 4);
+    let first = file.read_at(0, half as usize).ok().and_then(checked);
+    match first {
+        Some(contents) => Ok(Some(contents)),
+        None => checked(file.read_at(half, half as usize)?).map(Some).ok_or(Error::Damaged),
     }
 }
 

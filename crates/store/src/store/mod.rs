@@ -3,7 +3,7 @@
 mod arrivals;
 mod commit;
 mod erase;
-mod files;
+pub(crate) mod files;
 mod keys;
 mod open;
 mod put;

@@ -1,7 +1,9 @@
 //! The commands that change the roster after enrolment. All work offline, and use the network if
 //! they can: to learn the latest before they act, and to pass on what they did.
 
+pub mod recover;
 pub mod remove;
+pub mod retract;
 pub mod trust;
 
 use std::io::{self, IsTerminal, Write};

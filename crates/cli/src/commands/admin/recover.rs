@@ -1,0 +1,291 @@
+//! `recover`: all that the recovery phrase can do.
+
+use std::fs;
+use std::io::{self, IsTerminal, Read as _, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result, ensure};
+use blindmesh_node::admin::{
+    self, Recovered, RecoveryKey, Restated, Restatement, RestatementOutline, Salvaged,
+};
+use blindmesh_node::{Folder, Node};
+use blindmesh_roster::{Roster, Ticket};
+use indicatif::ProgressBar;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use zeroize::Zeroizing;
+
+use super::{Consent, Patience, Report, Step, await_consent, show_machines};
+use crate::commands::get::create_under;
+use crate::commands::{Context, usage};
+use crate::local::{Call, Caller};
+use crate::output::{self, BAD, COMMAND, GOOD, count, paint, printable, say, say_json, short, size};
+
+/// Twenty-four words, however they are spaced.
+const MAX_PHRASE_BYTES: u64 = 4096;
+
+#[derive(clap::Args)]
+pub struct Recover {
+    /// A file that holds the 24 words [default: ask, or read standard input]
+    #[arg(long, global = true, value_name = "FILE")]
+    phrase_file: Option<PathBuf>,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Read the dataset from one archive's folder, with no node and no network
+    Read(Read),
+    /// Make this machine a new admin analyst, when every admin's laptop is lost
+    Join(Join),
+    /// Say who stays in the mesh, undoing what a stolen admin has done
+    Restate(RestateFlags),
+    /// Give analysts back the keys to objects that only the phrase can open
+    Keys(Patience),
+}
+
+#[derive(clap::Args)]
+struct Read {
+    /// Only names that start with this
+    #[arg(default_value = "")]
+    prefix: String,
+    /// The archive's --dir, or a copy of it. It is not changed
+    #[arg(long, value_name = "DIR")]
+    from: PathBuf,
+    /// The folder to write the files into
+    #[arg(short, long, value_name = "PATH")]
+    output: PathBuf,
+    /// Also read what is suspect, as you must if a thief has removed every gateway
+    #[arg(long)]
+    suspect: bool,
+}
+
+#[derive(clap::Args)]
+struct Join {
+    /// This machine's name in the roster
+    #[arg(long)]
+    name: String,
+    /// Where to find a roster: any member's --dir, a copy of its identity/roster, or a ticket
+    #[arg(long, value_name = "PATH")]
+    from: PathBuf,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+#[derive(clap::Args, Clone, Serialize, Deserialize)]
+struct RestateFlags {
+    /// Leave out this stolen or lost machine and the analysts that it admitted, and undo its removals
+    #[arg(long, value_name = "NAME")]
+    without: Vec<String>,
+    /// List this machine whatever else is true of it, even if it was removed
+    #[arg(long, value_name = "NAME")]
+    keep: Vec<String>,
+    #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Restate {
+    phrase: Zeroizing<String>,
+    flags: RestateFlags,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Keys {
+    phrase: Zeroizing<String>,
+    patience: Patience,
+}
+
+impl Recover {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let phrase = read_phrase(self.phrase_file.as_deref())?;
+        let recovery = RecoveryKey::from_phrase(&phrase)?;
+        match self.action {
+            Action::Read(read) => read.run(recovery, context.json),
+            Action::Join(join) => join.run(&recovery, context),
+            Action::Restate(flags) => Restate { phrase, flags }.run(context),
+            Action::Keys(patience) => Keys { phrase, patience }.run(context),
+        }
+    }
+}
+
+/// Never from an argument, which other users can see and shells remember.
+fn read_phrase(file: Option<&Path>) -> Result<Zeroizing<String>> {
+    let source: Box<dyn io::Read> = match file {
+        Some(path) => {
+            Box::new(fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))?)
+        }
+        None if io::stdin().is_terminal() => {
+            return Ok(rpassword::prompt_password("Recovery phrase: ")?.into());
+        }
+        None => Box::new(io::stdin()),
+    };
+    let mut phrase = Zeroizing::new(String::with_capacity(MAX_PHRASE_BYTES as usize));
+    source.take(MAX_PHRASE_BYTES).read_to_string(&mut phrase).context("cannot read the recovery phrase")?;
+    Ok(phrase)
+}
+
+/// What `recover read` has come across so far.
+#[derive(Default)]
+struct Tally {
+    files: u64,
+    bytes: u64,
+    hidden: u64,
+    failed: u64,
+}
+
+impl Read {
+    fn run(&self, recovery: RecoveryKey, json: bool) -> Result<()> {
+        let spinner = output::spinner("Listing the archive");
+        let salvage = admin::salvage(&Folder::new(&self.from), recovery, &self.output, self.suspect)?;
+        drop(spinner);
+
+        let (bar, mut tally) = (output::byte_bar("Reading", None), Tally::default());
+        salvage.each_name(&self.prefix, |found| self.take(found, &bar, json, &mut tally))?;
+        drop(bar);
+        if !json {
+            say!(
+                "Wrote {} ({}) under {}",
+                count(tally.files, "file"),
+                size(tally.bytes),
+                self.output.display()
+            )?;
+        }
+        if tally.hidden > 0 {
+            let hidden = count(tally.hidden, "name");
+            writeln!(
+                anstream::stderr(),
+                "Left out {hidden} with only suspect or retracted versions: see --suspect."
+            )?;
+        }
+        let lost = tally.failed + salvage.unopened();
+        ensure!(
+            lost == 0,
+            "{} could not be read or written: try another archive's folder",
+            count(lost, "object")
+        );
+        Ok(())
+    }
+
+    /// One file's failure stops no other.
+    fn take(&self, found: Salvaged<'_>, bar: &ProgressBar, json: bool, tally: &mut Tally) -> Result<()> {
+        let Salvaged::File(file) = found else {
+            tally.hidden += 1;
+            return Ok(());
+        };
+        let (name, size) = (&file.stat().name, file.stat().size);
+        let written = create_under(&self.output, name).and_then(|mut out| {
+            file.write_to(&mut bar.wrap_write(&mut out))?;
+            Ok(out.commit()?)
+        });
+        if let Err(error) = written {
+            tally.failed += 1;
+            let said = printable(&format!("{name}: {}", crate::describe(&error)));
+            return Ok(bar.suspend(|| writeln!(anstream::stderr(), "{} {said}", paint(BAD, "failed:")))?);
+        }
+        (tally.files, tally.bytes) = (tally.files + 1, tally.bytes + size);
+        if json {
+            say_json(&json!({"name": name, "size": size}))?;
+        }
+        Ok(())
+    }
+}
+
+impl Join {
+    fn run(&self, recovery: &RecoveryKey, context: &Context) -> Result<()> {
+        let joined = admin::rejoin(&context.folder, &self.name, recovery, self.roster(recovery)?)?;
+        let keys = Keys { phrase: recovery.phrase(), patience: self.patience };
+        // The machine has joined whether or not an archive can be reached just now.
+        let synced = self.patience.client(context)?.ask(&keys).is_ok_and(|report| report.synced);
+        if context.json {
+            return Ok(say_json(&json!({"mesh": joined.mesh, "name": joined.name, "synced": synced}))?);
+        }
+        say!("{} mesh {} as the admin {}.", paint(GOOD, "Joined"), short(joined.mesh), joined.name)?;
+        if !synced {
+            say!(
+                "It has not caught up yet. To read the history, run {}",
+                paint(COMMAND, "blindmesh recover keys")
+            )?;
+        }
+        Ok(say!("Next, for each laptop that was lost: {}", paint(COMMAND, "blindmesh remove NAME"))?)
+    }
+
+    fn roster(&self, recovery: &RecoveryKey) -> Result<Roster> {
+        if self.from.is_dir() {
+            return Ok(admin::roster_in(&Folder::new(&self.from), recovery)?);
+        }
+        let bytes = fs::read(&self.from).with_context(|| format!("cannot read {}", self.from.display()))?;
+        let ticket = str::from_utf8(&bytes).ok().and_then(|text| text.parse::<Ticket>().ok());
+        let roster = ticket
+            .map(|ticket| ticket.roster)
+            .or_else(|| Roster::from_bytes(recovery.mesh_id(), &bytes).ok());
+        roster.with_context(|| format!("{} holds no roster of this phrase's mesh", self.from.display()))
+    }
+}
+
+impl Restate {
+    fn run(&self, context: &Context) -> Result<()> {
+        let RestateFlags { consent, patience, .. } = self.flags;
+        if !consent.yes && !consent.dry_run && !consent.asks() {
+            return Err(usage("a restatement must be confirmed: read it with --dry-run, and then add --yes"));
+        }
+        let Some(report) = consent.obtain(context, patience, self, show)? else { return Ok(()) };
+        report.print(context, |Restated { members, generation }| {
+            let members = count(*members as u64, "member");
+            say!(
+                "{} the roster: {members}, and the new generation {}.",
+                paint(GOOD, "Restated"),
+                short(generation)
+            )?;
+            say!("Machines that were out return by themselves, when they next dial.")
+        })
+    }
+}
+
+impl Call for Restate {
+    const NAME: &str = "restate";
+    type Reply = Step<RestatementOutline, Restated>;
+
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        let RestateFlags { without, keep, patience, .. } = self.flags;
+        let synced = patience.sync(node).await;
+        let plan = node
+            .plan_restatement(RecoveryKey::from_phrase(&self.phrase)?, &Restatement { without, keep })
+            .await?;
+        await_consent(caller, &plan.outline, synced).await?;
+        // A laptop that was out could not sync before, and can now.
+        let report = patience.deliver(node, true, node.restate(plan).await?).await;
+        caller.output.message(&Self::Reply::Done(report)).await
+    }
+}
+
+fn show(out: &mut dyn Write, outline: &RestatementOutline) -> io::Result<()> {
+    show_machines(out, "These stay:", &outline.staying)?;
+    show_machines(out, "These are out, and COME BACK. Make sure that none is stolen:", &outline.returning)?;
+    show_machines(out, "These are LEFT OUT, for good, unless you --keep them:", &outline.leaving)?;
+    show_machines(out, "These are out, and stay out:", &outline.staying_out)?;
+    writeln!(out, "Any machine that this laptop has not heard of is left out too.")
+}
+
+impl Keys {
+    fn run(&self, context: &Context) -> Result<()> {
+        self.patience.client(context)?.ask(self)?.print(context, |Recovered { generations, capsules }| {
+            let (generations, capsules) = (count(*generations, "generation"), count(*capsules, "capsule"));
+            say!("{} {generations}, and rewrapped {capsules}.", paint(GOOD, "Recovered"))
+        })
+    }
+}
+
+impl Call for Keys {
+    const NAME: &str = "recover-keys";
+    type Reply = Report<Recovered>;
+
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        let synced = self.patience.sync(node).await;
+        let recovered = node.recover_keys(&RecoveryKey::from_phrase(&self.phrase)?).await?;
+        caller.output.message(&self.patience.deliver(node, synced, recovered).await).await
+    }
+}

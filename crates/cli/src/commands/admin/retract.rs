@@ -1,0 +1,57 @@
+//! `retract`: hiding a wrong object from reads by name.
+
+use anyhow::Result;
+use blindmesh_node::{Node, ObjectId};
+use serde::{Deserialize, Serialize};
+
+use super::{Patience, Report};
+use crate::commands::Context;
+use crate::local::{Call, Caller};
+use crate::output::{COMMAND, GOOD, paint, say};
+
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Retract {
+    /// The objects. A name means its latest version, and the one before then takes its place
+    #[arg(value_name = "ID|NAME", required = true)]
+    objects: Vec<String>,
+    /// Bring retracted objects back
+    #[arg(long)]
+    undo: bool,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Changed {
+    ids: Vec<ObjectId>,
+    retracted: bool,
+}
+
+impl Retract {
+    pub fn run(self, context: &Context) -> Result<()> {
+        self.patience.client(context)?.ask(&self)?.print(context, |Changed { ids, retracted }| {
+            for id in ids {
+                say!("{} {id}", paint(GOOD, if *retracted { "Retracted" } else { "Restored" }))?;
+            }
+            if *retracted {
+                say!(
+                    "Its bytes are kept, and readable by id. To undo: {}",
+                    paint(COMMAND, "blindmesh retract --undo ID")
+                )?;
+            }
+            Ok(())
+        })
+    }
+}
+
+impl Call for Retract {
+    const NAME: &str = "retract";
+    type Reply = Report<Changed>;
+
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        let ids =
+            if self.undo { node.restore(&self.objects).await? } else { node.retract(&self.objects).await? };
+        let report = self.patience.deliver(node, true, Changed { ids, retracted: !self.undo }).await;
+        caller.output.message(&report).await
+    }
+}

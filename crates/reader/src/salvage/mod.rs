@@ -1,0 +1,229 @@
+//! Reading the dataset from one archive's folder with the recovery key: no node, no network, and no
+//! index. The folder is only read, and nothing in it is believed without its signature or hash.
+//!
+//! Names go through a catalog of their own, so that a name reads here as it does on any laptop.
+
+mod shelf;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::{Batch, BatchId, BatchRef, Capsule, CapsuleId};
+use blindmesh_store::{Disk, scan};
+use blindmesh_unseal::{Decryptor, RecoveryKey, Seed, object_key};
+use tempfile::TempDir;
+
+use self::shelf::Shelf;
+use crate::catalog::Catalog;
+use crate::file::Layout;
+use crate::intake::describe;
+use crate::object::Located;
+use crate::visibility::{Latest, Visibility};
+use crate::{Error, Result, Stat};
+
+/// Objects that share one transaction of the catalog.
+const PAGE_OBJECTS: usize = 1 << 16;
+
+/// Opening a capsule takes 0.1 ms, and neighbouring objects mostly share one.
+const CACHED_SEEDS: usize = 4096;
+
+/// An archive's folder, listed and ready to read.
+pub struct Salvage {
+    roster: Arc<Roster>,
+    recovery: RecoveryKey,
+    capsules: BTreeMap<CapsuleId, Capsule>,
+    seeds: RefCell<BTreeMap<CapsuleId, Arc<Seed>>>,
+    shelf: Shelf,
+    catalog: Catalog,
+    /// The trusted batches of machines that are out; `None` to trust them all.
+    trusted: Option<BTreeSet<BatchId>>,
+    unopened: u64,
+    /// Last, so that it is deleted after the databases in it are closed.
+    _scratch: TempDir,
+}
+
+/// What one name stands for in a [`Salvage`].
+pub enum Salvaged<'a> {
+    /// Its latest trusted version.
+    File(SalvagedFile<'a>),
+    /// All its versions are suspect or retracted.
+    Hidden,
+}
+
+/// A file that can be read from a [`Salvage`].
+pub struct SalvagedFile<'a> {
+    salvage: &'a Salvage,
+    layout: Layout,
+}
+
+impl Salvage {
+    /// Lists the store on `disk`. Its catalog lies under `scratch` until this is dropped.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        roster: Roster,
+        recovery: RecoveryKey,
+        scratch: &Path,
+        trust_suspects: bool,
+    ) -> Result<Self> {
+        let scratch = tempfile::Builder::new().prefix(".blindmesh-").tempdir_in(scratch)?;
+        let mut salvage = Self {
+            capsules: scan::keys(&*disk, roster.mesh())?.capsules,
+            seeds: RefCell::default(),
+            shelf: Shelf::create(scratch.path(), disk.clone(), roster.mesh())?,
+            catalog: Catalog::new(scratch.path()),
+            trusted: None,
+            unopened: 0,
+            roster: Arc::new(roster),
+            recovery,
+            _scratch: scratch,
+        };
+        salvage.unopened = salvage.list(&*disk)?;
+        salvage.trusted = (!trust_suspects).then(|| salvage.trusted_batches()).transpose()?;
+        Ok(salvage)
+    }
+
+    /// How many objects have no name, because their batch or its capsule is damaged.
+    pub fn unopened(&self) -> u64 {
+        self.unopened
+    }
+
+    /// Visits every name that starts with `prefix`, in order.
+    pub fn each_name<E: From<Error>>(
+        &self,
+        prefix: &str,
+        mut visit: impl FnMut(Salvaged<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut from = prefix.to_owned();
+        let next = |from: &str| self.catalog.read(|snapshot| snapshot.first_name(from));
+        while let Some(name) = next(&from)?.filter(|name| name.starts_with(prefix)) {
+            self.resolve(&name)?.map_or(Ok(()), &mut visit)?;
+            from = name + "\0";
+        }
+        Ok(())
+    }
+
+    fn resolve(&self, name: &str) -> Result<Option<Salvaged<'_>>> {
+        let is_suspect =
+            |batch: &BatchRef| self.trusted.as_ref().is_some_and(|trusted| !trusted.contains(&batch.id));
+        let visibility = Visibility::judging(self.roster.clone(), is_suspect);
+        self.catalog.read(|snapshot| match visibility.latest(snapshot, name)? {
+            Latest::Visible(latest) => {
+                let layout = Layout::ending_with(&latest, snapshot, &visibility)?;
+                Ok(Some(Salvaged::File(SalvagedFile { salvage: self, layout })))
+            }
+            Latest::Hidden => Ok(Some(Salvaged::Hidden)),
+            Latest::None => Ok(None),
+        })
+    }
+
+    /// Returns how many objects stayed without a name.
+    fn list(&self, disk: &dyn Disk) -> Result<u64> {
+        let mut writer = self.catalog.writer()?;
+        let (mut page, mut page_objects, mut unopened) = (Vec::new(), 0, 0);
+        scan::batches(disk, self.roster.mesh(), |found| {
+            let Ok(batch) = Batch::verify(self.roster.mesh(), found.batch.bytes().clone()) else {
+                unopened += u64::from(found.batch.count());
+                return Ok(());
+            };
+            if self.shelf.put(&found)? {
+                let seeds = self.seeds_of(&batch);
+                let arrival = describe(
+                    &self.roster,
+                    &batch,
+                    seeds.as_ref().map(|(seed, cover)| (&**seed, cover.as_deref())),
+                );
+                unopened += arrival.objects.iter().filter(|object| object.label.is_none()).count() as u64;
+                page_objects += arrival.objects.len();
+                page.push(arrival);
+            }
+            if page_objects >= PAGE_OBJECTS {
+                page_objects = 0;
+                writer.add(std::mem::take(&mut page), None)?;
+            }
+            Ok::<_, Error>(())
+        })?;
+        writer.add(page, None)?;
+        self.catalog.admit_readers();
+        Ok(unopened)
+    }
+
+    fn trusted_batches(&self) -> Result<BTreeSet<BatchId>> {
+        let mut trusted = BTreeSet::new();
+        for machine in self.roster.machines() {
+            for tip in self.roster.trusted(machine.id).into_iter().flatten() {
+                let mut next = Some(tip.id);
+                while let Some(batch) = next.map(|id| self.shelf.batch(id)).transpose()?.flatten() {
+                    if batch.producer() != machine.id || batch.end() <= tip.start {
+                        break;
+                    }
+                    trusted.insert(batch.id());
+                    next = batch.prev();
+                }
+            }
+        }
+        Ok(trusted)
+    }
+
+    fn seeds_of(&self, batch: &Batch) -> Option<(Arc<Seed>, Option<Arc<Seed>>)> {
+        let cover = match batch.cover() {
+            Some(cover) => Some(self.seed(cover)?),
+            None => None,
+        };
+        Some((self.seed(batch.capsule())?, cover))
+    }
+
+    fn seed(&self, capsule: CapsuleId) -> Option<Arc<Seed>> {
+        let mut seeds = self.seeds.borrow_mut();
+        if !seeds.contains_key(&capsule) {
+            if seeds.len() >= CACHED_SEEDS {
+                seeds.clear();
+            }
+            seeds.insert(capsule, Arc::new(self.recovery.open_capsule(self.capsules.get(&capsule)?).ok()?));
+        }
+        seeds.get(&capsule).cloned()
+    }
+
+    /// Decrypts a whole object, and hands over its plaintext a piece at a time.
+    fn decrypt(&self, object: &Located, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let mut intact =
+            object.places.iter().filter_map(|(batch, index)| self.shelf.object(batch.id, *index).transpose());
+        let (batch, index, mut ciphertext) = intact.next().ok_or(Error::NotIntact(object.id))??;
+        let garbage = |_| Error::NotIntact(object.id);
+        let (seed, cover) = self.seeds_of(&batch).ok_or(Error::NotIntact(object.id))?;
+        let key = object_key(&batch, index, &seed, cover.as_deref()).map_err(garbage)?;
+        let mut decryptor = Decryptor::new(self.roster.mesh(), batch.producer(), key, ciphertext.size());
+        let mut plaintext = Vec::new();
+        while let Some(bytes) = ciphertext.next()? {
+            plaintext.clear();
+            decryptor.update(&bytes, &mut plaintext).map_err(garbage)?;
+            take(&plaintext)?;
+        }
+        decryptor.finish().map_err(garbage)
+    }
+}
+
+impl SalvagedFile<'_> {
+    /// Its name, size and time.
+    pub fn stat(&self) -> &Stat {
+        &self.layout.stat
+    }
+
+    /// Writes its plaintext. After an error, what was written is true but not all of it.
+    pub fn write_to(&self, out: &mut dyn Write) -> Result<()> {
+        for piece in &self.layout.pieces {
+            let gap = || Error::Incomplete { name: self.stat().name.clone(), offset: piece.start };
+            let mut offset = 0;
+            self.salvage.decrypt(piece.object.as_ref().ok_or_else(gap)?, |bytes| {
+                let within = |at: u64| at.saturating_sub(offset).min(bytes.len() as u64) as usize;
+                out.write_all(&bytes[within(piece.range.start)..within(piece.range.end)])?;
+                offset += bytes.len() as u64;
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+}

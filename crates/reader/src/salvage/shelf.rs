@@ -1,0 +1,118 @@
+//! Where in an archive's files each batch's bodies lie. There may be too many to keep in memory.
+
+use std::cell::RefCell;
+use std::path::Path;
+use std::sync::Arc;
+
+use blindmesh_seal::{Batch, BatchId, MeshId, ObjectId, range};
+use blindmesh_store::scan::{Found, FoundBodies};
+use blindmesh_store::{Disk, LargeFile};
+use bytes::Bytes;
+use rusqlite::{Connection, OptionalExtension, params};
+
+use crate::{Error, Result};
+
+const READ_BYTES: usize = 16 * range::GROUP_BYTES as usize;
+
+pub(super) struct Shelf {
+    db: Connection,
+    disk: Arc<dyn Disk>,
+    mesh: MeshId,
+    /// Neighbouring names mostly share a batch.
+    last: RefCell<Option<Placed>>,
+}
+
+#[derive(Clone)]
+struct Placed {
+    batch: Batch,
+    path: String,
+    offset: u64,
+}
+
+/// An object's bytes, checked against its id before they are handed over.
+pub(super) enum Ciphertext {
+    Small(Bytes),
+    Large { file: LargeFile, offset: u64 },
+}
+
+impl Shelf {
+    pub fn create(folder: &Path, disk: Arc<dyn Disk>, mesh: MeshId) -> Result<Self> {
+        let db = Connection::open(folder.join("shelf.sqlite"))?;
+        // It lives only as long as this process, so one transaction serves, and never commits.
+        db.execute_batch(
+            "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; BEGIN;
+            CREATE TABLE batches (id BLOB PRIMARY KEY, bytes BLOB, path TEXT, offset INTEGER)",
+        )?;
+        Ok(Self { db, disk, mesh, last: RefCell::default() })
+    }
+
+    /// Notes where a batch was found, and says whether it is new. Whole bodies replace any others.
+    pub fn put(&self, found: &Found) -> Result<bool> {
+        let (id, offset) = (found.batch.id(), found.offset as i64);
+        let mut insert = self.db.prepare_cached("INSERT OR IGNORE INTO batches VALUES (?, ?, ?, ?)")?;
+        let is_new =
+            insert.execute(params![id.as_bytes(), &found.batch.bytes()[..], found.path, offset])? == 1;
+        if !is_new && matches!(found.bodies, FoundBodies::Small(_) | FoundBodies::Large(_)) {
+            let mut update =
+                self.db.prepare_cached("UPDATE batches SET path = ?, offset = ? WHERE id = ?")?;
+            update.execute(params![found.path, offset, id.as_bytes()])?;
+        }
+        Ok(is_new)
+    }
+
+    pub fn batch(&self, id: BatchId) -> Result<Option<Batch>> {
+        Ok(self.placed(id)?.map(|placed| placed.batch))
+    }
+
+    /// The batch, `index` and the object there, unless its bytes are missing or plainly damaged.
+    pub fn object(&self, id: BatchId, index: u32) -> Result<Option<(Batch, u32, Ciphertext)>> {
+        let Some(Placed { batch, path, offset }) = self.placed(id)? else { return Ok(None) };
+        let Some(item) = batch.items().nth(index as usize) else { return Ok(None) };
+        let ciphertext = if batch.is_large() {
+            let file = LargeFile::open(&*self.disk, &path, item.id, item.size).ok();
+            file.map(|file| Ciphertext::Large { file, offset: 0 })
+        } else {
+            let before: u64 = batch.items().take(index as usize).map(|earlier| earlier.size).sum();
+            let bytes =
+                self.disk.open(&path).and_then(|file| file.read_at(offset + before, item.size as usize));
+            bytes.ok().filter(|bytes| ObjectId::of(bytes) == item.id).map(Ciphertext::Small)
+        };
+        Ok(ciphertext.map(|ciphertext| (batch.clone(), index, ciphertext)))
+    }
+
+    fn placed(&self, id: BatchId) -> Result<Option<Placed>> {
+        let mut last = self.last.borrow_mut();
+        if last.as_ref().is_none_or(|placed| placed.batch.id() != id) {
+            let mut select =
+                self.db.prepare_cached("SELECT bytes, path, offset FROM batches WHERE id = ?")?;
+            let row = select
+                .query_row([id.as_bytes()], |row| <(Vec<u8>, String, i64)>::try_from(row))
+                .optional()?;
+            let Some((bytes, path, offset)) = row else { return Ok(None) };
+            let batch = Batch::parse_trusted(self.mesh, bytes.into()).map_err(|_| Error::CatalogDamaged)?;
+            *last = Some(Placed { batch, path, offset: offset as u64 });
+        }
+        Ok(last.clone())
+    }
+}
+
+impl Ciphertext {
+    /// Its whole length. Ask before reading.
+    pub fn size(&self) -> u64 {
+        match self {
+            Self::Small(bytes) => bytes.len() as u64,
+            Self::Large { file, .. } => file.size(),
+        }
+    }
+
+    pub fn next(&mut self) -> Result<Option<Bytes>> {
+        let bytes = match self {
+            Self::Small(bytes) => std::mem::take(bytes),
+            Self::Large { file, offset } if *offset < file.size() => {
+                file.read(*offset, READ_BYTES).inspect(|bytes| *offset += bytes.len() as u64)?
+            }
+            Self::Large { .. } => Bytes::new(),
+        };
+        Ok(Some(bytes).filter(|bytes| !bytes.is_empty()))
+    }
+}
