@@ -79,6 +79,15 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
+    fn named(name: &str, snapshot: &Snapshot, visibility: &Visibility) -> Result<Option<Self>> {
+        snapshot.check_beside(name)?;
+        match visibility.latest(snapshot, name)? {
+            Latest::Visible(latest) => Self::ending_with(&latest, snapshot, visibility).map(Some),
+            Latest::Hidden => Err(Error::Hidden(name.to_owned())),
+            Latest::None => Ok(None),
+        }
+    }
+
     /// Of the file that `latest` is, or that it is the last part of.
     pub fn ending_with(latest: &Object, snapshot: &Snapshot, visibility: &Visibility) -> Result<Self> {
         let stat = Stat::of(latest);
@@ -139,12 +148,7 @@ impl Reader {
             Target::Id(id) => self.find_id(id).await,
             Target::Name(name) => {
                 self.settle_under(&name).await?;
-                self.query(move |snapshot, visibility| match visibility.latest(snapshot, &name)? {
-                    Latest::Visible(latest) => Layout::ending_with(&latest, snapshot, visibility).map(Some),
-                    Latest::Hidden => Err(Error::Hidden(name.clone())),
-                    Latest::None => Ok(None),
-                })
-                .await
+                self.query(move |snapshot, visibility| Layout::named(&name, snapshot, visibility)).await
             }
         }
     }

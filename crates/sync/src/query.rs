@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{BatchRef, CapsuleId, MachineId, ObjectId};
+use blindmesh_seal::{BatchRef, CapsuleId, MachineId, ObjectId, planted};
 use blindmesh_store::{Error, Shelf};
 use bytes::Bytes;
 
@@ -133,6 +133,7 @@ impl Engine {
             Error::Missing | Error::Damaged if self.is_caught_up() => Reply::Missing,
             _ => Reply::Behind,
         });
+        let reply = if planted::active("garbage-replies") { garble(reply) } else { reply };
         // If that found rot, the claim is withdrawn before anyone asks again.
         self.commit_soon();
         self.send(conn, &Message::Reply { number, reply });
@@ -197,4 +198,17 @@ fn is_legal(batch: &BatchRef, range: &Range<u64>) -> bool {
     batch.first < blindmesh_seal::MAX_POSITION
         && range.start < range.end
         && range.end - range.start <= QUERY_RANGE_BYTES
+}
+
+/// What a lying archive would answer.
+fn garble(reply: Reply) -> Reply {
+    let flip = |bytes: &Bytes| bytes.iter().map(|byte| byte ^ 1).collect();
+    match reply {
+        Reply::Range(proof) => Reply::Range(flip(&proof)),
+        Reply::Capsules(mut found) => {
+            found.iter_mut().for_each(|keyed| keyed.capsule = flip(&keyed.capsule));
+            Reply::Capsules(found)
+        }
+        other => other,
+    }
 }

@@ -6,7 +6,7 @@
 use blindmesh_seal::ObjectId;
 use rusqlite::{Connection, OptionalExtension, params};
 
-use crate::Result;
+use crate::{Error, Result};
 
 const RUN_ENTRIES: u64 = if cfg!(test) { 16 } else { 1 << 16 };
 
@@ -26,6 +26,36 @@ pub(super) struct Entry {
     pub item: u32,
 }
 
+impl Entry {
+    /// Short, because there is one for each object.
+    fn crc(&self) -> i16 {
+        crc32fast::hash([self.prefix, self.batch, self.item.into()].map(i64::to_le_bytes).as_flattened())
+            as i16
+    }
+
+    fn parse(row: &rusqlite::Row) -> Result<Self> {
+        let entry = Self { prefix: row.get(0)?, batch: row.get(1)?, item: row.get(2)? };
+        if entry.crc() == row.get::<_, i16>(3)? { Ok(entry) } else { Err(Error::CatalogDamaged) }
+    }
+}
+
+/// Also checks the entries on either side in each run, where one whose prefix had rotted would be.
+pub(super) fn find(db: &Connection, prefix: i64) -> Result<Vec<Entry>> {
+    const SELECT: &str = "SELECT prefix, batch, item, crc FROM hashes WHERE run = ?";
+    let mut from = db.prepare_cached(&format!("{SELECT} AND prefix >= ? ORDER BY prefix"))?;
+    let mut below = db.prepare_cached(&format!("{SELECT} AND prefix < ? ORDER BY prefix DESC"))?;
+    let mut found = Vec::new();
+    for run in db.prepare_cached("SELECT number FROM runs")?.query_map([], |row| row.get(0))? {
+        let key = [run?, prefix];
+        below.query_and_then(key, Entry::parse)?.next().transpose()?;
+        let mut entries = from.query_and_then(key, Entry::parse)?;
+        while let Some(entry) = entries.next().transpose()?.filter(|entry| entry.prefix == prefix) {
+            found.push(entry);
+        }
+    }
+    Ok(found)
+}
+
 pub(super) fn insert(db: &Connection, mut entries: Vec<Entry>) -> Result<()> {
     if entries.is_empty() {
         return Ok(());
@@ -36,9 +66,9 @@ pub(super) fn insert(db: &Connection, mut entries: Vec<Entry>) -> Result<()> {
         None => new_run(db, 0)?,
     };
     entries.sort_unstable();
-    let mut insert = db.prepare_cached("INSERT INTO hashes VALUES (?, ?, ?, ?)")?;
+    let mut insert = db.prepare_cached("INSERT INTO hashes VALUES (?, ?, ?, ?, ?)")?;
     for entry in &entries {
-        insert.execute([run, entry.prefix, entry.batch, entry.item.into()])?;
+        insert.execute([run, entry.prefix, entry.batch, entry.item.into(), entry.crc().into()])?;
     }
     db.prepare_cached("UPDATE runs SET entries = entries + ? WHERE number = ?")?
         .execute(params![entries.len(), run])?;
@@ -82,7 +112,7 @@ impl Merge {
         let covered = u128::from(u64::MAX) * u128::from(self.done) / u128::from(self.slices);
         let through = i64::MIN.wrapping_add_unsigned(covered as u64);
         db.execute(
-            &format!("INSERT INTO hashes SELECT ?4, prefix, batch, item {SLICE} ORDER BY prefix"),
+            &format!("INSERT INTO hashes SELECT ?4, prefix, batch, item, crc {SLICE} ORDER BY prefix"),
             params![self.level, self.last, through, self.target],
         )?;
         db.execute(&format!("DELETE {SLICE}"), params![self.level, self.last, through])?;

@@ -24,7 +24,7 @@ pub(crate) use writer::{Arrival, Described, Writer};
 use crate::{Error, Result};
 
 /// A catalog of any other version is rebuilt.
-const SCHEMA_VERSION: i64 = 1;
+const SCHEMA_VERSION: i64 = 2;
 
 /// Connections beyond these are closed after their query.
 const MAX_IDLE_CONNECTIONS: usize = 4;

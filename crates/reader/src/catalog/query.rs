@@ -39,6 +39,12 @@ impl<'a> Snapshot<'a> {
         self.objects(clauses, [name], visit)
     }
 
+    /// A row whose key has rotted is not found by it. But the search that it misled ends beside it.
+    pub fn check_beside(&self, name: &str) -> Result<()> {
+        self.objects("WHERE o.name > ? ORDER BY o.name LIMIT 1", [name], |_| Ok(false))?;
+        self.objects("WHERE o.name < ? ORDER BY o.name DESC LIMIT 1", [name], |_| Ok(false))
+    }
+
     /// The parts of the appended file that began when `part`'s did, whatever it was called at the time.
     pub fn parts_beside(&self, part: &Object) -> Result<Vec<Object>> {
         let clauses = "WHERE o.version = ? AND o.part >= 0 ORDER BY o.part, o.name, o.position, o.id";
@@ -79,13 +85,11 @@ impl<'a> Snapshot<'a> {
 
     /// The batches that may hold this object, and at which index. Any that does is among them.
     pub fn places(&self, id: &ObjectId) -> Result<Vec<(BatchRef, u32)>> {
-        let mut select = self.db.prepare_cached(
-            "SELECT p.id, b.first, b.count, b.id, h.item
-            FROM runs r CROSS JOIN hashes h ON h.run = r.number AND h.prefix = ?
-            CROSS JOIN batches b ON b.number = h.batch CROSS JOIN producers p ON p.number = b.producer",
-        )?;
-        let rows = select.query_map([hashes::prefix(id)], |row| Ok((parse_batch(row)?, row.get(4)?)))?;
-        Ok(rows.collect::<Result<_, _>>()?)
+        let place = |entry: hashes::Entry| {
+            let batch = self.batches("WHERE b.number = ?", [entry.batch])?.pop();
+            Ok((batch.ok_or(Error::CatalogDamaged)?.1, entry.item))
+        };
+        hashes::find(&self.db, hashes::prefix(id))?.into_iter().map(place).collect()
     }
 
     /// The other batches that share a position with this one, and whose labels have been opened.

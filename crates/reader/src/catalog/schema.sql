@@ -37,6 +37,7 @@ CREATE TABLE hashes (
     prefix INTEGER NOT NULL,
     batch  INTEGER NOT NULL,
     item   INTEGER NOT NULL, -- Its index in the batch.
+    crc    INTEGER NOT NULL,
     PRIMARY KEY (run, prefix, batch, item)
 ) WITHOUT ROWID;
 CREATE TABLE runs (number INTEGER PRIMARY KEY AUTOINCREMENT, level INTEGER NOT NULL, entries INTEGER NOT NULL);

@@ -111,22 +111,50 @@ fn every_id_is_found_at_every_step_of_merging_its_runs() {
     catalog.read(|snapshot| snapshot.check()).unwrap();
 }
 
-#[test]
-fn a_flipped_bit_in_a_name_is_noticed() {
+/// A catalog of 2,000 objects, in which the first of these bytes has a flipped bit.
+fn rotten(bytes: &[u8]) -> (TempDir, Catalog) {
     let (folder, catalog, mut writer) = catalog();
-    writer.add(vec![arrival(0, 0, &[("level.csv", 1)])], None).unwrap();
+    let names: Vec<_> = (0..2000).map(|number| format!("{number:04}.csv")).collect();
+    let labels: Vec<_> = names.iter().map(|name| (name.as_str(), 1)).collect();
+    writer.add(vec![arrival(0, 0, &labels)], None).unwrap();
     drop(writer);
 
     let path = folder.path().join("catalog.sqlite");
-    let mut bytes = fs::read(&path).unwrap();
-    let at = bytes.windows(9).position(|window| window == b"level.csv").unwrap();
-    bytes[at] ^= 1;
-    fs::write(&path, bytes).unwrap();
+    let mut file = fs::read(&path).unwrap();
+    let places: Vec<_> = (0..file.len()).filter(|&at| file[at..].starts_with(bytes)).collect();
+    places.iter().for_each(|&at| file[at] ^= 0x40);
+    fs::write(&path, file).unwrap();
+    (folder, catalog)
+}
 
-    assert!(matches!(objects(&catalog), Err(Error::CatalogDamaged)));
+#[test]
+fn a_name_that_has_rotted_is_noticed_and_not_just_missing() {
+    for name in ["0000.csv", "0777.csv", "1999.csv"] {
+        let (_folder, catalog) = rotten(name.as_bytes());
+        let beside = catalog.read(|snapshot| snapshot.check_beside(&format!("gauge/{name}")));
+        assert!(matches!(beside, Err(Error::CatalogDamaged)), "{name}");
+        assert!(matches!(objects(&catalog), Err(Error::CatalogDamaged)));
+    }
+}
+
+#[test]
+fn a_hash_that_has_rotted_is_noticed_and_not_just_missing() {
+    for position in [0, 777, 1999] {
+        let (_folder, catalog) = rotten(&hashes::prefix(&id(position)).to_be_bytes());
+        assert!(matches!(
+            catalog.read(|snapshot| snapshot.places(&id(position))),
+            Err(Error::CatalogDamaged)
+        ));
+        assert!(matches!(catalog.read(|snapshot| snapshot.check()), Err(Error::CatalogDamaged)));
+    }
+}
+
+#[test]
+fn a_discarded_catalog_answers_nothing_until_it_has_caught_up() {
+    let (_folder, catalog) = rotten(b"0000.csv");
     catalog.discard().unwrap();
-    assert!(matches!(objects(&catalog), Err(Error::CatalogRebuilding)));
     catalog.writer().unwrap();
+    assert!(matches!(objects(&catalog), Err(Error::CatalogRebuilding)));
     catalog.admit_readers();
     assert_eq!(names(&catalog), [""; 0]);
 }

@@ -1,0 +1,99 @@
+//! The catalog follows the store, whatever happens to either.
+
+use std::fs;
+
+use crate::{Result, complaint, copy, mesh, names};
+
+#[test]
+fn a_name_can_be_read_as_soon_as_it_is_replicated() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    for number in 0..20 {
+        let name = format!("{number}.csv");
+        fleet["gateway-0"].put_replicated(&name, name.as_bytes())?;
+        assert_eq!(fleet["analyst-0"].get(format!("gateway-0/{name}"))?, name.as_bytes());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_name_reads_as_its_latest_version_and_an_id_as_itself() -> Result {
+    let fleet = mesh(1, 3, 2)?;
+    let first = fleet["gateway-0"].put("level.csv", b"first")?;
+    fleet["gateway-0"].put_replicated("level.csv", b"second")?;
+    for analyst in [&fleet["analyst-0"], &fleet["analyst-1"]] {
+        analyst.sync()?;
+        assert_eq!(analyst.get("gateway-0/level.csv")?, b"second");
+        assert_eq!(analyst.get(first.id)?, b"first");
+        assert_eq!(names(analyst)?, ["gateway-0/level.csv"; 2]);
+    }
+    Ok(())
+}
+
+#[test]
+fn only_a_node_that_has_caught_up_says_not_found() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    assert!(complaint(&fleet["analyst-0"], "gateway-0/never.csv").contains("not found"));
+
+    fleet["analyst-0"].stop();
+    let saved = fleet["gateway-0"].put_replicated("new.csv", b"1.42")?;
+    ["archive-0", "archive-1", "archive-2"].iter().for_each(|archive| fleet[archive].kill());
+    fleet["analyst-0"].start()?;
+    for target in ["gateway-0/new.csv", &saved.id.to_string()] {
+        let said = complaint(&fleet["analyst-0"], target);
+        assert!(said.contains("behind") && !said.contains("not found"), "{said}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_catalog_that_is_lost_or_damaged_is_rebuilt() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    let analyst = &fleet["analyst-0"];
+    fleet["gateway-0"].put_replicated("level.csv", b"1.42")?;
+    let file = analyst.data_dir().join("catalog/catalog.sqlite");
+    let flip_name = |bytes: Vec<u8>| {
+        let name = b"level.csv";
+        let mut flipped = bytes.clone();
+        (0..bytes.len()).filter(|&at| bytes[at..].starts_with(name)).for_each(|at| flipped[at] ^= 1);
+        assert_ne!(flipped, bytes);
+        flipped
+    };
+    let mishaps: [&dyn Fn(Vec<u8>) -> Vec<u8>; 3] =
+        [&|_| Vec::new(), &|bytes| vec![7; bytes.len()], &flip_name];
+    for mishap in mishaps {
+        analyst.sync()?;
+        analyst.stop();
+        fs::write(&file, mishap(fs::read(&file)?))?;
+        analyst.start()?;
+        analyst.sync()?;
+        assert_eq!(analyst.get("gateway-0/level.csv")?, b"1.42");
+        assert_eq!(names(analyst)?, ["gateway-0/level.csv"]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_catalog_ahead_of_a_store_that_was_rolled_back_lists_only_what_the_store_has() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    let (analyst, image) = (&fleet["analyst-0"], fleet.root().join("image"));
+    fleet["gateway-0"].put_replicated("old.csv", b"old")?;
+    analyst.sync()?;
+    analyst.stop();
+    copy(&analyst.data_dir(), &image)?;
+
+    analyst.start()?;
+    fleet["gateway-0"].put_replicated("new.csv", b"new")?;
+    analyst.sync()?;
+    analyst.stop();
+    fs::remove_dir_all(image.join("catalog"))?;
+    copy(&analyst.data_dir().join("catalog"), &image)?;
+    fs::remove_dir_all(analyst.data_dir())?;
+    fs::rename(&image, analyst.data_dir())?;
+
+    // Offline there are no seeds, so what is left is listed by id alone.
+    assert_eq!(names(analyst)?, ["?"]);
+    analyst.start()?;
+    analyst.sync()?;
+    assert_eq!(names(analyst)?, ["gateway-0/new.csv", "gateway-0/old.csv"]);
+    Ok(())
+}

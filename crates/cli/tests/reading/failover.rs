@@ -1,0 +1,53 @@
+//! One honest archive is enough for a read.
+
+use blindmesh_lab::harness::Role;
+
+use crate::{Result, complaint, mesh, noise};
+
+#[test]
+fn reads_pass_over_dead_frozen_and_lying_archives() -> Result {
+    let fleet = mesh(1, 5, 1)?;
+    let objects = [("small", noise("small", 300)), ("large", noise("large", 3 << 20))];
+    for (name, bytes) in &objects {
+        fleet["gateway-0"].put_replicated(name, bytes)?;
+    }
+    fleet.converge()?;
+    for liar in [&fleet["archive-0"], &fleet["archive-1"]] {
+        liar.stop();
+        liar.set_env("BLINDMESH_PLANT", "garbage-replies");
+        liar.start()?;
+    }
+    // It forgets its seeds, and whom it had learned to ask.
+    fleet["analyst-0"].stop();
+    fleet["analyst-0"].start()?;
+    fleet["analyst-0"].wait_for("every archive", |status| status.holders.live == 5)?;
+    fleet["archive-2"].kill();
+    fleet["archive-3"].pause();
+
+    for (name, bytes) in &objects {
+        assert_eq!(&fleet["analyst-0"].get(format!("gateway-0/{name}"))?, bytes);
+    }
+    fleet["archive-4"].kill();
+    fleet["archive-3"].kill();
+    assert!(complaint(&fleet["analyst-0"], "gateway-0/small").contains("no archive"));
+    Ok(())
+}
+
+#[test]
+fn an_analyst_that_keeps_everything_needs_archives_only_for_seeds() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    let (analyst, bytes) = (&fleet["analyst-0"], noise("kept", 1 << 20));
+    analyst.stop();
+    analyst.add_flags(["--keep", "all"]);
+    analyst.start()?;
+    fleet["gateway-0"].put_replicated("kept", &bytes)?;
+    let before = analyst.sync()?.link.received;
+    assert_eq!(analyst.get("gateway-0/kept")?, bytes);
+    assert!(analyst.status()?.link.received - before < bytes.len() as u64 / 4);
+
+    analyst.stop();
+    fleet.of(Role::Archive).for_each(|archive| archive.kill());
+    analyst.start()?;
+    assert!(complaint(analyst, "gateway-0/kept").contains("no archive"));
+    Ok(())
+}

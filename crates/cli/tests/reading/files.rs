@@ -1,0 +1,123 @@
+//! Ranges, folders and appended files, through the library that the front ends use.
+
+use std::ops::Range;
+
+use blindmesh_lab::harness;
+use blindmesh_node::{Browse, Folder, Meta, NetOptions, Node, Options, Part, ReadError, Reader};
+
+use crate::{Result, mesh, noise};
+
+/// Moves a node into this process.
+async fn adopt(process: &harness::Node) -> Result<Node> {
+    process.stop();
+    let node = Node::open(&Folder::new(process.dir()), Options::default()).await?;
+    node.start(NetOptions::default()).await?;
+    Ok(node)
+}
+
+async fn read(reader: &Reader, name: &str, range: Option<Range<u64>>) -> Result<Vec<u8>> {
+    let file = reader.open(&name.into()).await?;
+    let (mut contents, mut bytes) = (file.read(range.unwrap_or(0..file.stat().size))?, Vec::new());
+    while let Some(more) = contents.next().await? {
+        bytes.extend(more);
+    }
+    Ok(bytes)
+}
+
+/// Every file and folder, fetched `limit` at a time.
+async fn browse(reader: &Reader, prefix: &str, delimiter: Option<&str>, limit: usize) -> Result<Vec<String>> {
+    let mut request =
+        Browse { prefix: prefix.into(), delimiter: delimiter.map(Into::into), after: None, limit };
+    let mut entries = Vec::new();
+    loop {
+        let page = reader.browse(request.clone()).await?;
+        assert!(page.files.len() + page.folders.len() <= limit);
+        entries.extend(page.files.into_iter().map(|file| file.name).chain(page.folders));
+        request.after = page.next;
+        if request.after.is_none() {
+            entries.sort();
+            return Ok(entries);
+        }
+    }
+}
+
+#[tokio::test]
+async fn any_range_reads_as_written_and_costs_only_its_chunks() -> Result {
+    const CHUNK: u64 = 64 << 10;
+    let fleet = mesh(1, 3, 1)?;
+    let bytes = noise("ranges", 4 << 20 | 17);
+    fleet["gateway-0"].put("empty", b"")?;
+    fleet["gateway-0"].put_replicated("large", &bytes)?;
+    let analyst = adopt(&fleet["analyst-0"]).await?;
+    let (reader, size) = (analyst.reader()?, bytes.len() as u64);
+
+    for range in [0..1, 5..5, CHUNK - 1..CHUNK + 1, 3 * CHUNK..6 * CHUNK, 77..9 * CHUNK + 3, size - 20..size]
+    {
+        let expected = &bytes[range.start as usize..range.end as usize];
+        assert_eq!(read(&reader, "gateway-0/large", Some(range)).await?, expected);
+    }
+    assert!(analyst.status().link.received < size / 2);
+    assert!(read(&reader, "gateway-0/large", Some(1..size + 1)).await.is_err());
+    assert_eq!(read(&reader, "gateway-0/empty", None).await?, b"");
+    analyst.shutdown().await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn pages_of_any_size_give_each_file_and_folder_once() -> Result {
+    let fleet = mesh(2, 3, 1)?;
+    let names = ["a", "a", "a.csv", "a/1", "a/2", "a/b/3", "b/\u{10ffff}/1", "b/\u{10ffff}x", "c"];
+    fleet["gateway-0"].put_many(&["--wait"], names.map(|name| (name.to_owned(), name)), drop)?;
+    fleet["gateway-1"].put_replicated("z", b"")?;
+    let analyst = adopt(&fleet["analyst-0"]).await?;
+    let reader = analyst.reader()?;
+
+    let full = |names: &[&str]| names.iter().map(|name| format!("gateway-0/{name}")).collect::<Vec<_>>();
+    for limit in [1, 2, 1000] {
+        assert_eq!(browse(&reader, "", Some("/"), limit).await?, ["gateway-0/", "gateway-1/"]);
+        assert_eq!(browse(&reader, "gateway-0/", None, limit).await?, full(&names[1..]));
+        assert_eq!(
+            browse(&reader, "gateway-0/", Some("/"), limit).await?,
+            full(&["a", "a.csv", "a/", "b/", "c"])
+        );
+        assert_eq!(browse(&reader, "gateway-0/a/", Some("/"), limit).await?, full(&["a/1", "a/2", "a/b/"]));
+    }
+    assert_eq!(browse(&reader, "gateway-0/d", None, 10).await?, full(&[]));
+    analyst.shutdown().await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_appended_file_reads_whole_through_repeats_and_rotation_but_never_across_a_gap() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    let (gateway, analyst) = (adopt(&fleet["gateway-0"]).await?, adopt(&fleet["analyst-0"]).await?);
+    let parts = [
+        ("log", 1, 0, "ab"),
+        ("log", 1, 2, "cd"),
+        ("log", 1, 0, "abcde"),
+        ("log.1", 1, 5, "f"),
+        ("log", 2, 0, "new"),
+        ("torn", 3, 0, "ab"),
+        ("torn", 3, 4, "ef"),
+    ];
+    for (name, file, offset, text) in parts {
+        let meta =
+            Meta { name: name.to_owned(), media_type: None, part: Some(Part { file, offset }), md5: None };
+        gateway.save(meta, text.as_bytes()).await?;
+    }
+    gateway.sync().await?;
+    analyst.sync().await?;
+    let reader = analyst.reader()?;
+
+    assert_eq!(read(&reader, "gateway-0/log.1", None).await?, b"abcdef");
+    assert_eq!(read(&reader, "gateway-0/log.1", Some(1..6)).await?, b"bcdef");
+    assert_eq!(read(&reader, "gateway-0/log", None).await?, b"new");
+    assert_eq!(read(&reader, "gateway-0/torn", Some(4..6)).await?, b"ef");
+    let torn = read(&reader, "gateway-0/torn", None).await.unwrap_err();
+    assert!(matches!(torn.downcast_ref(), Some(ReadError::Incomplete { offset: 2, .. })), "{torn}");
+
+    let page = reader.browse(Browse { limit: 10, ..Browse::default() }).await?;
+    assert_eq!(page.files.iter().map(|file| file.size).collect::<Vec<_>>(), [3, 6, 6]);
+    tokio::join!(gateway.shutdown(), analyst.shutdown());
+    Ok(())
+}
