@@ -4,8 +4,9 @@
 Both get the same gateways, archives, files, cores and disk, with fsync on. Gateways save offline, and
 the clock runs from link-up until every archive holds every object. Gateway bytes are TCP payload,
 both ways, counted by the same proxy. Afterwards the copies are counted on the stopped archives.
+The clock includes connecting, which can take Syncthing several seconds: small backlogs flatter us.
 
-    sudo apt install syncthing && cargo build --release && scripts/compare_syncthing.py
+    sudo apt install syncthing && cargo build --release --workspace && scripts/compare_syncthing.py
 """
 
 import argparse

@@ -14,3 +14,8 @@ export RUST_TEST_THREADS="${RUST_TEST_THREADS:-$((cores < 8 ? cores : 8))}"
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- -D warnings
 cargo test --workspace --locked --no-fail-fast "$@"
+
+# The driver for separate machines, on the programs that were just built.
+if [ $# = 0 ]; then
+    BLINDMESH_PROGRAMS="${CARGO_TARGET_DIR:-target}/debug" python3 -m unittest discover --start-directory scripts
+fi
