@@ -1,5 +1,6 @@
 //! The [`Disk`] that the store sees: local files, and moved ones that look like them.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -127,12 +128,15 @@ impl Disk for TieredDisk {
     }
 
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        let mut names = BTreeSet::new();
+        self.visit(dir, &mut |name| _ = names.insert(name))?;
+        Ok(names.into_iter().collect())
+    }
+
+    fn visit(&self, dir: &str, visit: &mut dyn FnMut(String)) -> io::Result<()> {
         // In this order, a file that is moving just now shows up at least once.
-        let mut names = self.tier.local.list(dir)?;
-        names.extend(self.tier.local.list(&stubs::of(dir))?);
-        names.sort();
-        names.dedup();
-        Ok(names)
+        self.tier.local.visit(dir, visit)?;
+        self.tier.local.visit(&stubs::of(dir), visit)
     }
 
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {

@@ -43,16 +43,21 @@ impl Disk for FsDisk {
     }
 
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
-        let entries = match fs::read_dir(self.root.join(dir)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-            entries => entries?,
-        };
         let mut names = Vec::new();
-        for entry in entries {
-            names.extend(entry?.file_name().into_string().ok());
-        }
+        self.visit(dir, &mut |name| names.push(name))?;
         names.sort();
         Ok(names)
+    }
+
+    fn visit(&self, dir: &str, visit: &mut dyn FnMut(String)) -> io::Result<()> {
+        let entries = match fs::read_dir(self.root.join(dir)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            entries => entries?,
+        };
+        for entry in entries {
+            entry?.file_name().into_string().into_iter().for_each(&mut *visit);
+        }
+        Ok(())
     }
 
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {

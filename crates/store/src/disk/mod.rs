@@ -20,6 +20,10 @@ pub trait Disk: Send + Sync {
     fn create_dir(&self, dir: &str) -> io::Result<()>;
     /// The names in a folder, sorted. A folder that is not there is empty.
     fn list(&self, dir: &str) -> io::Result<Vec<String>>;
+    /// Hands over the names in a folder that may be huge, in any order and perhaps more than once.
+    fn visit(&self, dir: &str, visit: &mut dyn FnMut(String)) -> io::Result<()> {
+        self.list(dir).map(|names| names.into_iter().for_each(visit))
+    }
     /// Makes an empty file in place of any of that name. Other links to the old file keep its bytes.
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>>;
     /// Opens a file that exists.

@@ -203,8 +203,7 @@ impl Store {
 
     fn begin_flush(&mut self, with_checkpoint: bool) -> Flush {
         let (mut logs, mut dirs, mut finished) = (Vec::new(), Vec::new(), take(&mut self.progress.linked));
-        // Adopting a segment's tail adopts the large files that it names, too.
-        if !finished.is_empty() || self.segments.has_unsynced_names {
+        if !finished.is_empty() {
             dirs.push(LARGE);
         }
         for set in [&mut self.key_logs, &mut self.segments] {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use blindmesh_seal::{BatchRef, MeshId};
+use blindmesh_seal::{BatchId, BatchRef, MeshId};
 
 use super::read::is_rot;
 use super::{Options, Progress, Store};
@@ -38,11 +38,12 @@ impl Store {
             last_read: None,
             claims: BTreeMap::new(),
         };
-        match store.resume() {
-            Err(Error::Index) => store.rebuild()?,
+        // A process that was killed may have left names that are not durable.
+        store.disk.sync_dir(LARGE)?;
+        match store.resume().and_then(|()| store.check_large_files()) {
+            Err(Error::Index) => store.rebuild().and_then(|()| store.check_large_files())?,
             resumed => resumed?,
         }
-        store.check_large_files()?;
         store.checkpoint()?;
         store.ledger.unreported.clear();
         Ok(store)
@@ -174,21 +175,22 @@ impl Store {
         Ok(())
     }
 
-    /// Stops claiming large objects whose files are gone, and lets the disk know of the rest.
+    /// Stops claiming large objects whose files are gone, and tells the disk that the rest are finished.
+    /// There may be millions, so it keeps only the start of each name.
     fn check_large_files(&mut self) -> Result<()> {
-        let names = self.disk.list(LARGE)?;
-        let is_gone = |batch: &BatchRef| names.binary_search(&batch.id.to_string()).is_err();
+        let start = |id: BatchId| id.as_bytes().first_chunk::<8>().copied();
+        let mut present = Vec::new();
+        self.disk.visit(LARGE, &mut |name| {
+            if let Ok(id) = name.parse() {
+                present.extend(start(id));
+                self.disk.finish(&large_path(id));
+            }
+        })?;
+        present.sort_unstable();
+        let is_gone = |batch: &BatchRef| start(batch.id).is_none_or(|id| present.binary_search(&id).is_err());
         let claimed = self.ledger.index.values(Tag::Large.key(&[]));
-        let gone: Result<Vec<BatchRef>> =
-            claimed.filter(|batch| batch.as_ref().map_or(true, is_gone)).collect();
-        let checked = gone.and_then(|gone| {
-            gone.iter()
-                .try_for_each(|batch| self.set_condition(self.ledger.named_row(batch)?, Condition::Rotten))
-        });
-        self.progress.linked = names.iter().map(|name| format!("{LARGE}/{name}")).collect();
-        match checked {
-            Err(Error::Index) => self.rebuild(),
-            checked => checked,
-        }
+        let gone: Vec<_> =
+            claimed.filter(|batch| batch.as_ref().map_or(true, is_gone)).collect::<Result<_>>()?;
+        gone.iter().try_for_each(|batch| self.set_condition(self.ledger.named_row(batch)?, Condition::Rotten))
     }
 }
