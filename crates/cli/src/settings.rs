@@ -9,7 +9,7 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail};
 use blindmesh_frontends::watch;
-use blindmesh_node::{Folder, Keep, NetOptions, Options};
+use blindmesh_node::{BucketLocation, ColdStore, Folder, Keep, NetOptions, Options};
 use clap::Parser;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use humantime::parse_duration;
@@ -55,6 +55,13 @@ pub struct Settings {
     /// The most to send, and to receive, in a second
     #[arg(long, value_name = "SIZE", value_parser = bytes, help_heading = "Budgets")]
     rate_limit: Option<u64>,
+
+    /// On an archive, move finished files to this bucket. The AWS_* variables say how to reach it
+    #[arg(long, value_name = "s3://BUCKET/PREFIX", help_heading = "Object storage")]
+    cold_store: Option<BucketLocation>,
+    /// How much of the newest finished files to keep on this disk
+    #[arg(long, value_name = "SIZE", value_parser = bytes, default_value = "10GiB", help_heading = "Object storage")]
+    hot_bytes: u64,
 
     #[command(flatten)]
     pub watch: Watch,
@@ -111,6 +118,10 @@ impl Settings {
             audit_interval: self.audit_interval,
             retire_after: self.retire_after,
             disk_budget_bytes: self.disk_budget,
+            cold_store: self
+                .cold_store
+                .clone()
+                .map(|location| ColdStore { location, local_bytes: self.hot_bytes }),
             ..Options::default()
         }
     }

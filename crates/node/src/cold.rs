@@ -13,6 +13,9 @@ use crate::{Alert, Error, Folder, Node, Result};
 /// How long a recovery waits for one read from the bucket.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
 
+/// How much of an archive's id names its prefix. Some servers fail on keys that are much longer.
+const PREFIX_DIGITS: usize = 16;
+
 /// Where an archive moves its finished segments and large files. The `AWS_*` variables say how to
 /// reach it.
 #[derive(Clone, Debug)]
@@ -38,7 +41,7 @@ impl Data {
             if role != Role::Archive {
                 return Err(Error::ColdStoreOffArchive);
             }
-            TieredDisk::attach(&local, &cold.location.join(&machine.to_string()))?;
+            TieredDisk::attach(&local, &cold.location.join(&machine.to_string()[..PREFIX_DIGITS]))?;
         }
         Self::over(
             local,

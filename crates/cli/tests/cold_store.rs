@@ -1,0 +1,165 @@
+//! An archive that keeps its finished files in a real S3 server, in a running mesh.
+
+#[path = "../../tier/tests/tier/server.rs"]
+mod server;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use blindmesh_lab::harness::{Fleet, Node, Role, Saved, wait_until};
+use serde_json::Value;
+use server::{LOCATION, Server};
+
+struct Mesh {
+    fleet: Fleet,
+    server: Server,
+    objects: Vec<(Saved, Vec<u8>)>,
+}
+
+impl Mesh {
+    /// Three archives with some history, all of which `archive-0` has moved to the bucket.
+    fn start() -> Result<Self> {
+        let (mut fleet, server) = (Fleet::found(env!("CARGO_BIN_EXE_blindmesh"))?, Server::start());
+        fleet.enrol(Role::Archive, 3)?;
+        fleet.enrol(Role::Gateway, 1)?;
+        fleet["archive-0"].add_flags(["--cold-store", LOCATION, "--hot-bytes", "0"]);
+        server.environment().iter().for_each(|(name, value)| fleet["archive-0"].set_env(name, value));
+        fleet.start_all()?;
+        let mut mesh = Self { fleet, server, objects: Vec::new() };
+        for size in [100, 30_000, 600_000, 12_000_000] {
+            mesh.put(size)?;
+        }
+        mesh.fleet.converge()?;
+        mesh.move_everything()?;
+        Ok(mesh)
+    }
+
+    fn cold(&self) -> &Node {
+        &self.fleet["archive-0"]
+    }
+
+    fn put(&mut self, size: usize) -> Result<()> {
+        let (name, mut bytes) = (format!("reading-{}", self.objects.len()), vec![0; size]);
+        blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut bytes);
+        self.objects.push((self.fleet["gateway-0"].put_replicated(&name, &bytes)?, bytes));
+        Ok(())
+    }
+
+    /// A restart finishes the segment that was being written.
+    fn move_everything(&self) -> Result<()> {
+        self.cold().kill();
+        self.cold().start()?;
+        let is_empty = |folder| files(&self.cold().data_dir().join(folder)).is_empty();
+        wait_until("the files to move", || Ok(is_empty("segments") && is_empty("large")))?;
+        Ok(self.fleet.converge()?)
+    }
+
+    fn assert_whole(&self, archive: &Node) -> Result<()> {
+        for (saved, _) in &self.objects {
+            assert_eq!(*blake3::hash(&archive.get_raw(saved.id)?).as_bytes(), saved.id.0);
+        }
+        Ok(())
+    }
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn counter(node: &Node, name: &str) -> Result<u64> {
+    Ok(node.json::<Value>(&["status"])?["counters"][name].as_u64().expect("a counter"))
+}
+
+#[test]
+fn the_bucket_alone_refills_two_wiped_archives() -> Result<()> {
+    let mesh = Mesh::start()?;
+    mesh.fleet["gateway-0"].wipe()?;
+    let wiped = [&mesh.fleet["archive-1"], &mesh.fleet["archive-2"]];
+    wiped.iter().try_for_each(|archive| archive.wipe())?;
+    wiped.iter().try_for_each(|archive| archive.start())?;
+    for archive in wiped {
+        archive.wait_for("the refill", |status| status.objects.held == 4)?;
+        mesh.assert_whole(archive)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_analyst_reads_from_the_bucket_alone() -> Result<()> {
+    let mesh = Mesh::start()?;
+    mesh.fleet["archive-1"].kill();
+    mesh.fleet["archive-2"].kill();
+    for (saved, bytes) in &mesh.objects {
+        assert!(mesh.fleet["analyst-0"].get(&saved.name)? == *bytes);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_phrase_recovers_everything_from_the_folder_and_its_bucket() -> Result<()> {
+    let mesh = Mesh::start()?;
+    mesh.fleet.nodes().iter().for_each(|node| node.kill());
+    let (phrase, output) = (mesh.fleet.root().join("phrase"), mesh.fleet.root().join("recovered"));
+    fs::write(&phrase, mesh.fleet.recovery_phrase())?;
+    let mut recover = mesh.cold().plain_command(["recover", "read"]);
+    recover.arg("--phrase-file").arg(phrase).arg("--from").arg(mesh.cold().dir()).arg("-o").arg(&output);
+    mesh.cold().output(recover)?;
+    for (saved, bytes) in &mesh.objects {
+        assert!(fs::read(output.join(&saved.name))? == *bytes);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_outage_raises_an_alert_and_costs_no_object_and_no_receipt() -> Result<()> {
+    let mut mesh = Mesh::start()?;
+    mesh.server.stop();
+    mesh.cold().kill();
+    mesh.cold().add_flags(["--scrub-interval", "1s"]);
+    mesh.cold().start()?;
+    // With three archives, each of these needs this one's receipt.
+    mesh.put(500)?;
+    mesh.put(700_000)?;
+    let status = mesh.cold().wait_for("the alert", |status| status.has_alert("cold_store_down"))?;
+    assert_eq!(status.objects.held, 6);
+
+    mesh.server.resume();
+    mesh.cold().wait_for("the alert to end", |status| !status.has_alert("cold_store_down"))?;
+    assert_eq!(mesh.cold().json::<Value>(&["verify"])?["damaged"], 0);
+    assert_eq!(counter(mesh.cold(), "damaged")?, 0);
+    mesh.move_everything()?;
+    mesh.assert_whole(mesh.cold())
+}
+
+#[test]
+fn audits_pass_while_the_bucket_answers_and_fail_when_it_stays_down() -> Result<()> {
+    let mut mesh = Mesh::start()?;
+    let auditor = mesh.fleet.nodes().iter().find(|node| node.name() == "archive-1").unwrap().clone();
+    auditor.kill();
+    auditor.add_flags(["--audit-interval", "100ms"]);
+    auditor.start()?;
+    wait_until("many audits", || Ok(counter(&auditor, "audits").is_ok_and(|audits| audits >= 30)))?;
+    assert!(!auditor.status()?.has_alert("audit_failed"));
+
+    mesh.server.stop();
+    mesh.cold().kill();
+    mesh.cold().start()?;
+    auditor.wait_for("the copies to stop counting", |status| status.has_alert("audit_failed"))?;
+    Ok(())
+}
+
+#[test]
+fn what_the_bucket_loses_is_found_by_the_scrub_and_put_back() -> Result<()> {
+    let mesh = Mesh::start()?;
+    mesh.cold().kill();
+    let prefix = files(&mesh.server.folder()).remove(0);
+    let lost = [files(&prefix.join("segments")), files(&prefix.join("large"))].concat();
+    lost.iter().try_for_each(fs::remove_file)?;
+    mesh.cold().add_flags(["--scrub-interval", "1s"]);
+    mesh.cold().start()?;
+
+    wait_until("the large files to be back", || Ok(files(&prefix.join("large")).len() == 2))?;
+    mesh.cold().wait_for("the repair", |status| status.objects.held == 4)?;
+    mesh.assert_whole(mesh.cold())
+}
