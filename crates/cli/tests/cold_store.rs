@@ -91,7 +91,7 @@ fn an_analyst_reads_from_the_bucket_alone() -> Result<()> {
     mesh.fleet["archive-1"].kill();
     mesh.fleet["archive-2"].kill();
     for (saved, bytes) in &mesh.objects {
-        assert!(mesh.fleet["analyst-0"].get(&saved.name)? == *bytes);
+        assert!(mesh.fleet["analyst-0"].get(format!("gateway-0/{}", saved.name))? == *bytes);
     }
     Ok(())
 }
@@ -106,7 +106,7 @@ fn the_phrase_recovers_everything_from_the_folder_and_its_bucket() -> Result<()>
     recover.arg("--phrase-file").arg(phrase).arg("--from").arg(mesh.cold().dir()).arg("-o").arg(&output);
     mesh.cold().output(recover)?;
     for (saved, bytes) in &mesh.objects {
-        assert!(fs::read(output.join(&saved.name))? == *bytes);
+        assert!(fs::read(output.join("gateway-0").join(&saved.name))? == *bytes);
     }
     Ok(())
 }
