@@ -24,8 +24,8 @@ const FOLLOW_BYTES: u64 = 4096;
 const MAX_CANDIDATES: usize = 16;
 /// The most of a file of lines that one part takes.
 const MAX_PART_BYTES: u64 = 16 << 20;
-/// The most files that one scan saves parts of.
-const MAX_PIECES: usize = 1024;
+/// The most files that one scan saves parts of. Each such scan rewrites most cursors twice.
+const MAX_PIECES: usize = 16_384;
 /// How long a cursor outlives its file, which may only be on a card that was taken out.
 const LOST_CURSOR_LIFE: Duration = Duration::from_secs(7 * 86_400);
 
