@@ -35,3 +35,8 @@ look finished, and delete it. Only uptime counts. The price is that a gateway wh
 middle of a rotation by copying takes the copy for a new file, and sends it again. While a file exists, and
 for a week after something else removes it, its cursor's hashes can confirm a guess at its name or contents.
 A file that the watcher deletes takes its cursors with it.
+
+**Many files.** A folder of 50,000 files of 200 B is saved in 5.9 s, with 136 MB written in all; it took 29 s
+and 1.08 GB when a scan took 1,024 files and not 16,384, since each such scan rewrites the cursors twice.
+Keeping those files then costs 3% of a core at the default interval, and the process peaks at 88 MB (one run
+each, on a shared Xeon). A gateway with that many should use `--watch-delete`.

@@ -1,0 +1,233 @@
+//! `run --watch`: what a logger writes on a gateway, an analyst reads back.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
+use blindmesh_lab::harness::{Error, Fleet, Node, Result, Role, wait_until};
+
+struct Site {
+    fleet: Fleet,
+    folder: PathBuf,
+}
+
+impl Site {
+    fn new(flags: &[&str]) -> Result<Self> {
+        let mut fleet = Fleet::found(env!("CARGO_BIN_EXE_blindmesh"))?;
+        fleet.enrol(Role::Archive, 3)?;
+        fleet.enrol(Role::Gateway, 1)?;
+        let folder = fleet.root().join("logger");
+        fs::create_dir(&folder)?;
+        fleet["gateway-0"]
+            .add_flags([format!("--watch={}", folder.display()), "--watch-interval=5ms".into()]);
+        fleet["gateway-0"].add_flags(flags.iter().copied());
+        fleet.start_all()?;
+        Ok(Self { fleet, folder })
+    }
+
+    fn gateway(&self) -> &Node {
+        &self.fleet["gateway-0"]
+    }
+
+    fn append(&self, name: &str, text: &str) -> Result<()> {
+        Ok(File::options()
+            .create(true)
+            .append(true)
+            .open(self.folder.join(name))?
+            .write_all(text.as_bytes())?)
+    }
+
+    /// Waits until the analyst's copy of a name satisfies `condition`.
+    fn wait_for(&self, name: &str, mut condition: impl FnMut(&[u8]) -> bool) -> Result<()> {
+        wait_until(&format!("the analyst to have {name}"), || {
+            self.gateway().sync()?;
+            match self.fleet["analyst-0"].get(format!("gateway-0/{name}")) {
+                Err(Error::Failed { .. }) => Ok(false),
+                bytes => Ok(condition(&bytes?)),
+            }
+        })
+    }
+
+    fn wait_to_read(&self, name: &str, expected: impl AsRef<[u8]>) -> Result<()> {
+        self.wait_for(name, |bytes| bytes == expected.as_ref())
+    }
+
+    /// The plaintext of every object, each as often as it was saved.
+    fn bytes_saved(&self) -> Result<usize> {
+        let analyst = &self.fleet["analyst-0"];
+        self.gateway().sync()?;
+        analyst.sync()?;
+        analyst.ls()?.iter().map(|object| Ok(analyst.get(object.id)?.len())).sum()
+    }
+}
+
+fn rows(tag: &str, count: usize) -> String {
+    (0..count).map(|row| format!("{tag},{row:06},12.5\n")).collect()
+}
+
+fn files_under(folder: &Path) -> impl Iterator<Item = PathBuf> {
+    let entries = walkdir::WalkDir::new(folder).into_iter().flatten();
+    entries.filter(|entry| entry.file_type().is_file()).map(walkdir::DirEntry::into_path)
+}
+
+#[test]
+fn a_growing_file_comes_back_whole_and_only_new_whole_lines_are_sent() -> Result<()> {
+    let site = Site::new(&[])?;
+    let mut expected = rows("first", 30_000);
+    site.append("level.csv", &format!("{expected}half a "))?;
+    site.wait_to_read("level.csv", &expected)?;
+
+    site.gateway().stop();
+    site.append("level.csv", "line\nand another ")?;
+    site.gateway().start()?;
+    expected += "half a line\n";
+    site.wait_to_read("level.csv", &expected)?;
+
+    site.append("level.csv", "one\n")?;
+    expected += "and another one\n";
+    site.wait_to_read("level.csv", &expected)?;
+    assert_eq!(site.bytes_saved()?, expected.len());
+    Ok(())
+}
+
+#[test]
+fn a_file_rotated_while_the_gateway_is_off_keeps_its_last_lines_and_is_not_sent_again() -> Result<()> {
+    let site = Site::new(&[])?;
+    let (old, new) = (rows("old", 1000), rows("new", 2000));
+    site.append("level.csv", &old)?;
+    site.wait_to_read("level.csv", &old)?;
+
+    site.gateway().stop();
+    site.append("level.csv", "last\n")?;
+    fs::rename(site.folder.join("level.csv"), site.folder.join("level.csv.1"))?;
+    site.append("level.csv", &new)?;
+    site.gateway().start()?;
+
+    let old = old + "last\n";
+    site.wait_to_read("level.csv.1", &old)?;
+    site.wait_to_read("level.csv", &new)?;
+    assert_eq!(site.bytes_saved()?, old.len() + new.len());
+    Ok(())
+}
+
+#[test]
+fn kills_while_the_logger_writes_and_rotates_lose_no_row_and_repeat_none() -> Result<()> {
+    let site = Site::new(&[])?;
+    let is_done = AtomicBool::new(false);
+    let kill_again_and_again = || {
+        for _ in 0..20 {
+            let before = site.gateway().status()?.objects.held;
+            site.gateway().wait_for("another part", |status| status.objects.held > before)?;
+            site.gateway().kill();
+            site.gateway().start()?;
+        }
+        Ok::<_, Error>(())
+    };
+    thread::scope(|scope| {
+        let logger = scope.spawn(|| write_and_rotate(&site, &is_done));
+        let killed = kill_again_and_again();
+        is_done.store(true, Relaxed);
+        logger.join().expect("the logger does not panic").and(killed)
+    })?;
+
+    for path in files_under(&site.folder) {
+        site.wait_to_read(&path.file_name().unwrap().to_string_lossy(), fs::read(&path)?)?;
+    }
+    Ok(())
+}
+
+/// Writes rows in two halves, as a logger's buffer may, and rotates at least three times.
+fn write_and_rotate(site: &Site, is_done: &AtomicBool) -> Result<()> {
+    const ROWS_IN_A_FILE: usize = 400;
+    for row in 1.. {
+        site.append("level.csv", &format!("{row:09},{:040}", row * row))?;
+        // This sets the logger's pace. Nothing waits on it.
+        thread::sleep(std::time::Duration::from_micros(500));
+        site.append("level.csv", ",12.5\n")?;
+        if row > 3 * ROWS_IN_A_FILE && is_done.load(Relaxed) {
+            break;
+        }
+        if row % ROWS_IN_A_FILE == 0 {
+            fs::rename(site.folder.join("level.csv"), site.folder.join(format!("level.csv-{row}")))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn once_files_are_saved_and_deleted_a_stolen_gateway_holds_no_name_and_no_plaintext() -> Result<()> {
+    let site = Site::new(&["--watch-delete", "--watch-finished-after=0s"])?;
+    site.fleet.of(Role::Archive).for_each(|archive| archive.kill());
+    let (staging, table) = (site.fleet.root().join("staging"), rows("telltale", 100) + "unended");
+    let photo = b"telltale\0".repeat(100_000);
+    fs::create_dir(&staging)?;
+    fs::write(staging.join("telltale.csv"), &table)?;
+    fs::write(staging.join("telltale.raw"), &photo)?;
+    fs::rename(staging, site.folder.join("telltale"))?;
+
+    wait_until("the files to be deleted", || Ok(files_under(&site.folder).next().is_none()))?;
+    site.gateway().kill();
+    assert_no_telltale(site.gateway())?;
+
+    site.fleet.start_all()?;
+    site.wait_to_read("telltale/telltale.csv", table)?;
+    site.wait_to_read("telltale/telltale.raw", photo)
+}
+
+#[test]
+fn the_cursor_of_a_live_file_holds_no_name_and_no_plaintext() -> Result<()> {
+    let site = Site::new(&[])?;
+    site.append("telltale.csv", "telltale\ntelltale, unended")?;
+    site.append("telltale\u{7}.csv", "a name that is refused, and logged\n")?;
+    site.wait_to_read("telltale.csv", "telltale\n")?;
+    wait_until("the warning", || Ok(site.gateway().log().contains("control characters")))?;
+    site.gateway().kill();
+    assert!(files_under(&site.gateway().data_dir().join("watch")).next().is_some());
+    assert_no_telltale(site.gateway())
+}
+
+fn assert_no_telltale(node: &Node) -> Result<()> {
+    assert!(!node.log().contains("telltale"));
+    for path in files_under(node.dir()) {
+        let bytes = [path.as_os_str().as_encoded_bytes(), &fs::read(&path)?].concat();
+        assert_eq!(memchr::memmem::find(&bytes, b"telltale"), None, "{}", path.display());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_compressed_file_that_grew_is_one_file_to_gzip() -> Result<()> {
+    let site = Site::new(&["--compress"])?;
+    let (copy, mut expected) = (site.fleet.root().join("copy.gz"), String::new());
+    for tag in ["first", "second", "third"] {
+        site.append("level.csv", &rows(tag, 5000))?;
+        expected += &rows(tag, 5000);
+        site.wait_for("level.csv.gz", |bytes| {
+            fs::write(&copy, bytes).unwrap();
+            let gzip = Command::new("gzip").arg("-dc").arg(&copy).output().unwrap();
+            gzip.status.success() && gzip.stdout == expected.as_bytes()
+        })?;
+    }
+    assert!(site.bytes_saved()? < expected.len() / 3);
+    Ok(())
+}
+
+#[test]
+fn a_node_will_not_watch_its_own_keys_or_a_folder_that_is_not_there() -> Result<()> {
+    let fleet = Fleet::found(env!("CARGO_BIN_EXE_blindmesh"))?;
+    for (folder, reason) in
+        [(fleet.root().to_owned(), "overlaps"), (fleet.root().join("typo"), "cannot watch")]
+    {
+        let mut run = fleet["analyst-0"].plain_command(["run", "--watch"]);
+        run.arg(folder);
+        let outcome = fleet["analyst-0"].output(run);
+        assert!(
+            matches!(&outcome, Err(Error::Failed { stderr, .. }) if stderr.contains(reason)),
+            "{outcome:?}"
+        );
+    }
+    Ok(())
+}
