@@ -15,6 +15,8 @@ use crate::{Folder, Node};
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 /// It is also saved this many times in the course of a budget, so a crash forgets 1% of it at most.
 const SAVES_PER_BUDGET: u64 = 100;
+/// A clock before this has not been set. A board that boots into 1970 has not been given a new budget.
+const FIRST_MONTH: &str = "2025-01";
 
 /// What the link has cost in a calendar month (UTC).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,9 +35,9 @@ impl Spending {
         self.budget.is_some_and(|budget| self.spent >= budget)
     }
 
-    /// Only a later month starts afresh: a board that boots into 1970 has not been given a new budget.
+    /// An earlier month starts afresh too, or one wrong reading of 2099 would silence a gateway for good.
     fn add(&mut self, month: String, bytes: u64) {
-        if month > self.month {
+        if month != self.month && month.as_str() >= FIRST_MONTH {
             (self.month, self.spent) = (month, 0);
         }
         self.spent = self.spent.saturating_add(bytes);
@@ -127,7 +129,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_budget_returns_with_the_next_month_and_not_with_a_clock_set_back() {
+    fn a_budget_returns_with_the_next_month_and_not_with_a_clock_that_is_unset() {
         let month = |date| month_of(humantime::parse_rfc3339(date).unwrap());
         let mut spending = Spending { budget: Some(10), ..Spending::default() };
         spending.add(month("2027-12-31T23:59:59Z"), 10);
