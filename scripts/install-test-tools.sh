@@ -10,6 +10,7 @@ tools=(
     "python3 python3"
     "ip iproute2"
     "mkfs.ext4 e2fsprogs"
+    "strace strace"
     "chromium chromium"
     "promtool prometheus"
     "dpkg-deb dpkg"

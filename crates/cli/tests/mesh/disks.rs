@@ -1,0 +1,160 @@
+//! Crashes, rot, and disks that fill or fail.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
+
+use blindmesh_lab::harness::{Error, Fleet, Id, Node, Result, Role, wait_until};
+use blindmesh_links::Disk;
+
+use crate::support::*;
+
+/// Saves without end, kills the node once `count` objects are acknowledged, and returns all that were.
+fn save_until_killed(node: &Node, life: u64, count: usize) -> BTreeMap<Id, String> {
+    let size = |number| if number % 500 == 499 { 300 * KIB } else { 200 };
+    let objects = (0..).map(|number| (format!("{life}/{number}"), bytes(number, size(number))));
+    let mut acknowledged = BTreeMap::new();
+    let outcome = node.put_many(&[], objects, |saved| {
+        acknowledged.insert(saved.id, saved.name);
+        if acknowledged.len() == count {
+            node.kill();
+        }
+    });
+    assert!(outcome.is_err() && acknowledged.len() >= count);
+    acknowledged
+}
+
+#[test]
+fn a_killed_gateway_restarts_with_all_that_it_acknowledged() -> Result<()> {
+    let fleet = Fleet::running(BINARY, 1, 3, 1)?;
+    let gateway = &fleet["gateway-0"];
+    let mut acknowledged = BTreeMap::new();
+    for (life, count) in (0..).zip([1, 700, 20, 9000, 3000]) {
+        acknowledged.append(&mut save_until_killed(gateway, life, count));
+        let held = held(gateway)?;
+        assert!(acknowledged.keys().all(|id| held.contains(id)));
+        gateway.start()?;
+    }
+    fleet.converge()?;
+    let names: BTreeMap<_, _> =
+        fleet["analyst-0"].ls()?.into_iter().map(|line| (line.id, line.name)).collect();
+    assert!(acknowledged.iter().all(|(id, name)| names.get(id) == Some(&Some(format!("gateway-0/{name}")))));
+    assert_eq!(fleet["analyst-0"].get("gateway-0/3/499")?, bytes(499, 300 * KIB));
+    Ok(())
+}
+
+#[test]
+fn killed_archives_restart_with_all_that_they_signed_for() -> Result<()> {
+    let fleet = Fleet::running(BINARY, 1, 3, 1)?;
+    let gateway = &fleet["gateway-0"];
+    let (sender, replicated) = mpsc::channel();
+    let events = gateway.events()?;
+    thread::spawn(move || events.flatten().flat_map(|event| event.ids).try_for_each(|id| sender.send(id)));
+
+    let mut signed = BTreeSet::new();
+    for life in 0..3 {
+        thread::scope(|scope| {
+            let saving = scope.spawn(|| put_many(gateway, &life.to_string(), 20_000, 1000));
+            signed.extend(replicated.iter().take(5000));
+            fleet.of(Role::Archive).for_each(|archive| archive.kill());
+            saving.join().unwrap()
+        })?;
+        signed.extend(replicated.try_iter());
+        for archive in fleet.of(Role::Archive) {
+            assert!(held(archive)?.is_superset(&signed), "on {}", archive.name());
+        }
+        fleet.start_all()?;
+        gateway.sync()?;
+        signed.extend(replicated.try_iter());
+    }
+    fleet.converge()?;
+    assert_eq!(held(&fleet["archive-0"])?.len(), 60_000);
+    Ok(())
+}
+
+#[test]
+fn verify_finds_rot_in_what_is_not_yet_published() -> Result<()> {
+    let fleet = enrolled(1, 3)?;
+    let gateway = &fleet["gateway-0"];
+    let rotten = gateway.put("photo", &bytes(0, MIB))?.id;
+    let intact = gateway.put("level.csv", b"1.42")?.id;
+    gateway.output(gateway.command(["verify"]))?;
+
+    let largest =
+        files_under(&gateway.data_dir()).into_iter().max_by_key(|path| path.metadata().unwrap().len());
+    let (path, at) = (largest.unwrap(), MIB / 2);
+    let mut contents = fs::read(&path)?;
+    contents[at] ^= 1;
+    fs::write(path, contents)?;
+    assert_eq!(gateway.command(["verify"]).output()?.status.code(), Some(3));
+    assert!(gateway.get_raw(rotten).is_err());
+
+    fleet.start_all()?;
+    fleet.converge()?;
+    assert_eq!(listed(&fleet["archive-0"])?, [intact].into());
+    assert!(!gateway.status()?.alerts.is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_full_disk_refuses_a_save_clearly_and_loses_nothing() -> Result<()> {
+    let fleet = enrolled(1, 3)?;
+    let gateway = &fleet["gateway-0"];
+    let _disk = match Disk::create(&gateway.data_dir(), 32 * MIB as u64) {
+        Ok(disk) => disk,
+        Err(error) => {
+            eprintln!("skipped: {error}");
+            return Ok(());
+        }
+    };
+    let is_full = |error| says_clearly(error, "the disk is full");
+    gateway.start()?;
+    assert!(is_full(gateway.put("radar", &bytes(0, 40 * MIB)).unwrap_err()));
+    let mut ids = BTreeSet::new();
+    let objects = (0..2000).map(|number| (number.to_string(), bytes(number, 29_000)));
+    assert!(is_full(gateway.put_many(&[], objects, |saved| _ = ids.insert(saved.id)).unwrap_err()));
+    assert!(ids.len() > 500);
+
+    gateway.kill();
+    fleet.start_all()?;
+    fleet.converge()?;
+    assert!(held(&fleet["archive-0"])?.is_superset(&ids));
+    wait_until("room to return", || Ok(gateway.put("later", &bytes(0, MIB)).is_ok()))?;
+    gateway.sync()?;
+    gateway.kill();
+    Ok(())
+}
+
+#[test]
+fn a_save_whose_fsync_fails_is_not_acknowledged_and_loses_nothing() -> Result<()> {
+    let fleet = enrolled(1, 3)?;
+    let gateway = &fleet["gateway-0"];
+    gateway.start()?;
+    let first = gateway.put("first", b"1.42")?.id;
+
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-o", "/dev/null", "-e", "inject=fdatasync:error=EIO", "-p"]);
+    let mut strace = strace.arg(gateway.pid().unwrap().to_string()).stderr(Stdio::piped()).spawn()?;
+    let mut greeting = String::new();
+    let mut says = BufReader::new(strace.stderr.take().unwrap());
+    says.read_line(&mut greeting)?;
+    let outcome = greeting.contains("attached").then(|| gateway.put("doomed", b"1.57"));
+    gateway.kill();
+    strace.wait()?;
+    let Some(outcome) = outcome else {
+        eprintln!("skipped: {greeting}");
+        return Ok(());
+    };
+    assert!(says_clearly(outcome.unwrap_err(), "failed to make a write durable"));
+
+    let second = gateway.put("second", b"1.61")?.id;
+    assert_eq!(held(gateway)?, [first, second].into());
+    Ok(())
+}
+
+fn says_clearly(error: Error, words: &str) -> bool {
+    matches!(error, Error::Failed { code: Some(1), stderr, .. } if stderr.contains(words))
+}
