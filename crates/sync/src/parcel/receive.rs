@@ -47,6 +47,14 @@ impl Inbound {
         }
     }
 
+    /// The large objects that are arriving, and how much there is of each.
+    pub(super) fn spooled(&self) -> impl Iterator<Item = (Contents, u64)> {
+        self.lanes.iter().flatten().filter_map(|staged| match &staged.place {
+            Place::Spool(spool) => Some((staged.contents, spool.len())),
+            _ => None,
+        })
+    }
+
     fn spooling(&mut self, wanted: ObjectId) -> Option<&mut Staged> {
         self.lanes.iter_mut().flatten().find(|staged| {
             matches!((staged.contents, &staged.place), (Contents::Large { id, .. }, Place::Spool(_)) if id == wanted)

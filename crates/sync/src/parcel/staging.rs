@@ -126,6 +126,12 @@ impl Engine {
     pub(crate) fn hint_publisher(&mut self, conn: ConnId) {
         let producer = self.conns[conn].peer;
         self.hint_spools(conn, Some(producer));
+        // It may be back before we have seen its last connection end.
+        let others = self.conns.of_peer(producer).filter(|&(other, _)| other != conn);
+        let hints: Vec<_> = others.flat_map(|(_, other)| other.inbound.spooled()).collect();
+        for (contents, offset) in hints {
+            self.send(conn, &Message::Resume { contents, offset });
+        }
         if let Some((contents, buffer)) = self.staging.cut_short.get(&producer) {
             self.send(conn, &Message::Resume { contents: *contents, offset: buffer.bytes.len() as u64 });
         }

@@ -1,2 +1,2 @@
-mod hostile;
+mod by_hand;
 mod transport;

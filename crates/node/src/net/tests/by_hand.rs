@@ -196,3 +196,34 @@ async fn connections_that_never_speak_do_not_keep_members_out() {
     }
     scene.assert_serves().await;
 }
+
+#[tokio::test]
+async fn a_gateway_that_is_back_before_its_old_connection_has_ended_is_told_where_to_resume() {
+    const SENT: u64 = 50_000;
+    let scene = Scene::new().await;
+    let Parcel { contents, body, .. } = scene.parcel(&scene.gateway, 1 << 20);
+    let hello = scene.hello(wire::VERSION, scene.archive.mesh());
+    let mut visit = Vec::new();
+    wire::put_message(&mut visit, &Message::Visit { challenge: None, runs: Vec::new() });
+    let (mut upload, lane) = (hello.clone(), Lane::UrgentLarge);
+    wire::put_message(&mut upload, &Message::Offer { lane, contents, offset: 0, producer: None });
+    wire::put_data(&mut upload, lane, &body[..SENT as usize]);
+
+    let mut old = scene.send(&scene.gateway, &[upload, visit.clone()].concat()).await;
+    resume_offsets(&mut old).await;
+    let mut new = scene.send(&scene.gateway, &[hello, visit].concat()).await;
+    assert_eq!(resume_offsets(&mut new).await, [SENT]);
+}
+
+/// What the archive offers before its welcome.
+async fn resume_offsets(link: &mut Link) -> Vec<u64> {
+    let mut offsets = Vec::new();
+    loop {
+        match wire::split_frame(&mut link.inbox).unwrap().map(|frame| wire::Frame::decode(frame).unwrap()) {
+            Some(wire::Frame::Message(Message::Resume { offset, .. })) => offsets.push(offset),
+            Some(wire::Frame::Message(Message::Welcome { .. })) => return offsets,
+            Some(_) => {}
+            None => _ = timeout(PATIENCE, link.progress(true)).await.unwrap().unwrap(),
+        }
+    }
+}
