@@ -1,0 +1,40 @@
+# Object storage sits under the store, and "not found" needs a witness
+
+## The problem
+
+An archive grows by 6 TB a year. Its store is synchronous, and runs under the lock that every connection
+shares, so it cannot wait for a network. And it treats missing bytes as rot: had an outage looked like that,
+the archive would drop its history and fetch it all again. None of the options below was measured; they were
+chosen by argument, and the result tested against `s3s-fs`.
+
+## Options
+
+| | Why not, or why |
+|---|---|
+| Mount the bucket as a file system | Reads block under the lock, and an outage comes back as `EIO`, which is what a bad sector gives. |
+| Make the store asynchronous | Every gateway and the simulator would pay for what a few archives need. |
+| Fetch a whole file back to serve it | 128 MiB for a one-byte audit, onto a disk that is short of room. |
+| **A `Disk` that wraps the real one** | The store says which files are finished, and knows one more error, `Cold`. Blocks of 1 MiB are fetched into at most 64 MiB of memory. |
+
+A stub for each moved file lets a node start with no network. Listing the bucket would need none, but an
+archive could then not start during an outage.
+
+The capsules stay local, because reader seals must be erasable. So the bucket alone opens nothing, and is no
+backup of its archive: the other archives are.
+
+## What would have gone wrong
+
+- A mistyped prefix answers "not found" for everything. That answer now counts only if a landmark object
+  beside the data can be read at that moment, and nothing is uploaded to a place without the landmark.
+- A repaired large file takes the path of the rotten one. If that was being uploaded, the mover would have
+  removed the good copy. It now removes a file only if nothing has replaced it since the move began.
+- The engine skipped batches that it could not read when a gateway asked what it had published, and so would
+  have said "nothing" of a cold one. It now says that it is behind.
+- The first prefix was the archive's whole id. Multipart uploads to `s3s-fs` then failed with a 500, and worked
+  with 16 digits; it seems to make a file name of the key.
+
+## What is left
+
+Throughput against a distant bucket is unmeasured, and so is any server but `s3s-fs`. Objects that a wiped
+archive leaves in its bucket are neither used again nor deleted. Up to 16 segments that have moved can keep
+their local space for as long as the store has them open.
