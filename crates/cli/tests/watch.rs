@@ -16,13 +16,17 @@ struct Site {
 
 impl Site {
     fn new(flags: &[&str]) -> Result<Self> {
+        Self::with_interval("5ms", flags)
+    }
+
+    fn with_interval(interval: &str, flags: &[&str]) -> Result<Self> {
         let mut fleet = Fleet::found(env!("CARGO_BIN_EXE_blindmesh"))?;
         fleet.enrol(Role::Archive, 3)?;
         fleet.enrol(Role::Gateway, 1)?;
         let folder = fleet.root().join("logger");
         fs::create_dir(&folder)?;
         fleet["gateway-0"]
-            .add_flags([format!("--watch={}", folder.display()), "--watch-interval=5ms".into()]);
+            .add_flags([format!("--watch={}", folder.display()), format!("--watch-interval={interval}")]);
         fleet["gateway-0"].add_flags(flags.iter().copied());
         fleet.start_all()?;
         Ok(Self { fleet, folder })
@@ -115,10 +119,11 @@ fn a_file_rotated_while_the_gateway_is_off_keeps_its_last_lines_and_is_not_sent_
 
 #[test]
 fn kills_while_the_logger_writes_and_rotates_lose_no_row_and_repeat_none() -> Result<()> {
-    let site = Site::new(&[])?;
+    // With no pause between scans, some kills fall between a part's promise and its saving.
+    let site = Site::with_interval("0s", &[])?;
     let is_done = AtomicBool::new(false);
     let kill_again_and_again = || {
-        for _ in 0..20 {
+        for _ in 0..100 {
             let before = site.gateway().status()?.objects.held;
             site.gateway().wait_for("another part", |status| status.objects.held > before)?;
             site.gateway().kill();
