@@ -37,11 +37,10 @@ impl Case<'_> {
         let each = |line: Listed| {
             let Some(&index) = by_id.get(&line.id) else { return };
             let (gateway, save) = &survivors[index];
-            if std::mem::replace(&mut listed[index], true) {
-                broken(format!("lists {} twice", line.id));
-            }
             if line.name != Some(self.full_name(*gateway, save)) {
                 broken(format!("lists {} as {:?}", self.full_name(*gateway, save), line.name));
+            } else if std::mem::replace(&mut listed[index], true) {
+                broken(format!("lists {} twice", line.id));
             }
         };
         if let Err(error) = analyst.node.each_line(&["ls"], each) {

@@ -13,7 +13,7 @@ impl Stage {
     pub(super) fn remove(&self, targets: &[&Machine], admin: &Machine) {
         for target in targets {
             let flags = self.sparing(target.name);
-            let flags: Vec<_> = flags.iter().map(String::as_str).collect();
+            let flags: Vec<_> = flags.iter().map(String::as_str).chain(["--force"]).collect();
             match self.as_admin(admin, |node| Ok(node.remove(target.node.name(), &flags)?)) {
                 Ok(()) => {
                     target.change(|it| it.removed = true);

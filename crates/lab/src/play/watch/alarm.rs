@@ -88,6 +88,8 @@ impl Alarms {
         let lifted = |owed: &mut Owed| dark.get(&owed.by).is_none_or(|now| *now < owed.dark);
         for owed in self.owed.extract_if(.., lifted).filter(|owed| dark.contains_key(&owed.by)) {
             self.unanswered = self.unanswered.max(owed.since.elapsed());
+            // Whatever is still dark has yet to be reported.
+            self.dark.remove(&owed.by);
         }
         let grown = dark.iter().filter(|(by, now)| **now > self.dark.get(by).copied().unwrap_or(0));
         self.owed.extend(grown.map(|(by, dark)| Owed { by: *by, dark: *dark, since: Instant::now() }));
