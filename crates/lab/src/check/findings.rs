@@ -1,13 +1,14 @@
 //! What is known about each promise, and the verdict that follows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
+use std::panic::Location;
 
 use parking_lot::Mutex;
 use serde::Serialize;
 
-/// One bug breaks a promise for millions of objects; a few examples say as much.
-const EXAMPLES: usize = 5;
+/// One bug breaks a promise for millions of objects; a few examples from each check say as much.
+const EXAMPLES_PER_CHECK: usize = 2;
 
 /// The promises of docs/DESIGN.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -54,8 +55,10 @@ pub struct Evidence {
     pub checked: BTreeMap<String, usize>,
     /// How many violations were found.
     pub violations: usize,
-    /// The first few of them.
+    /// The first few that each check found.
     pub examples: Vec<String>,
+    #[serde(skip)]
+    found_by: HashMap<&'static Location<'static>, usize>,
 }
 
 impl Evidence {
@@ -89,11 +92,14 @@ impl Findings {
     }
 
     /// Notes a violation.
+    #[track_caller]
     pub fn broken(&self, promise: Promise, how: impl fmt::Display) {
         let mut all = self.0.lock();
         let evidence = all.entry(promise).or_default();
         evidence.violations += 1;
-        if evidence.examples.len() < EXAMPLES {
+        let found = evidence.found_by.entry(Location::caller()).or_default();
+        *found += 1;
+        if *found <= EXAMPLES_PER_CHECK {
             evidence.examples.push(how.to_string());
         }
     }

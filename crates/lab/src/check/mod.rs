@@ -47,8 +47,8 @@ pub struct Case<'a> {
     pub seized: Vec<PathBuf>,
     /// With it the checker learns every secret, in order to look for them.
     pub recovery: &'a RecoveryKey,
-    /// Gateways that had seen every removal before they published what they saved after a moment.
-    pub informed: &'a [(usize, Option<Instant>)],
+    /// Gateways that were seen to have every removal, and when.
+    pub informed: &'a [(usize, Instant)],
 }
 
 impl<'a> Case<'a> {

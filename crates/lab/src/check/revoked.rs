@@ -1,7 +1,7 @@
 //! Playing the thief: with every secret on the removed machines' disks, and every byte that any other
 //! machine holds, it tries to open each object, and heeds no policy.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use blindmesh_seal::{Capsule, ChainSeed, Subject, Target};
@@ -13,6 +13,7 @@ use super::{Case, Promise, cores};
 use crate::dataset::Phase;
 use crate::disks::{self, Parcel};
 use crate::harness::{Id, Role, at_most};
+use crate::record::Save;
 
 impl Case<'_> {
     pub(super) fn attack_with_removed_disks(&self, opened: &Opened) -> Result<()> {
@@ -55,14 +56,19 @@ impl Case<'_> {
         Ok(())
     }
 
+    /// What a gateway saved after it was seen to have the removals; and all the new objects of one that
+    /// first connected when every archive had them, since a publisher syncs the roster first.
     fn published_after_every_removal(&self) -> Vec<Id> {
+        let (informed, spread) =
+            (self.informed.iter().copied().collect::<HashMap<_, _>>(), self.record.marks().roster_spread);
         let mut ids = Vec::new();
-        for &(gateway, informed_at) in self.informed {
-            let book = self.record.book(gateway);
-            let later = book
-                .replicated()
-                .filter(|it| it.phase != Phase::History && informed_at.is_none_or(|at| it.at > at));
-            ids.extend(later.map(|save| save.id));
+        for (gateway, book) in self.record.books().enumerate() {
+            let came_late =
+                spread.zip(book.first_connect()).is_some_and(|(spread, connect)| connect > spread);
+            let is_later = |save: &&Save| came_late || informed.get(&gateway).is_some_and(|at| save.at > *at);
+            ids.extend(
+                book.replicated().filter(|it| it.phase != Phase::History).filter(is_later).map(|it| it.id),
+            );
         }
         ids
     }

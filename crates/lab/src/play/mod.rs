@@ -161,6 +161,7 @@ impl Stage {
         calls.faults_over.give();
         let (alarm, repairs) = (joined(alarms), joined(repairs)?);
 
+        self.let_roster_spread()?;
         self.heal_all(scope);
         self.await_none(|| calls.in_flight.writes())?;
         self.drain(clock)?;
@@ -168,7 +169,7 @@ impl Stage {
 
         self.say("waiting for convergence");
         let objects = self.record.count_survivors() as u64;
-        let catalog = scope.spawn(move || self.await_all_have(Role::Analyst, objects));
+        let catalog = scope.spawn(move || self.await_catalogs(objects));
         let converged_at = self.await_all_have(Role::Archive, objects)?;
         let cost = Cost::of(self).since(cost_before);
         let catalog_at = joined(catalog)?;

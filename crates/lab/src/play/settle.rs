@@ -11,7 +11,7 @@ use super::machine::{Life, Machine};
 use super::patience::Patience;
 use super::stage::Stage;
 use crate::check::Promise;
-use crate::harness::{Role, State, Status, side_by_side};
+use crate::harness::{Node, Role, State, Status, side_by_side};
 use crate::workload::Action;
 
 const DRAIN_TICK: Duration = Duration::from_millis(5);
@@ -115,6 +115,15 @@ impl Stage {
         Ok(Some(Instant::now()))
     }
 
+    /// When the last analyst listed all of `objects`, if they get there.
+    pub(super) fn await_catalogs(&self, objects: u64) -> Result<Option<Instant>> {
+        let known = self.await_all_have(Role::Analyst, objects)?;
+        // `status` counts an object before its name is in the catalog, and any `ls` waits for that.
+        let list = |node: &Node| node.output(node.command(["ls", "nobody/"]));
+        side_by_side(&self.members(Role::Analyst), |analyst| analyst.visit(list));
+        Ok(known.map(|_| Instant::now()))
+    }
+
     /// Waits until all members agree and nothing is amiss, and tells the checker how that ended.
     pub(super) fn await_agreement(&self) -> Result<()> {
         let mut patience = self.patience();
@@ -188,5 +197,28 @@ fn complaint(status: Option<&Status>, model: Option<&Status>) -> Option<String> 
         ))
     } else {
         (!status.is_settled()).then(|| format!("has work left: {:?}", status.objects))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn archive(roster: &str, objects: &str, held: u64) -> Status {
+        let status = serde_json::json!({
+            "name": "archive-0", "role": "archive", "state": "ready",
+            "roster": { "digest": roster, "members": 4, "removed": 0 },
+            "objects": { "known": 2, "digest": objects, "held": held },
+        });
+        serde_json::from_value(status).unwrap()
+    }
+
+    #[test]
+    fn a_member_that_differs_in_its_roster_its_objects_or_its_holdings_has_not_converged() {
+        let model = archive("a", "b", 2);
+        assert_eq!(complaint(Some(&model), Some(&model)), None);
+        for other in [archive("x", "b", 2), archive("a", "x", 2), archive("a", "b", 1)] {
+            assert!(complaint(Some(&other), Some(&model)).is_some(), "{other:?}");
+        }
     }
 }

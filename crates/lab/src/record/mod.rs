@@ -58,6 +58,8 @@ pub struct Marks {
     pub copies_lost: Option<Instant>,
     /// A removal or an admission.
     pub roster_changed: Option<Instant>,
+    /// When every archive was first seen to have the roster as it is now.
+    pub roster_spread: Option<Instant>,
     /// The end of a partition, or the return of an archive or an analyst.
     pub healed: Option<Instant>,
 }
@@ -205,13 +207,23 @@ impl Record {
             marks.first_fault.get_or_insert(at);
         }
         match action {
-            Action::Remove { .. } | Action::Admit { .. } => marks.roster_changed = Some(at),
+            Action::Remove { .. } | Action::Admit { .. } => {
+                (marks.roster_changed, marks.roster_spread) = (Some(at), None)
+            }
             Action::Heal {} => marks.healed = Some(at),
             _ if action.is_fault() && touches(Role::Archive) => marks.copies_lost = Some(at),
             _ if !action.is_fault() && (touches(Role::Archive) || touches(Role::Analyst)) => {
                 marks.healed = Some(at)
             }
             _ => {}
+        }
+    }
+
+    /// Notes that every archive has the roster, unless it has changed again since `changed`.
+    pub fn roster_has_spread(&self, changed: Option<Instant>) {
+        let mut marks = self.marks.lock();
+        if marks.roster_changed == changed {
+            marks.roster_spread = Some(Instant::now());
         }
     }
 
@@ -222,6 +234,6 @@ impl Record {
 
     /// Lists something that the run could not apply.
     pub fn could_not_apply(&self, what: impl ToString) {
-        self.not_applied.lock().push(what.to_string());
+        self.not_applied.lock().push(what.to_string().split_whitespace().collect::<Vec<_>>().join(" "));
     }
 }

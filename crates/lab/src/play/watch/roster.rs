@@ -12,6 +12,7 @@ use crate::harness::{Role, Status, at_most, side_by_side};
 use crate::play::director::joined;
 use crate::play::machine::Machine;
 use crate::play::stage::Stage;
+use crate::record::Marks;
 use crate::workload::Action;
 
 const ROUND: Duration = Duration::from_millis(200);
@@ -25,9 +26,8 @@ pub struct RosterNews {
     pub converged: Option<Duration>,
     /// From the same moment until none of them had anything left to rewrap.
     pub rewrap: Option<Range<Instant>>,
-    /// Gateways, each with a moment after which all that it saved was published in the knowledge of every
-    /// removal. `None` means all its new objects, for it had yet to connect.
-    pub informed: Vec<(usize, Option<Instant>)>,
+    /// Gateways that were seen to have every removal, and when.
+    pub informed: Vec<(usize, Instant)>,
 }
 
 impl Stage {
@@ -40,6 +40,9 @@ impl Stage {
             let partitioned = self.machines().any(|machine| machine.condition().side.is_some());
             if changed != handled && !partitioned && self.has_one_roster() {
                 handled = changed;
+                if self.members(Role::Archive).iter().all(|it| it.condition().is_live()) {
+                    self.record.roster_has_spread(changed);
+                }
                 news = self.follow_up(last_call)?;
             } else if closing {
                 return Ok(news);
@@ -47,6 +50,21 @@ impl Stage {
                 self.rest(if changed == handled || partitioned { TICK } else { ROUND })?;
             }
         }
+    }
+
+    /// Gives a last change of the roster time to spread before the lab connects the remaining gateways,
+    /// so that their backlogs put the removals to the test.
+    pub(in crate::play) fn let_roster_spread(&self) -> Result<()> {
+        let mut patience = self.patience();
+        let core_is_whole = || {
+            let core = [self.members(Role::Archive), self.members(Role::Analyst)].concat();
+            core.iter().map(|it| it.condition()).all(|it| it.is_live() && it.side.is_none())
+        };
+        let is_spreading = |marks: Marks| marks.roster_changed.is_some() && marks.roster_spread.is_none();
+        while is_spreading(self.record.marks()) && core_is_whole() && patience.lasts(0) {
+            self.rest(TICK)?;
+        }
+        Ok(())
     }
 
     fn has_one_roster(&self) -> bool {
@@ -99,21 +117,14 @@ impl Stage {
         }
     }
 
-    fn informed_gateways(&self) -> Vec<(usize, Option<Instant>)> {
+    fn informed_gateways(&self) -> Vec<(usize, Instant)> {
         let removals = self.record.removals.lock().len() as u64;
-        // A publisher syncs the roster first, so whichever archives it meets from now on will tell it.
-        let no_archive_is_behind = self.members(Role::Archive).iter().all(|it| it.condition().is_live());
-        let (waiting, connected): (Vec<&Machine>, Vec<_>) = (self.members(Role::Gateway).into_iter())
-            .partition(|it| {
-                no_archive_is_behind && self.record.book(it.name.number).first_connect().is_none()
-            });
         let ask = |gateway: &&Machine| {
             gateway
                 .status()
                 .filter(|it| it.roster.removed >= removals)
-                .map(|_| (gateway.name.number, Some(Instant::now())))
+                .map(|_| (gateway.name.number, Instant::now()))
         };
-        let told = at_most(ASKING_THREADS, &connected, ask).into_iter().flatten();
-        waiting.iter().map(|gateway| (gateway.name.number, None)).chain(told).collect()
+        at_most(ASKING_THREADS, &self.members(Role::Gateway), ask).into_iter().flatten().collect()
     }
 }
