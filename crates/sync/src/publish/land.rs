@@ -56,7 +56,9 @@ impl Engine {
             };
             self.expect_heads(receipt.heads());
             let holders = &mut self.publisher.flights[index].holders;
-            if !holders.contains(&receipt.signer()) || planted::active("count-holder-twice") {
+            if planted::active("count-holder-twice") && holders.len() == 1 {
+                holders.push(holders[0]);
+            } else if !holders.contains(&receipt.signer()) {
                 holders.push(receipt.signer());
             }
         }

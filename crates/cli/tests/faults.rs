@@ -1,0 +1,140 @@
+//! Small workloads with faults, played by the lab. They assert promises, and never speed.
+
+use blindmesh_lab::check::Promise::{self, *};
+use blindmesh_lab::check::Verdict;
+use blindmesh_lab::play::{Options, play};
+use blindmesh_lab::report::Report;
+
+/// Plays a workload. Nothing may be broken, and the run must have put `tested` to the test.
+fn holds(tested: &[Promise], workload: &str) -> Report {
+    let report = play(workload.parse().unwrap(), Options::new(env!("CARGO_BIN_EXE_blindmesh"))).unwrap();
+    assert_eq!(report.broken(), [], "{report}");
+    for promise in [Saved, Replicated, Converges, Blind].iter().chain(tested) {
+        assert_eq!(report.promises[promise], Verdict::Held, "{promise}\n{report}");
+    }
+    // Without root a power cut is only a kill. All else must have been played.
+    assert!(report.not_applied.iter().all(|part| part.starts_with("lose_unsynced")), "{report}");
+    report
+}
+
+#[test]
+fn large_objects_drain_over_links_that_drop() {
+    let report = holds(
+        &[],
+        r#"
+        name = "drops"
+        seed = 1
+        fleet = { gateways = 4, archives = 4, analysts = 1 }
+        objects = { size = { median = "200KiB", sigma = 0.8, max = "1MiB" }, skew = 0.5 }
+        history = { objects = 200, per_sync = 20, size = { median = "64B", sigma = 2.0, max = "1KiB" } }
+        backlog = { objects = 24, gateways = 3 }
+        links = [{ nodes = "gateway-0..3", rtt = "50ms", rate = "8mbit" }]
+        events = [
+          { at = "0s", do = "connect", nodes = "gateway-0..3" },
+          { at = "25%", do = "disconnect", nodes = "gateway-0..1" },
+          { at = "25%", do = "connect", nodes = "gateway-0..1" },
+          { at = "60%", do = "disconnect", nodes = "gateway-0..2" },
+          { at = "60%", do = "connect", nodes = "gateway-0..2" },
+        ]"#,
+    );
+    assert_eq!((report.counts.history, report.counts.new, report.counts.excused), (200, 24, 0));
+    // No mesh beats its links, so a figure that says so is mismeasured.
+    assert!(report.link_bytes_per_payload_byte.unwrap() > 1.0, "{report}");
+    assert!(report.p99_over_floor.unwrap() > 0.8, "{report}");
+}
+
+#[test]
+fn kills_and_power_cuts_under_load_lose_nothing() {
+    holds(
+        &[],
+        r#"
+        name = "power"
+        seed = 2
+        fleet = { gateways = 4, archives = 4, analysts = 1 }
+        objects = { size = { median = "2KiB", sigma = 1.5, max = "512KiB" }, skew = 0.5 }
+        backlog = { objects = 1_500, gateways = 4 }
+        links = [{ nodes = "gateway-0..3", rtt = "20ms", rate = "8mbit" }]
+        live = { writes_per_s = 30, reads_per_s = 10, for = "5s" }
+        events = [
+          { at = "0s", do = "connect", nodes = "gateway-0..3" },
+          { at = "20%", do = "kill", nodes = "archive-0..3", lose_unsynced = true },
+          { at = "20%", do = "start", nodes = "archive-0..3" },
+          { at = "50%", do = "kill", nodes = "gateway-0..1", lose_unsynced = true },
+          { at = "50%", do = "start", nodes = "gateway-0..1" },
+          { at = "80%", do = "kill", nodes = ["gateway-2..3", "archive-1", "analyst-0"] },
+          { at = "80%", do = "start", nodes = ["gateway-2..3", "archive-1", "analyst-0"] },
+        ]"#,
+    );
+}
+
+#[test]
+fn empty_old_and_rotten_disks_are_refilled() {
+    holds(
+        &[Authentic, Noticed],
+        r#"
+        name = "disks"
+        seed = 3
+        fleet = { gateways = 4, archives = 5, analysts = 2 }
+        objects = { size = { median = "4KiB", sigma = 1.5, max = "512KiB" }, skew = 0.5 }
+        history = { objects = 400, per_sync = 50 }
+        backlog = { objects = 600, gateways = 4 }
+        links = [{ nodes = "gateway-0..3", rtt = "20ms", rate = "16mbit" }]
+        live = { writes_per_s = 20, reads_per_s = 10, for = "6s" }
+        events = [
+          { at = "0s", do = "snapshot", nodes = ["archive-1", "gateway-1", "analyst-1"] },
+          { at = "0s", do = "connect", nodes = "gateway-0..3" },
+          { at = "30%", do = "wipe", nodes = ["archive-0", "gateway-3", "analyst-0"] },
+          { at = "60%", do = "rollback", nodes = ["archive-1", "gateway-1", "analyst-1"] },
+          { at = "90%", do = "corrupt", nodes = ["archive-2", "gateway-2"], share = "5%" },
+        ]"#,
+    );
+}
+
+#[test]
+fn laptops_removed_in_a_partition_open_nothing_that_is_published_later() {
+    let report = holds(
+        &[Revoked],
+        r#"
+        name = "removals"
+        seed = 4
+        fleet = { gateways = 6, archives = 6, analysts = 4 }
+        objects = { size = { median = "256B", sigma = 0.6, max = "8KiB" }, skew = 0.0 }
+        history = { objects = 600, per_sync = 50 }
+        backlog = { objects = 200, gateways = 2 }
+        live = { writes_per_s = 20, reads_per_s = 5, for = "8s" }
+        events = [
+          { at = "0s", do = "connect", nodes = "gateway-2..5" },
+          { at = "1s", do = "partition", sides = [
+            ["gateway-0..3", "archive-0..2", "analyst-0..1"],
+            ["gateway-4..5", "archive-3..5", "analyst-2..3"],
+          ] },
+          { at = "2s", do = "remove", nodes = ["analyst-3", "gateway-5"], by = "analyst-0" },
+          { at = "2s", do = "remove", nodes = "analyst-1", by = "analyst-2" },
+          { at = "2s", do = "admit", role = "gateway", by = "analyst-0" },
+          { at = "2s", do = "admit", role = "analyst", by = "analyst-2" },
+          { at = "3s", do = "heal" },
+        ]"#,
+    );
+    assert!(report.roster_converged_s.is_some() && report.rewrap_s.is_some(), "{report}");
+}
+
+#[test]
+fn frozen_and_lost_archives_are_reported_and_routed_around() {
+    let report = holds(
+        &[Noticed],
+        r#"
+        name = "dark"
+        seed = 5
+        fleet = { gateways = 6, archives = 5, analysts = 1 }
+        objects = { size = { median = "4KiB", sigma = 0.7, max = "64KiB" }, skew = 0.5 }
+        backlog = { objects = 1_200, gateways = 6 }
+        links = [{ nodes = "gateway-0..5", rtt = "50ms", rate = "4mbit" }]
+        events = [
+          { at = "0s", do = "connect", nodes = "gateway-0..5" },
+          { at = "20%", do = "pause", nodes = "archive-0" },
+          { at = "40%", do = "destroy", nodes = "archive-1" },
+          { at = "100%", do = "disconnect", nodes = "archive-2" },
+        ]"#,
+    );
+    assert_eq!(report.census.map(|census| census.least_reported), Some(1_200), "{report}");
+}
