@@ -5,14 +5,24 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use blindmesh_node::Folder;
+use rustix::process::geteuid;
 use zeroize::Zeroizing;
 
-/// The folder that was asked for, or else the platform's place for a user's data.
+/// Where the Debian package keeps its node.
+const SERVICE_DIR: &str = "/var/lib/blindmesh";
+
+/// The folder that was asked for; or else the service's, for root and its owner; or else the user's own.
 pub fn find(asked: Option<PathBuf>) -> Result<Folder> {
-    let default = || dirs::data_local_dir().map(|data| data.join("blindmesh"));
-    asked.or_else(default).map(Folder::new).context("this user has no home folder: pass --dir")
+    let is_ours = |owner| geteuid().is_root() || geteuid().as_raw() == owner;
+    let service = || owner(SERVICE_DIR.as_ref()).is_some_and(is_ours).then(|| SERVICE_DIR.into());
+    let personal = || dirs::data_local_dir().map(|data| data.join("blindmesh"));
+    asked
+        .or_else(service)
+        .or_else(personal)
+        .map(Folder::new)
+        .context("this user has no home folder: pass --dir")
 }
 
 /// The folder, ready for this process to open. If its keys have a passphrase, this asks for it.
@@ -41,12 +51,17 @@ pub fn ask_passphrase(prompt: &str, otherwise: &str) -> Result<Zeroizing<String>
 }
 
 /// Files that root made in a service's folder would stop the service from starting.
-fn check_owner(folder: &Folder) -> Result<()> {
-    let Ok(owner) = fs::metadata(folder.identity_dir()).map(|metadata| metadata.uid()) else { return Ok(()) };
-    ensure!(
-        owner == rustix::process::geteuid().as_raw(),
-        "{} is another user's: start its node, or run this with `sudo -u '#{owner}'`",
+pub fn check_owner(folder: &Folder) -> Result<()> {
+    let is_service = folder.path() == Path::new(SERVICE_DIR);
+    let owned = if is_service { folder.path().to_owned() } else { folder.identity_dir() };
+    let Some(owner) = owner(&owned).filter(|&owner| owner != geteuid().as_raw()) else { return Ok(()) };
+    let user = if is_service { "blindmesh".to_owned() } else { format!("'#{owner}'") };
+    bail!(
+        "{} is another user's, and its node is not running: run this with `sudo -u {user}`",
         folder.path().display()
-    );
-    Ok(())
+    )
+}
+
+fn owner(path: &Path) -> Option<u32> {
+    fs::metadata(path).ok().map(|metadata| metadata.uid())
 }

@@ -162,14 +162,12 @@ fn flags(table: toml::Table) -> Result<Vec<(String, String)>> {
     Ok(flags)
 }
 
-/// Such as `0s`, `90s` or `7d`.
 pub fn duration(text: &str) -> Result<Duration> {
-    Ok(parse_duration(text)?.min(MAX_DURATION))
+    Ok(parse_duration(text).ok().context("expected a time such as 0s, 90s, 1h or 7d")?.min(MAX_DURATION))
 }
 
-/// Such as `500MB` or `2GiB`.
 pub fn bytes(text: &str) -> Result<u64> {
-    Ok(parse_size::parse_size(text)?)
+    parse_size::parse_size(text).ok().context("expected a size such as 500MB or 2GiB")
 }
 
 /// An address that other machines reach, so a bare port is on every interface.

@@ -30,7 +30,10 @@ impl WholeFile {
     pub fn create(path: &Path) -> io::Result<Self> {
         let (file, draft) = match fs::metadata(path) {
             Ok(existing) if !existing.is_file() => (File::options().write(true).open(path)?, Draft::InPlace),
-            _ => unnamed(folder_of(path)).or_else(|_| hidden(folder_of(path)))?,
+            _ => unnamed(folder_of(path)).or_else(|error| match error.kind() {
+                io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => Err(error),
+                _ => hidden(folder_of(path)),
+            })?,
         };
         Ok(Self { file, path: path.to_owned(), draft })
     }

@@ -82,6 +82,7 @@ pub struct Admitted {
 
 impl Init {
     pub fn run(self, context: &Context) -> Result<()> {
+        folder::check_owner(&context.folder)?;
         let founded = admin::init(&context.folder, &self.name)?;
         let phrase = founded.recovery_phrase.as_str();
         if context.json {

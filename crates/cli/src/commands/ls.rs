@@ -1,5 +1,6 @@
 //! `ls`: every object that the node knows of, streamed a page at a time.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::mem;
 
@@ -42,6 +43,9 @@ impl Args {
     }
 
     async fn list_named(&self, node: &Node, output: &mut Output) -> Result<()> {
+        // The catalog learns of this node's own objects only once they are published.
+        let own = if self.matches(node.name()) { node.unreplicated().await? } else { Vec::new() };
+        let mut unlisted: BTreeMap<_, _> = own.into_iter().map(|object| (object.id, object)).collect();
         let (roster, mut listing) = (node.roster(), node.reader()?.objects(&self.prefix));
         while let Some(page) = listing.next_page().await? {
             for listed in page {
@@ -49,9 +53,13 @@ impl Args {
                 let producer = roster.machine(listed.producer);
                 let producer =
                     producer.map_or_else(|| listed.producer.to_string(), |machine| machine.name.clone());
+                let held = unlisted.remove(&id).is_some() || held;
                 let object = KnownObject { id, producer, size, held, copies, suspect };
                 output.message(&Line { object, name, retracted }).await?;
             }
+        }
+        for object in unlisted.into_values() {
+            output.message(&Line { object, name: None, retracted: false }).await?;
         }
         Ok(())
     }

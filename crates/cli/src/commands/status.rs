@@ -46,6 +46,13 @@ pub fn print(status: &Status, json: bool) -> Result<()> {
             paint(DIM, format!("[{}]", alert.code))
         )?;
     }
+    if status.holders.total < 3 {
+        let archives = count(status.holders.total as u64, "archive");
+        say!(
+            "{} The mesh has {archives}, and replicating takes three. See: blindmesh admit --help",
+            paint(WARN, "!")
+        )?;
+    }
     match status.state {
         State::Stopped => {
             say!("{} Not running, so it cannot count live copies. Start it: blindmesh run", paint(WARN, "!"))?
@@ -53,7 +60,9 @@ pub fn print(status: &Status, json: bool) -> Result<()> {
         State::CatchingUp => {
             say!("{} Catching up: it must hear from the archives before it publishes.", paint(WARN, "!"))?
         }
-        State::Ready if status.alerts.is_empty() => say!("{} Nothing is wrong.", paint(GOOD, "✓"))?,
+        State::Ready if status.alerts.is_empty() && status.holders.total >= 3 => {
+            say!("{} Nothing is wrong.", paint(GOOD, "✓"))?
+        }
         State::Ready | State::Removed => {}
     }
     say!("\n{} ({})", paint(BOLD, &status.name), status.role)?;

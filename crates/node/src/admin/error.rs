@@ -24,7 +24,7 @@ pub enum AdminError {
     NoRequests,
     #[error("request {number}: {source}")]
     BadRequest { number: usize, source: blindmesh_roster::Error },
-    #[error("{name} asks to be a {asked}, and not a {expected}: admit each role on its own")]
+    #[error("{name} asks for the role {asked}, and not {expected}: admit each role on its own")]
     WrongRole { name: String, asked: Role, expected: Role },
 
     #[error(
