@@ -13,7 +13,7 @@ tools=(
     "strace strace"
     "chromium chromium"
     "promtool prometheus"
-    "dpkg-deb dpkg"
+    "dpkg-shlibdeps dpkg-dev"
     "systemd-analyze systemd"
 )
 
