@@ -1,0 +1,138 @@
+//! `put` and `get` among real files, and input that goes wrong halfway.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Output, Stdio};
+
+use blindmesh_lab::harness::{Fleet, Role, Saved};
+
+use crate::{BINARY, assert_fails, run};
+
+fn lone_gateway() -> Fleet {
+    let mut fleet = Fleet::found(BINARY).unwrap();
+    fleet.enrol(Role::Gateway, 1).unwrap();
+    fleet
+}
+
+/// One file of a tar stream. Its name is not checked, as a library's would be.
+fn tar_entry(name: &str, bytes: &[u8]) -> Vec<u8> {
+    let mut header = tar::Header::new_gnu();
+    header.as_old_mut().name[..name.len()].copy_from_slice(name.as_bytes());
+    header.set_size(bytes.len() as u64);
+    header.set_cksum();
+    [header.as_bytes(), bytes, &vec![0; bytes.len().next_multiple_of(512) - bytes.len()]].concat()
+}
+
+fn saved_names(output: &Output) -> Vec<String> {
+    output.stdout.lines().map(|line| serde_json::from_str::<Saved>(&line.unwrap()).unwrap().name).collect()
+}
+
+#[test]
+fn a_folder_comes_back_as_it_went_in_with_neither_end_running() {
+    let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    let (gateway, analyst, logger) = (&fleet["gateway-0"], &fleet["analyst-0"], fleet.root().join("logger"));
+    gateway.stop();
+    analyst.stop();
+    let files = [("a/empty", vec![]), ("a/größe 1.csv", b"1.42".to_vec()), ("large", vec![7; 1_000_000])];
+    fs::create_dir_all(logger.join("a")).unwrap();
+    files.iter().for_each(|(name, bytes)| fs::write(logger.join(name), bytes).unwrap());
+    std::os::unix::fs::symlink("/etc/passwd", logger.join("link")).unwrap();
+
+    let put = run(gateway.command(["put", "--wait", logger.to_str().unwrap()]), b"");
+    assert_eq!(saved_names(&put), ["logger/a/empty", "logger/a/größe 1.csv", "logger/large"], "{put:?}");
+    assert_eq!(fleet["archive-0"].status().unwrap().objects.held, 3);
+
+    let out = fleet.root().join("out");
+    analyst.output(analyst.command(["get", "-r", "gateway-0/", "-o", out.to_str().unwrap()])).unwrap();
+    for (name, bytes) in files {
+        assert!(fs::read(out.join("gateway-0/logger").join(name)).unwrap() == bytes, "{name} differs");
+    }
+}
+
+#[test]
+fn a_tar_stream_that_goes_wrong_keeps_what_came_before_and_no_part_of_the_rest() {
+    let fleet = lone_gateway();
+    let (gateway, good) = (&fleet["gateway-0"], tar_entry("./good", b"1.42"));
+    let cut = &tar_entry("cut", &[7; 2000])[..1500];
+    for (rest, because) in [(cut, "ends inside"), (&tar_entry("../up", b"x"), "`..`"), (&[1; 512], "tar")] {
+        let put = run(gateway.command(["put", "--tar", "-"]), &[&good, rest].concat());
+        assert_fails(&put, because);
+        assert_eq!(saved_names(&put), ["good"]);
+    }
+    assert_eq!(gateway.ls().unwrap().len(), 3);
+}
+
+#[test]
+fn each_file_of_a_slow_tar_stream_is_acknowledged_before_the_next_is_sent() {
+    let fleet = lone_gateway();
+    let mut put = fleet["gateway-0"].command(["put", "--tar", "-"]);
+    let mut put = put.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut input, mut lines) =
+        (put.stdin.take().unwrap(), BufReader::new(put.stdout.take().unwrap()).lines());
+    for name in ["first", "second"] {
+        input.write_all(&tar_entry(name, b"1.42")).unwrap();
+        assert!(lines.next().unwrap().unwrap().contains(name));
+    }
+    drop(input);
+    assert!(put.wait().unwrap().success());
+}
+
+#[test]
+fn a_put_that_is_killed_saves_no_part_of_its_object() {
+    let fleet = lone_gateway();
+    let gateway = &fleet["gateway-0"];
+    gateway.start().unwrap();
+    let mut put = gateway.command(["put", "--name", "half", "-"]).stdin(Stdio::piped()).spawn().unwrap();
+    // Far more than the pipe and the socket hold, so the node has begun on it.
+    put.stdin.as_ref().unwrap().write_all(&vec![7; 8 << 20]).unwrap();
+    put.kill().unwrap();
+    put.wait().unwrap();
+
+    let whole = gateway.put("whole", b"1.42").unwrap();
+    gateway.stop();
+    assert_eq!(gateway.ls().unwrap().iter().map(|listed| listed.id).collect::<Vec<_>>(), [whole.id]);
+}
+
+#[test]
+fn a_get_that_fails_leaves_the_old_file_and_nothing_else() {
+    let fleet = lone_gateway();
+    let (gateway, out) = (&fleet["gateway-0"], fleet.root().join("out"));
+    let id = gateway.put("large", &vec![7; 4 << 20]).unwrap().id.to_string();
+    fs::create_dir(&out).unwrap();
+    fs::write(out.join("file"), "old").unwrap();
+    let get = |flags: &[&str]| {
+        run(
+            gateway.plain_command([&["get", &id, "-o", out.join("file").to_str().unwrap()], flags].concat()),
+            b"",
+        )
+    };
+    assert_fails(&get(&[]), "cannot read");
+
+    // Rot near the end is found only after most of the object has been written out.
+    let files = walkdir::WalkDir::new(gateway.data_dir()).into_iter().flatten();
+    let large = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap().into_path();
+    let mut bytes = fs::read(&large).unwrap();
+    bytes[3 << 20] ^= 1;
+    fs::write(large, bytes).unwrap();
+    assert_fails(&get(&["--raw"]), "error");
+
+    assert_eq!(fs::read_dir(&out).unwrap().count(), 1);
+    assert_eq!(fs::read_to_string(out.join("file")).unwrap(), "old");
+}
+
+#[test]
+fn names_that_clash_or_would_lead_outside_cost_only_themselves() {
+    let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    for name in ["a", "a/b", "link/escaped", "z"] {
+        fleet["gateway-0"].put(name, name.as_bytes()).unwrap();
+    }
+    fleet.converge().unwrap();
+    let (out, outside) = (fleet.root().join("out"), tempfile::tempdir().unwrap());
+    fs::create_dir_all(out.join("gateway-0")).unwrap();
+    std::os::unix::fs::symlink(&outside, out.join("gateway-0/link")).unwrap();
+
+    let get = run(fleet["analyst-0"].plain_command(["get", "-r", "", "-o", out.to_str().unwrap()]), b"");
+    assert_fails(&get, "2 files could not");
+    assert_eq!(fs::read_to_string(out.join("gateway-0/z")).unwrap(), "z");
+    assert_eq!(fs::read_dir(&outside).unwrap().count(), 0);
+}

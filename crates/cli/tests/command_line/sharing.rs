@@ -1,0 +1,138 @@
+//! One folder, many processes: the socket, the lock, the config file and the log.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
+use std::process::Stdio;
+
+use blindmesh_lab::harness::{Fleet, Launcher, Role, State, side_by_side, wait_until};
+use serde_json::Value;
+
+use crate::{BINARY, assert_fails, run};
+
+#[test]
+fn a_second_run_fails_and_the_first_goes_on() {
+    let fleet = Fleet::found(BINARY).unwrap();
+    let node = &fleet["analyst-0"];
+    node.start().unwrap();
+    assert_fails(&run(node.plain_command(["run"]), b""), "already in use");
+    assert_ne!(node.status().unwrap().state, State::Stopped);
+    assert!(node.stop().unwrap().success());
+}
+
+#[test]
+fn a_run_waits_for_a_command_that_has_the_folder() {
+    let fleet = Fleet::found(BINARY).unwrap();
+    let node = &fleet["analyst-0"];
+    let mut put = node.command(["put", "--name", "slow", "-"]);
+    let mut put = put.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    put.stdin.as_ref().unwrap().write_all(&vec![7; 1 << 20]).unwrap();
+
+    std::thread::scope(|scope| {
+        let started = scope.spawn(|| node.start());
+        wait_until("the run to be waiting", || Ok(node.dir().join("run/lock").exists())).unwrap();
+        assert!(put.wait().unwrap().success());
+        started.join().unwrap().unwrap();
+    });
+    assert_eq!(node.status().unwrap().objects.unreplicated, 1);
+}
+
+#[test]
+fn commands_take_turns_at_a_stopped_node() {
+    let fleet = Fleet::found(BINARY).unwrap();
+    let (node, names) = (&fleet["analyst-0"], ["a", "b", "c", "d", "e", "f", "g", "h"]);
+    side_by_side(&names, |name| node.put(name, b"1.42").unwrap());
+    assert_eq!(node.ls().unwrap().len(), names.len());
+}
+
+#[test]
+fn a_killed_node_with_a_very_long_path_is_reached_again() {
+    let temp = tempfile::tempdir().unwrap();
+    let deep = temp.path().join("deep/".repeat(60));
+    fs::create_dir_all(&deep).unwrap();
+    let mut fleet = Fleet::empty(Launcher::new(BINARY).unwrap(), &deep).unwrap();
+    let node = fleet.add(Role::Analyst);
+    fleet.init(&node).unwrap();
+
+    node.start().unwrap();
+    node.kill();
+    assert_eq!(node.status().unwrap().state, State::Stopped);
+    node.start().unwrap();
+}
+
+#[test]
+fn the_socket_is_private_and_survives_nonsense() {
+    let fleet = Fleet::found(BINARY).unwrap();
+    let (node, folder) = (&fleet["analyst-0"], fleet["analyst-0"].dir().join("run"));
+    node.start().unwrap();
+    assert_eq!(fs::metadata(&folder).unwrap().permissions().mode() & 0o777, 0o700);
+    for nonsense in [&b"\x01\xff\xff\xff\xff"[..], b"\x09\0\0\0\0", b"\x01\x03\0\0\0\"x\"", b"\x01"] {
+        UnixStream::connect(folder.join("socket")).unwrap().write_all(nonsense).unwrap();
+    }
+    assert_ne!(node.status().unwrap().state, State::Stopped);
+}
+
+#[test]
+fn a_flag_outranks_the_config_file() {
+    let fleet = Fleet::found(BINARY).unwrap();
+    let node = &fleet["analyst-0"];
+    fs::write(node.dir().join("config.toml"), "monthly_budget = \"2MB\"\nhttp = 0\n").unwrap();
+    let budget = || node.json::<Value>(&["status"]).unwrap()["link"]["budget"].take();
+    node.start().unwrap();
+    assert_eq!(budget(), 2_000_000);
+
+    node.stop();
+    node.add_flags(["--monthly-budget", "1KiB"]);
+    node.start().unwrap();
+    assert_eq!(budget(), 1024);
+    assert_eq!(node.log().matches("serving the dashboard").count(), 2);
+}
+
+#[test]
+fn events_name_every_replicated_object_and_end_with_the_node() {
+    let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    let gateway = &fleet["gateway-0"];
+    let mut follower =
+        gateway.command(["events"]).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert_eq!(lines.next().unwrap(), r#"{"event":"following"}"#);
+
+    let mut awaited = std::collections::BTreeSet::new();
+    let objects = (0..5000).map(|n| (n.to_string(), b"1.42"));
+    gateway.put_many(&[], objects, |saved| assert!(awaited.insert(saved.id))).unwrap();
+    while !awaited.is_empty() {
+        let event: blindmesh_lab::harness::Event = serde_json::from_str(&lines.next().unwrap()).unwrap();
+        assert!(event.ids.is_empty() || event.holders.len() >= 3);
+        awaited.retain(|id| !event.ids.contains(id));
+    }
+    assert!(fs::read_dir(format!("/proc/{}/task", gateway.pid().unwrap())).unwrap().count() <= 4);
+    gateway.kill();
+    assert_eq!(follower.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn logs_are_structured_and_hold_no_name_and_no_key() {
+    let mut fleet = Fleet::found(BINARY).unwrap();
+    fleet.enrol(Role::Archive, 3).unwrap();
+    fleet.enrol(Role::Gateway, 1).unwrap();
+    for node in fleet.nodes() {
+        node.set_env("BLINDMESH_LOG", "trace");
+        node.add_flags(["--json"]);
+    }
+    fleet.start_all().unwrap();
+    fleet["gateway-0"].put_replicated("otter-holt.csv", b"1.42").unwrap();
+    fleet["gateway-0"].put("otter-holt//bad", b"").unwrap_err();
+    fleet["analyst-0"].get("gateway-0/otter-holt.csv").unwrap();
+    fleet["analyst-0"].get("gateway-0/otter-holt.missing").unwrap_err();
+
+    for node in fleet.nodes() {
+        node.stop();
+        let (log, key) = (node.log(), fs::read(node.dir().join("identity/machine.key")).unwrap());
+        assert!(log.lines().all(|line| serde_json::from_str::<Value>(line).is_ok()), "{log}");
+        assert!(
+            log.contains("running") && !log.contains("otter") && !log.contains(&hex::encode(key)),
+            "{log}"
+        );
+    }
+}

@@ -1,0 +1,80 @@
+//! Headless Chromium, driven through its DevTools pipe.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Child, ChildStdout, Stdio};
+
+use blindmesh_lab::harness::{Launcher, wait_until};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+/// One tab. Chromium takes commands on descriptor 3, and answers on 4.
+pub struct Browser {
+    process: Child,
+    answers: BufReader<ChildStdout>,
+    session: Value,
+    calls: u64,
+    _launcher: Launcher,
+    _profile: TempDir,
+}
+
+impl Browser {
+    pub fn open(url: &str) -> Self {
+        let (launcher, profile) = (Launcher::new("sh").unwrap(), tempfile::tempdir().unwrap());
+        let chromium = "exec chromium --headless --no-sandbox --disable-gpu --disable-background-networking \
+            --disable-component-update --no-proxy-server --host-resolver-rules='MAP * ~NOTFOUND, EXCLUDE 127.*' \
+            --window-size=1280,900 --user-data-dir=\"$HOME\" --remote-debugging-pipe 3<&0 4>&1 >/dev/null 2>&1";
+        let mut command = launcher.command();
+        command.args(["-c", chromium]).env("HOME", profile.path()).env("TMPDIR", profile.path());
+        let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let answers = BufReader::new(process.stdout.take().unwrap());
+
+        let mut browser =
+            Self { process, answers, session: Value::Null, calls: 0, _launcher: launcher, _profile: profile };
+        let tab = browser.call("Target.createTarget", json!({"url": url}))["targetId"].take();
+        browser.session =
+            browser.call("Target.attachToTarget", json!({"targetId": tab, "flatten": true}))["sessionId"]
+                .take();
+        browser
+    }
+
+    /// The value of some JavaScript.
+    pub fn eval(&mut self, script: &str) -> Value {
+        self.call("Runtime.evaluate", json!({"expression": script, "returnByValue": true}))["result"]["value"]
+            .take()
+    }
+
+    /// What a reader sees of the first element that matches.
+    pub fn text(&mut self, selector: &str) -> String {
+        let script = format!(
+            "{{ const e = document.querySelector({selector:?}); e?.checkVisibility() && e.innerText }}"
+        );
+        self.eval(&script).as_str().unwrap_or_default().split_whitespace().collect::<Vec<_>>().join(" ")
+    }
+
+    /// Waits, without reloading, until an element shows this.
+    pub fn wait_for(&mut self, selector: &str, text: &str) {
+        if wait_until(text, || Ok(self.text(selector).contains(text))).is_err() {
+            panic!("{selector} never showed {text:?}. The page says: {}", self.text("body"));
+        }
+    }
+
+    fn call(&mut self, method: &str, params: Value) -> Value {
+        self.calls += 1;
+        let mut call = json!({"id": self.calls, "method": method, "params": params});
+        if !self.session.is_null() {
+            call["sessionId"] = self.session.clone();
+        }
+        write!(self.process.stdin.as_ref().unwrap(), "{call}\0").unwrap();
+        let messages =
+            (&mut self.answers).split(0).map(|json| serde_json::from_slice::<Value>(&json.unwrap()));
+        let answer = messages.flatten().find(|message| message["id"] == self.calls);
+        answer.expect("Chromium has gone, or is missing: scripts/test.sh installs it")["result"].take()
+    }
+}
+
+impl Drop for Browser {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}

@@ -1,0 +1,130 @@
+//! `run --http`, as Chromium and Prometheus's own checker see it.
+
+mod browser;
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+
+use blindmesh_lab::harness::{Fleet, Node, Role, wait_until};
+use browser::Browser;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_blindmesh");
+const RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/prometheus");
+
+/// Restarts a node with a dashboard on any free port, and returns its address.
+fn serve(node: &Node) -> String {
+    node.stop();
+    node.add_flags(["--http", "0"]);
+    node.start().unwrap();
+    let log = node.log();
+    let address = log.rsplit_once("http://").unwrap().1.split('/').next().unwrap();
+    assert!(address.starts_with("127.0.0.1:"), "a bare port must be on loopback");
+    address.to_owned()
+}
+
+/// The status code and the body.
+fn request(address: &str, line: &str, host: &str) -> (u16, String) {
+    let (mut socket, mut response) = (TcpStream::connect(address).unwrap(), String::new());
+    socket.write_all(format!("{line} HTTP/1.1\r\nHost: {host}\r\n\r\n").as_bytes()).unwrap();
+    socket.read_to_string(&mut response).unwrap();
+    (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.to_owned())
+}
+
+fn get(address: &str, path: &str) -> (u16, String) {
+    request(address, &format!("GET {path}"), address)
+}
+
+fn assert_passes(promtool: &mut Command) {
+    let output = promtool.output().expect("scripts/test.sh installs promtool");
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn an_open_page_follows_the_mesh_into_trouble() {
+    let mut fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    let address = serve(&fleet["analyst-0"]);
+    let mut page = Browser::open(&format!("http://{address}/"));
+    page.wait_for("#verdict", "Nothing has been published yet");
+
+    fleet.enrol(Role::Gateway, 2).unwrap();
+    fleet["gateway-0"].put_replicated("level.csv", b"1.42").unwrap();
+    page.wait_for("#verdict", "The data is safe Every object has at least three live copies");
+    page.wait_for("#copies", "Three 1");
+    page.wait_for("#gateways", "gateway-2 0 not heard gateway-0 1");
+
+    fleet["analyst-0"].remove("gateway-2", &[]).unwrap();
+    page.wait_for("#removals", "Removed: gateway-2");
+    page.wait_for("#removals .tags", "gateway-1");
+
+    fleet["archive-1"].kill();
+    page.wait_for("#verdict", "1 object at risk");
+    page.wait_for("#archives tr:nth-child(2)", "archive-1 dark");
+    assert_eq!(get(&address, "/healthz").0, 503);
+    assert!(get(&address, "/metrics").1.contains("blindmesh_alert{code=\"below_three\"} 1"));
+
+    assert_eq!(page.text("#stale"), "");
+    fleet["analyst-0"].kill();
+    page.wait_for("#stale", "has stopped answering");
+}
+
+#[test]
+fn a_thousand_machines_fit_on_two_screens() {
+    let mut fleet = Fleet::found(BINARY).unwrap();
+    fleet.enrol(Role::Archive, 30).unwrap();
+    let gateways = (0..969).map(|_| fleet.add(Role::Gateway)).collect::<Vec<_>>();
+    let requests: Vec<_> = blindmesh_lab::harness::side_by_side(&gateways, |node| {
+        node.output(node.plain_command(["request", "--role", "gateway", "--name", node.name()])).unwrap()
+    });
+    let (admin, file) = (&fleet["analyst-0"], fleet.root().join("requests"));
+    fs::write(&file, requests.concat()).unwrap();
+    let mut admit = admin.command(["admit", "--role", "gateway", "--out", "/dev/null"]);
+    admit.arg(file);
+    admin.output(admit).unwrap();
+    admin.remove("gateway-7", &["--sync-timeout", "0s"]).unwrap();
+
+    let mut page = Browser::open(&format!("http://{}/", serve(admin)));
+    page.wait_for("#verdict", "Cannot tell yet");
+    page.wait_for("#removals", "998 members have not seen a removal");
+    assert_eq!(page.eval("document.querySelectorAll('.cells span').length"), 968);
+    let fits = "document.documentElement.scrollWidth <= innerWidth && document.body.scrollHeight < 1800";
+    assert_eq!(page.eval(fits), true);
+    page.eval("document.querySelector('#more-gateways summary').click()");
+    page.wait_for("#gateways", "gateway-968");
+}
+
+#[test]
+fn prometheus_accepts_the_metrics_and_every_rule_has_its_own() {
+    let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    let address = serve(&fleet["archive-0"]);
+    fleet["gateway-0"].put_replicated("level.csv", b"1.42").unwrap();
+    wait_until("three copies", || Ok(get(&address, "/metrics").1.contains("by_copies{copies=\"3\"} 1")))
+        .unwrap();
+    assert_eq!(get(&address, "/healthz"), (200, "ok\n".to_owned()));
+
+    let (metrics, file) = (get(&address, "/metrics").1, fleet.root().join("metrics"));
+    fs::write(&file, &metrics).unwrap();
+    assert_passes(Command::new("promtool").args(["check", "metrics"]).stdin(File::open(file).unwrap()));
+    assert_passes(Command::new("promtool").args(["check", "rules", "alerts.yml"]).current_dir(RULES));
+    assert_passes(Command::new("promtool").args(["test", "rules", "alerts.test.yml"]).current_dir(RULES));
+
+    let rules = fs::read_to_string(format!("{RULES}/alerts.yml")).unwrap();
+    let words = rules.split(|c: char| !c.is_ascii_lowercase() && c != '_');
+    for name in words.filter(|word| word.starts_with("blindmesh_")) {
+        assert!(metrics.contains(&format!("# TYPE {name} ")), "a rule uses {name}, which is not served");
+    }
+}
+
+#[test]
+fn it_only_reads_and_only_for_this_machine() {
+    let fleet = Fleet::found(BINARY).unwrap();
+    let address = serve(&fleet["analyst-0"]);
+    let _idle: Vec<_> = (0..100).map(|_| TcpStream::connect(&address).unwrap()).collect();
+    TcpStream::connect(&address).unwrap().write_all(&[0xff; 4096]).unwrap();
+
+    assert_eq!(request(&address, "GET /", "localhost:80").0, 200);
+    assert_eq!(request(&address, "GET /", "rebound.example.org").0, 421);
+    assert_eq!(request(&address, "POST /", &address).0, 405);
+    assert_eq!(get(&address, "/../identity/machine.key").0, 404);
+}
