@@ -10,7 +10,7 @@ use blindmesh_store::{Outbox, Store};
 use bytes::Bytes;
 
 use crate::commit::Commits;
-use crate::copies::{Alarm, Announcer, Audits, Claims, Fetcher, Goals, Mender};
+use crate::copies::{Alarm, Announcer, Audits, Claims, Fetcher, Goals, Load, Mender};
 use crate::job::Outcome;
 use crate::limits::{HOUSEKEEPING, TRANSMIT_BYTES};
 use crate::notes::NoteState;
@@ -58,6 +58,7 @@ pub struct Engine {
     pub(crate) claims: Claims,
     pub(crate) announcer: Announcer,
     pub(crate) fetcher: Fetcher,
+    pub(crate) load: Load,
     pub(crate) goals: Goals,
     pub(crate) alarm: Alarm,
     pub(crate) audits: Audits,
@@ -107,6 +108,7 @@ impl Engine {
             claims: Claims::default(),
             announcer: Announcer::default(),
             fetcher: Fetcher::default(),
+            load: Load::default(),
             goals: Goals::default(),
             alarm: Alarm::default(),
             audits: Audits::default(),
@@ -161,6 +163,9 @@ impl Engine {
     /// Takes one frame, as `split_frame` gave it.
     pub fn receive(&mut self, now: Now, conn: ConnId, frame: Bytes) {
         self.heard(now, conn);
+        if let Some(open) = self.conns.get_mut(conn) {
+            open.framed_at = now;
+        }
         if let Err(reason) = Frame::decode(frame).and_then(|frame| self.on_frame(conn, frame)) {
             self.refuse(conn, reason);
         }
@@ -173,7 +178,10 @@ impl Engine {
         self.now = now;
         let start = out.len();
         self.take_control(conn, out);
-        self.transmit_flights(conn, out);
+        // On a slow radio, a TLS record takes seconds, and none of it can be read before its end.
+        if out.len() == start {
+            self.transmit_flights(conn, out);
+        }
         self.transmit_parcels(conn, out, start + TRANSMIT_BYTES);
         if let Some(open) = self.conns.get_mut(conn).filter(|_| out.len() > start) {
             open.sent_at = now;
@@ -240,6 +248,7 @@ impl Engine {
         self.commit_soon();
         if self.role != Role::Gateway {
             self.tick_heartbeats();
+            self.tick_load();
             self.tick_relays();
             self.tick_sightings();
             self.tick_alarm();
@@ -294,6 +303,8 @@ impl Engine {
             Visit { challenge, runs } if to_archive && !from_archive => self.on_visit(conn, challenge, runs),
             Attest(batch) if to_archive => self.on_publisher_attest(conn, batch),
             Welcome { summary, has_room } if from_archive => self.on_welcome(conn, summary, has_room),
+            Crowded if from_archive => self.on_crowded(conn),
+            Busy if from_archive => self.on_busy(),
             Progress(bytes) if from_archive => self.on_progress(conn, bytes),
             Receipts { batch, receipts } if from_archive => self.on_receipts(conn, batch, receipts),
             Lack(batch) if from_archive => self.on_lack(conn, batch),

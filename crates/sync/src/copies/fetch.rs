@@ -24,10 +24,6 @@ const RANK_EVERY: Duration = Duration::from_millis(40);
 const RECONSIDER_EVERY: Duration = Duration::from_secs(10);
 /// How long an offer waits for the claims of the archives that have just signed for it.
 const OFFER_GRACE: Duration = Duration::from_secs(3);
-/// While first copies arrive faster than this, further copies wait, though not for longer than [`YIELD_FOR`].
-const URGENT_BYTES_PER_S: f64 = 4e6;
-const URGENT_MEMORY: Duration = Duration::from_millis(250);
-const YIELD_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Fetcher {
@@ -38,8 +34,6 @@ pub(crate) struct Fetcher {
     next_ranking: Now,
     next_reconsidering: Now,
     open: BTreeMap<MachineId, Request>,
-    /// The rate at which first copies have been arriving, as of a time.
-    urgent: (f64, Now),
 }
 
 struct Pending {
@@ -69,15 +63,6 @@ struct Choice {
 }
 
 impl Fetcher {
-    pub fn note_urgent(&mut self, bytes: u64, now: Now) {
-        self.urgent = (self.urgent_rate(now) + bytes as f64 / URGENT_MEMORY.as_secs_f64(), now);
-    }
-
-    fn urgent_rate(&self, now: Now) -> f64 {
-        let (rate, at) = self.urgent;
-        rate * (-(now - at).div_duration_f64(URGENT_MEMORY)).exp()
-    }
-
     /// The archives that may have something of a producer that we lack.
     pub(super) fn unsettled(&self) -> impl Iterator<Item = (MachineId, MachineId)> {
         self.pending
@@ -170,14 +155,14 @@ impl Engine {
 
     /// Fewest copies first, and among equals whoever has waited longest.
     fn rank_producers(&mut self) {
-        let is_busy = self.role == Role::Archive && self.fetcher.urgent_rate(self.now) > URGENT_BYTES_PER_S;
+        let is_yielding = self.load.is_yielding(self.now);
         let idle =
             self.fetcher.pending.iter().filter(|(producer, _)| !self.fetcher.open.contains_key(producer));
         let idle: Vec<_> = idle.map(|(&producer, pending)| (producer, pending.since)).collect();
         let mut ranked = Vec::new();
         for &(producer, since) in &idle {
             let Some(Choice { copies, .. }) = self.choose(producer) else { continue };
-            if copies < COPIES || !is_busy || self.now > since + YIELD_FOR {
+            if copies < COPIES || !is_yielding {
                 ranked.push((copies.min(COPIES), since, producer));
             }
         }

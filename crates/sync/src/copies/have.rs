@@ -13,6 +13,7 @@ use crate::wire::ProducerRuns;
 pub(crate) struct HaveList {
     runs: BTreeMap<MachineId, Vec<Run>>,
     total_runs: usize,
+    objects: u128,
 }
 
 impl HaveList {
@@ -30,16 +31,19 @@ impl HaveList {
 
     /// How many positions it claims.
     pub fn objects(&self) -> u64 {
-        self.runs.values().fold(0, |sum, runs| sum.saturating_add(length(runs)))
+        self.objects.try_into().unwrap_or(u64::MAX)
     }
 
     /// Replaces one producer's runs. What is malformed or beyond the bounds is left unclaimed.
     pub fn set(&mut self, producer: MachineId, mut runs: Vec<Run>) {
-        self.total_runs -= self.runs.remove(&producer).map_or(0, |old| old.len());
+        let old = self.runs.remove(&producer).unwrap_or_default();
+        self.total_runs -= old.len();
+        self.objects -= u128::from(length(&old));
         runs.retain(|run| run.start < run.end && run.end <= MAX_POSITION);
         runs.truncate(RUNS_PER_PRODUCER.min(RUNS_PER_LIST - self.total_runs));
         runs.shrink_to_fit();
         self.total_runs += runs.len();
+        self.objects += u128::from(length(&runs));
         if !runs.is_empty() {
             self.runs.insert(producer, runs);
         }

@@ -2,6 +2,7 @@
 //!
 //! - `announce` tells followers what we hold, and `claims` keeps what the archives tell us.
 //! - `fetch` asks for what `need` finds missing. Repair is nothing more than that.
+//! - `load` holds that back while first copies are pouring in.
 //! - `census` counts live copies, and `alarm` decides when too few is news.
 //! - `audit` checks the claims of others, and `mend` checks and repairs our own disk.
 //! - `goal` decides when this node has caught up.
@@ -14,6 +15,7 @@ mod claims;
 mod fetch;
 mod goal;
 mod have;
+mod load;
 mod mend;
 mod need;
 mod suspect;
@@ -25,4 +27,5 @@ pub(crate) use claims::Claims;
 pub(crate) use fetch::Fetcher;
 pub(crate) use goal::Goals;
 pub(crate) use have::HaveList;
+pub(crate) use load::Load;
 pub(crate) use mend::Mender;

@@ -153,7 +153,7 @@ impl Engine {
             _ => self.sign_when_durable(batch, Some(arrival.conn)),
         }
         if arrival.lane != Lane::Bulk {
-            self.fetcher.note_urgent(size, self.now);
+            self.note_first_copy(size);
         }
     }
 

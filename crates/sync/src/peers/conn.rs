@@ -22,7 +22,9 @@ pub(crate) struct Conn {
     pub role: Option<Role>,
     pub dialled: bool,
     pub opened_at: Now,
+    /// When a byte last arrived, and when a frame was last complete.
     pub heard_at: Now,
+    pub framed_at: Now,
     pub sent_at: Now,
     pub rtt: Duration,
     /// Until then, this peer is the last choice for anything.
@@ -60,6 +62,7 @@ impl Conn {
             dialled: dial_time.is_some(),
             opened_at: now,
             heard_at: now,
+            framed_at: now,
             sent_at: now,
             // A dial takes one round trip for TCP, and one for TLS.
             rtt: dial_time.map_or(Duration::from_millis(500), |time| time / 2),

@@ -77,7 +77,7 @@ impl Engine {
         self.now - began
     }
 
-    fn cancel_dials(&mut self, needless: impl Fn(MachineId, Now) -> bool) {
+    pub(crate) fn cancel_dials(&mut self, needless: impl Fn(MachineId, Now) -> bool) {
         let cancelled = self.dialler.dials.extract_if(.., |_, &mut (peer, began)| needless(peer, began));
         self.actions.extend(cancelled.map(|(dial, _)| Action::CancelDial(dial)));
     }

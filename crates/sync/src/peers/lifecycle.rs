@@ -118,9 +118,9 @@ impl Engine {
                 return false;
             }
             None => self.outsiders_to_drop(),
+            Some(Role::Archive) if self.role == Role::Gateway => return self.switch_to(new.peer),
             Some(Role::Archive) => match self.conns.to_archive(new.peer) {
                 Some(old) if self.outranks(&self.conns[old], new) => return false,
-                None if self.role == Role::Gateway && self.conns.archives().next().is_some() => return false,
                 old => old.into_iter().collect(),
             },
             Some(_) => self.superseded_by(new),
@@ -132,7 +132,7 @@ impl Engine {
     /// When two archives dial each other at once, both keep the one that the lower key dialled.
     fn outranks(&self, old: &Conn, new: &Conn) -> bool {
         let crossed = old.dialled != new.dialled && self.now < old.opened_at + CROSSED_DIALS;
-        self.role == Role::Gateway || crossed && old.dialled == (self.me() < old.peer)
+        crossed && old.dialled == (self.me() < old.peer)
     }
 
     /// The oldest gives way, so that strangers cannot keep out a newly admitted machine by sitting still.

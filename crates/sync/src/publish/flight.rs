@@ -13,6 +13,9 @@ use crate::{ConnId, Engine};
 /// A large object is read from disk as it goes, so it takes no more of the window than this.
 const LARGE_WEIGHT_BYTES: u64 = 64 << 10;
 
+/// What an archive keeps of a cut upload is whole frames, so on a radio they are small.
+const RADIO_FRAME_BYTES: usize = 8 << 10;
+
 /// One batch, from its cut to its third receipt.
 pub(super) struct Flight {
     pub cut: Cut,
@@ -192,7 +195,7 @@ impl Engine {
                 Ok(bytes) => bytes,
                 Err(error) => return self.on_unreadable_flight(index, &error, out),
             };
-            wire::put_data(out, lane, &bytes);
+            bytes.chunks(RADIO_FRAME_BYTES).for_each(|chunk| wire::put_data(out, lane, chunk));
             offset += bytes.len() as u64;
             session.sent += bytes.len() as u64;
         }

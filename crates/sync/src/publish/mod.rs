@@ -1,7 +1,7 @@
 //! The producer's side: from the outbox to three checked receipts.
 //!
 //! - `route` picks an archive, and another when it lets us down.
-//! - `session` catches up on the roster through it, and watches it.
+//! - `session` catches up on the roster through it, and `watch` notices when it fails us.
 //! - `adopt` finds what an earlier life of this disk has published already.
 //! - `flight` cuts batches, as large as `pace` says, sends them, and signs each as it leaves.
 //! - `land` checks the receipts, and moves the batch from the outbox to the store.
@@ -12,6 +12,7 @@ mod land;
 mod pace;
 mod route;
 mod session;
+mod watch;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -14,7 +14,7 @@ const MAX_BATCH_BYTES: u64 = 512 << 10;
 /// In flight beyond the round trip, so that a late receipt does not leave the link idle.
 const SLACK: Duration = Duration::from_secs(3);
 const MIN_WINDOW_BYTES: u64 = 256 << 10;
-const MAX_WINDOW_BYTES: u64 = 6 << 20;
+const MAX_WINDOW_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
 pub(super) struct Pace {

@@ -7,6 +7,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
 use super::flight::Stage;
+use super::watch::Doubt;
 use crate::limits::{DIAL_STAGGER, GATEWAY_BACKOFF};
 use crate::peers::affinity;
 use crate::{ConnId, Engine, Now};
@@ -14,6 +15,9 @@ use crate::{ConnId, Engine, Now};
 /// This many failures in a row are retried at once. They are what a storm looks like.
 const FREE_FAILURES: u32 = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+/// Between the dials of a round, before we know the round trip, and at least.
+const FIRST_STAGGER: Duration = Duration::from_millis(1_000);
+const MIN_STAGGER: Duration = Duration::from_millis(100);
 /// What is worth a second try at reaching the archive that has the start of a large object.
 const WORTH_RESUMING_BYTES: u64 = 128 << 10;
 
@@ -27,12 +31,17 @@ pub(super) struct Route {
     shunned: Vec<MachineId>,
     /// Those that this round has still to dial.
     round: VecDeque<MachineId>,
+    round_began: Now,
+    /// The round trip of the last session.
+    rtt: Option<Duration>,
     next_dial: Now,
     next_visit: Now,
     next_nudge: Now,
     /// Sessions and rounds of dials that came to nothing, since the last that did not.
     failures: u32,
+    /// How often we left an archive for being slow: by our own judgement, and by its.
     pub crawls: u32,
+    pub moves: u32,
     /// The latest visit that was welcomed, by the engine's counter.
     pub welcomed: u64,
 }
@@ -84,6 +93,7 @@ impl Engine {
         }
         let route = &mut self.publisher.route;
         (route.home, route.has_retried_home) = (Some(archive), false);
+        route.rtt = Some(self.conns[conn].rtt);
         route.round.clear();
         Some(conn)
     }
@@ -96,7 +106,7 @@ impl Engine {
             && route.home.is_some_and(|home| home != reached)
     }
 
-    fn has_half_sent_object(&self) -> bool {
+    pub(super) fn has_half_sent_object(&self) -> bool {
         let mut large = self.publisher.flights.iter().filter(|flight| flight.is_large());
         large.any(|flight| match flight.stage {
             Stage::Sending(offset) => offset > WORTH_RESUMING_BYTES,
@@ -112,14 +122,30 @@ impl Engine {
         self.close(conn, false);
     }
 
-    /// Silence may be the link's doing, so an archive that has half an object is given another chance.
-    pub(super) fn leave_silent_archive(&mut self) {
-        match &self.publisher.session {
-            Some(session) if self.has_half_sent_object() && !self.publisher.route.has_tried_enough() => {
-                self.close(session.conn, false);
-            }
-            _ => self.leave_archive(),
+    /// Starts a round of dials beside the session. A silent archive is itself the first: the connection
+    /// may be all that died, and it has what was cut short.
+    pub(super) fn dial_rivals(&mut self) {
+        let route = &mut self.publisher.route;
+        route.round.clear();
+        route.next_dial = self.now;
+        self.wake_by(self.now);
+    }
+
+    pub(super) fn call_off_rivals(&mut self) {
+        self.publisher.route.round.clear();
+        self.cancel_dials(|_, _| true);
+    }
+
+    /// A gateway has reached an archive. False if it is content with the one that it has.
+    pub(crate) fn switch_to(&mut self, rival: MachineId) -> bool {
+        let Some(conn) = self.publisher.session.as_ref().map(|session| session.conn) else { return true };
+        let (doubt, current) = (self.current_doubt(), self.conns[conn].peer);
+        match doubt {
+            None => return false,
+            Some(_) if rival == current || self.has_half_sent_object() => self.close(conn, false),
+            Some(_) => self.leave_archive(),
         }
+        true
     }
 
     fn shun(&mut self, archive: MachineId) {
@@ -171,7 +197,7 @@ impl Engine {
         let route = &mut self.publisher.route;
         if !route.round.is_empty() {
             route.next_dial = self.now;
-        } else if self.publisher.session.is_none() && self.dialler.is_idle() {
+        } else if self.dialler.is_idle() {
             route.fail(self.now + FIRST_BACKOFF, self.config.sync_interval);
         }
     }
@@ -192,31 +218,45 @@ impl Engine {
             return;
         }
         let is_visit_due = self.is_due(self.publisher.route.next_visit);
-        if self.publisher.session.is_some() {
-            if is_visit_due {
-                self.publisher.route.next_visit = self.now + self.config.sync_interval;
-                self.probe_session();
-            }
-            return;
-        }
         let has_work = self.wants_to_publish() && self.roster.member(self.me()).is_some();
-        if (is_visit_due || has_work) && self.is_due(self.publisher.route.next_dial) {
+        let needs_archive = match self.publisher.session {
+            Some(_) => self.current_doubt().is_some(),
+            None => is_visit_due || has_work,
+        };
+        if is_visit_due && self.publisher.session.is_some() {
+            self.publisher.route.next_visit = self.now + self.config.sync_interval;
+            self.probe_session();
+            self.wake_by(self.now);
+        }
+        if !has_work {
+            self.publisher.route.moves = 0;
+        }
+        if needs_archive && self.is_due(self.publisher.route.next_dial) {
             self.dial_next_archive();
         }
     }
 
     fn dial_next_archive(&mut self) {
         if self.publisher.route.round.is_empty() {
-            let mut archives = self.dialable_archives();
-            archives.sort_by_cached_key(|&id| {
-                (self.roster.member(id).is_none(), self.publisher.route.rank(self.me(), id))
-            });
-            self.publisher.route.round = archives.into();
+            self.publisher.route.round = self.plan_round();
+            self.publisher.route.round_began = self.now;
         }
-        self.publisher.route.next_dial = self.now + DIAL_STAGGER;
-        self.wake_by(self.publisher.route.next_dial);
-        if let Some(archive) = self.publisher.route.round.pop_front() {
-            self.dial(archive);
+        let route = &mut self.publisher.route;
+        // A dial that is called off early has cost only a packet or two, so the next does not wait for
+        // it to fail. But the longer nobody answers, the likelier it is that the link is down.
+        let stagger = route.rtt.map_or(FIRST_STAGGER, |rtt| rtt * 5 / 4 + MIN_STAGGER);
+        route.next_dial = self.now + stagger.max(DIAL_STAGGER.min((self.now - route.round_began) / 4));
+        let (next_dial, archive) = (route.next_dial, route.round.pop_front());
+        self.wake_by(next_dial);
+        archive.into_iter().for_each(|archive| self.dial(archive));
+    }
+
+    fn plan_round(&self) -> VecDeque<MachineId> {
+        let (route, mut archives) = (&self.publisher.route, self.dialable_archives());
+        archives.sort_by_cached_key(|&id| (self.roster.member(id).is_none(), route.rank(self.me(), id)));
+        if self.current_doubt() == Some(Doubt::Slow) {
+            archives.retain(|&id| Some(id) != route.home);
         }
+        archives.into()
     }
 }

@@ -1,26 +1,18 @@
-//! A publisher's dealings with one archive: catching up through it, and noticing when to leave.
+//! A publisher's dealings with one archive: checking in, and catching up through it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{BatchId, Heads};
 use blindmesh_store::Shelf;
 
 use super::flight::Stage;
-use crate::limits::{PROGRESS, RECEIPTS_DUE, RUNS_PER_PRODUCER};
+use super::watch::Watch;
+use crate::limits::RUNS_PER_PRODUCER;
 use crate::peers::Quorum;
 use crate::refusal::Handled;
 use crate::wire::{Message, Summary};
 use crate::{Answer, ConnId, Engine, Nonce, Now, Refusal};
-
-/// Allowed for hashing, relaying and syncing a large object, on top of [`RECEIPTS_DUE`].
-const ARCHIVE_BYTES_PER_MS: u64 = 500;
-/// A session is judged a crawl over this long, doubled each time that leaving did not help.
-const CRAWL_WINDOW: Duration = Duration::from_secs(20);
-const CRAWL_BYTES_PER_S: u64 = 1_500;
-/// Leaving loses what was sent of a large object, so it takes much more.
-const LARGE_CRAWL_BYTES_PER_S: u64 = 50;
 
 pub(super) struct Session {
     pub conn: ConnId,
@@ -36,14 +28,7 @@ pub(super) struct Session {
     /// Bytes of bodies and batches: those that we sent, and those that the archive admits to.
     pub sent: u64,
     pub received: u64,
-    /// Since when the archive has owed us something.
-    owed_since: Option<Now>,
-    /// The batch whose receipts we are waiting for, and since when the archive has had it.
-    awaited: Option<(BatchId, Now)>,
-    /// When the current window for judging a crawl began, and `received` then.
-    crawl: (Now, u64),
-    /// After a nudge: when it came, and by when we must have heard something.
-    probe: Option<(Now, Now)>,
+    pub watch: Watch,
     resent: BTreeMap<BatchId, u8>,
 }
 
@@ -55,6 +40,10 @@ impl Session {
     /// Whether pages may leave: we have the roster of three archives, and of every signer since.
     pub fn is_cleared(&self) -> bool {
         self.is_welcomed() && self.quorum.is_reached() && self.withheld.is_none()
+    }
+
+    pub fn is_visiting(&self) -> bool {
+        !self.visits.is_empty()
     }
 
     /// An archive may ask for a batch again for want of a capsule, or a spoilt resume, but not forever.
@@ -83,10 +72,7 @@ impl Engine {
             withheld: None,
             sent: 0,
             received: 0,
-            owed_since: Some(now),
-            awaited: None,
-            crawl: (now, 0),
-            probe: None,
+            watch: Watch::new(now),
             resent: BTreeMap::new(),
         });
         for capsule in self.publisher.landed.capsules.clone() {
@@ -204,24 +190,9 @@ impl Engine {
         Ok(())
     }
 
-    /// The link has just come up, so a connection from before is probably dead. Finds out quickly.
-    pub(super) fn probe_session(&mut self) {
-        let Some(session) = &mut self.publisher.session else { return };
-        let open = &self.conns[session.conn];
-        let deadline = match session.owed_since {
-            _ if open.inbound.is_open() => open.heard_at.max(self.now) + open.patience(),
-            Some(since) => open.heard_at.max(since) + PROGRESS + PROGRESS / 3 + 2 * open.rtt,
-            None => self.now + 2 * open.rtt + Duration::from_millis(300),
-        };
-        session.probe.get_or_insert((self.now, deadline));
-        if session.visits.is_empty() {
-            self.visit(None);
-        }
-    }
-
     pub(crate) fn end_session_on(&mut self, conn: ConnId) {
         if let Some(session) = self.publisher.session.take_if(|session| session.conn == conn) {
-            self.after_session(session.owed_since.is_some());
+            self.after_session(session.watch.is_owed());
         }
     }
 
@@ -230,37 +201,12 @@ impl Engine {
         let is_publishing = self.wants_to_publish();
         let Some(session) = &mut self.publisher.session else { return };
         let is_owed = is_publishing || !session.visits.is_empty() || !session.quorum.is_reached();
-        if is_owed != session.owed_since.is_some() {
-            session.owed_since = is_owed.then_some(self.now);
-            session.crawl = (self.now, session.received);
-        }
-        let (conn, is_full) = (session.conn, !session.has_room);
-        if self.is_probe_unanswered() {
-            self.close(conn, false);
-            self.reset_route();
-        } else if self.is_silent() {
-            self.leave_silent_archive();
-        } else if is_publishing && is_full
-            || self.is_uncleared()
-            || self.are_receipts_overdue()
-            || self.is_crawling()
-        {
+        session.watch.set_owed(is_owed, self.now);
+        if is_publishing && !session.has_room || self.is_uncleared() {
             self.leave_archive();
+        } else {
+            self.watch_archive();
         }
-    }
-
-    fn is_probe_unanswered(&mut self) -> bool {
-        let Some(session) = &mut self.publisher.session else { return false };
-        session.probe.take_if(|&mut (nudged_at, _)| self.conns[session.conn].heard_at >= nudged_at);
-        session.probe.is_some_and(|(_, deadline)| self.is_due(deadline))
-    }
-
-    fn is_silent(&mut self) -> bool {
-        let Some(Session { conn, owed_since: Some(since), .. }) = self.publisher.session else {
-            return false;
-        };
-        let open = &self.conns[conn];
-        self.is_due(open.heard_at.max(since) + open.patience() * self.publisher.route.leniency())
     }
 
     /// The archive cannot produce the roster of three, or is hiding part of it.
@@ -283,45 +229,5 @@ impl Engine {
             return false;
         }
         true
-    }
-
-    fn are_receipts_overdue(&mut self) -> bool {
-        let (Some(session), Some(flight)) = (&mut self.publisher.session, self.publisher.flights.front())
-        else {
-            return false;
-        };
-        let has_arrived = matches!(flight.stage, Stage::Sent(at) if at <= session.received);
-        let Some(batch) = flight.batch().filter(|_| has_arrived && !self.frugal).map(|batch| batch.id())
-        else {
-            session.awaited = None;
-            return false;
-        };
-        session.awaited.take_if(|(awaited, _)| *awaited != batch);
-        let (_, since) = *session.awaited.get_or_insert((batch, self.now));
-        let allowed = RECEIPTS_DUE
-            + Duration::from_millis(flight.bytes() / ARCHIVE_BYTES_PER_MS)
-            + self.conns[session.conn].rtt;
-        self.now > since + allowed * self.publisher.route.leniency()
-    }
-
-    /// A slow archive cannot be told from a slow link, except by trying another now and then.
-    fn is_crawling(&mut self) -> bool {
-        let publisher = &mut self.publisher;
-        let Some(session) = &mut publisher.session else { return false };
-        let ((since, received_then), window) =
-            (session.crawl, CRAWL_WINDOW * (1 << publisher.route.crawls.min(10)));
-        if session.received == session.sent {
-            session.crawl = (self.now, session.received);
-        }
-        if session.received == session.sent || self.now < since + window {
-            return false;
-        }
-        session.crawl = (self.now, session.received);
-        let is_large = publisher.flights.front().is_some_and(|flight| flight.is_large());
-        let least =
-            if is_large { LARGE_CRAWL_BYTES_PER_S } else { CRAWL_BYTES_PER_S.max(publisher.pace.rate() / 8) };
-        let is_crawling = session.received - received_then < least * window.as_secs();
-        publisher.route.crawls += u32::from(is_crawling);
-        is_crawling
     }
 }

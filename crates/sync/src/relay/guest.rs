@@ -7,7 +7,7 @@ use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 
 use crate::limits::{PROGRESS, RUNS_PER_PRODUCER, SHUN};
-use crate::peers::{affinity, quorum_of};
+use crate::peers::{Conn, affinity, quorum_of};
 use crate::refusal::Handled;
 use crate::wire::Message;
 use crate::{Answer, ConnId, Engine, Nonce, Now};
@@ -23,6 +23,8 @@ pub(crate) struct Guest {
     /// Visits that we have not answered, because we are catching up ourselves.
     unwelcomed: usize,
     challenge: Option<Gathering>,
+    /// We have told it that it would do better elsewhere.
+    is_warned: bool,
     /// What it could send again, and when it said so.
     pub offered: Vec<Run>,
     pub visited_at: Now,
@@ -119,13 +121,18 @@ impl Engine {
             self.gather_answers(conn);
         }
         let now = self.now;
-        let kept_waiting = self.conns.select(|conn| {
-            let is_busy = conn.guest.relays > 0 || conn.inbound.is_open() && conn.heard_at > conn.sent_at;
-            conn.role.is_some() && !conn.is_archive() && is_busy && now >= conn.sent_at + PROGRESS
-        });
-        for conn in kept_waiting {
-            self.conns[conn].sent_at = now;
-            self.send(conn, &Message::Progress(self.conns[conn].inbound.received));
+        let is_busy = |conn: &Conn| {
+            let is_arriving = conn.inbound.is_open() || conn.heard_at > conn.framed_at;
+            let is_guest = conn.role.is_some() && !conn.is_archive();
+            is_guest && (conn.guest.relays > 0 || is_arriving && conn.heard_at > conn.sent_at)
+        };
+        for conn in self.conns.select(is_busy) {
+            if self.load.is_lagging() && !std::mem::replace(&mut self.conns[conn].guest.is_warned, true) {
+                self.send(conn, &Message::Crowded);
+            } else if now >= self.conns[conn].sent_at + PROGRESS {
+                self.conns[conn].sent_at = now;
+                self.send(conn, &Message::Progress(self.conns[conn].inbound.received));
+            }
         }
     }
 }

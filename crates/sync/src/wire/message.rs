@@ -55,6 +55,8 @@ pub enum Message {
     #[n(12)] Welcome { #[n(0)] summary: Summary, #[n(1)] has_room: bool },
     /// The archive is still there, and has had this many bytes of data and batches on this connection.
     #[n(13)] Progress(#[n(0)] u64),
+    /// The archive has fallen behind the others, and the publisher would do better elsewhere.
+    #[n(29)] Crowded,
 
     // Liveness.
 
@@ -80,6 +82,8 @@ pub enum Message {
     #[n(22)] Have { #[n(0)] changes: Vec<ProducerRuns>, #[n(1)] fresh: bool, #[n(2)] of: Option<MachineId> },
     /// What a dark archive last claimed and the sender lacks.
     #[n(23)] Stranded { #[n(0)] archive: MachineId, #[n(1)] runs: Vec<ProducerRuns> },
+    /// The sender is taking first copies fast, so further copies had better wait.
+    #[n(30)] Busy,
     #[n(24)] Want(#[n(0)] Want),
     /// Follows the last batch that answers the `Want` with this number.
     #[n(25)] Served(#[n(0)] u64),

@@ -1,0 +1,100 @@
+//! Keeping the fourth copy out of the way of the first three.
+//!
+//! Spreading writes ten times what the drain does, and nobody is waiting for it. So while any archive is
+//! taking first copies fast, all hold back. And an archive that is falling behind the others, because
+//! its line is thin or it is refilling, sends its gateways elsewhere.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+
+use crate::limits::{COPIES, HOUSEKEEPING};
+use crate::refusal::Handled;
+use crate::wire::Message;
+use crate::{Engine, Now};
+
+/// First copies at this rate make an archive busy. A fleet of radios comes nowhere near it.
+const BUSY_BYTES_PER_S: f64 = 4e6;
+/// The time over which that rate is averaged.
+const RATE_MEMORY: Duration = Duration::from_millis(250);
+/// How long one `Busy` holds good.
+const BUSY_FOR: Duration = Duration::from_millis(750);
+/// The longest that spreading is held back at a stretch. That time is earned back at a fifth of the
+/// speed, so neither endless load nor a liar can starve it.
+const YIELD_FOR: Duration = Duration::from_secs(10);
+/// An archive lags when it has less than most others had this long ago.
+const LAG: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Load {
+    /// The rate at which first copies have been arriving, as of a time.
+    rate: (f64, Now),
+    next_notice: Now,
+    busy_until: Now,
+    yielded: Duration,
+    /// How many objects most other archives claimed, at recent times.
+    others: VecDeque<(Now, u64)>,
+    is_lagging: bool,
+}
+
+impl Load {
+    pub fn is_yielding(&self, now: Now) -> bool {
+        now < self.busy_until && self.yielded < YIELD_FOR
+    }
+
+    pub fn is_lagging(&self) -> bool {
+        self.is_lagging
+    }
+}
+
+impl Engine {
+    pub(crate) fn note_first_copy(&mut self, bytes: u64) {
+        let ((rate, at), now) = (self.load.rate, self.now);
+        let rate = rate * (-(now - at).div_duration_f64(RATE_MEMORY)).exp();
+        self.load.rate = (rate + bytes.min(1 << 19) as f64 / RATE_MEMORY.as_secs_f64(), now);
+        if self.load.rate.0 > BUSY_BYTES_PER_S && now >= self.load.next_notice {
+            (self.load.next_notice, self.load.busy_until) = (now + BUSY_FOR / 3, now + BUSY_FOR);
+            self.send_all(&self.conns.archive_ids(), &Message::Busy);
+        }
+    }
+
+    pub(crate) fn on_busy(&mut self) -> Handled {
+        self.load.busy_until = self.now + BUSY_FOR;
+        Ok(())
+    }
+
+    pub(crate) fn tick_load(&mut self) {
+        if self.role != Role::Archive {
+            return;
+        }
+        let (now, load) = (self.now, &mut self.load);
+        load.yielded = match load.is_yielding(now) {
+            true => load.yielded + HOUSEKEEPING,
+            false => load.yielded.saturating_sub(HOUSEKEEPING / 5),
+        };
+        if load.is_yielding(now) {
+            // While nobody spreads, what each has says nothing of its speed.
+            load.others.clear();
+        }
+        self.load.is_lagging = self.measure_lag();
+    }
+
+    fn measure_lag(&mut self) -> bool {
+        let (now, me) = (self.now, self.me());
+        let others = self.claims.iter().filter(|&(id, holder)| id != me && holder.counts());
+        let mut others: Vec<_> = others.map(|(_, holder)| holder.list.objects()).collect();
+        others.sort_unstable();
+        if others.len() < COPIES {
+            // There is nowhere else for a gateway to go.
+            return false;
+        }
+        let history = &mut self.load.others;
+        history.push_back((now, others[others.len() / 3]));
+        while history.get(1).is_some_and(|&(at, _)| at + LAG <= now) {
+            history.pop_front();
+        }
+        let ours = self.claims.list_of(me).map_or(0, |list| list.objects());
+        history.front().is_some_and(|&(at, theirs)| at + LAG <= now && ours < theirs)
+    }
+}

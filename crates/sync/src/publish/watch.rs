@@ -1,0 +1,169 @@
+//! Noticing that an archive is letting us down.
+//!
+//! No timeout can tell a dead archive from a bad link: a short one breaks healthy connections, and a
+//! long one wastes the storm. So a gateway that has doubts keeps its connection, and dials a rival.
+//! Whichever speaks first wins. If the link is to blame, the rival is held up just as much.
+
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::BatchId;
+
+use super::flight::Stage;
+use crate::limits::{PARCEL_SILENCE, PROGRESS, RECEIPTS_DUE};
+use crate::refusal::Handled;
+use crate::{ConnId, Engine, Now};
+
+/// Allowed for hashing, relaying and syncing a large object, on top of [`RECEIPTS_DUE`].
+const ARCHIVE_BYTES_PER_MS: u64 = 500;
+/// A session is judged a crawl over this long, doubled each time that leaving did not help.
+const CRAWL_WINDOW: Duration = Duration::from_secs(60);
+/// Slower than any link that we expect. It is there for an archive that drips on purpose.
+const CRAWL_BYTES_PER_S: u64 = 100;
+/// How many archives in a row may send us elsewhere. They might all be behind.
+const MOVES: u32 = 2;
+
+/// Why a rival is being dialled.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Doubt {
+    /// Nothing has been heard since this time. One word ends the doubt.
+    Silent(Now),
+    /// It answers, but another would be quicker.
+    Slow,
+}
+
+pub(super) struct Watch {
+    pub doubt: Option<Doubt>,
+    /// Since when the archive has owed us something.
+    owed_since: Option<Now>,
+    /// When the link was last reported up, until something is heard.
+    nudged_at: Option<Now>,
+    /// The batch whose receipts we are waiting for, and since when the archive has had it.
+    awaited: Option<(BatchId, Now)>,
+    /// When the current window for judging a crawl began, and how much had been received then.
+    crawl: (Now, u64),
+}
+
+impl Watch {
+    pub fn new(now: Now) -> Self {
+        Self { doubt: None, owed_since: Some(now), nudged_at: None, awaited: None, crawl: (now, 0) }
+    }
+
+    pub fn is_owed(&self) -> bool {
+        self.owed_since.is_some()
+    }
+
+    pub fn set_owed(&mut self, is_owed: bool, now: Now) {
+        self.owed_since = is_owed.then(|| self.owed_since.unwrap_or(now));
+        self.doubt = self.doubt.filter(|_| is_owed);
+    }
+}
+
+impl Engine {
+    /// The link has just come up, so a connection from before is probably dead. Finds out quickly.
+    pub(super) fn probe_session(&mut self) {
+        let Some(session) = &mut self.publisher.session else { return };
+        if !session.watch.is_owed() {
+            session.watch.nudged_at = Some(self.now);
+        }
+        if !session.is_visiting() {
+            self.visit(None);
+        }
+    }
+
+    /// The archive has fallen behind the others, and says so.
+    pub(crate) fn on_crowded(&mut self, conn: ConnId) -> Handled {
+        if self.publisher.session.as_ref().is_some_and(|session| session.conn == conn)
+            && self.publisher.route.moves < MOVES
+            && !self.has_half_sent_object()
+        {
+            self.publisher.route.moves += 1;
+            self.doubt_archive(Doubt::Slow);
+        }
+        Ok(())
+    }
+
+    /// The doubt that stands at this instant, if any.
+    pub(super) fn current_doubt(&self) -> Option<Doubt> {
+        let session = self.publisher.session.as_ref()?;
+        let heard_at = self.conns[session.conn].heard_at;
+        session.watch.doubt.filter(|doubt| !matches!(doubt, Doubt::Silent(since) if heard_at > *since))
+    }
+
+    pub(super) fn watch_archive(&mut self) {
+        let doubt = self.current_doubt();
+        let Some(session) = &mut self.publisher.session else { return };
+        if std::mem::replace(&mut session.watch.doubt, doubt).is_some() && doubt.is_none() {
+            self.call_off_rivals();
+        }
+        let is_hopeless =
+            matches!(doubt, Some(Doubt::Silent(since)) if self.now > since + 2 * PARCEL_SILENCE);
+        if is_hopeless || self.are_receipts_overdue() {
+            self.leave_archive();
+        } else if doubt.is_some() {
+            // The rivals decide.
+        } else if let Some(since) = self.silent_since() {
+            self.doubt_archive(Doubt::Silent(since));
+        } else if self.is_crawling() {
+            self.doubt_archive(Doubt::Slow);
+        }
+    }
+
+    fn doubt_archive(&mut self, doubt: Doubt) {
+        let Some(session) = &mut self.publisher.session else { return };
+        if self.role == Role::Gateway {
+            session.watch.doubt = Some(doubt);
+            self.dial_rivals();
+        } else if self.conns.archives().nth(1).is_some() {
+            // An analyst is connected to its rivals already.
+            self.leave_archive();
+        }
+    }
+
+    /// When we last heard from the archive, if that is longer ago than it should be.
+    fn silent_since(&mut self) -> Option<Now> {
+        let session = self.publisher.session.as_mut()?;
+        let (open, watch) = (&self.conns[session.conn], &mut session.watch);
+        watch.nudged_at.take_if(|at| open.heard_at >= *at);
+        let allowed = match watch.nudged_at {
+            _ if self.role != Role::Gateway => open.patience(),
+            Some(_) => open.rtt * 3 / 2 + Duration::from_millis(100),
+            None => PROGRESS * 3 / 2 + open.rtt * 3 / 2,
+        };
+        let (heard_at, owed_since) = (open.heard_at, watch.owed_since?);
+        self.is_due(heard_at.max(owed_since) + allowed * self.publisher.route.leniency()).then_some(heard_at)
+    }
+
+    fn are_receipts_overdue(&mut self) -> bool {
+        let Some((session, flight)) = self.publisher.session.as_mut().zip(self.publisher.flights.front())
+        else {
+            return false;
+        };
+        let has_arrived = matches!(flight.stage, Stage::Sent(at) if at <= session.received);
+        let id = flight.batch().filter(|_| has_arrived && !self.frugal).map(|batch| batch.id());
+        let awaited = &mut session.watch.awaited;
+        *awaited = id.map(|id| awaited.filter(|&(awaited, _)| awaited == id).unwrap_or((id, self.now)));
+        let open = &self.conns[session.conn];
+        let allowed = RECEIPTS_DUE + Duration::from_millis(flight.bytes() / ARCHIVE_BYTES_PER_MS) + open.rtt;
+        // Only an archive that goes on talking is refusing. Silence is for the rivals to settle.
+        awaited.is_some_and(|(_, since)| open.heard_at > since + allowed * self.publisher.route.leniency())
+    }
+
+    /// A slow archive cannot be told from a slow link, except by trying another now and then.
+    fn is_crawling(&mut self) -> bool {
+        // Leaving would lose what was sent of a large object, so then it takes much more.
+        let usual = if self.has_half_sent_object() { 0 } else { self.publisher.pace.rate() };
+        let Some(session) = &mut self.publisher.session else { return false };
+        let (since, received_then) = session.watch.crawl;
+        let window = CRAWL_WINDOW * (1 << self.publisher.route.crawls.min(10));
+        let is_waiting = session.received < session.sent;
+        if is_waiting && self.now < since + window {
+            return false;
+        }
+        session.watch.crawl = (self.now, session.received);
+        let least = CRAWL_BYTES_PER_S.max(usual / 8) * window.as_secs();
+        let is_crawling = is_waiting && session.received - received_then < least;
+        self.publisher.route.crawls += u32::from(is_crawling);
+        is_crawling
+    }
+}
