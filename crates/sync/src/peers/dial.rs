@@ -103,6 +103,17 @@ impl Engine {
         self.dialler.schedule.clear();
     }
 
+    /// An archive that was out, or that we were out for, need no longer wait its seldom turn.
+    pub(super) fn redial_returned_archives(&mut self) {
+        let soon = self.now + REDIAL.max(DIAL_STAGGER);
+        for archive in self.dialable_archives() {
+            let is_put_off = self.dialler.schedule.get(&archive).is_some_and(|redial| redial.at > soon);
+            if is_put_off && self.role_of(archive).is_some() {
+                self.dialler.schedule.remove(&archive);
+            }
+        }
+    }
+
     pub(crate) fn tick_dialler(&mut self) {
         let now = self.now;
         self.cancel_dials(|_, began| now > began + DIAL_TIMEOUT);

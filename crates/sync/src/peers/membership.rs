@@ -96,8 +96,19 @@ impl Engine {
     }
 
     pub(crate) fn on_known_records(&mut self, conn: ConnId, ids: Vec<RecordId>) -> Handled {
+        // If one end is out in the other's eyes, our records may not let the peer place our heads, and
+        // it could then never tell what we lack. This goes first, since those records may make it hang up.
+        let open = &self.conns[conn];
+        if open.dialled && open.their_heads.as_ref().is_some_and(|heads| !self.roster.knows(heads)) {
+            self.send_known_records(conn);
+        }
         self.send_records_beyond(conn, ids);
         Ok(())
+    }
+
+    fn send_known_records(&mut self, conn: ConnId) {
+        let ids = self.roster.ids().take(KNOWN_RECORDS).collect();
+        self.send(conn, &Message::KnownRecords(ids));
     }
 
     fn note_heads(&mut self, conn: ConnId, heads: Heads) {
@@ -107,9 +118,8 @@ impl Engine {
         if self.roster.knows(&heads) {
             self.share_roster(conn);
         } else if is_first && !dialled {
-            // Only the end that was dialled asks. The dialler is usually just behind, and on a radio.
-            let ids = self.roster.ids().take(KNOWN_RECORDS).collect();
-            self.send(conn, &Message::KnownRecords(ids));
+            // The end that was dialled asks first. The dialler is usually just behind, and on a radio.
+            self.send_known_records(conn);
         }
         self.sight(peer, heads.clone());
         self.count_towards_quorum(peer, heads);
@@ -130,7 +140,9 @@ impl Engine {
         }
         let heads = self.roster.heads().clone();
         let open = &self.conns[conn];
-        let mut records = self.roster.beyond(known.into_iter().chain(open.shared_heads.iter()));
+        // An outsider was not sent all that lies behind the heads that we shared.
+        let shared = open.shared_heads.iter().filter(|_| open.role.is_some());
+        let mut records = self.roster.beyond(known.into_iter().chain(shared));
         match self.roster.standing(open.peer) {
             Standing::Member => {}
             Standing::Stranger => return,
@@ -172,6 +184,7 @@ impl Engine {
         self.save_roster();
         self.claims.set_archives(&self.roster, self.me(), self.now);
         self.list_dialable_archives();
+        self.redial_returned_archives();
         self.recall_stale_flights();
         for conn in self.conns.ids() {
             self.spread_roster_on(conn);
