@@ -228,6 +228,9 @@ impl Engine {
             self.recount_session();
             return false;
         }
+        if session.withheld.is_some() {
+            self.count_refusal(peer, Refusal::Withholding);
+        }
         true
     }
 }
