@@ -46,7 +46,9 @@ pub enum Error {
 
     #[error("this needs the node's peers: start it with `blindmesh run`")]
     Offline,
-    #[error("this machine has been removed from the mesh: an admin must enrol it again, with new keys")]
+    #[error(
+        "this machine has been removed from the mesh: an admin must readmit it, or enrol it again with new keys"
+    )]
     Removed,
     #[error("the node has stopped")]
     Stopped,

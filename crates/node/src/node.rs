@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use blindmesh_reader::Reader;
 use blindmesh_roster::{Role, Roster, Standing};
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use tokio::task::AbortHandle;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -27,6 +29,10 @@ use crate::roster_copy::RosterCopy;
 use crate::save::Saver;
 use crate::threads::{self, blocking};
 use crate::{Error, Event, Events, Folder, FolderLock, NetOptions, Options, Profile, Result};
+
+/// How long a machine that is out waits to hear that it was readmitted, or listed in a restatement.
+/// One that runs only for `sync` has no other chance to. It allows for a handshake over a slow radio.
+const HOPE_OF_RETURN: Duration = Duration::from_secs(10);
 
 /// A machine of the mesh, with its folder open. Clones are cheap, and are the same node.
 #[derive(Clone)]
@@ -122,10 +128,14 @@ impl Node {
             engine.saved(now);
             engine.sync(now)
         });
-        let is_out = |_: &u64| self.roster().standing(self.id()) != Standing::Member;
+        let is_member = || self.roster().standing(self.id()) == Standing::Member;
+        let found_to_be_out = async {
+            let _ = timeout(HOPE_OF_RETURN, changes.wait_for(|_| is_member())).await.map(drop);
+            let _ = changes.wait_for(|_| !is_member()).await;
+        };
         tokio::select! {
             biased;
-            _ = changes.wait_for(is_out) => Err(Error::Removed),
+            () = found_to_be_out => Err(Error::Removed),
             _ = synced.wait_for(|synced| *synced >= Some(id)) => Ok(()),
             () = self.stopped() => Err(Error::Stopped),
         }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use blindmesh_node::{Node, Status};
+use anyhow::{Result, bail, ensure};
+use blindmesh_node::{Node, State, Status};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, status};
@@ -51,6 +51,7 @@ impl Call for Args {
             () = caller.input.hung_up() => return Ok(()),
             () = tokio::time::sleep(timeout) => {
                 let status = node.status();
+                ensure!(status.state != State::Removed, blindmesh_node::Error::Removed);
                 bail!(
                     "timed out after {}, with {} of {} live and {} not yet replicated: see `blindmesh status`",
                     humantime::format_duration(timeout),
