@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::{Audience, Capsule, GenerationId, Heads, Note, Readers, SealingKey};
+use blindmesh_seal::{Audience, Capsule, GenerationId, Heads, MachineId, Note, Readers, SealingKey};
 
 use crate::graph::Graph;
 use crate::past::{Index, Past};
@@ -14,6 +14,7 @@ pub(crate) struct Generations {
     /// includes them all.
     pub barriers: Vec<Index>,
     usable: BTreeSet<GenerationId>,
+    deepest: Option<GenerationId>,
 }
 
 impl Generations {
@@ -22,13 +23,13 @@ impl Generations {
         let removals = graph.removals.keys().flat_map(|&target| view.standing_removals(target));
         let needed: BTreeSet<Index> = removals.chain(graph.restatements.iter().copied()).collect();
         let barriers = latest(graph, needed);
-        let usable = graph
-            .records()
-            .filter(|(_, record)| matches!(record.deed(), Deed::Generation { .. }))
+        let all = || graph.records().filter(|(_, record)| matches!(record.deed(), Deed::Generation { .. }));
+        let usable = all()
             .filter(|&(index, _)| barriers.iter().all(|&barrier| graph.saw(index, barrier)))
             .map(|(_, record)| record.id())
             .collect();
-        Self { barriers, usable }
+        let deepest = all().max_by_key(|&(index, _)| graph.rank(index)).map(|(_, record)| record.id());
+        Self { barriers, usable, deepest }
     }
 }
 
@@ -76,6 +77,33 @@ impl Roster {
             ),
         };
         Audience { heads: self.heads().clone(), recovery: self.recovery_key().clone(), readers }
+    }
+
+    /// Whom `producer` should seal to as it saves. Rule 4 is applied again before anything leaves.
+    ///
+    /// A producer that is out, or sees no analyst, may be looking at a thief's work, in which the
+    /// honest analysts are out too. Once a restatement has brought all back, they must be able to open
+    /// what it saved meanwhile, so it keeps to the last generation that it knows.
+    pub fn audience_for_saving(&self, producer: MachineId) -> Audience {
+        let mut audience = self.audience();
+        if let Some(generation) = self.generation_in_outage(producer) {
+            let key = self.generation_key(generation).cloned();
+            audience.readers = key.map_or(audience.readers, |key| Readers::Generation(generation, key));
+        }
+        audience
+    }
+
+    /// Whether a capsule is sealed as [`Self::audience_for_saving`] would have it now.
+    pub fn suits_saving(&self, capsule: &Capsule) -> bool {
+        match self.generation_in_outage(capsule.producer()) {
+            None => capsule.generation() == self.current_generation() && self.is_usable(capsule),
+            last => capsule.generation() == last,
+        }
+    }
+
+    fn generation_in_outage(&self, producer: MachineId) -> Option<GenerationId> {
+        let is_outage = self.member(producer).is_none() || self.analysts().len() == 0;
+        self.state().generations.deepest.filter(|_| is_outage)
     }
 
     /// Every generation, usable or not, with its public half.

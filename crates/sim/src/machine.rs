@@ -114,9 +114,10 @@ impl Machine {
         let Some(Node { engine, outbox: Some(outbox), chain, .. }) = &mut self.node else {
             return Ok(Vec::new());
         };
-        chain.take_if(|chain| !engine.roster().is_usable(chain.capsule()) || dice.u8(..8) == 0);
-        let chain =
-            chain.get_or_insert_with(|| Chain::start(mesh, me, &engine.roster().audience(), &mut entropy));
+        chain.take_if(|chain| !engine.roster().suits_saving(chain.capsule()) || dice.u8(..8) == 0);
+        let chain = chain.get_or_insert_with(|| {
+            Chain::start(mesh, me, &engine.roster().audience_for_saving(me), &mut entropy)
+        });
         let mut saved = Vec::new();
         for plaintext in plaintexts {
             let (mut encryptor, mut ciphertext) = (Encryptor::new(mesh, me, &mut entropy), Vec::new());

@@ -141,17 +141,20 @@ impl Saver {
 
 impl DatedChain {
     fn start(signer: &Signer, roster: &Roster) -> Self {
-        let chain = Chain::start(signer.mesh(), signer.id(), &roster.audience(), &mut OsEntropy);
+        let chain = Chain::start(
+            signer.mesh(),
+            signer.id(),
+            &roster.audience_for_saving(signer.id()),
+            &mut OsEntropy,
+        );
         Self { chain, started: SystemTime::now() }
     }
 
     /// The engine checks the capsule again as its batch leaves. This only spares that batch a cover.
     fn serves(&self, roster: &Roster) -> bool {
-        let capsule = self.chain.capsule();
         !self.chain.is_spent()
             && self.started.elapsed().is_ok_and(|age| age < CHAIN_LIFETIME)
-            && capsule.generation() == roster.current_generation()
-            && roster.is_usable(capsule)
+            && roster.suits_saving(self.chain.capsule())
     }
 }
 

@@ -149,3 +149,14 @@ fn the_proposed_restatement_undoes_the_thief_and_nothing_else() {
     let restated = wrecked.then(|roster| roster.restate(&signer(ROOT), &stay, Vec::new()));
     assert_eq!(members(&restated), "a c gauge");
 }
+
+#[test]
+fn what_is_saved_during_an_outage_is_sealed_to_the_last_generation_and_cannot_leave_as_it_is() {
+    let before = founded().enrols("a", Role::Gateway, "gauge");
+    let wrecked =
+        ["a", "c", "d", "gauge"].iter().fold(before.clone(), |roster, name| roster.removes("b", name));
+    let chain = Chain::start(mesh(), id("gauge"), &wrecked.audience_for_saving(id("gauge")), &mut OsEntropy);
+    assert_eq!(chain.capsule().generation(), before.current_generation(), "only the thief could open it");
+    assert!(wrecked.suits_saving(chain.capsule()));
+    assert!(!wrecked.restates("a c d gauge").is_usable(chain.capsule()));
+}
