@@ -240,7 +240,11 @@ impl Restate {
                 paint(GOOD, "Restated"),
                 short(generation)
             )?;
-            say!("Machines that were out return by themselves, when they next dial.")
+            say!("Machines that were out return by themselves, when they next dial.")?;
+            say!(
+                "If anything was sealed to the thief alone, then run {}",
+                paint(COMMAND, "blindmesh recover keys")
+            )
         })
     }
 }

@@ -1,0 +1,182 @@
+//! Someone with a stolen laptop, who tries every key on everything and obeys no policy.
+//!
+//! It never asks whether a generation is usable or a note authorised, and it does not rely on the
+//! product's reader: it masks and unmasks with the format's own primitives.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use blindmesh_lab::harness::Node;
+use blindmesh_node::{Folder, IdentityFile};
+use blindmesh_roster::Roster;
+use blindmesh_seal::{Batch, Capsule, CapsuleId, ChainSeed, Link, MachineId, Note, ObjectId, ObjectKey};
+use blindmesh_store::{FsDisk, scan};
+use blindmesh_sync::wire::{self, Frame, Message};
+use blindmesh_unseal::{OpeningKey, Seed, decrypt, object_key};
+use bytes::{Bytes, BytesMut};
+
+use crate::mesh::Written;
+
+pub struct Attacker {
+    roster: Roster,
+    /// Each stolen laptop's id and decryption key.
+    laptops: Vec<(MachineId, OpeningKey)>,
+    /// Every file of the stolen laptops, in case a seed or a key lies about in one.
+    stolen_files: Vec<Vec<u8>>,
+    batches: Vec<Batch>,
+    capsules: Vec<Capsule>,
+    notes: Vec<Note>,
+}
+
+impl Attacker {
+    /// Takes every secret on these laptops, as they are now.
+    pub fn stealing(laptops: &[&Node]) -> Self {
+        let mut attacker = Self {
+            roster: roster_of(laptops[0]),
+            laptops: Vec::new(),
+            stolen_files: Vec::new(),
+            batches: Vec::new(),
+            capsules: Vec::new(),
+            notes: Vec::new(),
+        };
+        for laptop in laptops {
+            let folder = Folder::new(laptop.dir());
+            attacker.laptops.push((folder.machine_key().unwrap().id(), folder.opening_key().unwrap()));
+            attacker.stolen_files.extend(files_under(laptop.dir()));
+            attacker.read_disk(laptop);
+        }
+        attacker
+    }
+
+    /// Takes every batch, capsule and note on a machine's disk, and its roster.
+    pub fn read_disk(&mut self, node: &Node) {
+        let (disk, mesh) = (FsDisk::new(node.data_dir()), self.roster.mesh());
+        let records: Vec<_> = roster_of(node).records().map(|record| record.bytes().clone()).collect();
+        self.roster.merge(&records, true).unwrap();
+        let keys = scan::keys(&disk, mesh).unwrap();
+        self.capsules.extend(keys.capsules.into_values());
+        self.notes.extend(keys.notes);
+        let take = |found: scan::Found| {
+            self.batches.push(found.batch);
+            Ok::<_, blindmesh_store::Error>(())
+        };
+        scan::batches(&disk, mesh, take).unwrap();
+    }
+
+    /// Takes every byte that a node has sent since [`tap`], as if TLS hid nothing.
+    pub fn overhear(&mut self, node: &Node) {
+        let mesh = self.roster.mesh();
+        let mut sent = BytesMut::from(&fs::read(node.dir().join("wiretap")).unwrap()[..]);
+        while let Some(frame) = wire::split_frame(&mut sent).unwrap() {
+            match Frame::decode(frame).unwrap() {
+                Frame::Batch(_, bytes) => self.batches.push(Batch::verify(mesh, bytes).unwrap()),
+                Frame::Message(Message::Capsule(keyed)) => {
+                    self.capsules.push(Capsule::parse(mesh, keyed.capsule).unwrap());
+                    self.notes
+                        .extend(keyed.rewraps.into_iter().map(|note| Note::verify(mesh, note).unwrap()));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Whether a batch that holds this object has come its way. If not, failing to open it proves little.
+    pub fn has_seen(&self, object: &Written) -> bool {
+        self.places(object).next().is_some()
+    }
+
+    /// Whether it can decrypt the object, given its ciphertext from `holder` for nothing.
+    pub fn opens(&self, object: &Written, holder: &Node) -> bool {
+        let ciphertext = Bytes::from(holder.get_raw(object.saved.id).unwrap());
+        let seeds = self.seeds();
+        self.places(object).any(|(batch, index)| {
+            let mut keys =
+                keys_from(&seeds, batch, index).into_iter().chain(self.keys_lying_about(batch, index));
+            let opened =
+                keys.find_map(|key| decrypt(self.roster.mesh(), batch.producer(), &key, &ciphertext).ok());
+            opened.is_some_and(|plaintext| plaintext == object.plaintext)
+        })
+    }
+
+    fn places(&self, object: &Written) -> impl Iterator<Item = (&Batch, u32)> {
+        let id = ObjectId::from_bytes(object.saved.id.0);
+        self.batches
+            .iter()
+            .filter_map(move |batch| Some((batch, batch.items().position(|item| item.id == id)? as u32)))
+    }
+
+    /// The laptops' own keys, and every generation that any envelope gives them.
+    fn opening_keys(&self) -> Vec<OpeningKey> {
+        let own = self.laptops.iter().map(|(_, key)| key);
+        let granted = self.notes.iter().flat_map(|note| {
+            let expected = self.roster.generation_key(note.generation());
+            own.clone().filter_map(move |key| key.open_envelope(self.roster.mesh(), note, expected?).ok())
+        });
+        own.clone().cloned().chain(granted).collect()
+    }
+
+    /// Tries every key on every seal and every rewrap.
+    fn seeds(&self) -> BTreeMap<CapsuleId, Seed> {
+        let keys = self.opening_keys();
+        let open = |capsule: &Capsule| {
+            let sealed = keys.iter().map(|key| key.open_capsule(capsule));
+            let direct = self.laptops.iter().map(|(id, key)| key.open_direct_capsule(*id, capsule));
+            let rewrapped =
+                keys.iter().flat_map(|key| self.notes.iter().map(|note| key.open_rewrap(note, capsule)));
+            sealed.chain(direct).chain(rewrapped).find_map(Result::ok)
+        };
+        self.capsules.iter().filter_map(|capsule| Some((capsule.id(), open(capsule)?))).collect()
+    }
+
+    /// Any 32 bytes on a stolen disk, tried as the object's key and as the seed of its capsule.
+    fn keys_lying_about<'a>(&'a self, batch: &'a Batch, index: u32) -> impl Iterator<Item = ObjectKey> + 'a {
+        let capsule = self.capsules.iter().find(|capsule| capsule.id() == batch.capsule());
+        let windows = self.stolen_files.iter().flat_map(|file| file.array_windows::<32>());
+        windows.filter(|window| looks_random(window)).flat_map(move |window| {
+            let seed = ChainSeed::from_bytes(*window);
+            let is_seed = capsule.is_some_and(|capsule| seed.commitment() == *capsule.commitment());
+            let by_seed = is_seed.then(|| unmask(seed.first_link(&batch.capsule()), batch, index));
+            by_seed.into_iter().chain([ObjectKey::from_bytes(*window)])
+        })
+    }
+}
+
+/// The key by the honest route. Also, in case a cover hides nothing, by the inner seed alone.
+fn keys_from(seeds: &BTreeMap<CapsuleId, Seed>, batch: &Batch, index: u32) -> Vec<ObjectKey> {
+    let Some(seed) = seeds.get(&batch.capsule()) else { return Vec::new() };
+    let honest = object_key(batch, index, seed, batch.cover().and_then(|cover| seeds.get(&cover)));
+    let first_link = ChainSeed::from_bytes(*seed.as_bytes()).first_link(&batch.capsule());
+    honest.into_iter().chain([unmask(first_link, batch, index)]).collect()
+}
+
+fn unmask(first_link: Link, batch: &Batch, index: u32) -> ObjectKey {
+    let link = (0..batch.first_link() + index).fold(first_link, |link, _| link.next());
+    let (item, record) = batch.entries().nth(index as usize).unwrap();
+    ObjectKey::from_bytes(link.mask_key(&item.id, record.as_bytes()))
+}
+
+/// Skips text and empty pages. A key fails this less than once in a million times.
+fn looks_random(window: &[u8; 32]) -> bool {
+    !window.is_ascii() && window.iter().filter(|&&byte| byte == 0).count() < 6
+}
+
+/// Makes a node copy all that it sends into a file, from its next start.
+pub fn tap(node: &Node) {
+    node.set_env("BLINDMESH_PLANT", "wiretap");
+}
+
+pub fn roster_of(node: &Node) -> Roster {
+    let folder = Folder::new(node.dir());
+    let bytes = folder.read_identity(IdentityFile::Roster).unwrap().unwrap();
+    Roster::from_bytes(folder.profile().unwrap().mesh.unwrap(), &bytes).unwrap()
+}
+
+/// The bytes of every file under a folder.
+pub fn files_under(folder: &Path) -> Vec<Vec<u8>> {
+    let entries = walkdir::WalkDir::new(folder).into_iter().flatten();
+    entries
+        .filter(|entry| entry.file_type().is_file())
+        .filter_map(|entry| fs::read(entry.path()).ok())
+        .collect()
+}

@@ -1,0 +1,10 @@
+//! Revocation on real processes: removals in partitions, thieves, the rewrap, and recovery.
+
+mod attacker;
+mod commands;
+mod mesh;
+mod partitions;
+mod publishing;
+mod recovery;
+mod rewrap;
+mod suspects;

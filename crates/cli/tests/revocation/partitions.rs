@@ -1,0 +1,107 @@
+//! Changes made on different sides of a partition all take effect, with nobody to put them in order.
+
+use blindmesh_lab::harness::{Result, Role, State, wait_until};
+
+use crate::attacker::{Attacker, tap};
+use crate::mesh::*;
+
+#[test]
+fn a_removal_and_two_admissions_in_three_partitions_outlive_the_admins_laptops() -> Result<()> {
+    let mut mesh = Mesh::running(2, 3, 4)?;
+    let early = publish(&mesh["gateway-1"], "early")?;
+    mesh.partition(&[
+        "analyst-0 archive-0 gateway-1",
+        "analyst-1 archive-1 gateway-0",
+        "analyst-2 archive-2 analyst-3",
+    ]);
+    mesh["analyst-0"].remove("gateway-0", &[OFFLINE])?;
+    let gateway = mesh.admit_and_start("analyst-1", Role::Gateway)?;
+    let analyst = mesh.admit_and_start("analyst-2", Role::Analyst)?;
+    for side in 0..3 {
+        mesh.await_roster_of(&format!("analyst-{side}"), &format!("archive-{side}"))?;
+    }
+    // The removal's generation must outlive its author too.
+    let generation = mesh["analyst-0"].status()?.roster.generation.unwrap();
+    wait_until("the envelopes to arrive", || {
+        Ok(crate::rewrap::envelopes(&mesh["archive-0"], &generation) > 4)
+    })?;
+    (0..3).try_for_each(|side| mesh.destroy(&format!("analyst-{side}")))?;
+
+    mesh.network.heal();
+    mesh.converge()?;
+    for node in mesh.nodes().iter().filter(|node| node.is_running() && node.name() != "gateway-0") {
+        assert_eq!(out(node)?, names("gateway-0"), "on {}", node.name());
+        assert_eq!(node.status()?.roster.members, 10, "on {}", node.name());
+    }
+    mesh["gateway-0"].wait_for("its removal", |status| status.state == State::Removed)?;
+    await_reads(&analyst, [&early, &publish(&gateway, "late")?])
+}
+
+#[test]
+fn gateways_publish_past_two_concurrently_removed_analysts_while_every_laptop_is_shut() -> Result<()> {
+    let mesh = Mesh::enrolled(1, 4, 4)?;
+    let gateway = &mesh["gateway-0"];
+    tap(gateway);
+    mesh.start_all()?;
+    mesh.converge()?;
+    let before = publish(gateway, "before")?;
+
+    // Each thief's laptop is on the other side, where it is still a member, and is given that side's generation.
+    mesh.partition(&["analyst-0 analyst-3 archive-0 archive-1", "analyst-1 analyst-2 archive-2 archive-3"]);
+    mesh.link("gateway-0").disconnect();
+    mesh["analyst-0"].remove("analyst-2", &[OFFLINE])?;
+    mesh["analyst-1"].remove("analyst-3", &[OFFLINE])?;
+    for (admin, thief) in [("analyst-0", "analyst-3"), ("analyst-1", "analyst-2")] {
+        let generation = mesh[admin].status()?.roster.generation.unwrap();
+        wait_until("the thief's envelope", || Ok(crate::rewrap::envelopes(&mesh[thief], &generation) > 3))?;
+    }
+    mesh.of(Role::Analyst).for_each(|laptop| laptop.kill());
+    mesh.network.heal();
+    for archive in mesh.of(Role::Archive) {
+        archive.wait_for("both removals", |status| status.roster.removed == 2)?;
+    }
+    mesh.link("gateway-0").connect();
+    assert_eq!(gateway.sync()?.roster.generation, None, "each generation is known to one thief");
+    let after = publish(gateway, "after")?;
+
+    let mut thieves = Attacker::stealing(&[&mesh["analyst-2"], &mesh["analyst-3"]]);
+    thieves.overhear(gateway);
+    mesh.converge()?;
+    thieves.read_disk(&mesh["archive-0"]);
+    assert!(thieves.opens(&before, &mesh["archive-0"]));
+    assert!(thieves.has_seen(&after) && !thieves.opens(&after, &mesh["archive-0"]));
+
+    mesh["analyst-0"].start()?;
+    mesh["analyst-0"].wait_for("a generation, unasked", |status| {
+        status.roster.removed == 2 && status.roster.generation.is_some()
+    })?;
+    await_reads(&mesh["analyst-0"], [&before, &after])
+}
+
+#[test]
+fn two_sides_that_removed_each_others_archives_agree_after_the_heal() -> Result<()> {
+    let mut mesh = Mesh::running(1, 4, 2)?;
+    let early = publish(&mesh["gateway-0"], "early")?;
+    mesh.converge()?;
+    mesh.partition(&["analyst-0 archive-0 archive-1 gateway-0", "analyst-1 archive-2 archive-3"]);
+    // Each side replaces the archives that it has lost, so that they have no member archive in common.
+    for (admin, lost) in
+        [("analyst-0", ["archive-2", "archive-3"]), ("analyst-1", ["archive-0", "archive-1"])]
+    {
+        mesh[admin].remove(lost[0], &[lost[1], "--force", OFFLINE])?;
+        let replacement = mesh.admit_and_start(admin, Role::Archive)?;
+        replacement.wait_for("its fill", |status| status.objects.held == 1)?;
+    }
+    mesh.network.heal();
+    let all_old = names("archive-0 archive-1 archive-2 archive-3");
+    for name in ["analyst-0", "analyst-1", "archive-4", "archive-5", "gateway-0"] {
+        wait_until(&format!("{name} to have both removals"), || {
+            // Archives that are out are dialled seldom, but at once when asked.
+            mesh[name].command(["sync", "--timeout", "1s"]).output()?;
+            Ok(out(&mesh[name])? == all_old)
+        })?;
+    }
+    mesh.await_roster_of("analyst-0", "analyst-1 archive-4 archive-5")?;
+    assert_eq!(mesh["analyst-0"].status()?.roster.members, 5);
+    await_reads(&mesh["analyst-1"], [&early])
+}

@@ -1,0 +1,156 @@
+//! The recovery phrase: it ends a thief's outage, and survives the loss of every laptop.
+
+use std::fs;
+use std::process::Command;
+
+use blindmesh_lab::harness::{Node, Result, Role, State, wait_until};
+use blindmesh_seal::OsEntropy;
+use blindmesh_unseal::RecoveryKey;
+
+use crate::attacker::{Attacker, files_under};
+use crate::mesh::*;
+
+fn with_phrase(mesh: &Mesh, node: &Node, phrase: &str, args: &[&str]) -> Command {
+    let file = mesh.root().join("phrase");
+    fs::write(&file, phrase).unwrap();
+    let mut command = node.command(["recover"]);
+    command.args(args).arg("--phrase-file").arg(file);
+    command
+}
+
+pub fn recover(mesh: &Mesh, node: &Node, args: &[&str]) -> Result<()> {
+    node.output(with_phrase(mesh, node, mesh.recovery_phrase(), args)).map(drop)
+}
+
+#[test]
+fn a_restatement_ends_a_thiefs_backdated_outage_and_nobody_visits_a_gateway() -> Result<()> {
+    let mesh = Mesh::enrolled(2, 4, 3)?;
+    mesh.of(Role::Gateway).for_each(|gateway| gateway.add_flags(["--sync-interval", "2s"]));
+    mesh.start_all()?;
+    mesh.converge()?;
+    let (admin, stolen) = (&mesh["analyst-0"], &mesh["analyst-1"]);
+    let before = publish(&mesh["gateway-0"], "before")?;
+    mesh.converge()?;
+
+    // The thief signs on a past without its own removal, and an archive that is behind passes that on.
+    let everyone = "analyst-0 analyst-2 archive-0 archive-1 archive-2 archive-3 gateway-0 gateway-1";
+    mesh.partition(&["analyst-1 archive-3", &everyone.replace(" archive-3", "")]);
+    admin.remove("analyst-1", &[])?;
+    let victims: Vec<_> = everyone.split(' ').chain(["--force", OFFLINE]).collect();
+    stolen.remove(victims[0], &victims[1..])?;
+    mesh["archive-3"].wait_for("the thief's removals", |status| status.state == State::Removed)?;
+    stolen.kill();
+    mesh.network.heal();
+    for name in everyone.split(' ') {
+        mesh[name].wait_for("the outage", |status| status.state == State::Removed)?;
+    }
+    let during = write(&mesh["gateway-1"], "saved-during", 300)?;
+
+    recover(&mesh, admin, &["restate", "--without", "analyst-1", "--yes"])?;
+    // A laptop that is out dials twice a minute, or when its user asks.
+    mesh["analyst-2"].sync()?;
+    for name in everyone.split(' ') {
+        mesh[name].wait_for("its return", |status| {
+            status.state == State::Ready && status.objects.unreplicated == 0
+        })?;
+        assert_eq!(out(&mesh[name])?, names("analyst-1"), "on {name}");
+    }
+    mesh.converge()?;
+    await_reads(&mesh["analyst-2"], [&before, &during])?;
+    assert_eq!(admin.status()?.objects.suspect, 0);
+    let mut thief = Attacker::stealing(&[stolen]);
+    thief.read_disk(&mesh["archive-0"]);
+    assert!(thief.opens(&before, &mesh["archive-0"]));
+    assert!(thief.has_seen(&during) && !thief.opens(&during, &mesh["archive-0"]));
+    Ok(())
+}
+
+#[test]
+fn with_every_laptop_lost_the_phrase_makes_a_new_admin_that_reads_all_history() -> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 2)?;
+    let first = publish(&mesh["gateway-0"], "first-generation")?;
+    mesh["analyst-0"].remove("analyst-1", &[])?;
+    let second = publish(&mesh["gateway-0"], "second-generation")?;
+    mesh.converge()?;
+    mesh.destroy("analyst-0")?;
+    mesh.destroy("analyst-1")?;
+
+    let fresh = mesh.add(Role::Analyst);
+    let archive = mesh["archive-0"].dir().to_str().unwrap();
+    recover(&mesh, &fresh, &["join", "--name", fresh.name(), "--from", archive])?;
+    recover(&mesh, &fresh, &["restate", "--without", "analyst-0", "--yes"])?;
+    fresh.start()?;
+    wait_until("the gateway to hear", || Ok(out(&mesh["gateway-0"])? == names("analyst-0 analyst-1")))?;
+    await_reads(&fresh, [&first, &second, &publish(&mesh["gateway-0"], "third-generation")?])
+}
+
+#[test]
+fn the_phrase_and_one_archives_folder_give_back_the_dataset() -> Result<()> {
+    let mut mesh = Mesh::running(2, 3, 1)?;
+    mesh["gateway-0"].put("2027/level.csv", b"an older version")?;
+    let objects = [("2027/level.csv", 300), ("empty", 0), ("camera.jpg", 700_000)];
+    let objects: Vec<_> =
+        objects.iter().map(|(name, size)| write(&mesh["gateway-0"], name, *size)).collect::<Result<_>>()?;
+    mesh["gateway-1"].put_replicated("forged", b"by a thief")?;
+    mesh["gateway-0"].sync()?;
+    mesh["analyst-0"].remove("gateway-1", &["--trust-nothing"])?;
+    mesh.converge()?;
+    mesh.nodes().iter().for_each(|node| node.kill());
+    mesh.destroy("analyst-0")?;
+
+    let (stranger, out) = (mesh.add(Role::Analyst), mesh.root().join("dataset"));
+    let (archive, untouched) = (mesh["archive-1"].dir(), files_under(mesh["archive-1"].dir()));
+    recover(&mesh, &stranger, &["read", "--from", archive.to_str().unwrap(), "-o", out.to_str().unwrap()])?;
+    for object in &objects {
+        let name = object.saved.name.trim_start_matches("gateway-0/");
+        assert!(fs::read(out.join("gateway-0").join(name))? == object.plaintext, "{name}");
+    }
+    assert_eq!(files_under(&out).len(), objects.len(), "the suspect object, or a stray file, was written");
+    assert!(files_under(archive) == untouched, "the archive's folder was changed");
+    Ok(())
+}
+
+#[test]
+fn a_wrong_phrase_says_so_and_changes_nothing() -> Result<()> {
+    let mesh = Mesh::enrolled(0, 3, 2)?;
+    let (admin, before) = (&mesh["analyst-0"], mesh["analyst-0"].status()?.roster.digest);
+    let restate = ["restate", "--without", "analyst-1", "--yes", OFFLINE];
+    let other = RecoveryKey::generate(&mut OsEntropy).phrase();
+    assert!(refusal(with_phrase(&mesh, admin, &other, &restate)).contains("another mesh"));
+    assert!(refusal(with_phrase(&mesh, admin, "open sesame", &restate)).contains("24 words"));
+    assert_eq!(admin.status()?.roster.digest, before);
+    Ok(())
+}
+
+#[test]
+fn a_frozen_archive_with_rot_gives_up_all_that_is_intact_and_says_what_is_not() -> Result<()> {
+    let vectors = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/vectors");
+    let expected: serde_json::Value = serde_json::from_slice(&fs::read(vectors.join("archive.json"))?)?;
+    let mesh = Mesh::enrolled(0, 0, 1)?;
+    let (archive, out) = (vectors.join("archive"), mesh.root().join("dataset"));
+    let read = ["read", "--from", archive.to_str().unwrap(), "-o", out.to_str().unwrap()];
+    let said = refusal(with_phrase(&mesh, &mesh["analyst-0"], expected["phrase"].as_str().unwrap(), &read));
+
+    let files = expected["files"].as_object().unwrap();
+    for (name, file) in files {
+        let hash = fs::read(out.join(name)).ok().map(|bytes| blake3::hash(&bytes).to_string());
+        assert_eq!(hash.as_deref(), file["blake3"].as_str(), "{name}");
+        assert_eq!(said.contains(name), file.is_null(), "{said}");
+    }
+    assert_eq!(files_under(&out).len(), files.values().filter(|file| !file.is_null()).count());
+    Ok(())
+}
+
+#[test]
+fn gateways_publish_with_no_analyst_left_and_a_new_admin_reads_it() -> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 1)?;
+    mesh["analyst-0"].remove("analyst-0", &["--force", OFFLINE])?;
+    mesh["gateway-0"].wait_for("the last analyst to leave", |status| status.roster.removed == 1)?;
+    let orphan = publish(&mesh["gateway-0"], "orphan")?;
+    mesh.converge()?;
+
+    let fresh = mesh.add(Role::Analyst);
+    let roster = mesh["gateway-0"].dir().join("identity/roster");
+    recover(&mesh, &fresh, &["join", "--name", fresh.name(), "--from", roster.to_str().unwrap()])?;
+    await_reads(&fresh, [&orphan])
+}

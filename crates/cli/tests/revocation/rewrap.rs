@@ -1,0 +1,166 @@
+//! After the rewrap and the grace period, a stolen laptop and an archive's disk open nothing together.
+
+use blindmesh_lab::harness::{Node, Result, Role, wait_until};
+use blindmesh_seal::Subject;
+use blindmesh_store::{FsDisk, scan};
+
+use crate::attacker::{Attacker, files_under, roster_of};
+use crate::mesh::*;
+
+fn keys_on(node: &Node) -> scan::Keys {
+    scan::keys(&FsDisk::new(node.data_dir()), roster_of(node).mesh()).unwrap()
+}
+
+/// How many envelopes of a generation are on a node's disk.
+pub fn envelopes(node: &Node, generation: &str) -> usize {
+    let notes = keys_on(node).notes.into_iter().filter(|note| note.generation().to_string() == generation);
+    notes.filter(|note| matches!(note.subject(), Subject::Envelope { .. })).count()
+}
+
+fn rewraps(node: &Node) -> Vec<blindmesh_seal::Note> {
+    keys_on(node).notes.into_iter().filter(|note| matches!(note.subject(), Subject::Rewrap { .. })).collect()
+}
+
+/// A mesh with no grace period, and a history under several capsules.
+fn with_history(analysts: usize) -> Result<(Mesh, Vec<Written>)> {
+    let mesh = Mesh::enrolled(2, 3, analysts)?;
+    mesh.of(Role::Archive).for_each(|archive| archive.add_flags(["--retire-after", "0s"]));
+    // Each offline `put` is a process, and so a capsule, of its own.
+    let writers = ["gateway-0", "gateway-0", "gateway-1", "analyst-0"].into_iter().enumerate();
+    let history =
+        writers.map(|(n, writer)| write(&mesh[writer], &format!("old-{n}"), 500)).collect::<Result<_>>()?;
+    mesh.start_all()?;
+    mesh.converge()?;
+    Ok((mesh, history))
+}
+
+/// Waits until nothing is left on any archive but rewraps under the current generation.
+fn await_erasure(mesh: &Mesh, admin: &str) -> Result<()> {
+    for archive in mesh.of(Role::Archive) {
+        wait_until(&format!("{} to erase", archive.name()), || {
+            let (roster, status) = (mesh[admin].status()?.roster, archive.status()?);
+            let is_done = (status.access.to_rewrap, status.access.to_erase) == (0, 0);
+            Ok(status.roster.digest == roster.digest && is_done)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stolen_laptop_that_listed_everything_and_led_a_rewrap_opens_nothing_after_the_next() -> Result<()> {
+    let (mut mesh, history) = with_history(3)?;
+    let (archive, stolen) = (&mesh["archive-0"], &mesh["analyst-1"]);
+    let ciphertexts: Vec<_> =
+        history.iter().map(|object| archive.get_raw(object.saved.id)).collect::<Result<_>>()?;
+    let seals: Vec<_> =
+        keys_on(archive).capsules.values().filter_map(|capsule| capsule.reader_seal()).collect();
+
+    // With the other laptops shut, the one that will be stolen does the first rewrap.
+    mesh["analyst-0"].stop();
+    mesh["analyst-2"].stop();
+    stolen.remove("analyst-2", &[])?;
+    await_erasure(&mesh, "analyst-1")?;
+    let first_rewraps = rewraps(archive);
+    assert_eq!(stolen.ls()?.iter().filter(|object| object.name.is_some()).count(), history.len());
+    stolen.kill();
+    let mut thief = Attacker::stealing(&[stolen]);
+    thief.read_disk(archive);
+    assert!(
+        history.iter().all(|object| thief.opens(object, archive)),
+        "the attack must work before the rewrap"
+    );
+
+    mesh["analyst-0"].start()?;
+    mesh["analyst-0"].sync()?;
+    mesh["analyst-0"].remove("analyst-1", &[])?;
+    await_erasure(&mesh, "analyst-0")?;
+    let mut thief = Attacker::stealing(&[stolen]);
+    thief.read_disk(archive);
+    assert!(history.iter().all(|object| thief.has_seen(object) && !thief.opens(object, archive)));
+    assert!(!seals.is_empty() && !first_rewraps.is_empty());
+    let files = files_under(archive.dir());
+    for erased in seals.iter().map(|seal| &seal[..]).chain(first_rewraps.iter().map(|note| note.payload())) {
+        assert!(
+            files.iter().all(|file| memchr::memmem::find(file, erased).is_none()),
+            "it is still in a file"
+        );
+    }
+
+    // A new archive alone serves everything, to an old analyst and to a new one.
+    let new_archive = mesh.admit_and_start("analyst-0", Role::Archive)?;
+    let new_analyst = mesh.admit_and_start("analyst-0", Role::Analyst)?;
+    mesh.converge()?;
+    (0..3).for_each(|old| mesh[&*format!("archive-{old}")].kill());
+    mesh["analyst-0"].stop();
+    mesh["analyst-0"].start()?;
+    await_reads(&mesh["analyst-0"], &history)?;
+    await_reads(&new_analyst, &history)?;
+    thief.read_disk(&new_archive);
+    for (object, ciphertext) in history.iter().zip(ciphertexts) {
+        assert_eq!(new_archive.get_raw(object.saved.id)?, ciphertext);
+        assert!(!thief.opens(object, &new_archive));
+    }
+    Ok(())
+}
+
+#[test]
+fn another_analyst_finishes_a_rewrap_whose_leader_was_killed() -> Result<()> {
+    let (mesh, history) = with_history(3)?;
+    mesh.of(Role::Analyst).for_each(|laptop| laptop.kill());
+    let leader = &mesh["analyst-0"];
+    leader.set_env("BLINDMESH_PLANT", "stall-rewrap");
+    leader.remove("analyst-2", &[OFFLINE])?;
+    leader.start()?;
+    wait_until("the rewrap to begin", || Ok(!rewraps(&mesh["archive-0"]).is_empty()))?;
+    leader.kill();
+    assert!(
+        mesh["archive-0"].status()?.access.to_rewrap > 0,
+        "the leader was killed too late to test anything"
+    );
+
+    mesh["analyst-1"].start()?;
+    await_erasure(&mesh, "analyst-1")?;
+    await_reads(&mesh["analyst-1"], &history)
+}
+
+#[test]
+fn a_garbage_rewrap_is_replaced_within_the_grace_period() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 3)?;
+    let object = publish(&mesh["gateway-0"], "old")?;
+    spoil_rewrap(&mesh)?;
+    mesh["analyst-1"].start()?;
+    let garbage = rewraps(&mesh["archive-0"]);
+    wait_until("a second rewrap", || {
+        Ok(rewraps(&mesh["archive-0"]).iter().any(|note| !garbage.contains(note)))
+    })?;
+    await_reads(&mesh["analyst-1"], [&object])
+}
+
+#[test]
+fn the_recovery_phrase_undoes_a_garbage_rewrap_even_after_the_old_seals_are_erased() -> Result<()> {
+    let (mesh, history) = with_history(3)?;
+    spoil_rewrap(&mesh)?;
+    await_erasure(&mesh, "analyst-0")?;
+    let honest = &mesh["analyst-1"];
+    honest.start()?;
+    honest.sync()?;
+    refusal(honest.command(["get", &history[0].saved.id.to_string()]));
+    crate::recovery::recover(&mesh, honest, &["keys"])?;
+    await_reads(honest, &history)
+}
+
+/// With the other laptops shut, `analyst-0` removes `analyst-2`, signs garbage for a rewrap, and leaves.
+fn spoil_rewrap(mesh: &Mesh) -> Result<()> {
+    mesh.converge()?;
+    mesh.of(Role::Analyst).for_each(|laptop| laptop.kill());
+    let vandal = &mesh["analyst-0"];
+    vandal.set_env("BLINDMESH_PLANT", "garbage-rewrap");
+    vandal.remove("analyst-2", &[OFFLINE])?;
+    vandal.start()?;
+    for archive in mesh.of(Role::Archive) {
+        archive
+            .wait_for("the garbage", |status| status.roster.removed == 1 && status.access.to_rewrap == 0)?;
+    }
+    vandal.kill();
+    Ok(())
+}

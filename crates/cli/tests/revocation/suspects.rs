@@ -1,0 +1,118 @@
+//! What becomes of a removed gateway, and of its objects.
+
+use std::collections::BTreeSet;
+use std::time::SystemTime;
+
+use blindmesh_lab::harness::{Node, Result, Role, State};
+
+use crate::mesh::*;
+
+fn suspects(analyst: &Node) -> Result<BTreeSet<String>> {
+    Ok(analyst.ls()?.into_iter().filter(|object| object.suspect).filter_map(|object| object.name).collect())
+}
+
+#[test]
+fn a_removed_gateway_is_cut_off_and_its_late_objects_converge_as_suspect() -> Result<()> {
+    let mesh = Mesh::running(1, 4, 1)?;
+    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    let early = publish(gateway, "early")?;
+    mesh.converge()?;
+    admin.stop();
+    mesh["archive-3"].stop();
+    admin.remove("gateway-0", &[OFFLINE])?;
+    let late = publish(gateway, "late")?;
+
+    // Nobody nudges the gateway: it hears on the connection that it has open.
+    admin.start()?;
+    gateway.wait_for("its removal", |status| status.state == State::Removed)?;
+    assert!(refusal(gateway.command(["sync", "--timeout", "2s"])).contains("removed"));
+    mesh["archive-3"].start()?;
+    mesh.converge()?;
+    for archive in mesh.of(Role::Archive) {
+        let objects = archive.status()?.objects;
+        assert_eq!((objects.held, objects.suspect), (2, 1), "on {}", archive.name());
+    }
+    assert_eq!(suspects(admin)?, names("gateway-0/late"));
+    assert_eq!(admin.get("gateway-0/early")?, early.plaintext);
+    assert!(refusal(admin.command(["get", "gateway-0/late"])).contains("suspect"));
+    assert_eq!(admin.get(late.saved.id)?, late.plaintext);
+
+    admin.output(admin.command(["vouch", "gateway-0"]))?;
+    assert_eq!(admin.get("gateway-0/late")?, late.plaintext);
+    mesh["archive-3"].wait_for("the vouching", |status| status.objects.suspect == 0).map(drop)
+}
+
+#[test]
+fn archives_refuse_a_removed_gateway_that_pretends_not_to_know() -> Result<()> {
+    let mesh = Mesh::enrolled(1, 3, 1)?;
+    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    gateway.set_env("BLINDMESH_PLANT", "ignore-records");
+    mesh.start_all()?;
+    publish(gateway, "early")?;
+    admin.remove("gateway-0", &[])?;
+    mesh.await_roster_of("analyst-0", "archive-0 archive-1 archive-2")?;
+
+    write(gateway, "forged", 300)?;
+    refusal(gateway.command(["sync", "--timeout", "2s"]));
+    assert_eq!(gateway.status()?.roster.removed, 0, "the thief was meant to carry on");
+    for archive in mesh.of(Role::Archive) {
+        assert_eq!(archive.status()?.objects.known, 1, "on {}", archive.name());
+    }
+    Ok(())
+}
+
+#[test]
+fn trust_can_be_pulled_back_to_before_the_theft() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 1)?;
+    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    let first = publish(gateway, "first")?;
+    let honest = publish(gateway, "level")?;
+    let theft = humantime::format_rfc3339_nanos(SystemTime::now()).to_string();
+    gateway.put_replicated("level", b"forged")?;
+    mesh.converge()?;
+    assert_eq!(admin.get("gateway-0/level")?, b"forged");
+
+    admin.remove("gateway-0", &["--trust-before", &theft])?;
+    assert_eq!(admin.get("gateway-0/level")?, honest.plaintext);
+    admin.remove("gateway-0", &["--trust-through", &first.saved.id.to_string()])?;
+    assert_eq!(admin.status()?.objects.suspect, 2);
+    assert_eq!(admin.get("gateway-0/first")?, first.plaintext);
+    admin.output(admin.command(["vouch", "gateway-0", "--trust-through", &honest.saved.id.to_string()]))?;
+    assert_eq!(admin.get("gateway-0/level")?, honest.plaintext);
+    Ok(())
+}
+
+#[test]
+fn a_void_gateway_comes_back_with_one_command_and_no_visit() -> Result<()> {
+    let mut mesh = Mesh::running(0, 3, 2)?;
+    mesh["analyst-0"].stop();
+    let gateway = mesh.admit_and_start("analyst-1", Role::Gateway)?;
+    let early = publish(&gateway, "early")?;
+    let admin = &mesh["analyst-0"];
+    admin.remove("analyst-1", &[OFFLINE])?;
+    admin.start()?;
+    gateway.wait_for("its admission to be void", |status| status.state == State::Removed)?;
+    admin.wait_for("the void gateway's object", |status| status.objects.suspect == 1)?;
+
+    admin.output(admin.command(["readmit", "--all"]))?;
+    assert_eq!(admin.get("gateway-0/early")?, early.plaintext);
+    await_reads(admin, [&publish(&gateway, "late")?])
+}
+
+#[test]
+fn a_retraction_hides_an_object_from_every_reader_by_name_until_it_is_undone() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 2)?;
+    let (admin, reader) = (&mesh["analyst-0"], &mesh["analyst-1"]);
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    let wrong = mesh["gateway-0"].put_replicated("level", b"142")?;
+    mesh.converge()?;
+
+    admin.output(admin.command(["retract", "gateway-0/level"]))?;
+    mesh.await_roster_of("analyst-0", "analyst-1")?;
+    assert_eq!(reader.get("gateway-0/level")?, b"1.42");
+    assert_eq!(reader.get(wrong.id)?, b"142");
+    admin.output(admin.command(["retract", "--undo", "gateway-0/level"]))?;
+    mesh.await_roster_of("analyst-0", "analyst-1")?;
+    assert_eq!(reader.get("gateway-0/level")?, b"142");
+    Ok(())
+}
