@@ -1,0 +1,65 @@
+"""Writes out every file that the recovery phrase, read from standard input, opens in archives' folders."""
+
+import argparse
+import getpass
+import sys
+import tempfile
+from pathlib import Path
+
+from .conventions import Refused
+from .dataset import Dataset, Unreadable
+from .folder import Folder
+from .phrase import RecoveryKey
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(prog="blindmesh_reader", description=__doc__)
+    parser.add_argument("folders", nargs="+", type=Path, metavar="DIR", help="an archive's folder")
+    parser.add_argument("--out", required=True, type=Path, help="where to write the files")
+    parser.add_argument("--producer", metavar="NAME", help="only this machine's files")
+    parser.add_argument("--with-hidden", action="store_true", help="count suspect and retracted objects too")
+    return parser.parse_args()
+
+
+def write_whole(out, name, pieces):
+    """A file appears under its name only once all of it has been checked."""
+    with tempfile.TemporaryDirectory(dir=out) as scratch:
+        unfinished = Path(scratch, "file")
+        with open(unfinished, "wb") as file:
+            file.writelines(pieces)
+        (out / name).parent.mkdir(parents=True, exist_ok=True)
+        unfinished.replace(out / name)
+
+
+def main():
+    arguments = parse_arguments()
+    problems, written = [], 0
+
+    def report(subject, problem):
+        problems.append(subject)
+        print(subject, problem, file=sys.stderr)
+
+    try:
+        key = RecoveryKey(getpass.getpass("Recovery phrase: ") if sys.stdin.isatty() else sys.stdin.read())
+        folders = [Folder(path, report) for path in arguments.folders]
+        dataset = Dataset(key, folders, report, arguments.with_hidden, arguments.producer)
+    except (Refused, Unreadable) as reason:
+        sys.exit(f"Nothing can be read: {reason}.")
+
+    arguments.out.mkdir(parents=True, exist_ok=True)
+    files = dataset.files()
+    folder_names = {str(parent) for name in files for parent in Path(name).parents}
+    for name, latest in sorted(files.items()):
+        try:
+            free_name = f"{name}~{latest.id.hex()[:8]}" if name in folder_names else name
+            write_whole(arguments.out, free_name, dataset.contents(latest))
+            written += 1
+        except (Refused, Unreadable, OSError) as reason:
+            report(name, f"was not written: {reason}")
+    hidden = sum(o.hidden for o in dataset.objects)
+    print(f"Wrote {written} of {len(files)} files. Left out {hidden} suspect or retracted objects.")
+    return 3 if problems else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,90 @@
+"""FORMAT.md, "Capsules" and "Notes"."""
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+
+from .conventions import SEAL_BYTES, Fields, OpeningKey, Refused, derive, digest, hashed, keyed, require, signed_id
+
+
+class Capsule:
+    def __init__(self, mesh, data):
+        fields = Fields(data)
+        fields.version_and_suite()
+        self.producer = fields.take(32)
+        self.heads = fields.heads()
+        target = fields.uint(8)
+        require(target in (0, 1), "malformed")
+        self.generation = fields.take(32) if target == 0 else None
+        self.readers = [self.generation] if target == 0 else fields.ids(128)
+        self.commitment = fields.take(32)
+        self.context = digest("seal", mesh, fields.taken())
+        recovery_hash, reader_hash = fields.take(32), fields.take(32)
+        self.id = digest("capsule", mesh, fields.taken())
+
+        self.recovery_seal = fields.take(SEAL_BYTES)
+        self.has_reader_seal = fields.at < len(data) or not self.readers
+        self.reader_seals = [fields.take(SEAL_BYTES) for _ in self.readers if self.has_reader_seal]
+        fields.end()
+        require(hashed(self.recovery_seal) == recovery_hash, "bad-hash")
+        require(not self.has_reader_seal or hashed(b"".join(self.reader_seals)) == reader_hash, "bad-hash")
+
+    def open_for_recovery(self, key):
+        return self.chain(key.open(self.context, self.recovery_seal))
+
+    def open_for(self, reader, key):
+        """`reader` is the id of the generation or the analyst whose key this is."""
+        require(self.has_reader_seal and reader in self.readers, "no-seal")
+        return self.chain(key.open(self.context, self.reader_seals[self.readers.index(reader)]))
+
+    def chain(self, seed):
+        require(keyed(seed, b"commit") == self.commitment, "wrong-seed")
+        return Chain(self.producer, keyed(seed, b"chain" + self.id))
+
+
+class Chain:
+    """An opened capsule. It remembers its last link, because links are mostly asked for in order."""
+
+    def __init__(self, producer, first_link):
+        self.producer = producer
+        self._first = self._last = (0, first_link)
+
+    def link(self, number):
+        at, link = self._last if self._last[0] <= number else self._first
+        for _ in range(at, number):
+            link = keyed(link, b"next")
+        self._last = (number, link)
+        return link
+
+
+class Note:
+    """Reading with the phrase needs no notes. They are here so that the whole page is checked."""
+
+    def __init__(self, mesh, data):
+        fields = Fields(data)
+        fields.version_and_suite()
+        self.mesh = mesh
+        self.author = fields.take(32)
+        self.heads = fields.heads()
+        self.generation = fields.take(32)
+        kind = fields.uint(8)
+        require(kind in (0, 1), "malformed")
+        self.is_envelope = kind == 0
+        self.subject = fields.take(32)
+        self.payload = fields.take(SEAL_BYTES if self.is_envelope else 48)
+        body, signature = fields.taken(), fields.take(64)
+        fields.end()
+        self.id = signed_id("note", mesh, self.author, body, signature)
+
+    def open_envelope(self, key, generation_sealing_key):
+        context = digest("envelope", self.mesh, self.generation + self.subject)
+        secret = OpeningKey(key.open(context, self.payload))
+        require(secret.sealing_key == generation_sealing_key, "wrong-secret")
+        return secret
+
+    def open_rewrap(self, generation_key, capsule):
+        require(self.subject == capsule.id, "wrong-subject")
+        cipher = AESSIV(derive("blindmesh/1 rewrap", generation_key.seed, 64))
+        try:
+            return capsule.chain(cipher.decrypt(self.payload, [self.generation, capsule.id]))
+        except InvalidTag:
+            raise Refused("bad-seal") from None

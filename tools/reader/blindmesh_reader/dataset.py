@@ -1,0 +1,196 @@
+"""FORMAT.md, "Reading a dataset": from folders to objects, and from objects to files."""
+
+from collections import defaultdict, deque
+from dataclasses import dataclass, field
+
+from blake3 import blake3
+
+from . import objects
+from .batches import Batch
+from .capsules import Capsule
+from .conventions import Refused
+from .folder import Place
+from .roster import Roster
+
+_LATEST_TIME = 2**63 - 1
+
+
+class Unreadable(Exception):
+    """A file cannot be given back whole."""
+
+
+@dataclass
+class Object:
+    id: bytes
+    size: int
+    producer: bytes
+    bound: bytes
+    label: objects.Label
+    position: int
+    hidden: bool = True
+    places: list = field(default_factory=list)
+
+    def end(self):
+        return self.label.part.offset + objects.plaintext_length(self.size)
+
+    def lateness(self):
+        part = self.label.part
+        time, end = (part.file, self.end()) if part else (self.label.time_ns, -1)
+        return min(time, _LATEST_TIME), end, self.position, self.id
+
+    def sound_place(self):
+        return next((place for place in self.places if _hash_at(place, self.size) == self.id), None)
+
+    def plaintext(self, place):
+        with open(place.path, "rb") as file:
+            file.seek(place.offset)
+            yield from objects.decrypt(self.bound, file, self.size)
+
+
+class Dataset:
+    """`report(subject, problem)` is told of all damage. `only` keeps one producer's objects, by its name."""
+
+    def __init__(self, recovery_key, folders, report, with_hidden=False, only=None):
+        self._key, self._folders, self._report, self._with_hidden = recovery_key, folders, report, with_hidden
+        self.roster = self._read_roster()
+        self._producers = {id for id, machine in self.roster.machines.items() if only in (None, machine.name)}
+        self.objects = self._read_objects(self._open_capsules(), *self._read_batches())
+        self._parts = defaultdict(list)
+        for part in sorted((o for o in self.objects if o.label.part), key=lambda o: o.label.part.offset):
+            self._parts[part.producer, part.label.part.file].append(part)
+
+    def files(self):
+        """The latest object under each full name."""
+        shown = sorted((o for o in self.objects if not o.hidden), key=Object.lateness)
+        return {f"{self.roster.machines[o.producer].name}/{o.label.name}": o for o in shown}
+
+    def contents(self, latest):
+        """Yields, piece by piece, the file whose latest object this is."""
+        if latest.label.part:
+            return _join(self._parts[latest.producer, latest.label.part.file], latest.end())
+        place = latest.sound_place()
+        if place is None:
+            raise Unreadable("no folder has a sound copy")
+        return latest.plaintext(place)
+
+    def _each(self, what, found, read):
+        for item in found:
+            try:
+                read(item)
+            except Refused as reason:
+                self._report(what, f"was refused: {reason}")
+
+    def _read_roster(self):
+        roster = Roster(self._key.mesh)
+        records = dict.fromkeys(record for folder in self._folders for record in folder.records())
+        self._each("a roster record", records, roster.take)
+        if roster.recovery is None:
+            raise Unreadable("no folder has the roster of this phrase's mesh")
+        return roster.state()
+
+    def _open_capsules(self):
+        chains = {}
+
+        def read(data):
+            capsule = Capsule(self._key.mesh, data)
+            if capsule.producer in self._producers and capsule.id not in chains:
+                chains[capsule.id] = capsule.open_for_recovery(self._key.opening_key)
+
+        for folder in self._folders:
+            self._each("a capsule", folder.capsules(), read)
+        return chains
+
+    def _read_batches(self):
+        batches, places = {}, defaultdict(list)
+
+        def read(found):
+            data, place = found
+            batch = Batch(self._key.mesh, data)
+            if batch.producer not in self.roster.machines:
+                raise Refused("unknown-machine")
+            if batch.producer in self._producers:
+                batches[batch.id] = batch
+                if batch.is_large:
+                    places[batch.id] = [folder.large(batch.id) for folder in self._folders]
+                elif place:
+                    places[batch.id].append(place)
+
+        for folder in self._folders:
+            self._each("a batch", folder.batches(), read)
+        return batches, places
+
+    def _read_objects(self, chains, batches, places):
+        found, trusted, retracted = {}, self._trusted(batches), self.roster.retracted()
+        # Of an object's twins, the first that opens describes it: a trusted one, at the lowest position.
+        for batch in sorted(batches.values(), key=lambda b: (b.id not in trusted, b.first, b.id)):
+            for index, offset, item, bound, label in self._open(batch, chains):
+                new = Object(item.id, item.size, batch.producer, bound, label, batch.first + index)
+                known = found.setdefault((batch.producer, item.id), new)
+                known.places += [Place(place.path, place.offset + offset) for place in places[batch.id]]
+                if self._with_hidden or (batch.id in trusted and item.id not in retracted):
+                    known.hidden = False
+        return list(found.values())
+
+    def _open(self, batch, chains):
+        try:
+            keys = batch.keys(chains)
+        except Refused as reason:
+            self._report(f"batch {batch.id.hex()}", f"cannot be opened: {reason}")
+            return
+        offset = 0
+        for index, (item, key) in enumerate(zip(batch.items, keys)):
+            bound = objects.bind(key, self._key.mesh, batch.producer)
+            try:
+                yield index, offset, item, bound, objects.open_label(bound, item.id, item.label)
+            except Refused as reason:
+                self._report(f"object {item.id.hex()}", f"cannot be opened: {reason}")
+            offset += item.size
+
+    def _trusted(self, batches):
+        out = {id for id in self._producers if self.roster.machines[id].standing != "member"}
+        trusted = {batch.id for batch in batches.values() if batch.producer not in out}
+        for machine in out:
+            for start, end, next_id in self.roster.tips(machine):
+                while (batch := batches.get(next_id)) and (batch.producer, batch.end) == (machine, end):
+                    if batch.first < start:
+                        break
+                    trusted.add(batch.id)
+                    end, next_id = batch.first, batch.prev
+                if end > start:
+                    name = self.roster.machines[machine].name
+                    self._report(name, f"has no batch that ends at {end}, so trusted ones before it look suspect")
+        return trusted
+
+
+def _join(parts, length):
+    """Yields bytes 0 to `length` of a file that grew. `parts` is in order of offset."""
+    at, holding, ahead = 0, [], deque(parts)
+    while at < length:
+        while ahead and ahead[0].label.part.offset <= at:
+            holding.append(ahead.popleft())
+        holding = [part for part in holding if at < part.end()]
+        shown = [part for part in holding if not part.hidden]
+        if holding and not shown:
+            at = min(holding[0].end(), ahead[0].label.part.offset if ahead else length)
+            continue
+        part, place = next(((part, place) for part in shown if (place := part.sound_place())), (None, None))
+        if part is None:
+            raise Unreadable(f"no folder has a sound part with byte {at}")
+        offset = part.label.part.offset
+        for chunk in part.plaintext(place):
+            yield chunk[max(0, at - offset) : max(0, length - offset)]
+            offset += len(chunk)
+        at = part.end()
+
+
+def _hash_at(place, size):
+    hasher = blake3()
+    try:
+        with open(place.path, "rb") as file:
+            file.seek(place.offset)
+            while size and (piece := file.read(min(size, 1 << 20))):
+                hasher.update(piece)
+                size -= len(piece)
+    except OSError:
+        return None
+    return hasher.digest()

@@ -1,0 +1,96 @@
+"""FORMAT.md, "An archive's folder". Nothing here is trusted yet: a CRC only finds accidents."""
+
+import mmap
+import re
+import struct
+import zlib
+from pathlib import Path
+from typing import NamedTuple
+
+from .conventions import Fields, Refused
+
+_ENTRY = struct.Struct("<QBIII")
+_CAPSULE, _BARE_BATCH, _BATCH_WITH_BODIES = 1, 1, 2
+
+
+class Place(NamedTuple):
+    path: Path
+    offset: int
+
+
+class Folder:
+    def __init__(self, path, report):
+        self.path, self.data, self.report = path, path / "data", report
+        for stub in sorted(self.data.glob("cold-*/*")):
+            if not (self.data / stub.parent.name.removeprefix("cold-") / stub.name).exists():
+                report(stub, "is in the bucket: copy it back to read it")
+
+    def records(self):
+        for contents in (self._roster_file(), _read_if_there(self.path / "identity/roster")):
+            fields = Fields(contents)
+            try:
+                while fields.at < len(contents):
+                    yield fields.take(fields.uint(32))
+            except Refused:
+                self.report(self.path, "has a roster that is cut short")
+
+    def capsules(self):
+        return (payload for kind, payload, _ in self._entries("keys") if kind == _CAPSULE)
+
+    def batches(self):
+        """Yields each batch, and where its bodies would be if they are small and came with it."""
+        for kind, payload, end in self._entries("segments"):
+            if kind == _BARE_BATCH:
+                yield payload, None
+            elif kind == _BATCH_WITH_BODIES:
+                yield payload, Place(end.path, end.offset + _ENTRY.size)
+
+    def large(self, batch_id):
+        return Place(self.data / "large" / batch_id.hex(), 0)
+
+    def _roster_file(self):
+        path = self.data / "files/roster"
+        data = _read_if_there(path)
+        for half in (data[: len(data) // 2], data[len(data) // 2 :]):
+            if half[-4:] == struct.pack("<I", zlib.crc32(half[:-4])):
+                return half[:-4]
+        self.report(path, "is missing or damaged")
+        return b""
+
+    def _entries(self, folder):
+        for path in sorted((self.data / folder).glob("*")):
+            name = re.fullmatch("[0-9a-f]{16}-([0-9a-f]{16})", path.name)
+            if name and path.stat().st_size:
+                with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as log:
+                    yield from self._log(path, log, struct.pack("<Q", int(name[1], 16)))
+
+    def _log(self, path, log, marker):
+        sound_to, at = 0, log.find(marker, 0)
+        while at >= 0:
+            entry = _entry_at(log, at)
+            if entry is None:
+                at = log.find(marker, at + 1)
+                continue
+            if at > sound_to:
+                self.report(path, f"is damaged from byte {sound_to} to {at}")
+            kind, payload = entry
+            sound_to = at + _ENTRY.size + len(payload)
+            yield kind, payload, Place(path, sound_to)
+            at = log.find(marker, sound_to)
+        if sound_to < len(log):
+            self.report(path, f"is torn or damaged from byte {sound_to} to its end")
+
+
+def _entry_at(log, at):
+    header = log[at : at + _ENTRY.size]
+    if len(header) < _ENTRY.size:
+        return None
+    _, kind, length, payload_crc, header_crc = _ENTRY.unpack(header)
+    if header_crc != zlib.crc32(struct.pack("<Q", at) + header[:17]) or length > 2**24:
+        return None
+    payload = log[at + _ENTRY.size : at + _ENTRY.size + length]
+    return (kind, payload) if len(payload) == length and zlib.crc32(payload) == payload_crc else None
+
+
+def _read_if_there(path):
+    return path.read_bytes() if path.exists() else b""

@@ -1,0 +1,104 @@
+"""FORMAT.md, "Objects" and "Labels"."""
+
+import re
+from typing import NamedTuple
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM, ChaCha20Poly1305
+
+from .conventions import Fields, Refused, keyed, require
+
+HEADER_BYTES = 34
+CHUNK_BYTES = 65536
+TAG_BYTES = 16
+
+_CIPHERS = {1: AESGCM, 2: ChaCha20Poly1305}
+_CONTROL = re.compile("[\x00-\x1f\x7f-\x9f]")
+
+
+class Part(NamedTuple):
+    file: int
+    offset: int
+
+
+class Label(NamedTuple):
+    time_ns: int
+    media_type: str | None
+    part: Part | None
+    md5: bytes | None
+    name: str
+
+
+def bind(key, mesh, producer):
+    return keyed(key, b"object" + mesh + producer)
+
+
+def _chunks_in(size):
+    return max(1, -(-(size - HEADER_BYTES) // (CHUNK_BYTES + TAG_BYTES)))
+
+
+def plaintext_length(size):
+    """Refuses a size that no object has."""
+    length = size - HEADER_BYTES - TAG_BYTES * _chunks_in(size)
+    require(length >= 0 and size <= 2**44, "out-of-bounds")
+    require(max(1, -(-length // CHUNK_BYTES)) == _chunks_in(size), "out-of-bounds")
+    return length
+
+
+def decrypt(bound, ciphertext, size):
+    """Yields the plaintext of the next `size` bytes of the stream `ciphertext`, a chunk at a time."""
+    require(size >= HEADER_BYTES, "truncated")
+    header = Fields(ciphertext.read(HEADER_BYTES))
+    suite = header.version_and_suite(_CIPHERS)
+    kind = header.taken()
+    left = plaintext_length(size)
+    require(header.take(32) == keyed(bound, b"commit" + kind), "wrong-key")
+    cipher = _CIPHERS[suite](keyed(bound, b"body" + kind))
+    for index in range(_chunks_in(size)):
+        length = min(left, CHUNK_BYTES)
+        left -= length
+        nonce = bytes(3) + index.to_bytes(8, "big") + bytes([left == 0])
+        yield _open(cipher, nonce, ciphertext.read(length + TAG_BYTES), "bad-chunk")
+
+
+def open_label(bound, object_id, sealed):
+    cipher = ChaCha20Poly1305(keyed(bound, b"label" + object_id))
+    fields = Fields(_open(cipher, bytes(12), sealed, "bad-label"))
+    flags = fields.uint(8)
+    require(flags < 8, "malformed")
+    return Label(
+        time_ns=fields.uint(64),
+        media_type=_media_type(fields) if flags & 1 else None,
+        part=_part(fields) if flags & 2 else None,
+        md5=fields.take(16) if flags & 4 else None,
+        name=_name(fields.rest()),
+    )
+
+
+def _open(cipher, nonce, sealed, reason):
+    try:
+        return cipher.decrypt(nonce, sealed, None)
+    except InvalidTag:
+        raise Refused(reason) from None
+
+
+def _media_type(fields):
+    text = fields.take(fields.uint(8))
+    require(re.fullmatch(b"[\x20-\x7e]+", text), "malformed")
+    return text.decode()
+
+
+def _part(fields):
+    part = Part(fields.uint(64), fields.uint(64))
+    require(part.offset <= 2**62, "out-of-bounds")
+    return part
+
+
+def _name(data):
+    try:
+        name = data.decode()
+    except UnicodeDecodeError:
+        raise Refused("bad-name") from None
+    require(len(data) <= 1024 and not _CONTROL.search(name), "bad-name")
+    require(not {"", ".", ".."} & set(name.split("/")), "bad-name")
+    return name

@@ -1,0 +1,144 @@
+"""FORMAT.md, "The roster": the shape of one record."""
+
+import re
+from enum import IntEnum
+from typing import NamedTuple
+
+import cbor2
+
+from .conventions import SEALING_KEY_BYTES, Fields, Refused, ascending, one_cbor_item, require, signed_id
+
+Deed = IntEnum("Deed", "FOUND ADMIT REMOVE RESTATE GENERATION VOUCH RETRACT RESTORE", start=0)
+Role = IntEnum("Role", "GATEWAY ARCHIVE ANALYST", start=0)
+
+
+class Profile(NamedTuple):
+    id: bytes
+    role: Role
+    name: str
+    has_consent: bool
+
+
+class Grant(NamedTuple):
+    role: Role
+    admin: bool
+    profile: Profile | None  # A seat has none.
+
+
+class Tip(NamedTuple):
+    start: int
+    end: int
+    batch: bytes
+
+
+class Record:
+    """`grants` and `trusts` go by machine. What the deed does not have is empty."""
+
+    def __init__(self, mesh, data):
+        require(len(data) <= 524288, "out-of-bounds")
+        fields = Fields(data)
+        fields.version_and_suite()
+        require(len(data) >= 2 + 64, "truncated")
+        author, parents, deed = array(one_cbor_item(data[2:-64]), 3)
+        self.author = byte_string(author, 32)
+        self.parents = _ids(parents, 1024)
+        require(ascending(self.parents), "malformed")
+        self.sealing_key, self.grants, self.trusts, self.objects = None, {}, {}, []
+        self._read_deed(*array(deed, 3))
+        self.id = signed_id("record", mesh, self.author, data[:-64], data[-64:])
+
+    def _read_deed(self, kind, first, second):
+        self.deed = _one_of(Deed, kind)
+        match self.deed:
+            case Deed.FOUND | Deed.GENERATION:
+                self.sealing_key = byte_string(first, SEALING_KEY_BYTES)
+            case Deed.ADMIT:
+                self.grants = _by_id(second, lambda item: _admission(item, first))
+            case Deed.REMOVE | Deed.VOUCH:
+                self.trusts = _by_id(first, _trust)
+            case Deed.RESTATE:
+                self.grants, self.trusts = _by_id(first, _seat), _by_id(second, _trust)
+            case Deed.RETRACT | Deed.RESTORE:
+                self.objects = _ids(first, 8192)
+
+
+def array(item, fields):
+    """An array's first fields, with null for those that are missing."""
+    return (typed(item, list) + [None] * fields)[:fields]
+
+
+def typed(item, kind):
+    require(type(item) is kind, "malformed")
+    return item
+
+
+def byte_string(item, length):
+    require(len(typed(item, bytes)) == length, "malformed")
+    return item
+
+
+def profile(item):
+    machine, role, name, site, address, sealing_key, consent = fields = array(item, 7)
+    role = _one_of(Role, role)
+    for text in [name] if site is None else [name, site]:
+        require(re.fullmatch("[A-Za-z0-9][A-Za-z0-9._-]{0,62}", typed(text, str)), "bad-name")
+    require(address is None or re.fullmatch(".+:[0-9]+", typed(address, str)), "malformed")
+    require((sealing_key is not None) == (role == Role.ANALYST), "malformed")
+    if sealing_key is not None:
+        byte_string(sealing_key, SEALING_KEY_BYTES)
+    byte_string(machine, 32)
+    if consent is not None:
+        _check_consent(fields[:6], byte_string(consent, 64))
+    return Profile(machine, role, name, consent is not None)
+
+
+def _check_consent(fields, consent):
+    while fields[-1] is None:
+        fields.pop()
+    try:
+        signed_id("request", bytes(32), fields[0], cbor2.dumps(fields), consent)
+    except Refused:
+        raise Refused("malformed") from None
+
+
+def _admission(item, admin):
+    admitted = profile(item)
+    require(admitted.has_consent or admitted.role == Role.GATEWAY, "malformed")
+    return admitted.id, _grant(admitted.role, admin, admitted)
+
+
+def _seat(item):
+    machine, role, admin = array(item, 3)
+    return byte_string(machine, 32), _grant(_one_of(Role, role), admin, None)
+
+
+def _grant(role, admin, admitted):
+    require(not typed(admin, bool) or role == Role.ANALYST, "malformed")
+    return Grant(role, admin, admitted)
+
+
+def _trust(item):
+    machine, tips = array(item, 2)
+    require(len(typed(tips, list)) <= 128, "malformed")
+    return byte_string(machine, 32), [_tip(*array(tip, 3)) for tip in tips]
+
+
+def _tip(start, end, batch):
+    require(0 <= typed(start, int) < typed(end, int), "malformed")
+    return Tip(start, end, byte_string(batch, 32))
+
+
+def _ids(items, most):
+    require(len(typed(items, list)) <= most, "malformed")
+    return [byte_string(item, 32) for item in items]
+
+
+def _by_id(items, read):
+    pairs = [read(item) for item in typed(items, list)]
+    require(ascending([machine for machine, _ in pairs]), "malformed")
+    return dict(pairs)
+
+
+def _one_of(choices, number):
+    require(0 <= typed(number, int) < len(choices), "malformed")
+    return choices(number)

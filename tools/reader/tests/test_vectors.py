@@ -1,0 +1,143 @@
+"""Every frozen case gives what it should, or is refused for exactly its named reason."""
+
+import io
+import json
+import unittest
+from pathlib import Path
+
+from blindmesh_reader import lines, objects
+from blindmesh_reader.batches import Batch
+from blindmesh_reader.capsules import Capsule, Note
+from blindmesh_reader.conventions import OpeningKey, Refused, hashed
+from blindmesh_reader.phrase import RecoveryKey
+from blindmesh_reader.roster import Roster
+
+VECTORS = Path(__file__).parents[3] / "tests/vectors"
+NOT_HEXADECIMAL = {"phrase", "slices", "request", "ticket"}
+
+
+def as_bytes(value):
+    return [as_bytes(item) for item in value] if isinstance(value, list) else bytes.fromhex(value)
+
+
+def as_json(value):
+    return json.loads(json.dumps(value, default=bytes.hex))
+
+
+def pick(thing, names):
+    return {name: getattr(thing, name) for name in names.split()}
+
+
+def decrypt(bound, ciphertext):
+    return b"".join(objects.decrypt(bound, io.BytesIO(ciphertext), len(ciphertext)))
+
+
+def run_phrase(phrase):
+    key = RecoveryKey(phrase)
+    opening = {"opening_seed": key.opening_key.seed, "sealing_key": key.opening_key.sealing_key}
+    return pick(key, "machine mesh signing_seed") | opening
+
+
+def run_object(mesh, producer, key, ciphertext=b"", slices=()):
+    ciphertext += b"".join((VECTORS / "three-chunks.bin").read_bytes()[start:end] for start, end in slices)
+    plaintext = decrypt(objects.bind(key, mesh, producer), ciphertext)
+    return {"id": hashed(ciphertext), "plaintext_blake3": hashed(plaintext), "plaintext_len": len(plaintext)}
+
+
+def run_label(mesh, producer, key, id, sealed):
+    label = objects.open_label(objects.bind(key, mesh, producer), id, sealed)
+    return label._asdict() | {"part": label.part and label.part._asdict()}
+
+
+def run_capsule(mesh, capsule, phrase=None, opening_seed=None, analyst=None):
+    capsule = Capsule(mesh, capsule)
+    if phrase:
+        capsule.open_for_recovery(RecoveryKey(phrase).opening_key)
+    else:
+        capsule.open_for(analyst or capsule.generation, OpeningKey(opening_seed))
+    return pick(capsule, "commitment generation has_reader_seal heads id producer")
+
+
+def run_batch(mesh, batch):
+    batch = Batch(mesh, batch)
+    items = [pick(item, "id size") for item in batch.items]
+    return pick(batch, "capsule cover cover_link first first_link id prev producer") | {"objects": items}
+
+
+def run_read(phrase, capsules, batch, bodies):
+    recovery = RecoveryKey(phrase)
+    batch = Batch(recovery.mesh, batch)
+    bodies = batch.split(bodies)
+    capsules = [Capsule(recovery.mesh, capsule) for capsule in capsules]
+    keys = batch.keys({capsule.id: capsule.open_for_recovery(recovery.opening_key) for capsule in capsules})
+    read = []
+    for item, key, body in zip(batch.items, keys, bodies):
+        bound = objects.bind(key, recovery.mesh, batch.producer)
+        name = objects.open_label(bound, item.id, item.label).name
+        read.append({"key": key, "name": name, "plaintext": decrypt(bound, body)})
+    return read
+
+
+def run_note(mesh, note, opening_seed, generation_key=None, capsule=None):
+    note, key = Note(mesh, note), OpeningKey(opening_seed)
+    if note.is_envelope:
+        opened = {"recipient": note.subject, "secret": note.open_envelope(key, generation_key).seed}
+    else:
+        note.open_rewrap(key, Capsule(mesh, capsule))
+        opened = {"capsule": note.subject}
+    return pick(note, "author generation id") | opened
+
+
+def run_roster(mesh, records):
+    roster = Roster(mesh)
+    for record in records:
+        roster.take(record)
+    state = roster.state()
+    machines = [
+        pick(machine, "name standing")
+        | {"id": id, "role": machine.role.name.lower()}
+        | {"trusted": None if machine.standing == "member" else sorted(state.tips(id))}
+        for id, machine in sorted(state.machines.items())
+    ]
+    retracted = sorted(state.retracted())
+    return {"generation": state.generation(), "heads": state.heads(), "machines": machines, "retracted": retracted}
+
+
+def run_line(request=None, ticket=None):
+    if request:
+        profile = lines.read_request(request)
+        return pick(profile, "id name") | {"role": profile.role.name.lower()}
+    roster, envelopes = lines.read_ticket(ticket)
+    return {"envelopes": [note.id for note in envelopes], "heads": roster.state().heads(), "mesh": roster.mesh}
+
+
+RUNNERS = {
+    "phrases": run_phrase,
+    "objects": run_object,
+    "labels": run_label,
+    "capsules": run_capsule,
+    "batches": run_batch,
+    "reads": run_read,
+    "notes": run_note,
+    "rosters": run_roster,
+    "lines": run_line,
+}
+
+
+def outcome(run, given):
+    try:
+        return {"gives": as_json(run(**{k: v if k in NOT_HEXADECIMAL else as_bytes(v) for k, v in given.items()}))}
+    except Refused as reason:
+        return {"refused": str(reason)}
+
+
+class FrozenVectors(unittest.TestCase):
+    def test_no_file_of_cases_is_left_out(self):
+        self.assertEqual({path.stem for path in VECTORS.glob("*.json")}, {"archive", *RUNNERS})
+
+    def test_each_case_gives_its_result_or_is_refused_for_its_reason(self):
+        for file, run in RUNNERS.items():
+            for case in json.loads((VECTORS / f"{file}.json").read_text()):
+                with self.subTest(file=file, case=case["name"]):
+                    expected = {key: case[key] for key in ("gives", "refused") if key in case}
+                    self.assertEqual(outcome(run, case["given"]), expected)
