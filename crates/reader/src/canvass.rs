@@ -51,24 +51,32 @@ impl Canvasser {
         self.put_shunned_last(&mut archives);
         let mut archives = archives.into_iter();
         let mut answers = FuturesUnordered::new();
-        let mut silent = BTreeMap::new();
+        let (mut silent, mut unanswered) = (BTreeMap::new(), 0);
         loop {
             if let Some(archive) = archives.next() {
                 let answer = ask(archive);
                 answers.push(async move { (archive, answer.await) });
                 silent.insert(archive, Instant::now());
+                unanswered += 1;
             }
-            let Ok(next) = timeout(self.patience(silent.len()), answers.next()).await else { continue };
+            let Ok(next) = timeout(self.patience(unanswered), answers.next()).await else { continue };
             let Some((archive, answer)) = next else { return false };
             let asked = silent.remove(&archive).unwrap_or_else(Instant::now);
-            match answer.map(&mut judge) {
-                Some(Verdict::Enough) => {
-                    self.note_success(asked, &silent);
+            let Some(answer) = answer else {
+                self.shun(archive, SHUN_SLOW);
+                continue;
+            };
+            unanswered = 0;
+            let overtaken = silent.iter().filter(|(_, since)| **since <= asked);
+            overtaken.for_each(|(archive, _)| self.shun(*archive, SHUN_SLOW));
+            match judge(answer) {
+                Verdict::Enough => {
+                    let mut usual = self.usual.lock();
+                    *usual = (*usual * 3 + asked.elapsed()) / 4;
                     return true;
                 }
-                Some(Verdict::Lacking) => {}
-                Some(Verdict::False) => self.shun(archive, SHUN_LIAR),
-                None => self.shun(archive, SHUN_SLOW),
+                Verdict::Lacking => {}
+                Verdict::False => self.shun(archive, SHUN_LIAR),
             }
         }
     }
@@ -92,17 +100,10 @@ impl Canvasser {
         archives.sort_by_key(|archive| shunned.get(archive).copied());
     }
 
-    /// Grows with each archive that is silent, since the fault is then more likely our own link's.
-    fn patience(&self, silent: usize) -> Duration {
+    /// Grows with each query since the last answer, since the fault is then more likely our own link's.
+    pub fn patience(&self, unanswered: u32) -> Duration {
         let patience = (*self.usual.lock() * PATIENCE_FACTOR).max(MIN_PATIENCE);
-        patience.saturating_mul(silent.max(1) as u32).min(MAX_PATIENCE)
-    }
-
-    fn note_success(&self, asked: Instant, silent: &BTreeMap<MachineId, Instant>) {
-        let overtaken = silent.iter().filter(|(_, since)| **since <= asked);
-        overtaken.for_each(|(archive, _)| self.shun(*archive, SHUN_SLOW));
-        let mut usual = self.usual.lock();
-        *usual = (*usual * 3 + asked.elapsed()) / 4;
+        patience.saturating_mul(unanswered.max(1)).min(MAX_PATIENCE)
     }
 
     fn shun(&self, archive: MachineId, period: Duration) {

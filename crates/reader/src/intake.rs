@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::catalog::{Arrival, Described, Writer};
 use crate::rounds::Rounds;
+use crate::seeds::Effort;
 use crate::tasks::blocking;
 use crate::{Error, Reader, Result};
 
@@ -131,7 +132,7 @@ impl Reader {
     async fn open_page(&self, after: Cursor) -> Result<(Vec<Arrival>, Cursor, bool)> {
         let reader = self.clone();
         let Page { batches, cursor, is_last } = blocking(move || reader.read_page(after)).await?;
-        Ok((self.open_batches(batches).await, cursor, is_last))
+        Ok((self.open_batches(batches, Effort::Hurried).await, cursor, is_last))
     }
 
     fn read_page(&self, after: Cursor) -> Result<Page> {
@@ -150,11 +151,11 @@ impl Reader {
         Ok(page)
     }
 
-    async fn open_batches(&self, batches: Vec<Batch>) -> Vec<Arrival> {
+    async fn open_batches(&self, batches: Vec<Batch>, effort: Effort<'_>) -> Vec<Arrival> {
         if batches.is_empty() {
             return Vec::new();
         }
-        let (seeds, roster) = (self.seeds_for(&batches).await, self.0.host.roster());
+        let (seeds, roster) = (self.seeds_for(&batches, effort).await, self.0.host.roster());
         blocking(move || batches.iter().map(|batch| describe(&roster, batch, seeds.of(batch))).collect())
             .await
     }
@@ -211,8 +212,11 @@ impl Reader {
             if !self.0.host.is_online() {
                 return Ok(batches.len());
             }
-            let (sealed, opened) =
-                self.open_batches(batches).await.into_iter().partition(|batch| batch.sealed);
+            let (sealed, opened) = self
+                .open_batches(batches, Effort::Thorough)
+                .await
+                .into_iter()
+                .partition(|batch| batch.sealed);
             self.add(opened, None).await?;
             still_sealed += Vec::len(&sealed);
             after = last;

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::canvass::Verdict;
 use crate::keys::Shut;
+use crate::seeds::Effort;
 use crate::{Error, Reader, Result};
 
 /// How long a read waits for what it needs: for an archive to restart, or for a key to be granted.
@@ -67,7 +68,7 @@ impl Reader {
         let batch = self.listed_batch(&batch, id)?;
         let item = batch.items().nth(index as usize).filter(|item| item.id == id);
         let item = item.ok_or_else(|| Error::NotFound(id.to_string()))?;
-        let seeds = self.seeds_for(std::slice::from_ref(&batch)).await;
+        let seeds = self.seeds_for(std::slice::from_ref(&batch), Effort::Thorough).await;
         let (seed, cover) = seeds.of(&batch).ok_or_else(|| match seeds.shut(&batch) {
             Some(Shut::NoKey) => Error::NoKey(id),
             Some(Shut::Garbage) => Error::Garbage(id),

@@ -22,11 +22,22 @@ const MAX_CACHED_SEEDS: usize = 4096;
 
 const PARALLEL_QUERIES: usize = 4;
 
-/// Some archive may be frozen, and the only one that has not yet said that it lacks a capsule.
-const FETCH_PATIENCE: Duration = Duration::from_secs(8);
+/// A hurried fetch ends once it has had time to pass over a few silent archives.
+const HURRIED_QUERIES: u32 = 15;
 
 /// Two archives may lie. Once one more has shown a capsule to be beyond our keys, the rest would too.
 const ENOUGH_WITNESSES: usize = 3;
+
+/// How hard to try for a capsule that the first archives do not produce.
+#[derive(Clone, Copy)]
+pub(crate) enum Effort<'a> {
+    /// Others are waiting behind this fetch, and there will be another.
+    Hurried,
+    /// Until every archive has answered or timed out.
+    Thorough,
+    /// The same, and by the recovery seal.
+    Recovering(&'a RecoveryKey),
+}
 
 /// What was learned about some capsules. One that no archive produced is absent.
 #[derive(Default)]
@@ -79,7 +90,7 @@ type Wanted = BTreeMap<CapsuleId, usize>;
 
 impl Reader {
     /// The seeds that these batches need, as far as they are to be had now.
-    pub(crate) async fn seeds_for(&self, batches: &[Batch]) -> Seeds {
+    pub(crate) async fn seeds_for(&self, batches: &[Batch], effort: Effort<'_>) -> Seeds {
         let capsules = batches.iter().flat_map(|batch| batch.capsules().map(|id| (id, batch.reference())));
         let (mut seeds, mut missing) = (Seeds::default(), Vec::new());
         for (capsule, batch) in capsules.collect::<BTreeMap<_, _>>() {
@@ -88,7 +99,8 @@ impl Reader {
                 None => missing.push((capsule, batch)),
             }
         }
-        let fetches: Vec<_> = missing.chunks(QUERY_CAPSULES).map(|chunk| self.fetch_seeds(chunk)).collect();
+        let fetches: Vec<_> =
+            missing.chunks(QUERY_CAPSULES).map(|chunk| self.fetch_seeds(chunk, effort)).collect();
         let mut fetched = stream::iter(fetches).buffer_unordered(PARALLEL_QUERIES);
         while let Some(more) = fetched.next().await {
             more.0.values().flatten().for_each(|seed| self.0.seeds.lock().insert(seed.clone()));
@@ -97,10 +109,10 @@ impl Reader {
         seeds
     }
 
-    async fn fetch_seeds(&self, capsules: &[(CapsuleId, BatchRef)]) -> Seeds {
+    async fn fetch_seeds(&self, capsules: &[(CapsuleId, BatchRef)], effort: Effort<'_>) -> Seeds {
         let newest = capsules.last().map(|(_, batch)| batch);
         let archives = self.0.host.with_engine(|engine, now| engine.sources(now, newest));
-        self.fetch_seeds_from(archives, capsules.iter().map(|(capsule, _)| *capsule), None).await
+        self.fetch_seeds_from(archives, capsules.iter().map(|(capsule, _)| *capsule), effort).await
     }
 
     /// Asks for at most [`QUERY_CAPSULES`], and leaves the cache alone. A capsule whose past the roster
@@ -109,7 +121,7 @@ impl Reader {
         &self,
         archives: Vec<MachineId>,
         capsules: impl Iterator<Item = CapsuleId>,
-        recovery: Option<&RecoveryKey>,
+        effort: Effort<'_>,
     ) -> Seeds {
         self.refresh_keyring();
         let wanted: Mutex<Wanted> = Mutex::new(capsules.map(|capsule| (capsule, 0)).collect());
@@ -117,18 +129,22 @@ impl Reader {
         let ask =
             |archive| self.0.host.ask(archive, Query::Capsules(wanted.lock().keys().copied().collect()));
         let judge = |reply| match reply {
-            Reply::Capsules(found) => self.open_capsules(found, recovery, &mut wanted.lock(), &mut seeds),
+            Reply::Capsules(found) => self.open_capsules(found, effort, &mut wanted.lock(), &mut seeds),
             _ => Verdict::Lacking,
         };
+        let patience = match effort {
+            Effort::Hurried => self.0.canvasser.patience(HURRIED_QUERIES),
+            Effort::Thorough | Effort::Recovering(_) => Duration::MAX,
+        };
         // Whatever has been opened by then is kept either way.
-        let _ = timeout(FETCH_PATIENCE, self.0.canvasser.canvass(archives, ask, judge)).await;
+        let _ = timeout(patience, self.0.canvasser.canvass(archives, ask, judge)).await;
         seeds
     }
 
     fn open_capsules(
         &self,
         found: Vec<Keyed>,
-        recovery: Option<&RecoveryKey>,
+        effort: Effort<'_>,
         wanted: &mut Wanted,
         seeds: &mut Seeds,
     ) -> Verdict {
@@ -139,9 +155,9 @@ impl Reader {
             let Some(witnesses) = wanted.get_mut(&id).filter(|_| roster.knows(capsule.heads())) else {
                 continue;
             };
-            let opened = match recovery {
-                Some(recovery) => recovery.open_capsule(&capsule).or(Err(Shut::Garbage)),
-                None => self.0.keyring.open(&capsule, &rewraps),
+            let opened = match effort {
+                Effort::Recovering(recovery) => recovery.open_capsule(&capsule).or(Err(Shut::Garbage)),
+                _ => self.0.keyring.open(&capsule, &rewraps),
             };
             // An archive cannot tell garbage from a rewrap, and the next may have kept the seal.
             *witnesses += usize::from(matches!(opened, Err(Shut::NoKey)));

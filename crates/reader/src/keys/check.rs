@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use super::TURN;
 use super::rewrap::Backoff;
 use crate::Reader;
+use crate::seeds::Effort;
 
 /// Each analyst checks its own choice of archives, so that no liar can show them all a good rewrap
 /// that it keeps from the rest.
@@ -83,7 +84,7 @@ impl Reader {
             ripe.extend((is_any_good == Some(false)).then_some(*capsule));
             is_any_good != Some(true)
         });
-        let mended = self.rewrap(archive, &ripe, None).await;
+        let mended = self.rewrap(archive, &ripe, Effort::Thorough).await;
         if mended > 0 {
             tracing::warn!(capsules = mended, "added good rewraps beside others that did not open");
         }

@@ -15,6 +15,7 @@ use futures_util::{StreamExt, stream};
 use tokio::time::Instant;
 
 use super::Turn;
+use crate::seeds::Effort;
 use crate::{Error, Reader, Result};
 
 const PARALLEL_QUERIES: usize = 4;
@@ -104,7 +105,8 @@ impl Reader {
         let mut due = self.due_on(archive, after).await;
         let next = due.get(QUERY_DUE_CAPSULES - 1).copied();
         due.retain(|capsule| attempts.get(capsule).is_none_or(|backoff| backoff.is_over()));
-        self.rewrap(archive, &due, None).await;
+        let rewrapped = self.rewrap(archive, &due, Effort::Thorough).await;
+        tracing::debug!(%archive, due = due.len(), rewrapped, "swept a page of an archive's list");
         for capsule in due {
             attempts.insert(capsule, Backoff::after(attempts.get(&capsule).copied()));
         }
@@ -135,7 +137,7 @@ impl Reader {
             after = Some(last.id);
             page.retain(|capsule| capsule.generation.is_none_or(|it| !roster.is_usable_generation(it)));
             let stale: Vec<_> = page.iter().map(|capsule| capsule.id).collect();
-            rewrapped += self.rewrap(archive, &stale, Some(recovery)).await;
+            rewrapped += self.rewrap(archive, &stale, Effort::Recovering(recovery)).await;
             // An archive takes its messages in order, so any answer shows that it has them.
             host.ask(archive, Query::Due(after)).await.ok_or(Error::CannotRewrap)?;
         }
@@ -148,29 +150,19 @@ impl Reader {
     }
 
     /// Opens what it can of these capsules, and sends their rewraps to `archive`. Returns how many.
-    pub(super) async fn rewrap(
-        &self,
-        archive: MachineId,
-        capsules: &[CapsuleId],
-        recovery: Option<&RecoveryKey>,
-    ) -> u64 {
+    pub(super) async fn rewrap(&self, archive: MachineId, capsules: &[CapsuleId], effort: Effort<'_>) -> u64 {
         let lots: Vec<_> =
-            capsules.chunks(QUERY_CAPSULES).map(|lot| self.rewrap_lot(archive, lot, recovery)).collect();
+            capsules.chunks(QUERY_CAPSULES).map(|lot| self.rewrap_lot(archive, lot, effort)).collect();
         stream::iter(lots)
             .buffer_unordered(PARALLEL_QUERIES)
             .fold(0, |sum, count| async move { sum + count })
             .await
     }
 
-    async fn rewrap_lot(
-        &self,
-        archive: MachineId,
-        capsules: &[CapsuleId],
-        recovery: Option<&RecoveryKey>,
-    ) -> u64 {
+    async fn rewrap_lot(&self, archive: MachineId, capsules: &[CapsuleId], effort: Effort<'_>) -> u64 {
         let mut archives = self.0.host.with_engine(|engine, now| engine.sources(now, None));
         archives.sort_by_key(|other| *other != archive);
-        let seeds = self.fetch_seeds_from(archives, capsules.iter().copied(), recovery).await;
+        let seeds = self.fetch_seeds_from(archives, capsules.iter().copied(), effort).await;
         // Chosen only now. The roster has the past of every capsule that opened, so no archive can have
         // hidden a removal that their producers had seen.
         let Some((generation, key)) = self.rewrapping_key() else { return 0 };
