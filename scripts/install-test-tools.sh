@@ -11,6 +11,7 @@ tools=(
     "ip iproute2"
     "mkfs.ext4 e2fsprogs"
     "strace strace"
+    "rclone rclone"
     "chromium chromium"
     "promtool prometheus"
     "dpkg-shlibdeps dpkg-dev"

@@ -32,6 +32,9 @@ pub struct Settings {
     /// Serve the dashboard, /metrics and /healthz here. A bare port is on loopback
     #[arg(long, value_name = "ADDR", value_parser = local_address, help_heading = "Front ends")]
     pub http: Option<SocketAddr>,
+    /// Serve the dataset as an S3 bucket here; see `s3-credentials`. A bare port is on loopback
+    #[arg(long, value_name = "ADDR", value_parser = local_address, help_heading = "Front ends")]
+    pub s3: Option<SocketAddr>,
 
     /// The longest that a gateway goes without syncing [default: at most 1h]
     #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]

@@ -1,4 +1,5 @@
 //! The ways in and out for people who never learn the protocol. Each is a thin client of a `Node`.
 
 pub mod dashboard;
+pub mod s3;
 pub mod watch;

@@ -10,6 +10,7 @@ mod members;
 mod passphrase;
 mod put;
 mod run;
+mod s3_credentials;
 mod status;
 mod sync;
 mod verify;
@@ -60,6 +61,8 @@ pub enum Command {
     Recover(admin::recover::Recover),
     /// Check every byte that this node holds, now
     Verify,
+    /// Print the keys for the bucket that `run --s3` serves
+    S3Credentials,
     /// Protect this machine's keys with a passphrase, or change it
     Passphrase(passphrase::Args),
     /// Print a shell's completions
@@ -102,6 +105,7 @@ impl Command {
             Self::Retract(args) => args.run(context),
             Self::Recover(args) => args.run(context),
             Self::Verify => verify::run(context),
+            Self::S3Credentials => s3_credentials::run(context),
             Self::Passphrase(args) => args.run(context),
             Self::Completions(args) => args.run(),
             Self::ManPages(args) => args.run(),
@@ -133,6 +137,7 @@ pub async fn dispatch(name: &str, node: &Node, caller: &mut Caller) -> Result<()
         ls::Args,
         members::Members,
         put::Save,
+        s3_credentials::S3Credentials,
         status::Report,
         sync::Args,
         verify::Verify,

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{future, io, thread};
 
 use anyhow::{Context as _, Result, ensure};
-use blindmesh_frontends::{dashboard, watch};
+use blindmesh_frontends::{dashboard, s3, watch};
 use blindmesh_node::{Folder, NetOptions, Node, Options};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sd_notify::NotifyState;
@@ -84,6 +84,11 @@ impl Args {
             let bound = dashboard::start(node, address).await;
             let address = bound.with_context(|| format!("cannot serve the dashboard on {address}"))?;
             tracing::info!(url = %format_args!("http://{address}/"), "serving the dashboard");
+        }
+        if let Some(address) = self.settings.s3 {
+            let address =
+                s3::start(node, address).await.with_context(|| format!("cannot serve S3 on {address}"))?;
+            tracing::info!(url = %format_args!("http://{address}"), bucket = s3::BUCKET, "serving S3");
         }
         if let Some(options) = self.settings.watch.options() {
             watch::start(node, options)?;

@@ -1,0 +1,293 @@
+"""The tests of main.rs, which starts a mesh and then runs: clients.py TEST MESH_AS_JSON."""
+
+import base64
+import hashlib
+import io
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import urllib.error
+import urllib.request
+import zlib
+from pathlib import Path
+
+import boto3
+from boto3.s3.transfer import TransferConfig
+from botocore.auth import SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.config import Config
+from botocore.credentials import Credentials
+from botocore.exceptions import ClientError
+
+MESH = json.loads(sys.argv[2])
+NODES = MESH["nodes"]
+BUCKET = NODES["analyst-0"]["s3"]["bucket"]
+MIB = 1 << 20
+
+
+def blindmesh(node, *args):
+    command = [MESH["binary"], "--dir", NODES[node]["dir"], "--json", *args]
+    return [json.loads(line) for line in subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout.splitlines()]
+
+
+def settle():
+    for node in sorted(NODES, reverse=True):
+        if NODES[node]["s3"]:
+            blindmesh(node, "sync")
+
+
+def client(node, **wrong):
+    s3 = NODES[node]["s3"] | wrong
+    config = Config(signature_version="s3v4", retries={"total_max_attempts": 1})
+    keys = {"aws_access_key_id": s3["access_key"], "aws_secret_access_key": s3["secret_key"]}
+    return boto3.client("s3", "us-east-1", endpoint_url=s3["url"], config=config, **keys)
+
+
+def refusal(call, **arguments):
+    try:
+        call(**{"Bucket": BUCKET} | arguments)
+    except ClientError as error:
+        return error.response["Error"]["Code"]
+    raise AssertionError(f"{call} allowed {arguments}")
+
+
+def send(url, body=None, headers=None, method="PUT"):
+    """The status and the body of a request that no client library would make."""
+    try:
+        with urllib.request.urlopen(urllib.request.Request(url, body, headers or {}, method=method)) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+
+
+def put_signed(key, body, headers):
+    s3 = NODES["gateway-0"]["s3"]
+    request = AWSRequest("PUT", f"{s3['url']}/{BUCKET}/{key}", headers, body)
+    SigV4Auth(Credentials(s3["access_key"], s3["secret_key"]), "s3", "us-east-1").add_auth(request)
+    return send(request.url, body, dict(request.headers))
+
+
+def crc32(data):
+    return base64.b64encode(zlib.crc32(data).to_bytes(4, "big")).decode()
+
+
+def received(node):
+    return blindmesh(node, "status")[0]["link"]["received"]
+
+
+def boto3_writes_on_a_gateway_and_reads_on_an_analyst():
+    gateway, analyst, large = client("gateway-0"), client("analyst-0"), random.randbytes(21 * MIB)
+    first = gateway.put_object(Bucket=BUCKET, Key="level.csv", Body=b"old")
+    put = gateway.put_object(Bucket=BUCKET, Key="gateway-0/level.csv", Body=b"1.42", ContentType="text/csv")
+    gateway.put_object(Bucket=BUCKET, Key="empty", Body=b"")
+    gateway.upload_fileobj(io.BytesIO(large), BUCKET, "large", Config=TransferConfig(multipart_chunksize=5 * MIB))
+    settle()
+
+    def get(key, **more):
+        return analyst.get_object(Bucket=BUCKET, Key=key, **more)["Body"].read()
+
+    head = analyst.head_object(Bucket=BUCKET, Key="gateway-0/level.csv")
+    assert (head["ContentLength"], head["ContentType"]) == (4, "text/csv")
+    assert head["ETag"] == put["ETag"] == f'"{hashlib.md5(b"1.42").hexdigest()}"'
+    assert get("gateway-0/level.csv", IfMatch=put["ETag"]) == b"1.42"
+    assert get("gateway-0/level.csv", VersionId=first["VersionId"]) == b"old"
+    assert get("gateway-0/empty") == b""
+    level = {"Key": "gateway-0/level.csv"}
+    assert refusal(analyst.get_object, IfMatch=first["ETag"], **level) == "PreconditionFailed"
+    assert refusal(analyst.get_object, IfNoneMatch=put["ETag"], **level) == "304"
+    assert refusal(analyst.get_object, Range="bytes=4-", **level) == "InvalidRange"
+
+    before = received("analyst-0")
+    assert get("gateway-0/large", Range="bytes=7000000-7100000") == large[7000000:7100001]
+    assert get("gateway-0/large", Range="bytes=-9") == large[-9:]
+    assert received("analyst-0") - before < 2 * MIB
+    whole = io.BytesIO()
+    analyst.download_fileobj(BUCKET, "gateway-0/large", whole)
+    assert whole.getvalue() == large
+
+    analyst.put_object(Bucket=BUCKET, Key="analyst-0/notes", Body=b"wet")
+    assert get("analyst-0/notes") == b"wet"
+
+
+def boto3_lists_with_prefixes_delimiters_and_pages():
+    names = ["2027/01/a b+c%.csv", "2027/01/b.csv", "2027/02/é&<.csv", "readme"]
+    for gateway in ["gateway-0", "gateway-1"]:
+        for name in names + names[:1]:
+            client(gateway).put_object(Bucket=BUCKET, Key=name, Body=name)
+    settle()
+
+    for operation in ["list_objects_v2", "list_objects"]:
+        for size in [1, 3, 1000]:
+
+            def listed(**request):
+                paginator = client("analyst-0").get_paginator(operation)
+                pages = list(paginator.paginate(Bucket=BUCKET, PaginationConfig={"PageSize": size}, **request))
+                files = [file["Key"] for page in pages for file in page.get("Contents", [])]
+                return files, [folder["Prefix"] for page in pages for folder in page.get("CommonPrefixes", [])]
+
+            assert listed() == ([f"gateway-{n}/{name}" for n in range(2) for name in names], [])
+            assert listed(Delimiter="/") == ([], ["gateway-0/", "gateway-1/"])
+            assert listed(Prefix="gateway-1/", Delimiter="/") == (["gateway-1/readme"], ["gateway-1/2027/"])
+            assert listed(Prefix="gateway-1/2027/01/a") == (["gateway-1/2027/01/a b+c%.csv"], [])
+            assert listed(Prefix="gateway-2/") == ([], [])
+
+
+def what_is_not_allowed_gets_a_proper_error():
+    gateway, analyst, key = client("gateway-0"), client("analyst-0"), "gateway-0/level.csv"
+    gateway.put_object(Bucket=BUCKET, Key=key, Body=b"1.42")
+    settle()
+    for node in [gateway, analyst]:
+        assert refusal(node.delete_object, Key=key) == "AccessDenied"
+        assert refusal(node.delete_objects, Delete={"Objects": [{"Key": key}]}) == "AccessDenied"
+        assert refusal(node.delete_bucket) == "AccessDenied"
+        assert refusal(node.put_object, Bucket="other", Key="a") == "NoSuchBucket"
+    assert refusal(gateway.get_object, Key=key) == "AccessDenied"
+    assert refusal(gateway.head_object, Key=key) == "403"
+    assert refusal(gateway.list_objects_v2) == "AccessDenied"
+    assert refusal(gateway.put_object, Key="up/../../out") == "InvalidArgument"
+    assert refusal(analyst.put_object, Key=key) == "AccessDenied"
+    assert refusal(analyst.copy_object, Key="analyst-0/copy", CopySource=f"{BUCKET}/{key}") == "NotImplemented"
+    assert refusal(analyst.get_object, Key="gateway-0/never") == "NoSuchKey"
+
+    assert refusal(client("analyst-0", secret_key="wrong").get_object, Key=key) == "SignatureDoesNotMatch"
+    assert refusal(client("analyst-0", access_key="NOBODY").get_object, Key=key) == "InvalidAccessKeyId"
+    assert send(f"{NODES['analyst-0']['s3']['url']}/{BUCKET}/{key}", method="GET")[0] == 403
+
+    url = analyst.generate_presigned_url("put_object", {"Bucket": BUCKET, "Key": "analyst-0/gift"})
+    status, said = send(url, b"", {"x-amz-copy-source": f"{BUCKET}/{key}"})
+    assert status == 403 and "was not signed" in said, said
+    assert send(url, b"honest")[0] == 200
+    settle()
+    assert [line["name"] for line in blindmesh("analyst-0", "ls")] == ["analyst-0/gift", key]
+
+
+def a_body_that_is_not_what_it_claims_is_not_saved():
+    gateway, body = client("gateway-0"), {"Key": "wrong", "Body": b"1.42"}
+    for header, length in [("ContentMD5", 16), ("ChecksumCRC32", 4), ("ChecksumSHA1", 20), ("ChecksumSHA256", 32)]:
+        assert refusal(gateway.put_object, **body, **{header: base64.b64encode(bytes(length)).decode()}) == "BadDigest"
+    status, said = put_signed("wrong", b"1.42", {"x-amz-content-sha256": hashlib.sha256(b"1.43").hexdigest()})
+    assert status == 400 and "XAmzContentSHA256Mismatch" in said, said
+
+    def put_chunked(key, checksum, length):
+        headers = {
+            "x-amz-content-sha256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER",
+            "x-amz-decoded-content-length": str(length),
+            "x-amz-trailer": "x-amz-checksum-crc32",
+            "content-encoding": "aws-chunked",
+        }
+        return put_signed(key, f"4\r\n1.42\r\n0\r\nx-amz-checksum-crc32:{checksum}\r\n\r\n".encode(), headers)
+
+    assert "BadDigest" in put_chunked("wrong", crc32(b"1.43"), 4)[1]
+    assert "IncompleteBody" in put_chunked("wrong", crc32(b"1.42"), 5)[1]
+    assert put_chunked("right", crc32(b"1.42"), 4)[0] == 200
+
+    upload = {"Key": "wrong", "UploadId": gateway.create_multipart_upload(Bucket=BUCKET, Key="wrong")["UploadId"]}
+    assert refusal(gateway.upload_part, PartNumber=1, Body=b"1.42", ChecksumCRC32=crc32(b""), **upload) == "BadDigest"
+    part = {"PartNumber": 1, "ETag": gateway.upload_part(Bucket=BUCKET, PartNumber=1, Body=b"1.42", **upload)["ETag"]}
+
+    def complete(parts, **more):
+        return refusal(gateway.complete_multipart_upload, MultipartUpload={"Parts": parts}, **upload, **more)
+
+    assert complete([part | {"ETag": '"00"'}]) == "InvalidPart"
+    assert complete([part, part]) == "InvalidPartOrder"
+    assert complete([part], ChecksumType="FULL_OBJECT", ChecksumCRC32=crc32(b"")) == "BadDigest"
+    settle()
+    assert [line["name"] for line in blindmesh("analyst-0", "ls")] == ["gateway-0/right"]
+
+
+def an_unfinished_upload_leaves_no_name_or_plaintext():
+    gateway, folder, name, text = client("gateway-0"), Path(NODES["gateway-0"]["dir"]), "otter-sighting", b"at the weir,"
+    upload = {"Key": name, "UploadId": gateway.create_multipart_upload(Bucket=BUCKET, Key=name)["UploadId"]}
+    gateway.upload_part(Bucket=BUCKET, PartNumber=2, Body=text * 500_000, **upload)
+    refusal(gateway.get_object, Key=name)
+
+    def files():
+        return [path for path in [*folder.rglob("*"), Path(NODES["gateway-0"]["log"])] if path.is_file()]
+
+    assert any(path.stat().st_size > 5 * MIB for path in files() if path.parent.name == "multipart")
+    for path in files():
+        assert name not in str(path) and name.encode() not in path.read_bytes() and text not in path.read_bytes(), path
+    gateway.abort_multipart_upload(Bucket=BUCKET, **upload)
+    assert not [path for path in files() if path.parent.name == "multipart"]
+    assert refusal(gateway.upload_part, PartNumber=1, Body=b"late", **upload) == "NoSuchUpload"
+
+
+def an_answered_put_outlives_its_gateway_being_killed():
+    archives = [node["pid"] for node in NODES.values() if not node["s3"]]
+    for pid in archives:
+        os.kill(pid, signal.SIGSTOP)
+    client("gateway-0").put_object(Bucket=BUCKET, Key="level.csv", Body=b"1.42")
+    os.kill(NODES["gateway-0"]["pid"], signal.SIGKILL)
+    for pid in archives:
+        os.kill(pid, signal.SIGCONT)
+    while Path(f"/proc/{NODES['gateway-0']['pid']}/stat").read_text().split()[2] != "Z":
+        os.sched_yield()
+    settle()
+    assert client("analyst-0").get_object(Bucket=BUCKET, Key="gateway-0/level.csv")["Body"].read() == b"1.42"
+
+
+def an_analyst_that_is_cut_off_never_says_no_such_key():
+    for node in NODES.values():
+        if not node["s3"]:
+            os.kill(node["pid"], signal.SIGKILL)
+    assert refusal(client("analyst-0").get_object, Key="gateway-0/level.csv") == "ServiceUnavailable"
+    assert refusal(client("analyst-0").list_objects_v2) == "ServiceUnavailable"
+
+
+def rclone(node, *args):
+    s3 = NODES[node]["s3"]
+    remote = {"TYPE": "s3", "PROVIDER": "Other", "ENDPOINT": s3["url"]}
+    remote |= {"ACCESS_KEY_ID": s3["access_key"], "SECRET_ACCESS_KEY": s3["secret_key"]}
+    settings = {f"RCLONE_CONFIG_MESH_{key}": value for key, value in remote.items()}
+    subprocess.run(["rclone", "--retries=1", *args], check=True, env=os.environ | settings)
+
+
+def rclone_copies_a_folder_in_and_out():
+    files = {f"2027/{day:02}/a day.csv": random.randbytes(day * 1000) for day in range(20)}
+    files["camera.raw"] = random.randbytes(12 * MIB)
+    for name, data in files.items():
+        Path("in", name).parent.mkdir(parents=True, exist_ok=True)
+        Path("in", name).write_bytes(data)
+    rclone("gateway-0", "copy", "--no-check-dest", "--s3-no-head", "--s3-upload-cutoff=5M", "in", f"mesh:{BUCKET}")
+    settle()
+    rclone("analyst-0", "copy", f"mesh:{BUCKET}/gateway-0", "out")
+    rclone("analyst-0", "check", "in", f"mesh:{BUCKET}/gateway-0")
+    assert {str(path.relative_to("out")): path.read_bytes() for path in Path("out").rglob("*.*")} == files
+
+
+def duckdb_and_pandas_query_across_gateways():
+    import duckdb
+    import duckdb_extension_httpfs
+    import pandas
+
+    gateways, frames = [node for node in NODES if node.startswith("gateway")], []
+    for gateway in gateways:
+        for day in range(3):
+            frame = pandas.DataFrame({"gauge": gateway, "level_mm": random.choices(range(4000), k=5000)})
+            client(gateway).put_object(Bucket=BUCKET, Key=f"csv/{day}.csv", Body=frame.to_csv(index=False))
+            client(gateway).put_object(Bucket=BUCKET, Key=f"parquet/{day}.parquet", Body=frame.to_parquet())
+            frames.append(frame)
+    settle()
+    expected = pandas.concat(frames).groupby("gauge")["level_mm"].sum().to_dict()
+
+    s3, database = NODES["analyst-0"]["s3"], duckdb.connect()
+    httpfs = next(Path(duckdb_extension_httpfs.__file__).parent.rglob("*.duckdb_extension"))
+    database.sql(f"LOAD '{httpfs}'")
+    database.sql(f"""CREATE SECRET (TYPE s3, KEY_ID '{s3["access_key"]}', SECRET '{s3["secret_key"]}',
+        ENDPOINT '{s3["url"].removeprefix("http://")}', URL_STYLE 'path', USE_SSL false)""")
+    for kind in ["csv", "parquet"]:
+        query = f"SELECT gauge, sum(level_mm) FROM 's3://{BUCKET}/*/{kind}/*.{kind}' GROUP BY gauge"
+        assert dict(database.sql(query).fetchall()) == expected
+
+    options = {"key": s3["access_key"], "secret": s3["secret_key"], "endpoint_url": s3["url"]}
+    csv = [f"s3://{BUCKET}/{gateway}/csv/{day}.csv" for gateway in gateways for day in range(3)]
+    parquet = [f"s3://{BUCKET}/{gateway}/parquet" for gateway in gateways]
+    for read, urls in [(pandas.read_csv, csv), (pandas.read_parquet, parquet)]:
+        table = pandas.concat(read(url, storage_options=options) for url in urls)
+        assert table.groupby("gauge")["level_mm"].sum().to_dict() == expected
+
+
+globals()[sys.argv[1]]()

@@ -1,0 +1,82 @@
+//! Real S3 clients against a mesh of real processes. Each test here runs the function of the same name
+//! in `clients.py`.
+
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use blindmesh_lab::harness::{Fleet, Node, Role};
+use serde_json::{Value, json};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_blindmesh");
+
+fn run(test: &str, gateways: usize) -> Result<()> {
+    let mut fleet = Fleet::found(BINARY)?;
+    fleet.enrol(Role::Archive, 3)?;
+    fleet.enrol(Role::Gateway, gateways)?;
+    let serving = || fleet.nodes().iter().filter(|node| node.role() != Role::Archive);
+    serving().for_each(|node| node.add_flags(["--s3", "0"]));
+    fleet.start_all()?;
+    fleet.converge()?;
+    let mut nodes = serde_json::Map::new();
+    for node in fleet.nodes() {
+        let s3 = (node.role() != Role::Archive).then(|| bucket(node)).transpose()?;
+        let described = json!({"dir": node.dir(), "log": node.log_path(), "pid": node.pid(), "s3": s3});
+        nodes.insert(node.name().to_owned(), described);
+    }
+
+    let here = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let output = Command::new(here.join("../../.venv/bin/python"))
+        .arg(here.join("tests/s3/clients.py"))
+        .args([test, &json!({"binary": BINARY, "nodes": nodes}).to_string()])
+        .current_dir(fleet.root())
+        // Nothing of the user's own AWS settings or proxies.
+        .env_clear()
+        .envs([("PATH", std::env::var_os("PATH").unwrap_or_default()), ("HOME", fleet.root().into())])
+        .output()
+        .context("the S3 clients are missing: run scripts/install-test-tools.sh")?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
+
+/// What `s3-credentials` prints, and the `url` from the node's log.
+fn bucket(node: &Node) -> Result<Value> {
+    let (mut bucket, log): (Value, _) = (node.json(&["s3-credentials"])?, node.log());
+    let line = log.lines().find(|line| line.contains("serving S3")).context("it is not serving S3")?;
+    let mut words = line.split([' ', '=', '"']);
+    bucket["url"] =
+        words.find(|word| word.starts_with("http://127.0.0.1:")).context("not on loopback")?.into();
+    Ok(bucket)
+}
+
+macro_rules! tests {
+    ($($name:ident: $gateways:literal,)*) => {$(
+        #[test]
+        fn $name() -> Result<()> {
+            run(stringify!($name), $gateways)
+        }
+    )*};
+}
+
+tests! {
+    boto3_writes_on_a_gateway_and_reads_on_an_analyst: 1,
+    boto3_lists_with_prefixes_delimiters_and_pages: 2,
+    what_is_not_allowed_gets_a_proper_error: 1,
+    a_body_that_is_not_what_it_claims_is_not_saved: 1,
+    an_unfinished_upload_leaves_no_name_or_plaintext: 1,
+    an_answered_put_outlives_its_gateway_being_killed: 1,
+    an_analyst_that_is_cut_off_never_says_no_such_key: 1,
+    rclone_copies_a_folder_in_and_out: 1,
+    duckdb_and_pandas_query_across_gateways: 6,
+}
+
+#[test]
+fn an_archive_has_no_bucket() -> Result<()> {
+    let mut fleet = Fleet::found(BINARY)?;
+    let archive = fleet.enrol(Role::Archive, 1)?.remove(0);
+    for args in [&["s3-credentials"][..], &["run", "--s3", "0"]] {
+        let error = archive.output(archive.command(args)).unwrap_err().to_string();
+        assert!(error.contains("it has no bucket"), "{error}");
+    }
+    Ok(())
+}

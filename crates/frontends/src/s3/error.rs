@@ -1,0 +1,20 @@
+//! Our errors, as S3 clients expect them.
+
+use blindmesh_node::{Error, ReadError};
+use s3s::{S3Error, S3ErrorCode};
+
+/// Clients retry a 503, and believe a 404. So only a node that is sure ever answers the latter.
+pub(super) fn to_s3(error: impl Into<Error>) -> S3Error {
+    use ReadError::*;
+    let error = error.into();
+    let code = match &error {
+        Error::Read(NotFound(_) | Hidden(_)) => S3ErrorCode::NoSuchKey,
+        Error::Read(OutOfRange { .. }) => S3ErrorCode::InvalidRange,
+        Error::Read(Garbage(_)) => S3ErrorCode::InternalError,
+        Error::Read(_) | Error::Stopped => S3ErrorCode::ServiceUnavailable,
+        Error::CannotRead | Error::CannotWrite | Error::Removed => S3ErrorCode::AccessDenied,
+        Error::Seal(_) => S3ErrorCode::InvalidArgument,
+        _ => S3ErrorCode::InternalError,
+    };
+    S3Error::with_message(code, error.to_string())
+}

@@ -1,0 +1,79 @@
+//! What a request may be, and what it may ask for.
+
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
+use hyper::{HeaderMap, Method, Uri};
+use s3s::access::{S3Access, S3AccessContext};
+use s3s::{S3Result, s3_error};
+
+use super::BUCKET;
+
+/// Refuses, before the signature is even looked at, what `s3s` would let through.
+pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
+    let is_form = |value: &hyper::header::HeaderValue| {
+        value.as_bytes().trim_ascii_start().to_ascii_lowercase().starts_with(b"multipart/form-data")
+    };
+    if method == Method::POST && headers.get_all(CONTENT_TYPE).iter().any(is_form) {
+        return Err(s3_error!(NotImplemented, "A form would be held whole in memory: use PUT."));
+    }
+    // Whoever holds a presigned URL could otherwise change what it does. The payload's hash is always signed.
+    let names = headers.keys().map(|name| name.as_str());
+    let meaningful: Vec<_> =
+        names.filter(|name| name.starts_with("x-amz-") && *name != "x-amz-content-sha256").collect();
+    for signed in signed_header_lists(uri, headers) {
+        if let Some(name) = meaningful.iter().find(|name| !signed.split(';').any(|signed| signed == **name)) {
+            return Err(s3_error!(AccessDenied, "The header {name} was not signed."));
+        }
+    }
+    Ok(())
+}
+
+/// Every such list, wherever it is, since any might be the one that is checked. A version 2 signature
+/// has none, and covers every `x-amz-` header.
+fn signed_header_lists(uri: &Uri, headers: &HeaderMap) -> Vec<String> {
+    let query = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    let mut lists: Vec<_> =
+        query.filter(|(key, _)| key == "X-Amz-SignedHeaders").map(|(_, list)| list.into()).collect();
+    for value in headers.get_all(AUTHORIZATION) {
+        let value = String::from_utf8_lossy(value.as_bytes());
+        lists.extend(
+            value.split("SignedHeaders=").skip(1).filter_map(|rest| Some(rest.split(',').next()?.to_owned())),
+        );
+    }
+    lists
+}
+
+/// Runs once the signature has been checked.
+pub(super) struct Policy {
+    pub can_read: bool,
+}
+
+#[async_trait::async_trait]
+impl S3Access for Policy {
+    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
+        if request.credentials().is_none() {
+            return Err(s3_error!(
+                AccessDenied,
+                "Sign requests with the keys from `blindmesh s3-credentials`."
+            ));
+        }
+        if request.s3_path().get_bucket_name().is_some_and(|bucket| bucket != BUCKET) {
+            return Err(s3_error!(NoSuchBucket, "The only bucket is `{BUCKET}`."));
+        }
+        match request.s3_op().name() {
+            operation if operation.starts_with("Delete") => Err(s3_error!(
+                AccessDenied,
+                "Nothing is ever deleted. An admin can hide an object with `blindmesh retract`."
+            )),
+            "GetObject" | "HeadObject" | "ListObjects" | "ListObjectsV2" | "CopyObject"
+            | "UploadPartCopy"
+                if !self.can_read =>
+            {
+                Err(s3_error!(
+                    AccessDenied,
+                    "A gateway only writes: it has no key to read with. Ask an analyst."
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! `run --s3`: the dataset as one bucket, for boto3, rclone, DuckDB and the like.
+//!
+//! Whoever can save takes uploads, under its own name. Only an analyst lists and reads. Nothing can be
+//! deleted or copied. `docs/S3.md` is the user's guide.
+
+mod body;
+mod bucket;
+mod credentials;
+mod error;
+mod guard;
+mod list;
+mod multipart;
+mod read;
+mod write;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindmesh_node::{Node, Role};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use s3s::config::{S3Config, StaticConfigProvider};
+use s3s::service::{S3Service, S3ServiceBuilder};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+
+use self::bucket::Bucket;
+pub use self::credentials::Credentials;
+use self::multipart::Uploads;
+
+/// The one bucket's name.
+pub const BUCKET: &str = "blindmesh";
+
+/// Each may hold a few megabytes of an upload or a read.
+const MAX_CONNECTIONS: usize = 128;
+const MAX_BUFFER_BYTES: usize = 256 << 10;
+/// Enough to list the most parts that an upload may have.
+const MAX_XML_BYTES: usize = 4 << 20;
+
+/// Also how long an idle connection is kept.
+const HEADER_PATIENCE: Duration = Duration::from_secs(30);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+/// Why the bucket could not be served.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum Error {
+    #[error("an archive can neither save nor read, so it has no bucket: use a gateway or an analyst")]
+    Archive,
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Node(#[from] blindmesh_node::Error),
+}
+
+/// Serves on `address` until the node shuts down. Returns the address that was bound.
+pub async fn start(node: &Node, address: SocketAddr) -> Result<SocketAddr, Error> {
+    let credentials = Credentials::of(node)?;
+    let listener = TcpListener::bind(address).await?;
+    let address = listener.local_addr()?;
+    let uploads = Uploads::new(node.folder().data_dir().join("multipart"))?;
+
+    let mut config = S3Config::default();
+    config.xml_max_body_size = MAX_XML_BYTES;
+    let mut service = S3ServiceBuilder::new(Bucket { node: node.clone(), uploads });
+    service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
+    service.set_auth(credentials);
+    service.set_access(guard::Policy { can_read: node.role() == Role::Analyst });
+    node.spawn(accept(node.clone(), listener, service.build()));
+    Ok(address)
+}
+
+async fn accept(node: Node, listener: TcpListener, service: S3Service) {
+    let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(slot) = slots.clone().acquire_owned().await {
+        let Ok((socket, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_RETRY).await;
+            continue;
+        };
+        let serving = serve(socket, service.clone());
+        node.spawn(async move {
+            // A client that hangs up knows that it did.
+            let _ = serving.await;
+            drop(slot);
+        });
+    }
+}
+
+async fn serve(socket: TcpStream, service: S3Service) -> hyper::Result<()> {
+    let _ = socket.set_nodelay(true);
+    let answer = |request: hyper::Request<hyper::body::Incoming>| async {
+        match guard::screen(request.method(), request.uri(), request.headers()) {
+            Ok(()) => service.call(request.map(Into::into)).await,
+            Err(refusal) => refusal.to_http_response().map_err(|error| s3s::HttpError::new(error.into())),
+        }
+    };
+    http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_PATIENCE)
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(socket), service_fn(answer))
+        .await
+}

@@ -1,0 +1,120 @@
+//! `HeadObject` and `GetObject`.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use blindmesh_node::{Contents, File, Stat, Target};
+use futures_util::{StreamExt, stream};
+use hyper::header::HeaderValue;
+use parking_lot::Mutex;
+use s3s::dto::*;
+use s3s::{S3Result, s3_error};
+
+use super::bucket::Bucket;
+use super::error::to_s3;
+use super::write::md5_tag;
+
+impl Bucket {
+    pub(super) async fn head(&self, input: HeadObjectInput) -> S3Result<HeadObjectOutput> {
+        let file = self.open(input.key, input.version_id, input.part_number).await?;
+        let stat = file.stat();
+        expect_unchanged(stat, input.if_match, input.if_unmodified_since)?;
+        expect_changed(stat, input.if_none_match, input.if_modified_since)?;
+        Ok(HeadObjectOutput {
+            content_length: Some(signed(stat.size)),
+            content_type: Some(media_type(stat)),
+            e_tag: Some(tag(stat)),
+            last_modified: Some(modified(stat)),
+            accept_ranges: Some("bytes".to_owned()),
+            ..Default::default()
+        })
+    }
+
+    pub(super) async fn get(&self, input: GetObjectInput) -> S3Result<GetObjectOutput> {
+        let file = self.open(input.key, input.version_id, input.part_number).await?;
+        let stat = file.stat();
+        expect_unchanged(stat, input.if_match, input.if_unmodified_since)?;
+        expect_changed(stat, input.if_none_match, input.if_modified_since)?;
+        let asked =
+            input.range.map(|range| range.check(stat.size)).transpose()?.filter(|range| !range.is_empty());
+        let range = asked.clone().unwrap_or(0..stat.size);
+        Ok(GetObjectOutput {
+            content_length: Some(signed(range.end - range.start)),
+            content_range: asked
+                .map(|range| format!("bytes {}-{}/{}", range.start, range.end - 1, stat.size)),
+            content_type: Some(media_type(stat)),
+            e_tag: Some(tag(stat)),
+            last_modified: Some(modified(stat)),
+            accept_ranges: Some("bytes".to_owned()),
+            body: Some(body(file.read(range).map_err(to_s3)?).await?),
+            ..Default::default()
+        })
+    }
+
+    /// A version's id is its object's.
+    async fn open(&self, key: String, version: Option<String>, part: Option<PartNumber>) -> S3Result<File> {
+        if part.is_some_and(|number| number != 1) {
+            return Err(s3_error!(InvalidArgument, "An object has one part, however it was uploaded."));
+        }
+        let target = match version.filter(|version| version != "null") {
+            Some(version) => Target::Id(version.parse().or(Err(s3_error!(NoSuchVersion)))?),
+            None => Target::Name(key.clone()),
+        };
+        let file = self.node.reader().map_err(to_s3)?.open(&target).await.map_err(to_s3)?;
+        if file.stat().name == key { Ok(file) } else { Err(s3_error!(NoSuchVersion)) }
+    }
+}
+
+/// Waits for the first bytes, so that most failures are still in time to be a proper error. After that,
+/// a failure can only cut the connection short of the length that was promised.
+async fn body(mut contents: Contents) -> S3Result<StreamingBlob> {
+    let first = contents.next().await.map_err(to_s3)?;
+    // Never locked: `s3s` asks for a stream that is `Sync`.
+    let mut rest = Mutex::new(contents.into_stream());
+    let rest = stream::poll_fn(move |context| rest.get_mut().poll_next_unpin(context));
+    Ok(StreamingBlob::wrap(stream::iter(first.map(Ok)).chain(rest)))
+}
+
+fn expect_unchanged(stat: &Stat, from: Option<ETagCondition>, since: Option<Timestamp>) -> S3Result<()> {
+    let is_changed = match from {
+        Some(condition) => !matches(stat, &condition),
+        None => since.is_some_and(|since| modified(stat) > since),
+    };
+    if is_changed { Err(s3_error!(PreconditionFailed)) } else { Ok(()) }
+}
+
+fn expect_changed(stat: &Stat, from: Option<ETagCondition>, since: Option<Timestamp>) -> S3Result<()> {
+    let is_unchanged = match from {
+        Some(condition) => matches(stat, &condition),
+        None => since.is_some_and(|since| modified(stat) <= since),
+    };
+    if is_unchanged { Err(s3_error!(NotModified)) } else { Ok(()) }
+}
+
+fn matches(stat: &Stat, condition: &ETagCondition) -> bool {
+    condition.as_etag().is_none_or(|expected| expected.weak_cmp(&tag(stat)))
+}
+
+/// The MD5 where there is one. Otherwise it has a dash, which tells clients that it is not.
+pub(super) fn tag(stat: &Stat) -> ETag {
+    let made_up = || {
+        // A retracted part changes a file's size, and not its last part.
+        let hash = blake3::keyed_hash(stat.id.as_bytes(), &stat.size.to_le_bytes());
+        ETag::Strong(format!("{}-1", &hash.to_hex()[..32]))
+    };
+    stat.md5.map_or_else(made_up, md5_tag)
+}
+
+/// In whole seconds, as HTTP has it, so that a listing and a `HEAD` agree.
+pub(super) fn modified(stat: &Stat) -> Timestamp {
+    (UNIX_EPOCH + Duration::from_secs(stat.time_ns / 1_000_000_000)).into()
+}
+
+pub(super) fn signed(size: u64) -> i64 {
+    size.try_into().unwrap_or(i64::MAX)
+}
+
+/// It comes from a gateway, and may be anything.
+fn media_type(stat: &Stat) -> String {
+    let given = stat.media_type.clone().filter(|it| HeaderValue::from_str(it).is_ok());
+    given.unwrap_or_else(|| "application/octet-stream".to_owned())
+}
