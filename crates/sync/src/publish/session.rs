@@ -202,9 +202,11 @@ impl Engine {
         let Some(session) = &mut self.publisher.session else { return };
         let is_owed = is_publishing || !session.visits.is_empty() || !session.quorum.is_reached();
         session.watch.set_owed(is_owed, self.now);
+        // Withholding has its own deadline, which a rival dial to the same archive would start afresh.
+        let is_withholding = session.withheld.is_some();
         if is_publishing && !session.has_room || self.is_uncleared() {
             self.leave_archive();
-        } else {
+        } else if !is_withholding {
             self.watch_archive();
         }
     }
