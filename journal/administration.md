@@ -41,3 +41,19 @@ One command that made a new laptop and restated the roster would have signed on 
 handed, and so left out every machine admitted since. So there are two steps. `recover join` only admits the
 new laptop, on the recovery key's authority, syncs, and opens the recovery key's envelopes. After that it is
 an ordinary admin with the latest roster, and can `remove` or `recover restate`.
+
+## What the tests on real processes found
+
+The merge itself needed no change. All four faults were in what surrounds it.
+
+- **Two machines that were out for each other never finished trading records.** Only the dialled end said
+  which records it had. When it could not take the dialler's records, it could not place the dialler's heads
+  either, and so sent nothing. Two sides that had removed each other's archives learned of the removals and
+  not of the replacements. Now the dialler answers in kind.
+- **What a gateway saved during a thief's outage was sealed to the thief, or to nobody.** With no usable
+  generation, a capsule goes to the remaining analysts, and in that view there were no honest ones. The
+  second seal does not help, since it needs the first opened too. A producer that is out now keeps to its
+  last generation, which is safe because rule 4 is applied again as the batch leaves.
+- **`sync` on a machine that was out failed before it dialled,** so a gateway that runs only from its modem's
+  hook could never hear of a restatement.
+- **After a restatement, archives sat out their 30 s pause** before dialling each other, and a backlog waited.

@@ -44,6 +44,12 @@ impl Attacker {
             let folder = Folder::new(laptop.dir());
             attacker.laptops.push((folder.machine_key().unwrap().id(), folder.opening_key().unwrap()));
             attacker.stolen_files.extend(files_under(laptop.dir()));
+            let envelopes = folder.read_identity(IdentityFile::Envelopes).unwrap().unwrap();
+            for line in str::from_utf8(&envelopes).unwrap().lines() {
+                attacker
+                    .notes
+                    .push(Note::verify(attacker.roster.mesh(), hex::decode(line).unwrap().into()).unwrap());
+            }
             attacker.read_disk(laptop);
         }
         attacker

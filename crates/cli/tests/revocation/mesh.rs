@@ -5,7 +5,9 @@ use std::ops::Deref;
 use std::process::Command;
 use std::sync::Arc;
 
-use blindmesh_lab::harness::{Fleet, Launcher, Node, Result, Role, Saved, wait_until};
+use blindmesh_lab::harness::{
+    Fleet, Launcher, Node, PATIENCE, Result, Role, Saved, side_by_side, wait_until, wait_within,
+};
 use blindmesh_links::{Kind, Network};
 
 /// For an admin's command that must not learn or tell anything yet.
@@ -127,13 +129,13 @@ pub fn publish(node: &Node, name: &str) -> Result<Written> {
 
 /// Waits until the analyst reads each object back, by id.
 pub fn await_reads<'a>(analyst: &Node, objects: impl IntoIterator<Item = &'a Written>) -> Result<()> {
-    for object in objects {
-        let mut read = Vec::new();
+    let read = |object: &&Written| {
         let what = format!("{} to read {}", analyst.name(), object.saved.name);
-        wait_until(&what, || Ok(analyst.get(object.saved.id).map(|bytes| read = bytes).is_ok()))?;
-        assert!(read == object.plaintext, "{} read other bytes for {}", analyst.name(), object.saved.name);
-    }
-    Ok(())
+        let bytes = wait_within(PATIENCE, &what, || Ok(analyst.get(object.saved.id).ok()))?;
+        assert!(bytes == object.plaintext, "{} read other bytes for {}", analyst.name(), object.saved.name);
+        Ok(())
+    };
+    side_by_side(&Vec::from_iter(objects), read).into_iter().collect()
 }
 
 /// What a command said as it failed with exit code 1.

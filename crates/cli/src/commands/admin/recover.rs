@@ -196,7 +196,12 @@ impl Read {
 
 impl Join {
     fn run(&self, recovery: &RecoveryKey, context: &Context) -> Result<()> {
-        let joined = admin::rejoin(&context.folder, &self.name, recovery, self.roster(recovery)?)?;
+        let joined = admin::rejoin(
+            &crate::folder::unlock(&context.folder)?,
+            &self.name,
+            recovery,
+            self.roster(recovery)?,
+        )?;
         let keys = Keys { phrase: recovery.phrase(), patience: self.patience };
         // The machine has joined whether or not an archive can be reached just now.
         let synced = self.patience.client(context)?.ask(&keys).is_ok_and(|report| report.synced);
