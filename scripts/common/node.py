@@ -59,7 +59,7 @@ class Node:
             stream.seek(0)
             return self.lines("put", "--tar", "-", stdin=stream)
 
-    def start(self, log_path, *flags):
+    def start(self, log_path, *flags, poll_s=0.1):
         with open(log_path, "ab") as log:
             self.process = subprocess.Popen(
                 self.command("run", *flags), stdin=subprocess.DEVNULL, stdout=log, stderr=log
@@ -70,7 +70,7 @@ class Node:
                 raise CommandFailed(f"{self.name} exited with {self.process.returncode}: see {log_path}")
             return self.status()["state"] != "stopped"
 
-        wait_until(f"{self.name} to start", is_running, seconds=120)
+        wait_until(f"{self.name} to start", is_running, seconds=120, poll_s=poll_s)
 
     def stop(self):
         if self.process:

@@ -21,6 +21,9 @@ class Shaper:
     def up(self):
         self._tell("up")
 
+    def down(self):
+        self._tell("down")
+
     def carried(self):
         """The TCP payload that each link has carried so far, both ways."""
         return self._tell("count")

@@ -134,9 +134,10 @@ class Host:
 
     def run(self, running):
         links_up_at = float((self.arguments.data / START_TIME_FILE).read_text())
+        trigger = self.arm_nudges(running)
         time.sleep(max(0, links_up_at - time.time()))
         if self.gateways:
-            self.bring_links_up(running, links_up_at)
+            self.bring_links_up(trigger, links_up_at)
         filling = [member for member in self.members if member.role != "gateway"]
         while True:
             filling = [member for member in filling if not self.note_if_complete(member)]
@@ -144,15 +145,23 @@ class Host:
             self.note_crashes()
             time.sleep(POLL_S)
 
-    def bring_links_up(self, running, agreed_at):
-        """Nudges each gateway too, as a modem's link-up hook would."""
-        at = time.time()
-        self.shaper.up()
+    def arm_nudges(self, running):
+        """Each gateway is nudged, as by a modem's link-up hook, once the file that this returns is closed.
+
+        Starting hundreds of processes in turn would add a second to the wait of the last.
+        """
+        reading, writing = os.pipe()
         for gateway in self.gateways:
             nudge = self.nodes[gateway.name].command("sync", "--timeout", "1h")
-            running.callback(
-                end, subprocess.Popen(nudge, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-            )
+            armed = ["sh", "-c", 'read -r _; exec "$@" >/dev/null 2>&1', "sh", *nudge]
+            running.callback(end, subprocess.Popen(armed, stdin=reading))
+        os.close(reading)
+        return running.enter_context(open(writing, "w"))
+
+    def bring_links_up(self, trigger, agreed_at):
+        at = time.time()
+        self.shaper.up()
+        trigger.close()
         for gateway in self.gateways:
             self.recorder.write("up", gateway.name, at, agreed_at=agreed_at)
 

@@ -1,0 +1,1 @@
+"""How blindmesh grows. See docs/GROWTH.md."""
