@@ -167,7 +167,7 @@ impl Node {
                 let holders = holders.into_iter().map(|holder| self.name_of(holder)).collect();
                 self.tell(Event::Replicated { ids, holders });
             }
-            sync::Event::Stored => self.announce_change(),
+            sync::Event::Stored | sync::Event::Delivered => self.announce_change(),
             sync::Event::RosterChanged => self.roster_changed(engine.roster()),
             sync::Event::Connected(peer) => {
                 self.announce_change();

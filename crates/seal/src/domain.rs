@@ -29,6 +29,8 @@ pub enum Domain {
     Seal,
     /// What an envelope is bound to.
     Envelope,
+    /// The letter that begins a courier's file.
+    Letter,
 }
 
 impl Domain {
@@ -50,6 +52,7 @@ impl Domain {
             Self::Capsule => "blindmesh/1 capsule",
             Self::Seal => "blindmesh/1 seal",
             Self::Envelope => "blindmesh/1 envelope",
+            Self::Letter => "blindmesh/1 letter",
         }
     }
 }

@@ -67,6 +67,8 @@ pub enum Event {
         /// The archives whose receipts were checked.
         holders: Vec<MachineId>,
     },
+    /// A batch that a courier brought has three receipts, or was given up.
+    Delivered,
     /// A commit made batches or notes durable.
     Stored,
     /// The roster gained records.

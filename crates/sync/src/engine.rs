@@ -11,6 +11,7 @@ use bytes::Bytes;
 
 use crate::commit::Commits;
 use crate::copies::{Alarm, Announcer, Audits, Claims, Fetcher, Goals, Load, Mender};
+use crate::courier::Deliveries;
 use crate::job::Outcome;
 use crate::limits::{HOUSEKEEPING, TRANSMIT_BYTES};
 use crate::notes::NoteState;
@@ -54,6 +55,7 @@ pub struct Engine {
     pub(crate) staging: Staging,
     pub(crate) relays: Relays,
     pub(crate) commits: Commits,
+    pub(crate) deliveries: Deliveries,
 
     pub(crate) claims: Claims,
     pub(crate) announcer: Announcer,
@@ -105,6 +107,7 @@ impl Engine {
             sightings: Sightings::default(),
             staging: Staging::default(),
             relays: Relays::default(),
+            deliveries: Deliveries::default(),
             claims: Claims::default(),
             announcer: Announcer::default(),
             fetcher: Fetcher::default(),

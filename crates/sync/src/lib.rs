@@ -12,11 +12,13 @@
 //!
 //! From there `copies` takes over: it spreads the batch to every archive, and keeps count.
 //! `peers` is what all this stands on: who is connected, who is a member, and who is alive.
+//! `courier` goes the same way with a file in place of the first hop.
 
 mod action;
 mod commit;
 mod config;
 mod copies;
+pub mod courier;
 mod engine;
 mod job;
 pub mod limits;

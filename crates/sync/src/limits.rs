@@ -144,3 +144,10 @@ pub const REWRAPS_PER_CAPSULE: usize = 32;
 pub const PULL_FRUITLESS: Duration = millis(30_000);
 /// Capsules whose old seals are erased in one round of housekeeping.
 pub const ERASED_AT_ONCE: usize = 512;
+
+/// The longest entry of a courier's file. A whole roster has to fit.
+pub const COURIER_ENTRY_BYTES: usize = 32 << 20;
+/// Batches from a courier's file that may be on their way to three archives at once.
+pub const DELIVERIES: usize = 64;
+/// No more are begun while those have this much, since a large one waits in a copy on this disk.
+pub const DELIVERY_BYTES: u64 = 32 << 20;

@@ -28,7 +28,8 @@ impl Engine {
         let (staged, sender) = (open.inbound.lanes[lane as usize].take(), open.peer);
         let capsules = std::mem::take(&mut open.inbound.capsules);
         let batch = Batch::verify(self.roster.mesh(), bytes).or(Err(Refusal::BadBatch))?;
-        self.check_sender(conn, lane, batch.producer())?;
+        // Any member may bring what a courier gave it. Until now the bytes were staged under its own name.
+        self.check_sender(conn, lane, if lane == Lane::Bulk { batch.producer() } else { sender })?;
         let is_whole =
             |staged: &Staged| staged.contents == Contents::of(&batch) && staged.offset == batch.body_bytes();
         if !staged.as_ref().map_or(self.config.keep == Keep::Catalog, is_whole) {
@@ -45,7 +46,7 @@ impl Engine {
         Ok(())
     }
 
-    fn will_take(&mut self, batch: &Batch) -> bool {
+    pub(crate) fn will_take(&mut self, batch: &Batch) -> bool {
         let is_writer =
             self.roster.machine(batch.producer()).is_some_and(|machine| machine.role != Role::Archive);
         is_writer && self.has_room() && !self.forks_endlessly(batch) && self.is_within_suspect_cap(batch)
@@ -147,9 +148,10 @@ impl Engine {
         self.counters.objects_received += u64::from(batch.count);
         self.commit_soon();
         let size = arrival.batch.body_bytes() + arrival.batch.bytes().len() as u64;
+        let is_from_archive = self.roster.machine(arrival.sender).is_some_and(|m| m.role == Role::Archive);
         match arrival.lane {
             Lane::Bulk => {}
-            _ if arrival.sender == batch.producer => self.start_relay(arrival.conn, batch, size),
+            _ if !is_from_archive => self.start_relay(Some(arrival.conn), batch, size),
             _ => self.sign_when_durable(batch, Some(arrival.conn)),
         }
         if arrival.lane != Lane::Bulk {

@@ -171,7 +171,11 @@ impl Engine {
         self.send(conn, &Message::Records { records: lot, heads: Some(heads) });
     }
 
-    fn merge(&mut self, records: &[Bytes], from_member: bool) -> Result<usize, blindmesh_roster::Error> {
+    pub(crate) fn merge(
+        &mut self,
+        records: &[Bytes],
+        from_member: bool,
+    ) -> Result<usize, blindmesh_roster::Error> {
         let before = self.roster.heads().clone();
         let merged = self.roster.merge(records, from_member);
         if *self.roster.heads() != before {

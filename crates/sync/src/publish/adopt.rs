@@ -114,7 +114,7 @@ impl Engine {
 }
 
 /// Cuts `cut` down to its first objects that `batch` has at the same positions. False if there are none.
-fn trim_to(cut: &mut Cut, batch: &Batch) -> bool {
+pub(super) fn trim_to(cut: &mut Cut, batch: &Batch) -> bool {
     let Some(skipped) = cut.draft.first.checked_sub(batch.first()) else { return false };
     let pairs = cut.draft.items.iter().zip(batch.items().skip(skipped as usize));
     let shared = pairs.take_while(|(ours, theirs)| ours.id == theirs.id).count();

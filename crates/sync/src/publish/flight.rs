@@ -1,12 +1,13 @@
 //! Cutting batches from the outbox, and sending them.
 
-use blindmesh_seal::{Batch, BatchId, Capsule, Chain, MachineId, planted};
+use blindmesh_seal::{Batch, BatchId, Capsule, MachineId};
 use blindmesh_store::{Cut, CutBodies, Error};
 use bytes::Bytes;
 
 use super::pace::Departure;
 use crate::limits::{COPIES, DATA_FRAME_BYTES, FLIGHTS};
 use crate::refusal::Handled;
+use crate::statement::VerifiedReceipt;
 use crate::wire::{self, Contents, Keyed, Message};
 use crate::{ConnId, Engine};
 
@@ -27,6 +28,8 @@ pub(super) struct Flight {
     pub departure: Option<Departure>,
     /// No archive can have any of it, so its bodies can go before we have heard from one.
     pub is_fresh: bool,
+    /// Set if a courier brought it, signed already: the receipts so far, which are to be carried back.
+    pub carried: Option<Vec<VerifiedReceipt>>,
 }
 
 pub(super) struct Signed {
@@ -56,6 +59,7 @@ impl Flight {
             holders: Vec::with_capacity(COPIES),
             departure: None,
             is_fresh,
+            carried: None,
         }
     }
 
@@ -65,6 +69,10 @@ impl Flight {
 
     pub fn end(&self) -> u64 {
         self.cut.draft.first + self.count()
+    }
+
+    pub fn is_own(&self) -> bool {
+        self.carried.is_none()
     }
 
     pub fn is_replicated(&self) -> bool {
@@ -109,6 +117,15 @@ impl Flight {
     }
 }
 
+impl super::Publisher {
+    /// Whether there is room for another flight.
+    pub(super) fn has_window(&self) -> bool {
+        let weight = |flight: &Flight| if flight.is_large() { LARGE_WEIGHT_BYTES } else { flight.bytes() };
+        self.flights.len() < FLIGHTS
+            && self.flights.iter().map(weight).sum::<u64>() < self.pace.window_bytes()
+    }
+}
+
 impl Engine {
     /// Appends one step of one flight. Taking no more keeps a batch from being signed long before it leaves.
     pub(crate) fn transmit_flights(&mut self, conn: ConnId, out: &mut Vec<u8>) {
@@ -138,9 +155,7 @@ impl Engine {
 
     fn cut_flight(&mut self) -> bool {
         let publisher = &mut self.publisher;
-        let weight = |flight: &Flight| if flight.is_large() { LARGE_WEIGHT_BYTES } else { flight.bytes() };
-        let in_flight: u64 = publisher.flights.iter().map(weight).sum();
-        if publisher.flights.len() >= FLIGHTS || in_flight >= publisher.pace.window_bytes() {
+        if !publisher.has_window() {
             return false;
         }
         if publisher.adoption.is_searching() {
@@ -214,7 +229,8 @@ impl Engine {
         }
         if let Some(flight) = self.publisher.flights.remove(index) {
             wire::put_message(out, &Message::Abort(flight.contents().urgent_lane()));
-            self.publisher.outbox.iter().for_each(|outbox| outbox.mark_lost(flight.cut.draft.first));
+            let outbox = self.publisher.outbox.iter().filter(|_| flight.is_own());
+            outbox.for_each(|outbox| outbox.mark_lost(flight.cut.draft.first));
         }
         self.land();
         false
@@ -242,37 +258,27 @@ impl Engine {
     fn sign_unless_sound(&mut self, index: usize) {
         let (prev, flight) = (self.batch_before(index), &self.publisher.flights[index]);
         let is_sound = |signed: &Signed| !signed.is_adopted && signed.batch.prev() == prev;
-        if flight.signed.as_ref().is_some_and(is_sound) && self.roster.is_usable(flight.outer_capsule()) {
+        if !flight.is_own()
+            || flight.signed.as_ref().is_some_and(is_sound) && self.roster.is_usable(flight.outer_capsule())
+        {
             return;
         }
-        let needs_cover = !self.roster.is_usable(&flight.cut.capsule) && !planted::active("skip-reseal");
-        if needs_cover {
-            self.renew_cover();
-        }
-        let cover = self.publisher.cover.as_mut().filter(|_| needs_cover);
-        let capsule = cover.as_ref().map(|chain| chain.capsule().clone());
         let flight = &mut self.publisher.flights[index];
-        let batch = flight.cut.draft.sign(&self.signer, prev, cover);
         flight.holders.clear();
-        flight.signed = Some(Signed { batch, cover: capsule, is_adopted: false });
-    }
-
-    fn renew_cover(&mut self) {
-        let is_good = |chain: &Chain| !chain.is_spent() && self.roster.is_usable(chain.capsule());
-        if !self.publisher.cover.as_ref().is_some_and(is_good) {
-            let chain =
-                Chain::start(self.roster.mesh(), self.me(), &self.roster.audience(), &mut *self.entropy);
-            self.publisher.cover = Some(chain);
-        }
+        flight.signed = Some(self.publisher.cover.sign(
+            &flight.cut,
+            prev,
+            &self.signer,
+            &self.roster,
+            &mut *self.entropy,
+        ));
     }
 
     /// The batch that ends where this flight starts, if there is one.
     fn batch_before(&self, index: usize) -> Option<BatchId> {
         let first = self.publisher.flights[index].cut.draft.first;
-        match index.checked_sub(1) {
-            Some(before) => {
-                self.publisher.flights[before].batch().filter(|batch| batch.end() == first).map(Batch::id)
-            }
+        match self.publisher.flights.range(..index).rfind(|flight| flight.is_own()) {
+            Some(before) => before.batch().filter(|batch| batch.end() == first).map(Batch::id),
             None => self.publisher.landed.batch_ending_at(first),
         }
     }

@@ -14,7 +14,7 @@ use crate::{Action, ConnId, Engine, Event, Receipt, Refusal};
 #[derive(Default)]
 pub(super) struct Landed {
     /// All before this is replicated.
-    cursor: OutboxCursor,
+    pub cursor: OutboxCursor,
     /// The outbox may let go of it once the store has it durably, at this mark.
     stored_at: Option<Mark>,
     is_releasing: bool,
@@ -60,13 +60,14 @@ impl Engine {
                 holders.push(holders[0]);
             } else if !holders.contains(&receipt.signer()) {
                 holders.push(receipt.signer());
+                self.publisher.flights[index].carried.iter_mut().for_each(|kept| kept.push(receipt.clone()));
             }
         }
         self.count_holders(index);
         Ok(())
     }
 
-    fn count_holders(&mut self, index: usize) {
+    pub(super) fn count_holders(&mut self, index: usize) {
         let flight = &mut self.publisher.flights[index];
         flight.holders.retain(|&holder| self.roster.member(holder).is_some());
         let Some(batch) =
@@ -81,9 +82,14 @@ impl Engine {
         if let Some(departure) = flight.departure.take() {
             self.publisher.pace.arrive(departure, flight.bytes(), self.now);
         }
-        let ids = flight.cut.draft.items.iter().map(|item| item.id).collect();
-        let holders = flight.holders.clone();
-        self.emit(Event::Replicated { batch, ids, holders });
+        if let Some(receipts) = flight.carried.take() {
+            self.publisher.flights.remove(index);
+            self.on_delivered(batch.id, &receipts);
+        } else {
+            let ids = flight.cut.draft.items.iter().map(|item| item.id).collect();
+            let holders = flight.holders.clone();
+            self.emit(Event::Replicated { batch, ids, holders });
+        }
         self.note_delivery(stage);
         self.land();
         self.wake_session();

@@ -4,9 +4,13 @@
 //! - `session` catches up on the roster through it, and `watch` notices when it fails us.
 //! - `adopt` finds what an earlier life of this disk has published already.
 //! - `flight` cuts batches, as large as `pace` says, sends them, and signs each as it leaves.
+//! - `cover` is that signing: it seals a page again if a removed analyst could open it.
 //! - `land` checks the receipts, and moves the batch from the outbox to the store.
+//! - `courier` lets batches leave, and receipts arrive, in a file.
 
 mod adopt;
+mod courier;
+mod cover;
 mod flight;
 mod land;
 mod pace;
@@ -17,10 +21,10 @@ mod watch;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use blindmesh_seal::Chain;
 use blindmesh_store::Outbox;
 
 use self::adopt::Adoption;
+use self::cover::Cover;
 use self::flight::Flight;
 use self::land::Landed;
 use self::pace::Pace;
@@ -37,8 +41,7 @@ pub(crate) struct Publisher {
     flights: VecDeque<Flight>,
     /// The position of the first object that is in no flight.
     next_cut: u64,
-    /// The capsule under which stale pages are sealed a second time.
-    cover: Option<Chain>,
+    cover: Cover,
     landed: Landed,
     adoption: Adoption,
     pace: Pace,
@@ -68,7 +71,11 @@ impl Publisher {
 
     /// How many saved objects lack three receipts.
     pub fn unreplicated(&self) -> u64 {
-        let in_flight = self.flights.iter().filter(|flight| !flight.is_replicated()).map(Flight::count);
+        let in_flight = self
+            .flights
+            .iter()
+            .filter(|flight| flight.is_own() && !flight.is_replicated())
+            .map(Flight::count);
         self.saved_end().saturating_sub(self.next_cut) + in_flight.sum::<u64>()
     }
 

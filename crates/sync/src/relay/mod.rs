@@ -32,7 +32,8 @@ pub(crate) struct Relays {
 struct Relay {
     batch: BatchRef,
     size: u64,
-    publisher: ConnId,
+    /// `None` if it came in a courier's file.
+    publisher: Option<ConnId>,
     since: Now,
     /// Whether we hold it ourselves, and so have signed or are about to.
     held: bool,
@@ -48,31 +49,33 @@ struct Relay {
 
 impl Engine {
     /// A publisher's batch has just been stored.
-    pub(crate) fn start_relay(&mut self, publisher: ConnId, batch: BatchRef, size: u64) {
-        if self.open_relay(publisher, batch, size).is_err() {
-            return self.refuse(publisher, Refusal::TooMuch);
+    pub(crate) fn start_relay(&mut self, publisher: Option<ConnId>, batch: BatchRef, size: u64) {
+        if let (Err(reason), Some(publisher)) = (self.open_relay(publisher, batch, size), publisher) {
+            return self.refuse(publisher, reason);
         }
         self.hold_for_relay(batch);
         self.advance_relay(batch.id);
     }
 
-    /// A publisher wants receipts for a batch that it sent earlier, here or elsewhere.
+    /// A publisher wants receipts for a batch that it, or a courier, may have sent earlier, here or elsewhere.
     pub(crate) fn on_publisher_attest(&mut self, conn: ConnId, batch: BatchRef) -> Handled {
-        if batch.producer != self.conns[conn].peer || batch.first.checked_add(batch.count.into()).is_none() {
+        if batch.first.checked_add(batch.count.into()).is_none() {
             return Err(Refusal::Unexpected);
         }
-        self.open_relay(conn, batch, 0)?;
+        self.open_relay(Some(conn), batch, 0)?;
         self.advance_relay(batch.id);
         Ok(())
     }
 
-    fn open_relay(&mut self, publisher: ConnId, batch: BatchRef, size: u64) -> Handled {
+    fn open_relay(&mut self, publisher: Option<ConnId>, batch: BatchRef, size: u64) -> Handled {
         self.end_relay(batch.id, None);
-        let Some(open) = self.conns.get_mut(publisher) else { return Ok(()) };
-        if open.guest.relays >= 2 * FLIGHTS {
-            return Err(Refusal::TooMuch);
+        if let Some(publisher) = publisher {
+            let Some(open) = self.conns.get_mut(publisher) else { return Ok(()) };
+            if open.guest.relays >= 2 * FLIGHTS {
+                return Err(Refusal::TooMuch);
+            }
+            open.guest.relays += 1;
         }
-        open.guest.relays += 1;
         let (receipts, awaited, asked, pushed) = Default::default();
         let relay = Relay {
             batch,
@@ -237,21 +240,22 @@ impl Engine {
         let news = relay.receipts[relay.reported..].to_vec();
         relay.reported = relay.receipts.len();
         let (publisher, batch) = (relay.publisher, relay.batch);
-        if !news.is_empty() {
+        if let Some(publisher) = publisher.filter(|_| !news.is_empty()) {
             self.send_receipts(publisher, batch, &news);
         }
     }
 
     pub(crate) fn end_relay(&mut self, id: BatchId, last_word: Option<Message>) {
         let Some(relay) = self.relays.open.remove(&id) else { return };
-        if let Some(open) = self.conns.get_mut(relay.publisher) {
+        let Some(publisher) = relay.publisher else { return self.on_delivered(id, &relay.receipts) };
+        if let Some(open) = self.conns.get_mut(publisher) {
             open.guest.relays -= 1;
         }
-        last_word.inspect(|message| self.send(relay.publisher, message));
+        last_word.inspect(|message| self.send(publisher, message));
     }
 
     pub(crate) fn drop_relays_of(&mut self, conn: ConnId) {
-        self.relays.open.retain(|_, relay| relay.publisher != conn);
+        self.relays.open.retain(|_, relay| relay.publisher != Some(conn));
         let waiting =
             self.relays.open.iter_mut().filter_map(|(&id, relay)| relay.awaited.remove(&conn).map(|_| id));
         for id in waiting.collect::<Vec<_>>() {

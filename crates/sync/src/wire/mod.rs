@@ -2,7 +2,7 @@
 //!
 //! Bodies and batches travel bare, so that they are never copied to be decoded. All else is CBOR.
 
-mod blob;
+pub(crate) mod blob;
 mod message;
 mod notes;
 mod query;

@@ -1,0 +1,69 @@
+//! The roster, and who sends it.
+//!
+//! It is signed because a file passes through many hands, and a removed admin's records must count only
+//! if a member passes them on, here as on a connection.
+
+use std::ops::Range;
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::{Domain, MachineId, MeshId, Signature};
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+
+use super::Fault;
+use crate::wire::blob;
+use crate::{Engine, Now};
+
+/// What a courier's file begins with.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Letter {
+    #[n(0)]
+    mesh: MeshId,
+    /// Who exported the file.
+    #[n(1)]
+    pub author: MachineId,
+    /// The positions of its objects that were not replicated. It needs no receipts for earlier ones.
+    #[n(2)]
+    pub waiting: Range<u64>,
+    #[cbor(n(3), with = "blob")]
+    roster: Bytes,
+    #[n(4)]
+    signature: Signature,
+}
+
+impl Letter {
+    /// Whether it is as its author wrote it.
+    pub fn is_signed(&self) -> bool {
+        let signed = signed_bytes(&self.waiting, &self.roster);
+        self.signature.verify(self.mesh, self.author, Domain::Letter, &signed).is_ok()
+    }
+}
+
+fn signed_bytes(waiting: &Range<u64>, roster: &[u8]) -> Vec<u8> {
+    [&waiting.start.to_le_bytes(), &waiting.end.to_le_bytes(), roster].concat()
+}
+
+impl Engine {
+    /// This machine's letter.
+    pub fn letter(&self) -> Letter {
+        let (waiting, roster) = (self.unlanded(), Bytes::from(self.roster.to_bytes()));
+        let signature = self.signer.sign(Domain::Letter, &signed_bytes(&waiting, &roster));
+        Letter { mesh: self.roster.mesh(), author: self.me(), waiting, roster, signature }
+    }
+
+    /// Takes a letter's roster, or as much of it as an admin who is still a member stands behind.
+    pub fn take_letter(&mut self, now: Now, letter: &Letter) -> Result<(), Fault> {
+        self.now = now;
+        if letter.mesh != self.roster.mesh() {
+            return Err(Fault::OtherMesh);
+        }
+        let theirs = Roster::from_bytes(letter.mesh, &letter.roster).or(Err(Fault::BadRoster))?;
+        let records: Vec<_> = theirs.beyond(self.roster.ids()).iter().map(|r| r.bytes().clone()).collect();
+        // An author that is new to us is admitted by what the first pass takes, and vouches in the second.
+        for _ in 0..2 {
+            let from_member = self.roster.member(letter.author).is_some() && letter.is_signed();
+            self.merge(&records, from_member).or(Err(Fault::BadRoster))?;
+        }
+        if self.roster.knows(theirs.heads()) { Ok(()) } else { Err(Fault::BadRoster) }
+    }
+}

@@ -1,0 +1,46 @@
+//! Couriers: a file in place of a link.
+//!
+//! 1. A producer with no link exports: a [`Letter`] with its roster, and a [`Parcel`] for each batch.
+//! 2. A member with a link imports that, and `delivery` gets three receipts for each: a [`Proof`].
+//! 3. That member exports in turn: its letter, and the proofs.
+//! 4. The producer imports those, checks the receipts itself, and lets go of the objects.
+//!
+//! The producer remembers nothing in between, since a proof has the batch that it is for.
+//! `file` is the framing, which keeps damage to the entries that it touches.
+
+mod delivery;
+mod file;
+mod letter;
+mod parcel;
+mod proof;
+
+pub(crate) use delivery::Deliveries;
+pub use delivery::Underway;
+pub use file::{Entry, Found, Scanner};
+pub use letter::Letter;
+pub use parcel::{Cargo, Parcel};
+pub use proof::Proof;
+
+/// Why an entry that arrived intact was not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum Fault {
+    #[error("it is from another mesh")]
+    OtherMesh,
+    #[error("its roster is not valid, or no member stands behind it")]
+    BadRoster,
+    #[error("its signature is bad")]
+    BadBatch,
+    #[error("its producer is not a gateway or an analyst that this machine knows")]
+    UnknownProducer,
+    #[error("its capsules are wrong")]
+    BadCapsule,
+    #[error("its bytes are missing, or do not match their hash")]
+    BadBodies,
+    #[error("it names roster records that this machine has not been given")]
+    Withheld,
+    #[error("it lacks good receipts from three current archives")]
+    TooFewReceipts,
+    #[error("an earlier object has no receipts yet, so export again")]
+    OutOfTurn,
+}

@@ -1,0 +1,71 @@
+//! A batch as it travels in a file, and checking it there, before a link is spent on it.
+
+use blindmesh_roster::{Role, Roster};
+use blindmesh_seal::{Batch, Capsule, CapsuleId};
+use blindmesh_store::{Cut, CutBodies, LargeFile};
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+
+use super::Fault;
+use crate::wire::blob;
+
+/// A batch, with all that an archive needs to hold it. Capsules are repeated, so that each stands alone.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Parcel {
+    #[cbor(n(0), with = "blob")]
+    batch: Bytes,
+    #[cbor(n(1), with = "blob::list")]
+    capsules: Vec<Bytes>,
+    /// Empty if its object is large, and came in pieces.
+    #[cbor(n(2), with = "blob")]
+    bodies: Bytes,
+}
+
+/// A parcel that has been checked.
+pub struct Cargo {
+    pub(crate) batch: Batch,
+    pub(crate) capsule: Capsule,
+    pub(crate) cover: Option<Capsule>,
+    pub(crate) bodies: CutBodies,
+}
+
+impl Parcel {
+    pub(crate) fn new(batch: &Batch, cut: &Cut, cover: Option<&Capsule>) -> Self {
+        let capsules = std::iter::once(&cut.capsule).chain(cover).map(Capsule::to_bytes).collect();
+        let bodies = if let CutBodies::Small(bytes) = &cut.bodies { bytes.clone() } else { Bytes::new() };
+        Self { batch: batch.bytes().clone(), capsules, bodies }
+    }
+
+    /// Its batch, if the signature is good.
+    pub fn batch(&self, roster: &Roster) -> Result<Batch, Fault> {
+        Batch::verify(roster.mesh(), self.batch.clone()).or(Err(Fault::BadBatch))
+    }
+
+    /// Checks the rest against that batch. `large` is what the pieces before it came to.
+    pub fn check(self, batch: Batch, large: Option<LargeFile>, roster: &Roster) -> Result<Cargo, Fault> {
+        if roster.machine(batch.producer()).is_none_or(|producer| producer.role == Role::Archive) {
+            return Err(Fault::UnknownProducer);
+        }
+        let capsule = self.capsule(batch.capsule(), &batch, roster)?;
+        let cover = batch.cover().map(|id| self.capsule(id, &batch, roster)).transpose()?;
+        let bodies = if batch.is_large() {
+            let is_it =
+                |file: &LargeFile| batch.items().all(|item| (item.id, item.size) == (file.id(), file.size()));
+            large.filter(is_it).map(CutBodies::Large)
+        } else {
+            batch.check_bodies(self.bodies).ok().map(|bodies| CutBodies::Small(bodies.bytes().clone()))
+        };
+        Ok(Cargo { batch, capsule, cover, bodies: bodies.ok_or(Fault::BadBodies)? })
+    }
+
+    fn capsule(&self, id: CapsuleId, batch: &Batch, roster: &Roster) -> Result<Capsule, Fault> {
+        let mut capsules =
+            self.capsules.iter().filter_map(|bytes| Capsule::parse(roster.mesh(), bytes.clone()).ok());
+        let capsule = capsules
+            .find(|capsule| {
+                capsule.id() == id && capsule.producer() == batch.producer() && capsule.has_reader_seal()
+            })
+            .ok_or(Fault::BadCapsule)?;
+        if roster.knows(capsule.heads()) { Ok(capsule) } else { Err(Fault::Withheld) }
+    }
+}
