@@ -26,8 +26,9 @@ done
 "$binary" completions zsh | install -D -m644 /dev/stdin "$share/zsh/vendor-completions/_blindmesh"
 "$binary" completions fish | install -D -m644 /dev/stdin "$share/fish/vendor_completions.d/blindmesh.fish"
 "$binary" man-pages "$share/man/man1"
-install -D -m644 README.md docs/{OPERATIONS,INTERFACE}.md -t "$share/doc/blindmesh"
-install -m644 CHANGELOG.md "$share/doc/blindmesh/changelog"
+install -D -m644 README.md CHANGELOG.md docs/*.md -t "$share/doc/blindmesh"
+printf 'blindmesh (%s) unstable; urgency=medium\n\n  * See CHANGELOG.md.\n\n -- %s  %s\n' "$version" \
+    "$(sed -n 's/^Maintainer: //p' packaging/debian/control)" "$(date -R)" >"$share/doc/blindmesh/changelog"
 gzip -9n "$share"/man/man1/* "$share"/doc/blindmesh/*
 install -m644 LICENSE "$share/doc/blindmesh/copyright"
 install -D -m644 packaging/prometheus/alerts.yml -t "$share/blindmesh"

@@ -83,7 +83,7 @@ impl Args {
 
     fn get_all(&self, client: &Client, folder: &Path, json: bool) -> Result<()> {
         let mut replies = client.call(&ReadAll { prefix: self.target.clone() })?;
-        let bar = output::byte_bar("Reading", None);
+        let bar = if json { ProgressBar::hidden() } else { output::byte_bar("Reading", None) };
         let (mut files, mut bytes, mut failed) = (0, 0, 0);
         while let Some(heading) = replies.next()? {
             if let Err(error) = receive_under(folder, &heading.name, &mut replies, &bar) {

@@ -1,6 +1,6 @@
 //! What the node knows of the whole mesh, judged and put in order of concern.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::HashMap;
 use std::time::Duration;
 
@@ -63,8 +63,9 @@ pub struct Verdict {
 
 impl Overview {
     pub fn of(node: &Node) -> Self {
-        let (status, mut machines) = (node.status(), node.members());
-        machines.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
+        let (mut status, mut machines) = (node.status(), node.members());
+        status.engine.unaware_of_removal.sort_by(|a, b| in_order(a, b));
+        machines.sort_by(|a, b| in_order(&a.name, &b.name));
         let contacts: HashMap<_, _> =
             node.contacts().into_iter().map(|contact| (contact.id, contact)).collect();
 
@@ -126,6 +127,12 @@ impl Overview {
             _ => verdict(Tone::Warn, "Safe, but it needs attention", &reason),
         }
     }
+}
+
+/// By name, with gauge-9 before gauge-10.
+fn in_order(a: &str, b: &str) -> Ordering {
+    let stem = |name| str::trim_end_matches(name, char::is_numeric);
+    (stem(a), a.len(), a).cmp(&(stem(b), b.len(), b))
 }
 
 impl Archive {

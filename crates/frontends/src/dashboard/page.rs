@@ -8,8 +8,8 @@ use super::overview::{Archive, Gateway, Overview, Tone};
 use super::words::{ago, count, number};
 
 /// Rows beyond these are folded away, so that a thousand machines fit on a screen or two.
-const ARCHIVE_ROWS: usize = 12;
-const GATEWAY_ROWS: usize = 7;
+const ARCHIVE_ROWS: usize = 10;
+const GATEWAY_ROWS: usize = 6;
 const NAMES_SHOWN: usize = 24;
 const FEW_GATEWAYS: usize = 120;
 
@@ -116,11 +116,12 @@ fn copies(overview: &Overview) -> Markup {
         ("Four or more".to_owned(), Tone::Good, with(4..everywhere)),
         (format!("All {everywhere}"), Tone::Good, with(everywhere..status.copies.len())),
     ];
-    let shown = if status.holders.live > 3 { rows.len() } else { 4 };
+    let live = status.holders.live;
+    let is_possible = [true, true, true, true, live > 4, live > 3];
     html! {
         h2 { "Objects by live copies" }
         table {
-            @for (label, tone, objects) in &rows[..shown] {
+            @for ((label, tone, objects), _) in rows.iter().zip(is_possible).filter(|(_, is)| *is) {
                 tr {
                     td { (label) }
                     td.wide { (bar(*tone, *objects, status.objects.known)) }
@@ -156,7 +157,7 @@ fn archives(overview: &Overview) -> Markup {
     let table = |archives: &[Archive]| {
         html! {
             table {
-                tr { th { "Archive" } th { "State" } th.wide { "Holds" } th.right { "Behind by" } th.right { "Heard" } }
+                tr { th { "Archive" } th { "State" } th.wide.holds { "Holds" } th.right { "Behind by" } th.right { "Heard" } }
                 @for archive in archives { (archive_row(archive, known)) }
             }
         }
@@ -175,7 +176,7 @@ fn archive_row(archive: &Archive, known: u64) -> Markup {
         tr {
             td.name { (archive.name) @if let Some(site) = &archive.site { " " small { (site) } } }
             td { span.tag .(archive.state.tone()) { (archive.state.word()) } }
-            td { (bar(tone, archive.held, known)) }
+            td.holds { (bar(tone, archive.held, known)) }
             td.right .faint[archive.held >= known] { (number(known.saturating_sub(archive.held))) }
             td.right.faint { (ago(archive.silent_for)) }
         }

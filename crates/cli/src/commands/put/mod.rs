@@ -2,7 +2,7 @@
 
 mod feed;
 
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 use std::sync::mpsc as blocking;
 use std::thread;
@@ -11,6 +11,7 @@ use anyhow::{Context as _, Result, anyhow};
 use blindmesh_node::{Meta, Node, Saving};
 use blindmesh_seal::ObjectId;
 use futures_util::FutureExt;
+use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
@@ -54,15 +55,20 @@ impl Args {
         let sources = self.sources()?;
         let client = context.client()?;
         let (sender, mut saved) = client.converse(&Save)?;
-        let bar = output::byte_bar("Saving", None);
+        let is_typed = self.paths.iter().any(|path| path.as_os_str() == "-") && io::stdin().is_terminal();
+        let bar =
+            if context.json || is_typed { ProgressBar::hidden() } else { output::byte_bar("Saving", None) };
 
         // Not joined: if the node fails, this may be waiting on standard input for ever.
         let (report, reported) = blocking::channel();
         let progress = bar.clone();
         thread::spawn(move || feed::all(&sources, sender, &progress, |error| drop(report.send(error))));
 
-        let has_bar = !bar.is_hidden();
-        let describe = |line: Line, out: &mut dyn Write| bar.suspend(|| line.describe(out, has_bar));
+        let is_under_bar = !bar.is_hidden() && io::stdout().is_terminal();
+        let describe = |line: Line, out: &mut dyn Write| match is_under_bar {
+            true => bar.suspend(|| line.describe(out).and_then(|()| out.flush())),
+            false => line.describe(out),
+        };
         let outcome = if self.wait {
             print_once_replicated(&client, saved, context.json, describe)
         } else {
@@ -115,10 +121,8 @@ fn print_once_replicated(
 }
 
 impl Line {
-    fn describe(&self, out: &mut dyn Write, under_a_bar: bool) -> io::Result<()> {
-        writeln!(out, "{}  {:>10}  {}", paint(DIM, self.id), size(self.size), printable(&self.name))?;
-        // The bar is drawn again as soon as this returns.
-        if under_a_bar { out.flush() } else { Ok(()) }
+    fn describe(&self, out: &mut dyn Write) -> io::Result<()> {
+        writeln!(out, "{}  {:>10}  {}", paint(DIM, self.id), size(self.size), printable(&self.name))
     }
 }
 
