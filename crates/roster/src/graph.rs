@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_seal::{MachineId, RecordId, SealingKey};
 
-use crate::limits::RECORD_OVERHEAD_BYTES;
+use crate::limits::{MACHINE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES};
 use crate::past::{Index, Past};
 use crate::{Deed, Error, Profile, Record, Role};
 
@@ -135,6 +135,7 @@ impl Graph {
         match record.deed() {
             Deed::Found { recovery } => self.recovery = Some((record.author(), recovery.clone())),
             Deed::Admit { admin, machines } => {
+                self.weight_bytes += machines.len() * MACHINE_OVERHEAD_BYTES;
                 for (position, machine) in machines.iter().enumerate() {
                     self.grant(
                         machine.id,

@@ -11,10 +11,13 @@ pub const MAX_ANALYSTS: usize = 64;
 
 /// What the records may weigh in all. Each restatement adds as much again, so that a thief who fills
 /// the roster cannot also stop its repair.
-pub const MAX_ROSTER_BYTES: usize = 8 << 20;
+pub const MAX_ROSTER_BYTES: usize = 12 << 20;
 
 /// What a record weighs beyond its bytes, for the memory that indexes it.
 pub const RECORD_OVERHEAD_BYTES: usize = 256;
+
+/// What each machine that a record admits weighs beyond its bytes, for the memory that describes it.
+pub const MACHINE_OVERHEAD_BYTES: usize = 512;
 
 /// The most runs of one producer that one record can trust. It keeps a removal small on a radio link.
 pub const MAX_TIPS: usize = 128;

@@ -2,7 +2,7 @@
 
 use blindmesh_roster::limits::{MAX_RECORD_BYTES, MAX_RETRACTED, MAX_TIPS};
 use blindmesh_roster::{Deed, Error, Profile, Record, Request, Role, Roster, Ticket};
-use blindmesh_seal::{MeshId, ObjectId, Signer};
+use blindmesh_seal::{MachineId, MeshId, ObjectId, Signer};
 use proptest::prelude::*;
 
 use crate::cast::*;
@@ -130,6 +130,21 @@ fn a_roster_that_a_thief_has_filled_can_still_be_restated() {
     let error = std::iter::repeat_with(|| roster.restore(&signer("b"), &junk)).find_map(Result::err);
     assert_eq!(error, Some(Error::Full("records")));
     roster.restates("a c d").then(|roster| roster.restore(&signer("a"), &junk));
+}
+
+#[test]
+fn a_thief_cannot_exhaust_a_gateways_memory_with_made_up_machines() {
+    let (mut roster, gateway) = (founded(), request("gauge", Role::Gateway).profile());
+    let mut admit = |lot: u32| {
+        let made_up = (lot * 5000..(lot + 1) * 5000).map(|n| {
+            let mut id = [0; 32];
+            id[..4].copy_from_slice(&n.to_be_bytes());
+            Profile { id: MachineId::from_bytes(id), ..gateway.clone() }
+        });
+        let deed = Deed::Admit { admin: false, machines: made_up.collect() };
+        roster.merge(&bytes(&[Record::sign(&signer("b"), roster.heads().clone(), deed).unwrap()]), true)
+    };
+    assert_eq!((0..5).find_map(|lot| admit(lot).err()), Some(Error::Full("records")));
 }
 
 proptest! {
