@@ -105,3 +105,23 @@ fn two_sides_that_removed_each_others_archives_agree_after_the_heal() -> Result<
     assert_eq!(mesh["analyst-0"].status()?.roster.members, 5);
     await_reads(&mesh["analyst-1"], [&early])
 }
+
+#[test]
+fn an_admin_rebuilds_a_mesh_that_has_one_archive_left() -> Result<()> {
+    let mut mesh = Mesh::running(1, 4, 1)?;
+    let early = publish(&mesh["gateway-0"], "early")?;
+    mesh.converge()?;
+    ["archive-1", "archive-2", "archive-3"].iter().try_for_each(|name| mesh.destroy(name))?;
+    // Restarted, so that none of them has caught up, and none can until the roster shrinks.
+    ["archive-0", "analyst-0", "gateway-0"].iter().for_each(|name| mesh[name].kill());
+    let backlog = write(&mesh["gateway-0"], "backlog", 300)?;
+    ["archive-0", "analyst-0", "gateway-0"].iter().try_for_each(|name| mesh[name].start())?;
+
+    mesh["analyst-0"].remove("archive-1", &["archive-2", "archive-3", "--force", OFFLINE])?;
+    let replacements = [(); 2].map(|()| mesh.admit_and_start("analyst-0", Role::Archive));
+    mesh.converge()?;
+    for archive in replacements {
+        assert_eq!(archive?.status()?.objects.held, 2);
+    }
+    await_reads(&mesh["analyst-0"], [&early, &backlog])
+}
