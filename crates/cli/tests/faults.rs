@@ -1,7 +1,12 @@
 //! Small workloads with faults, played by the lab. They assert promises, and never speed.
 
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
+use std::{fs, thread};
+
 use blindmesh_lab::check::Promise::{self, *};
 use blindmesh_lab::check::Verdict;
+use blindmesh_lab::harness::wait_until;
 use blindmesh_lab::play::{Options, play};
 use blindmesh_lab::report::Report;
 
@@ -137,4 +142,38 @@ fn frozen_and_lost_archives_are_reported_and_routed_around() {
         ]"#,
     );
     assert_eq!(report.census.map(|census| census.least_reported), Some(1_200), "{report}");
+}
+
+#[test]
+fn an_interrupted_run_leaves_no_process_and_no_file() {
+    let workload = r#"
+        name = "interrupted"
+        fleet = { gateways = 2, archives = 3, analysts = 1 }
+        objects.size.median = "1KiB"
+        live = { writes_per_s = 20, for = "1h" }
+        events = [
+          { at = "0s", do = "pause", nodes = "archive-0" },
+          { at = "1h", do = "kill", nodes = "archive-1", lose_unsynced = true },
+        ]"#;
+    let folder = tempfile::tempdir().unwrap();
+    let options = Options { work_dir: folder.path().into(), ..Options::new(env!("CARGO_BIN_EXE_blindmesh")) };
+    let interrupt = options.interrupt.clone();
+    let run = thread::spawn(move || play(workload.parse().unwrap(), options));
+
+    let is_frozen =
+        |process: &PathBuf| fs::read_to_string(process.join("stat")).is_ok_and(|it| it.contains(") T "));
+    wait_until("an archive to be paused", || Ok(processes_in(folder.path()).iter().any(is_frozen))).unwrap();
+    interrupt.store(true, Ordering::SeqCst);
+
+    assert_eq!(run.join().unwrap().unwrap_err().to_string(), "interrupted");
+    assert_eq!(processes_in(folder.path()), [] as [PathBuf; 0]);
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
+
+/// The /proc folders of the processes whose arguments name `folder`.
+fn processes_in(folder: &Path) -> Vec<PathBuf> {
+    let names_it = |process: &PathBuf| {
+        fs::read_to_string(process.join("cmdline")).is_ok_and(|line| line.contains(folder.to_str().unwrap()))
+    };
+    fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path()).filter(names_it).collect()
 }
