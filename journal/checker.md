@@ -40,3 +40,7 @@ The limit: a secret that is stored encoded (as hex, say) or under another key is
   lab now lets the roster spread first.
 - *An analyst lists what its `status` counts.* The catalog of names lags behind the store, so `catalog_s`
   also waits for an `ls`.
+- *Starting `sync` on every gateway is too cheap to matter.* One costs 2.4 ms of CPU, and on a busy machine
+  the lab took 0.53 to 0.99 s to start 962, all of it counted against the mesh. They are now forked before
+  the clock and released together, in 0.14 to 0.18 s on the same machine. The p99 wait did not move (0.66
+  and 0.86 s before, 0.69 and 0.80 s after), since the CPU is still spent; the storm is merely a truer one.

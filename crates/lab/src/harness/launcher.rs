@@ -46,6 +46,15 @@ impl Launcher {
         command
     }
 
+    /// A process that becomes `command` once its standard input is closed.
+    pub fn held(&self, command: &Command) -> Command {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", r#"read _; exec "$@""#, "sh"]).arg(command.get_program()).args(command.get_args());
+        shell.envs(command.get_envs().filter_map(|(key, value)| Some((key, value?))));
+        shell.stdin(Stdio::piped()).process_group(self.group().as_raw_nonzero().get());
+        shell
+    }
+
     /// Kills everything that was launched. Nothing more can be launched afterwards.
     pub fn kill_all(&self) {
         // The leader is not reaped before `drop`, so the group's id cannot have passed to a stranger.

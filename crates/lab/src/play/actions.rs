@@ -72,6 +72,14 @@ impl Stage {
         }
     }
 
+    /// Starts the link-up hooks of many machines. The time that this takes counts against the mesh.
+    pub(super) fn nudge(&self, machines: &[&Machine]) {
+        let start = Instant::now();
+        side_by_side(machines, |machine| machine.nudge());
+        let mut slowest = self.record.slowest_nudge.lock();
+        *slowest = start.elapsed().max(*slowest);
+    }
+
     /// Starts a machine that is down.
     pub(super) fn start(&self, machine: &Machine) -> Result<()> {
         self.rest(std::time::Duration::ZERO)?;

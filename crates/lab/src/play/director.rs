@@ -6,18 +6,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use super::machine::Machine;
 use super::stage::Stage;
 use crate::dataset::Phase;
-use crate::harness::at_most;
 use crate::workload::{Action, Event, Name, Trigger};
 
 const TICK: Duration = Duration::from_millis(2);
-/// A hook's command waits for the drain, so each gets a thread, lest the last gateway's wait for the first's.
-const MOST_NUDGES_AT_ONCE: usize = 2048;
 
 impl Stage {
-    /// Plays the events. It does not wait for the nudges, which are left to `scope`.
+    /// Plays the events, and returns once the last is done.
     pub(super) fn direct<'s>(&'s self, scope: &'s Scope<'s, '_>, clock: Instant) -> Result<()> {
         let (mut timed, mut by_share) = self.queues();
         let mut admins = Admins::default();
@@ -68,7 +64,7 @@ impl Stage {
         self.record.note(action);
         let apply = move || {
             let at = Instant::now();
-            nudge(scope, self.apply(action)?);
+            self.nudge(&self.apply(action)?);
             self.record.mark(action, at);
             Ok(())
         };
@@ -77,13 +73,6 @@ impl Stage {
             None => apply()?,
         }
         Ok(())
-    }
-}
-
-/// Runs the link-up hooks of many machines at once, in the background.
-pub(super) fn nudge<'s>(scope: &'s Scope<'s, '_>, machines: Vec<&'s Machine>) {
-    if !machines.is_empty() {
-        scope.spawn(move || at_most(MOST_NUDGES_AT_ONCE, &machines, |machine| machine.nudge()));
     }
 }
 

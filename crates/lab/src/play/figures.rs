@@ -121,7 +121,7 @@ impl Stage {
             evidence: self.findings.evidence(),
             not_applied: self.not_applied(),
             counts,
-            lab: lab_cost(setup, &played),
+            lab: lab_cost(setup, *self.record.slowest_nudge.lock(), &played),
             timeline: self
                 .record
                 .timeline
@@ -200,8 +200,13 @@ impl Stage {
     }
 }
 
-fn lab_cost(setup: Duration, played: &Played) -> LabCost {
+fn lab_cost(setup: Duration, nudge: Duration, played: &Played) -> LabCost {
     let cpu_s = played.metered.lab_cpu.saturating_sub(played.cost.lab_cpu_before).as_secs_f64();
     let drain_s = (played.metered.at - played.clock).as_secs_f64();
-    LabCost { setup_s: setup.as_secs_f64(), cpu_s, cores: (drain_s > 0.0).then(|| cpu_s / drain_s) }
+    LabCost {
+        setup_s: setup.as_secs_f64(),
+        nudge_s: nudge.as_secs_f64(),
+        cpu_s,
+        cores: (drain_s > 0.0).then(|| cpu_s / drain_s),
+    }
 }

@@ -1,6 +1,7 @@
 //! A node with its link and its disk, and what the lab has done to them.
 
 use std::io;
+use std::process::{Child, Stdio};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 use blindmesh_links::Disk;
 use parking_lot::{Mutex, RwLock};
 
-use crate::harness::{self, Node, Status};
+use crate::harness::{self, Launcher, Node, Status};
 use crate::measure::Usage;
 use crate::workload::Name;
 
@@ -80,6 +81,8 @@ pub struct Machine {
     condition: Mutex<Condition>,
     /// Read-locked by each command in flight, so that a halt can wait until the folder is idle.
     visitors: RwLock<()>,
+    /// The latest nudge.
+    hook: Mutex<Option<Child>>,
     earlier_lives: Mutex<Usage>,
 }
 
@@ -94,7 +97,7 @@ impl Machine {
             admitted_by: None,
             started_at: None,
         };
-        let (follower, visitors, earlier_lives) = Default::default();
+        let (follower, visitors, hook, earlier_lives) = Default::default();
         Self {
             name,
             node,
@@ -103,6 +106,7 @@ impl Machine {
             follower,
             condition: condition.into(),
             visitors,
+            hook,
             earlier_lives,
         }
     }
@@ -128,9 +132,32 @@ impl Machine {
         self.visit(|node| node.status_within(STATUS_LIMIT))?.ok()
     }
 
-    /// What a modem's link-up hook would do.
+    /// Readies the next nudge. Starting a thousand processes takes the lab up to a second, and real
+    /// gateways do not queue for one machine's attention, so a storm's hooks are forked before the clock.
+    pub fn arm(&self, launcher: &Launcher) -> io::Result<()> {
+        let hook =
+            launcher.held(&self.node.command(NUDGE)).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        self.replace_hook(Some(hook));
+        Ok(())
+    }
+
+    /// Starts what a modem's link-up hook would run, and does not wait for it.
     pub fn nudge(&self) {
-        self.visit(|node| node.command(NUDGE).output());
+        self.visit(|node| {
+            let was_armed = self.hook.lock().as_mut().and_then(|hook| hook.stdin.take()).is_some();
+            if !was_armed {
+                self.replace_hook(
+                    node.command(NUDGE).stdout(Stdio::null()).stderr(Stdio::null()).spawn().ok(),
+                );
+            }
+        });
+    }
+
+    fn replace_hook(&self, new: Option<Child>) {
+        if let Some(mut old) = std::mem::replace(&mut *self.hook.lock(), new) {
+            let _ = old.kill();
+            let _ = old.wait();
+        }
     }
 
     /// Starts its process on its link. Where links are proxies, it uses its own only if `proxied`.
@@ -160,6 +187,7 @@ impl Machine {
         how(&self.node);
         *self.earlier_lives.lock() = usage;
         drop(self.visitors.write());
+        self.replace_hook(None);
         if let Some(follower) = self.follower.lock().take() {
             let _ = follower.join();
         }

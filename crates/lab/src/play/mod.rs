@@ -162,7 +162,7 @@ impl Stage {
         let (alarm, repairs) = (joined(alarms), joined(repairs)?);
 
         self.let_roster_spread()?;
-        self.heal_all(scope);
+        self.heal_all();
         self.await_none(|| calls.in_flight.writes())?;
         self.drain(clock)?;
         calls.drained.give();

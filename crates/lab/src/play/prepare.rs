@@ -35,7 +35,8 @@ impl Stage {
             gateway.change(|it| it.connected = false);
             self.start(gateway)?;
             let backlog = self.dataset.backlog.get(gateway.name.number).cloned().unwrap_or_default();
-            self.save(gateway, backlog, &[])
+            self.save(gateway, backlog, &[])?;
+            Ok(gateway.arm(self.fleet.launcher())?)
         })
     }
 

@@ -1,12 +1,10 @@
 //! After the last event: healing every fault, and waiting for the drain and for convergence.
 
-use std::thread::Scope;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
 use super::actions::resume;
-use super::director::nudge;
 use super::machine::{Life, Machine};
 use super::patience::Patience;
 use super::stage::Stage;
@@ -71,7 +69,7 @@ impl Stage {
     }
 
     /// Ends every fault but a destruction or a removal.
-    pub(super) fn heal_all<'s>(&'s self, scope: &'s Scope<'s, '_>) {
+    pub(super) fn heal_all(&self) {
         let exists = |it: &&Machine| !matches!(it.condition().life, Life::Unadmitted | Life::Destroyed);
         let machines: Vec<_> = self.machines().filter(exists).collect();
         self.note_crashes(&machines);
@@ -91,7 +89,7 @@ impl Stage {
         }
         // After a fault, a gateway may hold the only copy of what it has long called replicated.
         let after_faults = self.record.marks().first_fault.is_some();
-        nudge(scope, if after_faults { machines } else { ailing });
+        self.nudge(if after_faults { &machines } else { &ailing });
     }
 
     /// When the last member of a role had all of `objects`, if they get there.

@@ -87,6 +87,8 @@ pub struct Record {
     marks: Mutex<Marks>,
     /// The machines that were removed, and when the admin's command returned.
     pub removals: Mutex<Vec<(Name, Instant)>>,
+    /// The longest that the lab took to start the link-up hooks of one event.
+    pub slowest_nudge: Mutex<Duration>,
     /// How many stored objects the lab has damaged.
     pub damaged: Mutex<usize>,
     /// Processes that ended unasked, or would not start.

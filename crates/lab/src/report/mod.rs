@@ -131,6 +131,8 @@ pub struct Counts {
 pub struct LabCost {
     /// To enrol the fleet, publish the history and save the backlog.
     pub setup_s: f64,
+    /// To start the link-up hooks of one event, at worst. The last gateway's waits include it.
+    pub nudge_s: f64,
     /// Its CPU time, the links' included, from the clock's start to the last receipt.
     pub cpu_s: f64,
     /// The same as a mean number of busy cores.

@@ -44,13 +44,9 @@ impl Report {
     }
 
     fn captions(&self) -> Vec<String> {
-        let ratio = self
-            .p99_over_floor
-            .map_or(String::new(), |ratio| format!("; the p99 wait is {ratio:.2} times its floor"));
-        let title = format!(
-            "{}: {} new objects, {} gateways{ratio}",
-            self.name, self.counts.new, self.fleet.gateways
-        );
+        let ratio =
+            self.p99_over_floor.map_or(String::new(), |ratio| format!(": p99 at {ratio:.2} times the floor"));
+        let title = format!("{}, {} objects{ratio}", self.name, self.counts.new);
         vec![
             format!(r#"<g font-size="16" font-weight="bold">{}</g>"#, text(LEFT, 26.0, "start", &title)),
             line(MESH, [(LEFT, 45.0), (LEFT + 28.0, 45.0)]),

@@ -49,7 +49,7 @@ impl Report {
 
     fn costs(&self) -> Vec<Row> {
         let ByRole { gateway, archive, analyst } = self.peak_rss_mib;
-        let LabCost { setup_s, cpu_s, cores } = self.lab;
+        let LabCost { setup_s, nudge_s, cpu_s, cores } = self.lab;
         let idle = self.idle_bytes_per_day.gateway.zip(self.idle_bytes_per_day.archive);
         vec![
             ("link bytes a payload byte", self.link_bytes_per_payload_byte.map(|it| format!("{it:.4}"))),
@@ -73,6 +73,7 @@ impl Report {
                 "the lab's CPU in the drain",
                 Some(format!("{cpu_s:.1} s, or {:.2} cores", cores.unwrap_or(0.0))),
             ),
+            ("the lab's slowest nudge", Some(seconds(nudge_s))),
             ("setting up", Some(seconds(setup_s))),
         ]
     }
