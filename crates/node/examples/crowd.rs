@@ -3,6 +3,7 @@
 //! `cargo run --release -p blindmesh-node --example crowd -- BINARY GATEWAYS [BYTES_PER_S]`
 //!
 //! The archives are processes of `BINARY`. Only the first listens, so it gets every connection.
+//! Each gateway takes about ten file descriptors, so raise `ulimit -n` first.
 
 use std::error::Error;
 use std::process::{Child, Command, Stdio};
@@ -41,13 +42,14 @@ async fn main() -> Result<()> {
     let started = Instant::now();
     let drain = |node: Node| async move {
         node.start(NetOptions { bytes_per_s, ..NetOptions::default() }).await?;
-        node.sync().await
+        node.sync().await.map(|()| started.elapsed())
     };
     let drains: JoinSet<_> = gateways.iter().cloned().map(drain).collect();
-    drains.join_all().await.into_iter().collect::<std::result::Result<(), _>>()?;
+    let waits = drains.join_all().await.into_iter().collect::<std::result::Result<Vec<_>, _>>()?;
+    let [p50, p99, max] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
     let sent: u64 = gateways.iter().map(|node| node.status().link.sent).sum();
     let overhead = sent as f64 / (gateways.len() * OBJECTS_EACH * OBJECT_BYTES) as f64;
-    println!("drained in {:.1?}, sending {overhead:.3} of the payload", started.elapsed());
+    println!("gateways done: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}; sent {overhead:.3} of the payload");
     println!("after: {}", archives[0].memory()?);
     Ok(())
 }
