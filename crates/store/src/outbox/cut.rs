@@ -68,7 +68,11 @@ impl Outbox {
         {
             cutting.push(entry);
         }
-        Ok(Cut { draft: cutting.draft, capsule, bodies: CutBodies::Small(cutting.bodies.into()) })
+        Ok(Cut {
+            draft: cutting.draft,
+            capsule,
+            bodies: CutBodies::Small(cutting.bodies.into_boxed_slice().into()),
+        })
     }
 
     fn open_large(&self, entry: &Entry) -> Result<Option<LargeFile>> {

@@ -9,6 +9,7 @@ use crate::{Disk, Error, Result};
 
 /// A log takes no new group beyond this. It bounds what a restart reads, and what a search does.
 const LOG_BYTES: u64 = 4 << 20;
+const WRITE_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 pub struct Tail {
@@ -108,25 +109,63 @@ impl Tail {
 
 impl OpenLog {
     fn append(&mut self, capsule: &Capsule, first: u64, objects: &[Saved], time_ns: u64) -> Result<Written> {
-        let capsule_bytes = capsule.to_bytes();
-        let (place, copies) = match self.capsule {
-            Some((id, place)) if id == capsule.id() => (place, 0),
-            _ => (CapsulePlace { offset: self.len, len: capsule_bytes.len() as u32 }, 2),
-        };
-        let entries: Vec<_> =
-            (first..).zip(objects).map(|(at, object)| entry::encode(at, place, object)).collect();
-        let commit = Commit { end: first + objects.len() as u64, time_ns }.encode();
-
-        let mut records = vec![(CAPSULE, &capsule_bytes[..]); copies];
-        records.extend(entries.iter().map(|entry| (OBJECT, &entry[..])));
-        records.push((COMMIT, &commit));
-        let len = self.log.append(self.len, &records)?;
-        if self.log.file().sync().is_err() {
-            // They may still be in the page cache, where a restart would take them for durable.
-            self.log.file().truncate(self.len).ok();
-            return Err(Error::Failed);
-        }
+        let written = self.write(capsule, first, objects, time_ns);
+        let synced =
+            written.and_then(|written| self.log.file().sync().map(|()| written).or(Err(Error::Failed)));
+        // What was not acknowledged may be in the page cache, where a restart would take it for durable.
+        let (len, place) = synced.inspect_err(|_| drop(self.log.file().truncate(self.len)))?;
         (self.len, self.capsule) = (len, Some((capsule.id(), place)));
         Ok(Written { log: self.log.name(), len })
+    }
+
+    /// Returns where the group ends, and where its capsule is.
+    fn write(
+        &self,
+        capsule: &Capsule,
+        first: u64,
+        objects: &[Saved],
+        time_ns: u64,
+    ) -> Result<(u64, CapsulePlace)> {
+        let mut records = Records { log: &self.log, end: self.len, waiting: Vec::new(), waiting_bytes: 0 };
+        let place = match self.capsule {
+            Some((id, place)) if id == capsule.id() => place,
+            _ => {
+                let bytes = capsule.to_bytes();
+                records.push(CAPSULE, bytes.to_vec())?;
+                records.push(CAPSULE, bytes.to_vec())?;
+                CapsulePlace { offset: self.len, len: bytes.len() as u32 }
+            }
+        };
+        for (position, object) in (first..).zip(objects) {
+            records.push(OBJECT, entry::encode(position, place, object))?;
+        }
+        records.push(COMMIT, Commit { end: first + objects.len() as u64, time_ns }.encode())?;
+        Ok((records.flush()?, place))
+    }
+}
+
+/// Writes records a lot at a time, so that a group is never in memory twice.
+struct Records<'a> {
+    log: &'a Log,
+    end: u64,
+    waiting: Vec<(u8, Vec<u8>)>,
+    waiting_bytes: usize,
+}
+
+impl Records<'_> {
+    fn push(&mut self, kind: u8, payload: Vec<u8>) -> Result<()> {
+        if self.waiting_bytes >= WRITE_BYTES {
+            self.flush()?;
+        }
+        self.waiting_bytes += payload.len();
+        self.waiting.push((kind, payload));
+        Ok(())
+    }
+
+    fn flush(&mut self) -> Result<u64> {
+        let records: Vec<_> = self.waiting.iter().map(|(kind, payload)| (*kind, &payload[..])).collect();
+        self.end = self.log.append(self.end, &records)?;
+        (self.waiting, self.waiting_bytes) = Default::default();
+        Ok(self.end)
     }
 }
