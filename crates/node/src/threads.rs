@@ -19,6 +19,7 @@ pub fn runtime(role: Role) -> io::Result<Runtime> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     match role {
         Role::Gateway => {
+            share_one_heap();
             Builder::new_current_thread().max_blocking_threads(GATEWAY_BLOCKING_THREADS).enable_all().build()
         }
         Role::Archive | Role::Analyst => Builder::new_multi_thread()
@@ -26,6 +27,16 @@ pub fn runtime(role: Role) -> io::Result<Runtime> {
             .max_blocking_threads(BLOCKING_THREADS)
             .enable_all()
             .build(),
+    }
+}
+
+/// glibc gives each thread a heap that stays at its own peak, and a gateway's threads take turns at its work.
+fn share_one_heap() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code, reason = "there is no safe way to ask this of glibc once the process has started")]
+    // SAFETY: `mallopt` takes no pointer, and locks what it changes.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
     }
 }
 

@@ -16,7 +16,7 @@ use super::Saved;
 use crate::{Error, Node, Result};
 
 /// The memory that objects may take while they wait for the disk.
-const QUEUE_BYTES: usize = 4 << 20;
+const QUEUE_BYTES: usize = 3 << 20;
 /// What one takes besides its body and label.
 const QUEUED_BYTES: usize = 384;
 const CHAIN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);

@@ -68,7 +68,7 @@ impl Upload {
             let _turn = node.long_turn().await;
             SavedBody::Large(blocking(move || writer.finish()).await.map_err(Error::not_saved)?)
         } else {
-            SavedBody::Small(ciphertext.into())
+            SavedBody::Small(ciphertext.into_boxed_slice().into())
         };
         let saved = Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns };
         saver.queue(&node, sealed, body, saved).await
