@@ -5,6 +5,8 @@
 
 mod planted;
 mod saver;
+#[cfg(test)]
+mod tests;
 mod upload;
 
 use blindmesh_seal::{ObjectId, Part};
