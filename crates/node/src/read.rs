@@ -5,6 +5,7 @@ use std::sync::Arc;
 use blindmesh_reader::{Host, Reader};
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::MachineId;
+use blindmesh_store::Outbox;
 use blindmesh_sync::{Engine, Now, Query, Reply};
 use futures_util::future::BoxFuture;
 use tokio::sync::watch;
@@ -45,6 +46,10 @@ impl Host for Lent {
 
     fn ask(&self, archive: MachineId, query: Query) -> BoxFuture<'_, Option<Reply>> {
         Box::pin(self.0.ask(archive, query))
+    }
+
+    fn outbox(&self) -> Option<Arc<Outbox>> {
+        Some(self.0.0.saver.as_ref()?.outbox.clone())
     }
 
     fn is_online(&self) -> bool {

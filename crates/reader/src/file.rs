@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use blindmesh_seal::ObjectId;
 use blindmesh_seal::object::CHUNK_BYTES;
+use blindmesh_seal::{Label, ObjectId};
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryStreamExt};
@@ -101,6 +101,14 @@ impl Layout {
         Ok(Self { stat: Stat { size: pieces.last().map_or(0, Piece::end), ..stat }, pieces })
     }
 
+    fn objects_in(&self, range: &Range<u64>) -> Result<Vec<(Located, Range<u64>)>> {
+        let touched = self.pieces.iter().filter(|piece| !piece.clip(range).is_empty());
+        let gap = |offset| Error::Incomplete { name: self.stat.name.clone(), offset };
+        touched
+            .map(|piece| Ok((piece.object.clone().ok_or_else(|| gap(piece.start))?, piece.clip(range))))
+            .collect()
+    }
+
     fn whole(stat: Stat, object: Located) -> Self {
         Self { pieces: vec![Piece { start: 0, object: Some(object), range: 0..stat.size }], stat }
     }
@@ -114,19 +122,32 @@ fn locate(object: &Object) -> Located {
 /// One version of a name, or one object. Later writes do not change it.
 pub struct File {
     reader: Reader,
-    layout: Layout,
+    source: Source,
+}
+
+enum Source {
+    Catalog(Layout),
+    Outbox(Stat, Arc<Opened>),
 }
 
 impl Reader {
     /// Finds a name or an id. A node that cannot be sure that it is missing says that it is behind.
     pub async fn open(&self, target: &Target) -> Result<File> {
-        self.catch_up_first().await;
-        let layout = match self.find(target).await {
-            Ok(Some(layout)) => layout,
-            Ok(None) | Err(Error::Hidden(_)) => self.find_after_syncing(target).await?,
-            Err(error) => return Err(error),
+        // Objects move from the outbox to the store, so looking in that order misses none.
+        let source = match self.find_in_outbox(target).await? {
+            Some(object) => Source::Outbox(self.stat_of(&object), object.into()),
+            None => Source::Catalog(self.find_in_catalog(target).await?),
         };
-        Ok(File { reader: self.clone(), layout })
+        Ok(File { reader: self.clone(), source })
+    }
+
+    async fn find_in_catalog(&self, target: &Target) -> Result<Layout> {
+        self.catch_up_first().await;
+        match self.find(target).await {
+            Ok(Some(layout)) => Ok(layout),
+            Ok(None) | Err(Error::Hidden(_)) => self.find_after_syncing(target).await,
+            Err(error) => Err(error),
+        }
     }
 
     async fn find_after_syncing(&self, target: &Target) -> Result<Layout> {
@@ -159,19 +180,22 @@ impl Reader {
         if located.places.is_empty() {
             return Ok(None);
         }
-        let opened = self.open_object(&located).await?;
-        let (size, label) = (opened.plaintext_len(), opened.label);
-        let name = format!("{}/{}", folder_of(&self.0.host.roster(), opened.batch.producer), label.name);
-        let stat =
-            Stat { name, id, size, time_ns: label.time_ns, media_type: label.media_type, md5: label.md5 };
-        Ok(Some(Layout::whole(stat, located)))
+        Ok(Some(Layout::whole(self.stat_of(&self.open_object(&located).await?), located)))
+    }
+
+    fn stat_of(&self, object: &Opened) -> Stat {
+        let Label { name, time_ns, media_type, md5, .. } = object.label.clone();
+        let name = format!("{}/{name}", folder_of(&self.0.host.roster(), object.producer));
+        Stat { name, id: object.id, size: object.plaintext_len(), time_ns, media_type, md5 }
     }
 }
 
 impl File {
     /// Its name, size and time.
     pub fn stat(&self) -> &Stat {
-        &self.layout.stat
+        match &self.source {
+            Source::Catalog(Layout { stat, .. }) | Source::Outbox(stat, _) => stat,
+        }
     }
 
     /// Starts to read all of it.
@@ -184,31 +208,37 @@ impl File {
         if range.start > range.end || range.end > self.stat().size {
             return Err(Error::OutOfRange { size: self.stat().size });
         }
-        let (opener, fetcher) = (self.reader.clone(), self.reader.clone());
-        let objects = stream::iter(self.objects_in(&range)?).map(move |(located, range)| {
-            let reader = opener.clone();
-            ahead(async move { reader.open_object(&located).await.map(|object| slices(object, range)) })
-        });
-        let slices = objects.buffered(WINDOW).try_flatten().map_ok(move |(object, slice)| {
-            let reader = fetcher.clone();
+        let slices = match &self.source {
+            Source::Catalog(layout) => self.open_ahead(layout.objects_in(&range)?).boxed(),
+            Source::Outbox(_, object) => slices(object.clone(), range).boxed(),
+        };
+        let reader = self.reader.clone();
+        let reads = slices.map_ok(move |(object, slice)| {
+            let reader = reader.clone();
             ahead(async move { reader.read_slice(&object, slice).await })
         });
-        Ok(Contents(slices.try_buffered(WINDOW).boxed()))
+        Ok(Contents(reads.try_buffered(WINDOW).boxed()))
     }
 
-    fn objects_in(&self, range: &Range<u64>) -> Result<Vec<(Located, Range<u64>)>> {
-        let touched = self.layout.pieces.iter().filter(|piece| !piece.clip(range).is_empty());
-        let gap = |offset| Error::Incomplete { name: self.stat().name.clone(), offset };
-        touched
-            .map(|piece| Ok((piece.object.clone().ok_or_else(|| gap(piece.start))?, piece.clip(range))))
-            .collect()
+    fn open_ahead(&self, objects: Vec<(Located, Range<u64>)>) -> impl Stream<Item = Result<Slice>> + use<> {
+        let reader = self.reader.clone();
+        let opened = stream::iter(objects).map(move |(located, range)| {
+            let reader = reader.clone();
+            ahead(
+                async move { reader.open_object(&located).await.map(|object| slices(object.into(), range)) },
+            )
+        });
+        opened.buffered(WINDOW).try_flatten()
     }
 }
 
+/// As much of an object's plaintext as one query fetches.
+type Slice = (Arc<Opened>, Range<u64>);
+
 /// Cuts a range of an object where its chunks end, so that no chunk is fetched twice.
-fn slices(object: Opened, range: Range<u64>) -> impl Stream<Item = Result<(Arc<Opened>, Range<u64>)>> {
-    let object = Arc::new(object);
-    let starts = (range.start - range.start % CHUNK_BYTES as u64..range.end).step_by(SLICE_BYTES as usize);
+fn slices(object: Arc<Opened>, range: Range<u64>) -> impl Stream<Item = Result<Slice>> {
+    let first = if range.is_empty() { range.end } else { range.start - range.start % CHUNK_BYTES as u64 };
+    let starts = (first..range.end).step_by(SLICE_BYTES as usize);
     stream::iter(
         starts.map(move |start| {
             Ok((object.clone(), start.max(range.start)..range.end.min(start + SLICE_BYTES)))

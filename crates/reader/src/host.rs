@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
+use blindmesh_store::Outbox;
 use blindmesh_sync::{Engine, Now, Query, Reply};
 use futures_util::future::BoxFuture;
 use tokio::sync::watch;
@@ -15,6 +16,9 @@ pub trait Host: Send + Sync + 'static {
 
     /// Puts a query to a connected archive. `None` if the connection is lost, or times out.
     fn ask(&self, archive: MachineId, query: Query) -> BoxFuture<'_, Option<Reply>>;
+
+    /// What this machine has saved, and not yet seen replicated.
+    fn outbox(&self) -> Option<Arc<Outbox>>;
 
     /// Whether the node has been started, and so may have archives to ask.
     fn is_online(&self) -> bool;

@@ -12,6 +12,7 @@ mod intake;
 mod keys;
 mod list;
 mod object;
+mod own;
 mod reader;
 mod rounds;
 mod salvage;

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use blindmesh_seal::{Batch, BatchRef, Label, ObjectId, ObjectKey, plaintext_len, range};
-use blindmesh_store::Shelf;
+use blindmesh_seal::{Batch, BatchRef, Item, Label, MachineId, ObjectId, ObjectKey, plaintext_len, range};
+use blindmesh_store::{LargeFile, Shelf};
 use blindmesh_sync::{Query, Reply};
 use blindmesh_unseal::{HEADER_RANGE, RangeDecryptor, object_key, open_label};
 use bytes::Bytes;
@@ -32,16 +32,30 @@ pub(crate) struct Located {
 /// An object whose key is known.
 pub(crate) struct Opened {
     pub id: ObjectId,
-    pub batch: BatchRef,
+    pub producer: MachineId,
     pub label: Label,
     /// Of the ciphertext.
     size: u64,
     key: ObjectKey,
-    places: Vec<(BatchRef, u32)>,
+    body: Body,
     decryptor: OnceCell<RangeDecryptor>,
 }
 
+/// Where an object's ciphertext is.
+pub(crate) enum Body {
+    /// In these batches, here or on the archives.
+    Published(Vec<(BatchRef, u32)>),
+    /// Read from the outbox.
+    Small(Bytes),
+    /// In the outbox.
+    Large(LargeFile),
+}
+
 impl Opened {
+    pub fn new(producer: MachineId, item: &Item, key: ObjectKey, label: Label, body: Body) -> Self {
+        Self { id: item.id, producer, label, size: item.size, key, body, decryptor: OnceCell::new() }
+    }
+
     pub fn plaintext_len(&self) -> u64 {
         plaintext_len(self.size).unwrap_or_default()
     }
@@ -76,10 +90,10 @@ impl Reader {
         })?;
         let key = object_key(&batch, index, seed, cover).map_err(|_| Error::Garbage(id))?;
         let label = open_label(self.0.mesh, batch.producer(), &key, &item).map_err(|_| Error::Garbage(id))?;
-        let (batch, size, places) = (batch.reference(), item.size, located.places.clone());
-        let opened = Opened { id, batch, label, size, key, places, decryptor: OnceCell::new() };
+        let opened =
+            Opened::new(batch.producer(), &item, key, label, Body::Published(located.places.clone()));
         // Anyone can list another's ciphertext under a label of their own. Its header tells whose it is.
-        if opened.places.iter().any(|(other, _)| other.producer != batch.producer) {
+        if located.places.iter().any(|(other, _)| other.producer != opened.producer) {
             self.decryptor(&opened).await?;
         }
         Ok(opened)
@@ -112,14 +126,20 @@ impl Reader {
     }
 
     fn check_header(&self, object: &Opened, header: &[u8]) -> Result<RangeDecryptor> {
-        RangeDecryptor::new(self.0.mesh, object.batch.producer, &object.key, object.size, header)
+        RangeDecryptor::new(self.0.mesh, object.producer, &object.key, object.size, header)
             .map_err(|_| Error::Garbage(object.id))
     }
 
     /// Returns a range of ciphertext, checked against the object's id.
     async fn fetch(&self, object: &Opened, range: Range<u64>) -> Result<Bytes> {
+        let (start, len) = (range.start, (range.end - range.start) as usize);
+        let places = match &object.body {
+            Body::Published(places) => places,
+            Body::Small(bytes) => return Ok(bytes.slice(start as usize..start as usize + len)),
+            Body::Large(file) => return Ok(file.read(start, len)?),
+        };
         self.patiently(|| async {
-            for place in &object.places {
+            for place in places {
                 if let Some(bytes) = self.fetch_from(object, *place, &range).await {
                     return Ok(bytes);
                 }

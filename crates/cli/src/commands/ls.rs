@@ -44,7 +44,11 @@ impl Args {
 
     async fn list_named(&self, node: &Node, output: &mut Output) -> Result<()> {
         // The catalog learns of this node's own objects only once they are published.
-        let own = if self.matches(node.name()) { node.unreplicated().await? } else { Vec::new() };
+        let may_be_own = self.matches(node.name()) || self.prefix.starts_with(node.name());
+        let (own, mut own_names) = match may_be_own {
+            true => (node.unreplicated().await?, node.reader()?.unreplicated_names().await?),
+            false => Default::default(),
+        };
         let mut unlisted: BTreeMap<_, _> = own.into_iter().map(|object| (object.id, object)).collect();
         let (roster, mut listing) = (node.roster(), node.reader()?.objects(&self.prefix));
         while let Some(page) = listing.next_page().await? {
@@ -59,7 +63,10 @@ impl Args {
             }
         }
         for object in unlisted.into_values() {
-            output.message(&Line { object, name: None, retracted: false }).await?;
+            let name = own_names.remove(&object.id);
+            if name.as_ref().map_or(self.matches(node.name()), |name| name.starts_with(&self.prefix)) {
+                output.message(&Line { object, name, retracted: false }).await?;
+            }
         }
         Ok(())
     }

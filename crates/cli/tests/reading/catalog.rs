@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use crate::{Result, complaint, copy, mesh, names};
+use blindmesh_lab::harness::Fleet;
+
+use crate::{BINARY, Result, complaint, copy, mesh, names, noise};
 
 #[test]
 fn a_name_can_be_read_as_soon_as_it_is_replicated() -> Result {
@@ -95,5 +97,26 @@ fn a_catalog_ahead_of_a_store_that_was_rolled_back_lists_only_what_the_store_has
     analyst.start()?;
     analyst.sync()?;
     assert_eq!(names(analyst)?, ["gateway-0/new.csv", "gateway-0/old.csv"]);
+    Ok(())
+}
+
+#[test]
+fn an_analyst_with_no_archive_reads_what_it_saved_itself() -> Result {
+    let fleet = Fleet::found(BINARY)?;
+    let (analyst, large) = (&fleet["analyst-0"], noise("own", 1 << 20));
+    let first = analyst.put("notes", b"dry")?;
+    analyst.put_many(
+        &[],
+        [("large".into(), &large[..]), ("empty".into(), b""), ("notes".into(), b"wet")],
+        drop,
+    )?;
+
+    assert_eq!(analyst.get("analyst-0/notes")?, b"wet");
+    assert_eq!(analyst.get(first.id)?, b"dry");
+    assert_eq!(analyst.get("analyst-0/large")?, large);
+    assert_eq!(analyst.get("analyst-0/empty")?, b"");
+    let mut names = names(analyst)?;
+    names.sort();
+    assert_eq!(names, ["empty", "large", "notes", "notes"].map(|name| format!("analyst-0/{name}")));
     Ok(())
 }
