@@ -6,6 +6,7 @@ use blindmesh_lab::disks;
 use blindmesh_lab::harness::{Fleet, Node, Role, wait_until};
 use blindmesh_node::Folder;
 use blindmesh_seal::Subject;
+use blindmesh_sync::limits::QUERY_DUE_CAPSULES;
 
 use crate::{BINARY, Result, copy, names};
 
@@ -42,15 +43,22 @@ fn mesh_with_history(retire_after: &str) -> Result<Fleet> {
 }
 
 #[test]
-fn an_archive_that_was_away_gets_the_rewraps_from_its_peers() -> Result {
+fn an_archive_that_was_away_gets_more_than_a_page_of_rewraps_from_its_peers() -> Result {
+    const CAPSULES: usize = 3 + QUERY_DUE_CAPSULES;
     let fleet = mesh_with_history("1h")?;
+    fleet["gateway-0"].stop();
+    for number in 3..CAPSULES {
+        fleet["gateway-0"].put(&number.to_string(), b"")?;
+    }
+    fleet["gateway-0"].start()?;
+    fleet.converge()?;
     fleet["archive-3"].stop();
     fleet["analyst-0"].remove("gateway-1", &[])?;
-    wait_for_openers(&fleet["archive-0"], (3, 3))?;
+    wait_for_openers(&fleet["archive-0"], (CAPSULES, CAPSULES))?;
     fleet["analyst-0"].kill();
 
     fleet["archive-3"].start()?;
-    fleet["archive-3"].wait_for("the rewraps", |status| status.access.to_erase == 3)?;
+    fleet["archive-3"].wait_for("the rewraps", |status| status.access.to_erase == CAPSULES as u64)?;
     assert_eq!(fleet["archive-3"].status()?.access.to_rewrap, 0);
     Ok(())
 }
