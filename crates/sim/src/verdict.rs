@@ -70,19 +70,19 @@ impl World {
         let lists_the_lost = keep != Keep::Own && !self.objects_on(machine, false).is_subset(held);
         let is_noticed =
             status.role == Role::Gateway || status.alerts.iter().any(|alert| alert.code == "below_three");
-        let is_twin_lost =
-            status.role != Role::Archive && keep != Keep::Own && !self.ledger.harmed.is_empty();
+        // A gateway takes no census, so it alone cannot tell what it lists from what exists.
+        let may_differ = status.role == Role::Gateway && keep != Keep::Own && !self.ledger.harmed.is_empty();
         let complaints = [
             (lists_the_lost && !is_noticed, "a loss goes unnoticed"),
             (status.state != State::Ready, "not ready"),
             (status.roster.digest != expected.roster.digest, "rosters differ"),
             (keep != Keep::Own && !has.is_superset(held), "objects are missing"),
             (status.role == Role::Archive && has != *held, "archives differ"),
-            (!lists_the_lost && status.objects.known != held.len() as u64, "the count is wrong"),
             (
-                !lists_the_lost && !is_twin_lost && status.objects.digest != expected.objects.digest,
-                "digests differ",
+                !(may_differ && lists_the_lost) && status.objects.known != held.len() as u64,
+                "the count is wrong",
             ),
+            (!may_differ && status.objects.digest != expected.objects.digest, "digests differ"),
             (!lists_the_lost && status.objects.below_three > 0, "objects are below three"),
             (!lists_the_lost && !status.alerts.is_empty(), "an alert stands"),
         ];
@@ -119,11 +119,11 @@ impl World {
         found.flat_map(|found| found.batch.items().map(|item| item.id).collect::<Vec<_>>()).collect()
     }
 
-    /// The recovery key and one archive's disk give back exactly what was saved.
+    /// The recovery key and one archive's disk give back exactly what was saved, once it has scrubbed.
     pub fn check_disks(&mut self) -> Result<(), Violation> {
         let archives: Vec<_> =
             self.members().into_iter().filter(|&n| self.machines[n].role == Role::Archive).collect();
-        let archive = archives[self.dice.usize(..archives.len())];
+        let archive = archives[self.tally.objects as usize % archives.len()];
         let keys = scan::keys(&self.machines[archive].disk, self.recovery.mesh_id())
             .expect("a healed disk can be read");
         for found in self.found_on(archive) {

@@ -222,6 +222,10 @@ impl Engine {
                 status.below_three_by_producer.insert(self.name_of(producer), below);
             }
         }
+        if self.lists_the_lost(&census) {
+            let agreed = if self.role == Role::Archive { self.summary() } else { self.publisher.summary };
+            (status.objects.known, status.objects.digest) = (agreed.objects, hex::encode(agreed.digest));
+        }
         status.archives = self.archive_statuses();
         if !self.roster.is_up_to_date(&Default::default()) {
             let unaware =

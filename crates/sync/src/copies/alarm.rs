@@ -71,6 +71,16 @@ impl Engine {
         is_alarming
     }
 
+    /// Whether every archive is live, and we list an object that none of them has.
+    ///
+    /// It lost all its copies, most likely before it was replicated. We go on reporting that, but it is
+    /// no longer in the set that all members agree on.
+    pub(crate) fn lists_the_lost(&self, census: &BTreeMap<MachineId, Tally>) -> bool {
+        let mut stretches = census.values().flat_map(|tally| &tally.stretches);
+        self.claims.iter().all(|(_, holder)| holder.counts())
+            && stretches.any(|stretch| stretch.is_listed && stretch.copies == 0)
+    }
+
     pub(crate) fn tick_alarm(&mut self) {
         if self.now >= self.alarm.next_darkness {
             self.alarm.next_darkness = self.now + CENSUS / 2;
@@ -81,6 +91,9 @@ impl Engine {
         if self.now >= self.alarm.next_census && self.alarm.last != (self.claims.version(), false) {
             let census = self.census();
             self.observe(&census);
+            if self.role == Role::Analyst && self.lists_the_lost(&census) {
+                self.refresh_summary();
+            }
         }
     }
 }

@@ -13,11 +13,14 @@ use blindmesh_store::Run;
 
 use super::Claims;
 use super::need::{Need, depths};
+use super::window::Window;
 use crate::limits::{COPIES, RELAY_GRACE, SHUN, UNSYNCED_BYTES, WANT_TIMEOUT, WANTS, WANTS_PER_CONN};
 use crate::refusal::Handled;
 use crate::wire::{Message, Want};
 use crate::{ConnId, Engine, Keep, Now};
 
+/// How many archives we fetch from at once while first copies are coming in.
+const SOURCES_IN_A_DRAIN: usize = 3;
 /// The least time between two rankings of the producers.
 const RANK_EVERY: Duration = Duration::from_millis(40);
 /// Claims are looked at afresh this often, in case something has rotted or been refused since.
@@ -34,6 +37,7 @@ pub(crate) struct Fetcher {
     next_ranking: Now,
     next_reconsidering: Now,
     open: BTreeMap<MachineId, Request>,
+    window: Window,
 }
 
 struct Pending {
@@ -149,7 +153,8 @@ impl Engine {
 
     fn can_fetch(&self) -> bool {
         let fetcher = &self.fetcher;
-        let has_capacity = fetcher.open.len() < WANTS && self.store.unsynced_bytes() < UNSYNCED_BYTES;
+        let has_capacity =
+            fetcher.open.len() < fetcher.window.requests() && self.store.unsynced_bytes() < UNSYNCED_BYTES;
         has_capacity && fetcher.pending.len() > fetcher.open.len() && self.has_room()
     }
 
@@ -272,9 +277,9 @@ impl Engine {
     }
 
     fn fetch(&mut self, producer: MachineId) {
-        let Some(Choice { need, sources, .. }) = self.choose(producer) else { return };
+        let Some(Choice { need, sources, copies }) = self.choose(producer) else { return };
         let (Need::Gap(positions) | Need::Fork(positions)) = need.clone();
-        let Some((conn, run)) = self.pick_source(sources) else { return };
+        let Some((conn, run)) = self.pick_source(sources, copies) else { return };
         let (number, bodies) = (self.next_number(), self.config.keep == Keep::All);
         let positions = positions.start..positions.end.min(run.end);
         let before = self.store.runs(self.shelf(), producer).to_vec();
@@ -283,17 +288,32 @@ impl Engine {
             self.hint_spools(conn, Some(producer));
         }
         let newest_first = matches!(need, Need::Fork(_));
-        self.send(conn, &Message::Want(Want { number, producer, run, positions, newest_first, bodies }));
+        let max_bytes = self.fetcher.window.request_bytes();
+        self.send(
+            conn,
+            &Message::Want(Want { number, producer, run, positions, newest_first, bodies, max_bytes }),
+        );
     }
 
     /// The least busy source, so that a slow one, whose requests pile up, is asked less.
-    fn pick_source(&mut self, sources: Vec<(ConnId, Run)>) -> Option<(ConnId, Run)> {
+    ///
+    /// A line is shared out by connection. So during a drain we stick to a few, and leave the larger
+    /// share to the gateways.
+    fn pick_source(&mut self, sources: Vec<(ConnId, Run)>, copies: usize) -> Option<(ConnId, Run)> {
         let turn = self.random_below(sources.len() as u64) as usize;
+        let mut loads = BTreeMap::<ConnId, usize>::new();
+        self.fetcher.open.values().for_each(|request| *loads.entry(request.conn).or_default() += 1);
+        let is_enough =
+            copies >= COPIES && loads.len() >= SOURCES_IN_A_DRAIN && self.load.is_draining(self.now);
         let ranked = sources.iter().enumerate().map(|(n, &(conn, run))| {
-            let open = &self.conns[conn];
-            let load = self.fetcher.open.values().filter(|request| request.conn == conn).count();
+            let (open, load) = (&self.conns[conn], loads.get(&conn).copied().unwrap_or(0));
             let is_last_choice = self.now < open.shunned_until || !self.claims.counts(open.peer);
-            ((load >= WANTS_PER_CONN, is_last_choice, load, (n + turn) % sources.len()), conn, run)
+            let is_one_more = is_enough && load == 0;
+            (
+                (load >= WANTS_PER_CONN, is_last_choice, is_one_more, load, (n + turn) % sources.len()),
+                conn,
+                run,
+            )
         });
         ranked.min().filter(|((is_full, ..), ..)| !is_full).map(|(_, conn, run)| (conn, run))
     }
@@ -309,6 +329,7 @@ impl Engine {
         let has_gained = self.store.runs(self.shelf(), producer) != request.before
             || self.staging.is_finishing_for(producer);
         let (now, peer) = (self.now, self.conns[conn].peer);
+        self.fetcher.window.observe(request.at, now, self.conns[conn].rtt, self.fetcher.open.len() + 1);
         let pending = self.fetcher.pending(producer, now);
         pending.since = now;
         if has_gained {
@@ -336,6 +357,7 @@ impl Engine {
         });
         for (_, request) in late.collect::<Vec<_>>() {
             self.conns[request.conn].shunned_until = now + SHUN;
+            self.fetcher.window.observe(request.at, now, Duration::ZERO, 0);
         }
     }
 

@@ -43,6 +43,10 @@ impl Load {
         now < self.busy_until && self.yielded < YIELD_FOR
     }
 
+    pub fn is_draining(&self, now: Now) -> bool {
+        now < self.busy_until
+    }
+
     pub fn is_lagging(&self) -> bool {
         self.is_lagging
     }

@@ -19,6 +19,7 @@ mod load;
 mod mend;
 mod need;
 mod suspect;
+mod window;
 
 pub(crate) use alarm::Alarm;
 pub(crate) use announce::Announcer;

@@ -100,7 +100,7 @@ impl Engine {
         if errands.len() >= LANE_BATCHES {
             return Err(Refusal::TooMuch);
         }
-        let mut budget = if self.frugal { 0 } else { WANT_BYTES };
+        let mut budget = if self.frugal { 0 } else { want.max_bytes.min(WANT_BYTES) };
         for (batch, size) in found.unwrap_or_default() {
             if budget == 0 {
                 break;

@@ -121,6 +121,12 @@ impl Engine {
         false
     }
 
+    pub(crate) fn refresh_summary(&mut self) {
+        if self.publisher.session.as_ref().is_some_and(|session| !session.is_visiting()) {
+            self.visit(None);
+        }
+    }
+
     pub(crate) fn on_welcome(&mut self, conn: ConnId, summary: Summary, has_room: bool) -> Handled {
         let session = self
             .publisher

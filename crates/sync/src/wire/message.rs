@@ -141,6 +141,8 @@ pub struct Want {
     #[n(3)] pub positions: Range<u64>,
     #[n(4)] pub newest_first: bool,
     #[n(5)] pub bodies: bool,
+    /// The answer stops with the batch that reaches this size.
+    #[n(6)] pub max_bytes: u64,
 }
 
 /// The whole object set, in the few bytes that a gateway learns of it.

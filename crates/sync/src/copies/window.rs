@@ -1,0 +1,48 @@
+//! How much to have asked for at once.
+//!
+//! Whatever has been asked for is a queue that a repair or a first copy must share the line with. So the
+//! window grows while requests come back quickly, and shrinks when they do not: on any line it settles
+//! at about a second's worth.
+
+use std::time::Duration;
+
+use crate::Now;
+use crate::limits::{WANT_BYTES, WANTS};
+
+const TARGET: Duration = Duration::from_millis(600);
+const MIN_REQUESTS: usize = 2;
+/// A request is this much larger for each one that may be open.
+const BYTES_PER_STEP: u64 = 128 << 10;
+
+pub(super) struct Window {
+    requests: usize,
+    /// Requests made before this say nothing of the window as it is now.
+    shrunk_at: Now,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { requests: 8, shrunk_at: Now::ZERO }
+    }
+}
+
+impl Window {
+    pub fn requests(&self) -> usize {
+        self.requests
+    }
+
+    pub fn request_bytes(&self) -> u64 {
+        WANT_BYTES.min(BYTES_PER_STEP * self.requests as u64)
+    }
+
+    /// A request is over. `open` were open with it, and it went to a peer `rtt` away.
+    pub fn observe(&mut self, asked_at: Now, now: Now, rtt: Duration, open: usize) {
+        if now <= asked_at + TARGET + 2 * rtt {
+            // One request alone can fill the window's bytes, so it may grow to make that one large.
+            let is_in_use = 2 * open >= self.requests || self.request_bytes() < WANT_BYTES && open == 1;
+            self.requests = WANTS.min(self.requests + usize::from(is_in_use));
+        } else if asked_at >= self.shrunk_at {
+            (self.requests, self.shrunk_at) = (MIN_REQUESTS.max(self.requests * 2 / 3), now);
+        }
+    }
+}
