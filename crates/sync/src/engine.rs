@@ -122,6 +122,7 @@ impl Engine {
         };
         engine.load_roster();
         engine.load_spools();
+        engine.load_home();
         engine.load_claims();
         engine.load_notes();
         engine.set_goal(None);

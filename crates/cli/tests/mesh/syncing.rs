@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use blindmesh_lab::harness::{Fleet, Result, Role};
+use blindmesh_lab::harness::{Fleet, PATIENCE, Result, Role, wait_within};
 
 use crate::support::*;
 
@@ -41,6 +41,35 @@ fn a_cut_upload_resumes_inside_its_object_even_after_a_restart() -> Result<()> {
 
     assert!(radio.carried() < SIZE + SIZE / 10, "{}", radio.carried());
     fleet.of(Role::Archive).try_for_each(|archive| assert_holds(archive, id))
+}
+
+#[test]
+fn a_restarted_gateway_resumes_with_the_archive_that_it_had_turned_to() -> Result<()> {
+    const SIZE: usize = 8 * MIB;
+    let fleet = enrolled(1, 4)?;
+    let gateway = &fleet["gateway-0"];
+    let radio = Radio::fit(gateway, Some(2 * MIB));
+    gateway.put("photo", &bytes(0, SIZE))?;
+    start_all_but_gateways(&fleet)?;
+    gateway.start()?;
+    let receiving = |at_least| {
+        wait_within(PATIENCE, "an archive to receive the object", || {
+            Ok(fleet.of(Role::Archive).find(|node| bytes_under(&node.data_dir().join("spool")) >= at_least))
+        })
+    };
+
+    let first_choice = receiving(1)?;
+    first_choice.wipe()?;
+    receiving(SIZE / 2)?;
+    gateway.kill();
+    first_choice.start()?;
+    first_choice.sync()?;
+
+    let before = radio.carried();
+    gateway.start()?;
+    gateway.wait_for("the upload", |status| status.is_settled())?;
+    assert!(radio.carried() - before < 3 * SIZE / 4, "{}", radio.carried() - before);
+    Ok(())
 }
 
 #[test]

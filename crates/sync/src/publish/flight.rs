@@ -189,6 +189,9 @@ impl Engine {
 
     /// False if the flight has to wait for the archive.
     fn advance_flight(&mut self, conn: ConnId, index: usize, out: &mut Vec<u8>) -> bool {
+        if self.publisher.flights[index].is_large() {
+            self.save_home();
+        }
         let Some(session) = &mut self.publisher.session else { return false };
         let flight = &mut self.publisher.flights[index];
         let (contents, lane) = (flight.contents(), flight.contents().urgent_lane());

@@ -33,7 +33,7 @@ use self::session::Session;
 use crate::wire::Summary;
 use crate::{Engine, Now};
 
-/// Nothing here is written to disk. After a crash, what was in flight is found again by `adopt`.
+/// Only the route's home is written to disk. After a crash, what was in flight is found again by `adopt`.
 #[derive(Default)]
 pub(crate) struct Publisher {
     outbox: Option<Arc<Outbox>>,

@@ -20,11 +20,14 @@ const FIRST_STAGGER: Duration = Duration::from_millis(1_000);
 const MIN_STAGGER: Duration = Duration::from_millis(100);
 /// What is worth a second try at reaching the archive that has the start of a large object.
 const WORTH_RESUMING_BYTES: u64 = 128 << 10;
+const HOME_FILE: &str = "home";
 
 #[derive(Default)]
 pub(super) struct Route {
     /// The archive of the last session, unless it let us down. It has whatever was cut short.
     home: Option<MachineId>,
+    /// What a restart would take for home.
+    saved_home: Option<MachineId>,
     /// We reached another archive while home had half an object, and have gone back to try home.
     has_retried_home: bool,
     /// Archives that let us down, the latest last.
@@ -96,6 +99,25 @@ impl Engine {
         route.rtt = Some(self.conns[conn].rtt);
         route.round.clear();
         Some(conn)
+    }
+
+    /// With nothing to resume, a start goes by affinity alone, which spreads the load afresh.
+    pub(crate) fn load_home(&mut self) {
+        let saved = self.store.load_file(HOME_FILE).ok().flatten();
+        let saved = saved.and_then(|bytes| bytes[..].try_into().ok()).map(MachineId::from_bytes);
+        self.publisher.route.home = saved.filter(|_| self.publisher.has_work());
+        self.publisher.route.saved_home = saved;
+    }
+
+    /// A large object is setting out, and a restart must find the archive that has its start.
+    pub(super) fn save_home(&mut self) {
+        let route = &mut self.publisher.route;
+        if let Some(home) = route.home
+            && route.saved_home.replace(home) != Some(home)
+            && let Err(error) = self.store.save_file(HOME_FILE, home.as_bytes())
+        {
+            tracing::warn!(%error, "a restart may send part of an object again");
+        }
     }
 
     /// If the link came back in the middle of a round, whoever answered first is not the right one.
