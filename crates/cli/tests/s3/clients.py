@@ -6,6 +6,7 @@ import io
 import json
 import os
 import random
+import select
 import signal
 import subprocess
 import sys
@@ -219,12 +220,13 @@ def an_answered_put_outlives_its_gateway_being_killed():
     archives = [node["pid"] for node in NODES.values() if not node["s3"]]
     for pid in archives:
         os.kill(pid, signal.SIGSTOP)
+    gateway = os.pidfd_open(NODES["gateway-0"]["pid"])
     client("gateway-0").put_object(Bucket=BUCKET, Key="level.csv", Body=b"1.42")
-    os.kill(NODES["gateway-0"]["pid"], signal.SIGKILL)
+    signal.pidfd_send_signal(gateway, signal.SIGKILL)
+    # Readable once its last thread has gone, and its socket with it.
+    select.select([gateway], [], [])
     for pid in archives:
         os.kill(pid, signal.SIGCONT)
-    while Path(f"/proc/{NODES['gateway-0']['pid']}/stat").read_text().split()[2] != "Z":
-        os.sched_yield()
     settle()
     assert client("analyst-0").get_object(Bucket=BUCKET, Key="gateway-0/level.csv")["Body"].read() == b"1.42"
 
