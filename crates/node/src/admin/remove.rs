@@ -90,10 +90,14 @@ impl Node {
             // Signed on the roster that the operator was shown. Whomever a thief has admitted
             // since is then unseen, and so void.
             let record = roster.remove(&node.0.signer, trusted)?;
-            node.enact(&[record])?;
-            let generation =
-                node.roster_as_admin().ok().map(|roster| node.mint_on(roster, &node.0.signer, Vec::new()));
-            Ok(Removed { removed, generation: generation.transpose()? })
+            roster.absorb(&node.roster())?;
+            // Both records travel together, so that no gateway is left without a generation in between.
+            let generation = if roster.is_admin(node.id()) {
+                Some(node.mint_on(roster, &node.0.signer, vec![record])?)
+            } else {
+                node.enact(&[record]).map(|()| None)?
+            };
+            Ok(Removed { removed, generation })
         })
         .await
     }
