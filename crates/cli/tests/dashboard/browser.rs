@@ -7,6 +7,8 @@ use blindmesh_lab::harness::{Launcher, wait_until};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+const LOADED: &str = "document.readyState == 'complete'";
+
 /// One tab. Chromium takes commands on descriptor 3, and answers on 4.
 pub struct Browser {
     process: Child,
@@ -43,10 +45,10 @@ impl Browser {
             .take()
     }
 
-    /// What a reader sees of the first element that matches.
+    /// What a reader sees of the first element that matches, once the whole page is there.
     pub fn text(&mut self, selector: &str) -> String {
         let script = format!(
-            "{{ const e = document.querySelector({selector:?}); e?.checkVisibility() && e.innerText }}"
+            "{{ const e = document.querySelector({selector:?}); {LOADED} && e?.checkVisibility() && e.innerText }}"
         );
         self.eval(&script).as_str().unwrap_or_default().split_whitespace().collect::<Vec<_>>().join(" ")
     }
