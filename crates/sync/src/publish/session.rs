@@ -208,11 +208,13 @@ impl Engine {
         let Some(session) = &mut self.publisher.session else { return };
         let is_owed = is_publishing || !session.visits.is_empty() || !session.quorum.is_reached();
         session.watch.set_owed(is_owed, self.now);
-        // Withholding has its own deadline, which a rival dial to the same archive would start afresh.
-        let is_withholding = session.withheld.is_some();
+        // An archive that has spoken, and has yet to show us a fresh roster, has its own deadline. A
+        // rival dial to the same archive would start that afresh, for ever.
+        let is_clearing = session.withheld.is_some()
+            || !session.quorum.is_reached() && self.conns[session.conn].their_heads.is_some();
         if is_publishing && !session.has_room || self.is_uncleared() {
             self.leave_archive();
-        } else if !is_withholding {
+        } else if !is_clearing {
             self.watch_archive();
         }
     }
