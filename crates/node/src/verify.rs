@@ -30,9 +30,10 @@ impl Node {
         let mut scrub = Scrub::default();
         loop {
             let step = self.read_store(|store| store.scrub(&mut scrub, STEP_BYTES as u64)).await?;
-            self.with_engine(|engine, _| engine.note_damage(step.damaged));
+            let damaged = step.damaged + step.rotten_indexes;
+            self.with_engine(|engine, _| engine.note_damage(damaged));
             found.checked += step.checked;
-            found.damaged += step.damaged;
+            found.damaged += damaged;
             progress(found);
             if step.done {
                 if let Some(reader) = self.reader_if_analyst()? {

@@ -188,6 +188,12 @@ impl Store {
         }
     }
 
+    /// Has the next commit save the index too. For a clean shutdown: damage beyond the index's last
+    /// checkpoint cannot be told from a write that a crash cut short, and so goes unreported.
+    pub fn checkpoint_next(&mut self) {
+        self.progress.needs_checkpoint |= self.ledger.index.pending_rows() > 0;
+    }
+
     pub(super) fn is_checkpoint_due(&self) -> bool {
         self.ledger.index.pending_rows() >= self.options.checkpoint_rows
             || self.progress.bytes_since_checkpoint >= CHECKPOINT_BYTES

@@ -76,6 +76,8 @@ pub struct Store {
     segments: LogSet,
     key_logs: LogSet,
     progress: Progress,
+    /// How often the index has proved wrong since a scrub last said so.
+    rotten_indexes: u64,
     /// A reader asks for a batch's objects one after another.
     last_read: Option<Batch>,
     /// The spools that someone is writing or checking, by path.

@@ -35,6 +35,7 @@ impl Store {
             mesh,
             options,
             progress: Progress::default(),
+            rotten_indexes: 0,
             last_read: None,
             claims: BTreeMap::new(),
         };
@@ -71,7 +72,9 @@ impl Store {
 
     /// Goes on from the index's last checkpoint.
     fn resume(&mut self) -> Result<()> {
-        self.ledger = Ledger::load(Index::open(&self.options.index)?)?;
+        let exists = matches!(&self.options.index, IndexLocation::File(path) if path.exists());
+        let loaded = Index::open(&self.options.index).and_then(Ledger::load);
+        self.ledger = loaded.inspect_err(|_| self.rotten_indexes += u64::from(exists))?;
         if self.ledger.index.get(&Tag::Head.key(&[]))? != Some(self.head()) {
             return Err(Error::Index);
         }
@@ -87,6 +90,7 @@ impl Store {
     }
 
     fn rebuild(&mut self) -> Result<()> {
+        self.rotten_indexes += u64::from(self.ledger.index.is_broken());
         let mut unreported = std::mem::take(&mut self.ledger.unreported);
         unreported.extend(self.ledger.producers());
         // The old files must be closed before new ones take their names.

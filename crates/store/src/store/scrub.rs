@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use blindmesh_seal::BatchRef;
 use blindmesh_seal::range::GROUP_BYTES;
+use minicbor::{Decode, Encode};
 
 use super::Store;
 use super::keys::KeyRow;
@@ -15,14 +16,18 @@ use crate::{Error, Result};
 
 const LARGE_STEP_BYTES: u64 = 4 * GROUP_BYTES;
 
-/// How far a pass over the store has come. The default is the start.
-#[derive(Clone, Debug, Default)]
+/// How far a pass over the store has come. The default is the start. It can be kept across restarts.
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct Scrub {
     /// The table of key records that it is in, and the key to go on from.
+    #[n(0)]
     key_table: usize,
+    #[n(1)]
     next_key: Option<Vec<u8>>,
+    #[n(2)]
     next_place: Option<Place>,
     /// Large objects that it has come to, with the bytes checked so far.
+    #[n(3)]
     large: VecDeque<(BatchRef, u64)>,
 }
 
@@ -34,6 +39,8 @@ pub struct ScrubStep {
     /// Objects in batches that have rotted and are not yet repaired, and capsules, seals and notes that
     /// it found rotten.
     pub damaged: u64,
+    /// How often the index has proved wrong since the last step. It was rebuilt, and nothing was lost.
+    pub rotten_indexes: u64,
     /// Those batches.
     pub batches: Vec<BatchRef>,
     /// How much it read.
@@ -55,7 +62,8 @@ impl Store {
     /// Checks about `max_bytes` more. What has rotted comes off the shelves, and what the index had
     /// missed goes on them.
     pub fn scrub(&mut self, scrub: &mut Scrub, max_bytes: u64) -> Result<ScrubStep> {
-        let mut step = ScrubStep::default();
+        let mut step =
+            ScrubStep { rotten_indexes: std::mem::take(&mut self.rotten_indexes), ..ScrubStep::default() };
         while !step.done && step.bytes < max_bytes.max(1) {
             let left = max_bytes.saturating_sub(step.bytes);
             match self.scrub_something(scrub, left, &mut step) {
