@@ -43,6 +43,8 @@ pub enum Error {
     Unfinished,
     #[error("this node does not hold {0}")]
     NotHeld(ObjectId),
+    #[error("this node is still catching up, and does not hold {0} yet")]
+    NotHeldYet(ObjectId),
 
     #[error("this needs the node's peers: start it with `blindmesh run`")]
     Offline,

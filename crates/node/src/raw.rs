@@ -28,6 +28,7 @@ enum Source {
 impl Node {
     /// Finds an object that this node holds.
     pub async fn raw(&self, id: ObjectId) -> Result<Raw> {
+        let is_behind = self.with_engine(|engine, _| !engine.is_caught_up());
         if let Some(mut outbox) = OutboxWalk::new(self) {
             while let Some(cut) = outbox.next().await? {
                 if let Some(raw) = Raw::from_cut(cut, id) {
@@ -43,7 +44,7 @@ impl Node {
                 }
             }
         }
-        Err(Error::NotHeld(id))
+        Err(if is_behind { Error::NotHeldYet(id) } else { Error::NotHeld(id) })
     }
 }
 
