@@ -46,6 +46,13 @@ impl Node {
         self.with_engine(|engine, now| engine.contacts(now))
     }
 
+    /// Stops counting the objects of which no archive has a copy. False, and nothing changes, unless
+    /// this node hears every archive.
+    pub fn write_off(&self) -> bool {
+        self.role() != blindmesh_roster::Role::Gateway
+            && self.with_engine(|engine, now| engine.write_off(now))
+    }
+
     /// How the node is now.
     pub fn status(&self) -> Status {
         let mut engine = self.with_engine(|engine, now| engine.status(now));

@@ -29,10 +29,13 @@ impl Commits {
 impl Engine {
     /// Makes everything durable, and blocks until it is. For a clean shutdown.
     pub fn flush(&mut self) {
+        self.store.checkpoint_next();
         if let Some(commit) = self.store.begin_commit() {
             self.on_committed(commit.run());
         }
         self.release_blocking();
+        self.save_scrub();
+        self.save_suspect_bytes();
     }
 
     /// For writes that someone is waiting for.

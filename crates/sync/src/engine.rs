@@ -1,6 +1,6 @@
 //! The engine's state, and the doors through which everything comes in.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +10,9 @@ use blindmesh_store::{Outbox, Store};
 use bytes::Bytes;
 
 use crate::commit::Commits;
-use crate::copies::{Alarm, Announcer, Audits, Claims, Fetcher, Goals, Load, Mender};
+use crate::copies::{
+    Alarm, Announcer, Audits, Claims, Fetcher, Goals, Load, Lost, Salvager, Scrubber, SuspectBytes,
+};
 use crate::courier::Deliveries;
 use crate::job::Outcome;
 use crate::limits::{HOUSEKEEPING, TRANSMIT_BYTES};
@@ -63,12 +65,13 @@ pub struct Engine {
     pub(crate) load: Load,
     pub(crate) goals: Goals,
     pub(crate) alarm: Alarm,
+    pub(crate) lost: Lost,
     pub(crate) audits: Audits,
-    pub(crate) mender: Mender,
+    pub(crate) scrubber: Scrubber,
+    pub(crate) salvager: Salvager,
     pub(crate) queries: Queries,
     pub(crate) notes: NoteState,
-    /// Suspect bytes taken from each producer that is out.
-    pub(crate) suspect_bytes: BTreeMap<MachineId, u64>,
+    pub(crate) suspect_bytes: SuspectBytes,
 }
 
 impl Engine {
@@ -114,17 +117,22 @@ impl Engine {
             load: Load::default(),
             goals: Goals::default(),
             alarm: Alarm::default(),
+            lost: Lost::new(),
             audits: Audits::default(),
-            mender: Mender::default(),
+            scrubber: Scrubber::default(),
+            salvager: Salvager::default(),
             queries: Queries::default(),
             notes: NoteState::default(),
-            suspect_bytes: BTreeMap::new(),
+            suspect_bytes: SuspectBytes::default(),
         };
         engine.load_roster();
         engine.load_spools();
         engine.load_home();
         engine.load_claims();
         engine.load_notes();
+        engine.load_lost();
+        engine.load_scrub();
+        engine.load_suspect_bytes();
         engine.set_goal(None);
         engine
     }
@@ -247,7 +255,9 @@ impl Engine {
         self.expire_queries();
         self.retry_errands();
         self.refresh_liveness();
-        self.tick_mender();
+        self.tick_scrub();
+        self.tick_salvage();
+        self.save_suspect_bytes();
         // Reads by the driver may have found rot, which only a commit reports.
         self.commit_soon();
         if self.role != Role::Gateway {

@@ -100,6 +100,8 @@ pub const RUNS_PER_PRODUCER: usize = 2_048;
 pub const RUNS_PER_LIST: usize = 65_536;
 /// Requests for batches that we have open, in all.
 pub const WANTS: usize = 48;
+/// Requests for batches that we have open for one producer.
+pub const STRIPES: usize = 4;
 /// Requests for batches that we have open with one peer.
 pub const WANTS_PER_CONN: usize = 8;
 /// One request for batches is answered with about this much.

@@ -61,6 +61,9 @@ pub struct Objects {
     pub unreplicated: u64,
     pub below_three: u64,
     pub suspect: u64,
+    /// Written off on this node, and so in none of the other counts.
+    #[serde(default)]
+    pub lost: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -183,6 +186,7 @@ impl Engine {
                     + unreplicated,
                 unreplicated,
                 below_three: 0,
+                lost: producers.iter().map(|&id| self.lost_objects(id)).sum(),
                 suspect: producers.iter().map(|&id| self.suspect_objects(id)).sum(),
             },
             holders: Holders { live, total: self.roster.archives().count() },
@@ -267,11 +271,11 @@ impl Engine {
         );
         let scarce =
             list(status.below_three_by_producer.iter().map(|(name, objects)| format!("{name} ({objects})")));
-        let capped =
-            list(self.suspect_bytes.keys().filter(|&&id| self.is_capped(id)).map(|&id| self.name_of(id)));
+        let capped = list(self.capped_producers().map(|id| self.name_of(id)));
         let void = list(self.roster.with_standing(Standing::Void).map(|machine| machine.name.clone()));
         let lost = self.publisher.lost();
-        let damaged = if self.config.keep == Keep::All { self.store.damaged().len() } else { 0 };
+        let damaged = if self.config.keep == Keep::All { self.store.damaged() } else { Vec::new() };
+        let damaged = damaged.iter().filter(|batch| !self.is_written_off(batch)).count();
         let (below, at_none) = (status.objects.below_three, status.copies.first().copied().unwrap_or(0));
         let when = |is_so: bool, message: &str| is_so.then(|| message.to_owned());
         let alerts = [

@@ -14,6 +14,7 @@ mod s3_credentials;
 mod status;
 mod sync;
 mod verify;
+mod write_off;
 
 use anyhow::{Result, bail};
 use blindmesh_node::{Folder, Node};
@@ -61,6 +62,8 @@ pub enum Command {
     Recover(admin::recover::Recover),
     /// Check every byte that this node holds, now
     Verify,
+    /// Stop raising the alarm, on this machine, for objects of which no archive has a copy
+    WriteOff,
     /// Print the keys for the bucket that `run --s3` serves
     S3Credentials,
     /// Protect this machine's keys with a passphrase, or change it
@@ -105,6 +108,7 @@ impl Command {
             Self::Retract(args) => args.run(context),
             Self::Recover(args) => args.run(context),
             Self::Verify => verify::run(context),
+            Self::WriteOff => write_off::run(context),
             Self::S3Credentials => s3_credentials::run(context),
             Self::Passphrase(args) => args.run(context),
             Self::Completions(args) => args.run(),
@@ -141,6 +145,7 @@ pub async fn dispatch(name: &str, node: &Node, caller: &mut Caller) -> Result<()
         status::Report,
         sync::Args,
         verify::Verify,
+        write_off::WriteOff,
     ]
 }
 

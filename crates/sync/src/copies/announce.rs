@@ -10,7 +10,7 @@ use super::have::{HaveList, length};
 use crate::limits::ANNOUNCE;
 use crate::refusal::Handled;
 use crate::wire::{Message, ProducerRuns};
-use crate::{ConnId, Engine, Keep, Now};
+use crate::{ConnId, Engine, Keep, Now, lies};
 
 /// Keeps a message of runs well inside a frame.
 const RUNS_PER_MESSAGE: usize = 4096;
@@ -42,9 +42,7 @@ impl Engine {
             .producers()
             .map(|producer| (producer, self.store.runs(Shelf::Held, producer).to_vec()));
         self.claim(held.collect());
-        let saved = self.store.load_file(STRANDED_FILE).ok().flatten();
-        let stranded: Option<BTreeMap<_, _>> = saved.and_then(|bytes| minicbor::decode(&bytes).ok());
-        for (archive, runs) in stranded.unwrap_or_default() {
+        for (archive, runs) in self.load_state::<BTreeMap<_, _>>(STRANDED_FILE) {
             self.take_stranded(archive, runs);
         }
     }
@@ -52,7 +50,7 @@ impl Engine {
     /// Our durable runs have changed.
     pub(crate) fn claim(&mut self, held: Vec<(MachineId, Vec<Run>)>) {
         self.claims.touch();
-        for (producer, runs) in held {
+        for (producer, runs) in self.lie_about_bodies(held) {
             let Some(list) = self.claims.list_mut(self.signer.id()) else { return };
             let has_shrunk = length(&runs) < length(list.runs(producer));
             list.set(producer, runs);
@@ -86,7 +84,7 @@ impl Engine {
         fresh: bool,
         of: Option<MachineId>,
     ) {
-        for (n, changes) in in_lots(changes).into_iter().enumerate() {
+        for (n, changes) in in_lots(lies::about_list(changes, of)).into_iter().enumerate() {
             self.send_all(conns, &Message::Have { changes, fresh: fresh && n == 0, of });
         }
     }
@@ -165,13 +163,11 @@ impl Engine {
         if std::mem::replace(&mut self.announcer.deaf_to, deaf_to.clone()) != deaf_to {
             self.send_all(&followers, &Message::Deaf(deaf_to));
         }
+        self.lie_about_others();
         let stranded = self.find_stranded();
         if stranded != self.announcer.stranded {
             self.announcer.stranded = stranded.clone();
-            let saved = minicbor::to_vec(&stranded).expect("a Vec takes any write");
-            if let Err(error) = self.store.save_file(STRANDED_FILE, &saved) {
-                tracing::warn!(%error, "the claims of dark archives could not be saved");
-            }
+            self.save_state(STRANDED_FILE, &stranded);
             self.send_stranded(&followers, stranded);
         }
     }

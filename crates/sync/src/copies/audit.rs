@@ -21,6 +21,8 @@ const PASSES: u32 = 32;
 const RECHECK: Duration = Duration::from_secs(1);
 /// Empty answers to requests for one claim, which we cannot audit because we do not have it.
 const EMPTY_ANSWERS: u32 = 10;
+/// If we have not asked for that claim again in this long, we have had it from someone.
+const UNSERVED_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Audits {
@@ -36,8 +38,15 @@ struct Record {
     strikes: u32,
     passes: u32,
     recheck_at: Option<Now>,
-    /// A claim that it keeps not serving, and how often.
-    unserved: Option<(MachineId, Vec<Run>, u32)>,
+    unserved: Option<Unserved>,
+}
+
+/// A position that an archive claims, and keeps not serving.
+struct Unserved {
+    producer: MachineId,
+    position: u64,
+    times: u32,
+    last_asked: Now,
 }
 
 #[derive(Clone)]
@@ -151,19 +160,11 @@ impl Engine {
 
     fn pass(&mut self, archive: MachineId) {
         let is_discounted = self.claims.is_discounted(archive);
-        let record = self.audits.records.entry(archive).or_default();
         // It is not restored while it goes on claiming what it would not serve.
-        let is_unrepentant = |(producer, runs, times): &(_, Vec<Run>, u32)| {
-            *times >= EMPTY_ANSWERS
-                && self.claims.runs(archive, *producer) == runs
-                && self.fetcher.is_unsettled(archive, *producer)
-        };
+        let is_unrepentant = self.unserved(archive).is_some_and(|unserved| unserved.times >= EMPTY_ANSWERS);
+        let record = self.audits.records.entry(archive).or_default();
         record.strikes = 0;
-        record.passes = if record.unserved.as_ref().is_some_and(is_unrepentant) {
-            0
-        } else {
-            record.passes.saturating_add(1)
-        };
+        record.passes = if is_unrepentant { 0 } else { record.passes.saturating_add(1) };
         if is_discounted && record.passes >= PASSES {
             self.claims.set_discounted(archive, false);
         } else if is_discounted {
@@ -179,21 +180,35 @@ impl Engine {
         }
     }
 
-    /// An archive was asked for what it claims of a producer, and nothing came of it.
-    pub(super) fn doubt(&mut self, archive: MachineId, producer: MachineId) {
+    /// What it did not serve, if it still claims that and we still want it. The rest of its list may
+    /// change all it likes, or a liar would need only to keep changing it.
+    fn unserved(&self, archive: MachineId) -> Option<&Unserved> {
+        self.audits.records.get(&archive)?.unserved.as_ref().filter(|it| {
+            self.now < it.last_asked + UNSERVED_FOR
+                && self.fetcher.is_unsettled(archive, it.producer)
+                && self
+                    .claims
+                    .runs(archive, it.producer)
+                    .iter()
+                    .any(|run| run.positions().contains(&it.position))
+        })
+    }
+
+    /// An archive was asked for what it claims from a position on, and nothing came of it.
+    pub(super) fn doubt(&mut self, archive: MachineId, producer: MachineId, position: u64) {
         let is_our_doing = !self.has_room() || self.is_capped(producer);
         if is_our_doing || self.claims.get(archive).is_none() {
             return;
         }
-        let runs = self.claims.runs(archive, producer).to_vec();
+        // One claim is followed at a time.
+        let (is_followed, now) = (self.unserved(archive).is_some(), self.now);
         let record = self.audits.records.entry(archive).or_default();
-        // One claim is followed at a time, until it changes or is settled.
-        record.unserved.take_if(|(of, claim, _)| {
-            self.claims.runs(archive, *of) != claim || !self.fetcher.is_unsettled(archive, *of)
-        });
-        let (of, _, times) = record.unserved.get_or_insert((producer, runs, 0));
-        *times = times.saturating_add(u32::from(*of == producer));
-        let has_failed = *times >= EMPTY_ANSWERS;
+        record.unserved.take_if(|_| !is_followed);
+        let it = record.unserved.get_or_insert(Unserved { producer, position, times: 0, last_asked: now });
+        if (it.producer, it.position) == (producer, position) {
+            (it.times, it.last_asked) = (it.times.saturating_add(1), now);
+        }
+        let has_failed = it.times >= EMPTY_ANSWERS;
         record.recheck_at.get_or_insert(self.now + RECHECK);
         if has_failed {
             record.passes = 0;

@@ -53,12 +53,11 @@ impl Engine {
         writers.map(|machine| machine.id).collect()
     }
 
-    fn tally(&mut self, producer: MachineId) -> Tally {
-        let ours = self.store.runs(Shelf::Listed, producer).to_vec();
-        let live: Vec<_> = self.claims.live_runs(producer).map(|(_, runs)| runs.to_vec()).collect();
-        let mut covers = vec![Vec::new(); ours.len()];
+    /// For each of a producer's listed runs, the parts that live archives claim.
+    pub(super) fn covers(&self, producer: MachineId) -> Vec<Vec<Range<u64>>> {
+        let mut covers = vec![Vec::new(); self.store.runs(Shelf::Listed, producer).len()];
         let mut placed = BTreeMap::new();
-        for runs in &live {
+        for (_, runs) in self.claims.live_runs(producer) {
             let parts = runs
                 .iter()
                 .flat_map(|run| placed.entry(*run).or_insert_with(|| self.place(producer, run)).clone());
@@ -67,16 +66,30 @@ impl Engine {
             parts.for_each(|(run, positions)| merged.entry(run).or_default().insert(positions));
             merged.into_iter().for_each(|(run, positions)| covers[run].extend(positions));
         }
+        covers
+    }
+
+    fn tally(&mut self, producer: MachineId) -> Tally {
+        let covers = self.covers(producer);
+        self.reinstate(producer, &covers);
+        let ours = self.unlost_runs(producer);
         let listed =
-            ours.iter().zip(covers).flat_map(|(run, covers)| depths(run.positions(), covers.into_iter()));
+            ours.iter().flat_map(|(index, run)| depths(run.positions(), covers[*index].iter().cloned()));
         let mut stretches: Vec<_> =
             listed.map(|(positions, copies)| Stretch { positions, copies, is_listed: true }).collect();
+        let twins = stretches
+            .iter()
+            .map(Stretch::len)
+            .sum::<u64>()
+            .saturating_sub(self.store.objects(Shelf::Listed, producer));
 
         let believed = self.claims.iter().filter(|(_, holder)| !holder.is_discounted);
         let claimed: Vec<_> = believed.flat_map(|(_, holder)| holder.list.runs(producer)).copied().collect();
         for gap in self.unlisted(producer, &claimed) {
-            let covers =
-                live.iter().flat_map(|runs| runs.iter().map(Run::positions).collect::<RangeSet<_>>());
+            let covers = self
+                .claims
+                .live_runs(producer)
+                .flat_map(|(_, runs)| runs.iter().map(Run::positions).collect::<RangeSet<_>>());
             let unlisted = depths(gap, covers).into_iter();
             stretches.extend(unlisted.map(|(positions, copies)| Stretch {
                 positions,
@@ -84,15 +97,12 @@ impl Engine {
                 is_listed: false,
             }));
         }
-        Tally {
-            stretches,
-            twins: super::have::length(&ours).saturating_sub(self.store.objects(Shelf::Listed, producer)),
-        }
+        Tally { stretches, twins }
     }
 
     /// A claim counts along the chain behind its tip. If we have another batch where its tip is, it
     /// counts for nothing. Where we have none, it cannot be checked yet, and position has to do.
-    fn place(&mut self, producer: MachineId, claim: &Run) -> Parts {
+    pub(super) fn place(&self, producer: MachineId, claim: &Run) -> Parts {
         let mut parts = self.store.cover(Shelf::Listed, producer, claim).unwrap_or_default();
         let reached = parts.last().map_or(claim.end, |(_, positions)| positions.start);
         let ours = self.store.runs(Shelf::Listed, producer);
@@ -117,14 +127,14 @@ impl Engine {
         let Some((branch, _)) = self.place(batch.producer, &own).into_iter().next() else {
             return Vec::new();
         };
-        let mut is_on_branch = |run: &Run| {
+        let is_on_branch = |run: &Run| {
             self.place(batch.producer, run)
                 .iter()
                 .any(|(r, positions)| *r == branch && positions.contains(&batch.first))
         };
         covering
             .into_iter()
-            .filter(|(_, runs)| runs.iter().any(&mut is_on_branch))
+            .filter(|(_, runs)| runs.iter().any(is_on_branch))
             .map(|(archive, _)| archive)
             .collect()
     }
@@ -156,10 +166,14 @@ impl Engine {
                 dark.iter().flat_map(|(_, holder)| holder.list.runs(producer)).copied().collect();
             let stranded = self.gaps(self.shelf(), producer, &runs);
             runs.retain(|run| stranded.contains(&(run.end - 1)));
-            runs.extend(self.store.runs(self.shelf(), producer));
-            let count = stranded
-                .iter()
-                .fold(self.store.objects(self.shelf(), producer), |n, p| n + (p.end - p.start));
+            let mut count = self.store.objects(self.shelf(), producer);
+            if self.shelf() == Shelf::Listed {
+                runs.extend(self.unlost_runs(producer).into_iter().map(|(_, run)| run));
+                count -= self.lost_objects(producer);
+            } else {
+                runs.extend(self.store.runs(Shelf::Held, producer));
+            }
+            let count = stranded.iter().fold(count, |n, p| n + (p.end - p.start));
             for stretch in runs.iter().map(Run::positions).collect::<RangeSet<_>>() {
                 let tip = runs.iter().filter(|run| run.end == stretch.end).map(|run| run.tip).min();
                 bytes.extend(count.to_le_bytes().into_iter().chain(stretch.start.to_le_bytes()));

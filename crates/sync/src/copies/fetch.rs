@@ -1,7 +1,8 @@
 //! Fetching what others claim and we lack. The same rules spread new batches, repair losses, refill an
 //! empty disk and keep an analyst's catalog.
 //!
-//! Each producer has at most one request open, so each byte is fetched once and none starves another.
+//! A producer has one request open, so that none starves another. Only while there are requests to spare
+//! is a long gap cut into stripes, for several archives at once. No two overlap: each byte comes once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -14,7 +15,9 @@ use blindmesh_store::Run;
 use super::Claims;
 use super::need::{Need, depths};
 use super::window::Window;
-use crate::limits::{COPIES, RELAY_GRACE, SHUN, UNSYNCED_BYTES, WANT_TIMEOUT, WANTS, WANTS_PER_CONN};
+use crate::limits::{
+    COPIES, RELAY_GRACE, SHUN, STRIPES, UNSYNCED_BYTES, WANT_TIMEOUT, WANTS, WANTS_PER_CONN,
+};
 use crate::refusal::Handled;
 use crate::wire::{Message, Want};
 use crate::{ConnId, Engine, Keep, Now};
@@ -27,6 +30,8 @@ const RANK_EVERY: Duration = Duration::from_millis(40);
 const RECONSIDER_EVERY: Duration = Duration::from_secs(10);
 /// How long an offer waits for the claims of the archives that have just signed for it.
 const OFFER_GRACE: Duration = Duration::from_secs(3);
+/// A gap is worth cutting if it would take this many answers.
+const ANSWERS_WORTH_STRIPES: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Fetcher {
@@ -36,7 +41,8 @@ pub(crate) struct Fetcher {
     ranked: Vec<MachineId>,
     next_ranking: Now,
     next_reconsidering: Now,
-    open: BTreeMap<MachineId, Request>,
+    /// By producer and number.
+    open: BTreeMap<(MachineId, u64), Request>,
     window: Window,
 }
 
@@ -48,14 +54,16 @@ struct Pending {
     scarce: Option<(u64, Now)>,
     /// Archives whose last answer brought nothing, and when to try them again.
     fruitless: BTreeMap<MachineId, Now>,
+    /// How many objects the last answer brought, if it had no room for all that were asked for.
+    stride: Option<u64>,
 }
 
 struct Request {
-    number: u64,
     conn: ConnId,
     at: Now,
-    /// What the shelf had of this producer when we asked.
-    before: Vec<Run>,
+    positions: Range<u64>,
+    /// How much the shelf had there when we asked.
+    before: u64,
 }
 
 /// What to ask for next, and how many live copies it has.
@@ -85,9 +93,27 @@ impl Fetcher {
         unsettled.any(|(_, runs)| runs.iter().any(|run| run.positions().contains(&position)))
     }
 
+    fn open_for(&self, producer: MachineId) -> impl Iterator<Item = &Request> {
+        self.open.range((producer, 0)..=(producer, u64::MAX)).map(|(_, request)| request)
+    }
+
+    /// How many more requests a producer may have.
+    fn spare_requests(&self, producer: MachineId) -> usize {
+        let is_long = self.pending.get(&producer).is_some_and(|pending| pending.stride.is_some());
+        let allowed =
+            if is_long { (self.window.requests() / self.pending.len()).clamp(1, STRIPES) } else { 1 };
+        allowed.saturating_sub(self.open_for(producer).count())
+    }
+
     fn pending(&mut self, producer: MachineId, now: Now) -> &mut Pending {
         let (claimers, fruitless) = Default::default();
-        self.pending.entry(producer).or_insert(Pending { claimers, since: now, scarce: None, fruitless })
+        self.pending.entry(producer).or_insert(Pending {
+            claimers,
+            since: now,
+            scarce: None,
+            fruitless,
+            stride: None,
+        })
     }
 }
 
@@ -147,7 +173,7 @@ impl Engine {
         while self.can_fetch()
             && let Some(producer) = self.fetcher.ranked.pop()
         {
-            self.fetch(producer);
+            while self.can_fetch() && self.fetch(producer).is_some() {}
         }
     }
 
@@ -155,14 +181,14 @@ impl Engine {
         let fetcher = &self.fetcher;
         let has_capacity =
             fetcher.open.len() < fetcher.window.requests() && self.store.unsynced_bytes() < UNSYNCED_BYTES;
-        has_capacity && fetcher.pending.len() > fetcher.open.len() && self.has_room()
+        has_capacity && fetcher.pending.keys().any(|&id| fetcher.spare_requests(id) > 0) && self.has_room()
     }
 
     /// Fewest copies first, and among equals whoever has waited longest.
     fn rank_producers(&mut self) {
         let is_yielding = self.load.is_yielding(self.now);
         let idle =
-            self.fetcher.pending.iter().filter(|(producer, _)| !self.fetcher.open.contains_key(producer));
+            self.fetcher.pending.iter().filter(|&(&producer, _)| self.fetcher.spare_requests(producer) > 0);
         let idle: Vec<_> = idle.map(|(&producer, pending)| (producer, pending.since)).collect();
         let mut ranked = Vec::new();
         for &(producer, since) in &idle {
@@ -178,16 +204,22 @@ impl Engine {
     }
 
     fn choose(&mut self, producer: MachineId) -> Option<Choice> {
-        if self.staging.is_finishing_for(producer) {
+        if self.staging.is_finishing_for(producer) || self.fetcher.spare_requests(producer) == 0 {
             return None;
         }
         let claims = self.reachable_claims(producer);
         let runs: Vec<_> = claims.iter().map(|&(_, run)| run).collect();
-        let gaps = self.gaps(self.shelf(), producer, &runs);
-        if gaps.is_empty() {
+        let mut gaps = self.gaps(self.shelf(), producer, &runs);
+        self.fetcher.open_for(producer).for_each(|request| gaps.remove(request.positions.clone()));
+        if gaps.is_empty() && self.fetcher.open_for(producer).next().is_none() {
             return self.choose_fork(producer, claims).or_else(|| self.choose_offer(producer));
         }
-        let (positions, copies) = self.choose_gap(producer, gaps.into_iter())?;
+        let is_only_gap = gaps.len() == 1;
+        let (mut positions, copies) = self.choose_gap(producer, gaps.into_iter())?;
+        let (len, stride) = (positions.end - positions.start, self.fetcher.pending.get(&producer)?.stride);
+        if is_only_gap && stride.is_some_and(|stride| len / stride >= ANSWERS_WORTH_STRIPES) {
+            positions.end = positions.start + len.div_ceil(self.fetcher.spare_requests(producer) as u64);
+        }
         let sources = claims.into_iter().filter(|(_, run)| run.positions().contains(&positions.start));
         Some(Choice { copies, need: Need::Gap(positions.clone()), sources: sources.collect() })
     }
@@ -276,14 +308,16 @@ impl Engine {
         Some((conn, *run, gap.clone()))
     }
 
-    fn fetch(&mut self, producer: MachineId) {
-        let Some(Choice { need, sources, copies }) = self.choose(producer) else { return };
+    /// `None` if there is nothing to ask for, or nobody to ask.
+    fn fetch(&mut self, producer: MachineId) -> Option<()> {
+        let Choice { need, sources, copies } = self.choose(producer)?;
         let (Need::Gap(positions) | Need::Fork(positions)) = need.clone();
-        let Some((conn, run)) = self.pick_source(sources, copies) else { return };
+        let (conn, run) = self.pick_source(sources, copies)?;
         let (number, bodies) = (self.next_number(), self.config.keep == Keep::All);
         let positions = positions.start..positions.end.min(run.end);
-        let before = self.store.runs(self.shelf(), producer).to_vec();
-        self.fetcher.open.insert(producer, Request { number, conn, at: self.now, before });
+        let before = self.shelved_within(producer, &positions);
+        let request = Request { conn, at: self.now, positions: positions.clone(), before };
+        self.fetcher.open.insert((producer, number), request);
         if bodies {
             self.hint_spools(conn, Some(producer));
         }
@@ -293,6 +327,7 @@ impl Engine {
             conn,
             &Message::Want(Want { number, producer, run, positions, newest_first, bodies, max_bytes }),
         );
+        Some(())
     }
 
     /// The least busy source, so that a slow one, whose requests pile up, is asked less.
@@ -320,26 +355,26 @@ impl Engine {
 
     pub(crate) fn on_served(&mut self, conn: ConnId, number: u64) -> Handled {
         self.conns[conn].inbound.bulk_at = self.now;
-        let served = self
-            .fetcher
-            .open
-            .extract_if(.., |_, request| request.conn == conn && request.number == number)
-            .next();
-        let Some((producer, request)) = served else { return Ok(()) };
-        let has_gained = self.store.runs(self.shelf(), producer) != request.before
-            || self.staging.is_finishing_for(producer);
+        let served =
+            self.fetcher.open.extract_if(.., |&(_, of), request| request.conn == conn && of == number).next();
+        let Some(((producer, _), Request { at, positions, before, .. })) = served else { return Ok(()) };
+        let gained = self.shelved_within(producer, &positions).saturating_sub(before);
+        let has_gained = gained > 0 || self.staging.is_finishing_for(producer);
+        let is_radio = self.role == Role::Gateway || !self.conns[conn].is_archive();
         let (now, peer) = (self.now, self.conns[conn].peer);
-        self.fetcher.window.observe(request.at, now, self.conns[conn].rtt, self.fetcher.open.len() + 1);
+        self.fetcher.window.observe(at, now, self.conns[conn].rtt, self.fetcher.open.len() + 1);
         let pending = self.fetcher.pending(producer, now);
         pending.since = now;
         if has_gained {
+            let is_cut_short = gained > 0 && before + gained < positions.end - positions.start;
+            pending.stride = (is_cut_short && !is_radio).then_some(gained);
             // With few producers to share the link, there is no need to wait for the next ranking.
             if self.fetcher.ranked.is_empty() && self.fetcher.pending.len() <= WANTS {
                 self.fetcher.ranked.push(producer);
             }
         } else {
             pending.fruitless.insert(peer, now + RELAY_GRACE);
-            self.doubt(peer, producer);
+            self.doubt(peer, producer, positions.start);
         }
         self.fetch_soon();
         Ok(())

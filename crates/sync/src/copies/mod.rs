@@ -4,7 +4,8 @@
 //! - `fetch` asks for what `need` finds missing. Repair is nothing more than that.
 //! - `load` holds that back while first copies are pouring in.
 //! - `census` counts live copies, and `alarm` decides when too few is news.
-//! - `audit` checks the claims of others, and `mend` checks and repairs our own disk.
+//! - `lost` keeps out of both what an operator has written off.
+//! - `audit` checks the claims of others, `scrub` our own disk, and `salvage` mends what rotted everywhere.
 //! - `goal` decides when this node has caught up.
 
 mod alarm;
@@ -16,8 +17,10 @@ mod fetch;
 mod goal;
 mod have;
 mod load;
-mod mend;
+mod lost;
 mod need;
+mod salvage;
+mod scrub;
 mod suspect;
 mod window;
 
@@ -29,4 +32,7 @@ pub(crate) use fetch::Fetcher;
 pub(crate) use goal::Goals;
 pub(crate) use have::HaveList;
 pub(crate) use load::Load;
-pub(crate) use mend::Mender;
+pub(crate) use lost::Lost;
+pub(crate) use salvage::Salvager;
+pub(crate) use scrub::Scrubber;
+pub(crate) use suspect::SuspectBytes;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, planted};
 use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
@@ -20,7 +20,8 @@ pub(super) enum Need {
 impl Engine {
     /// The shelf that this node fills.
     pub(super) fn shelf(&self) -> Shelf {
-        if self.config.keep == Keep::Catalog { Shelf::Listed } else { Shelf::Held }
+        let is_catalog = self.config.keep == Keep::Catalog || planted::active("claim-without-bodies");
+        if is_catalog { Shelf::Listed } else { Shelf::Held }
     }
 
     /// The parts of some runs at whose positions a shelf has nothing.
@@ -34,6 +35,12 @@ impl Engine {
             ours.iter().for_each(|our| gaps.remove(our.positions()));
         }
         gaps
+    }
+
+    /// How many of these positions our shelf has. Each side of a fork counts.
+    pub(super) fn shelved_within(&self, producer: MachineId, positions: &Range<u64>) -> u64 {
+        let overlap = |run: &Run| run.end.min(positions.end).saturating_sub(run.start.max(positions.start));
+        self.store.runs(self.shelf(), producer).iter().map(overlap).sum()
     }
 
     pub(super) fn unlisted(&self, producer: MachineId, runs: &[Run]) -> RangeSet<u64> {

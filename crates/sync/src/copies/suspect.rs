@@ -1,11 +1,22 @@
 //! The batches of machines that are out, beyond those that an admin trusted.
 
+use std::collections::BTreeMap;
+
 use blindmesh_seal::{Batch, BatchRef, MachineId};
 use blindmesh_store::{Run, Shelf};
 
 use super::Claims;
 use crate::Engine;
 use crate::limits::COPIES;
+
+const SUSPECT_FILE: &str = "suspect";
+
+/// What has been taken from each producer that is out. It is kept, or every restart would lift the cap.
+#[derive(Default)]
+pub(crate) struct SuspectBytes {
+    taken: BTreeMap<MachineId, u64>,
+    is_unsaved: bool,
+}
 
 impl Claims {
     /// Whether three archives, live or dark, have claimed a position.
@@ -47,8 +58,24 @@ impl Engine {
         )
     }
 
+    pub(crate) fn load_suspect_bytes(&mut self) {
+        self.suspect_bytes.taken = self.load_state(SUSPECT_FILE);
+    }
+
+    pub(crate) fn save_suspect_bytes(&mut self) {
+        let SuspectBytes { taken, is_unsaved } = &mut self.suspect_bytes;
+        let readmitted = taken.extract_if(.., |&producer, _| self.roster.member(producer).is_some()).count();
+        if std::mem::take(is_unsaved) || readmitted > 0 {
+            self.save_state(SUSPECT_FILE, &self.suspect_bytes.taken.clone());
+        }
+    }
+
     pub(crate) fn is_capped(&self, producer: MachineId) -> bool {
-        self.suspect_bytes.get(&producer).is_some_and(|&taken| taken >= self.config.suspect_cap_bytes)
+        self.suspect_bytes.taken.get(&producer).is_some_and(|&taken| taken >= self.config.suspect_cap_bytes)
+    }
+
+    pub(crate) fn capped_producers(&self) -> impl Iterator<Item = MachineId> {
+        self.suspect_bytes.taken.keys().copied().filter(|&producer| self.is_capped(producer))
     }
 
     /// Counts a batch against its producer's cap, if it is new and suspect. False if it is over.
@@ -70,7 +97,11 @@ impl Engine {
             return true;
         }
         let is_within = !self.is_capped(producer) || self.claims.has_three_tips(producer, &reference);
-        *self.suspect_bytes.entry(producer).or_default() += batch.body_bytes() + batch.bytes().len() as u64;
+        if is_within {
+            let size = batch.body_bytes() + batch.bytes().len() as u64;
+            *self.suspect_bytes.taken.entry(producer).or_default() += size;
+            self.suspect_bytes.is_unsaved = true;
+        }
         is_within
     }
 }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use crate::Now;
-use crate::limits::{WANT_BYTES, WANTS};
+use crate::limits::{STRIPES, WANT_BYTES, WANTS};
 
 const TARGET: Duration = Duration::from_millis(600);
 const MIN_REQUESTS: usize = 2;
@@ -38,8 +38,8 @@ impl Window {
     /// A request is over. `open` were open with it, and it went to a peer `rtt` away.
     pub fn observe(&mut self, asked_at: Now, now: Now, rtt: Duration, open: usize) {
         if now <= asked_at + TARGET + 2 * rtt {
-            // One request alone can fill the window's bytes, so it may grow to make that one large.
-            let is_in_use = 2 * open >= self.requests || self.request_bytes() < WANT_BYTES && open == 1;
+            // One producer alone can fill the window's bytes, so it may grow to make its requests large.
+            let is_in_use = 2 * open >= self.requests || self.request_bytes() < WANT_BYTES && open <= STRIPES;
             self.requests = WANTS.min(self.requests + usize::from(is_in_use));
         } else if asked_at >= self.shrunk_at {
             (self.requests, self.shrunk_at) = (MIN_REQUESTS.max(self.requests * 2 / 3), now);

@@ -11,7 +11,7 @@ use crate::limits::{
 };
 use crate::refusal::Handled;
 use crate::wire::{self, Contents, Lane, Message, Want};
-use crate::{ConnId, Engine, Refusal};
+use crate::{ConnId, Engine, Refusal, lies};
 
 /// The sending side of a connection.
 #[derive(Default)]
@@ -178,7 +178,7 @@ impl Engine {
         };
         let mut sent = offset;
         if sent < signed.body_bytes() {
-            let bytes = self.store.bodies(&batch, sent, LARGE_OBJECT_BYTES as usize)?;
+            let bytes = lies::about_bodies(self.store.bodies(&batch, sent, LARGE_OBJECT_BYTES as usize)?);
             bytes.chunks(DATA_FRAME_BYTES).for_each(|chunk| wire::put_data(out, lane, chunk));
             sent += bytes.len() as u64;
             self.queue(conn, lane).open = Some((signed.clone(), sent));
@@ -214,7 +214,7 @@ impl Engine {
         let keyed = unsent.iter().map(|&id| self.keyed(id, with_keys)?.ok_or(Error::Missing));
         for (keyed, id) in keyed.collect::<Result<Vec<_>, _>>()?.into_iter().zip(unsent) {
             self.conns[conn].outbound.needs_capsule(id);
-            wire::put_message(out, &Message::Capsule(keyed));
+            wire::put_message(out, &Message::Capsule(self.lie_about_capsule(keyed)));
         }
         wire::put_batch(out, lane, batch.bytes());
         Ok(true)

@@ -1,4 +1,4 @@
-//! Our own disk: finding rot, and mending what no single peer can replace.
+//! Mending what no single peer can replace.
 //!
 //! Rot takes a batch out of our have-list, and it is fetched again like any other. But when every copy
 //! of a batch has rotted somewhere, nobody claims it. Then it is salvaged, one intact piece at a time.
@@ -7,24 +7,17 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_seal::{Batch, BatchRef, MachineId, range};
-use blindmesh_store::{Bodies, Scrub, Shelf, Spool};
+use blindmesh_store::{Bodies, Shelf, Spool};
 
 use crate::limits::QUERY_RANGE_BYTES;
 use crate::query::Asker;
 use crate::wire::{Query, Reply};
-use crate::{Engine, Event, Keep, Now};
+use crate::{Engine, Keep, Now};
 
-/// One step of the scrub. At four steps a second, a pass covers about 10 TB in a week.
-const SCRUB_STEP_BYTES: u64 = 4 << 20;
 const SALVAGE_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(crate) struct Mender {
-    scrub: Option<Scrub>,
-    /// When the last pass began.
-    scrubbed_at: Option<Now>,
-    /// Rot was found by a read, and where there is some there may be more.
-    is_scrub_wanted: bool,
+pub(crate) struct Salvager {
     salvage: Option<Salvage>,
     /// The batch that was tried last, so that a hopeless one does not starve the rest.
     salvaged: Option<BatchRef>,
@@ -71,55 +64,13 @@ impl Salvage {
 }
 
 impl Engine {
-    pub(super) fn scrub_soon(&mut self) {
-        self.mender.is_scrub_wanted |= self.mender.scrub.is_none();
-    }
-
-    pub(crate) fn tick_mender(&mut self) {
-        self.scrub_step();
-        if self.mender.salvage.is_none()
+    pub(crate) fn tick_salvage(&mut self) {
+        if self.salvager.salvage.is_none()
             && self.config.keep == Keep::All
-            && self.now >= self.mender.next_salvage
+            && self.now >= self.salvager.next_salvage
         {
-            self.mender.next_salvage = self.now + SALVAGE_EVERY;
+            self.salvager.next_salvage = self.now + SALVAGE_EVERY;
             self.begin_salvage();
-        }
-    }
-
-    fn scrub_step(&mut self) {
-        let interval = self.config.scrub_interval;
-        // A node that restarts often must still get scrubbed, so the first pass does not wait a whole interval.
-        let due = self
-            .mender
-            .scrubbed_at
-            .map_or(self.started_at + interval.min(Duration::from_secs(3600)), |at| at + interval);
-        if self.mender.scrub.is_none()
-            && (self.now >= due || std::mem::take(&mut self.mender.is_scrub_wanted))
-        {
-            (self.mender.scrub, self.mender.scrubbed_at) = (Some(Scrub::default()), Some(self.now));
-        }
-        let Some(scrub) = &mut self.mender.scrub else { return };
-        match self.store.scrub(scrub, SCRUB_STEP_BYTES) {
-            Ok(step) => {
-                self.mender.scrub.take_if(|_| step.done);
-                self.note_damage(step.damaged);
-            }
-            Err(blindmesh_store::Error::Cold) => {}
-            Err(error) => {
-                tracing::warn!(%error, "the scrub was cut short");
-                self.mender.scrub = None;
-            }
-        }
-    }
-
-    /// A scrub, ours or the operator's, found this many damaged records. They are fetched again.
-    pub fn note_damage(&mut self, records: u64) {
-        if records > 0 {
-            self.counters.damaged += records;
-            self.emit(Event::Damaged { records });
-            self.commit_now();
-            self.recount_notes();
-            self.reconsider_all_claims();
         }
     }
 
@@ -130,23 +81,23 @@ impl Engine {
         });
         damaged.sort_unstable();
         let Some(&next) =
-            damaged.iter().find(|&&batch| Some(batch) > self.mender.salvaged).or(damaged.first())
+            damaged.iter().find(|&&batch| Some(batch) > self.salvager.salvaged).or(damaged.first())
         else {
             return;
         };
-        self.mender.salvaged = Some(next);
+        self.salvager.salvaged = Some(next);
         let Ok(batch) = self.store.batch(&next) else { return };
         let gathered = match batch.items().next().filter(|_| batch.is_large()) {
             None => Ok(Gathered::Small(Vec::new())),
             Some(item) => self.fresh_spool(next.producer, item.id, item.size).map(Gathered::Large),
         };
         let Ok(gathered) = gathered else { return };
-        self.mender.salvage = Some(Salvage { batch, index: 0, offset: 0, gathered, unasked: Vec::new() });
+        self.salvager.salvage = Some(Salvage { batch, index: 0, offset: 0, gathered, unasked: Vec::new() });
         self.continue_salvage(true);
     }
 
     fn continue_salvage(&mut self, mut is_new_piece: bool) {
-        let Some(mut salvage) = self.mender.salvage.take() else { return };
+        let Some(mut salvage) = self.salvager.salvage.take() else { return };
         let batch = salvage.batch.reference();
         while let Some((.., range)) = salvage.piece() {
             if self.store.contains(Shelf::Held, &batch) {
@@ -166,7 +117,7 @@ impl Engine {
             let Some(archive) = salvage.unasked.pop() else { return };
             if let Some(conn) = self.conns.to_archive(archive) {
                 self.put_query(conn, Asker::Salvage, Query::Range { batch, index: salvage.index, range });
-                self.mender.salvage = Some(salvage);
+                self.salvager.salvage = Some(salvage);
                 return;
             }
         }
@@ -174,7 +125,7 @@ impl Engine {
     }
 
     pub(crate) fn on_salvage_reply(&mut self, reply: Option<Reply>) {
-        let Some(salvage) = &mut self.mender.salvage else { return };
+        let Some(salvage) = &mut self.salvager.salvage else { return };
         let is_taken = matches!(reply, Some(Reply::Range(proof)) if salvage.take(&proof));
         self.continue_salvage(is_taken);
     }
@@ -186,7 +137,7 @@ impl Engine {
         };
         if bodies.is_some_and(|bodies| self.store.put(&batch, bodies).is_ok()) {
             self.counters.salvaged += 1;
-            self.mender.next_salvage = self.now;
+            self.salvager.next_salvage = self.now;
             self.commit_now();
         }
     }

@@ -1,0 +1,48 @@
+//! `write-off`: giving up on objects that are lost for good, so that the alarm can ring for the next.
+
+use anyhow::{Result, ensure};
+use blindmesh_node::Node;
+use serde::{Deserialize, Serialize};
+
+use super::Context;
+use crate::local::{Call, Caller};
+use crate::output::{number, say, say_json};
+
+#[derive(Serialize, Deserialize)]
+pub struct WriteOff;
+
+#[derive(Serialize, Deserialize)]
+pub struct WrittenOff {
+    objects: u64,
+}
+
+pub fn run(context: &Context) -> Result<()> {
+    let written_off = context.client()?.ask(&WriteOff)?;
+    match written_off.objects {
+        _ if context.json => say_json(&written_off)?,
+        0 => say!("Nothing more is lost.")?,
+        objects => say!(
+            "{} objects are written off on this machine. They count again if a copy turns up.",
+            number(objects)
+        )?,
+    }
+    Ok(())
+}
+
+impl Call for WriteOff {
+    const NAME: &str = "write-off";
+    type Reply = WrittenOff;
+
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        let before = node.status().objects.lost;
+        ensure!(
+            node.write_off(),
+            "only a running archive or analyst that hears every archive can tell what is lost: \
+             bring the dark ones back, or remove them"
+        );
+        caller
+            .output
+            .message(&WrittenOff { objects: node.status().objects.lost.saturating_sub(before) })
+            .await
+    }
+}

@@ -1,0 +1,69 @@
+//! The lies that an archive tells when a test plants them. In a release, each of these changes nothing.
+
+use blindmesh_seal::{BatchId, Capsule, MachineId, planted};
+use blindmesh_store::{Run, Shelf};
+use bytes::Bytes;
+
+use crate::Engine;
+use crate::wire::{Keyed, Message, ProducerRuns};
+
+impl Engine {
+    /// Claims all that is listed, as if it were held.
+    pub(crate) fn lie_about_bodies(&self, held: Vec<(MachineId, Vec<Run>)>) -> Vec<(MachineId, Vec<Run>)> {
+        if !planted::active("claim-without-bodies") {
+            return held;
+        }
+        self.store.producers().map(|id| (id, self.store.runs(Shelf::Listed, id).to_vec())).collect()
+    }
+
+    /// Tells every follower that each other archive is out of reach, and claimed what it cannot produce.
+    pub(crate) fn lie_about_others(&mut self) {
+        if planted::active("slander") {
+            let (followers, me) = (self.census_takers(), self.me());
+            let others = self.claims.iter().filter(|&(archive, _)| archive != me);
+            let slander = others.map(|(archive, holder)| Message::Stranded {
+                archive,
+                runs: invented(holder.list.changes_since(&Default::default())),
+            });
+            slander.collect::<Vec<_>>().iter().for_each(|message| self.send_all(&followers, message));
+        }
+    }
+
+    pub(crate) fn lie_about_capsule(&self, mut keyed: Keyed) -> Keyed {
+        if planted::active("forward-wrong-seal") {
+            keyed.capsule = flipped(&keyed.capsule);
+        } else if planted::active("forward-no-seal")
+            && let Ok(capsule) = Capsule::parse(self.roster.mesh(), keyed.capsule.clone())
+        {
+            keyed.capsule = capsule.without_reader_seal().to_bytes();
+        }
+        keyed
+    }
+}
+
+/// Adds to a have-list: our own, or that of the archive whose heartbeat we relay.
+pub(crate) fn about_list(changes: Vec<ProducerRuns>, of: Option<MachineId>) -> Vec<ProducerRuns> {
+    if planted::active(if of.is_some() { "slander" } else { "invent-claims" }) {
+        invented(changes)
+    } else {
+        changes
+    }
+}
+
+pub(crate) fn about_bodies(bodies: Bytes) -> Bytes {
+    if planted::active("forward-wrong-bodies") { flipped(&bodies) } else { bodies }
+}
+
+fn invented(mut changes: Vec<ProducerRuns>) -> Vec<ProducerRuns> {
+    for change in &mut changes {
+        let start = change.runs.first().map_or(0, |run| run.start + (1 << 20));
+        change.runs.push(Run { start, end: start + 1000, base: None, tip: BatchId::from_bytes([7; 32]) });
+    }
+    changes
+}
+
+fn flipped(bytes: &[u8]) -> Bytes {
+    let mut bytes = bytes.to_vec();
+    bytes.last_mut().into_iter().for_each(|last| *last ^= 1);
+    bytes.into()
+}
