@@ -1,0 +1,11 @@
+//! No copy is lost unnoticed: the census, repair, audits, and old, empty, rotten or full disks.
+
+mod census;
+mod liars;
+mod mesh;
+mod repair;
+mod returning;
+mod rot;
+mod signers;
+
+type Result<T = ()> = anyhow::Result<T>;
