@@ -38,6 +38,17 @@ impl WholeFile {
         Ok(Self { file, path: path.to_owned(), draft })
     }
 
+    /// For a file on a stick, which may be pulled out the moment that the command ends.
+    pub fn commit_durably(self) -> io::Result<()> {
+        if !self.file.metadata()?.is_file() {
+            return self.commit();
+        }
+        self.file.sync_all()?;
+        let folder = File::open(folder_of(&self.path))?;
+        self.commit()?;
+        folder.sync_all()
+    }
+
     pub fn commit(self) -> io::Result<()> {
         let draft = match self.draft {
             #[cfg(target_os = "linux")]

@@ -45,6 +45,12 @@ pub enum Error {
     NotHeld(ObjectId),
     #[error("this node is still catching up, and does not hold {0} yet")]
     NotHeldYet(ObjectId),
+    #[error("nothing in it was written by `blindmesh export`")]
+    NotCourierFile,
+    #[error("it was exported from another mesh")]
+    ForeignCourierFile,
+    #[error("this machine exported it: import it on another")]
+    OwnCourierFile,
 
     #[error("this needs the node's peers: start it with `blindmesh run`")]
     Offline,

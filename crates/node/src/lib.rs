@@ -7,6 +7,7 @@
 pub mod admin;
 mod budget;
 mod cold;
+mod courier;
 mod driver;
 mod error;
 mod events;
@@ -34,6 +35,7 @@ pub use blindmesh_sync::{Alert, ArchiveStatus, Contact, Keep, State};
 pub use blindmesh_tier::Location as BucketLocation;
 pub use budget::Spending;
 pub use cold::ColdStore;
+pub use courier::{Exported, Import, Imported, Problem};
 pub use error::{Error, Result};
 pub use events::{Event, Events};
 pub use folder::{Folder, FolderLock, IdentityFile, Profile};

@@ -55,6 +55,8 @@ pub(crate) struct Shared {
     /// Handshakes and frames too broken to reach the engine.
     pub refused: AtomicU64,
     pub synced: watch::Sender<Option<SyncId>>,
+    /// Held by the import that is under way.
+    pub importing: Arc<tokio::sync::Mutex<()>>,
     changes: watch::Sender<u64>,
     followers: Followers,
     runtime: Handle,
@@ -257,6 +259,7 @@ impl Shared {
             network: SetOnce::new(),
             refused: AtomicU64::new(0),
             synced: watch::Sender::new(None),
+            importing: Arc::default(),
             changes: watch::Sender::new(0),
             followers: Followers::default(),
             tasks: TaskTracker::new(),

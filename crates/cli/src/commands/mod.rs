@@ -1,6 +1,7 @@
 //! The commands, a file each. `verify.rs` is a short one to learn from.
 
 mod admin;
+mod courier;
 mod enrol;
 mod events;
 mod get;
@@ -60,6 +61,10 @@ pub enum Command {
     Retract(admin::retract::Retract),
     /// With the recovery phrase: read an archive's folder, get back in, or restate the roster
     Recover(admin::recover::Recover),
+    /// Write a file for a courier: the roster, what is not yet replicated, and receipts for others
+    Export(courier::Export),
+    /// Take in a courier's file, and get its objects to three archives
+    Import(courier::Import),
     /// Check every byte that this node holds, now
     Verify,
     /// Stop raising the alarm, on this machine, for objects of which no archive has a copy
@@ -107,6 +112,8 @@ impl Command {
             Self::Vouch(args) => args.run(context),
             Self::Retract(args) => args.run(context),
             Self::Recover(args) => args.run(context),
+            Self::Export(args) => args.run(context),
+            Self::Import(args) => args.run(context),
             Self::Verify => verify::run(context),
             Self::WriteOff => write_off::run(context),
             Self::S3Credentials => s3_credentials::run(context),
@@ -134,6 +141,8 @@ pub async fn dispatch(name: &str, node: &Node, caller: &mut Caller) -> Result<()
         admin::remove::Readmit,
         admin::remove::Remove,
         admin::trust::Vouch,
+        courier::Pack,
+        courier::Unpack,
         enrol::Admission,
         events::Follow,
         get::Read,

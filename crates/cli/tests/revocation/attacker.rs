@@ -12,6 +12,7 @@ use blindmesh_node::{Folder, IdentityFile};
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, Capsule, CapsuleId, ChainSeed, Link, MachineId, Note, ObjectId, ObjectKey};
 use blindmesh_store::{FsDisk, scan};
+use blindmesh_sync::courier::{Entry, Found, Scanner};
 use blindmesh_sync::wire::{self, Frame, Message};
 use blindmesh_unseal::{OpeningKey, Seed, decrypt, object_key};
 use bytes::{Bytes, BytesMut};
@@ -83,6 +84,19 @@ impl Attacker {
                         .extend(keyed.rewraps.into_iter().map(|note| Note::verify(mesh, note).unwrap()));
                 }
                 _ => {}
+            }
+        }
+    }
+
+    /// Takes every batch and capsule in a courier's file.
+    pub fn waylay(&mut self, file: &Path) {
+        let mut scanner = Scanner::default();
+        scanner.push(&fs::read(file).unwrap());
+        while let Some(found) = scanner.scan() {
+            if let Found::Entry(Entry::Parcel(parcel)) = found {
+                self.batches.push(parcel.batch(&self.roster).unwrap());
+                let parse = |bytes| Capsule::parse(self.roster.mesh(), bytes).unwrap();
+                self.capsules.extend(parcel.capsules.into_iter().map(parse));
             }
         }
     }

@@ -2,6 +2,7 @@
 
 mod attacker;
 mod commands;
+mod couriers;
 mod mesh;
 mod partitions;
 mod publishing;

@@ -22,24 +22,24 @@ pub use parcel::{Cargo, Parcel};
 pub use proof::Proof;
 
 /// Why an entry that arrived intact was not taken.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum Fault {
     #[error("it is from another mesh")]
     OtherMesh,
-    #[error("its roster is not valid, or no member stands behind it")]
+    #[error("it is not valid, or no member stands behind it")]
     BadRoster,
-    #[error("its signature is bad")]
+    #[error("the batch's signature is bad")]
     BadBatch,
-    #[error("its producer is not a gateway or an analyst that this machine knows")]
+    #[error("the producer is not a gateway or an analyst that this machine knows")]
     UnknownProducer,
-    #[error("its capsules are wrong")]
+    #[error("the capsules are wrong")]
     BadCapsule,
-    #[error("its bytes are missing, or do not match their hash")]
+    #[error("the bytes are missing, or do not match their hash")]
     BadBodies,
-    #[error("it names roster records that this machine has not been given")]
+    #[error("roster records that this machine has not been given are named")]
     Withheld,
-    #[error("it lacks good receipts from three current archives")]
+    #[error("there are no good receipts from three current archives")]
     TooFewReceipts,
     #[error("an earlier object has no receipts yet, so export again")]
     OutOfTurn,

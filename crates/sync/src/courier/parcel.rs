@@ -14,8 +14,9 @@ use crate::wire::blob;
 pub struct Parcel {
     #[cbor(n(0), with = "blob")]
     batch: Bytes,
+    /// Its capsule, and its cover if it has one.
     #[cbor(n(1), with = "blob::list")]
-    capsules: Vec<Bytes>,
+    pub capsules: Vec<Bytes>,
     /// Empty if its object is large, and came in pieces.
     #[cbor(n(2), with = "blob")]
     bodies: Bytes,

@@ -30,7 +30,7 @@ impl Proof {
 
 impl Engine {
     /// Whether this is our own batch, at positions that still wait in the outbox.
-    pub fn awaits_receipts_for(&self, batch: &Batch) -> bool {
+    fn awaits_receipts_for(&self, batch: &Batch) -> bool {
         let waiting = self.unlanded();
         batch.producer() == self.me() && waiting.start < batch.end() && batch.first() < waiting.end
     }

@@ -1,0 +1,256 @@
+//! `export` and `import`: a file in place of a link. The node never sees the file's path, only its bytes.
+
+use std::fs::File;
+use std::io::{self, IsTerminal, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc as blocking;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use blindmesh_node::{Exported, Imported, Node};
+use indicatif::ProgressBar;
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+
+use super::{Context, Unhealthy, usage};
+use crate::local::{CHUNK_BYTES, Call, Caller, Client, Sender};
+use crate::output::{self, BAD, COMMAND, GOOD, count, paint, printable, say, say_json, size};
+use crate::settings;
+use crate::whole_file::WholeFile;
+
+const SECTOR_BYTES: u64 = 4096;
+
+#[derive(clap::Args)]
+pub struct Export {
+    /// The file to write, or - for standard output
+    file: PathBuf,
+    /// Stop at the first batch that ends beyond this size. The rest goes once these have their receipts
+    #[arg(long, value_name = "SIZE", value_parser = settings::bytes)]
+    up_to: Option<u64>,
+}
+
+#[derive(clap::Args)]
+pub struct Import {
+    /// Files that `export` wrote, or - for standard input
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+    /// Give up on the archives once nothing has moved for this long
+    #[arg(long, value_name = "TIME", value_parser = settings::duration, default_value = "1m")]
+    timeout: Duration,
+}
+
+/// Replies with the file's bytes, and then with what went into it.
+#[derive(Serialize, Deserialize)]
+pub struct Pack {
+    enough_bytes: u64,
+}
+
+/// Its input is the file's bytes.
+#[derive(Serialize, Deserialize)]
+pub struct Unpack {
+    patience: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Unpacking {
+    NeedsLink,
+    Done(Imported),
+}
+
+impl Export {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let client = context.client()?;
+        if is_standard(&self.file) {
+            if io::stdout().is_terminal() {
+                return Err(usage("a courier's file is not for a terminal: give a path"));
+            }
+            return self.write(&client, &mut io::stdout().lock()).map(drop);
+        }
+        let cannot = || format!("cannot write {}", self.file.display());
+        let mut file = WholeFile::create(&self.file).with_context(cannot)?;
+        let exported = self.write(&client, &mut file)?;
+        file.commit_durably().with_context(cannot)?;
+        if context.json {
+            return Ok(say_json(&exported)?);
+        }
+        Ok(say!(
+            "{} the roster, {} and {} of receipts to {} ({}).",
+            paint(GOOD, "Exported"),
+            count(exported.objects, "object"),
+            count(exported.receipts, "set"),
+            self.file.display(),
+            size(exported.bytes)
+        )?)
+    }
+
+    fn write(&self, client: &Client, out: &mut dyn Write) -> Result<Exported> {
+        let mut replies = client.call(&Pack { enough_bytes: self.up_to.unwrap_or(u64::MAX) })?;
+        let bar = output::byte_bar("Exporting", None);
+        while let Some(bytes) = replies.data()? {
+            out.write_all(bytes).with_context(|| format!("cannot write {}", self.file.display()))?;
+            bar.inc(bytes.len() as u64);
+        }
+        out.flush()?;
+        replies.only()
+    }
+}
+
+impl Import {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let (client, mut is_whole) = (context.client()?, true);
+        for path in &self.files {
+            let imported = self.read(&client, path).with_context(|| path.display().to_string())?;
+            is_whole &= imported.problems.is_empty();
+            if context.json { say_json(&imported)? } else { describe(&imported, path)? }
+        }
+        if is_whole { Ok(()) } else { Err(Unhealthy.into()) }
+    }
+
+    fn read(&self, client: &Client, path: &Path) -> Result<Imported> {
+        let file = File::open(if is_standard(path) { Path::new("/dev/stdin") } else { path })?;
+        let length = Some(file.metadata()?).filter(|about| about.is_file()).map(|about| about.len());
+        let (sender, mut replies) = client.converse(&Unpack { patience: self.timeout })?;
+        let bar = output::byte_bar("Importing", length);
+
+        // Not joined: if the node fails, this may be waiting on standard input for ever.
+        let (report, reported) = blocking::channel();
+        let progress = bar.clone();
+        thread::spawn(move || feed(file, sender, &progress, |error| drop(report.send(error))));
+        let outcome = (|| loop {
+            match replies.next()?.context("the node sent nothing")? {
+                Unpacking::NeedsLink => client.go_online()?,
+                Unpacking::Done(imported) => return Ok(imported),
+            }
+        })();
+        bar.finish_and_clear();
+        reported.try_recv().map_or(outcome, |error: io::Error| Err(error.into()))
+    }
+}
+
+/// Sends a file to the node. If the node stops listening, its reply says why.
+fn feed(mut file: File, mut sender: Sender, bar: &ProgressBar, report: impl FnOnce(io::Error)) {
+    let mut buffer = vec![0; CHUNK_BYTES];
+    loop {
+        match read_past_bad_sectors(&mut file, &mut buffer) {
+            Ok(0) => break drop(sender.end()),
+            Ok(read) if sender.data(&buffer[..read]).is_ok() => bar.inc(read as u64),
+            Ok(_) => break,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => break report(error),
+        }
+    }
+    sender.hang_up();
+}
+
+/// A sector that the stick cannot read comes out as zeros, so that it costs no more than other damage.
+fn read_past_bad_sectors(file: &mut (impl Read + Seek), buffer: &mut [u8]) -> io::Result<usize> {
+    let error = match file.read(buffer) {
+        Err(error) if error.raw_os_error() == Some(Errno::IO.raw_os_error()) => error,
+        read => return read,
+    };
+    let Ok(at) = file.stream_position() else { return Err(error) };
+    let next = (at + 1).next_multiple_of(SECTOR_BYTES).min(file.seek(SeekFrom::End(0))?).max(at);
+    file.seek(SeekFrom::Start(next))?;
+    let lost = &mut buffer[..(next - at) as usize];
+    lost.fill(0);
+    Ok(lost.len())
+}
+
+fn describe(imported: &Imported, path: &Path) -> io::Result<()> {
+    let Imported { from, records, delivered, replicated, unreplicated, problems } = imported;
+    let from = from.as_deref().map_or(String::new(), |name| format!(", from {}", printable(name)));
+    let outcome = if problems.is_empty() { paint(GOOD, "Imported") } else { paint(BAD, "Imported part of") };
+    say!("{outcome} {}{from}: {}.", path.display(), count(*records, "new roster record"))?;
+    if *delivered > 0 {
+        let (objects, next) = (count(*delivered, "object"), paint(COMMAND, "blindmesh export FILE"));
+        say!("  Three archives have {objects}. Carry the receipts back with: {next}")?;
+    }
+    if *replicated > 0 {
+        let (objects, rest) = (count(*replicated, "object"), output::number(*unreplicated));
+        say!("  Receipts show {objects} from here to be replicated, which leaves {rest}.")?;
+    }
+    problems.iter().try_for_each(|problem| say!("  {} {}.", paint(BAD, "Not taken:"), problem.message))
+}
+
+fn is_standard(path: &Path) -> bool {
+    path.as_os_str() == "-"
+}
+
+impl Call for Pack {
+    const NAME: &str = "export";
+    type Reply = Exported;
+
+    async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
+        let (file, mut parts) = mpsc::channel::<Vec<u8>>(1);
+        let passing_on = async {
+            while let Some(part) = parts.recv().await {
+                output.data(&part).await?;
+            }
+            anyhow::Ok(())
+        };
+        let exporting = async { Ok(node.export(file, self.enough_bytes).await?) };
+        let (exported, ()) = tokio::try_join!(exporting, passing_on)?;
+        output.end(Ok(())).await?;
+        output.message(&exported).await
+    }
+}
+
+impl Call for Unpack {
+    const NAME: &str = "import";
+    type Reply = Unpacking;
+
+    async fn serve(self, node: &Node, Caller { input, output }: &mut Caller) -> Result<()> {
+        let (needs_link, link_needed) = oneshot::channel();
+        let importing = async {
+            let mut import = node.import(self.patience, needs_link).await;
+            while let Some(bytes) = input.data().await? {
+                import.write(bytes).await?;
+            }
+            anyhow::Ok(import.finish().await?)
+        };
+        let asking = async {
+            if link_needed.await.is_ok() {
+                output.message(&Unpacking::NeedsLink).await?;
+                output.flush().await?;
+            }
+            Ok(())
+        };
+        let (imported, ()) = tokio::try_join!(importing, asking)?;
+        output.message(&Unpacking::Done(imported)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A file whose second sector cannot be read.
+    struct Stick(io::Cursor<Vec<u8>>);
+
+    impl Read for Stick {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            match self.0.position() / SECTOR_BYTES {
+                1 => Err(Errno::IO.into()),
+                _ => self.0.read(&mut buffer[..SECTOR_BYTES as usize]),
+            }
+        }
+    }
+
+    impl Seek for Stick {
+        fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+            self.0.seek(to)
+        }
+    }
+
+    #[test]
+    fn an_unreadable_sector_reads_as_zeros_and_the_rest_as_it_is() {
+        let (mut stick, mut buffer) = (Stick(io::Cursor::new(vec![7; 9000])), vec![1; CHUNK_BYTES]);
+        let mut read = Vec::new();
+        while let length @ 1.. = read_past_bad_sectors(&mut stick, &mut buffer).unwrap() {
+            read.extend_from_slice(&buffer[..length]);
+        }
+        assert_eq!(read, [&[7; 4096][..], &[0; 4096], &[7; 808]].concat());
+    }
+}

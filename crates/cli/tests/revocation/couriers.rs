@@ -1,0 +1,72 @@
+//! The promise on removals holds for a courier's file, and a thief cannot use one to get back in.
+
+use std::path::{Path, PathBuf};
+
+use blindmesh_lab::harness::{Node, Result};
+use serde_json::Value;
+
+use crate::attacker::Attacker;
+use crate::mesh::*;
+
+fn export(mesh: &Mesh, name: &str) -> Result<PathBuf> {
+    let file = mesh.root().join(format!("from-{name}"));
+    mesh[name].json::<Value>(&["export", file.to_str().unwrap()])?;
+    Ok(file)
+}
+
+fn import(node: &Node, file: &Path) -> Result<Value> {
+    node.json(&["import", file.to_str().unwrap()])
+}
+
+/// A gateway that never had a link saves, is brought the removal of `analyst-1`, and exports.
+fn backlog_exported_after_a_removal(mesh: &Mesh) -> Result<(Vec<Written>, PathBuf, Attacker)> {
+    let gateway = &mesh["gateway-0"];
+    let backlog = vec![write(gateway, "small", 1000)?, write(gateway, "large", 1 << 20)?];
+    mesh["analyst-0"].remove("analyst-1", &[OFFLINE])?;
+    import(gateway, &export(mesh, "analyst-0")?)?;
+    assert_eq!(out(gateway)?, names("analyst-1"));
+    let (file, mut thief) = (export(mesh, "gateway-0")?, Attacker::stealing(&[&mesh["analyst-1"]]));
+    thief.waylay(&file);
+    Ok((backlog, file, thief))
+}
+
+#[test]
+fn a_file_exported_after_a_removal_is_closed_to_the_removed_analyst() -> Result<()> {
+    let mesh = Mesh::enrolled(1, 3, 2)?;
+    let (gateway, admin) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    let (backlog, file, mut thief) = backlog_exported_after_a_removal(&mesh)?;
+    ["archive-0", "archive-1", "archive-2", "analyst-0"].iter().try_for_each(|name| mesh[name].start())?;
+    assert_eq!(import(admin, &file)?["delivered"], 2);
+    assert_eq!(import(gateway, &export(&mesh, "analyst-0")?)?["replicated"], 2);
+
+    thief.read_disk(&mesh["archive-0"]);
+    for object in &backlog {
+        assert!(thief.has_seen(object) && !thief.opens(object, gateway), "{}", object.saved.name);
+    }
+    await_reads(admin, &backlog)
+}
+
+/// Shows that the test above can fail.
+#[test]
+fn the_attack_opens_the_file_of_a_gateway_that_skips_the_second_seal() -> Result<()> {
+    let mesh = Mesh::enrolled(1, 3, 2)?;
+    mesh["gateway-0"].set_env("BLINDMESH_PLANT", "skip-reseal");
+    let (backlog, _, thief) = backlog_exported_after_a_removal(&mesh)?;
+    assert!(backlog.iter().all(|object| thief.opens(object, &mesh["gateway-0"])));
+    Ok(())
+}
+
+#[test]
+fn a_removed_admin_cannot_bring_its_records_in_by_a_file() -> Result<()> {
+    let mesh = Mesh::enrolled(1, 3, 2)?;
+    let gateway = &mesh["gateway-0"];
+    mesh["analyst-0"].remove("analyst-1", &[OFFLINE])?;
+    import(gateway, &export(&mesh, "analyst-0")?)?;
+
+    mesh["analyst-1"].remove("analyst-0", &[OFFLINE, "--force"])?;
+    let refused = gateway.command(["import", export(&mesh, "analyst-1")?.to_str().unwrap()]).output()?;
+    assert_eq!(refused.status.code(), Some(3));
+    assert_eq!(serde_json::from_slice::<Value>(&refused.stdout)?["problems"][0]["code"], "no_roster");
+    assert_eq!(out(gateway)?, names("analyst-1"));
+    Ok(())
+}

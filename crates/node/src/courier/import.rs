@@ -1,0 +1,147 @@
+//! Reading a courier's file. Each entry is taken or refused alone.
+
+use std::time::Duration;
+
+use blindmesh_seal::Batch;
+use blindmesh_store::{LargeFile, LargeWriter};
+use blindmesh_sync::courier::{Entry, Fault, Found, Letter, Parcel, Proof, Scanner};
+use bytes::Bytes;
+use tokio::sync::oneshot;
+
+use super::deliver::Deliverer;
+use super::pouch::Pouch;
+use super::report::{Imported, Tally};
+use crate::threads::blocking;
+use crate::{Error, Node, Result};
+
+/// An import that is under way.
+pub struct Import {
+    node: Node,
+    scanner: Scanner,
+    pouch: Pouch,
+    deliverer: Deliverer,
+    /// The pieces of a large object, for as long as none is missing.
+    large: Option<LargeWriter>,
+    tally: Tally,
+}
+
+impl Node {
+    /// Begins to import a courier's file.
+    ///
+    /// If it has objects for the archives, `needs_link` is told, and the node must then be started. They
+    /// are given up on once nothing has moved for as long as `patience`.
+    pub async fn import(&self, patience: Duration, needs_link: oneshot::Sender<()>) -> Import {
+        Import {
+            deliverer: Deliverer::new(self, patience, needs_link).await,
+            node: self.clone(),
+            scanner: Scanner::default(),
+            pouch: Pouch::of(self),
+            large: None,
+            tally: Tally::default(),
+        }
+    }
+}
+
+impl Import {
+    /// Takes the file's next bytes. It is as slow as the link.
+    pub async fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        self.scanner.push(bytes);
+        self.take_entries().await
+    }
+
+    /// Waits for the last receipts.
+    pub async fn finish(mut self) -> Result<Imported> {
+        self.scanner.end();
+        self.take_entries().await?;
+        self.deliverer.finish().await?;
+        self.tally.report(self.deliverer.delivered, self.node.status().objects.unreplicated)
+    }
+
+    async fn take_entries(&mut self) -> Result<()> {
+        while let Some(found) = self.scanner.scan() {
+            self.tally.note(&found);
+            match found {
+                Found::Entry(Entry::Letter(letter)) => self.take_letter(letter).await?,
+                Found::Entry(Entry::Piece { size, offset, bytes }) => {
+                    self.take_piece(size, offset, bytes).await?
+                }
+                Found::Entry(Entry::Parcel(parcel)) => self.take_parcel(parcel).await?,
+                Found::Entry(Entry::Proof(proof)) => self.take_proof(proof),
+                Found::Entry(Entry::End { .. }) | Found::Damage(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn take_letter(&mut self, letter: Letter) -> Result<()> {
+        if self.tally.has_roster() {
+            return Ok(());
+        }
+        if letter.author == self.node.id() {
+            return Err(Error::OwnCourierFile);
+        }
+        let records = || self.node.roster().ids().count() as u64;
+        let before = records();
+        let taken = self.node.with_engine(|engine, now| engine.take_letter(now, &letter));
+        if taken == Err(Fault::OtherMesh) {
+            return Err(Error::ForeignCourierFile);
+        }
+        let author = letter.is_signed().then(|| self.node.name_of(letter.author));
+        self.tally.note_letter(author, records() - before, taken);
+        if letter.is_signed() {
+            self.pouch.run(move |pouch| pouch.drop_before(letter.author, letter.waiting.start)).await?;
+        }
+        Ok(())
+    }
+
+    async fn take_piece(&mut self, size: u64, offset: u64, bytes: Bytes) -> Result<()> {
+        let mut large = self.large.take().filter(|large| large.size() == offset);
+        if offset == 0 && self.deliverer.make_room().await? {
+            large = Some(self.pouch.run(move |pouch| pouch.begin_large(size)).await?);
+        }
+        if let Some(mut large) = large.filter(|_| offset + bytes.len() as u64 <= size) {
+            self.large = Some(blocking(move || large.append(&bytes).map(|()| large)).await?);
+        }
+        Ok(())
+    }
+
+    async fn take_parcel(&mut self, parcel: Parcel) -> Result<()> {
+        let roster = self.node.roster();
+        // Its objects count as missing, since a batch with a bad signature does not say how many it has.
+        let Ok(batch) = parcel.batch(&roster) else { return Ok(()) };
+        let objects = u64::from(batch.count());
+        if !self.deliverer.make_room().await? {
+            self.tally.for_archives += objects;
+            return Ok(());
+        }
+        let producer = self.node.name_of(batch.producer());
+        match parcel.check(batch, self.finish_large().await?, &roster) {
+            Ok(cargo) => {
+                self.deliverer.deliver(cargo);
+                self.tally.for_archives += objects;
+            }
+            Err(fault) => self.tally.refuse(&producer, objects, fault),
+        }
+        Ok(())
+    }
+
+    async fn finish_large(&mut self) -> Result<Option<LargeFile>> {
+        let Some(large) = self.large.take() else { return Ok(None) };
+        let _turn = self.node.long_turn().await;
+        Ok(Some(blocking(move || large.finish()).await?))
+    }
+
+    fn take_proof(&mut self, Proof { batch, receipts }: Proof) {
+        // A file has receipts for many machines, so the signature is checked only on our own.
+        let batch =
+            Batch::parse_trusted(self.node.mesh(), batch).ok().filter(|b| b.producer() == self.node.id());
+        let Some(Ok(batch)) = batch.map(|batch| Batch::verify(self.node.mesh(), batch.bytes().clone()))
+        else {
+            return;
+        };
+        match self.node.with_engine(|engine, now| engine.take_receipts(now, &batch, receipts)) {
+            Ok(objects) => self.tally.replicated += objects,
+            Err(fault) => self.tally.doubt(batch.count().into(), fault),
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The receipts that this machine has gathered for others, until a courier has carried them back.
+//!
+//! Each proof is a file, `courier/PRODUCER-END-BATCH`. None is synced: a lost one costs only importing again.
+
+use std::sync::Arc;
+
+use blindmesh_seal::{BatchRef, MachineId};
+use blindmesh_store::{Disk, LargeWriter};
+use blindmesh_sync::courier::{Entry, Found, Proof, Scanner};
+use blindmesh_sync::limits::COURIER_ENTRY_BYTES;
+
+use crate::threads::blocking;
+use crate::{Node, Result};
+
+const DIR: &str = "courier";
+const LARGE_PATH: &str = "courier/large";
+/// Left free by the copy of a large object, for the node's own work.
+const SPARE_BYTES: u64 = 32 << 20;
+
+/// Its methods block, so call them through [`run`](Self::run).
+#[derive(Clone)]
+pub(super) struct Pouch(Arc<dyn Disk>);
+
+impl Pouch {
+    pub fn of(node: &Node) -> Self {
+        Self(node.with_engine(|engine, _| engine.store().disk().clone()))
+    }
+
+    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce(&Self) -> T + Send + 'static) -> T {
+        let pouch = self.clone();
+        blocking(move || work(&pouch)).await
+    }
+
+    pub fn keep(&self, batch: &BatchRef, proof: Proof) -> Result<()> {
+        self.0.create_dir(DIR)?;
+        let file = self.0.create(&format!("{DIR}/{}-{:016x}-{}", batch.producer, batch.end(), batch.id))?;
+        Ok(file.write_at(0, &[&Entry::Proof(proof).to_bytes()])?)
+    }
+
+    /// The proofs' names: each producer's together, in the order of its log.
+    pub fn names(&self) -> Result<Vec<String>> {
+        Ok(self.0.list(DIR)?.into_iter().filter(|name| parse(name).is_some()).collect())
+    }
+
+    /// `None` if it is torn or gone.
+    pub fn read(&self, name: &str) -> Option<Entry> {
+        let file = self.0.open(&format!("{DIR}/{name}")).ok()?;
+        let mut scanner = Scanner::default();
+        scanner.push(&file.read_at(0, COURIER_ENTRY_BYTES.min(file.size().ok()? as usize)).ok()?);
+        if let Found::Entry(entry) = scanner.scan()? { Some(entry) } else { None }
+    }
+
+    /// Drops the proofs that a producer has shown it no longer needs.
+    pub fn drop_before(&self, producer: MachineId, position: u64) -> Result<()> {
+        let is_spent = |name: &String| parse(name).is_some_and(|(of, end)| of == producer && end <= position);
+        let mut spent = self.names()?.into_iter().filter(is_spent);
+        Ok(spent.try_for_each(|name| self.0.remove(&format!("{DIR}/{name}")))?)
+    }
+
+    /// Begins the copy in which a large object is checked, and from which it is sent.
+    pub fn begin_large(&self, size: u64) -> Result<LargeWriter> {
+        self.0.create_dir(DIR)?;
+        self.drop_large()?;
+        if self.0.free_bytes()? < size.saturating_add(SPARE_BYTES) {
+            return Err(blindmesh_store::Error::Full.into());
+        }
+        Ok(LargeWriter::create(&*self.0, LARGE_PATH)?)
+    }
+
+    /// The copy loses its name now, and its bytes once nothing has it open.
+    pub fn drop_large(&self) -> Result<()> {
+        Ok(self.0.remove(LARGE_PATH)?)
+    }
+}
+
+fn parse(name: &str) -> Option<(MachineId, u64)> {
+    let mut parts = name.split('-');
+    Some((parts.next()?.parse().ok()?, u64::from_str_radix(parts.next()?, 16).ok()?))
+}

@@ -1,0 +1,157 @@
+//! What an import took, and what it could not.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use blindmesh_sync::courier::{Entry, Fault, Found};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+/// Beyond this many, stretches of damage are only counted.
+const LISTED_DAMAGE: usize = 8;
+
+/// What came of importing a file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Imported {
+    /// The machine that exported it, if that is known.
+    pub from: Option<String>,
+    /// Roster records that were new here.
+    pub records: u64,
+    /// Its objects that three archives now have. Their receipts go into this machine's next export.
+    pub delivered: u64,
+    /// This machine's objects that its receipts showed to be replicated.
+    pub replicated: u64,
+    /// This machine's objects that still are not.
+    pub unreplicated: u64,
+    /// Empty if all of it was taken.
+    pub problems: Vec<Problem>,
+}
+
+/// Something in a file that was not taken.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Problem {
+    /// `damaged`, `cut_short`, `no_roster`, `missing`, `refused`, `undelivered` or `receipts_refused`.
+    pub code: String,
+    /// How many objects it concerns, if that is known.
+    pub objects: Option<u64>,
+    /// For people.
+    pub message: String,
+}
+
+#[derive(Default)]
+pub(super) struct Tally {
+    /// Objects that were handed over for delivery, or would have been had there been a link.
+    pub for_archives: u64,
+    pub replicated: u64,
+    has_entries: bool,
+    from: Option<String>,
+    records: u64,
+    roster: Option<Result<(), Fault>>,
+    /// How many objects the file should have: by its letter, and better by its end.
+    expected: u64,
+    has_end: bool,
+    damage: Vec<Range<u64>>,
+    unlisted_damage: u64,
+    /// Objects, by whose they are and why.
+    refused: BTreeMap<(String, Fault), u64>,
+    doubted: BTreeMap<Fault, u64>,
+}
+
+impl Tally {
+    pub fn note(&mut self, found: &Found) {
+        self.has_entries |= matches!(found, Found::Entry(_));
+        match found {
+            Found::Damage(bytes) if self.damage.len() < LISTED_DAMAGE => self.damage.push(bytes.clone()),
+            Found::Damage(_) => self.unlisted_damage += 1,
+            Found::Entry(Entry::Letter(letter)) => {
+                self.expected = letter.waiting.end.saturating_sub(letter.waiting.start);
+            }
+            Found::Entry(Entry::End { objects }) => (self.expected, self.has_end) = (*objects, true),
+            Found::Entry(_) => {}
+        }
+    }
+
+    pub fn note_letter(&mut self, from: Option<String>, new_records: u64, taken: Result<(), Fault>) {
+        (self.from, self.roster) = (from, Some(taken));
+        self.records += new_records;
+    }
+
+    pub fn has_roster(&self) -> bool {
+        self.roster == Some(Ok(()))
+    }
+
+    pub fn refuse(&mut self, producer: &str, objects: u64, fault: Fault) {
+        // Anyone can make up keys, so strangers are counted together.
+        let producer = if fault == Fault::UnknownProducer { "a stranger" } else { producer };
+        *self.refused.entry((producer.to_owned(), fault)).or_default() += objects;
+    }
+
+    pub fn doubt(&mut self, objects: u64, fault: Fault) {
+        *self.doubted.entry(fault).or_default() += objects;
+    }
+
+    pub fn report(&self, delivered: u64, unreplicated: u64) -> Result<Imported> {
+        if !self.has_entries {
+            return Err(Error::NotCourierFile);
+        }
+        let mut problems = self.problems_of_the_file();
+        problems.extend(self.problems_of_objects(delivered));
+        let (from, records, replicated) = (self.from.clone(), self.records, self.replicated);
+        Ok(Imported { from, records, delivered, replicated, unreplicated, problems })
+    }
+
+    fn problems_of_the_file(&self) -> Vec<Problem> {
+        let mut problems = Vec::new();
+        let mut add =
+            |code: &str, message| problems.push(Problem { code: code.into(), objects: None, message });
+        for Range { start, end } in &self.damage {
+            add("damaged", format!("bytes {start} to {end} of the file are damaged"));
+        }
+        if self.unlisted_damage > 0 {
+            add("damaged", format!("so are {} more stretches", self.unlisted_damage));
+        }
+        if !self.has_end {
+            add("cut_short", "the file's end is missing".to_owned());
+        }
+        if !self.has_roster() {
+            let why = self
+                .roster
+                .and_then(Result::err)
+                .map_or("it is damaged".to_owned(), |fault| fault.to_string());
+            add("no_roster", format!("the roster was not taken ({why}), so a removal may have been missed"));
+        }
+        problems
+    }
+
+    fn problems_of_objects(&self, delivered: u64) -> Vec<Problem> {
+        let mut problems = Vec::new();
+        let mut add = |code: &str, objects: u64, what: &str| {
+            let message = format!("{objects} {} {what}", if objects == 1 { "object" } else { "objects" });
+            problems.extend((objects > 0).then(|| Problem {
+                code: code.into(),
+                objects: Some(objects),
+                message,
+            }));
+        };
+        let found = self.for_archives + self.refused.values().sum::<u64>();
+        add(
+            "missing",
+            self.expected.saturating_sub(found),
+            "could not be found in it: export again at the source",
+        );
+        for ((producer, fault), &objects) in &self.refused {
+            add("refused", objects, &format!("from {producer} could not be taken: {fault}"));
+        }
+        let undelivered = self.for_archives.saturating_sub(delivered);
+        add(
+            "undelivered",
+            undelivered,
+            "did not reach three archives: see `blindmesh status`, and import again",
+        );
+        for (fault, &objects) in &self.doubted {
+            add("receipts_refused", objects, &format!("will wait here still: {fault}"));
+        }
+        problems
+    }
+}
