@@ -171,7 +171,10 @@ impl Stage {
     fn has_false_alarm(&self, status: &Status) -> bool {
         let none_gone = self.of(Role::Archive).all(|it| it.condition().life != Life::Destroyed);
         let all_well = none_gone && self.members(Role::Archive).len() >= 3;
-        all_well && (status.has_alert("holders_dark") || status.has_alert("below_three"))
+        // An object whose every copy the lab destroyed is rightly reported, until an admin writes it off.
+        let destroyed = || self.record.count_saves() - self.record.count_survivors();
+        let is_owed = || (1..=destroyed() as u64).contains(&status.objects.below_three);
+        all_well && (status.has_alert("holders_dark") || (status.has_alert("below_three") && !is_owed()))
     }
 }
 

@@ -229,6 +229,11 @@ impl Record {
         }
     }
 
+    /// How many saves were acknowledged.
+    pub fn count_saves(&self) -> usize {
+        self.books().map(|book| book.saves().len()).sum()
+    }
+
     /// Adds a line to the timeline.
     pub fn note(&self, what: impl ToString) {
         self.timeline.lock().push((Instant::now(), what.to_string()));

@@ -106,7 +106,7 @@ impl Stage {
         let unchanged =
             || (self.record.marks().copies_lost, self.record.marks().healed) == (Some(since), marks.healed);
         while survey.stuck > 0 && unchanged() {
-            let saved = self.record.books().map(|book| book.saves().len() as u64).sum();
+            let saved = self.record.count_saves() as u64;
             let statuses: Vec<_> =
                 side_by_side(&self.live_core(), |it| it.status()).into_iter().flatten().collect();
             let Some(wrong) = statuses.iter().find(|status| !survey.matches(status, ids.len() as u64, saved))
