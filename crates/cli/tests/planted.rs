@@ -74,7 +74,7 @@ fn archives_that_sign_for_bodies_that_they_dropped_are_caught() {
     let report = plant("drop-bodies", &[CONNECT]);
     assert_caught(&report, Replicated, "did not have it");
     assert_caught(&report, Saved, "which no archive holds");
-    assert_caught(&report, Converges, "has work left");
+    assert_caught(&report, Converges, "does not list 20 objects");
 }
 
 #[test]
