@@ -257,3 +257,46 @@ impl World {
         (0..self.machines.len()).try_for_each(|machine| self.nudge(machine))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restart_does_not_lift_the_cap_on_a_removed_gateways_objects() -> Result<(), Violation> {
+        let (mut world, spell) = (World::found(0, false), Duration::from_secs(60));
+        let first = |role| world.machines.iter().position(|machine| machine.role == role).unwrap();
+        let (gateway, unaware) = (first(Role::Gateway), first(Role::Archive));
+        let aware = unaware + 1;
+        world.machines.iter_mut().for_each(|machine| machine.config.suspect_cap_bytes = 1);
+        (0..world.machines.len()).try_for_each(|machine| world.stop(machine, false))?;
+        world.heal()?;
+        world.run_for(spell)?;
+
+        // It goes on publishing to one archive, which does not hear of the removal.
+        let is_cut_off = |machine| machine == gateway || machine == unaware;
+        (0..world.machines.len()).for_each(|n| world.machines[n].side = is_cut_off(n).into());
+        world.cut(|here, there| is_cut_off(here) != is_cut_off(there));
+        let publisher = world.process(gateway).unwrap();
+        for _ in 0..3 {
+            world.machines[gateway].save(&[vec![0; 100]], &mut world.dice).unwrap();
+            world.drive(publisher, Engine::saved)?;
+            world.run_for(spell)?;
+        }
+        while world.ledger.removed.is_empty() {
+            world.remove(gateway)?;
+        }
+        world.stop(gateway, false)?;
+        world.machines[unaware].side = 0;
+
+        for _life in 0..3 {
+            world.run_for(spell)?;
+            let status = world.call(world.process(aware).unwrap(), Engine::status);
+            assert!((1..3).contains(&status.objects.suspect), "{:?}", status.objects);
+            assert!(status.alerts.iter().any(|alert| alert.code == "suspect_cap"));
+            world.stop(aware, true)?;
+            world.start(aware);
+        }
+        Ok(())
+    }
+}
