@@ -64,6 +64,7 @@ struct Request {
     positions: Range<u64>,
     /// How much the shelf had there when we asked.
     before: u64,
+    copies: usize,
 }
 
 /// What to ask for next, and how many live copies it has.
@@ -216,6 +217,12 @@ impl Engine {
         }
         let is_only_gap = gaps.len() == 1;
         let (mut positions, copies) = self.choose_gap(producer, gaps.into_iter())?;
+        let is_pressed = self.fetcher.pending.get(&producer)?.scarce.is_some()
+            || self.fetcher.open_for(producer).any(|request| request.copies < COPIES);
+        if copies >= COPIES && is_pressed && self.fetcher.open_for(producer).next().is_some() {
+            // More stripes would only take the line from what is in danger.
+            return None;
+        }
         let (len, stride) = (positions.end - positions.start, self.fetcher.pending.get(&producer)?.stride);
         if is_only_gap && stride.is_some_and(|stride| len / stride >= ANSWERS_WORTH_STRIPES) {
             positions.end = positions.start + len.div_ceil(self.fetcher.spare_requests(producer) as u64);
@@ -316,7 +323,7 @@ impl Engine {
         let (number, bodies) = (self.next_number(), self.config.keep == Keep::All);
         let positions = positions.start..positions.end.min(run.end);
         let before = self.shelved_within(producer, &positions);
-        let request = Request { conn, at: self.now, positions: positions.clone(), before };
+        let request = Request { conn, at: self.now, positions: positions.clone(), before, copies };
         self.fetcher.open.insert((producer, number), request);
         if bodies {
             self.hint_spools(conn, Some(producer));
