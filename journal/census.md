@@ -93,4 +93,6 @@ of its time is Ed25519. Checking signatures on other threads, or many at once, i
 - A gateway whose archive could not reach a quorum took the quiet for a dead connection, dialled the same
   archive again, and so restarted its deadline, for ever. It needs a partition that never heals, and the
   simulator heals them all before it asks for progress.
+- The first stripes shared a thin line equally with objects that had one copy: 530 to 1,020 safe objects of
+  1,500 arrived before the last scarce one. With no further stripes while any is scarce, 240 to 390 do.
 - An archive that was refilling said that it did not hold an object, without saying that it was behind.

@@ -1,0 +1,132 @@
+//! What to ask for next of one producer: a gap, else the other side of a fork, else its own offer.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
+use blindmesh_store::Run;
+
+use super::Choice;
+use crate::copies::need::{Need, depths};
+use crate::limits::{COPIES, RELAY_GRACE};
+use crate::{ConnId, Engine};
+
+/// How long an offer waits for the claims of the archives that have just signed for it.
+const OFFER_GRACE: Duration = Duration::from_secs(3);
+/// A gap is worth cutting if it would take this many answers.
+const ANSWERS_WORTH_STRIPES: u64 = 4;
+
+impl Engine {
+    pub(super) fn choose(&mut self, producer: MachineId) -> Option<Choice> {
+        if self.staging.is_finishing_for(producer) || self.fetcher.spare_requests(producer) == 0 {
+            return None;
+        }
+        let claims = self.reachable_claims(producer);
+        let runs: Vec<_> = claims.iter().map(|&(_, run)| run).collect();
+        let mut gaps = self.gaps(self.shelf(), producer, &runs);
+        self.fetcher.open_for(producer).for_each(|request| gaps.remove(request.positions.clone()));
+        if gaps.is_empty() && self.fetcher.open_for(producer).next().is_none() {
+            return self.choose_fork(producer, claims).or_else(|| self.choose_offer(producer));
+        }
+        let is_only_gap = gaps.len() == 1;
+        let (mut positions, copies) = self.choose_gap(producer, gaps.into_iter())?;
+        let is_pressed = self.fetcher.pending.get(&producer)?.scarce.is_some()
+            || self.fetcher.open_for(producer).any(|request| request.copies < COPIES);
+        if copies >= COPIES && is_pressed && self.fetcher.open_for(producer).next().is_some() {
+            // More stripes would only take the line from what is in danger.
+            return None;
+        }
+        let (len, stride) = (positions.end - positions.start, self.fetcher.pending.get(&producer)?.stride);
+        if is_only_gap && stride.is_some_and(|stride| len / stride >= ANSWERS_WORTH_STRIPES) {
+            positions.end = positions.start + len.div_ceil(self.fetcher.spare_requests(producer) as u64);
+        }
+        let sources = claims.into_iter().filter(|(_, run)| run.positions().contains(&positions.start));
+        Some(Choice { copies, need: Need::Gap(positions.clone()), sources: sources.collect() })
+    }
+
+    /// The unsettled claims of archives that we can ask now.
+    fn reachable_claims(&mut self, producer: MachineId) -> Vec<(ConnId, Run)> {
+        let (now, is_capped) = (self.now, self.is_capped(producer));
+        let Some(pending) = self.fetcher.pending.get_mut(&producer) else { return Vec::new() };
+        pending.fruitless.retain(|_, until| now < *until);
+        pending.claimers.retain(|&archive| self.conns.to_archive(archive).is_some());
+        let usable = pending.claimers.iter().filter(|archive| !pending.fruitless.contains_key(archive));
+        let usable = usable.filter_map(|&archive| {
+            Some((self.conns.to_archive(archive)?, self.claims.runs(archive, producer)))
+        });
+        let claims = usable.flat_map(|(conn, runs)| runs.iter().map(move |&run| (conn, run)));
+        claims.filter(|(_, run)| !is_capped || self.claims.is_attested(producer, run.end - 1)).collect()
+    }
+
+    /// The first part with the fewest copies. But a part that has only just appeared with fewer than
+    /// three is being relayed, perhaps to us, and asking its first archive would only slow that down.
+    fn choose_gap(
+        &mut self,
+        producer: MachineId,
+        gaps: impl Iterator<Item = Range<u64>>,
+    ) -> Option<(Range<u64>, usize)> {
+        let live: Vec<_> =
+            self.claims.live_runs(producer).flat_map(|(_, runs)| runs).map(Run::positions).collect();
+        let parts: Vec<_> = gaps.take(64).flat_map(|gap| depths(gap, live.iter().cloned())).collect();
+        let scarce = || parts.iter().filter(|(_, copies)| *copies < COPIES);
+        let (now, waits) = (self.now, self.role == Role::Archive);
+        let noticed = &mut self.fetcher.pending.get_mut(&producer)?.scarce;
+        noticed.take_if(|(end, _)| scarce().all(|(part, _)| part.start >= *end));
+        *noticed = noticed.or(scarce().map(|(part, _)| (part.end, now)).next_back());
+        let overdue_end =
+            noticed.filter(|&(_, since)| !waits || now >= since + RELAY_GRACE).map_or(0, |(end, _)| end);
+        if let Some((part, copies)) =
+            scarce().filter(|(part, _)| part.start < overdue_end).min_by_key(|(_, copies)| *copies)
+        {
+            return Some((part.clone(), *copies));
+        }
+        let mut safe = parts.iter().filter(|(_, copies)| *copies >= COPIES).map(|(part, _)| part.clone());
+        let mut stretch = safe.next()?;
+        safe.for_each(|part| stretch.end = if part.start == stretch.end { part.end } else { stretch.end });
+        Some((stretch, COPIES))
+    }
+
+    /// With no gaps left, the fingerprints are compared. A claim that matches is settled.
+    fn choose_fork(&mut self, producer: MachineId, claims: Vec<(ConnId, Run)>) -> Option<Choice> {
+        let mut compared = BTreeSet::new();
+        for &(_, run) in &claims {
+            if let Some(need) = compared.insert(run).then(|| self.fork(producer, &run)).flatten() {
+                let sources: Vec<_> = claims.iter().copied().filter(|&(_, other)| other == run).collect();
+                return Some(Choice { copies: sources.len(), need, sources });
+            }
+        }
+        let pending = self.fetcher.pending.get_mut(&producer)?;
+        pending.claimers.retain(|archive| pending.fruitless.contains_key(archive));
+        None
+    }
+
+    /// The last resort: the producer's own radio, for what no live archive has.
+    fn choose_offer(&mut self, producer: MachineId) -> Option<Choice> {
+        let Some((conn, run, positions)) = self.offer_of(producer) else {
+            if self.fetcher.pending.get(&producer)?.claimers.is_empty() {
+                self.fetcher.pending.remove(&producer);
+            }
+            return None;
+        };
+        let has_heard_all = self.claims.iter().all(|(_, holder)| holder.is_live || holder.is_dark(self.now));
+        let is_rested = self.fetcher.pending.get(&producer)?.fruitless.is_empty();
+        let is_due = has_heard_all && is_rested && self.now > self.conns[conn].guest.visited_at + OFFER_GRACE;
+        is_due.then(|| Choice { copies: 0, need: Need::Gap(positions), sources: vec![(conn, run)] })
+    }
+
+    pub(super) fn offer_of(&self, producer: MachineId) -> Option<(ConnId, Run, Range<u64>)> {
+        let (conn, open) = self.conns.of_peer(producer).last()?;
+        let mut gaps = self.gaps(self.shelf(), producer, &open.guest.offered);
+        if !gaps.is_empty() {
+            self.claims
+                .live_runs(producer)
+                .flat_map(|(_, runs)| runs)
+                .for_each(|run| gaps.remove(run.positions()));
+        }
+        let gap = gaps.first()?;
+        let run = open.guest.offered.iter().find(|run| run.positions().contains(&gap.start))?;
+        Some((conn, *run, gap.clone()))
+    }
+}
