@@ -25,7 +25,7 @@ passes in a row.
 
 **What nobody has cannot be sampled.** An invented claim is caught by fetching: ten empty answers.
 At first that count began again whenever the archive's runs for that producer changed. On real processes,
-with a gateway saving, they change ten times a second, and a test that usually took 20 s once took 70. A liar
+with a gateway saving, they change ten times a second, which is probably why a 20 s test once took 70. A liar
 needed only to keep its list moving. The count now follows one position, whatever else changes.
 
 What this does not do: each node audits one archive every 5 minutes, so in a mesh of 30 it takes a given node
