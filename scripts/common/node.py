@@ -10,6 +10,7 @@ from pathlib import Path
 
 from .waiting import side_by_side, wait_until
 
+START_TIMEOUT_S = 600
 STOP_TIMEOUT_S = 30
 
 
@@ -70,7 +71,7 @@ class Node:
                 raise CommandFailed(f"{self.name} exited with {self.process.returncode}: see {log_path}")
             return self.status()["state"] != "stopped"
 
-        wait_until(f"{self.name} to start", is_running, seconds=120, poll_s=poll_s)
+        wait_until(f"{self.name} to start", is_running, seconds=START_TIMEOUT_S, poll_s=poll_s)
 
     def stop(self):
         if self.process:

@@ -34,7 +34,7 @@ def measure(arguments):
         mesh = Mesh(Path(root), arguments, running)
         for objects in sorted(arguments.objects):
             growing = mesh.grow_to(objects)
-            row = dict(growing, **mesh.reconnects(), **mesh.restarts())
+            row = dict(growing, **mesh.reconnects(), **mesh.restarts(), **mesh.full_passes())
             table.append(arguments.csv, dict(build=arguments.build, objects=mesh.objects, **row))
 
 
@@ -132,6 +132,24 @@ class Mesh:
 
         figures = map(max, zip(*map(restart, self.archives)))
         return dict(zip(["restart_s", "restart_cpu_s", "restart_rss_mib", "restart_bytes"], figures))
+
+    def full_passes(self):
+        """The two things that read all of history by design: `verify`, and rebuilding a lost index."""
+        archive = self.archives[0]
+        began = time.monotonic()
+        archive.output("verify")
+        verify_s = time.monotonic() - began
+
+        archive.stop()
+        indexes = list(archive.folder.rglob("index.db*"))
+        index_mib = sum(path.stat().st_size for path in indexes) / usage.MIB
+        for path in indexes:
+            path.unlink()
+        usage.evict_from_cache(archive)
+        began = time.monotonic()
+        self.start(archive)
+        self.await_ready(archive)
+        return dict(verify_s=verify_s, index_mib=index_mib, rebuild_s=time.monotonic() - began)
 
 
 def free_port():

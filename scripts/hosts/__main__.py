@@ -9,7 +9,7 @@ from pathlib import Path
 sys.path[0] = str(Path(__file__).resolve().parent.parent)
 
 from common.node import CommandFailed
-from hosts import host, judge, prepare, survey, workload
+from hosts import host, judge, plan, prepare, survey, workload
 
 RELEASE = Path(sys.path[0]).parent / "target" / "release"
 
@@ -27,6 +27,7 @@ def add_prepare(step):
     step.add_argument("--analyst-hosts", nargs="+", metavar="HOST", help="default: the gateways' hosts")
     step.add_argument("--gateways", type=int, help="default: as in the workload")
     step.add_argument("--scale", type=float, default=1, help="multiplies the count of objects")
+    step.add_argument("--sample", type=int, default=plan.SAMPLED, help="about how many objects are read back")
     step.add_argument("--first-port", type=int, default=7400, help="archive N listens on this plus N")
     step.add_argument("--binary", type=Path, default=RELEASE / "blindmesh")
 

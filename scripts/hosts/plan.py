@@ -4,8 +4,8 @@ import json
 import sys
 from dataclasses import asdict, dataclass, field
 
-# Reading an object back takes a process, so beyond this many only a sample is read.
-MAX_SAMPLED = 6_000
+# Reading an object back takes a process, and on an archive a search, so beyond this many only a sample is read.
+SAMPLED = 6_000
 # Records keep this many hex digits of an id or a hash, so that they stay small enough to collect.
 KEPT_DIGITS = 16
 
@@ -29,6 +29,7 @@ class Plan:
     seed: int = 0
     size: dict = field(default_factory=dict)
     not_applied: list[str] = field(default_factory=list)
+    sampled: int = SAMPLED
 
     @classmethod
     def load(cls, folder):
@@ -51,7 +52,7 @@ class Plan:
 
     def sample(self, ids):
         """Those of `ids` whose bytes are checked. Every host picks the same ones by itself."""
-        one_in = max(1, -(-self.objects() // MAX_SAMPLED))
+        one_in = max(1, -(-self.objects() // self.sampled))
         return [object_id for object_id in ids if int(object_id[:8], 16) % one_in == 0]
 
     def shared_out(self, ids):

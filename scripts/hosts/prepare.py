@@ -18,6 +18,7 @@ def prepare(arguments):
         workload["seed"],
         workloads.backlog_size(workload),
         workloads.not_applied(workload),
+        arguments.sample,
     )
     arguments.plan.mkdir(parents=True, mode=0o700)
     enrol(plan, arguments)
