@@ -6,7 +6,7 @@ import sys
 import tempfile
 from itertools import product
 
-from . import table
+from common import table
 
 # The storm's own proportions: of 420 gateways, 300 have 6,000 new objects, and 30 have a fast link.
 BUSY_SHARE = 300 / 420

@@ -12,11 +12,10 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 from statistics import median
 
+from common import table, usage
 from common.node import CommandFailed, Node, admit
 from common.shaper import Shaper
 from common.waiting import side_by_side, wait_until
-
-from . import table, usage
 
 ARCHIVES = 3
 # Archives pay for history by the object and the batch. Small bodies let 20 million fit one disk.

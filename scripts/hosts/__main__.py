@@ -60,6 +60,8 @@ def add_judge(step):
     step.add_argument(
         "records", nargs="+", type=Path, help="folders that hold the hosts' --out, at any depth"
     )
+    step.add_argument("--csv", type=Path, help="also adds the figures to this file, as a row")
+    step.add_argument("--build", default="", help="names the build in that row, such as by its commit")
     step.add_argument("--lost", nargs="+", default=[], metavar="HOST", help="hosts that are gone for good")
     step.add_argument(
         "--path-rtt",

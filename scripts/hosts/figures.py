@@ -56,6 +56,13 @@ def link_bytes(evidence):
     return total
 
 
+def most(evidence, role, cost):
+    """The largest cost of any node of this role, by the time that its part of the drain was done."""
+    names = {member.name for member in evidence.plan.of(role)}
+    records = evidence.records.every("complete") + evidence.records.every("replicated")
+    return max((it[cost] for it in records if it["node"] in names and cost in it), default=math.nan)
+
+
 def figures(evidence, path_rtt_s):
     """An unshaped gateway has no floor, so any figure that would need one is not a number."""
     by_gateway = list(drains(evidence, path_rtt_s))
@@ -75,5 +82,7 @@ def figures(evidence, path_rtt_s):
         link_bytes_per_payload_byte=ratio(
             link_bytes(evidence), sum(f["size"] for f in evidence.saved.values())
         ),
+        archive_cpu_s=most(evidence, "archive", "cpu_s"),
+        peak_rss_mib={role: most(evidence, role, "rss_mib") for role in ("gateway", "archive", "analyst")},
         latest_link_up_s=max((up["at"] - up["agreed_at"] for up in ups), default=math.nan),
     )

@@ -9,6 +9,7 @@ import threading
 import time
 from contextlib import ExitStack, closing
 
+from common import usage
 from common.node import CommandFailed, Node, end
 from common.shaper import Shaper
 from common.waiting import side_by_side
@@ -48,6 +49,14 @@ def restart(arguments):
         host.launch(running)
         print("restarted", flush=True)
         host.run(running)
+
+
+def cost_of(node):
+    """What a node has used since it started, unless it has just ended."""
+    try:
+        return dict(cpu_s=usage.cpu_s([node]), rss_mib=usage.peak_rss_mib(node))
+    except (AttributeError, IndexError, OSError):
+        return {}
 
 
 class Host:
@@ -130,6 +139,7 @@ class Host:
                     ids=list(map(short, event["ids"])),
                     holders=event["holders"],
                     link_bytes=self.shaper.carried()[number],
+                    **cost_of(self.nodes[self.gateways[number].name]),
                 )
 
     def run(self, running):
@@ -172,7 +182,7 @@ class Host:
             print(error, file=sys.stderr)
             return False
         if is_complete:
-            self.recorder.write("complete", member.name)
+            self.recorder.write("complete", member.name, **cost_of(self.nodes[member.name]))
         return is_complete
 
     def note_crashes(self):

@@ -4,6 +4,8 @@ import json
 import math
 import sys
 
+from common import table
+
 from . import promises
 from .figures import figures
 from .plan import Plan
@@ -31,7 +33,22 @@ def judge(arguments):
         not_applied=plan.not_applied,
     )
     print(json.dumps(presentable(report), indent=2))
+    if arguments.csv:
+        table.append(arguments.csv, dict(build=arguments.build, **flat(presentable(report))))
     sys.exit(1 if problems else 0)
+
+
+def flat(report):
+    """The report's figures and verdicts as one row."""
+    row = {}
+    for name, value in report.items():
+        if name == "problems":
+            row[name] = " ".join(value)
+        elif isinstance(value, dict):
+            row |= {f"{name}.{part}": figure for part, figure in value.items()}
+        elif not isinstance(value, list):
+            row[name] = value
+    return row
 
 
 def presentable(value):
