@@ -42,6 +42,9 @@ def add_fleet(step):
 def add_workload(step):
     step.add_argument("--gateways", type=int, required=True)
     step.add_argument("--archives", type=int, required=True)
+    step.add_argument(
+        "--skew", type=float, default=0.7, help="at 0, the floor stays put however large the fleet is"
+    )
 
 
 STEPS = {

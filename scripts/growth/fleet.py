@@ -17,7 +17,7 @@ STORM = """\
 name = "storm-{gateways}-{archives}"
 seed = 1
 fleet = {{ gateways = {gateways}, archives = {archives}, analysts = {analysts} }}
-objects = {{ size = {{ median = "26KiB", sigma = 0.5, max = "1MiB" }}, skew = 0.7 }}
+objects = {{ size = {{ median = "26KiB", sigma = 0.5, max = "1MiB" }}, skew = {skew} }}
 backlog = {{ objects = {backlog}, gateways = {busy} }}
 links = [
   {{ nodes = "gateway-0..{last_fast}", rtt = "120ms", rate = "4mbit" }},
@@ -44,13 +44,14 @@ FIGURES = [
 ]
 
 
-def workload(gateways, archives, analysts=8, history=0):
+def workload(gateways, archives, analysts=8, history=0, skew=0.7):
     busy, fast = round(gateways * BUSY_SHARE), max(1, round(gateways * FAST_SHARE))
     return (STORM + (HISTORY if history else "")).format(
         gateways=gateways,
         archives=archives,
         analysts=analysts,
         history=history,
+        skew=skew,
         busy=busy,
         fast=fast,
         backlog=busy * OBJECTS_PER_BUSY_GATEWAY,
@@ -62,7 +63,7 @@ def workload(gateways, archives, analysts=8, history=0):
 
 def print_workload(arguments):
     """Prints the storm for a fleet of this size, for the lab or for scripts/hosts."""
-    print(workload(arguments.gateways, arguments.archives), end="")
+    print(workload(arguments.gateways, arguments.archives, skew=arguments.skew), end="")
 
 
 def measure(arguments):
