@@ -6,7 +6,7 @@
 
 mod choose;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ pub(crate) struct Fetcher {
     pending: BTreeMap<MachineId, Pending>,
     /// Producers to ask for, the most pressing last.
     ranked: Vec<MachineId>,
+    /// Those of them whose turn came while all their sources were busy, the most pressing first.
+    passed_over: VecDeque<MachineId>,
     next_ranking: Now,
     next_reconsidering: Now,
     /// By producer and number.
@@ -197,6 +199,7 @@ impl Engine {
             }
         }
         ranked.sort_unstable_by(|a, b| b.cmp(a));
+        self.fetcher.passed_over.clear();
         self.fetcher.ranked = ranked.into_iter().map(|(.., producer)| producer).collect();
         // Ranking takes time in proportion to the producers, so with many it is done less often.
         self.fetcher.next_ranking = self.now + RANK_EVERY.max(Duration::from_micros(500) * idle.len() as u32);
@@ -206,7 +209,10 @@ impl Engine {
     fn fetch(&mut self, producer: MachineId) -> Option<()> {
         let Choice { need, sources, copies } = self.choose(producer)?;
         let (Need::Gap(positions) | Need::Fork(positions)) = need.clone();
-        let (conn, run) = self.pick_source(sources, copies)?;
+        let Some((conn, run)) = self.pick_source(sources, copies) else {
+            self.fetcher.passed_over.push_back(producer);
+            return None;
+        };
         let (number, bodies) = (self.next_number(), self.config.keep == Keep::All);
         let positions = positions.start..positions.end.min(run.end);
         let before = self.shelved_within(producer, &positions);
@@ -270,6 +276,8 @@ impl Engine {
             pending.fruitless.insert(peer, now + RELAY_GRACE);
             self.doubt(peer, producer, positions.start);
         }
+        // With many producers the next ranking is seconds away, and the source is free now.
+        self.fetcher.ranked.extend(self.fetcher.passed_over.pop_front());
         self.fetch_soon();
         Ok(())
     }
