@@ -20,6 +20,7 @@ from common.waiting import side_by_side, wait_until
 ARCHIVES = 3
 # Archives pay for history by the object and the batch. Small bodies let 20 million fit one disk.
 OBJECT_BYTES = 16
+PUBLISHERS_AT_ONCE = 300
 RECONNECTS = 50
 PATIENCE_S = 600
 POLL_S = 0.005
@@ -34,7 +35,8 @@ def measure(arguments):
         for objects in sorted(arguments.objects):
             growing = mesh.grow_to(objects)
             row = dict(growing, **mesh.reconnects(), **mesh.restarts(), **mesh.full_passes())
-            table.append(arguments.csv, dict(build=arguments.build, objects=mesh.objects, **row))
+            size = dict(gateways=arguments.gateways, objects=mesh.objects)
+            table.append(arguments.csv, dict(build=arguments.build, **size, **row))
 
 
 class Mesh:
@@ -83,7 +85,7 @@ class Mesh:
                 if subprocess.run(put, input=self.tar, stdout=subprocess.DEVNULL).returncode:
                     raise CommandFailed(f"{self.gateways[number].name} could not publish")
 
-        side_by_side(publish, range(len(self.gateways)))
+        side_by_side(publish, range(len(self.gateways)), PUBLISHERS_AT_ONCE)
         self.objects = syncs.stop * self.per_sync
         side_by_side(self.await_ready, self.archives)
         added = len(syncs) * self.per_sync
