@@ -17,7 +17,7 @@ use crate::courier::Deliveries;
 use crate::job::Outcome;
 use crate::limits::{HOUSEKEEPING, TRANSMIT_BYTES};
 use crate::notes::NoteState;
-use crate::parcel::Staging;
+use crate::parcel::{Precedence, Staging};
 use crate::peers::{Challenges, Conns, Dialler, Quorum, Sightings};
 use crate::publish::Publisher;
 use crate::query::Queries;
@@ -55,6 +55,7 @@ pub struct Engine {
 
     pub(crate) publisher: Publisher,
     pub(crate) staging: Staging,
+    pub(crate) precedence: Precedence,
     pub(crate) relays: Relays,
     pub(crate) commits: Commits,
     pub(crate) deliveries: Deliveries,
@@ -109,6 +110,7 @@ impl Engine {
             challenges: Challenges::default(),
             sightings: Sightings::default(),
             staging: Staging::default(),
+            precedence: Precedence::default(),
             relays: Relays::default(),
             deliveries: Deliveries::default(),
             claims: Claims::default(),
@@ -314,7 +316,9 @@ impl Engine {
                 self.on_challenge(conn, nonce, with_list)
             }
 
-            Visit { challenge, runs } if to_archive && !from_archive => self.on_visit(conn, challenge, runs),
+            Visit { challenge, runs, progress_ms } if to_archive && !from_archive => {
+                self.on_visit(conn, challenge, runs, progress_ms)
+            }
             Attest(batch) if to_archive => self.on_publisher_attest(conn, batch),
             Welcome { summary, has_room } if from_archive => self.on_welcome(conn, summary, has_room),
             Crowded if from_archive => self.on_crowded(conn),

@@ -67,7 +67,7 @@ pub const RELAYED_CHALLENGES: usize = 65_536;
 
 // Publishing.
 
-/// The longest that an archive leaves a busy publisher without word.
+/// The least time between an archive's reports to a busy publisher.
 pub const PROGRESS: Duration = millis(1_000);
 /// How long three receipts may take once an archive has the whole batch.
 pub const RECEIPTS_DUE: Duration = millis(6_000);

@@ -4,12 +4,14 @@
 //! bytes are unverified, and wait in memory or in a spool file.
 
 mod accept;
+mod precedence;
 mod receive;
 mod send;
 mod staging;
 
 pub(crate) use accept::Arrival;
 use blindmesh_seal::Batch;
+pub(crate) use precedence::Precedence;
 pub(crate) use receive::Inbound;
 pub(crate) use send::Outbound;
 pub(crate) use staging::Staging;

@@ -132,11 +132,20 @@ impl Engine {
 
     /// Appends parcels until `out` reaches `limit`.
     pub(crate) fn transmit_parcels(&mut self, conn: ConnId, out: &mut Vec<u8>, limit: usize) {
-        if self.conns.get(conn).is_some() {
-            for lane in Lane::ALL {
-                while out.len() < limit && self.run_errand(conn, lane, out) {}
-            }
+        if self.conns.get(conn).is_none() {
+            return;
         }
+        let start = out.len();
+        self.run_errands(conn, Lane::Urgent, out, limit);
+        self.note_urgent_lot(conn, out.len() > start);
+        self.run_errands(conn, Lane::UrgentLarge, out, limit);
+        if !self.queue(conn, Lane::Bulk).errands.is_empty() && self.may_send_bulk(conn) {
+            self.run_errands(conn, Lane::Bulk, out, limit);
+        }
+    }
+
+    fn run_errands(&mut self, conn: ConnId, lane: Lane, out: &mut Vec<u8>, limit: usize) {
+        while out.len() < limit && self.run_errand(conn, lane, out) {}
     }
 
     /// Takes one step in a lane. False if it has none to take.

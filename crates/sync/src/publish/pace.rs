@@ -8,8 +8,8 @@ use std::time::Duration;
 use crate::Now;
 
 const BATCH_TIME: Duration = Duration::from_millis(500);
-/// Below this, signatures and receipts would cost more than 1.5% of the bytes.
-const MIN_BATCH_BYTES: u64 = 48 << 10;
+/// Below this, signatures and receipts would cost more than 1% of the bytes.
+const MIN_BATCH_BYTES: u64 = 64 << 10;
 const MAX_BATCH_BYTES: u64 = 512 << 10;
 /// In flight beyond the round trip, so that a late receipt does not leave the link idle.
 const SLACK: Duration = Duration::from_secs(3);

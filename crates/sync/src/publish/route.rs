@@ -144,8 +144,8 @@ impl Engine {
         self.close(conn, false);
     }
 
-    /// Starts a round of dials beside the session. A silent archive is itself the first: the connection
-    /// may be all that died, and it has what was cut short.
+    /// Starts a round of dials beside the session. A silent archive is among them: the connection may
+    /// be all that died.
     pub(super) fn dial_rivals(&mut self) {
         let route = &mut self.publisher.route;
         route.round.clear();
@@ -276,8 +276,16 @@ impl Engine {
     fn plan_round(&self) -> VecDeque<MachineId> {
         let (route, mut archives) = (&self.publisher.route, self.dialable_archives());
         archives.sort_by_cached_key(|&id| (self.roster.member(id).is_none(), route.rank(self.me(), id)));
-        if self.current_doubt() == Some(Doubt::Slow) {
-            archives.retain(|&id| Some(id) != route.home);
+        // After a nudge it was the link that died, and home has whatever was cut short.
+        let is_home_worth_a_wait = self.has_half_sent_object() || self.now < route.next_nudge;
+        match self.current_doubt() {
+            Some(Doubt::Slow) => archives.retain(|&id| Some(id) != route.home),
+            Some(Doubt::Silent(_))
+                if !is_home_worth_a_wait && self.roster.archives().len() > 1 && archives.len() > 1 =>
+            {
+                archives.swap(0, 1)
+            }
+            _ => {}
         }
         archives.into()
     }

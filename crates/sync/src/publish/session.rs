@@ -7,7 +7,7 @@ use blindmesh_seal::{BatchId, Heads};
 use blindmesh_store::Shelf;
 
 use super::flight::Stage;
-use super::watch::Watch;
+use super::watch::{Watch, progress_interval};
 use crate::limits::RUNS_PER_PRODUCER;
 use crate::peers::Quorum;
 use crate::refusal::Handled;
@@ -106,7 +106,8 @@ impl Engine {
         };
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
         self.publisher.route.note_visit(self.now + self.config.sync_interval);
-        self.send(conn, &Message::Visit { challenge, runs });
+        let progress_ms = progress_interval(self.conns[conn].rtt).as_millis() as u16;
+        self.send(conn, &Message::Visit { challenge, runs, progress_ms });
     }
 
     /// Whether an archive has welcomed a visit that was made after `number`. If not, sees that one is.

@@ -23,6 +23,11 @@ const CRAWL_BYTES_PER_S: u64 = 100;
 /// How many archives in a row may send us elsewhere. They might all be behind.
 const MOVES: u32 = 2;
 
+/// How often we want word from the archive. Each costs two packets, which counts on a slow radio.
+pub(super) fn progress_interval(rtt: Duration) -> Duration {
+    (3 * rtt).clamp(PROGRESS, 4 * PROGRESS)
+}
+
 /// Why a rival is being dialled.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Doubt {
@@ -128,7 +133,7 @@ impl Engine {
         let allowed = match watch.nudged_at {
             _ if self.role != Role::Gateway => open.patience(),
             Some(_) => open.rtt * 3 / 2 + Duration::from_millis(100),
-            None => PROGRESS * 3 / 2 + open.rtt * 3 / 2,
+            None => progress_interval(open.rtt) + PROGRESS / 2 + open.rtt * 3 / 2,
         };
         let (heard_at, owed_since) = (open.heard_at, watch.owed_since?);
         self.is_due(heard_at.max(owed_since) + allowed * self.publisher.route.leniency()).then_some(heard_at)

@@ -25,6 +25,7 @@ pub(crate) struct Guest {
     challenge: Option<Gathering>,
     /// We have told it that it would do better elsewhere.
     is_warned: bool,
+    progress_every: Duration,
     /// What it could send again, and when it said so.
     pub offered: Vec<Run>,
     pub visited_at: Now,
@@ -40,12 +41,19 @@ struct Gathering {
 }
 
 impl Engine {
-    pub(crate) fn on_visit(&mut self, conn: ConnId, challenge: Option<Nonce>, mut runs: Vec<Run>) -> Handled {
+    pub(crate) fn on_visit(
+        &mut self,
+        conn: ConnId,
+        challenge: Option<Nonce>,
+        mut runs: Vec<Run>,
+        progress_ms: u16,
+    ) -> Handled {
         runs.retain(|run| run.start < run.end);
         runs.truncate(RUNS_PER_PRODUCER);
         let now = self.now;
         let open = &mut self.conns[conn];
         open.guest.unwelcomed += 1;
+        open.guest.progress_every = Duration::from_millis(progress_ms.into());
         (open.guest.offered, open.guest.visited_at) = (runs, now);
         if let Some(nonce) = challenge {
             let (asked, answered) = Default::default();
@@ -129,7 +137,7 @@ impl Engine {
         for conn in self.conns.select(is_busy) {
             if self.load.is_lagging() && !std::mem::replace(&mut self.conns[conn].guest.is_warned, true) {
                 self.send(conn, &Message::Crowded);
-            } else if now >= self.conns[conn].sent_at + PROGRESS {
+            } else if now >= self.conns[conn].sent_at + self.conns[conn].guest.progress_every.max(PROGRESS) {
                 self.conns[conn].sent_at = now;
                 self.send(conn, &Message::Progress(self.conns[conn].inbound.received));
             }

@@ -50,7 +50,8 @@ pub enum Message {
     // A publisher and its archive.
 
     /// Checks in. The archive gathers answers to the `challenge`. `runs` is what the publisher could send again.
-    #[n(11)] Visit { #[n(0)] challenge: Option<Nonce>, #[n(1)] runs: Vec<Run> },
+    /// While it is busy, it wants word every `progress_ms`.
+    #[n(11)] Visit { #[n(0)] challenge: Option<Nonce>, #[n(1)] runs: Vec<Run>, #[n(2)] progress_ms: u16 },
     /// Answers a `Visit`, after any `Resume`.
     #[n(12)] Welcome { #[n(0)] summary: Summary, #[n(1)] has_room: bool },
     /// The archive is still there, and has had this many bytes of data and batches on this connection.
