@@ -112,10 +112,21 @@ impl World {
         all
     }
 
+    /// The batches that have their bodies and their capsules, and on an archive what opens those.
+    fn held_on(&self, machine: usize) -> Vec<Found> {
+        let keys = scan::keys(&self.machines[machine].disk, self.recovery.mesh_id())
+            .expect("a healed disk can be read");
+        let needs_seal = self.machines[machine].role == Role::Archive;
+        let has_capsule =
+            |id| keys.capsules.get(&id).is_some_and(|capsule| capsule.has_reader_seal() || !needs_seal);
+        let mut found = self.found_on(machine);
+        found.retain(|found| bodies(found).is_some() && found.batch.capsules().all(has_capsule));
+        found
+    }
+
     /// What a machine's disk lists, or holds intact, by a scan that does not ask the node.
     fn objects_on(&self, machine: usize, with_bodies: bool) -> BTreeSet<ObjectId> {
-        let found =
-            self.found_on(machine).into_iter().filter(|found| !with_bodies || bodies(found).is_some());
+        let found = if with_bodies { self.held_on(machine) } else { self.found_on(machine) }.into_iter();
         found.flat_map(|found| found.batch.items().map(|item| item.id).collect::<Vec<_>>()).collect()
     }
 
@@ -126,7 +137,7 @@ impl World {
         let archive = archives[self.tally.objects as usize % archives.len()];
         let keys = scan::keys(&self.machines[archive].disk, self.recovery.mesh_id())
             .expect("a healed disk can be read");
-        for found in self.found_on(archive) {
+        for found in self.held_on(archive) {
             if let Some(bodies) = bodies(&found) {
                 let problem = || {
                     Violation::Authentic(format!(

@@ -9,7 +9,7 @@ use std::time::Duration;
 use blindmesh_roster::Role;
 use blindmesh_seal::BatchId;
 
-use super::flight::Stage;
+use super::flight::{Flight, Stage};
 use crate::limits::{PARCEL_SILENCE, PROGRESS, RECEIPTS_DUE};
 use crate::refusal::Handled;
 use crate::{ConnId, Engine, Now};
@@ -103,8 +103,10 @@ impl Engine {
         }
         let is_hopeless =
             matches!(doubt, Some(Doubt::Silent(since)) if self.now > since + 2 * PARCEL_SILENCE);
-        if is_hopeless || self.are_receipts_overdue() {
+        if is_hopeless {
             self.leave_archive();
+        } else if self.are_receipts_overdue() {
+            self.resend_or_leave();
         } else if doubt.is_some() {
             // The rivals decide.
         } else if let Some(since) = self.silent_since() {
@@ -112,6 +114,24 @@ impl Engine {
         } else if self.is_crawling() {
             self.doubt_archive(Doubt::Slow);
         }
+    }
+
+    /// An archive that was only asked about a batch, and has not signed for it, could not get it from
+    /// those that claim it. Asking a further archive would end the same way.
+    fn resend_or_leave(&mut self) {
+        let Some(session) = &self.publisher.session else { return };
+        let archive = self.conns[session.conn].peer;
+        let is_unsigned =
+            |flight: &Flight| flight.stage == Stage::Sent(0) && !flight.holders.contains(&archive);
+        if !self.publisher.flights.front().is_some_and(is_unsigned) {
+            return self.leave_archive();
+        }
+        self.publisher
+            .flights
+            .iter_mut()
+            .filter(|flight| is_unsigned(flight))
+            .for_each(|flight| flight.stage = Stage::Queued);
+        self.wake_session();
     }
 
     fn doubt_archive(&mut self, doubt: Doubt) {
