@@ -240,6 +240,7 @@ impl Engine {
         self.next_tick = self.next_housekeeping;
         self.tick_dialler();
         self.tick_publisher();
+        self.tick_lobby();
         self.tick_announcer();
         self.tick_fetcher();
         self.tick_survey();

@@ -14,13 +14,22 @@ use crate::{Answer, ConnId, Engine, Nonce, Now};
 
 /// How long archives get to answer a publisher's challenge before more are asked.
 const ASK_MORE_AFTER: Duration = Duration::from_millis(500);
+/// The least time between two summaries, for each machine of the roster.
+const LOBBY_PER_MACHINE: Duration = Duration::from_micros(15);
+
+/// Publishers that have yet to be welcomed.
+#[derive(Default)]
+pub(super) struct Lobby {
+    pub waiting: BTreeSet<ConnId>,
+    next_welcome: Now,
+}
 
 /// What an archive keeps for a publisher's connection.
 #[derive(Default)]
 pub(crate) struct Guest {
     /// Its batches that we are relaying.
     pub(super) relays: usize,
-    /// Visits that we have not answered, because we are catching up ourselves.
+    /// Visits that we have not answered yet.
     unwelcomed: usize,
     challenge: Option<Gathering>,
     /// We have told it that it would do better elsewhere.
@@ -62,23 +71,36 @@ impl Engine {
         let (publisher, heads) = (open.peer, open.their_heads.clone().unwrap_or_default());
         self.sight(publisher, heads);
         self.consider_offer(publisher);
-        self.welcome(conn);
+        self.relays.lobby.waiting.insert(conn);
+        if self.quorum.is_reached() {
+            self.greet(conn);
+            self.tick_lobby();
+        }
         Ok(())
     }
 
     pub(crate) fn welcome_waiting_guests(&mut self) {
-        self.conns.select(|conn| conn.guest.unwelcomed > 0).into_iter().for_each(|conn| self.welcome(conn));
+        self.relays.lobby.waiting.clone().into_iter().for_each(|conn| self.greet(conn));
+        self.tick_lobby();
     }
 
-    fn welcome(&mut self, conn: ConnId) {
-        if !self.quorum.is_reached() {
-            return;
-        }
+    fn greet(&mut self, conn: ConnId) {
         self.gather_answers(conn);
         self.hint_publisher(conn);
+    }
+
+    /// A summary takes time in proportion to the producers, so in a crowd one serves all who are waiting.
+    pub(crate) fn tick_lobby(&mut self) {
+        let lobby = &self.relays.lobby;
+        if lobby.waiting.is_empty() || !self.quorum.is_reached() || !self.is_due(lobby.next_welcome) {
+            return;
+        }
         let welcome = Message::Welcome { summary: self.summary(), has_room: self.has_room() };
-        for _ in 0..std::mem::take(&mut self.conns[conn].guest.unwelcomed) {
-            self.send(conn, &welcome);
+        self.relays.lobby.next_welcome = self.now + LOBBY_PER_MACHINE * self.roster.machines().count() as u32;
+        for conn in std::mem::take(&mut self.relays.lobby.waiting) {
+            for _ in 0..std::mem::take(&mut self.conns[conn].guest.unwelcomed) {
+                self.send(conn, &welcome);
+            }
         }
     }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use blindmesh_seal::{BatchId, BatchRef, MachineId};
 pub(crate) use guest::Guest;
+use guest::Lobby;
 
 use crate::limits::{COPIES, FLIGHTS, HEDGE, PROGRESS, SHUN};
 use crate::peers::affinity;
@@ -27,6 +28,7 @@ pub(crate) struct Relays {
     open: BTreeMap<BatchId, Relay>,
     /// How long the quicker partner usually takes. Under load everyone is slow, and nobody is late.
     usual_wait: Duration,
+    lobby: Lobby,
 }
 
 struct Relay {
@@ -255,6 +257,7 @@ impl Engine {
     }
 
     pub(crate) fn drop_relays_of(&mut self, conn: ConnId) {
+        self.relays.lobby.waiting.remove(&conn);
         self.relays.open.retain(|_, relay| relay.publisher != Some(conn));
         let waiting =
             self.relays.open.iter_mut().filter_map(|(&id, relay)| relay.awaited.remove(&conn).map(|_| id));
