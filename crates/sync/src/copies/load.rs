@@ -17,7 +17,7 @@ use crate::{Engine, Now};
 /// First copies at this rate make an archive busy. A fleet of radios comes nowhere near it.
 const BUSY_BYTES_PER_S: f64 = 13e6;
 /// At this rate, they are worth leaving room for on the line.
-const DRAINING_BYTES_PER_S: f64 = 100e3;
+const DRAINING_BYTES_PER_S: f64 = 200e3;
 /// The time over which that rate is averaged.
 const RATE_MEMORY: Duration = Duration::from_millis(250);
 /// How long one `Busy` holds good.
@@ -34,6 +34,7 @@ pub(crate) struct Load {
     rate: (f64, Now),
     next_notice: Now,
     busy_until: Now,
+    draining_until: Now,
     yielded: Duration,
     /// How many objects most other archives claimed, at recent times.
     others: VecDeque<(Now, u64)>,
@@ -46,12 +47,7 @@ impl Load {
     }
 
     pub fn is_draining(&self, now: Now) -> bool {
-        self.rate_at(now) > DRAINING_BYTES_PER_S
-    }
-
-    fn rate_at(&self, now: Now) -> f64 {
-        let (rate, at) = self.rate;
-        rate * (-(now - at).div_duration_f64(RATE_MEMORY)).exp()
+        now < self.draining_until
     }
 
     pub fn is_lagging(&self) -> bool {
@@ -61,8 +57,12 @@ impl Load {
 
 impl Engine {
     pub(crate) fn note_first_copy(&mut self, bytes: u64) {
-        let (rate, now) = (self.load.rate_at(self.now), self.now);
+        let ((rate, at), now) = (self.load.rate, self.now);
+        let rate = rate * (-(now - at).div_duration_f64(RATE_MEMORY)).exp();
         self.load.rate = (rate + bytes.min(1 << 19) as f64 / RATE_MEMORY.as_secs_f64(), now);
+        if self.load.rate.0 > DRAINING_BYTES_PER_S {
+            self.load.draining_until = now + 2 * BUSY_FOR;
+        }
         if self.load.rate.0 > BUSY_BYTES_PER_S && now >= self.load.next_notice {
             (self.load.next_notice, self.load.busy_until) = (now + BUSY_FOR / 3, now + BUSY_FOR);
             self.send_all(&self.conns.archive_ids(), &Message::Busy);

@@ -2,7 +2,7 @@
 //!
 //! Whatever has been asked for is a queue that a repair or a first copy must share the line with. So the
 //! window grows while requests come back quickly, and shrinks when they do not: on any line it settles
-//! at about a second's worth.
+//! at about a second's worth, or at one round trip's while first copies are coming in.
 
 use std::time::Duration;
 
@@ -10,6 +10,8 @@ use crate::Now;
 use crate::limits::{STRIPES, WANT_BYTES, WANTS};
 
 const TARGET: Duration = Duration::from_millis(600);
+/// During a drain, the line is to be left with room to spare, and so with no queue at all.
+const TARGET_IN_A_DRAIN: Duration = Duration::from_millis(10);
 const MIN_REQUESTS: usize = 2;
 /// A request is this much larger for each one that may be open.
 const BYTES_PER_STEP: u64 = 128 << 10;
@@ -35,9 +37,14 @@ impl Window {
         WANT_BYTES.min(BYTES_PER_STEP * self.requests as u64)
     }
 
-    /// A request is over. `open` were open with it, and it went to a peer `rtt` away.
-    pub fn observe(&mut self, asked_at: Now, now: Now, rtt: Duration, open: usize) {
-        if now <= asked_at + TARGET + 2 * rtt {
+    /// How long a request to a peer `rtt` away may take without shrinking the window.
+    pub fn allowance(rtt: Duration, is_draining: bool) -> Duration {
+        if is_draining { TARGET_IN_A_DRAIN + rtt } else { TARGET + 2 * rtt }
+    }
+
+    /// A request is over. `open` were open with it.
+    pub fn observe(&mut self, asked_at: Now, now: Now, allowance: Duration, open: usize) {
+        if now <= asked_at + allowance {
             // One producer alone can fill the window's bytes, so it may grow to make its requests large.
             let is_in_use = 2 * open >= self.requests || self.request_bytes() < WANT_BYTES && open <= STRIPES;
             self.requests = WANTS.min(self.requests + usize::from(is_in_use));

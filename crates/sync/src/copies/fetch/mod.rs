@@ -262,7 +262,8 @@ impl Engine {
         let has_gained = gained > 0 || self.staging.is_finishing_for(producer);
         let is_radio = self.role == Role::Gateway || !self.conns[conn].is_archive();
         let (now, peer) = (self.now, self.conns[conn].peer);
-        self.fetcher.window.observe(at, now, self.conns[conn].rtt, self.fetcher.open.len() + 1);
+        let allowance = Window::allowance(self.conns[conn].rtt, self.load.is_draining(now));
+        self.fetcher.window.observe(at, now, allowance, self.fetcher.open.len() + 1);
         let pending = self.fetcher.pending(producer, now);
         pending.since = now;
         if has_gained {
