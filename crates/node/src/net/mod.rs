@@ -9,7 +9,7 @@ mod tcp;
 mod tests;
 mod tls;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use blindmesh_seal::{MachineId, MachineKey};
 use blindmesh_sync::DialId;
+use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -44,13 +45,15 @@ pub struct Network {
     tls: Tls,
     proxy: Option<String>,
     pub meter: Arc<Meter>,
+    /// Archives whose last dial failed. Only the first failure in a row is worth a line in the log.
+    unreachable: Mutex<BTreeSet<MachineId>>,
 }
 
 impl Network {
     pub fn new(key: &MachineKey, options: &NetOptions) -> Result<Self> {
         raise_file_limit();
         let meter = Arc::new(Meter::new(options.bytes_per_s));
-        Ok(Self { tls: Tls::new(key)?, proxy: options.proxy.clone(), meter })
+        Ok(Self { tls: Tls::new(key)?, proxy: options.proxy.clone(), meter, unreachable: Mutex::default() })
     }
 
     async fn connect(&self, peer: MachineId, address: &str) -> io::Result<(Link, MachineId)> {
@@ -72,9 +75,15 @@ impl Network {
 pub async fn dial(node: Node, dial: DialId, peer: MachineId, address: String) {
     let network = node.network().await;
     match in_time(network.connect(peer, &address)).await {
-        Ok((link, _)) => connection::serve(node, link, peer, Some(dial)).await,
+        Ok((link, _)) => {
+            network.unreachable.lock().remove(&peer);
+            connection::serve(node, link, peer, Some(dial)).await;
+        }
         Err(error) => {
-            tracing::debug!(peer = node.name_of(peer), address, %error, "could not dial");
+            if network.unreachable.lock().insert(peer) {
+                let proxy = network.proxy.as_deref();
+                tracing::info!(peer = node.name_of(peer), address, proxy, %error, "cannot dial, and will keep trying");
+            }
             node.dial_failed(dial);
         }
     }
