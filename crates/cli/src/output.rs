@@ -31,6 +31,11 @@ pub fn say_json(value: &impl Serialize) -> io::Result<()> {
     writeln!(io::stdout(), "{}", serde_json::to_string(value)?)
 }
 
+/// Something that a person should know, on standard error so that no script trips over it.
+pub fn remark(text: impl Display) -> io::Result<()> {
+    writeln!(anstream::stderr(), "{} {text}", paint(WARN, "!"))
+}
+
 /// Standard output for many lines: buffered, and coloured only on a terminal. JSON is left as it is.
 pub fn lines(json: bool) -> impl Write {
     let stream = if json { anstream::AutoStream::always_ansi(io::stdout()) } else { anstream::stdout() };

@@ -25,7 +25,7 @@ pub struct Settings {
     /// Dial everything through this proxy
     #[arg(long, value_name = "socks5://ADDR", value_parser = proxy)]
     proxy: Option<String>,
-    /// What to keep of the mesh's objects [default: by role]
+    /// What to keep of the mesh's objects [default: own on a gateway, catalog on an analyst]. An archive keeps all
     #[arg(long, value_parser = PossibleValuesParser::new(["own", "catalog", "all"]).map(keep))]
     keep: Option<Keep>,
 
@@ -39,10 +39,10 @@ pub struct Settings {
     /// The longest that a gateway goes without syncing [default: at most 1h]
     #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
     sync_interval: Option<Duration>,
-    /// How long one pass of the scrub takes
+    /// How long one pass of the scrub takes [default: 7d]
     #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
     scrub_interval: Option<Duration>,
-    /// How often an archive audits another
+    /// How often an archive audits another [default: 5m]
     #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
     audit_interval: Option<Duration>,
     /// How long an archive keeps the seals that a rewrap has replaced [default: 7d]

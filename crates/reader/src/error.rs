@@ -12,10 +12,10 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum Error {
-    #[error("{0} was not found: `blindmesh ls` shows what there is")]
+    #[error("{0} was not found: names start with their producer's, and `blindmesh ls` shows what there is")]
     NotFound(String),
     #[error(
-        "{0} is not known here yet, and this node is behind: start it, run `blindmesh sync`, and try again"
+        "{0} is not known here yet, and this node is behind: check the name with `blindmesh ls`, or run `blindmesh sync` and try again"
     )]
     Behind(String),
     #[error("{0} is not among the names that this analyst can open yet: another analyst must grant it keys")]

@@ -62,6 +62,8 @@ pub enum Error {
     #[error("the request is damaged; run `blindmesh request` again, and copy the whole line")]
     DamagedRequest,
     /// The ticket was cut short or altered.
-    #[error("the ticket is damaged; copy it again, or run `blindmesh admit` again for a new one")]
+    #[error(
+        "that is no ticket, or is damaged; copy the file that `blindmesh admit --out` wrote, or run that again"
+    )]
     DamagedTicket,
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Context;
 use crate::local::{Call, Caller, Output};
-use crate::output::{BAD, DIM, WARN, paint, printable, size};
+use crate::output::{BAD, DIM, WARN, paint, printable, remark, size};
 
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Args {
@@ -32,13 +32,17 @@ pub struct Line {
 
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
+        let client = context.client()?;
+        if !client.is_running() && !context.json {
+            remark("Not running: this is as of the last `blindmesh sync`, and copies are not counted.")?;
+        }
         let mut is_first = true;
-        context.client()?.call(&self)?.print(context.json, |line, out| {
+        client.call(&self)?.print(context.json, |line, out| {
             if mem::take(&mut is_first) {
                 let heading = format!("{:<64}  {:>10}  COPIES  HELD  NAME", "ID", "SIZE");
                 writeln!(out, "{}", paint(DIM, heading))?;
             }
-            line.describe(out)
+            line.describe(client.is_running(), out)
         })
     }
 
@@ -87,9 +91,10 @@ impl Args {
 }
 
 impl Line {
-    fn describe(&self, out: &mut dyn Write) -> io::Result<()> {
+    fn describe(&self, has_count: bool, out: &mut dyn Write) -> io::Result<()> {
         let KnownObject { id, producer, copies, held, suspect, .. } = &self.object;
-        let copies = paint(if *copies < 3 { WARN } else { anstyle::Style::new() }, copies);
+        let style = if has_count && *copies < 3 { WARN } else { anstyle::Style::new() };
+        let copies = paint(style, if has_count { copies.to_string() } else { "?".to_owned() });
         let held = if *held { "yes" } else { "no" };
         write!(out, "{}  {:>10}  {copies:>6}  {held:<4}  ", paint(DIM, id), size(self.object.size))?;
         match &self.name {

@@ -46,32 +46,40 @@ pub fn print(status: &Status, json: bool) -> Result<()> {
             paint(DIM, format!("[{}]", alert.code))
         )?;
     }
-    if status.holders.total < 3 {
-        let archives = count(status.holders.total as u64, "archive");
-        say!(
-            "{} The mesh has {archives}, and replicating takes three. See: blindmesh admit --help",
-            paint(WARN, "!")
-        )?;
+    let warnings: Vec<_> = too_few_archives(status).into_iter().chain(not_ready(status.state)).collect();
+    for warning in &warnings {
+        say!("{} {warning}", paint(WARN, "!"))?;
     }
-    match status.state {
-        State::Stopped => {
-            say!("{} Not running, so it cannot count live copies. Start it: blindmesh run", paint(WARN, "!"))?
-        }
-        State::CatchingUp => {
-            say!("{} Catching up: it must hear from the archives before it publishes.", paint(WARN, "!"))?
-        }
-        State::Ready if status.alerts.is_empty() && status.holders.total >= 3 => {
-            say!("{} Nothing is wrong.", paint(GOOD, "✓"))?
-        }
-        State::Ready | State::Removed => {}
+    if status.state == State::Ready && status.alerts.is_empty() && warnings.is_empty() {
+        say!("{} Nothing is wrong.", paint(GOOD, "✓"))?;
     }
     say!("\n{} ({})", paint(BOLD, &status.name), status.role)?;
-    Ok(print_figures(status)?)
+    print_objects(status)?;
+    print_roster(status)?;
+    print_link(status)?;
+    let (roster, objects) = (short(&status.roster.digest), short(&status.objects.digest));
+    Ok(row("digests", format!("roster {roster}, objects {objects}"))?)
 }
 
-fn print_figures(status: &Status) -> io::Result<()> {
-    let (objects, roster, access, link) = (&status.objects, &status.roster, &status.access, &status.link);
-    let is_running = status.state != State::Stopped;
+pub fn too_few_archives(status: &Status) -> Option<String> {
+    let archives = count(status.holders.total as u64, "archive");
+    (status.holders.total < 3)
+        .then(|| format!("The mesh has {archives}, and replicating takes three. See: blindmesh admit --help"))
+}
+
+fn not_ready(state: State) -> Option<String> {
+    let warning = match state {
+        State::Stopped => "Not running, so it cannot count live copies. Start it: blindmesh run",
+        State::CatchingUp => {
+            "Catching up: it must hear from the archives first. Its log names any that it cannot dial."
+        }
+        State::Ready | State::Removed => return None,
+    };
+    Some(warning.to_owned())
+}
+
+fn print_objects(status: &Status) -> io::Result<()> {
+    let (objects, is_running) = (&status.objects, status.state != State::Stopped);
     let known = format!("{} known, {} held here", number(objects.known), number(objects.held));
     let below_three = if is_running { objects.below_three } else { 0 };
     let rest = [
@@ -83,40 +91,38 @@ fn print_figures(status: &Status) -> io::Result<()> {
     if is_running && status.role != Role::Gateway {
         row("archives", format!("{} of {} live", status.holders.live, status.holders.total))?;
     }
-    row(
-        "roster",
-        with_counts(count(roster.members as u64, "member"), &[(roster.removed as u64, "removed")]),
-    )?;
-    if is_running && !status.unaware_of_removal.is_empty() {
-        let (named, others) =
-            status.unaware_of_removal.split_at(status.unaware_of_removal.len().min(MAX_NAMES));
-        row(
-            "removal",
-            with_counts(format!("not yet seen by {}", named.join(", ")), &[(others.len() as u64, "more")]),
-        )?;
+    Ok(())
+}
+
+fn print_roster(status: &Status) -> io::Result<()> {
+    let (roster, access, unaware) = (&status.roster, &status.access, &status.unaware_of_removal);
+    let members = count(roster.members as u64, "member");
+    row("roster", with_counts(members, &[(roster.removed as u64, "removed")]))?;
+    if status.state != State::Stopped && !unaware.is_empty() {
+        let (named, others) = unaware.split_at(unaware.len().min(MAX_NAMES));
+        let named = format!("not yet seen by {}", named.join(", "));
+        row("removal", with_counts(named, &[(others.len() as u64, "more")]))?;
     }
     if access.to_rewrap + access.to_erase > 0 {
-        row(
-            "rewrap",
-            format!("{} to rewrap, {} to erase", number(access.to_rewrap), number(access.to_erase)),
-        )?;
+        let hint = if access.to_rewrap > 0 { " (any running analyst does it)" } else { "" };
+        let (to_rewrap, to_erase) = (number(access.to_rewrap), number(access.to_erase));
+        row("rewrap", format!("{to_rewrap} to rewrap{hint}, {to_erase} to erase"))?;
     }
-    if is_running {
-        row(
-            "link",
-            format!("{} sent and {} received since it started", size(link.sent), size(link.received)),
-        )?;
+    Ok(())
+}
+
+fn print_link(status: &Status) -> io::Result<()> {
+    let link = &status.link;
+    if status.state != State::Stopped {
+        let (sent, received) = (size(link.sent), size(link.received));
+        row("link", format!("{sent} sent and {received} received since it started"))?;
     }
+    let spent = size(link.spending.spent);
     match link.spending.budget {
-        Some(budget) => {
-            row("this month", format!("{} spent, of {}", size(link.spending.spent), size(budget)))?
-        }
-        None if status.role == Role::Gateway => {
-            row("this month", format!("{} spent", size(link.spending.spent)))?
-        }
-        None => {}
+        Some(budget) => row("this month", format!("{spent} spent, of {}", size(budget))),
+        None if status.role == Role::Gateway => row("this month", format!("{spent} spent")),
+        None => Ok(()),
     }
-    row("digests", format!("roster {}, objects {}", short(&roster.digest), short(&objects.digest)))
 }
 
 /// `first`, and each of the counts that is not zero.

@@ -24,6 +24,9 @@ pub struct Args {
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
+        if !context.json {
+            warn_of_endless_wait(&client)?;
+        }
         let spinner = output::spinner("Syncing");
         let status = self.wait(&client)?;
         drop(spinner);
@@ -37,6 +40,14 @@ impl Args {
         replies.limit_wait(self.timeout.map(|timeout| timeout + GRACE))?;
         replies.only()
     }
+}
+
+/// A newcomer's first mesh has no archives, and waiting for three receipts there looks like a hang.
+pub fn warn_of_endless_wait(client: &Client) -> Result<()> {
+    if let Some(warning) = status::too_few_archives(&client.ask(&status::Report)?) {
+        output::remark(warning)?;
+    }
+    Ok(())
 }
 
 impl Call for Args {

@@ -86,6 +86,11 @@ impl Client {
         }
     }
 
+    /// Whether the node was running already, and so has been hearing from its peers.
+    pub fn is_running(&self) -> bool {
+        matches!(self.0, Reach::Running { .. })
+    }
+
     /// Lets the node reach its peers. A running node already can.
     pub fn go_online(&self) -> Result<()> {
         match &self.0 {

@@ -54,6 +54,9 @@ impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let sources = self.sources()?;
         let client = context.client()?;
+        if self.wait && !context.json {
+            sync::warn_of_endless_wait(&client)?;
+        }
         let (sender, mut saved) = client.converse(&Save)?;
         let is_typed = self.paths.iter().any(|path| path.as_os_str() == "-") && io::stdin().is_terminal();
         let bar =
