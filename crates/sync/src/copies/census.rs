@@ -35,6 +35,19 @@ impl Stretch {
 }
 
 impl Tally {
+    /// Each stretch, and how many objects it counts for. A twin is as safe as its safer batch, so it is
+    /// taken off the other.
+    pub fn distinct_objects(&self) -> impl Iterator<Item = (&Stretch, u64)> {
+        let mut stretches: Vec<_> = self.stretches.iter().collect();
+        stretches.sort_by_key(|stretch| stretch.copies);
+        let mut twins = self.twins;
+        stretches.into_iter().map(move |stretch| {
+            let doubled = if stretch.is_listed { twins.min(stretch.len()) } else { 0 };
+            twins -= doubled;
+            (stretch, stretch.len() - doubled)
+        })
+    }
+
     pub fn below_three(&self) -> impl Iterator<Item = &Stretch> {
         self.stretches.iter().filter(|stretch| stretch.copies < COPIES)
     }

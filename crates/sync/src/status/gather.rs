@@ -1,0 +1,174 @@
+//! Filling in a [`Status`] from the roster, the store and the census.
+
+use std::collections::BTreeMap;
+
+use blindmesh_roster::{Role, Standing};
+use blindmesh_seal::{Heads, MachineId};
+use blindmesh_store::Shelf;
+
+use super::{ArchiveStatus, Contact, Holders, Objects, RosterStatus, State, Status};
+use crate::limits::COPIES;
+use crate::{Engine, Keep, Now};
+
+impl Engine {
+    /// Takes a census, and reports.
+    pub fn status(&mut self, now: Now) -> Status {
+        self.now = now;
+        self.refresh_liveness();
+        let mut status = self.status_without_census();
+        let is_alarming = self.role != Role::Gateway && self.add_census(&mut status);
+        status.alerts = self.alerts(&status, is_alarming);
+        status
+    }
+
+    /// Every member's last contact.
+    pub fn contacts(&self, now: Now) -> Vec<Contact> {
+        self.roster.members().map(|member| self.contact(member.id, now)).collect()
+    }
+
+    fn contact(&self, id: MachineId, now: Now) -> Contact {
+        let (ago, heads) = if id == self.me() {
+            (Some(Now::ZERO), Some(self.roster.heads()))
+        } else {
+            let (sighted, heads) = self.sightings.of(id, now).unzip();
+            let heartbeat = self.claims.get(id).and_then(|holder| holder.heard_at).map(|at| now - at);
+            (sighted.into_iter().chain(heartbeat).min(), heads)
+        };
+        Contact {
+            id,
+            ago_s: ago.map(|ago| ago.as_secs()),
+            has_seen_removals: heads
+                .map(|heads| !self.roster.knows(heads) || self.roster.is_up_to_date(heads)),
+            objects: self.store.objects(Shelf::Listed, id),
+        }
+    }
+
+    pub(super) fn name_of(&self, id: MachineId) -> String {
+        self.roster.machine(id).map_or_else(|| id.to_string(), |machine| machine.name.clone())
+    }
+
+    fn status_without_census(&mut self) -> Status {
+        Status {
+            name: self.name_of(self.me()),
+            role: self.role,
+            state: self.state(),
+            roster: self.roster_status(),
+            objects: self.objects(),
+            holders: self.holders(),
+            access: self.access(),
+            alerts: Vec::new(),
+            copies: Vec::new(),
+            below_three_by_producer: BTreeMap::new(),
+            archives: Vec::new(),
+            unaware_of_removal: Vec::new(),
+            counters: self.counters.clone(),
+        }
+    }
+
+    fn state(&mut self) -> State {
+        match self.roster.standing(self.me()) {
+            Standing::Member if self.is_caught_up() => State::Ready,
+            Standing::Member => State::CatchingUp,
+            _ => State::Removed,
+        }
+    }
+
+    fn roster_status(&self) -> RosterStatus {
+        RosterStatus {
+            digest: hex::encode(self.roster.digest()),
+            members: self.roster.members().count(),
+            removed: self.roster.with_standing(Standing::Removed).count(),
+            generation: self.roster.current_generation().map(|id| id.to_string()),
+        }
+    }
+
+    fn objects(&mut self) -> Objects {
+        // A node that keeps only its own objects is told of the whole set by an archive.
+        let summary = if self.config.keep == Keep::Own { self.publisher.summary } else { self.summary() };
+        let producers: Vec<_> = self.store.producers().collect();
+        let stored: u64 = producers.iter().map(|&id| self.store.objects(Shelf::Held, id)).sum();
+        let unreplicated = self.publisher.unreplicated();
+        Objects {
+            known: summary.objects,
+            digest: hex::encode(summary.digest),
+            held: stored + unreplicated,
+            unreplicated,
+            below_three: 0,
+            lost: producers.iter().map(|&id| self.lost_objects(id)).sum(),
+            suspect: producers.iter().map(|&id| self.suspect_objects(id)).sum(),
+        }
+    }
+
+    fn holders(&self) -> Holders {
+        let live = match self.role {
+            Role::Gateway => self.publisher.summary.live_archives as usize,
+            Role::Archive | Role::Analyst => self.claims.live(),
+        };
+        Holders { live, total: self.roster.archives().count() }
+    }
+
+    /// Fills in what only an archive or an analyst knows, and says whether the census is alarming.
+    fn add_census(&mut self, status: &mut Status) -> bool {
+        let census = self.census();
+        status.copies = vec![0; status.holders.total + 1];
+        status.objects.known = 0;
+        for (&producer, tally) in &census {
+            let mut below = 0;
+            for (stretch, objects) in tally.distinct_objects() {
+                let is_scarce = stretch.copies < COPIES;
+                add(&mut status.copies[stretch.copies], objects);
+                if is_scarce {
+                    add(&mut below, objects);
+                }
+                // An analyst knows what it can list, and what is in danger.
+                if stretch.is_listed || is_scarce || self.role == Role::Archive {
+                    add(&mut status.objects.known, objects);
+                }
+            }
+            if below > 0 {
+                add(&mut status.objects.below_three, below);
+                status.below_three_by_producer.insert(self.name_of(producer), below);
+            }
+        }
+        if self.lists_the_lost(&census) {
+            let agreed = if self.role == Role::Archive { self.summary() } else { self.publisher.summary };
+            (status.objects.known, status.objects.digest) = (agreed.objects, hex::encode(agreed.digest));
+        }
+        status.archives = self.archive_statuses();
+        status.unaware_of_removal = self.unaware_of_removal();
+        self.observe(&census)
+    }
+
+    fn archive_statuses(&self) -> Vec<ArchiveStatus> {
+        let statuses = self.claims.iter().map(|(id, holder)| {
+            let heard_at = if id == self.me() { Some(self.now) } else { holder.heard_at };
+            ArchiveStatus {
+                id,
+                name: self.name_of(id),
+                live: holder.is_live,
+                discounted: holder.is_discounted,
+                heard_ago_s: heard_at.map(|at| (self.now - at).as_secs()),
+                held: holder.list.objects(),
+            }
+        });
+        let mut statuses: Vec<_> = statuses.collect();
+        // Shorter names first, so that archive-9 comes before archive-10.
+        statuses.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
+        statuses
+    }
+
+    fn unaware_of_removal(&self) -> Vec<String> {
+        // If even a machine that has seen nothing is up to date, there was no removal to see.
+        if self.roster.is_up_to_date(&Heads::default()) {
+            return Vec::new();
+        }
+        let unaware =
+            self.contacts(self.now).into_iter().filter(|contact| contact.has_seen_removals != Some(true));
+        unaware.map(|contact| self.name_of(contact.id)).collect()
+    }
+}
+
+/// The counts come from archives' claims, which may be absurd.
+fn add(total: &mut u64, objects: u64) {
+    *total = total.saturating_add(objects);
+}

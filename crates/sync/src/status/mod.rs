@@ -1,0 +1,123 @@
+//! What a node says of itself and of the mesh. `gather` fills it in, and `alerts` says what is wrong.
+
+#![allow(missing_docs, reason = "docs/INTERFACE.md defines the plain fields")]
+
+mod alerts;
+mod gather;
+
+use std::collections::BTreeMap;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
+use serde::{Deserialize, Serialize};
+
+use crate::Refusal;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub name: String,
+    pub role: Role,
+    pub state: State,
+    pub roster: RosterStatus,
+    pub objects: Objects,
+    pub holders: Holders,
+    pub access: Access,
+    pub alerts: Vec<Alert>,
+    /// Objects by their number of live copies, which is the index.
+    pub copies: Vec<u64>,
+    /// How many objects of each producer are below three copies.
+    pub below_three_by_producer: BTreeMap<String, u64>,
+    pub archives: Vec<ArchiveStatus>,
+    /// Members that are not known to have seen every removal.
+    pub unaware_of_removal: Vec<String>,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Stopped,
+    CatchingUp,
+    Ready,
+    Removed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RosterStatus {
+    pub digest: String,
+    pub members: usize,
+    pub removed: usize,
+    /// `None` after concurrent removals, until an admin mints one.
+    pub generation: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Objects {
+    pub known: u64,
+    pub digest: String,
+    pub held: u64,
+    pub unreplicated: u64,
+    pub below_three: u64,
+    pub suspect: u64,
+    /// Written off on this node, and so in none of the other counts.
+    #[serde(default)]
+    pub lost: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holders {
+    pub live: usize,
+    pub total: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Access {
+    pub to_rewrap: u64,
+    pub to_erase: u64,
+}
+
+/// Something that an operator should act on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Alert {
+    pub code: String,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    pub id: MachineId,
+    pub name: String,
+    pub live: bool,
+    /// It failed this node's audits.
+    pub discounted: bool,
+    /// The age of its last heartbeat, if there has been one since this node started.
+    pub heard_ago_s: Option<u64>,
+    /// How many objects it claims.
+    pub held: u64,
+}
+
+/// When a member was last heard from, by this node or by an archive that told it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Contact {
+    pub id: MachineId,
+    pub ago_s: Option<u64>,
+    pub has_seen_removals: Option<bool>,
+    /// How many of its objects this node lists.
+    pub objects: u64,
+}
+
+/// Totals since this process started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub refused: BTreeMap<Refusal, u64>,
+    pub batches_received: u64,
+    pub objects_received: u64,
+    pub receipts_signed: u64,
+    /// Partners that were late with a receipt, so that another was asked.
+    pub hedges: u64,
+    /// Archives that this publisher gave up on.
+    pub archives_left: u64,
+    pub audits: u64,
+    pub damaged: u64,
+    pub salvaged: u64,
+}
