@@ -8,7 +8,6 @@ use std::{future, io, thread};
 use anyhow::{Context as _, Result, ensure};
 use blindmesh_frontends::{dashboard, s3, watch};
 use blindmesh_node::{Folder, NetOptions, Node, Options};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sd_notify::NotifyState;
 use tokio::net::UnixListener;
 use tokio::net::unix::pipe;
@@ -42,7 +41,6 @@ impl Args {
         let runtime = blindmesh_node::runtime(context.folder.role()?)?;
         let folder = folder::unlock(&context.folder)?;
         let claim = claim(&folder)?;
-        allow_many_files();
         let outcome = runtime.block_on(self.run_node(&folder, &claim));
         runtime.shutdown_background();
         outcome
@@ -127,10 +125,4 @@ fn advertised_port(folder: &Folder) -> Result<Option<SocketAddr>> {
         Ok(SocketAddr::V6(address)) => Some((Ipv6Addr::UNSPECIFIED, address.port()).into()),
         _ => Some((Ipv4Addr::UNSPECIFIED, address.rsplit_once(':')?.1.parse().ok()?).into()),
     }))
-}
-
-/// The usual soft limit of 1,024 is fewer than the gateways of a large fleet.
-fn allow_many_files() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }

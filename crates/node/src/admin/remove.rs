@@ -2,14 +2,12 @@
 
 use blindmesh_roster::{Role, Roster, Standing, Trust};
 use blindmesh_seal::{GenerationId, MachineId};
+use blindmesh_sync::limits::COPIES;
 use serde::{Deserialize, Serialize};
 
 use super::{AdminError, Cutoff, Tally, find_all, names_of};
 use crate::threads::blocking;
 use crate::{Node, Result};
-
-/// With fewer archives than this, nothing new can become replicated.
-const ARCHIVES_NEEDED: usize = 3;
 
 /// What an operator asks for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -117,7 +115,7 @@ fn check_what_is_left(roster: &Roster, leaving: &[MachineId]) -> Result<(), Admi
         return Err(AdminError::LastAdmin);
     }
     let left = roster.archives().filter(|archive| !leaving.contains(&archive.id)).count();
-    if left < roster.archives().len() && left < ARCHIVES_NEEDED {
+    if left < roster.archives().len() && left < COPIES {
         return Err(AdminError::TooFewArchives(left));
     }
     Ok(())

@@ -8,10 +8,10 @@ mod grant;
 mod keyring;
 mod rewrap;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
-use std::sync::Arc;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::keyring::{Keyring, Shut};

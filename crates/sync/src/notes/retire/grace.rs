@@ -44,8 +44,7 @@ fn key(note: NoteId) -> u64 {
 
 impl Engine {
     pub(in crate::notes) fn load_grace(&mut self) {
-        let file = self.store.load_file(GRACE_FILE).ok().flatten();
-        let before: Served = file.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default();
+        let before: Served = self.load_state(GRACE_FILE);
         self.notes.retirement.latest.session = self.random_below(u64::MAX);
         self.notes.retirement.grace =
             Grace { is_file_empty: before.is_empty(), before, saved_at: self.now, erasing: None };
@@ -63,9 +62,6 @@ impl Engine {
         let served: Served =
             rewrapped.values().map(|entry| (key(entry.note), served(entry.erase_at))).collect();
         (grace.before, grace.saved_at, grace.is_file_empty) = (Served::new(), now, served.is_empty());
-        let bytes = minicbor::to_vec(served).expect("a Vec takes any write");
-        if let Err(error) = self.store.save_file(GRACE_FILE, &bytes) {
-            tracing::warn!(%error, "grace periods could not be saved, and would start again after a restart");
-        }
+        self.save_state(GRACE_FILE, &served);
     }
 }
