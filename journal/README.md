@@ -1,0 +1,58 @@
+# The journal
+
+One page for each decision that had rivals: the problem, the options with their numbers, what failed, and why
+we chose. Pages say so where an option was argued and not measured, and their figures are as of the day they
+were written. The designs that lost are in [experiments/](../experiments/README.md), and what was measured
+before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
+
+## From a gateway to three archives
+
+| | |
+|---|---|
+| [Positions](positions.md) | How an object gets its place in its producer's log |
+| [Batch and page](batch-and-page.md) | What one signature covers, and when it is made |
+| [Batch size](batch-size.md) | When to cut a batch |
+| [The first three copies](first-three-copies.md) | Who sends what to whom, before the receipts |
+| [Failover](failover.md) | Leaving an archive that is slow or silent |
+| [Transport](transport.md) | TCP and TLS 1.3 with raw keys, and not QUIC |
+| [Couriers](couriers.md) | A stick in place of the first hop |
+
+## Keeping every copy
+
+| | |
+|---|---|
+| [Reconciliation](reconciliation.md) | Finding what a peer has and we lack |
+| [Spreading](spreading.md) | Getting each batch to the other archives |
+| [The census](census.md) | Counting runs, on heartbeats that answer our own question |
+| [Audits](audits.md) | Checking claims, scrubbing, and salvaging what rotted everywhere |
+| [Storage](storage.md) | Segments are the truth, and the index is a hint |
+| [Cold store](cold-store.md) | Object storage under the store, where "not found" needs a witness |
+
+## Keys and members
+
+| | |
+|---|---|
+| [Group keys](group-keys.md) | Generations in a grow-only roster, and not MLS |
+| [The roster](roster.md) | Judging each record on its own past, cheaply |
+| [Administration](administration.md) | What `remove` signs, and how the phrase gets back in |
+| [The rewrap](rewrap.md) | Capsules and not keys, with the archives keeping the to-do list |
+| [Cryptography](cryptography.md) | Post-quantum sealing, shared among many objects |
+| [Ciphers](ciphers.md) | AES-GCM or ChaCha20-Poly1305: the producer chooses |
+| [Compression](compression.md) | Worth it, and off unless asked for |
+
+## The running node
+
+| | |
+|---|---|
+| [Threads and memory](threads-and-memory.md) | Four threads on a gateway, and where the bytes go |
+| [The command line](command-line.md) | How a command reaches its node; the dashboard |
+| [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |
+| [The watched folder](watched-folder.md) | A file is known by its bytes |
+
+## Knowing that it works
+
+| | |
+|---|---|
+| [The checker](checker.md) | How the lab knows that a promise held |
+| [Links](links.md) | Slow by exactly as much as they are told; power cuts |
+| [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |
