@@ -68,6 +68,10 @@ impl Engine {
         self.alarm.last =
             (self.claims.version(), census.values().any(|tally| tally.below_three().next().is_some()));
         self.alarm.next_census = self.now + CENSUS;
+        if is_alarming && self.role == Role::Archive {
+            // We may be the only witness, so the evidence is saved before anyone can see the alarm.
+            self.announce_darkness();
+        }
         is_alarming
     }
 
