@@ -5,7 +5,7 @@ use blindmesh_store::{Run, Shelf};
 use bytes::Bytes;
 
 use crate::Engine;
-use crate::wire::{Keyed, Message, ProducerRuns};
+use crate::wire::{Keyed, Message, ProducerRuns, Reply};
 
 impl Engine {
     /// Claims all that is listed, as if it were held.
@@ -66,4 +66,19 @@ fn flipped(bytes: &[u8]) -> Bytes {
     let mut bytes = bytes.to_vec();
     bytes.last_mut().into_iter().for_each(|last| *last ^= 1);
     bytes.into()
+}
+
+pub(crate) fn about_reply(reply: Reply) -> Reply {
+    if !planted::active("garbage-replies") {
+        return reply;
+    }
+    let flip = |bytes: &Bytes| bytes.iter().map(|byte| byte ^ 1).collect();
+    match reply {
+        Reply::Range(proof) => Reply::Range(flip(&proof)),
+        Reply::Capsules(mut found) => {
+            found.iter_mut().for_each(|keyed| keyed.capsule = flip(&keyed.capsule));
+            Reply::Capsules(found)
+        }
+        other => other,
+    }
 }

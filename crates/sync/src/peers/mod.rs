@@ -17,7 +17,15 @@ pub(crate) use heartbeat::Pulse;
 pub(crate) use quorum::{Quorum, quorum_of};
 pub(crate) use sightings::Sightings;
 
+use crate::Engine;
 use crate::statement::prefix;
+
+impl Engine {
+    /// Whether an archive has let us down lately, is dark, or has failed our audits.
+    pub(crate) fn is_last_choice(&self, conn: &Conn) -> bool {
+        self.now < conn.shunned_until || !self.claims.counts(conn.peer)
+    }
+}
 
 /// Ranks the archives for one producer, lowest first, the same way on every machine.
 ///
