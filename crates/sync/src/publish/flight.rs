@@ -102,11 +102,6 @@ impl Flight {
         matches!(self.cut.bodies, CutBodies::Large(_))
     }
 
-    /// The capsule that keeps a removed analyst out: the cover if there is one.
-    fn outer_capsule(&self) -> &Capsule {
-        self.signed.as_ref().and_then(|signed| signed.cover.as_ref()).unwrap_or(&self.cut.capsule)
-    }
-
     fn read(&self, offset: u64) -> blindmesh_store::Result<Bytes> {
         match &self.cut.bodies {
             CutBodies::Small(bytes) => {
@@ -232,8 +227,9 @@ impl Engine {
         }
         if let Some(flight) = self.publisher.flights.remove(index) {
             wire::put_message(out, &Message::Abort(flight.contents().urgent_lane()));
-            let outbox = self.publisher.outbox.iter().filter(|_| flight.is_own());
-            outbox.for_each(|outbox| outbox.mark_lost(flight.cut.draft.first));
+            if let Some(outbox) = self.publisher.outbox.as_ref().filter(|_| flight.is_own()) {
+                outbox.mark_lost(flight.cut.draft.first);
+            }
         }
         self.land();
         false
@@ -257,35 +253,6 @@ impl Engine {
         flight.stage = Stage::Sent(session.sent);
     }
 
-    /// Keeps an earlier signature if it can still leave, so that the log does not fork for nothing.
-    fn sign_unless_sound(&mut self, index: usize) {
-        let (prev, flight) = (self.batch_before(index), &self.publisher.flights[index]);
-        let is_sound = |signed: &Signed| !signed.is_adopted && signed.batch.prev() == prev;
-        if !flight.is_own()
-            || flight.signed.as_ref().is_some_and(is_sound) && self.roster.is_usable(flight.outer_capsule())
-        {
-            return;
-        }
-        let flight = &mut self.publisher.flights[index];
-        flight.holders.clear();
-        flight.signed = Some(self.publisher.cover.sign(
-            &flight.cut,
-            prev,
-            &self.signer,
-            &self.roster,
-            &mut *self.entropy,
-        ));
-    }
-
-    /// The batch that ends where this flight starts, if there is one.
-    fn batch_before(&self, index: usize) -> Option<BatchId> {
-        let first = self.publisher.flights[index].cut.draft.first;
-        match self.publisher.flights.range(..index).rfind(|flight| flight.is_own()) {
-            Some(before) => before.batch().filter(|batch| batch.end() == first).map(Batch::id),
-            None => self.publisher.landed.batch_ending_at(first),
-        }
-    }
-
     pub(crate) fn on_lack(&mut self, conn: ConnId, id: BatchId) -> Handled {
         let is_it = |flight: &&mut Flight| flight.batch().is_some_and(|batch| batch.id() == id);
         let lacking = self
@@ -306,18 +273,5 @@ impl Engine {
             self.wake_session();
         }
         Ok(())
-    }
-
-    /// A page that is still in the socket has not left, and after a removal it must not.
-    pub(crate) fn recall_stale_flights(&mut self) {
-        let Some(session) = &self.publisher.session else { return };
-        let is_in_socket =
-            |flight: &&Flight| matches!(flight.stage, Stage::Sent(at) if at > session.received);
-        let mut in_socket = self.publisher.flights.iter().filter(is_in_socket);
-        if in_socket.any(|flight| !self.roster.is_usable(flight.outer_capsule())) {
-            self.close(session.conn, false);
-        } else {
-            self.recount_session();
-        }
     }
 }
