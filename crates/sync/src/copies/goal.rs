@@ -67,7 +67,9 @@ impl Engine {
                 return self.goals.open.push_front(goal);
             }
             self.goals.has_caught_up = true;
-            goal.sync.inspect(|&id| self.emit(Event::Synced(id)));
+            if let Some(id) = goal.sync {
+                self.emit(Event::Synced(id));
+            }
         }
     }
 

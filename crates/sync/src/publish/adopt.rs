@@ -48,7 +48,7 @@ impl Adoption {
 impl Engine {
     /// Makes a flight of the next batch that was found, or asks for more. False if we have to wait.
     pub(super) fn adopt_next(&mut self) -> bool {
-        let Some(conn) = self.publisher.session.as_ref().map(|session| session.conn) else { return false };
+        let Some(conn) = self.publisher.conn() else { return false };
         if self.publisher.adoption.is_asking || self.publisher.adoption.retry_at.is_some() {
             return false;
         }

@@ -124,7 +124,7 @@ impl super::Publisher {
 impl Engine {
     /// Appends one step of one flight. Taking no more keeps a batch from being signed long before it leaves.
     pub(crate) fn transmit_flights(&mut self, conn: ConnId, out: &mut Vec<u8>) {
-        if self.frugal || self.publisher.session.as_ref().is_none_or(|session| session.conn != conn) {
+        if self.frugal || self.publisher.conn() != Some(conn) {
             return;
         }
         let start = out.len();

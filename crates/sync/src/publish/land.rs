@@ -60,7 +60,9 @@ impl Engine {
                 holders.push(holders[0]);
             } else if !holders.contains(&receipt.signer()) {
                 holders.push(receipt.signer());
-                self.publisher.flights[index].carried.iter_mut().for_each(|kept| kept.push(receipt.clone()));
+                if let Some(carried) = &mut self.publisher.flights[index].carried {
+                    carried.push(receipt);
+                }
             }
         }
         self.count_holders(index);

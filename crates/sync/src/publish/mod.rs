@@ -31,7 +31,7 @@ use self::pace::Pace;
 use self::route::Route;
 use self::session::Session;
 use crate::wire::Summary;
-use crate::{Engine, Now};
+use crate::{ConnId, Engine, Now};
 
 /// Only the route's home is written to disk. After a crash, what was in flight is found again by `adopt`.
 #[derive(Default)]
@@ -84,6 +84,11 @@ impl Publisher {
         self.outbox.as_ref().map_or(0, |outbox| outbox.lost())
     }
 
+    /// The connection of the session, if there is one.
+    fn conn(&self) -> Option<ConnId> {
+        self.session.as_ref().map(|session| session.conn)
+    }
+
     fn has_work(&self) -> bool {
         !self.flights.is_empty() || self.next_cut < self.saved_end()
     }
@@ -110,7 +115,7 @@ impl Engine {
     }
 
     fn wake_session(&mut self) {
-        if let Some(conn) = self.publisher.session.as_ref().map(|session| session.conn) {
+        if let Some(conn) = self.publisher.conn() {
             self.wake(conn);
         }
     }

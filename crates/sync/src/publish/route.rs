@@ -138,7 +138,7 @@ impl Engine {
 
     /// The archive let us down. It goes to the back of the line.
     pub(super) fn leave_archive(&mut self) {
-        let Some(conn) = self.publisher.session.as_ref().map(|session| session.conn) else { return };
+        let Some(conn) = self.publisher.conn() else { return };
         self.shun(self.conns[conn].peer);
         self.counters.archives_left += 1;
         self.close(conn, false);
@@ -160,7 +160,7 @@ impl Engine {
 
     /// A gateway has reached an archive. False if it is content with the one that it has.
     pub(crate) fn switch_to(&mut self, rival: MachineId) -> bool {
-        let Some(conn) = self.publisher.session.as_ref().map(|session| session.conn) else { return true };
+        let Some(conn) = self.publisher.conn() else { return true };
         let (doubt, current) = (self.current_doubt(), self.conns[conn].peer);
         match doubt {
             None => return false,
@@ -270,7 +270,9 @@ impl Engine {
         route.next_dial = self.now + stagger.max(DIAL_STAGGER.min((self.now - route.round_began) / 4));
         let (next_dial, archive) = (route.next_dial, route.round.pop_front());
         self.wake_by(next_dial);
-        archive.into_iter().for_each(|archive| self.dial(archive));
+        if let Some(archive) = archive {
+            self.dial(archive);
+        }
     }
 
     fn plan_round(&self) -> VecDeque<MachineId> {

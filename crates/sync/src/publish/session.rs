@@ -191,7 +191,7 @@ impl Engine {
     }
 
     pub(crate) fn on_decline(&mut self, conn: ConnId) -> Handled {
-        if self.publisher.session.as_ref().is_some_and(|session| session.conn == conn) {
+        if self.publisher.conn() == Some(conn) {
             self.leave_archive();
         }
         Ok(())
