@@ -5,6 +5,7 @@ use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
 use anstyle::{AnsiColor, Style};
+pub use blindmesh_frontends::words::{count, number};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
@@ -54,16 +55,6 @@ pub fn paint(style: Style, text: impl Display) -> impl Display {
 /// Text that another machine chose, which must not be able to steer the terminal.
 pub fn printable(text: &str) -> String {
     text.replace(char::is_control, "\u{fffd}")
-}
-
-/// `1,234,567`.
-pub fn number(n: u64) -> String {
-    indicatif::HumanCount(n).to_string()
-}
-
-/// `1 object`, `2,000 objects`.
-pub fn count(n: u64, noun: &str) -> String {
-    format!("{} {noun}{}", number(n), if n == 1 { "" } else { "s" })
 }
 
 /// `12.30 MB`: decimal, as a radio is billed.

@@ -3,3 +3,4 @@
 pub mod dashboard;
 pub mod s3;
 pub mod watch;
+pub mod words;

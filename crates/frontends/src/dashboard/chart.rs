@@ -6,7 +6,7 @@ use std::time::Duration;
 use maud::{Markup, html};
 
 use super::history::Sample;
-use super::words::{compact, span};
+use crate::words::{compact, span};
 
 /// The drawing's own units. It is stretched to fit, so all text is laid out around it.
 const SIDE: f64 = 1000.0;

@@ -7,7 +7,6 @@ mod history;
 mod metrics;
 mod overview;
 mod page;
-mod words;
 
 use std::convert::Infallible;
 use std::net::{IpAddr, SocketAddr};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use blindmesh_node::{ArchiveStatus, Node, Role, State, Status};
 
-use super::words::{count, number};
+use crate::words::{count, number};
 
 /// A gateway with a link checks in every hour.
 const QUIET_AFTER: Duration = Duration::from_secs(3 * 3600);

@@ -5,7 +5,7 @@ use maud::{DOCTYPE, Markup, html};
 use super::chart;
 use super::history::{Sample, Span};
 use super::overview::{Archive, Gateway, Overview, Tone};
-use super::words::{ago, count, number};
+use crate::words::{ago, count, number};
 
 /// Rows beyond these are folded away, so that a thousand machines fit on a screen or two.
 const ARCHIVE_ROWS: usize = 10;

@@ -15,7 +15,7 @@ pub fn count(n: u64, noun: &str) -> String {
 }
 
 /// `250k`, for an axis.
-pub fn compact(n: f64) -> String {
+pub(crate) fn compact(n: f64) -> String {
     match n {
         1e6.. => format!("{}M", n / 1e6),
         1e3.. => format!("{}k", n / 1e3),
@@ -24,7 +24,7 @@ pub fn compact(n: f64) -> String {
 }
 
 /// In the one unit that suits it.
-pub fn span(duration: Duration) -> String {
+pub(crate) fn span(duration: Duration) -> String {
     match duration.as_secs() {
         seconds @ ..120 => format!("{seconds} s"),
         seconds @ ..7_200 => format!("{} min", seconds / 60),
@@ -33,7 +33,7 @@ pub fn span(duration: Duration) -> String {
     }
 }
 
-pub fn ago(duration: Option<Duration>) -> String {
+pub(crate) fn ago(duration: Option<Duration>) -> String {
     match duration {
         None => "not heard".to_owned(),
         Some(duration) if duration.as_secs() < 10 => "just now".to_owned(),
