@@ -1,7 +1,8 @@
 //! What an operator should act on. docs/OPERATIONS.md says what to do about each.
 
 use blindmesh_roster::Standing;
-use blindmesh_seal::planted;
+use blindmesh_seal::{BatchRef, planted};
+use blindmesh_store::Shelf;
 
 use super::{Alert, ArchiveStatus, State, Status};
 use crate::{Engine, Keep};
@@ -59,7 +60,10 @@ impl Engine {
         if self.config.keep != Keep::All {
             return None;
         }
-        let damaged = self.store.damaged().iter().filter(|batch| !self.is_written_off(batch)).count();
+        // Nothing is missing if twins in other batches have all its objects.
+        let lacks_objects = |id| self.store.objects(Shelf::Held, id) < self.store.objects(Shelf::Listed, id);
+        let is_missed = |batch: &BatchRef| lacks_objects(batch.producer) && !self.is_written_off(batch);
+        let damaged = self.store.damaged().into_iter().filter(is_missed).count();
         (damaged > 0).then(|| format!("{damaged} batches on this disk are damaged, and await a good copy"))
     }
 
