@@ -61,7 +61,7 @@ impl Engine {
         self.known_producers().into_iter().map(|producer| (producer, self.tally(producer))).collect()
     }
 
-    fn known_producers(&self) -> BTreeSet<MachineId> {
+    pub(super) fn known_producers(&self) -> BTreeSet<MachineId> {
         let writers = self.roster.machines().filter(|machine| machine.role != Role::Archive);
         writers.map(|machine| machine.id).collect()
     }
