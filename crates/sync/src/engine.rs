@@ -320,6 +320,7 @@ impl Engine {
             Visit { challenge, runs, progress_ms } if to_archive && !from_archive => {
                 self.on_visit(conn, challenge, runs, progress_ms)
             }
+            Knock if to_archive && !from_archive => self.on_knock(conn),
             Attest(batch) if to_archive => self.on_publisher_attest(conn, batch),
             Welcome { summary, has_room } if from_archive => self.on_welcome(conn, summary, has_room),
             Crowded if from_archive => self.on_crowded(conn),

@@ -98,6 +98,7 @@ impl Engine {
     /// The outbox has grown.
     pub fn saved(&mut self, now: Now) {
         self.now = now;
+        self.knock_if_idle();
         self.wake_session();
         self.wake_by(now);
     }

@@ -22,6 +22,7 @@ pub(super) struct Pace {
     /// Bytes a second: recent samples, weighted towards the best.
     rate: u64,
     least_wait: Option<Duration>,
+    last_wait: Duration,
 }
 
 /// Where things stood when a flight set out.
@@ -42,11 +43,21 @@ impl Pace {
         let wait = (now - departure.at).max(Duration::from_millis(1));
         let sample = ((self.delivered - departure.delivered) as f64 / wait.as_secs_f64()) as u64;
         self.rate = sample.max(self.rate - self.rate / 8);
+        self.last_wait = wait;
         self.least_wait = Some(self.least_wait.map_or(wait, |least| least.min(wait)));
     }
 
     pub fn rate(&self) -> u64 {
         self.rate
+    }
+
+    /// The least that a flight has taken, which a round trip cannot exceed.
+    pub fn least_wait(&self) -> Option<Duration> {
+        self.least_wait
+    }
+
+    pub fn last_wait(&self) -> Duration {
+        self.last_wait
     }
 
     pub fn batch_bytes(&self) -> usize {

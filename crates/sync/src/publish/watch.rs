@@ -12,6 +12,7 @@ use blindmesh_seal::BatchId;
 use super::flight::{Flight, Stage};
 use crate::limits::{PARCEL_SILENCE, PROGRESS, RECEIPTS_DUE};
 use crate::refusal::Handled;
+use crate::wire::Message;
 use crate::{ConnId, Engine, Now};
 
 /// Allowed for hashing, relaying and syncing a large object, on top of [`RECEIPTS_DUE`].
@@ -22,6 +23,11 @@ const CRAWL_WINDOW: Duration = Duration::from_secs(60);
 const CRAWL_BYTES_PER_S: u64 = 100;
 /// How many archives in a row may send us elsewhere. They might all be behind.
 const MOVES: u32 = 2;
+/// Beyond this round trip we take the link for a radio, which is slow to wake and charges for a knock.
+const NEAR: Duration = Duration::from_millis(100);
+/// Allowed on top of the round trip for an answer that needs no disk: after a knock, and after a nudge.
+const KNOCK_SLACK: Duration = Duration::from_millis(25);
+const NUDGE_SLACK: Duration = Duration::from_millis(100);
 
 /// How often we want word from the archive. Each costs two packets, which counts on a slow radio.
 pub(super) fn progress_interval(rtt: Duration) -> Duration {
@@ -41,8 +47,8 @@ pub(super) struct Watch {
     pub doubt: Option<Doubt>,
     /// Since when the archive has owed us something.
     owed_since: Option<Now>,
-    /// When the link was last reported up, until something is heard.
-    nudged_at: Option<Now>,
+    /// When we asked for a prompt answer, and how long that may take, until something is heard.
+    asked: Option<(Now, Duration)>,
     /// The batch whose receipts we are waiting for, and since when the archive has had it.
     awaited: Option<(BatchId, Now)>,
     /// When the current window for judging a crawl began, and how much had been received then.
@@ -51,11 +57,16 @@ pub(super) struct Watch {
 
 impl Watch {
     pub fn new(now: Now) -> Self {
-        Self { doubt: None, owed_since: Some(now), nudged_at: None, awaited: None, crawl: (now, 0) }
+        Self { doubt: None, owed_since: Some(now), asked: None, awaited: None, crawl: (now, 0) }
     }
 
     pub fn is_owed(&self) -> bool {
         self.owed_since.is_some()
+    }
+
+    /// Whether a knock or a nudge is unanswered, so that the connection is more suspect than the archive.
+    pub fn is_asking(&self) -> bool {
+        self.asked.is_some()
     }
 
     pub fn set_owed(&mut self, is_owed: bool, now: Now) {
@@ -69,10 +80,27 @@ impl Engine {
     pub(super) fn probe_session(&mut self) {
         let Some(session) = &mut self.publisher.session else { return };
         if !session.watch.is_owed() {
-            session.watch.nudged_at = Some(self.now);
+            session.watch.asked = Some((self.now, self.conns[session.conn].rtt * 3 / 2 + NUDGE_SLACK));
         }
         if !session.is_visiting() {
             self.visit(None);
+        }
+    }
+
+    /// An idle connection may have died unnoticed. Receipts wait for three disks, so their being late
+    /// says little, and a live write would sit out the whole allowance for silence.
+    pub(super) fn knock_if_idle(&mut self) {
+        let is_needed = self.role == Role::Gateway && self.wants_to_publish();
+        let Some(session) = self.publisher.session.as_mut().filter(|_| is_needed) else { return };
+        let (conn, open) = (session.conn, &self.conns[session.conn]);
+        // The dial may have been timed in a crowd.
+        let rtt = self.publisher.pace.least_wait().map_or(open.rtt, |wait| wait.min(open.rtt));
+        if rtt <= NEAR && !session.watch.is_owed() && self.now > open.heard_at + PROGRESS {
+            session.watch.set_owed(true, self.now);
+            // In a mesh that is slow all over, a dial for every write would only add to the load.
+            let allowed = rtt * 3 / 2 + KNOCK_SLACK + self.publisher.pace.last_wait().min(PROGRESS);
+            session.watch.asked = Some((self.now, allowed));
+            self.send(conn, &Message::Knock);
         }
     }
 
@@ -149,10 +177,10 @@ impl Engine {
     fn silent_since(&mut self) -> Option<Now> {
         let session = self.publisher.session.as_mut()?;
         let (open, watch) = (&self.conns[session.conn], &mut session.watch);
-        watch.nudged_at.take_if(|at| open.heard_at >= *at);
-        let allowed = match watch.nudged_at {
+        watch.asked.take_if(|(at, _)| open.heard_at >= *at);
+        let allowed = match watch.asked {
             _ if self.role != Role::Gateway => open.patience(),
-            Some(_) => open.rtt * 3 / 2 + Duration::from_millis(100),
+            Some((_, allowed)) => allowed,
             None => progress_interval(open.rtt) + PROGRESS / 2 + open.rtt * 3 / 2,
         };
         let (heard_at, owed_since) = (open.heard_at, watch.owed_since?);

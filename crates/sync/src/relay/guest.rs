@@ -79,6 +79,11 @@ impl Engine {
         Ok(())
     }
 
+    pub(crate) fn on_knock(&mut self, conn: ConnId) -> Handled {
+        self.send(conn, &Message::Progress(self.conns[conn].inbound.received));
+        Ok(())
+    }
+
     pub(crate) fn welcome_waiting_guests(&mut self) {
         self.relays.lobby.waiting.clone().into_iter().for_each(|conn| self.greet(conn));
         self.tick_lobby();

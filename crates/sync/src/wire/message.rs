@@ -54,6 +54,8 @@ pub enum Message {
     #[n(11)] Visit { #[n(0)] challenge: Option<Nonce>, #[n(1)] runs: Vec<Run>, #[n(2)] progress_ms: u16 },
     /// Answers a `Visit`, after any `Resume`.
     #[n(12)] Welcome { #[n(0)] summary: Summary, #[n(1)] has_room: bool },
+    /// Asks for `Progress` at once, to learn whether a connection that was idle is still alive.
+    #[n(31)] Knock,
     /// The archive is still there, and has had this many bytes of data and batches on this connection.
     #[n(13)] Progress(#[n(0)] u64),
     /// The archive has fallen behind the others, and the publisher would do better elsewhere.
