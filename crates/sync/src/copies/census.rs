@@ -70,14 +70,19 @@ impl Engine {
     pub(super) fn covers(&self, producer: MachineId) -> Vec<Vec<Range<u64>>> {
         let mut covers = vec![Vec::new(); self.store.runs(Shelf::Listed, producer).len()];
         let mut placed = BTreeMap::new();
-        for (_, runs) in self.claims.live_runs(producer) {
+        // Most archives say the same, and a census holds up every connection.
+        let mut claimers = BTreeMap::<&[Run], usize>::new();
+        self.claims.live_runs(producer).for_each(|(_, runs)| *claimers.entry(runs).or_default() += 1);
+        for (runs, archives) in claimers {
             let parts = runs
                 .iter()
                 .flat_map(|run| placed.entry(*run).or_insert_with(|| self.place(producer, run)).clone());
             // Merged for each archive, so that one that repeats itself still counts once.
             let mut merged = BTreeMap::<usize, RangeSet<u64>>::new();
             parts.for_each(|(run, positions)| merged.entry(run).or_default().insert(positions));
-            merged.into_iter().for_each(|(run, positions)| covers[run].extend(positions));
+            for (run, positions) in merged {
+                (0..archives).for_each(|_| covers[run].extend(positions.iter().cloned()));
+            }
         }
         covers
     }

@@ -132,13 +132,15 @@ impl Claims {
             .and_modify(|holder| holder.live_until = holder.live_until.min(now + LIVE_AFTER_CLOSE));
     }
 
-    /// Whether any archive has come or gone.
-    pub fn refresh_liveness(&mut self, now: Now) -> bool {
-        let mut changed = false;
-        for holder in self.holders.values_mut() {
-            changed |= std::mem::replace(&mut holder.is_live, now < holder.live_until) != holder.is_live;
+    /// The archives that have come or gone.
+    pub fn refresh_liveness(&mut self, now: Now) -> Vec<MachineId> {
+        let mut changed = Vec::new();
+        for (&archive, holder) in &mut self.holders {
+            if std::mem::replace(&mut holder.is_live, now < holder.live_until) != holder.is_live {
+                changed.push(archive);
+            }
         }
-        self.version += u64::from(changed);
+        self.version += u64::from(!changed.is_empty());
         changed
     }
 }

@@ -89,8 +89,13 @@ impl Engine {
     }
 
     pub(crate) fn refresh_liveness(&mut self) {
-        if self.claims.refresh_liveness(self.now) {
-            self.reconsider_all_claims();
+        for archive in self.claims.refresh_liveness(self.now) {
+            if self.claims.counts(archive) {
+                self.reconsider_claims_by(archive);
+            } else {
+                // What only it had may now be wanted from the producers.
+                self.reconsider_all_claims();
+            }
         }
     }
 }

@@ -84,7 +84,7 @@ impl Engine {
 
     fn meet_archive(&mut self, conn: ConnId) {
         self.follow(conn);
-        self.reconsider_all_claims();
+        self.reconsider_claims_by(self.conns[conn].peer);
         if self.role == Role::Archive {
             self.hint_spools(conn, None);
         } else {

@@ -134,6 +134,15 @@ impl Engine {
         self.consider_offer(producer);
     }
 
+    /// One archive has come within reach. After a partition they do so by the dozen, and to look at
+    /// every claim each time would keep receipts waiting.
+    pub(crate) fn reconsider_claims_by(&mut self, archive: MachineId) {
+        let Some(holder) = self.claims.get(archive).filter(|holder| holder.counts()) else { return };
+        let producers: Vec<_> = holder.list.producers().collect();
+        producers.into_iter().for_each(|producer| self.consider_claim(archive, producer));
+        self.fetch_soon();
+    }
+
     pub(crate) fn reconsider_all_claims(&mut self) {
         self.fetcher.next_reconsidering = self.now;
         self.fetch_soon();
