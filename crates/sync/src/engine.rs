@@ -244,6 +244,7 @@ impl Engine {
         self.tick_announcer();
         self.tick_fetcher();
         self.tick_survey();
+        self.tick_inbox();
         self.tick_goals();
         self.tick_commits();
     }

@@ -4,8 +4,10 @@
 //! capsule that has nothing else to open it, so whatever has been erased stays erased.
 //!
 //! - `take` decides what is stored, and `pull` finds what a peer has and we lack.
+//! - `inbox` keeps a flood of rewraps from holding up receipts.
 //! - `retire` tracks each capsule from "a removed laptop could open this" to "erased".
 
+mod inbox;
 mod pull;
 mod report;
 mod retire;
@@ -18,6 +20,7 @@ use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{GenerationId, MachineId, Note, NoteId, Subject};
 use blindmesh_store::Mark;
 
+use self::inbox::Inbox;
 use self::pull::Pull;
 use self::report::Reports;
 use self::retire::Retirement;
@@ -35,6 +38,7 @@ pub(crate) struct NoteState {
     written: Option<Mark>,
     reports: BTreeMap<ConnId, Reports>,
     pulls: BTreeMap<ConnId, Pull>,
+    inbox: Inbox,
     retirement: Retirement,
 }
 
@@ -110,6 +114,7 @@ impl Engine {
     pub(crate) fn notes_on_close(&mut self, conn: ConnId) {
         self.notes.reports.remove(&conn);
         self.notes.pulls.remove(&conn);
+        self.notes.inbox.forget(conn);
     }
 
     pub(crate) fn notes_on_committed(&mut self) {

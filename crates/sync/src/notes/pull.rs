@@ -50,7 +50,8 @@ impl Engine {
 
     /// Picked at random, so that a peer whose root never stops changing cannot keep us from the rest.
     fn peer_with_news(&mut self, topic: Topic) -> Option<(ConnId, Topic, Digest)> {
-        if topic == Topic::Rewraps && (self.role != Role::Archive || self.is_surveying()) {
+        let is_unsure = self.is_surveying() || self.notes.inbox.is_promising(self.now);
+        if topic == Topic::Rewraps && (self.role != Role::Archive || is_unsure) {
             return None;
         }
         let (roster, ours) = (Digest::from(self.roster.digest()), self.notes.tree(topic).root());
@@ -101,14 +102,22 @@ impl Engine {
     }
 
     pub(super) fn on_given_notes(&mut self, conn: ConnId, step: u64, notes: Vec<Bytes>) -> Handled {
+        if self.notes.pulls.get(&conn).is_none_or(|pull| pull.topic == Topic::Rewraps) {
+            return self.queue_notes(conn, notes, Some(step));
+        }
         let new = self.take_live_notes(notes)?;
+        self.commit_now();
+        self.after_given_notes(conn, step, !new.is_empty());
+        Ok(())
+    }
+
+    pub(super) fn after_given_notes(&mut self, conn: ConnId, step: u64, has_news: bool) {
         if let Some(mut pull) = self.answered_pull(conn, step) {
-            if !new.is_empty() {
+            if has_news {
                 pull.fruitful_at = self.now;
             }
             self.continue_pull(conn, pull);
         }
-        Ok(())
     }
 
     pub(super) fn on_explore(&mut self, conn: ConnId, step: u64, topic: Topic, twigs: Vec<Twig>) -> Handled {

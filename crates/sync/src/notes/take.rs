@@ -19,6 +19,7 @@ impl Engine {
     pub fn add_notes(&mut self, now: Now, notes: &[Note]) -> Stored<()> {
         self.now = now;
         let new = self.store_notes(notes.to_vec())?;
+        self.commit_now();
         self.push_notes(&self.conns.archive_ids(), &new);
         Ok(())
     }
@@ -36,11 +37,14 @@ impl Engine {
     }
 
     pub(super) fn on_pushed_notes(&mut self, conn: ConnId, notes: Vec<Bytes>) -> Handled {
-        let mut new = self.take_live_notes(notes)?;
-        if !self.conns[conn].is_archive() {
-            new.retain(|note| matches!(note.subject(), Subject::Rewrap { .. }));
-            self.push_notes(&self.conns.archive_ids(), &new);
+        if self.conns[conn].is_archive() {
+            return self.queue_notes(conn, notes, None);
         }
+        // An analyst's are taken at once, so that any later answer shows it that we have them.
+        let mut new = self.take_live_notes(notes)?;
+        new.retain(|note| matches!(note.subject(), Subject::Rewrap { .. }));
+        self.push_notes(&self.conns.archive_ids(), &new);
+        self.commit_now();
         Ok(())
     }
 
@@ -126,7 +130,7 @@ impl Engine {
             if is_lowest && self.store.put_note(&note)? {
                 lowest.insert(slot(&note), note.id());
                 self.notes.written = Some(self.store.mark());
-                self.commit_now();
+                self.commit_soon();
                 new.push(note);
             }
         }

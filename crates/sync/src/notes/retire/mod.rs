@@ -156,6 +156,10 @@ impl Engine {
 
     /// Answers [`Query::Due`](crate::Query::Due).
     pub(crate) fn due_capsules(&self, after: Option<CapsuleId>) -> Reply {
+        if self.notes.inbox.is_promising(self.now) {
+            // Their rewraps may be here already, and a second of each would only lengthen the queue.
+            return Reply::Due(Vec::new());
+        }
         let due = self.notes.retirement.due.range((after.map_or(Unbounded, Excluded), Unbounded));
         Reply::Due(due.take(QUERY_DUE_CAPSULES).copied().collect())
     }

@@ -8,9 +8,9 @@ use blindmesh_seal::{CapsuleId, GenerationId, MachineId, Note, NoteId, Subject};
 
 use crate::Engine;
 
-const STEP_ROWS: usize = 256;
-/// Leaves the engine free for most of the time.
-const STEP_PAUSE: Duration = Duration::from_millis(5);
+const STEP_ROWS: usize = 64;
+/// From the start of one step to that of the next. A step takes about half of it.
+const STEP_EVERY: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct Survey {
@@ -56,8 +56,8 @@ impl Engine {
     pub(crate) fn tick_survey(&mut self) {
         if self.is_surveying() && self.is_due(self.notes.retirement.survey.step_at) {
             self.step_survey();
-            self.notes.retirement.survey.step_at = self.now + STEP_PAUSE;
-            self.wake_by(self.now + STEP_PAUSE);
+            self.notes.retirement.survey.step_at = self.now + STEP_EVERY;
+            self.wake_by(self.now + STEP_EVERY);
             self.send_reports();
         }
     }
