@@ -36,6 +36,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [The roster](roster.md) | Judging each record on its own past, cheaply |
 | [Administration](administration.md) | What `remove` signs, and how the phrase gets back in |
 | [The rewrap](rewrap.md) | Capsules and not keys, with the archives keeping the to-do list |
+| [Live writes during a removal](live-writes-during-removal.md) | Dead connections, and a rewrap that held the lock |
 | [Cryptography](cryptography.md) | Post-quantum sealing, shared among many objects |
 | [Ciphers](ciphers.md) | AES-GCM or ChaCha20-Poly1305: the producer chooses |
 | [Compression](compression.md) | Worth it, and off unless asked for |
