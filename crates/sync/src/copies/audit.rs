@@ -10,6 +10,7 @@ use std::time::Duration;
 use blindmesh_seal::{BatchRef, MachineId, ObjectId, range};
 use blindmesh_store::{Run, Shelf};
 
+use super::HaveList;
 use crate::query::Asker;
 use crate::wire::{Query, Reply};
 use crate::{Engine, Now};
@@ -17,6 +18,9 @@ use crate::{Engine, Now};
 /// Failures in a row that discount an archive, and passes in a row that restore it.
 const STRIKES: u32 = 3;
 const PASSES: u32 = 32;
+/// An archive that does not answer may be slow, or fetching from object storage. So this many silences
+/// count as one failure.
+const SILENCES_PER_STRIKE: u32 = 10;
 /// Between the audits of an archive that is in doubt. Long enough for a withdrawal to arrive.
 const RECHECK: Duration = Duration::from_secs(1);
 /// Empty answers to requests for one claim, which we cannot audit because we do not have it.
@@ -35,6 +39,7 @@ struct Record {
     open: Option<Sample>,
     /// What it last failed to produce. It is asked for that again.
     failed: Option<Sample>,
+    /// Counted in silences.
     strikes: u32,
     passes: u32,
     recheck_at: Option<Now>,
@@ -66,8 +71,8 @@ impl Engine {
             let wait = interval / 2 + Duration::from_millis(self.random_below(interval.as_millis() as u64));
             let archives: Vec<_> = self.conns.archives().map(|(_, conn)| conn.peer).collect();
             let pick = self.random_below(archives.len() as u64) as usize;
-            if let (Some(_), Some(&archive)) = (self.audits.next.replace(self.now + wait), archives.get(pick))
-            {
+            let is_starting = self.audits.next.replace(self.now + wait).is_none();
+            if !is_starting && let Some(&archive) = archives.get(pick) {
                 self.audit(archive);
             }
         }
@@ -90,7 +95,9 @@ impl Engine {
         let sample = failed.or_else(|| self.sample(archive));
         let is_discounted = self.claims.is_discounted(archive);
         let record = self.audits.records.entry(archive).or_default();
-        record.strikes *= u32::from(!has_withdrawn);
+        if has_withdrawn {
+            record.strikes = 0;
+        }
         match sample.zip(self.conns.to_archive(archive)) {
             Some((sample, conn)) => {
                 let query =
@@ -120,17 +127,10 @@ impl Engine {
 
     /// Every claimed object is as likely as any other.
     fn sample(&mut self, archive: MachineId) -> Option<Sample> {
-        let mut nth = self.random_below(self.claims.list_of(archive)?.objects());
-        let mut runs = self
-            .claims
-            .list_of(archive)?
-            .iter()
-            .flat_map(|(producer, runs)| runs.iter().map(move |&run| (producer, run)));
-        let (producer, run) =
-            runs.find(|(_, run)| nth.checked_sub(run.end - run.start).map(|rest| nth = rest).is_none())?;
-        drop(runs);
-        let batch = self.batch_in(producer, &run, run.start + nth)?;
-        let index = (run.start + nth - batch.first) as u32;
+        let nth = self.random_below(self.claims.list_of(archive)?.objects());
+        let (producer, run, position) = nth_object(self.claims.list_of(archive)?, nth)?;
+        let batch = self.batch_in(producer, &run, position)?;
+        let index = (position - batch.first) as u32;
         let (id, size) =
             self.store.batch(&batch).ok()?.items().nth(index as usize).map(|item| (item.id, item.size))?;
         let start = self.random_below(size);
@@ -147,13 +147,12 @@ impl Engine {
             {
                 return self.pass(archive);
             }
-            // It may be slow, or fetching from object storage. It is given ten times as many tries.
             None | Some(Reply::Behind) => 1,
-            Some(_) => 10,
+            Some(_) => SILENCES_PER_STRIKE,
         };
         (record.failed, record.passes, record.recheck_at) = (Some(sample), 0, Some(self.now + RECHECK));
         record.strikes = record.strikes.saturating_add(weight);
-        if record.strikes >= 10 * STRIKES {
+        if record.strikes >= SILENCES_PER_STRIKE * STRIKES {
             self.discount(archive);
         }
     }
@@ -215,4 +214,17 @@ impl Engine {
             self.discount(archive);
         }
     }
+}
+
+/// Where an object is, counting through all the runs of a list.
+fn nth_object(list: &HaveList, mut nth: u64) -> Option<(MachineId, Run, u64)> {
+    for (producer, runs) in list.iter() {
+        for &run in runs {
+            match nth.checked_sub(run.end - run.start) {
+                Some(rest) => nth = rest,
+                None => return Some((producer, run, run.start + nth)),
+            }
+        }
+    }
+    None
 }

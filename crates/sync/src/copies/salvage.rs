@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use blindmesh_seal::{Batch, BatchRef, MachineId, range};
+use blindmesh_seal::{Batch, BatchRef, MachineId, ObjectId, range};
 use blindmesh_store::{Bodies, Shelf, Spool};
 
 use crate::limits::QUERY_RANGE_BYTES;
@@ -41,7 +41,7 @@ enum Gathered {
 
 impl Salvage {
     /// The next piece: its object's id and size, and its range. `None` when all are in.
-    fn piece(&self) -> Option<(blindmesh_seal::ObjectId, u64, Range<u64>)> {
+    fn piece(&self) -> Option<(ObjectId, u64, Range<u64>)> {
         let item = self.batch.items().nth(self.index as usize)?;
         let step = if self.batch.is_large() { range::GROUP_BYTES } else { QUERY_RANGE_BYTES };
         Some((item.id, item.size, self.offset..item.size.min(self.offset + step)))
@@ -54,7 +54,9 @@ impl Salvage {
         match &mut self.gathered {
             Gathered::Small(gathered) => gathered.extend_from_slice(&bytes),
             Gathered::Large(spool) => {
-                let Ok(()) = spool.append(&bytes) else { return false };
+                if spool.append(&bytes).is_err() {
+                    return false;
+                }
             }
         }
         (self.index, self.offset) =
@@ -145,7 +147,7 @@ impl Engine {
     fn fresh_spool(
         &mut self,
         producer: MachineId,
-        id: blindmesh_seal::ObjectId,
+        id: ObjectId,
         size: u64,
     ) -> blindmesh_store::Result<Spool> {
         self.store.discard_spool(producer, id)?;

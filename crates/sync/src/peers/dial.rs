@@ -87,7 +87,10 @@ impl Engine {
             return;
         }
         if self.role == Role::Gateway {
-            return ended.role.map_or_else(|| self.after_outside_visit(ended.peer), drop);
+            if ended.role.is_none() {
+                self.after_outside_visit(ended.peer);
+            }
+            return;
         }
         if self.now > ended.opened_at + REDIAL {
             self.dialler.schedule.remove(&ended.peer);
