@@ -19,6 +19,7 @@ mod commit;
 mod config;
 mod copies;
 pub mod courier;
+mod dispatch;
 mod engine;
 mod job;
 mod lies;
