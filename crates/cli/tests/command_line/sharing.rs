@@ -90,6 +90,18 @@ fn a_flag_outranks_the_config_file() {
 }
 
 #[test]
+fn the_log_names_an_archive_that_cannot_be_dialled() {
+    let fleet = Fleet::running(BINARY, 0, 3, 1).unwrap();
+    fleet["archive-1"].kill();
+    let is_named = |line: &str| line.contains("cannot dial") && line.contains("archive-1");
+    let analyst = &fleet["analyst-0"];
+    let earlier = analyst.log().len();
+    analyst.stop();
+    analyst.start().unwrap();
+    wait_until("the log to say so", || Ok(analyst.log()[earlier..].lines().any(is_named))).unwrap();
+}
+
+#[test]
 fn events_name_every_replicated_object_and_end_with_the_node() {
     let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
     let gateway = &fleet["gateway-0"];
