@@ -20,7 +20,9 @@ def add_measuring(step):
     step.add_argument("--csv", required=True, type=Path, help="gets a row for each measurement")
     step.add_argument("--build", default="", help="names the build in each row, such as by its commit")
     step.add_argument("--programs", type=Path, default=ROOT / "target" / "release")
-    step.add_argument("--work-dir", type=Path, default=tempfile.gettempdir(), help="where the nodes' folders go")
+    step.add_argument(
+        "--work-dir", type=Path, default=tempfile.gettempdir(), help="where the nodes' folders go"
+    )
 
 
 def add_history(step):

@@ -50,7 +50,9 @@ class Mesh:
         self.tar = tar_of(self.per_sync)
 
         # The first gateway is the one whose reconnects are metered.
-        self.shaper = running.enter_context(closing(Shaper(arguments.programs / "blindmesh-shaper", [(0, 0)])))
+        self.shaper = running.enter_context(
+            closing(Shaper(arguments.programs / "blindmesh-shaper", [(0, 0)]))
+        )
         self.shaper.up()
         running.callback(side_by_side, Node.stop, self.archives + self.gateways)
         side_by_side(self.start, self.archives + self.gateways[1:], os.cpu_count())
@@ -129,7 +131,12 @@ class Mesh:
             self.start(archive)
             self.await_ready(archive)
             took_s, link = time.monotonic() - began, archive.status()["link"]
-            return took_s, usage.cpu_s([archive]), usage.peak_rss_mib(archive), link["sent"] + link["received"]
+            return (
+                took_s,
+                usage.cpu_s([archive]),
+                usage.peak_rss_mib(archive),
+                link["sent"] + link["received"],
+            )
 
         figures = map(max, zip(*map(restart, self.archives)))
         return dict(zip(["restart_s", "restart_cpu_s", "restart_rss_mib", "restart_bytes"], figures))
