@@ -56,6 +56,7 @@ fn a_restatement_ends_a_thiefs_backdated_outage_and_nobody_visits_a_gateway() ->
         assert_eq!(out(&mesh[name])?, names("analyst-1"), "on {name}");
     }
     mesh.converge()?;
+    admin.wait_for("the archives to claim what they held before", |it| it.objects.below_three == 0)?;
     await_reads(&mesh["analyst-2"], [&before, &during])?;
     assert_eq!(admin.status()?.objects.suspect, 0);
     let mut thief = Attacker::stealing(&[stolen]);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use blindmesh_roster::Roster;
+use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_store::Run;
 
@@ -14,6 +14,8 @@ use crate::limits::{LIVE_AFTER_CLOSE, LIVE_FOR};
 #[derive(Default)]
 pub(crate) struct Claims {
     holders: BTreeMap<MachineId, Holder>,
+    /// Our own list, while we are an archive that is out. The disk is still there when we return.
+    set_aside: Option<(MachineId, HaveList)>,
     /// Goes up whenever a census could come out differently.
     version: u64,
 }
@@ -43,11 +45,15 @@ impl Holder {
 
 impl Claims {
     pub fn set_archives(&mut self, roster: &Roster, me: MachineId, now: Now) {
+        let is_archive = roster.machine(me).is_some_and(|machine| machine.role == Role::Archive);
+        if is_archive && roster.member(me).is_none() && self.set_aside.is_none() {
+            self.set_aside = Some((me, self.list_of(me).cloned().unwrap_or_default()));
+        }
         self.holders.retain(|&id, _| roster.member(id).is_some());
         for archive in roster.archives() {
             let is_me = archive.id == me;
             self.holders.entry(archive.id).or_insert_with(|| Holder {
-                list: HaveList::default(),
+                list: self.set_aside.take_if(|_| is_me).map(|(_, list)| list).unwrap_or_default(),
                 is_live: is_me,
                 live_until: if is_me { Now::MAX } else { Now::ZERO },
                 heard_at: None,
@@ -80,7 +86,8 @@ impl Claims {
 
     pub fn list_mut(&mut self, archive: MachineId) -> Option<&mut HaveList> {
         self.version += 1;
-        self.holders.get_mut(&archive).map(|holder| &mut holder.list)
+        let set_aside = self.set_aside.as_mut().filter(|(me, _)| *me == archive).map(|(_, list)| list);
+        self.holders.get_mut(&archive).map(|holder| &mut holder.list).or(set_aside)
     }
 
     pub fn runs(&self, archive: MachineId, producer: MachineId) -> &[Run] {
