@@ -1,0 +1,69 @@
+//! The machines, which are the same in every run.
+
+use std::sync::LazyLock;
+
+use blindmesh_roster::{Request, Role, Roster, Trust};
+use blindmesh_seal::{Encryptor, Entropy, Label, MachineKey, Sealed, SeededEntropy, Signer};
+use blindmesh_unseal::{OpeningKey, RecoveryKey};
+
+/// A machine, by its place in the cast.
+pub type Who = usize;
+
+/// The analyst who founded the mesh.
+pub const ADMIN: Who = 0;
+/// The archives: one more than a batch needs.
+pub const ARCHIVES: [Who; 4] = [1, 2, 3, 4];
+/// A gateway.
+pub const GATEWAY: Who = 5;
+/// Another gateway.
+pub const STOLEN_GATEWAY: Who = 6;
+/// A key that was never admitted.
+pub const STRANGER: Who = 7;
+
+/// Every key, and the roster that admits them.
+pub struct Cast {
+    /// The recovery key.
+    pub recovery: RecoveryKey,
+    /// Each machine's request to join.
+    pub requests: Vec<Request>,
+    /// Each machine's key.
+    pub signers: Vec<Signer>,
+    /// The roster that all begin with.
+    pub roster: Roster,
+}
+
+/// The cast.
+pub static CAST: LazyLock<Cast> = LazyLock::new(|| {
+    let mut entropy = SeededEntropy::new([1; 32]);
+    let recovery = RecoveryKey::generate(&mut entropy);
+    let (mut requests, mut signers) = (Vec::new(), Vec::new());
+    for who in ADMIN..=STRANGER {
+        let role = match who {
+            ADMIN => Role::Analyst,
+            GATEWAY.. => Role::Gateway,
+            _ => Role::Archive,
+        };
+        let (key, name) = (MachineKey::generate(&mut entropy), format!("{role}-{who}"));
+        let address = (role == Role::Archive).then(|| format!("{name}:1"));
+        let sealing_key = (role == Role::Analyst).then(|| OpeningKey::generate(&mut entropy).sealing_key());
+        requests.push(Request::new(&key, role, &name, address.as_deref(), None, sealing_key).unwrap());
+        signers.push(Signer::new(key, recovery.mesh_id()));
+    }
+    let mut roster = Roster::found(&recovery.signer(), recovery.sealing_key(), &requests[ADMIN]).unwrap();
+    roster.admit(&signers[ADMIN], &requests[ADMIN + 1..STRANGER], false).unwrap();
+    roster.mint(&signers[ADMIN], OpeningKey::generate(&mut entropy).sealing_key()).unwrap();
+    Cast { recovery, requests, signers, roster }
+});
+
+/// An object of about this size, and its ciphertext.
+pub(crate) fn encrypt(who: Who, size: usize, entropy: &mut dyn Entropy) -> (Sealed, Vec<u8>) {
+    let mut encryptor = Encryptor::new(CAST.roster.mesh(), CAST.signers[who].id(), entropy);
+    let mut ciphertext = Vec::new();
+    encryptor.update(&vec![0; size], &mut ciphertext);
+    (encryptor.finish(&Label::new("level.csv", 0), &mut ciphertext).unwrap(), ciphertext)
+}
+
+/// For a removal that trusts none of a machine's batches.
+pub fn distrust(who: Who) -> Trust {
+    Trust { machine: CAST.signers[who].id(), tips: Vec::new() }
+}

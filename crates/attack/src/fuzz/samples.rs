@@ -1,0 +1,149 @@
+//! Valid inputs, for the fuzzer to spoil.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use blindmesh_roster::{Roster, Ticket};
+use blindmesh_seal::{Heads, Note, ObjectId, Signature, Subject, range};
+use blindmesh_store::Run;
+use blindmesh_sync::courier::{Entry, Proof};
+use blindmesh_sync::wire::*;
+use blindmesh_sync::{Nonce, Receipt};
+use bytes::Bytes;
+use minicbor::bytes::ByteSlice;
+
+use super::decoders::unarmored;
+use crate::*;
+
+pub static FORGED: LazyLock<Forged> = LazyLock::new(|| Thief::of(STOLEN_GATEWAY).forge(0, None, 10));
+
+/// An object whose ranges are proven.
+pub static PROVEN: LazyLock<(ObjectId, Vec<u8>)> = LazyLock::new(|| {
+    let bytes: Vec<_> = (0..17_000).map(|n| (n % 251) as u8).collect();
+    (ObjectId::of(&bytes), bytes)
+});
+
+/// A frame of each kind of message: those of a quiet mesh, and the rarer ones, about [`FORGED`].
+pub static FRAMES: LazyLock<Vec<Bytes>> = LazyLock::new(|| {
+    let (mut ring, seen) = (Ring::of(ARCHIVES, |_| {}), Rc::new(RefCell::new(BTreeMap::new())));
+    let kinds = Rc::clone(&seen);
+    ring.tap = Box::new(move |_, frame| {
+        kinds.borrow_mut().insert(frame[..frame.len().min(4)].to_vec(), frame.clone());
+        vec![frame]
+    });
+    for who in [ADMIN, GATEWAY] {
+        ring.start(who, |_| {});
+        ring.save(who);
+    }
+    ring.run_for(Duration::from_secs(10));
+    let mut rare = FORGED.parcel(Lane::Urgent);
+    rare_messages().iter().for_each(|message| put_message(&mut rare, message));
+    seen.take().into_values().chain(ring::frames(&rare)).collect()
+});
+
+fn rare_messages() -> Vec<Message> {
+    let (batch, id, archive) = (FORGED.batch.reference(), ObjectId::of(&FORGED.body), CAST.signers[4].id());
+    let (producer, nonce) = (batch.producer, Nonce([0; 16]));
+    let run = Run { start: 0, end: 1, base: None, tip: batch.id };
+    let runs = vec![ProducerRuns { producer, runs: vec![run; 2] }];
+    let large = Contents::Large { id, size: 300_000 };
+    let positions = 0..1;
+    let want = Want { number: 1, producer, run, positions, newest_first: false, bodies: true, max_bytes: 9 };
+    let queries = [
+        Query::Capsules(vec![FORGED.capsule.id()]),
+        Query::Range { batch, index: 0, range: 0..1 },
+        Query::Published { position: 0, id, end: 1 },
+        Query::Due(None),
+        Query::Rewrapped(Serial::default()),
+    ];
+    let notes = [
+        NoteMessage::Push(vec![note().bytes().clone()]),
+        NoteMessage::Explore { step: 1, topic: Topic::Rewraps, twigs: vec![Twig::ROOT] },
+        NoteMessage::Branches { step: 1, branches: vec![Branch::Fork(vec![[1; 32].into(); 16])] },
+        NoteMessage::Want { step: 1, ids: vec![note().id()] },
+        NoteMessage::Give { step: 1, notes: vec![note().bytes().clone()] },
+    ];
+    let others = [
+        Message::KnownRecords(CAST.roster.ids().take(1).collect()),
+        Message::Records { records: Vec::new(), heads: Some(Heads::default()) },
+        Message::Offer { lane: Lane::Bulk, contents: large, offset: 0, producer: Some(producer) },
+        Message::Abort(Lane::Urgent),
+        Message::Resume { contents: large, offset: 1 },
+        Message::Attest(batch),
+        Message::Lack(batch.id),
+        Message::Decline(batch.id),
+        Message::Visit { challenge: Some(nonce), runs: vec![run], progress_ms: 0 },
+        Message::Progress(1),
+        Message::Crowded,
+        Message::Probe { nonce, archive },
+        Message::Have { changes: runs.clone(), fresh: false, of: None },
+        Message::Have { changes: runs.clone(), fresh: true, of: Some(archive) },
+        Message::Stranded { archive, runs },
+        Message::Busy,
+        Message::Want(want),
+    ];
+    let queries = queries.map(|query| Message::Query { number: 1, query });
+    others.into_iter().chain(queries).chain(notes.map(Message::Notes)).collect()
+}
+
+fn note() -> Note {
+    let subject = Subject::Rewrap { capsule: FORGED.capsule.id() };
+    let (heads, generation) = (CAST.roster.heads(), CAST.roster.current_generation().unwrap());
+    Note::sign(&CAST.signers[ADMIN], heads, generation, subject, &vec![0; subject.payload_len()]).unwrap()
+}
+
+pub fn frames() -> Vec<Vec<u8>> {
+    FRAMES.iter().map(|frame| frame.to_vec()).chain([FORGED.parcel(Lane::Bulk)]).collect()
+}
+
+pub fn batches() -> Vec<Vec<u8>> {
+    let large = Thief::of(GATEWAY).forge(1, Some(FORGED.batch.id()), 300_000);
+    vec![FORGED.batch.bytes().to_vec(), large.batch.bytes().to_vec()]
+}
+
+pub fn keys() -> Vec<Vec<u8>> {
+    let capsule = &FORGED.capsule;
+    [capsule.to_bytes(), capsule.without_reader_seal().to_bytes(), note().bytes().clone()]
+        .map(Vec::from)
+        .into()
+}
+
+pub fn objects() -> Vec<Vec<u8>> {
+    let proof = range::prove_small(PROVEN.0, &PROVEN.1, 16_990..17_000).unwrap();
+    let numbers = [17_000_u64, 16_990, 17_000].map(u64::to_le_bytes).concat();
+    vec![FORGED.body.clone(), [&numbers[..], &proof].concat()]
+}
+
+pub fn records() -> Vec<Vec<u8>> {
+    CAST.roster.records().map(|record| record.bytes().to_vec()).chain([founding().to_bytes()]).collect()
+}
+
+pub fn requests() -> Vec<Vec<u8>> {
+    [ADMIN, ARCHIVES[0], GATEWAY].map(|who| unarmored(&CAST.requests[who].to_string())).into()
+}
+
+pub fn tickets() -> Vec<Vec<u8>> {
+    vec![unarmored(&Ticket { roster: founding(), envelopes: vec![note()] }.to_string())]
+}
+
+fn founding() -> Roster {
+    Roster::found(&CAST.recovery.signer(), CAST.recovery.sealing_key(), &CAST.requests[ADMIN]).unwrap()
+}
+
+pub fn courier_files() -> Vec<Vec<u8>> {
+    let (batch, capsule) = (FORGED.batch.bytes(), FORGED.capsule.to_bytes());
+    let [signed, capsule, body] = [&batch[..], &capsule, &FORGED.body].map(<&ByteSlice>::from);
+    let parcel = minicbor::decode(&minicbor::to_vec((signed, [capsule], body)).unwrap()).unwrap();
+    let receipt = Receipt { signer: 1, signature: Signature::from_bytes([1; 64]), heads: None };
+    let entries = [
+        Entry::Letter(Ring::of([GATEWAY], |_| {}).engine(GATEWAY).letter()),
+        Entry::Piece { size: 9, offset: 0, bytes: batch.clone() },
+        Entry::Parcel(parcel),
+        Entry::Proof(Proof { batch: batch.clone(), receipts: vec![receipt] }),
+        Entry::End { objects: 1 },
+    ];
+    entries.iter().flat_map(|entry| [entry.to_bytes(), minicbor::to_vec(entry).unwrap()]).collect()
+}

@@ -1,0 +1,219 @@
+//! Real engines, joined by links that neither delay nor lose.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{Chain, ObjectId, SeededEntropy};
+use blindmesh_store::{MemDisk, Options, Outbox, Saved, SavedBody, Store};
+use blindmesh_sync::wire::{self, Frame, Message};
+use blindmesh_sync::{Action, Config, ConnId, Engine, Event, Now};
+use bytes::{Bytes, BytesMut};
+
+use crate::{CAST, Who, encrypt};
+
+/// A connection, as the engine at one end of it names it.
+pub type Line = (Who, ConnId);
+
+/// Sees each frame that one engine sends to another, and gives those that arrive in its place.
+type Tap = Box<dyn FnMut(Who, Bytes) -> Vec<Bytes>>;
+
+const STEP: Duration = Duration::from_millis(125);
+
+/// A mesh in memory.
+pub struct Ring {
+    /// The time on every clock.
+    pub now: Now,
+    /// The objects that their producers took to be replicated.
+    pub replicated: BTreeSet<ObjectId>,
+    /// What lies on every link.
+    pub tap: Tap,
+    engines: BTreeMap<Who, Engine>,
+    outboxes: BTreeMap<Who, Arc<Outbox>>,
+    ends: BTreeMap<Line, FarEnd>,
+    in_flight: VecDeque<(Line, Bytes)>,
+    entropy: SeededEntropy,
+}
+
+enum FarEnd {
+    Engine(Line),
+    /// What a thief has been sent.
+    Thief(Vec<Bytes>),
+}
+
+impl Ring {
+    /// Starts these machines, and lets them meet.
+    pub fn of(machines: impl IntoIterator<Item = Who>, configure: fn(&mut Config)) -> Self {
+        let (engines, outboxes, ends, in_flight, replicated) = Default::default();
+        let (entropy, tap) = (SeededEntropy::new([2; 32]), Box::new(|_, frame| vec![frame]));
+        let mut ring = Self { now: Now::ZERO, replicated, tap, engines, outboxes, ends, in_flight, entropy };
+        machines.into_iter().for_each(|who| ring.start(who, configure));
+        ring.run_for(8 * STEP);
+        ring
+    }
+
+    /// Starts a machine on an empty disk.
+    pub fn start(&mut self, who: Who, configure: fn(&mut Config)) {
+        let (role, mesh) = (CAST.requests[who].role(), CAST.roster.mesh());
+        let (mut config, disk) = (Config::for_role(role), Arc::new(MemDisk::new()));
+        configure(&mut config);
+        let options = Options { keep_reader_seals: config.keeps_reader_seals(role), ..Options::default() };
+        let store = Store::open(disk.clone(), mesh, options).unwrap();
+        if role != Role::Archive {
+            self.outboxes.insert(who, Arc::new(Outbox::open(disk, mesh, &mut self.entropy).unwrap()));
+        }
+        let (signer, outbox) = (CAST.signers[who].clone(), self.outboxes.get(&who).cloned());
+        let entropy = Box::new(SeededEntropy::new([100 + who as u8; 32]));
+        let engine = Engine::new(config, signer, CAST.roster.clone(), store, outbox, entropy, self.now);
+        self.engines.insert(who, engine);
+    }
+
+    /// A running machine's engine.
+    pub fn engine(&mut self, who: Who) -> &mut Engine {
+        self.engines.get_mut(&who).expect("the machine is running")
+    }
+
+    /// A gateway or an analyst saves a small object, and is told to sync.
+    pub fn save(&mut self, who: Who) -> ObjectId {
+        let (me, now) = (CAST.signers[who].id(), self.now);
+        let audience = self.engine(who).roster().audience_for_saving(me);
+        let mut chain = Chain::start(CAST.roster.mesh(), me, &audience, &mut self.entropy);
+        let (sealed, ciphertext) = encrypt(who, 100, &mut self.entropy);
+        let id = sealed.item.id;
+        let (link, record) = chain.wrap(&sealed.key, &id);
+        let saved = Saved { item: sealed.item, link, record, body: SavedBody::Small(ciphertext.into()) };
+        self.outboxes[&who].save(chain.capsule(), &[saved]).unwrap();
+        self.engine(who).sync(now);
+        id
+    }
+
+    /// Connects to a machine with a stolen key, and says `Hello`.
+    pub fn break_in(&mut self, stolen: Who, victim: Who) -> Line {
+        let now = self.now;
+        let line = (victim, self.engine(victim).opened(now, CAST.signers[stolen].id(), None));
+        self.ends.insert(line, FarEnd::Thief(Vec::new()));
+        let (mesh, heads) = (CAST.roster.mesh(), CAST.roster.heads().clone());
+        self.say(line, &Message::Hello { version: wire::VERSION, mesh, heads });
+        line
+    }
+
+    /// Every open connection.
+    pub fn lines(&self) -> Vec<Line> {
+        self.ends.keys().copied().collect()
+    }
+
+    /// Hands an engine a message at once.
+    pub fn say(&mut self, line: Line, message: &Message) {
+        let mut bytes = Vec::new();
+        wire::put_message(&mut bytes, message);
+        self.write(line, &bytes);
+    }
+
+    /// Hands an engine whole frames at once.
+    pub fn write(&mut self, line: Line, bytes: &[u8]) {
+        frames(bytes).for_each(|frame| self.inject(line, frame));
+    }
+
+    /// Hands an engine one frame, without its length.
+    pub fn inject(&mut self, (who, conn): Line, frame: Bytes) {
+        let now = self.now;
+        self.engine(who).receive(now, conn, frame);
+    }
+
+    /// The messages that a thief has been sent since it last looked.
+    pub fn overhear(&mut self, line: Line) -> Vec<Message> {
+        let Some(FarEnd::Thief(heard)) = self.ends.get_mut(&line) else { return Vec::new() };
+        heard.drain(..).filter_map(message).collect()
+    }
+
+    /// Ends a connection at both ends.
+    pub fn hang_up(&mut self, (who, conn): Line) {
+        let now = self.now;
+        self.engine(who).closed(now, conn);
+        if let Some(FarEnd::Engine(far)) = self.ends.remove(&(who, conn)) {
+            self.hang_up(far);
+        }
+    }
+
+    /// Lets time pass.
+    pub fn run_for(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.now += STEP;
+            let due = self.engines.values_mut().filter(|engine| self.now >= engine.next_tick());
+            due.for_each(|engine| engine.tick(self.now));
+            self.settle();
+        }
+    }
+
+    /// Runs until nothing more happens without time passing.
+    pub fn settle(&mut self) {
+        while self.step() {}
+    }
+
+    /// Every engine acts, and what they send arrives. False if there was nothing.
+    pub fn step(&mut self) -> bool {
+        let now = self.now;
+        for who in self.engines.keys().copied().collect::<Vec<_>>() {
+            while let Some(action) = self.engine(who).poll(now) {
+                self.carry_out(who, action);
+            }
+        }
+        let arriving = std::mem::take(&mut self.in_flight);
+        let is_busy = !arriving.is_empty();
+        arriving.into_iter().for_each(|(line, frame)| self.inject(line, frame));
+        is_busy
+    }
+
+    fn carry_out(&mut self, who: Who, action: Action) {
+        let now = self.now;
+        match action {
+            Action::Dial { dial, peer, .. } => {
+                let Some(&far) = self.engines.keys().find(|&&far| CAST.signers[far].id() == peer) else {
+                    return self.engine(who).dial_failed(now, dial);
+                };
+                let near = (who, self.engine(who).opened(now, peer, Some(dial)));
+                let far = (far, self.engine(far).opened(now, CAST.signers[who].id(), None));
+                self.ends.extend([(near, FarEnd::Engine(far)), (far, FarEnd::Engine(near))]);
+            }
+            Action::Wake(conn) => while self.transmit((who, conn)) {},
+            Action::Close { conn, .. } => {
+                self.transmit((who, conn));
+                let last_words = self.in_flight.drain(..).collect::<Vec<_>>();
+                last_words.into_iter().for_each(|(line, frame)| self.inject(line, frame));
+                self.hang_up((who, conn));
+            }
+            Action::Run(job) => self.engine(who).finished(now, job.run()),
+            Action::Event(Event::Replicated { ids, .. }) => self.replicated.extend(ids),
+            Action::Event(_) | Action::CancelDial(_) | Action::Reply { .. } => {}
+        }
+    }
+
+    fn transmit(&mut self, (who, conn): Line) -> bool {
+        let (now, mut out) = (self.now, Vec::new());
+        self.engine(who).transmit(now, conn, &mut out);
+        match self.ends.get_mut(&(who, conn)) {
+            Some(FarEnd::Engine(far)) => {
+                let tapped = frames(&out).flat_map(|frame| (self.tap)(who, frame));
+                self.in_flight.extend(tapped.map(|frame| (*far, frame)));
+            }
+            Some(FarEnd::Thief(heard)) => heard.extend(frames(&out)),
+            None => {}
+        }
+        !out.is_empty()
+    }
+}
+
+pub(crate) fn frames(bytes: &[u8]) -> impl Iterator<Item = Bytes> + use<> {
+    let mut buffer = BytesMut::from(bytes);
+    std::iter::from_fn(move || wire::split_frame(&mut buffer).expect("no frame is oversized"))
+}
+
+/// The control message in a frame, if it has one.
+pub fn message(frame: Bytes) -> Option<Message> {
+    match Frame::decode(frame) {
+        Ok(Frame::Message(message)) => Some(message),
+        _ => None,
+    }
+}

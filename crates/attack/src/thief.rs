@@ -1,0 +1,67 @@
+//! Signing, with a stolen key, what its owner never would.
+
+use blindmesh_seal::{Batch, BatchId, Capsule, Chain, Draft, SeededEntropy};
+use blindmesh_sync::limits::DATA_FRAME_BYTES;
+use blindmesh_sync::wire::{self, Contents, Keyed, Lane, Message};
+
+use crate::{CAST, Who, encrypt};
+
+/// Someone with a producer's key.
+pub struct Thief {
+    stolen: Who,
+    chain: Chain,
+    entropy: SeededEntropy,
+}
+
+/// A batch with a good signature, and all that goes with it.
+pub struct Forged {
+    /// The batch.
+    pub batch: Batch,
+    /// Its capsule.
+    pub capsule: Capsule,
+    /// Its one object's ciphertext.
+    pub body: Vec<u8>,
+}
+
+impl Thief {
+    /// Steals a machine's key.
+    pub fn of(stolen: Who) -> Self {
+        let (mut entropy, me) = (SeededEntropy::new([3; 32]), CAST.signers[stolen].id());
+        let chain = Chain::start(CAST.roster.mesh(), me, &CAST.roster.audience(), &mut entropy);
+        Self { stolen, chain, entropy }
+    }
+
+    /// A batch of one new object, at any position and after any other.
+    pub fn forge(&mut self, first: u64, prev: Option<BatchId>, size: usize) -> Forged {
+        let (sealed, body) = encrypt(self.stolen, size, &mut self.entropy);
+        let (capsule, record) =
+            (self.chain.capsule().clone(), blindmesh_seal::AccessRecord::from_bytes([0; _]));
+        let (items, records) = (vec![sealed.item], vec![record]);
+        let draft = Draft { first, capsule: capsule.id(), first_link: 0, items, records };
+        Forged { batch: draft.sign(&CAST.signers[self.stolen], prev, None), capsule, body }
+    }
+}
+
+impl Forged {
+    /// The message that opens its parcel.
+    pub fn offer(&self, lane: Lane) -> Message {
+        let (size, id) = (self.batch.body_bytes(), blindmesh_seal::ObjectId::of(&self.body));
+        let contents = if self.batch.is_large() {
+            Contents::Large { id, size }
+        } else {
+            Contents::Small { first: self.batch.first(), size }
+        };
+        Message::Offer { lane, contents, offset: 0, producer: None }
+    }
+
+    /// The frames of its whole parcel.
+    pub fn parcel(&self, lane: Lane) -> Vec<u8> {
+        let mut out = Vec::new();
+        wire::put_message(&mut out, &self.offer(lane));
+        self.body.chunks(DATA_FRAME_BYTES).for_each(|chunk| wire::put_data(&mut out, lane, chunk));
+        let keyed = Keyed { capsule: self.capsule.to_bytes(), rewraps: Vec::new() };
+        wire::put_message(&mut out, &Message::Capsule(keyed));
+        wire::put_batch(&mut out, lane, self.batch.bytes());
+        out
+    }
+}

@@ -1,0 +1,133 @@
+//! An archive that is a member, and hostile.
+
+use blindmesh_seal::{BatchId, Domain, Heads, MAX_POSITION, ObjectId};
+use blindmesh_sync::wire::{self, Lane, Message, ProducerRuns, Summary};
+use blindmesh_sync::{Answer, Nonce};
+use bytes::Bytes;
+
+use crate::*;
+
+const HOSTILE: Who = ARCHIVES[3];
+
+fn claim(producer: Who, runs: Vec<Run>) -> Message {
+    let changes = vec![ProducerRuns { producer: CAST.signers[producer].id(), runs }];
+    Message::Have { changes, fresh: false, of: None }
+}
+
+fn made_up(start: u64, end: u64, tip: u8) -> Run {
+    Run { start, end, base: None, tip: BatchId::from_bytes([tip; 32]) }
+}
+
+fn frame(message: &Message) -> Bytes {
+    let mut out = Vec::new();
+    wire::put_message(&mut out, message);
+    Bytes::from(out).split_off(3)
+}
+
+#[test]
+fn the_receipts_of_an_earlier_batch_replicate_nothing() {
+    let (mut ring, mut earlier) = (archives(), None);
+    ring.tap = Box::new(move |_, sent| match message(sent.clone()) {
+        Some(Message::Receipts { batch, receipts }) if receipts.len() == 3 => {
+            vec![frame(&Message::Receipts { batch, receipts: earlier.get_or_insert(receipts).clone() })]
+        }
+        _ => vec![sent],
+    });
+    assert_replicates_despite(&mut ring, |_| {});
+    let object = ring.save(GATEWAY);
+    ring.run_for(5 * SECOND);
+    assert!(!ring.replicated.contains(&object));
+}
+
+#[test]
+fn replayed_heartbeats_do_not_keep_an_archive_live() {
+    let (mut ring, mut first) = (archives(), None);
+    ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+        Some(Message::Pong(_) | Message::Answer(_)) if from == HOSTILE => {
+            vec![first.get_or_insert(sent).clone()]
+        }
+        _ => vec![sent],
+    });
+    ring.run_for(40 * SECOND);
+    let now = ring.now;
+    assert_eq!(ring.engine(ARCHIVES[0]).status(now).holders.live, 3);
+}
+
+#[test]
+fn claiming_everything_neither_stops_receipts_nor_the_last_honest_copy() {
+    let mut ring = Ring::of(ARCHIVES[..3].to_vec(), |_| {});
+    let everything: Vec<_> = (0..=255).map(|tip| made_up(0, MAX_POSITION, tip)).collect();
+    let lines = [0, 1, 2].map(|n| ring.break_in(HOSTILE, ARCHIVES[n]));
+    let lie = |ring: &mut Ring| {
+        for line in lines {
+            ring.say(line, &claim(GATEWAY, everything.clone()));
+            for heard in ring.overhear(line) {
+                match heard {
+                    Message::Ping(number) => ring.say(line, &Message::Pong(number)),
+                    Message::Want(want) => ring.say(line, &Message::Served(want.number)),
+                    _ => {}
+                }
+            }
+        }
+    };
+    lie(&mut ring);
+    assert_replicates_despite(&mut ring, lie);
+    ARCHIVES[..3].iter().for_each(|&archive| assert_eq!(runs(&mut ring, archive, GATEWAY).len(), 1));
+}
+
+#[test]
+fn one_archive_saying_a_thing_three_times_does_not_lift_a_removed_gateways_cap() {
+    let mut ring = Ring::of(ARCHIVES[..3].to_vec(), |config| config.suspect_cap_bytes = 5_000);
+    remove(&mut ring, STOLEN_GATEWAY, ARCHIVES[..3].to_vec());
+    let (line, mut thief) = (ring.break_in(HOSTILE, ARCHIVES[0]), Thief::of(STOLEN_GATEWAY));
+    ring.say(line, &claim(STOLEN_GATEWAY, [[made_up(0, 99, 1); 3], [made_up(0, 99, 2); 3]].concat()));
+    (0..50).for_each(|n| ring.write(line, &thief.forge(n, None, 1_000).parcel(Lane::Bulk)));
+    assert!((1..=5).contains(&runs(&mut ring, ARCHIVES[0], STOLEN_GATEWAY).len()));
+}
+
+#[test]
+fn hearsay_about_dark_archives_does_not_lift_a_removed_gateways_cap() {
+    let mut ring = Ring::of([ARCHIVES[0]], |config| config.suspect_cap_bytes = 5_000);
+    remove(&mut ring, STOLEN_GATEWAY, [ARCHIVES[0]]);
+    let (line, mut thief) = (ring.break_in(HOSTILE, ARCHIVES[0]), Thief::of(STOLEN_GATEWAY));
+    let (producer, claimed) = (CAST.signers[STOLEN_GATEWAY].id(), vec![made_up(0, 99, 1)]);
+    ring.say(line, &claim(STOLEN_GATEWAY, claimed.clone()));
+    for dark in &ARCHIVES[1..3] {
+        let runs = vec![ProducerRuns { producer, runs: claimed.clone() }];
+        ring.say(line, &Message::Stranded { archive: CAST.signers[*dark].id(), runs });
+    }
+    (0..50).for_each(|n| ring.write(line, &thief.forge(n, None, 1_000).parcel(Lane::Bulk)));
+    assert!((1..=5).contains(&runs(&mut ring, ARCHIVES[0], STOLEN_GATEWAY).len()));
+}
+
+fn answer(archive: Who, nonce: Nonce, heads: &Heads) -> Message {
+    let signed: Vec<_> =
+        nonce.0.into_iter().chain([0; 32]).chain(heads.iter().flat_map(|id| *id.as_bytes())).collect();
+    let (signer, heads) = (&CAST.signers[archive], heads.clone());
+    let signature = signer.sign(Domain::Answer, &signed);
+    Message::Answer(Answer { nonce, signer: signer.id(), heads, signature, list: None })
+}
+
+#[test]
+fn handing_over_a_harmless_record_does_not_make_a_gateway_forget_a_withheld_removal() {
+    let (mut roster, admin) = (CAST.roster.clone(), &CAST.signers[ADMIN]);
+    let harmless = roster.retract(admin, &[ObjectId::of(b"")]).unwrap().remove(0);
+    let harmless_heads = roster.heads().clone();
+    roster.remove(admin, vec![distrust(STOLEN_GATEWAY)]).unwrap();
+
+    let mut ring = Ring::of([GATEWAY], |_| {});
+    let line = ring.break_in(HOSTILE, GATEWAY);
+    ring.settle();
+    let challenge = |heard| if let Message::Visit { challenge, .. } = heard { challenge } else { None };
+    let nonce = ring.overhear(line).into_iter().find_map(challenge).unwrap();
+    ARCHIVES[1..].iter().for_each(|&archive| ring.say(line, &answer(archive, nonce, CAST.roster.heads())));
+    ring.say(line, &Message::Welcome { summary: Summary::default(), has_room: true });
+
+    ring.say(line, &answer(HOSTILE, nonce, &harmless_heads));
+    ring.say(line, &answer(ARCHIVES[0], nonce, roster.heads()));
+    let records = vec![harmless.bytes().clone()];
+    ring.say(line, &Message::Records { records, heads: Some(harmless_heads) });
+    ring.save(GATEWAY);
+    ring.run_for(SECOND);
+    assert!(!ring.overhear(line).iter().any(|heard| matches!(heard, Message::Capsule(_))), "a page left");
+}

@@ -1,0 +1,57 @@
+//! An admin's laptop: destroyed at the worst moment, or stolen.
+
+use blindmesh_seal::{CapsuleId, Note, SeededEntropy, Subject};
+use blindmesh_sync::wire::{Message, NoteMessage, Query};
+use blindmesh_unseal::OpeningKey;
+
+use crate::*;
+
+#[test]
+fn an_archive_that_has_a_generation_has_its_envelopes_though_the_laptop_died_at_once() {
+    for is_online in [true, false] {
+        let (mut ring, mut roster, admin) = (archives(), CAST.roster.clone(), &CAST.signers[ADMIN]);
+        let mut entropy = SeededEntropy::new([9; 32]);
+        let secret = OpeningKey::generate(&mut entropy);
+        let record = roster.mint(admin, secret.sealing_key()).unwrap();
+        let recipient = (roster.recovery_id(), roster.recovery_key());
+        let envelope = secret.seal_envelope(admin, roster.heads(), record.id(), recipient, &mut entropy);
+
+        let mut is_dead = false;
+        ring.tap = Box::new(move |from, frame| {
+            let is_lost = from == ADMIN && is_dead;
+            is_dead |= matches!(message(frame.clone()), Some(Message::Records { records, .. }) if !records.is_empty());
+            if is_lost { Vec::new() } else { vec![frame] }
+        });
+        ring.start(ADMIN, |_| {});
+        ring.run_for(SECOND * u32::from(is_online));
+        let now = ring.now;
+        ring.engine(ADMIN).add_notes(now, std::slice::from_ref(&envelope)).unwrap();
+        ring.engine(ADMIN).add_records(now, &[record.bytes().clone()]).unwrap();
+        ring.run_for(3 * SECOND);
+        for archive in ARCHIVES {
+            assert!(ring.engine(archive).roster().contains(&record.id()));
+            assert!(ring.engine(archive).store().has_note(&envelope.id()));
+        }
+    }
+}
+
+#[test]
+fn a_removed_admin_is_given_no_capsule_and_its_notes_are_not_kept() {
+    let mut ring = archives();
+    let (heads, generation) = (CAST.roster.heads(), CAST.roster.current_generation().unwrap());
+    let removal = CAST.roster.clone().remove(&CAST.signers[ADMIN], vec![distrust(ADMIN)]).unwrap();
+    let now = ring.now;
+    ring.engine(ARCHIVES[0]).add_records(now, &[removal.bytes().clone()]).unwrap();
+    ring.settle();
+
+    let capsule = CapsuleId::from_bytes([1; 32]);
+    let subject = Subject::Rewrap { capsule };
+    let garbage = Note::sign(&CAST.signers[ADMIN], heads, generation, subject, &[0; 48]).unwrap();
+    let line = ring.break_in(ADMIN, ARCHIVES[1]);
+    ring.say(line, &Message::Notes(NoteMessage::Push(vec![garbage.bytes().clone()])));
+    ring.say(line, &Message::Query { number: 1, query: Query::Capsules(vec![capsule]) });
+    ring.settle();
+    let heard = ring.overhear(line);
+    assert!(heard.iter().all(|heard| matches!(heard, Message::Hello { .. } | Message::Records { .. })));
+    assert!(!ring.engine(ARCHIVES[1]).store().has_note(&garbage.id()));
+}

@@ -1,0 +1,54 @@
+//! Attacks on real engines, in virtual time. Each must fail, while honest traffic goes on.
+
+mod archives;
+mod corpus;
+mod gateways;
+mod laptops;
+mod strangers;
+
+use std::time::Duration;
+
+use blindmesh_attack::*;
+use blindmesh_store::{Run, Shelf};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn archives() -> Ring {
+    Ring::of(ARCHIVES, |_| {})
+}
+
+/// What an archive holds of a producer.
+fn runs(ring: &mut Ring, archive: Who, producer: Who) -> Vec<Run> {
+    ring.engine(archive).store().runs(Shelf::Held, CAST.signers[producer].id()).to_vec()
+}
+
+/// Removes a machine, and tells these others.
+fn remove(ring: &mut Ring, who: Who, told: impl IntoIterator<Item = Who>) {
+    let record = CAST.roster.clone().remove(&CAST.signers[ADMIN], vec![distrust(who)]).unwrap();
+    let now = ring.now;
+    for other in told {
+        ring.engine(other).add_records(now, &[record.bytes().clone()]).unwrap();
+    }
+    ring.settle();
+}
+
+fn assert_no_archive_is_discounted(ring: &mut Ring) {
+    let now = ring.now;
+    for archive in ARCHIVES {
+        let status = ring.engine(archive).status(now);
+        assert!(status.archives.iter().all(|other| !other.discounted), "{:?}", status.archives);
+    }
+}
+
+/// Starts a gateway, whose first object must be replicated however often `attack` is made meanwhile.
+fn assert_replicates_despite(ring: &mut Ring, mut attack: impl FnMut(&mut Ring)) {
+    ring.start(GATEWAY, |_| {});
+    let object = ring.save(GATEWAY);
+    let (now, deadline) = (ring.now, ring.now + 30 * SECOND);
+    ring.engine(GATEWAY).tick(now);
+    while !ring.replicated.contains(&object) {
+        assert!(ring.now < deadline, "an honest gateway was kept from its receipts");
+        attack(ring);
+        ring.run_for(SECOND / 8);
+    }
+}

@@ -1,0 +1,38 @@
+//! Someone on the network, with a key of their own.
+
+use blindmesh_roster::{Deed, Error, Record};
+use blindmesh_seal::ObjectId;
+use blindmesh_sync::limits::OUTSIDER_CONNS;
+use blindmesh_sync::wire::{Lane, Message};
+use bytes::Bytes;
+
+use crate::*;
+
+#[test]
+fn strangers_are_few_are_told_nothing_and_store_nothing() {
+    let (mut ring, forged) = (archives(), Thief::of(STRANGER).forge(0, None, 10));
+    let honest = ring.lines().len();
+    assert_replicates_despite(&mut ring, |ring| {
+        for archive in ARCHIVES.into_iter().cycle().take(400) {
+            let line = ring.break_in(STRANGER, archive);
+            ring.write(line, &forged.parcel(Lane::Urgent));
+            [Message::KnownRecords(Vec::new()), Message::Follow(None)].iter().for_each(|m| ring.say(line, m));
+            ring.settle();
+            assert!(ring.overhear(line).iter().all(|heard| matches!(heard, Message::Hello { .. })));
+        }
+    });
+    assert!(ring.lines().len() <= honest + 2 + ARCHIVES.len() * OUTSIDER_CONNS);
+    assert_eq!(runs(&mut ring, ARCHIVES[0], STRANGER), []);
+}
+
+/// Checking the signatures of a whole lot would stop the engine for seconds.
+#[test]
+fn a_lot_that_no_admin_signed_is_refused_before_its_signatures_are_checked() {
+    let deed: Deed =
+        CAST.roster.clone().retract(&CAST.signers[ADMIN], &[ObjectId::of(b"")]).unwrap()[0].deed().clone();
+    let record = Record::sign(&CAST.signers[STRANGER], CAST.roster.heads().clone(), deed).unwrap();
+    let mut unsigned = record.bytes().to_vec();
+    *unsigned.last_mut().unwrap() ^= 1;
+    let merged = CAST.roster.clone().merge(&[Bytes::from(unsigned)], false);
+    assert!(matches!(merged, Err(Error::Unsponsored)), "{merged:?}");
+}
