@@ -64,6 +64,8 @@ pub const SILENCE: Duration = millis(4_000);
 pub const PARCEL_SILENCE: Duration = millis(60_000);
 /// Challenges that we are relaying for others.
 pub const RELAYED_CHALLENGES: usize = 65_536;
+/// One machine's share of those in [`LIVE_FOR`], for each archive in the mesh. Probing one takes 20.
+pub const CHALLENGES_PER_ARCHIVE: usize = 32;
 
 // Publishing.
 

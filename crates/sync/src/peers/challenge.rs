@@ -9,7 +9,7 @@ use std::time::Duration;
 use blindmesh_seal::MachineId;
 
 use crate::copies::HaveList;
-use crate::limits::{HEARTBEAT, LIVE_FOR, RELAYED_CHALLENGES};
+use crate::limits::{CHALLENGES_PER_ARCHIVE, HEARTBEAT, LIVE_FOR, RELAYED_CHALLENGES};
 use crate::refusal::Handled;
 use crate::wire::{Message, ProducerRuns};
 use crate::{Answer, ConnId, Engine, Nonce, Now, Refusal};
@@ -21,6 +21,8 @@ const PROBE_RETRY: Duration = Duration::from_secs(1);
 pub(crate) struct Challenges {
     /// Challenges that we passed on: where the answers go, and since when.
     relayed: BTreeMap<Nonce, (ConnId, Now)>,
+    /// How many we have passed on for each machine lately, and since when.
+    spent: BTreeMap<MachineId, (usize, Now)>,
     /// Our own probes: of whom, and when.
     probes: BTreeMap<Nonce, (MachineId, Now)>,
     next_probe: BTreeMap<MachineId, Now>,
@@ -47,7 +49,11 @@ impl Engine {
 
     /// Challenges an archive on behalf of whoever is at `asker`.
     pub(crate) fn pass_on_challenge(&mut self, asker: ConnId, to: ConnId, nonce: Nonce, with_list: bool) {
-        if self.challenges.relayed.len() < RELAYED_CHALLENGES {
+        // Each machine has a share, or one could use up the table and leave every gateway unanswered.
+        let share = CHALLENGES_PER_ARCHIVE * self.roster.archives().len();
+        let (spent, _) = self.challenges.spent.entry(self.conns[asker].peer).or_insert((0, self.now));
+        if *spent < share && self.challenges.relayed.len() < RELAYED_CHALLENGES {
+            *spent += 1;
             self.challenges.relayed.entry(nonce).or_insert((asker, self.now));
             self.send(to, &Message::Challenge { nonce, with_list });
         }
@@ -120,6 +126,7 @@ impl Engine {
     pub(super) fn probe_unheard_archives(&mut self) {
         let now = self.now;
         self.challenges.relayed.retain(|_, (_, since)| now < *since + LIVE_FOR);
+        self.challenges.spent.retain(|_, (_, since)| now < *since + LIVE_FOR);
         self.challenges.probes.retain(|_, (_, since)| now < *since + LIVE_FOR);
         for archive in self.unheard_archives() {
             let due = self.challenges.next_probe.entry(archive).or_insert(self.started_at + PROBE_RETRY);
