@@ -51,6 +51,9 @@ struct Relay {
 impl Engine {
     /// A publisher's batch has just been stored.
     pub(crate) fn start_relay(&mut self, publisher: Option<ConnId>, batch: BatchRef, size: u64) {
+        if publisher.is_some_and(|conn| self.yields_to_producer(conn, batch.id)) {
+            return;
+        }
         if let (Err(reason), Some(publisher)) = (self.open_relay(publisher, batch, size), publisher) {
             return self.refuse(publisher, reason);
         }
@@ -63,9 +66,28 @@ impl Engine {
         if batch.first.checked_add(batch.count.into()).is_none() {
             return Err(Refusal::Unexpected);
         }
-        self.open_relay(Some(conn), batch, 0)?;
+        let open = self.relays.open.get_mut(&batch.id);
+        if let Some(relay) = open.filter(|relay| relay.publisher == Some(conn) && relay.batch == batch) {
+            // Starting afresh would pass a flood of these on to our partners.
+            relay.reported = 0;
+        } else if !self.yields_to_producer(conn, batch.id) {
+            self.open_relay(Some(conn), batch, 0)?;
+        }
         self.advance_relay(batch.id);
         Ok(())
+    }
+
+    /// Declines another member while a batch's producer waits for its receipts, which it would otherwise lose.
+    fn yields_to_producer(&mut self, asker: ConnId, id: BatchId) -> bool {
+        let peer = |conn| self.conns.get(conn).map(|open| open.peer);
+        let is_taken = self.relays.open.get(&id).is_some_and(|relay| {
+            let producer = Some(relay.batch.producer);
+            relay.held && relay.publisher.and_then(peer) == producer && peer(asker) != producer
+        });
+        if is_taken {
+            self.send(asker, &Message::Decline(id));
+        }
+        is_taken
     }
 
     fn open_relay(&mut self, publisher: Option<ConnId>, batch: BatchRef, size: u64) -> Handled {
