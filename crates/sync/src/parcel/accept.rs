@@ -2,7 +2,7 @@
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, CapsuleId, MachineId, planted};
-use blindmesh_store::{Bodies, Shelf, VerifiedFile};
+use blindmesh_store::{Bodies, Run, Shelf, VerifiedFile};
 use bytes::Bytes;
 
 use super::receive::Capsules;
@@ -58,8 +58,12 @@ impl Engine {
 
     fn forks_endlessly(&self, batch: &Batch) -> bool {
         let runs = self.store.runs(Shelf::Listed, batch.producer());
+        let joins = |run: &Run| {
+            (run.end, Some(run.tip)) == (batch.first(), batch.prev())
+                || (run.start, run.base) == (batch.end(), Some(batch.id()))
+        };
         runs.len() >= RUNS_PER_PRODUCER
-            && !runs.iter().any(|run| Some(run.tip) == batch.prev() || run.base == Some(batch.id()))
+            && !runs.iter().any(joins)
             && !self.store.contains(Shelf::Listed, &batch.reference())
     }
 
