@@ -167,6 +167,8 @@ impl Engine {
     fn turn_away(&mut self, arrival: &Arrival, message: Message) {
         if arrival.lane != Lane::Bulk {
             self.send(arrival.conn, &message);
+        } else if let (Some(open), Message::Decline(_)) = (self.conns.get_mut(arrival.conn), message) {
+            open.inbound.declined = Some(arrival.batch.producer());
         }
     }
 }

@@ -27,6 +27,8 @@ pub(crate) struct Inbound {
     pub received: u64,
     /// When the bulk lane last moved.
     pub bulk_at: Now,
+    /// Whose batch we chose not to take from the answer that is arriving. That is not its sender's fault.
+    pub declined: Option<MachineId>,
     /// Large objects that are being hashed.
     pub finishing: usize,
 }

@@ -154,6 +154,7 @@ impl Engine {
 
     pub(crate) fn on_served(&mut self, conn: ConnId, number: u64) -> Handled {
         self.conns[conn].inbound.bulk_at = self.now;
+        let declined = self.conns[conn].inbound.declined.take();
         let served =
             self.fetcher.open.extract_if(.., |&(_, of), request| request.conn == conn && of == number).next();
         let Some(((producer, _), Request { at, positions, before, .. })) = served else { return Ok(()) };
@@ -173,8 +174,11 @@ impl Engine {
                 self.fetcher.ranked.push(producer);
             }
         } else {
-            pending.fruitless.insert(peer, now + RELAY_GRACE);
-            self.doubt(peer, producer, positions.start);
+            let is_our_doing = declined == Some(producer);
+            pending.fruitless.insert(peer, now + if is_our_doing { SHUN } else { RELAY_GRACE });
+            if !is_our_doing {
+                self.doubt(peer, producer, positions.start);
+            }
         }
         // With many producers the next ranking is seconds away, and the source is free now.
         self.fetcher.ranked.extend(self.fetcher.passed_over.pop_front());
