@@ -84,7 +84,7 @@ impl Engine {
         offset: u64,
         producer: Option<MachineId>,
     ) -> Handled {
-        let producer = producer.unwrap_or(self.conns[conn].peer);
+        let mut producer = producer.unwrap_or(self.conns[conn].peer);
         self.check_sender(conn, lane, producer)?;
         if offset > contents.size()
             || matches!(contents, Contents::Large { .. }) != (contents.size() > LARGE_OBJECT_BYTES)
@@ -92,6 +92,9 @@ impl Engine {
             return Err(Refusal::Malformed);
         }
         self.on_abort(conn, lane)?;
+        if let Contents::Large { id, .. } = contents {
+            producer = self.spool_owner(conn, producer, id, offset);
+        }
         let place = match contents {
             Contents::Small { .. } => self.staging.buffer(producer, contents, offset).map(Place::Memory),
             Contents::Large { id, size } => self.place_large(conn, producer, id, size, offset),
@@ -107,6 +110,17 @@ impl Engine {
         Ok(())
     }
 
+    /// Under whose name a large object is spooled: its sender's, if someone else is writing its producer's
+    /// spool. That one may never finish, and the bytes are coming anyway.
+    fn spool_owner(&mut self, conn: ConnId, producer: MachineId, id: ObjectId, offset: u64) -> MachineId {
+        let is_writer = self.roster.machine(producer).is_some_and(|machine| machine.role != Role::Archive);
+        if is_writer && (offset > 0 || self.claim_spool(conn, producer, id)) {
+            producer
+        } else {
+            self.conns[conn].peer
+        }
+    }
+
     fn place_large(
         &mut self,
         conn: ConnId,
@@ -116,7 +130,7 @@ impl Engine {
         offset: u64,
     ) -> Option<Place> {
         let is_hashing = self.staging.finishing.values().any(|&(_, hashing)| hashing == id);
-        if is_hashing || self.roster.machine(producer).is_none() || !self.claim_spool(conn, producer, id) {
+        if is_hashing || !self.claim_spool(conn, producer, id) {
             return Some(Place::Nowhere);
         }
         self.staging.take_spool(producer, id);
@@ -137,7 +151,7 @@ impl Engine {
         for rival in rivals {
             let open = &mut self.conns[rival];
             let has_stalled = now < open.shunned_until || now > open.heard_at + open.patience();
-            match open.inbound.spooling(id) {
+            match open.inbound.spooling(id).filter(|staged| staged.producer == producer) {
                 Some(staged) if is_producer || has_stalled => staged.place = Place::Nowhere,
                 Some(_) => return false,
                 None => {}
