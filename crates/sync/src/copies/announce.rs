@@ -147,11 +147,9 @@ impl Engine {
         {
             return;
         }
-        let end = |runs: &[Run]| runs.iter().map(|run| run.end).max();
-        let Some(list) = self.claims.list_mut(archive) else { return };
         for ProducerRuns { producer, runs } in stranded {
-            if end(&runs) > end(list.runs(producer)) {
-                list.set(producer, runs);
+            if self.roster.machine(producer).is_some() {
+                self.claims.hear_of(archive, producer, runs);
             }
         }
     }

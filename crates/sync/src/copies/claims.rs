@@ -1,6 +1,6 @@
 //! What each archive says that it holds, and whether that counts right now.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchRef, MachineId};
@@ -22,6 +22,8 @@ pub(crate) struct Claims {
 
 pub(crate) struct Holder {
     pub list: HaveList,
+    /// The producers whose runs in that list we have only from others.
+    pub hearsay: BTreeSet<MachineId>,
     pub is_live: bool,
     live_until: Now,
     /// When its last heartbeat was asked for.
@@ -54,6 +56,7 @@ impl Claims {
             let is_me = archive.id == me;
             self.holders.entry(archive.id).or_insert_with(|| Holder {
                 list: self.set_aside.take_if(|_| is_me).map(|(_, list)| list).unwrap_or_default(),
+                hearsay: BTreeSet::new(),
                 is_live: is_me,
                 live_until: if is_me { Now::MAX } else { Now::ZERO },
                 heard_at: None,
@@ -88,6 +91,17 @@ impl Claims {
         self.version += 1;
         let set_aside = self.set_aside.as_mut().filter(|(me, _)| *me == archive).map(|(_, list)| list);
         self.holders.get_mut(&archive).map(|holder| &mut holder.list).or(set_aside)
+    }
+
+    /// Takes another's word for a dark archive's runs, if they reach further than those that we know.
+    pub fn hear_of(&mut self, archive: MachineId, producer: MachineId, runs: Vec<Run>) {
+        let end = |runs: &[Run]| runs.iter().map(|run| run.end).max();
+        let holder = self.holders.get_mut(&archive);
+        if let Some(holder) = holder.filter(|holder| end(&runs) > end(holder.list.runs(producer))) {
+            holder.list.set(producer, runs);
+            holder.hearsay.insert(producer);
+            self.version += 1;
+        }
     }
 
     pub fn runs(&self, archive: MachineId, producer: MachineId) -> &[Run] {
@@ -127,6 +141,7 @@ impl Claims {
 
     pub fn heartbeat(&mut self, archive: MachineId, asked_at: Now, until_closed: bool) {
         if let Some(holder) = self.holders.get_mut(&archive) {
+            holder.hearsay.clear();
             holder.heard_at = holder.heard_at.max(Some(asked_at));
             holder.live_until =
                 if until_closed { Now::MAX } else { holder.live_until.max(asked_at + LIVE_FOR) };

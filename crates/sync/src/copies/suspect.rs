@@ -1,6 +1,6 @@
 //! The batches of machines that are out, beyond those that an admin trusted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_seal::{Batch, BatchRef, MachineId};
 use blindmesh_store::{Run, Shelf};
@@ -22,7 +22,13 @@ impl Claims {
     /// Whether three archives, live or dark, have claimed a position.
     pub(super) fn is_attested(&self, producer: MachineId, position: u64) -> bool {
         let claims_it = |runs: &[Run]| runs.iter().any(|run| run.positions().contains(&position));
-        self.iter().filter(|(_, holder)| claims_it(holder.list.runs(producer))).count() >= COPIES
+        self.first_hand(producer).filter(|runs| claims_it(runs)).count() >= COPIES
+    }
+
+    /// Each archive's runs of a producer, if it told us itself. One archive could make up all the hearsay.
+    fn first_hand(&self, producer: MachineId) -> impl Iterator<Item = &[Run]> {
+        let holders = self.iter().filter(move |(_, holder)| !holder.hearsay.contains(&producer));
+        holders.map(move |(_, holder)| holder.list.runs(producer))
     }
 }
 
@@ -110,8 +116,9 @@ impl Claims {
     /// Whether three archives claim a second run over a batch, besides the run that it forks from.
     fn has_three_tips(&self, producer: MachineId, batch: &BatchRef) -> bool {
         let over = |run: &&Run| run.start <= batch.first && batch.end() <= run.end;
-        let mut runs: Vec<_> =
-            self.iter().flat_map(|(_, holder)| holder.list.runs(producer)).filter(over).collect();
+        let distinct =
+            self.first_hand(producer).map(|runs| runs.iter().filter(over).collect::<BTreeSet<_>>());
+        let mut runs: Vec<_> = distinct.flatten().collect();
         runs.sort_unstable();
         runs.chunk_by(|a, b| a == b).filter(|same| same.len() >= COPIES).count() > 1
     }
