@@ -156,7 +156,9 @@ impl Engine {
     /// An archive signed these heads. Nothing more is published until we have them.
     pub(super) fn expect_heads(&mut self, heads: &Heads) {
         if let Some(session) = self.publisher.session.as_mut().filter(|_| !self.roster.knows(heads)) {
-            session.withheld.get_or_insert((heads.clone(), self.now));
+            // All of them, or a harmless record could be owed first, and the removal behind it forgotten.
+            let (owed, _) = session.withheld.get_or_insert((Heads::default(), self.now));
+            *owed = Heads::new(owed.iter().chain(heads.iter()).filter(|id| !self.roster.contains(id)));
         }
     }
 
