@@ -17,15 +17,20 @@ impl Roster {
     /// are taken, with their past. If that leaves none of the new ones, the error is
     /// [`Error::Unsponsored`].
     pub fn merge(&mut self, records: &[Bytes], from_member: bool) -> Result<usize, Error> {
-        let mut new = Vec::new();
+        let mut unknown = Vec::new();
         for bytes in records {
             if !self.contains(&Record::id_of(self.mesh(), bytes)?) {
-                new.push(Record::verify(self.mesh(), bytes)?);
+                unknown.push(bytes);
             }
         }
-        if new.is_empty() {
+        if unknown.is_empty() {
             return Ok(0);
         }
+        if !from_member {
+            self.check_sponsor(&unknown)?;
+        }
+        let new: Vec<_> =
+            unknown.iter().map(|bytes| Record::verify(self.mesh(), bytes)).collect::<Result<_, _>>()?;
         let before = self.graph().all.len();
         if from_member {
             self.extend(&new)?;
@@ -48,14 +53,19 @@ impl Roster {
         Ok(())
     }
 
+    /// Anyone can sign thousands of records, so a stranger's lot gets one signature checked before the rest.
+    fn check_sponsor(&self, records: &[&Bytes]) -> Result<(), Error> {
+        for bytes in records.iter().rev() {
+            let author = Record::claimed_author(bytes)?;
+            if self.is_admin(author) || author == self.recovery_id() {
+                return Record::verify(self.mesh(), bytes).map(drop);
+            }
+        }
+        Err(Error::Unsponsored)
+    }
+
     /// A record that is taken may admit the author of another, so this goes on until nothing changes.
     fn with_sponsored(&self, records: &[Record]) -> Result<Graph, Error> {
-        if !records
-            .iter()
-            .any(|record| self.is_admin(record.author()) || record.author() == self.recovery_id())
-        {
-            return Err(Error::Unsponsored);
-        }
         let offered = with(self.mesh(), self.graph().clone(), records)?;
         let mut taken = self.graph().all.clone();
         loop {

@@ -185,11 +185,7 @@ impl Record {
     /// Parses a record, and checks its signature.
     pub fn verify(mesh: MeshId, bytes: &[u8]) -> Result<Self, Error> {
         let (signed, signature) = split(bytes)?;
-        let mut body: Body = match signed {
-            [VERSION, SUITE, cbor @ ..] => decode(cbor).ok_or(Error::Malformed("bad encoding"))?,
-            [_, _, ..] => return Err(Error::UnknownVersion),
-            _ => return Err(Error::Malformed("too short")),
-        };
+        let mut body = parse(signed)?;
         let id = hash(mesh, signed);
         signature.verify(mesh, body.author, Domain::Record, signed).map_err(|_| Error::BadSignature)?;
         if let Deed::Admit { machines, .. } = &mut body.deed {
@@ -198,6 +194,11 @@ impl Record {
         }
         // A copy, because a slice would keep a whole network buffer alive for good.
         Ok(Self(Arc::new(Parsed { id, bytes: Bytes::copy_from_slice(bytes), body })))
+    }
+
+    /// Who these bytes say signed them, unchecked.
+    pub(crate) fn claimed_author(bytes: &[u8]) -> Result<MachineId, Error> {
+        Ok(parse(split(bytes)?.0)?.author)
     }
 
     /// The id that these bytes would have, if they are a record.
@@ -243,6 +244,14 @@ fn split(bytes: &[u8]) -> Result<(&[u8], Signature), Error> {
     }
     let (signed, signature) = bytes.split_last_chunk().ok_or(Error::Malformed("too short"))?;
     Ok((signed, Signature::from_bytes(*signature)))
+}
+
+fn parse(signed: &[u8]) -> Result<Body, Error> {
+    match signed {
+        [VERSION, SUITE, cbor @ ..] => decode(cbor).ok_or(Error::Malformed("bad encoding")),
+        [_, _, ..] => Err(Error::UnknownVersion),
+        _ => Err(Error::Malformed("too short")),
+    }
 }
 
 fn hash(mesh: MeshId, signed: &[u8]) -> RecordId {

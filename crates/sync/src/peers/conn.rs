@@ -36,7 +36,8 @@ pub(crate) struct Conn {
     pub our_heads: Heads,
     /// Our heads when we last made sure that the peer had all our records.
     pub shared_heads: Heads,
-    pub pending_records: Vec<Bytes>,
+    /// Records that await the rest of their lot, and the memory that they take.
+    pub pending_records: (Vec<Bytes>, usize),
 
     /// Whether the peer follows our have-list.
     pub follows: bool,
@@ -70,7 +71,7 @@ impl Conn {
             their_heads: None,
             our_heads: heads,
             shared_heads: Heads::default(),
-            pending_records: Vec::new(),
+            pending_records: Default::default(),
             follows: false,
             pulse: Pulse::default(),
             mirrors: Mirrors::default(),

@@ -67,18 +67,17 @@ impl Engine {
             return Ok(());
         }
         let from_member = self.roster.member(self.conns[conn].peer).is_some();
-        let pending = &mut self.conns[conn].pending_records;
+        let (pending, bytes) = &mut self.conns[conn].pending_records;
+        *bytes += records.iter().map(|record| record.len() + size_of::<Bytes>()).sum::<usize>();
         pending.extend(records);
-        if pending.iter().map(|record| record.len() + size_of::<Bytes>()).sum::<usize>()
-            > PENDING_RECORD_BYTES
-        {
+        if *bytes > PENDING_RECORD_BYTES {
             return Err(Refusal::TooMuch);
         }
         // An outsider's records are judged together, by the author of the last.
         if !from_member && heads.is_none() {
             return Ok(());
         }
-        let records = std::mem::take(pending);
+        let (records, _) = std::mem::take(&mut self.conns[conn].pending_records);
         if let Some(heads) = &heads {
             // So that the merge does not send the peer its own records back.
             self.conns[conn].their_heads = Some(heads.clone());
