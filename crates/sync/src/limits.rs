@@ -142,6 +142,8 @@ pub const QUERY_DUE_CAPSULES: usize = 1_024;
 pub const NOTES_PER_MESSAGE: usize = 128;
 /// Notes from one archive that wait to be checked.
 pub const WAITING_NOTE_BYTES: usize = 4 * MIB;
+/// Envelopes held for one connection until their generation's record arrives.
+pub const EARLY_ENVELOPE_BYTES: usize = MIB;
 /// Twigs of a tree of notes that one message asks about.
 pub const TWIGS_PER_MESSAGE: usize = 32;
 /// Rewraps that travel with one capsule.

@@ -38,8 +38,10 @@ impl Node {
         // The secret first: after a crash in between, gateways would seal to a key that nobody has.
         keep_envelopes(self.folder(), &roster, self.id(), &envelopes)?;
         records.push(generation.clone());
+        // For the same reason they leave first. But a full disk must not hold up a removal.
+        let posted = self.post(&envelopes);
         self.enact(&records)?;
-        self.post(&envelopes)?;
+        posted?;
         Ok(generation.id())
     }
 

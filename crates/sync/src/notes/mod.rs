@@ -7,6 +7,7 @@
 //! - `inbox` keeps a flood of rewraps from holding up receipts.
 //! - `retire` tracks each capsule from "a removed laptop could open this" to "erased".
 
+mod early;
 mod inbox;
 mod pull;
 mod report;
@@ -36,6 +37,8 @@ pub(crate) struct NoteState {
     rewraps: Tree,
     /// The last write of a note, until it is durable. Meanwhile, nothing is reported or erased.
     written: Option<Mark>,
+    /// Envelopes that came ahead of their generation's record.
+    early: BTreeMap<ConnId, Vec<Note>>,
     reports: BTreeMap<ConnId, Reports>,
     pulls: BTreeMap<ConnId, Pull>,
     inbox: Inbox,
@@ -56,7 +59,7 @@ impl NoteState {
 fn is_live(roster: &Roster, note: &Note) -> bool {
     let is_trusted = |machine| roster.member(machine).is_some() || machine == roster.recovery_id();
     match note.subject() {
-        Subject::Envelope { recipient } => is_trusted(recipient),
+        Subject::Envelope { recipient } => roster.contains(&note.generation()) && is_trusted(recipient),
         Subject::Rewrap { .. } => roster.is_usable_generation(note.generation()) && is_trusted(note.author()),
     }
 }
@@ -104,6 +107,7 @@ impl Engine {
     pub(crate) fn notes_on_roster_changed(&mut self) {
         if self.role != Role::Gateway {
             self.notes.pulls.clear();
+            self.take_early_envelopes();
             self.notes.reports.values_mut().for_each(Reports::forget_pulls);
             self.refile_envelopes();
             self.survey_if_outdated();
@@ -112,6 +116,7 @@ impl Engine {
     }
 
     pub(crate) fn notes_on_close(&mut self, conn: ConnId) {
+        self.notes.early.remove(&conn);
         self.notes.reports.remove(&conn);
         self.notes.pulls.remove(&conn);
         self.notes.inbox.forget(conn);

@@ -29,7 +29,7 @@ impl Engine {
         self.push_notes(self.conns.to_archive(archive).as_slice(), rewraps);
     }
 
-    fn push_notes(&mut self, conns: &[ConnId], notes: &[Note]) {
+    pub(super) fn push_notes(&mut self, conns: &[ConnId], notes: &[Note]) {
         for lot in notes.chunks(NOTES_PER_MESSAGE) {
             let lot = lot.iter().map(|note| note.bytes().clone()).collect();
             self.send_all(conns, &Message::Notes(NoteMessage::Push(lot)));
@@ -41,7 +41,8 @@ impl Engine {
             return self.queue_notes(conn, notes, None);
         }
         // An analyst's are taken at once, so that any later answer shows it that we have them.
-        let mut new = self.take_live_notes(notes)?;
+        let mut new = self.take_live_notes(notes.clone())?;
+        self.hold_early_envelopes(conn, notes);
         new.retain(|note| matches!(note.subject(), Subject::Rewrap { .. }));
         self.push_notes(&self.conns.archive_ids(), &new);
         self.commit_now();

@@ -153,6 +153,7 @@ impl Engine {
         self.conns[conn].shared_heads = heads.clone();
         if !records.is_empty() || self.conns[conn].our_heads != heads {
             self.conns[conn].our_heads = heads.clone();
+            self.send_envelopes_ahead(conn, &records);
             self.send_records(conn, &records, heads);
         }
     }

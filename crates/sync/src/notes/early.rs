@@ -1,0 +1,50 @@
+//! A generation's envelopes travel ahead of its record.
+//!
+//! Gateways seal to a generation as soon as they have its record. Were the laptop that minted it lost
+//! with the envelopes unsent, only the recovery phrase could open what they sealed.
+
+use std::collections::BTreeSet;
+
+use blindmesh_roster::{Record, Role};
+use blindmesh_seal::{Note, Subject};
+use bytes::Bytes;
+
+use crate::limits::{EARLY_ENVELOPE_BYTES, NOTES_PER_MESSAGE};
+use crate::{ConnId, Engine};
+
+impl Engine {
+    /// An analyst is about to send these records.
+    pub(crate) fn send_envelopes_ahead(&mut self, conn: ConnId, records: &[Record]) {
+        if self.role == Role::Analyst && self.conns[conn].is_archive() {
+            let ids: BTreeSet<_> = records.iter().map(Record::id).collect();
+            let mut envelopes = self.store.envelopes().unwrap_or_default();
+            envelopes.retain(|envelope| ids.contains(&envelope.generation()));
+            self.push_notes(&[conn], &envelopes);
+        }
+    }
+
+    /// Keeps, unchecked and in memory, the envelopes that our roster cannot judge yet.
+    pub(super) fn hold_early_envelopes(&mut self, conn: ConnId, notes: Vec<Bytes>) {
+        let notes = notes.into_iter().filter_map(|bytes| Note::parse_trusted(self.roster.mesh(), bytes).ok());
+        let early = notes.filter(|note| {
+            matches!(note.subject(), Subject::Envelope { .. }) && !self.roster.knows(note.heads())
+        });
+        let held = self.notes.early.entry(conn).or_default();
+        held.extend(early);
+        let mut bytes = 0;
+        held.retain(|note| {
+            bytes += note.bytes().len();
+            bytes <= EARLY_ENVELOPE_BYTES
+        });
+    }
+
+    pub(super) fn take_early_envelopes(&mut self) {
+        let held = self.notes.early.values_mut();
+        let due = held.flat_map(|held| held.extract_if(.., |note| self.roster.knows(note.heads())));
+        let due: Vec<_> = due.map(|note| note.bytes().clone()).collect();
+        for lot in due.chunks(NOTES_PER_MESSAGE) {
+            // Whatever is lost with a bad one is pulled later, if its sender is still there.
+            _ = self.take_live_notes(lot.to_vec());
+        }
+    }
+}
