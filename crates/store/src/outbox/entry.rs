@@ -10,7 +10,8 @@
 //! The commit record is how a restart tells a last object that rotted from one that was never written.
 
 use blindmesh_seal::{
-    AccessRecord, LARGE_OBJECT_BYTES, MAX_LINKS, MAX_SEALED_LABEL_BYTES, ObjectId, OwnedItem, plaintext_len,
+    AccessRecord, LARGE_OBJECT_BYTES, MAX_LINKS, MAX_POSITION, MAX_SEALED_LABEL_BYTES, ObjectId, OwnedItem,
+    plaintext_len,
 };
 use bytes::{Buf, BufMut, Bytes};
 
@@ -83,13 +84,16 @@ pub fn encode(position: u64, capsule: CapsulePlace, Saved { item, link, record, 
 
 /// The position of the object in a record, if there is one, without decoding the rest.
 pub fn position(record: &Record) -> Option<u64> {
-    (&record.payload[..]).try_get_u64_le().ok().filter(|_| record.kind == OBJECT)
+    (&record.payload[..])
+        .try_get_u64_le()
+        .ok()
+        .filter(|&position| record.kind == OBJECT && position < MAX_POSITION)
 }
 
 impl Entry {
     pub fn decode(mut payload: Bytes) -> Option<Self> {
         let mut fields = payload.get(..OBJECT_FIELDS_BYTES)?;
-        let position = fields.get_u64_le();
+        let position = Some(fields.get_u64_le()).filter(|&position| position < MAX_POSITION)?;
         let capsule = CapsulePlace { offset: fields.get_u64_le(), len: fields.get_u32_le() };
         let link = fields.get_u32_le();
         let (id, size) = (ObjectId::from_bytes(array(&mut fields)), fields.get_u64_le());
@@ -112,7 +116,8 @@ impl Commit {
 
     pub fn decode(record: &Record) -> Option<Self> {
         let mut fields = Some(&record.payload[..]).filter(|_| record.kind == COMMIT)?;
-        Some(Self { end: fields.try_get_u64_le().ok()?, time_ns: fields.try_get_u64_le().ok()? })
+        let end = fields.try_get_u64_le().ok().filter(|&end| end <= MAX_POSITION)?;
+        Some(Self { end, time_ns: fields.try_get_u64_le().ok()? })
     }
 }
 
