@@ -103,12 +103,13 @@ impl Engine {
 
         let believed = self.claims.iter().filter(|(_, holder)| !holder.is_discounted);
         let claimed: Vec<_> = believed.flat_map(|(_, holder)| holder.list.runs(producer)).copied().collect();
-        for gap in self.unlisted(producer, &claimed) {
-            let covers = self
-                .claims
-                .live_runs(producer)
-                .flat_map(|(_, runs)| runs.iter().map(Run::positions).collect::<RangeSet<_>>());
-            let unlisted = depths(gap, covers).into_iter();
+        let gaps = self.unlisted(producer, &claimed);
+        let live = self.claims.live_runs(producer).filter(|_| !gaps.is_empty());
+        let live: Vec<RangeSet<_>> =
+            live.map(|(_, runs)| runs.iter().map(Run::positions).collect()).collect();
+        for gap in gaps {
+            let covers = live.iter().flat_map(|claimed| claimed.overlapping(gap.clone()).cloned());
+            let unlisted = depths(gap.clone(), covers).into_iter();
             stretches.extend(unlisted.map(|(positions, copies)| Stretch {
                 positions,
                 copies,
@@ -192,8 +193,9 @@ impl Engine {
                 runs.extend(self.store.runs(Shelf::Held, producer));
             }
             let count = stranded.iter().fold(count, |n, p| n + (p.end - p.start));
+            runs.sort_unstable_by_key(|run| (run.end, run.tip));
             for stretch in runs.iter().map(Run::positions).collect::<RangeSet<_>>() {
-                let tip = runs.iter().filter(|run| run.end == stretch.end).map(|run| run.tip).min();
+                let tip = runs.get(runs.partition_point(|run| run.end < stretch.end)).map(|run| run.tip);
                 bytes.extend(count.to_le_bytes().into_iter().chain(stretch.start.to_le_bytes()));
                 bytes.extend(tip.iter().flat_map(|tip| tip.as_bytes()));
             }
