@@ -17,6 +17,8 @@ use crate::Node;
 
 /// After moving this much, a connection lets the others go first.
 const TURN_BYTES: usize = 64 << 10;
+/// The same for frames. Thousands of requests fit in one read, and each may cost a read of the disk.
+const TURN_FRAMES: usize = 64;
 /// How often the engine is told that a frame is still trickling in.
 const HEARD_EVERY: Duration = Duration::from_secs(1);
 /// How long last words may take. They can be a roster's worth, to a machine on a slow radio.
@@ -49,7 +51,8 @@ impl Bell {
 pub async fn serve(node: Node, link: Link, peer: MachineId, dial: Option<DialId>) {
     let bell = Arc::new(Bell::default());
     let Some(id) = node.connection_opened(peer, dial, bell.clone()) else { return };
-    let mut connection = Connection { node, id, link, bell, reading: true, heard_at: Now::ZERO };
+    let mut connection =
+        Connection { node, id, link, bell, reading: true, has_more: false, heard_at: Now::ZERO };
     let outcome = connection.carry().await;
     let Connection { node, link, .. } = connection;
     node.connection_closed(id);
@@ -70,6 +73,8 @@ struct Connection {
     link: Link,
     bell: Arc<Bell>,
     reading: bool,
+    /// The last turn may have left whole frames in the inbox.
+    has_more: bool,
     heard_at: Now,
 }
 
@@ -80,8 +85,9 @@ impl Connection {
         loop {
             let received_bytes = tokio::select! {
                 biased;
-                received = self.link.progress(self.reading) => received?,
+                received = self.link.progress(self.reading && !self.has_more) => received?,
                 () = self.bell.rung.notified() => 0,
+                () = std::future::ready(()), if self.reading && self.has_more => 0,
             };
             match self.bell.closing.get() {
                 Some(true) => return timeout(FAREWELL, self.say_farewell()).await?,
@@ -89,16 +95,18 @@ impl Connection {
                 None => {}
             }
             moved_bytes += received_bytes + self.meet_engine(received_bytes > 0, !self.link.is_sending())?;
-            if moved_bytes >= TURN_BYTES {
+            if moved_bytes >= TURN_BYTES || self.has_more {
                 moved_bytes = 0;
                 tokio::task::yield_now().await;
             }
         }
     }
 
-    /// Under one lock, hands over every whole frame and takes the next lot. Returns that lot's size.
+    /// Under one lock, hands over a turn's frames and takes the next lot. Returns that lot's size.
     fn meet_engine(&mut self, received: bool, may_transmit: bool) -> io::Result<usize> {
-        let (frames, fault) = take_frames(&mut self.link.inbox);
+        let (frames, fault) =
+            if self.reading { take_frames(&mut self.link.inbox) } else { Default::default() };
+        self.has_more = if self.reading { frames.len() == TURN_FRAMES } else { self.has_more };
         PLAINTEXT.with_borrow_mut(|lot| {
             lot.clear();
             self.node.with_engine(|engine, now| {
@@ -135,10 +143,13 @@ impl Connection {
     }
 }
 
-/// The whole frames in `inbox`, and what is wrong with the one after them, if anything.
+/// A turn's whole frames from `inbox`, and what is wrong with the one after them, if anything.
 fn take_frames(inbox: &mut BytesMut) -> (Vec<Bytes>, Option<Refusal>) {
     let mut frames = Vec::new();
     let fault = loop {
+        if frames.len() == TURN_FRAMES {
+            return (frames, None);
+        }
         match wire::split_frame(inbox) {
             Ok(Some(frame)) => frames.push(frame),
             end => break end.err(),
