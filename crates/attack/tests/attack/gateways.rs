@@ -129,6 +129,7 @@ fn a_peer_that_asks_and_never_reads_is_no_longer_read() {
         let mut ring = archives();
         let line = ring.break_in(STOLEN_GATEWAY, ARCHIVES[0]);
         let is_paused = (0..200_000).any(|_| {
+            ring.now += SECOND / 10_000;
             ring.say(line, &request);
             !ring.engine(line.0).wants_input(line.1)
         });
