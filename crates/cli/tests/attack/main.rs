@@ -1,0 +1,33 @@
+//! Floods against real processes, on loopback. Memory must stay bounded, and honest traffic go on.
+//!
+//! Lies that need no socket are in `crates/attack`.
+
+mod local;
+mod network;
+#[allow(dead_code, reason = "an attacker needs only the client's half")]
+#[path = "../../../node/src/net/tls.rs"]
+mod tls;
+
+use blindmesh_lab::harness::{Fleet, Role};
+use blindmesh_lab::measure::Usage;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_blindmesh");
+
+/// An object makes the whole trip, and no process has crashed or outgrown its role.
+fn assert_unharmed(fleet: &Fleet) {
+    let saved = fleet["gateway-0"].put_replicated("level.csv", b"1.42").unwrap();
+    fleet["analyst-0"].sync().unwrap();
+    assert_eq!(fleet["analyst-0"].get(saved.id).unwrap(), b"1.42");
+    for node in fleet.nodes() {
+        assert!(!node.has_crashed(), "{}", node.log());
+        let Some(usage) = node.pid().and_then(Usage::of) else { continue };
+        let limit_mib = match node.role() {
+            // Its 32 MiB are for the release build. A test build's own pages take most of that.
+            Role::Gateway => 64,
+            Role::Archive => 256,
+            Role::Analyst => 512,
+        };
+        println!("{}: {} KiB", node.name(), usage.peak_rss_kib);
+        assert!(usage.peak_rss_kib <= limit_mib << 10, "{} took {} KiB", node.name(), usage.peak_rss_kib);
+    }
+}
