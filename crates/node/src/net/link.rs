@@ -18,6 +18,8 @@ use super::{tcp, tls};
 
 /// The most that one connection reads before the others get a turn.
 const READ_BYTES: usize = 256 << 10;
+/// Ours takes under a kilobyte. rustls would hold 64 for each of the thousands that strangers leave unfinished.
+const HANDSHAKE_BYTES: usize = 8 << 10;
 
 thread_local! {
     static CIPHERTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
@@ -37,9 +39,13 @@ impl Link {
         // The caller queues one lot at a time, which is bound enough.
         tls.set_buffer_limit(None);
         let mut link = Self { socket, tls, inbox: BytesMut::new() };
+        let mut received_bytes = 0;
         while link.tls.is_handshaking() {
+            if received_bytes > HANDSHAKE_BYTES {
+                return Err(io::Error::new(ErrorKind::InvalidData, "a handshake that is too long"));
+            }
             link.flush().await?;
-            poll_fn(|cx| link.poll_receive(cx)).await?;
+            received_bytes += poll_fn(|cx| link.poll_receive(cx)).await?;
         }
         let peer = tls::peer(&link.tls).ok_or(ErrorKind::InvalidData)?;
         Ok((link, peer))
