@@ -35,7 +35,8 @@ pub const BUCKET: &str = "blindmesh";
 
 /// Each may hold a few megabytes of an upload or a read.
 const MAX_CONNECTIONS: usize = 128;
-const MAX_BUFFER_BYTES: usize = 256 << 10;
+/// Anyone can fill this on every connection, with no credentials. S3 itself allows 8 KiB of headers.
+const MAX_BUFFER_BYTES: usize = 32 << 10;
 /// Enough to list the most parts that an upload may have.
 const MAX_XML_BYTES: usize = 4 << 20;
 
