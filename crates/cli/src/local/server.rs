@@ -99,8 +99,11 @@ impl Input {
         let mut header = [0; HEADER_BYTES];
         self.socket.read_exact(&mut header).await?;
         let (kind, len) = frame::parse_header(header)?;
-        self.payload.resize(len, 0);
-        self.socket.read_exact(&mut self.payload).await?;
+        // Memory follows what arrives, and not what is claimed.
+        self.payload.clear();
+        if (&mut self.socket).take(len as u64).read_to_end(&mut self.payload).await? < len {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
         match kind {
             Kind::End => Ok(None),
             _ if kind == expected => Ok(Some(&self.payload)),
