@@ -110,7 +110,7 @@ impl LogScan {
             record => record.map(|record| Capsule::parse(outbox.mesh, record.payload).ok()),
         };
         let capsule = match read(place.offset)? {
-            None => read(place.offset + HEADER_BYTES + u64::from(place.len))?,
+            None => read(place.offset.saturating_add(HEADER_BYTES + u64::from(place.len)))?,
             intact => intact,
         };
         self.capsule = Some((place, capsule.clone()));
