@@ -55,3 +55,25 @@ fn a_removed_admin_is_given_no_capsule_and_its_notes_are_not_kept() {
     assert!(heard.iter().all(|heard| matches!(heard, Message::Hello { .. } | Message::Records { .. })));
     assert!(!ring.engine(ARCHIVES[1]).store().has_note(&garbage.id()));
 }
+
+#[test]
+fn archives_that_a_thief_removed_claim_their_copies_again_once_restated() {
+    let (mut ring, mut roster) = (archives(), CAST.roster.clone());
+    assert_replicates_despite(&mut ring, |_| {});
+    ring.run_for(3 * SECOND);
+    let mut targets = ARCHIVES.map(distrust).to_vec();
+    targets.sort_by_key(|target| target.machine);
+    let removal = roster.remove(&CAST.signers[ADMIN], targets).unwrap();
+    let stay: Vec<_> = CAST.signers[..STRANGER].iter().map(|signer| signer.id()).collect();
+    let restatement = roster.restate(&CAST.recovery.signer(), &stay, Vec::new()).unwrap();
+    for record in [removal].iter().chain(&restatement) {
+        let now = ring.now;
+        ARCHIVES
+            .iter()
+            .for_each(|&who| _ = ring.engine(who).add_records(now, &[record.bytes().clone()]).unwrap());
+        ring.run_for(5 * SECOND);
+    }
+    let now = ring.now;
+    let status = ring.engine(ARCHIVES[0]).status(now);
+    assert_eq!(status.archives.iter().map(|archive| archive.held).collect::<Vec<_>>(), [1; 4]);
+}
