@@ -55,5 +55,6 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | | |
 |---|---|
 | [The checker](checker.md) | How the lab knows that a promise held |
+| [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |
