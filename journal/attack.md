@@ -43,9 +43,9 @@ signature is reached only by `engines`, which signs with stolen keys.
 | Target | Inputs | Panics |
 |---|---|---|
 | `frames`, `batch`, `keys`, `object`, `record`, `request`, `ticket`, `courier`, `log` | 10 million each | 0 |
-| `folder`: segments, key logs and outboxes, read as recovery does | FOLDER | 0 |
-| `store`: the same, opened as a node does | STORE | 2 |
-| `engines`: five engines, and up to 48 hostile moves | ENGINES | 0 |
+| `folder`: segments, key logs and outboxes, read as recovery does | over 10 million | 0 |
+| `store`: the same, opened as a node does | over 500,000 | 2 |
+| `engines`: five engines, and up to 48 hostile moves | over 40,000 | 0 |
 
 The last two are far short of 10 million, since each input opens a store or five. There is no target yet for the
 index's and the catalog's rows, the outbox's cursor, the small state files, the watched folder's cursors, the cold

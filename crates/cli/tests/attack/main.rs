@@ -22,8 +22,7 @@ fn assert_unharmed(fleet: &Fleet) {
         assert!(!node.has_crashed(), "{}", node.log());
         let Some(usage) = node.pid().and_then(Usage::of) else { continue };
         let limit_mib = match node.role() {
-            // Its 32 MiB are for the release build. A test build's own pages take most of that.
-            Role::Gateway => 64,
+            Role::Gateway => 32,
             Role::Archive => 256,
             Role::Analyst => 512,
         };
