@@ -1,11 +1,12 @@
-//! Have-lists on the wire: our own as changes, and what dark archives left stranded.
+//! Have-lists on the wire: ours and other archives', as changes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf};
 
+use super::darkness::Darkness;
 use super::have::{HaveList, length};
 use crate::limits::ANNOUNCE;
 use crate::refusal::Handled;
@@ -14,26 +15,18 @@ use crate::{ConnId, Engine, Keep, Now, lies};
 
 /// Keeps a message of runs well inside a frame.
 const RUNS_PER_MESSAGE: usize = 4096;
-const STRANDED_FILE: &str = "stranded";
 
 #[derive(Default)]
 pub(crate) struct Announcer {
     /// Producers whose runs have changed since our followers last heard.
     changed: BTreeSet<MachineId>,
     next: Now,
-    /// As our followers last heard them.
-    deaf_to: Vec<MachineId>,
-    stranded: BTreeMap<MachineId, Vec<ProducerRuns>>,
+    pub(super) darkness: Darkness,
 }
 
 impl Engine {
     pub(crate) fn is_follower(&self) -> bool {
         self.config.keep != Keep::Own && !self.frugal
-    }
-
-    /// The followers that count copies.
-    pub(crate) fn census_takers(&self) -> Vec<ConnId> {
-        self.conns.select(|conn| conn.follows && conn.role != Some(Role::Gateway))
     }
 
     pub(crate) fn load_claims(&mut self) {
@@ -42,9 +35,7 @@ impl Engine {
             .producers()
             .map(|producer| (producer, self.store.runs(Shelf::Held, producer).to_vec()));
         self.claim(held.collect());
-        for (archive, runs) in self.load_state::<BTreeMap<_, _>>(STRANDED_FILE) {
-            self.take_stranded(archive, runs);
-        }
+        self.load_stranded();
     }
 
     /// Our durable runs have changed.
@@ -105,8 +96,7 @@ impl Engine {
             self.send_have(&[conn], list.changes_since(&HaveList::default()), true, None);
         }
         if self.conns[conn].role != Some(Role::Gateway) {
-            self.send(conn, &Message::Deaf(self.announcer.deaf_to.clone()));
-            self.send_stranded(&[conn], self.announcer.stranded.clone());
+            self.share_darkness(conn);
             self.share_sightings(conn);
         }
         Ok(())
@@ -134,63 +124,10 @@ impl Engine {
             producers.into_iter().for_each(|producer| self.consider_claim(archive, producer));
         }
     }
-
-    pub(crate) fn on_stranded(&mut self, archive: MachineId, runs: Vec<ProducerRuns>) -> Handled {
-        self.take_stranded(archive, runs);
-        Ok(())
-    }
-
-    /// Hearsay. It can show that objects exist, and so raise the alarm, but never counts as a copy.
-    fn take_stranded(&mut self, archive: MachineId, stranded: Vec<ProducerRuns>) {
-        if self.claims.get(archive).is_none_or(|holder| holder.is_live)
-            || self.conns.to_archive(archive).is_some()
-        {
-            return;
-        }
-        for ProducerRuns { producer, runs } in stranded {
-            if self.roster.machine(producer).is_some() {
-                self.claims.hear_of(archive, producer, runs);
-            }
-        }
-    }
-
-    /// Shares whom we cannot reach, and what only they had, so that every node reports the same loss.
-    pub(super) fn announce_darkness(&mut self) {
-        let followers = self.census_takers();
-        let deaf_to = self.unheard_archives();
-        if std::mem::replace(&mut self.announcer.deaf_to, deaf_to.clone()) != deaf_to {
-            self.send_all(&followers, &Message::Deaf(deaf_to));
-        }
-        self.lie_about_others();
-        let stranded = self.find_stranded();
-        if stranded != self.announcer.stranded {
-            self.announcer.stranded = stranded.clone();
-            self.save_state(STRANDED_FILE, &stranded);
-            self.send_stranded(&followers, stranded);
-        }
-    }
-
-    fn find_stranded(&self) -> BTreeMap<MachineId, Vec<ProducerRuns>> {
-        let dark = self.claims.iter().filter(|(_, holder)| !holder.is_live && !holder.is_discounted);
-        let stranded = dark.map(|(archive, holder)| {
-            let lacking =
-                holder.list.iter().filter(|&(producer, runs)| !self.unlisted(producer, runs).is_empty());
-            (archive, lacking.map(|(producer, _)| holder.list.entry(producer)).collect::<Vec<_>>())
-        });
-        stranded.filter(|(_, runs)| !runs.is_empty()).collect()
-    }
-
-    fn send_stranded(&mut self, conns: &[ConnId], stranded: BTreeMap<MachineId, Vec<ProducerRuns>>) {
-        for (archive, runs) in stranded {
-            in_lots(runs)
-                .into_iter()
-                .for_each(|runs| self.send_all(conns, &Message::Stranded { archive, runs }));
-        }
-    }
 }
 
 /// At least one lot, each of which fits a frame.
-fn in_lots(changes: Vec<ProducerRuns>) -> Vec<Vec<ProducerRuns>> {
+pub(super) fn in_lots(changes: Vec<ProducerRuns>) -> Vec<Vec<ProducerRuns>> {
     let (mut lots, mut lot, mut runs) = (Vec::new(), Vec::new(), 0);
     for change in changes {
         if runs >= RUNS_PER_MESSAGE {

@@ -4,7 +4,8 @@
 //! - `fetch` asks for what `need` finds missing. Repair is nothing more than that.
 //! - `load` holds that back while first copies are pouring in.
 //! - `census` counts live copies, and `alarm` decides when too few is news.
-//! - `lost` keeps out of both what an operator has written off.
+//! - `darkness` remembers what only dark archives had, and `summary` digests the whole set.
+//! - `lost` keeps out of the counts what an operator has written off.
 //! - `audit` checks the claims of others, `scrub` our own disk, and `salvage` mends what rotted everywhere.
 //! - `goal` decides when this node has caught up.
 
@@ -13,6 +14,7 @@ mod announce;
 mod audit;
 mod census;
 mod claims;
+mod darkness;
 mod fetch;
 mod goal;
 mod have;
@@ -21,6 +23,7 @@ mod lost;
 mod need;
 mod salvage;
 mod scrub;
+mod summary;
 mod suspect;
 mod window;
 

@@ -1,0 +1,46 @@
+//! The object set in a few bytes, by which members can tell that they have converged.
+
+use blindmesh_roster::Role;
+use blindmesh_store::{Run, Shelf};
+use rangemap::RangeSet;
+
+use super::claims::Holder;
+use crate::Engine;
+use crate::wire::Summary;
+
+impl Engine {
+    /// The count and digest of the object set: what is on our shelf, and what only dark archives have.
+    ///
+    /// The digest names, for each producer, the count and the batch that ends each stretch of positions.
+    /// It leaves out how twins were batched, since that is no part of the set.
+    pub(crate) fn summary(&self) -> Summary {
+        let (mut objects, mut bytes) = (0u64, Vec::new());
+        // A gateway hears one archive at a time, and cannot tell that the others are dark.
+        let is_dark =
+            |holder: &Holder| !holder.is_live && !holder.is_discounted && self.role != Role::Gateway;
+        let dark: Vec<_> = self.claims.iter().filter(|(_, holder)| is_dark(holder)).collect();
+        for producer in self.known_producers() {
+            let mut runs: Vec<_> =
+                dark.iter().flat_map(|(_, holder)| holder.list.runs(producer)).copied().collect();
+            let stranded = self.gaps(self.shelf(), producer, &runs);
+            runs.retain(|run| stranded.contains(&(run.end - 1)));
+            let mut count = self.store.objects(self.shelf(), producer);
+            if self.shelf() == Shelf::Listed {
+                runs.extend(self.unlost_runs(producer).into_iter().map(|(_, run)| run));
+                count -= self.lost_objects(producer);
+            } else {
+                runs.extend(self.store.runs(Shelf::Held, producer));
+            }
+            let count = stranded.iter().fold(count, |n, p| n + (p.end - p.start));
+            runs.sort_unstable_by_key(|run| (run.end, run.tip));
+            for stretch in runs.iter().map(Run::positions).collect::<RangeSet<_>>() {
+                let tip = runs.get(runs.partition_point(|run| run.end < stretch.end)).map(|run| run.tip);
+                bytes.extend(count.to_le_bytes().into_iter().chain(stretch.start.to_le_bytes()));
+                bytes.extend(tip.iter().flat_map(|tip| tip.as_bytes()));
+            }
+            objects = objects.saturating_add(count);
+        }
+        let digest = blake3::derive_key("blindmesh 1 object set", &bytes);
+        Summary { objects, digest, live_archives: self.claims.live() as u32 }
+    }
+}
