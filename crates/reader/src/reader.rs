@@ -112,9 +112,11 @@ impl Reader {
         }
     }
 
-    /// Asks the archives for news. True if this node then has all that they had.
+    /// Asks the archives for news. True if this node then knows of every replicated object.
     pub(crate) async fn refresh(&self) -> bool {
+        let began = self.0.host.with_engine(|_, now| now);
         timeout(QUERY_PATIENCE, self.0.host.sync()).await.unwrap_or(false)
+            && !self.0.host.with_engine(|engine, _| engine.may_have_missed_objects(began))
     }
 
     /// Runs a query, and runs it again on a rebuilt catalog if it meets damage.

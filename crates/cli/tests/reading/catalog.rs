@@ -48,6 +48,25 @@ fn only_a_node_that_has_caught_up_says_not_found() -> Result {
 }
 
 #[test]
+fn an_analyst_that_hears_none_of_an_objects_holders_does_not_say_not_found() -> Result {
+    let fleet = mesh(1, 6, 1)?;
+    let (holders, others) =
+        (["archive-0", "archive-1", "archive-2"], ["archive-3", "archive-4", "archive-5"]);
+    fleet.converge()?;
+    others.iter().chain(&["analyst-0"]).for_each(|name| fleet[name].kill());
+    let saved = fleet["gateway-0"].put_replicated("new.csv", b"1.42")?;
+    holders.iter().chain(&["gateway-0"]).for_each(|name| fleet[name].kill());
+    others.iter().chain(&["analyst-0"]).try_for_each(|name| fleet[name].start())?;
+
+    fleet["analyst-0"].sync()?;
+    for target in ["gateway-0/new.csv", &saved.id.to_string()] {
+        let said = complaint(&fleet["analyst-0"], target);
+        assert!(said.contains("behind") && !said.contains("not found"), "{said}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_catalog_that_is_lost_or_damaged_is_rebuilt() -> Result {
     let fleet = mesh(1, 3, 1)?;
     let analyst = &fleet["analyst-0"];

@@ -7,6 +7,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 
+use crate::limits::COPIES;
 use crate::peers::Conn;
 use crate::{Engine, Event, Now, SyncId};
 
@@ -20,6 +21,8 @@ const GOALS: usize = 64;
 pub(crate) struct Goals {
     open: VecDeque<Goal>,
     has_caught_up: bool,
+    /// When a goal last went ahead without enough archives to hold an object between them.
+    doubted_at: Option<Now>,
 }
 
 struct Goal {
@@ -39,6 +42,11 @@ impl Engine {
     /// Until then it says that it is behind, and never that something does not exist.
     pub fn is_caught_up(&self) -> bool {
         self.goals.has_caught_up
+    }
+
+    /// Whether the syncs since then may have missed a replicated object, all its holders being silent.
+    pub fn may_have_missed_objects(&self, since: Now) -> bool {
+        self.goals.doubted_at.is_some_and(|at| at >= since)
     }
 
     pub(crate) fn set_goal(&mut self, sync: Option<SyncId>) {
@@ -90,6 +98,9 @@ impl Engine {
 
     fn has_fetched(&mut self, goal: &mut Goal) -> bool {
         if goal.targets.is_none() && self.have_archives_answered(goal.since) {
+            if self.count_silent(goal.since) >= COPIES {
+                self.goals.doubted_at = Some(self.now);
+            }
             let unsettled = self.fetcher.unsettled();
             goal.targets = Some(
                 unsettled
@@ -111,6 +122,15 @@ impl Engine {
             targets.pop();
         }
         true
+    }
+
+    /// The archives that have not answered since then. One that cannot be dialled speaks by its heartbeat.
+    fn count_silent(&self, since: Now) -> usize {
+        let is_heard = |archive, has_address: bool| match self.conns.to_archive(archive) {
+            Some(conn) => self.conns[conn].pulse.answered.is_some_and(|at| at >= since),
+            None => archive == self.me() || !has_address && self.claims.counts(archive),
+        };
+        self.roster.archives().filter(|archive| !is_heard(archive.id, archive.address.is_some())).count()
     }
 
     /// Every archive that can be reached has sent its have-list since `since`, and one has our roster.
