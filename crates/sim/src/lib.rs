@@ -43,6 +43,6 @@ pub fn run(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     world.run_until(World::check_drained)?;
     world.reform_liar()?;
     world.run_until(World::check_converged)?;
-    world.run_until(World::check_disks)?;
+    world.check_disks()?;
     Ok(world.tally)
 }

@@ -6,7 +6,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, ObjectId};
 use blindmesh_store::scan::{self, Found, FoundBodies, Keys};
 use blindmesh_store::{Error, LargeFile};
-use blindmesh_sync::{Engine, Keep, State, Status};
+use blindmesh_sync::{Alert, Engine, Keep, State, Status};
 use blindmesh_unseal::{decrypt, object_keys};
 use bytes::Bytes;
 
@@ -67,7 +67,10 @@ impl World {
         let keep = self.machines[machine].config.keep;
         let has = self.objects_on(machine, keep == Keep::All);
         // An object that was never replicated can lose every copy. Whoever listed it must say so, for good.
-        let lists_the_lost = keep != Keep::Own && !self.objects_on(machine, false).is_subset(held);
+        let lost =
+            if keep == Keep::Own { 0 } else { self.objects_on(machine, false).difference(held).count() };
+        let lists_the_lost = lost > 0;
+        let is_groundless = |alert: &Alert| !lists_the_lost || alert.code != "below_three";
         let is_noticed =
             status.role == Role::Gateway || status.alerts.iter().any(|alert| alert.code == "below_three");
         // A gateway takes no census, so it alone cannot tell what it lists from what exists.
@@ -83,8 +86,8 @@ impl World {
                 "the count is wrong",
             ),
             (!may_differ && status.objects.digest != expected.objects.digest, "digests differ"),
-            (!lists_the_lost && status.objects.below_three > 0, "objects are below three"),
-            (!lists_the_lost && !status.alerts.is_empty(), "an alert stands"),
+            (status.objects.below_three > lost as u64, "objects are below three"),
+            (status.alerts.iter().any(is_groundless), "an alert stands"),
         ];
         complaints.into_iter().find_map(|(is_so, complaint)| is_so.then_some(complaint))
     }
@@ -130,25 +133,20 @@ impl World {
         found.flat_map(|found| found.batch.items().map(|item| item.id).collect::<Vec<_>>()).collect()
     }
 
-    /// The recovery key and one archive's disk give back exactly what was saved, once it has scrubbed.
-    pub fn check_disks(&mut self) -> Result<(), Violation> {
-        let archives: Vec<_> =
-            self.members().into_iter().filter(|&n| self.machines[n].role == Role::Archive).collect();
-        let archive = archives[self.tally.objects as usize % archives.len()];
+    /// The recovery key and any one archive's disk give back exactly what was saved.
+    pub fn check_disks(&self) -> Result<(), Violation> {
+        let mut archives = self.members().into_iter().filter(|&n| self.machines[n].role == Role::Archive);
+        archives.try_for_each(|archive| self.check_disk(archive))
+    }
+
+    fn check_disk(&self, archive: usize) -> Result<(), Violation> {
         let keys = scan::keys(&self.machines[archive].disk, self.recovery.mesh_id())
             .expect("a healed disk can be read");
-        for found in self.held_on(archive) {
-            if let Some(bodies) = bodies(&found) {
-                let problem = || {
-                    Violation::Authentic(format!(
-                        "{:?} does not open to what was saved",
-                        found.batch.reference()
-                    ))
-                };
-                self.open(&found.batch, bodies, &keys).ok_or_else(problem)?;
-            }
-        }
-        Ok(())
+        let opens = |found: &Found| bodies(found).and_then(|bodies| self.open(&found.batch, bodies, &keys));
+        self.held_on(archive).iter().find(|found| opens(found).is_none()).map_or(Ok(()), |found| {
+            let batch = found.batch.reference();
+            Err(Violation::Authentic(format!("{batch:?} does not open to what was saved")))
+        })
     }
 
     fn open(&self, batch: &Batch, mut bodies: Bytes, keys: &Keys) -> Option<()> {

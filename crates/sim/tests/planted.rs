@@ -1,0 +1,35 @@
+//! The simulator's checks can fail: each of these bugs breaks the promise that it should.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+/// The first violation in a thousand seeds. A bug is planted for a whole process, so each gets its own.
+fn first_violation(bug: &str) -> String {
+    let mut sim = Command::new(env!("CARGO_BIN_EXE_blindmesh-sim"));
+    sim.args(["--seeds=1000", "--threads=1"]).env("BLINDMESH_PLANT", bug).stdout(Stdio::piped());
+    let (mut sim, mut line) = (sim.spawn().unwrap(), String::new());
+    BufReader::new(sim.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+    sim.kill().and_then(|()| sim.wait()).unwrap();
+    line
+}
+
+#[track_caller]
+fn assert_caught(bug: &str, promise: &str) {
+    let violation = first_violation(bug);
+    assert!(violation.contains(&format!(": {promise}: ")), "{violation}");
+}
+
+#[test]
+fn a_receipt_before_its_fsync_is_caught() {
+    assert_caught("receipt-before-fsync", "replicated");
+}
+
+#[test]
+fn a_holder_that_is_counted_twice_is_caught() {
+    assert_caught("count-holder-twice", "replicated");
+}
+
+#[test]
+fn a_backlog_that_is_not_sealed_again_is_caught() {
+    assert_caught("skip-reseal", "revoked");
+}
