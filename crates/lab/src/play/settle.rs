@@ -1,5 +1,6 @@
 //! After the last event: healing every fault, and waiting for the drain and for convergence.
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -171,10 +172,18 @@ impl Stage {
     fn has_false_alarm(&self, status: &Status) -> bool {
         let none_gone = self.of(Role::Archive).all(|it| it.condition().life != Life::Destroyed);
         let all_well = none_gone && self.members(Role::Archive).len() >= 3;
-        // An object whose every copy the lab destroyed is rightly reported, until an admin writes it off.
-        let destroyed = || self.record.count_saves() - self.record.count_survivors();
-        let is_owed = || (1..=destroyed() as u64).contains(&status.objects.below_three);
+        let is_owed =
+            || self.count_lost_on(status).is_some_and(|lost| lost > 0 && lost == status.objects.below_three);
         all_well && (status.has_alert("holders_dark") || (status.has_alert("below_three") && !is_owed()))
+    }
+
+    /// How many objects a node lists with no copy, and that the lab took off their gateways' disks.
+    /// Those are rightly reported, until an admin writes them off.
+    fn count_lost_on(&self, status: &Status) -> Option<u64> {
+        let machine = self.machines().find(|it| it.name.to_string() == status.name)?;
+        let survivors: HashSet<_> = self.record.survivors().into_iter().map(|(_, save)| save.id).collect();
+        let listed = machine.visit(Node::ls)?.ok()?;
+        Some(listed.iter().filter(|it| it.copies == Some(0) && !survivors.contains(&it.id)).count() as u64)
     }
 }
 
