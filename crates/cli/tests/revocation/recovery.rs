@@ -39,7 +39,6 @@ fn a_restatement_ends_a_thiefs_backdated_outage_and_nobody_visits_a_gateway() ->
     let victims: Vec<_> = everyone.split(' ').chain(["--force", OFFLINE]).collect();
     stolen.remove(victims[0], &victims[1..])?;
     mesh["archive-3"].wait_for("the thief's removals", |status| status.state == State::Removed)?;
-    stolen.kill();
     mesh.network.heal();
     for name in everyone.split(' ') {
         mesh[name].wait_for("the outage", |status| status.state == State::Removed)?;
@@ -47,8 +46,6 @@ fn a_restatement_ends_a_thiefs_backdated_outage_and_nobody_visits_a_gateway() ->
     let during = write(&mesh["gateway-1"], "saved-during", 300)?;
 
     recover(&mesh, admin, &["restate", "--without", "analyst-1", "--yes"])?;
-    // A laptop that is out dials twice a minute, or when its user asks.
-    mesh["analyst-2"].sync()?;
     for name in everyone.split(' ') {
         mesh[name].wait_for("its return", |status| {
             status.state == State::Ready && status.objects.unreplicated == 0
