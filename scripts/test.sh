@@ -15,9 +15,11 @@ cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- -D warnings
 cargo test --workspace --locked --no-fail-fast "$@"
 
-# The driver for separate machines, and the reader written from FORMAT.md, on the programs that were just built.
+# The driver for separate machines, the reader written from FORMAT.md, and the independent check of the promises,
+# on the programs that were just built.
 if [ $# = 0 ]; then
     export BLINDMESH_PROGRAMS="${CARGO_TARGET_DIR:-target}/debug"
     python3 -m unittest discover --start-directory scripts
     python3 -m unittest discover --start-directory tools/reader
+    python3 -m unittest discover --start-directory tests/promises
 fi

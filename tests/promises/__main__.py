@@ -1,0 +1,48 @@
+"""Plays one run, or takes a kept record, and prints the verdict and what was tried."""
+
+import json
+import signal
+import sys
+from collections import Counter
+from math import inf
+
+from history import History
+from judge import closed_to, judge
+from options import parse_options
+from play import play
+from record import load
+
+
+def tally(entries):
+    """What was tried. A check that had nothing to look at shows here as a zero."""
+    history = History(entries)
+    thieves = [name for name in history.removed if name.startswith("analyst-")]
+    stolen = [ids for disk in history.final_disks for ids in disk.get("stolen", {}).values()]
+    return {
+        "commands": Counter(entry["kind"] for entry in entries if "error" in entry),
+        "faults": Counter(fault["what"] for fault in history.all("fault")),
+        "objects saved": len(history.objects),
+        "reported replicated": sum(saved.replicated_at < inf for saved in history.objects.values()),
+        "lost unreplicated with their producer": len(history.objects.keys() - history.survivors),
+        "reads that gave bytes": len(history.all("get", code=0)),
+        "disks read": len(history.all("disk")),
+        "must be closed to a thief": len({id for thief in thieves for id in closed_to(history, thief)}),
+        "earlier ones that a thief opened": len(set().union(*stolen)),
+    }
+
+
+def main():
+    options = parse_options()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    entries = load(options.rejudge) if options.rejudge else play(options)
+    verdict = judge(entries)
+    for name, breaches in verdict.items():
+        print(f"BROKEN {len(breaches)} times:" if breaches else "kept:", name.replace("_", " "))
+        for breach in breaches[:3]:
+            print(f"    {breach:.900}")
+    print(json.dumps(tally(entries)))
+    return any(verdict.values())
+
+
+if __name__ == "__main__":
+    sys.exit(main())

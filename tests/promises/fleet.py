@@ -1,0 +1,109 @@
+"""A mesh of real processes on loopback, enrolled as docs/OPERATIONS.md says."""
+
+import json
+import os
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from subprocess import PIPE
+
+import proxy
+from disk import Disk, can_mount
+from machine import Machine
+
+HERE = Path(__file__).parent
+ARCHIVE_PORT = 7411
+
+
+def each(work, items, at_once=16):
+    with ThreadPoolExecutor(at_once) as pool:
+        return list(pool.map(work, items))
+
+
+class Fleet:
+    def __init__(self, options, root, record):
+        self.root, self.record, self.removed = root, record, set()
+        counts = {"analyst": options.analysts, "archive": options.archives, "gateway": options.gateways}
+        names = [f"{role}-{n}" for role, count in counts.items() for n in range(count)]
+        self.machines = [Machine(options.program, root, name, _address(n), record) for n, name in enumerate(names)]
+        self.analysts, self.archives, self.gateways = ([m for m in self.machines if m.role == r] for r in counts)
+        self.admins = self.analysts[:2]
+        self._cuts, self._cuts_lock = [], threading.Lock()
+        addresses = [machine.address for machine in self.machines]
+        self._proxy = subprocess.Popen([sys.executable, HERE / "proxy.py", *addresses], stdin=PIPE, stdout=PIPE)
+
+    def members(self, machines=None):
+        return [machine for machine in machines or self.machines if machine.name not in self.removed]
+
+    def enrol(self):
+        if can_mount(self.root / "probe"):
+            each(_give_disk, self.analysts + self.archives + self.gateways[::3])
+        founder = self.admins[0]
+        self.phrase = founder.must("init", "--name", founder.name)["recovery_phrase"]
+        self._admit(self.archives)
+        self._admit(self.admins[1:], "--admin")
+        self._admit(self.analysts[2:])
+        self._admit(self.gateways)
+        for machine in self.machines:
+            with open(machine.folder / "config.toml", "w") as config:
+                print(f'proxy = "socks5://{machine.address}:{proxy.PORT}"', file=config)
+                if machine in self.archives[:-1]:
+                    print(f'listen = "{machine.address}:{ARCHIVE_PORT}"', file=config)
+                config.flush()
+                os.fsync(config.fileno())
+        self._arrange()
+
+    def cut_off(self, machines):
+        """Parts these from all the rest, on top of any other cut, until `rejoin` is given the same list."""
+        with self._cuts_lock:
+            self._cuts.append(machines)
+            self._arrange()
+
+    def rejoin(self, machines):
+        with self._cuts_lock:
+            self._cuts.remove(machines)
+            self._arrange()
+
+    def examine(self, machine, **wanted):
+        """Notes what a stopped machine's disk holds, as read without the program."""
+        began = self.record.now()
+        task = {"folder": str(machine.folder), "log": str(machine.log), "phrase": self.phrase, **wanted}
+        found = subprocess.check_output([sys.executable, HERE / "examine.py"], input=json.dumps(task).encode())
+        self.record.note("disk", machine=machine.name, began=began, **json.loads(found))
+
+    def close(self):
+        each(Machine.switch_off, self.machines)
+        with self._proxy:
+            self._proxy.kill()
+        each(Disk.discard, [machine.disk for machine in self.machines if machine.disk])
+
+    def _admit(self, machines, *flags):
+        ticket, requests = self.root / "ticket", self.root / "requests"
+        requests.write_text("".join(line + "\n" for line in each(self._request, machines)))
+        ticket.unlink(missing_ok=True)
+        self.admins[0].must("admit", "--role", machines[0].role, *flags, "--out", ticket, requests)
+        each(lambda machine: machine.must("join", ticket), machines)
+
+    def _request(self, machine):
+        # The last archive is a home server, which only dials.
+        where = ["--address", f"{machine.address}:{ARCHIVE_PORT}"] if machine in self.archives[:-1] else []
+        site = ["--site", f"site-{self.archives.index(machine) % 3}"] if machine.role == "archive" else []
+        return machine.must("request", "--role", machine.role, "--name", machine.name, *where, *site)["request"]
+
+    def _arrange(self):
+        cuts = [set(cut) for cut in self._cuts]
+        sides = {m.address: sum(1 << n for n, cut in enumerate(cuts) if m in cut) for m in self.machines}
+        self._proxy.stdin.write(json.dumps(sides).encode() + b"\n")
+        self._proxy.stdin.flush()
+        self._proxy.stdout.readline()
+
+
+def _address(number):
+    """A loopback address of its own keeps each machine's ports free across restarts."""
+    return f"127.{1 + os.getpid() % 250}.{number // 250}.{1 + number % 250}"
+
+
+def _give_disk(machine):
+    machine.disk = Disk(machine.mount, 4 << 30 if machine.role == "archive" else 1 << 30)

@@ -1,0 +1,231 @@
+"""Checks a record against docs/PROMISES.md. Each check yields a sentence for each breach that it finds."""
+
+from collections import Counter, defaultdict
+from math import inf
+
+from history import History
+
+# Heartbeats expire within 30 s. The rest allows for the node's next look at its clock.
+NOTICE_S = 32
+NOT_FOUND = "was not found"
+CHECKS = []
+
+
+def judge(entries):
+    """The breaches, by check."""
+    history = History(entries)
+    return {check.__name__: list(check(history)) for check in CHECKS}
+
+
+def check(function):
+    CHECKS.append(function)
+    return function
+
+
+@check
+def saved_objects_reach_the_archives(history):
+    for saved in history.objects.values():
+        is_excused = history.was_destroyed(saved) or saved.machine in history.removed
+        if saved.id not in history.survivors and not is_excused:
+            yield f"{saved} is on no archive"
+
+
+@check
+def saving_needs_no_network(history):
+    for put in history.all("put", wait=False):
+        faults = {fault["what"] for fault in history.faults(put["machine"], put["began"], put["t"])}
+        is_whole = put["code"] == 0 and len(put["saved"]) == len(put["sent"])
+        if not is_whole and faults <= {"cut", "partition"} and put["machine"] not in history.removed:
+            yield f"a put on {put['machine']} at {put['began']:.1f} s ended with {put['code']}: {put['error']}"
+
+
+@check
+def receipts_are_from_three_archives(history):
+    for event in history.all("replicated"):
+        if len({holder for holder in event["holders"] if holder.startswith("archive-")}) < 3:
+            yield f"{event['machine']} took {event['holders']} for three archives at {event['t']:.1f} s"
+
+
+@check
+def receipts_outlive_a_power_cut(history):
+    signed_for = defaultdict(list)
+    for saved in history.objects.values():
+        for event in saved.receipts:
+            for holder in event["holders"]:
+                signed_for[holder].append((event["t"], saved))
+    for disk in history.all("disk"):
+        archive, held = disk["machine"], set(disk["held"])
+        for told_at, saved in signed_for[archive]:
+            if told_at < disk["t"] and saved.id not in held and not history.lost_disk(archive, saved.began, disk["t"]):
+                yield f"{archive} signed for {saved.id} by {told_at:.1f} s, and lacks it at {disk['t']:.1f} s"
+
+
+@check
+def replicated_objects_have_three_copies_in_a_blackout(history):
+    disks = history.all("disk", occasion="blackout")
+    copies, dark_at = Counter(id for disk in disks for id in disk["held"]), min((d["t"] for d in disks), default=-inf)
+    for saved in history.objects.values():
+        if saved.replicated_at < dark_at and copies[saved.id] < 3:
+            losses = sum(history.lost_disk(disk["machine"], saved.began, dark_at) for disk in disks)
+            if copies[saved.id] + losses < 3:
+                yield f"{saved} has {copies[saved.id]} copies after {losses} losses"
+
+
+@check
+def replicated_objects_are_never_lost(history):
+    for saved in history.objects.values():
+        if saved.replicated_at < inf and saved.id not in history.survivors:
+            yield f"{saved} is on no archive"
+
+
+def disagreements(statuses, removed):
+    """Why these statuses, by machine, are not those of a converged mesh."""
+    if not all(statuses.values()):
+        yield f"no status from {[name for name, status in statuses.items() if not status]}"
+        return
+    for part, key in [("roster", "digest"), ("roster", "generation"), ("objects", "digest"), ("objects", "known")]:
+        common, _ = Counter(status[part][key] for status in statuses.values()).most_common(1)[0]
+        if odd := {name: status[part][key] for name, status in statuses.items() if status[part][key] != common}:
+            yield f"{part}.{key} is {common}, but {odd}"
+    for name, status in statuses.items():
+        counts = status["objects"]
+        is_whole = status["role"] != "archive" or counts["held"] == counts["known"]
+        is_calm = all(alert["code"] == "below_three" for alert in status["alerts"])
+        is_done = status["state"] == "ready" and not counts["unreplicated"] and not status["access"]["to_rewrap"]
+        if not (is_whole and is_calm and is_done and status["roster"]["removed"] == len(removed)):
+            yield f"{name} is not at rest: {status}"
+
+
+@check
+def members_converge(history):
+    for settled in history.all("settled"):
+        yield from disagreements(settled["statuses"], history.removed)
+    for settled in history.all("settled", who="fleet"):
+        if {status["objects"]["known"] for status in settled["statuses"].values() if status} != {len(history.survivors)}:
+            yield f"the archives hold {len(history.survivors)} objects, which is not what all report"
+    for disk in history.final_disks:
+        if missing := history.survivors - set(disk["held"]):
+            yield f"{disk['machine']} lacks {len(missing)} objects, such as {min(missing)}"
+    for ls in history.all("ls", final=True):
+        if differ := history.survivors ^ {id for id, _, copies in ls["listed"] if copies}:
+            yield f"{ls['machine']} lists {len(differ)} objects wrongly, such as {min(differ)}"
+
+
+@check
+def listings_are_true(history):
+    for ls in history.all("ls"):
+        if len({id for id, _, _ in ls["listed"]}) != len(ls["listed"]):
+            yield f"{ls['machine']} lists an object twice at {ls['t']:.1f} s"
+        for id, name, _ in ls["listed"]:
+            if name and (name not in history.sent or id in history.objects and history.objects[id].name != name):
+                yield f"{ls['machine']} lists {id} as {name}"
+
+
+@check
+def disks_are_blind(history):
+    for disk in history.all("disk"):
+        yield from (f"{path} gives something away" for path in disk["exposed"])
+    for ls in history.all("ls"):
+        if not ls["machine"].startswith("analyst-") and any(name for _, name, _ in ls["listed"]):
+            yield f"{ls['machine']} lists names"
+
+
+def closed_to(history, thief):
+    """The objects that were certainly published after their publisher had seen this removal."""
+    offline = {machine for entry in history.all("first link") for machine in entry["machines"]}
+    seen = defaultdict(list)
+    for members in history.all("members"):
+        if thief in members["removed"]:
+            seen[members["machine"]].append(members)
+    for saved in history.objects.values():
+        last = next((members for members in reversed(seen[saved.machine]) if members["t"] < saved.began), None)
+        if saved.machine in offline or last and not history.lost_disk(saved.machine, last["began"], saved.ended):
+            if saved.machine != thief:
+                yield saved.id
+
+
+@check
+def removed_laptops_open_nothing_new(history):
+    for thief in (name for name in history.removed if name.startswith("analyst-")):
+        opened = {id for disk in history.final_disks for id in disk.get("stolen", {}).get(thief, [])}
+        opened |= {get["id"] for get in history.all("get", machine=thief, by="id", code=0)}
+        yield from (f"{thief} opens {history.objects[id]}" for id in opened.intersection(closed_to(history, thief)))
+
+
+@check
+def removals_need_no_quorum(history):
+    yield from (f"{removal}" for removal in history.all("remove") if removal["code"])
+
+
+@check
+def reads_give_what_was_saved(history):
+    for get in history.all("get", code=0):
+        saved = history.objects.get(get["id"])
+        right = {"raw": {get["id"]}, "id": {saved and saved.hash}, "name": history.sent[get["name"]]}[get["by"]]
+        if get["got"] not in right:
+            yield f"wrong bytes: {get}"
+    for get in history.all("get", final=True, by="id"):
+        if get["code"] and get["id"] in history.survivors:
+            yield f"unreadable in a healthy mesh: {get}"
+
+
+@check
+def readers_pick_the_same_latest_version(history):
+    answers = defaultdict(set)
+    for get in history.all("get", final=True, by="name"):
+        answers[get["name"]].add(None if get["code"] else get["got"])
+    for name, got in answers.items():
+        versions = [saved for saved in history.by_name[name] if saved.id in history.survivors]
+        stale = {old.hash for old in versions if any(old.ended < new.began for new in versions)}
+        is_trusted = name.split("/")[0] not in history.removed
+        if len(got) > 1 or is_trusted and versions and got & (stale | {None}):
+            yield f"{name} reads as {got}"
+
+
+@check
+def what_is_replicated_is_never_not_found(history):
+    for get in history.all("get", code=1):
+        saved = history.objects.get(get["id"])
+        is_visible = saved and get["by"] != "raw" and not history.removed & {saved.machine, get["machine"]}
+        if is_visible and saved.replicated_at < get["began"] and NOT_FOUND in get["error"]:
+            yield f"replicated by {saved.replicated_at:.2f} s, but {get}"
+
+
+@check
+def the_phrase_and_one_archive_give_everything_back(history):
+    for disk in (disk for disk in history.final_disks if "recovered" in disk):
+        for id in history.survivors:
+            name, hash = disk["recovered"].get(id, (None, None))
+            saved = history.objects.get(id)
+            if hash not in history.sent[name] or saved and (saved.name, saved.hash) != (name, hash):
+                yield f"{disk['machine']} gives {id} back as {name}, {hash}"
+
+
+@check
+def too_few_copies_are_noticed(history):
+    for name, entry in {entry["machine"]: entry for entry in history.all("status", dark=True)}.items():
+        status = entry["status"]
+        alerts = {alert["code"] for alert in status["alerts"]}
+        if not {"holders_dark", "below_three"} <= alerts or status["objects"]["below_three"] < len(history.survivors):
+            yield f"with two archives left, {name} says {status}"
+
+
+@check
+def the_alarm_is_for_lost_objects_only(history):
+    statuses = {name: status for entry in history.all("settled") for name, status in entry["statuses"].items()}
+    for ls in history.all("ls", final=True):
+        lost = sum(id not in history.survivors for id, _, _ in ls["listed"])
+        if (status := statuses[ls["machine"]]) and status["objects"]["below_three"] != lost:
+            yield f"{ls['machine']} lists {lost} lost objects, and says {status}"
+
+
+@check
+def nodes_start_and_stay_up(history):
+    yield from (f"{died['machine']} ended with {died['code']}: {died['said']}" for died in history.all("died"))
+
+
+@check
+def gateways_run_four_threads_at_most(history):
+    for entry in history.all("threads"):
+        if entry["machine"].startswith("gateway-") and entry["count"] > 4:
+            yield f"{entry['machine']} ran {entry['count']} threads"

@@ -1,0 +1,151 @@
+"""One run: load and faults, then healing, then the alarm, and last a look at every disk."""
+
+import random
+import resource
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+from clients import MARK, Clients
+from faults import Faults
+from fleet import Fleet, each
+from judge import NOTICE_S, disagreements
+from machine import Machine
+from record import Record
+
+
+def play(options):
+    """Gives the record's entries."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with (
+        tempfile.TemporaryDirectory(prefix="promises-") as root,
+        closing(Record(options.record or Path(root, "record"))) as record,
+        closing(Fleet(options, Path(root), record)) as fleet,
+    ):
+        Run(options, fleet).play()
+    return record.entries
+
+
+class Run:
+    def __init__(self, options, fleet):
+        self.options, self.fleet, self.record = options, fleet, fleet.record
+        self.dice, self.over, self.clients = random.Random(options.seed), threading.Event(), Clients(fleet)
+        self.unlucky = self.dice.sample(fleet.archives, 2)
+        self.faults = Faults(fleet, self.unlucky, self.over)
+        # These save a backlog with no link, and first connect when the archives know of every removal.
+        self.offline = fleet.gateways[-max(1, len(fleet.gateways) // 20) :]
+
+    def play(self):
+        for act in (self.begin, self.storm, self.heal, self.read_back, self.darken, self.examine_disks):
+            print(f"{self.record.now():5.0f} s  {act.__name__.replace('_', ' ')}", file=sys.stderr)
+            act()
+
+    def begin(self):
+        fleet = self.fleet
+        fleet.enrol()
+        each(Machine.start, fleet.archives + fleet.analysts)
+        each(lambda analyst: analyst.must("sync", "--timeout", "60s"), fleet.analysts, at_once=1)
+        fleet.cut_off(self.offline)
+        each(Machine.start, fleet.gateways)
+        # So that a stolen laptop has something to open, and the offline gateways something to keep from it.
+        for gateway in [fleet.gateways[0], *self.offline]:
+            self.clients.put(gateway, self.dice)
+        self.clients.sync(fleet.gateways[0], "60s")
+
+    def storm(self):
+        size, seconds = len(self.fleet.machines), self.options.seconds
+        loops = [(self.clients.act, 0.1)] * (6 + size // 12) + [(self.faults.act, 1)] * (4 + size // 25)
+        loops += [(lambda dice: self.faults.partition(dice, dice.uniform(0, min(20, seconds / 3))), seconds / 4)]
+        with ThreadPoolExecutor(len(loops) + 2) as pool:
+            jobs = [pool.submit(self._repeat, *loop, random.Random(self.dice.random())) for loop in loops]
+            jobs += [pool.submit(self._remove_machines), pool.submit(self._black_out)]
+            try:
+                time.sleep(seconds)
+            finally:
+                self.over.set()
+        for job in jobs:
+            job.result()
+
+    def heal(self):
+        fleet = self.fleet
+        for archive in self.unlucky:
+            archive.ask("verify")
+        self._settle(fleet.members(fleet.archives + fleet.analysts), "backbone")
+        self.record.note("first link", machines=[gateway.name for gateway in self.offline])
+        fleet.rejoin(self.offline)
+        self._settle(fleet.members(), "fleet")
+
+    def read_back(self):
+        fleet, clients = self.fleet, self.clients
+        readers = fleet.members(fleet.analysts)
+        each(lambda machine: clients.ls(machine, final=True), readers + fleet.members(fleet.archives)[:2], at_once=4)
+        gets = [(self.dice.choice(readers), target, "id") for target in clients.sample(self.dice, 3 * len(fleet.machines))]
+        gets += [(reader, (None, f"{g.name}/{MARK}/latest"), "name") for g in fleet.gateways[::4] for reader in readers]
+        each(lambda get: clients.get(*get, patience_s=60, final=True), gets)
+
+    def darken(self):
+        """Leaves two archives, so that every object is below three. Odd seeds do it silently."""
+        archives = self.fleet.members(self.fleet.archives)
+        each(Machine.pause if self.options.seed % 2 else Machine.kill, archives[2:])
+        self.record.note("darkened")
+        deadline = self.record.now() + NOTICE_S
+
+        def watch(machine):
+            while True:
+                is_last, status = self.record.now() > deadline, self.clients.status(machine, dark=True)
+                if is_last or status and status["holders"]["live"] <= 2 and len(status["alerts"]) >= 2:
+                    return
+                time.sleep(0.5)
+
+        each(watch, archives[:2] + self.fleet.members(self.fleet.analysts))
+
+    def examine_disks(self):
+        fleet = self.fleet
+        each(Machine.switch_off, fleet.machines)
+        laptops = {analyst.name: str(analyst.folder) for analyst in fleet.analysts if analyst.name in fleet.removed}
+        archives = fleet.members(fleet.archives)
+        opened = [archives[0], *self.unlucky]
+        each(lambda a: fleet.examine(a, occasion="end", recover=a in opened, laptops=laptops), archives, at_once=8)
+        each(lambda gateway: fleet.examine(gateway, occasion="theft"), fleet.gateways[::5], at_once=8)
+
+    def _repeat(self, act, mean_rest_s, dice):
+        while not self.over.wait(dice.uniform(0, 2 * mean_rest_s)):
+            act(dice)
+
+    def _black_out(self):
+        if not self.over.wait(self.options.seconds * 0.65):
+            self.faults.black_out()
+
+    def _remove_machines(self):
+        """Two admins remove a laptop each without hearing of the other. Then a gateway goes, and an archive."""
+        fleet, (first, second) = self.fleet, self.fleet.admins
+        self.over.wait(self.options.seconds / 4)
+        apart = [second, *fleet.archives[::2], *fleet.gateways[:-len(self.offline):2]]
+        fleet.cut_off(apart)
+        each(lambda pair: self._remove(*pair), zip(fleet.admins, fleet.analysts[2:]))
+        self.over.wait(self.options.seconds / 10)
+        fleet.rejoin(apart)
+        self._remove(first, fleet.gateways[1])
+        if len(fleet.archives) > 5:
+            self._remove(second, self.unlucky[0])
+
+    def _remove(self, admin, target):
+        with admin.fault_lock:
+            answer = admin.ask("remove", target.name, "--yes", "--sync-timeout", "1s")
+            self.record.note("remove", machine=admin.name, target=target.name, **answer.facts())
+            self.fleet.removed.add(target.name)
+            # A removal that no other machine has yet would be lost with this disk.
+            self.faults.spare(admin)
+
+    def _settle(self, machines, who):
+        deadline = time.monotonic() + self.options.patience
+        while True:
+            each(lambda machine: self.clients.sync(machine, "3s"), machines, at_once=48)
+            statuses = dict(zip((machine.name for machine in machines), each(self.clients.status, machines)))
+            if time.monotonic() > deadline or not any(disagreements(statuses, self.fleet.removed)):
+                return self.record.note("settled", who=who, statuses=statuses)
+            time.sleep(0.5)

@@ -1,0 +1,113 @@
+"""One small run, and proof that the judge can fail: each check must object to a record that was falsified for it."""
+
+import copy
+import os
+import unittest
+from pathlib import Path
+
+from history import History
+from judge import CHECKS, NOT_FOUND, judge
+from options import parse_options
+from play import play
+
+PROGRAM = Path(os.environ.get("BLINDMESH_PROGRAMS", "target/debug"), "blindmesh").resolve()
+SMALL_RUN = f"--program {PROGRAM} --seed 2 --gateways 8 --archives 5 --analysts 4 --seconds 8"
+
+
+class Forgery:
+    """A copy of a record, with a method for each check that makes it tell of that breach."""
+
+    def __init__(self, entries):
+        self.entries = copy.deepcopy(entries)
+        self.history = History(self.entries)
+        self.disk = next(disk for disk in self.history.final_disks if "recovered" in disk)
+        # One more object, from a machine to which nothing happened, and which no archive has.
+        put = {"machine": "gateway-x", "began": 0, "code": 0, "error": "", "wait": False}
+        self.put = self.add("put", sent={"gateway-x/a": "hash"}, saved={"id": "gateway-x/a"}, **put)
+
+    def add(self, kind, **facts):
+        self.entries.append({"kind": kind, "t": 1, **facts})
+        return self.entries[-1]
+
+    def add_get(self, **facts):
+        get = {"machine": "analyst-0", "id": "id", "name": "gateway-x/a", "by": "id", "got": "", "error": ""}
+        self.add("get", **{**get, "began": 2, "code": 0, **facts})
+
+    def saved_objects_reach_the_archives(self):
+        pass
+
+    def saving_needs_no_network(self):
+        self.put["code"] = 1
+
+    def receipts_are_from_three_archives(self):
+        self.add("replicated", machine="gateway-x", ids=[], holders=["archive-0", "archive-1", "archive-1"])
+
+    def receipts_outlive_a_power_cut(self):
+        self.add("replicated", machine="gateway-x", ids=["id"], holders=["archive-0", "archive-1", "archive-2"])
+
+    def replicated_objects_have_three_copies_in_a_blackout(self):
+        self.put["wait"] = True
+
+    def replicated_objects_are_never_lost(self):
+        self.add("sync", machine="gateway-x", began=2, code=0)
+
+    def members_converge(self):
+        self.history.all("settled")[-1]["statuses"]["gateway-0"]["objects"]["digest"] = "other"
+
+    def listings_are_true(self):
+        self.add("ls", machine="analyst-0", listed=[["id", "gateway-y/a", 3]])
+
+    def disks_are_blind(self):
+        self.disk["exposed"].append("data/files/names")
+
+    def removed_laptops_open_nothing_new(self):
+        self.add("members", machine="gateway-x", removed=["analyst-2"], began=-2, t=-1)
+        self.disk["stolen"]["analyst-2"].append("id")
+
+    def removals_need_no_quorum(self):
+        self.history.all("remove")[0]["code"] = 1
+
+    def reads_give_what_was_saved(self):
+        self.add_get(got="other")
+
+    def readers_pick_the_same_latest_version(self):
+        self.add_get(by="name", final=True, got="hash")
+        self.add_get(by="name", final=True, got="other")
+
+    def what_is_replicated_is_never_not_found(self):
+        self.put["wait"] = True
+        self.add_get(code=1, error=NOT_FOUND)
+
+    def the_phrase_and_one_archive_give_everything_back(self):
+        self.disk["recovered"].popitem()
+
+    def too_few_copies_are_noticed(self):
+        self.history.all("status", dark=True)[-1]["status"]["alerts"].clear()
+
+    def the_alarm_is_for_lost_objects_only(self):
+        self.history.all("settled")[-1]["statuses"]["analyst-0"]["objects"]["below_three"] += 1
+
+    def nodes_start_and_stay_up(self):
+        self.add("died", machine="archive-0", code=101, said="panicked")
+
+    def gateways_run_four_threads_at_most(self):
+        self.add("threads", machine="gateway-0", count=5)
+
+
+class SmallRun(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.entries = play(parse_options(SMALL_RUN.split()))
+
+    def test_a_failing_mesh_under_load_keeps_every_promise(self):
+        self.assertEqual({name: breaches[:3] for name, breaches in judge(self.entries).items() if breaches}, {})
+
+    def test_the_thiefs_attack_does_open_earlier_objects(self):
+        self.assertTrue(any(Forgery(self.entries).disk["stolen"].values()))
+
+    def test_every_check_can_fail(self):
+        for check in CHECKS:
+            with self.subTest(check.__name__):
+                forgery = Forgery(self.entries)
+                getattr(forgery, check.__name__)()
+                self.assertTrue(list(check(History(forgery.entries))))
