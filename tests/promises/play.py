@@ -48,7 +48,7 @@ class Run:
         fleet = self.fleet
         fleet.enrol()
         each(Machine.start, fleet.archives + fleet.analysts)
-        each(lambda analyst: analyst.must("sync", "--timeout", "60s"), fleet.analysts, at_once=1)
+        each(lambda analyst: analyst.must("sync", "--timeout", "60s"), fleet.analysts)
         fleet.cut_off(self.offline)
         each(Machine.start, fleet.gateways)
         # So that a stolen laptop has something to open, and the offline gateways something to keep from it.

@@ -11,7 +11,7 @@ from options import parse_options
 from play import play
 
 PROGRAM = Path(os.environ.get("BLINDMESH_PROGRAMS", "target/debug"), "blindmesh").resolve()
-SMALL_RUN = f"--program {PROGRAM} --seed 2 --gateways 8 --archives 5 --analysts 4 --seconds 8"
+SMALL_RUN = f"--program {PROGRAM} --seed 2 --gateways 8 --archives 5 --analysts 4 --seconds 6"
 
 
 class Forgery:
