@@ -94,7 +94,9 @@ impl Store {
     }
 
     fn scrub_key(&mut self, table: Tag, scrub: &mut Scrub, step: &mut ScrubStep) -> Result<()> {
-        let from = scrub.next_key.clone().unwrap_or_else(|| table.key(&[]));
+        // The key comes from a file, and may be another version's.
+        let first = table.key(&[]);
+        let from = scrub.next_key.clone().filter(|key| key.starts_with(&first)).unwrap_or(first);
         let Some((key, row)) = self.ledger.index.scan::<KeyRow>(from, 1).next().transpose()? else {
             (scrub.key_table, scrub.next_key) = (scrub.key_table + 1, None);
             return Ok(());
@@ -109,7 +111,9 @@ impl Store {
 
     /// Checks the next part of a large object, and returns where to go on, if anywhere.
     fn scrub_large(&mut self, batch: &BatchRef, offset: u64, step: &mut ScrubStep) -> Result<Option<u64>> {
-        let Some(row) = self.ledger.row(batch)? else { return Ok(None) };
+        let Some(row) = self.ledger.row(batch)?.filter(|row| offset < row.filed.body_bytes) else {
+            return Ok(None);
+        };
         let read =
             self.read_large(row, |file| file.prove(offset..file.size().min(offset + LARGE_STEP_BYTES)));
         if is_rot(&read) {
