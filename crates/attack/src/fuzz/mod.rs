@@ -4,6 +4,7 @@ mod decoders;
 mod disks;
 mod engines;
 mod samples;
+mod state;
 
 /// Something that must take any bytes without a panic.
 pub struct Target {
@@ -16,7 +17,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 12] = [
+pub const TARGETS: [Target; 13] = [
     Target { name: "frames", run: decoders::frames, seeds: samples::frames },
     Target { name: "batch", run: decoders::batch, seeds: samples::batches },
     Target { name: "keys", run: decoders::keys, seeds: samples::keys },
@@ -28,5 +29,6 @@ pub const TARGETS: [Target; 12] = [
     Target { name: "log", run: disks::log, seeds: disks::raw_seeds },
     Target { name: "folder", run: disks::folder, seeds: disks::seeds },
     Target { name: "store", run: disks::store, seeds: disks::seeds },
+    Target { name: "state", run: state::restart, seeds: state::seeds },
     Target { name: "engines", run: engines::play, seeds: engines::seeds },
 ];
