@@ -31,6 +31,7 @@ gateway, a hostile archive and a stolen laptop. [The threat model](../docs/THREA
 | A stolen admin | Leave archives claiming nothing after the restatement, until they were restarted | An archive keeps its own list while it is out |
 | Bad luck | Lose a laptop between a generation's record and its envelopes | Envelopes go first, and wait for the record |
 | A disk | Overflow a position or an offset in an outbox record with a good checksum | Both are taken for damage |
+| A disk | Abort a node with an empty key in the scrub's saved place | The table is started afresh |
 
 Replayed receipts and heartbeats, claims to everything, and a removed gateway's batches brought by a member all
 failed at the first try. No way was found to forge "replicated" or "authentic".
@@ -43,12 +44,13 @@ signature is reached only by `engines`, which signs with stolen keys.
 | Target | Inputs | Panics |
 |---|---|---|
 | `frames`, `batch`, `keys`, `object`, `record`, `request`, `ticket`, `courier`, `log` | 10 million each | 0 |
-| `folder`: segments, key logs and outboxes, read as recovery does | over 10 million | 0 |
-| `store`: the same, opened as a node does | over 500,000 | 2 |
-| `engines`: five engines, and up to 48 hostile moves | over 40,000 | 0 |
+| `folder`: segments, key logs and outboxes, read as recovery does | 14 million | 0 |
+| `store`: the same, opened as a node does | 1,582,224 | 2 |
+| `state`: the small files that an engine reads as it starts | 340,029 | 1 |
+| `engines`: five engines, and up to 48 hostile moves | 103,372 | 0 |
 
-The last two are far short of 10 million, since each input opens a store or five. There is no target yet for the
-index's and the catalog's rows, the outbox's cursor, the small state files, the watched folder's cursors, the cold
+The last three are far short of 10 million, since each input opens a store or five. There is no target yet for the
+index's and the catalog's rows, the outbox's cursor, the watched folder's cursors, the cold
 store's stubs, or the local socket. HTTP and TLS are left to `hyper`, `s3s` and `rustls`.
 
 ## Wrong guesses
