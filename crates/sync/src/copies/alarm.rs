@@ -114,11 +114,10 @@ mod tests {
             positions: positions.clone(),
             copies: *copies,
             is_listed: true,
+            twins: 0,
         };
-        watch.observe(
-            &Tally { stretches: stretches.iter().map(stretch).collect(), twins: 0 },
-            Duration::from_secs(at_s),
-        )
+        watch
+            .observe(&Tally { stretches: stretches.iter().map(stretch).collect() }, Duration::from_secs(at_s))
     }
 
     #[test]

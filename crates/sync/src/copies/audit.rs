@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use blindmesh_roster::Role;
 use blindmesh_seal::{BatchRef, MachineId, ObjectId, range};
 use blindmesh_store::{Run, Shelf};
 
@@ -196,7 +197,8 @@ impl Engine {
     /// An archive was asked for what it claims from a position on, and nothing came of it.
     pub(super) fn doubt(&mut self, archive: MachineId, producer: MachineId, position: u64) {
         let is_our_doing = !self.has_room() || self.is_capped(producer);
-        if is_our_doing || self.claims.get(archive).is_none() {
+        // A gateway makes no audits, so it could never restore an archive that it had discounted.
+        if is_our_doing || self.role == Role::Gateway || self.claims.get(archive).is_none() {
             return;
         }
         // One claim is followed at a time.

@@ -15,8 +15,6 @@ use crate::{Engine, Now};
 /// One producer's known objects, in stretches that have the same number of live copies.
 pub(crate) struct Tally {
     pub stretches: Vec<Stretch>,
-    /// Objects that the stretches count twice, because two batches have them.
-    pub twins: u64,
 }
 
 pub(crate) struct Stretch {
@@ -24,6 +22,8 @@ pub(crate) struct Stretch {
     pub copies: usize,
     /// Whether we have the batches, or only an archive's word for them.
     pub is_listed: bool,
+    /// How many of its objects another stretch counts.
+    pub twins: u64,
 }
 
 impl Stretch {
@@ -33,17 +33,9 @@ impl Stretch {
 }
 
 impl Tally {
-    /// Each stretch, and how many objects it counts for. A twin is as safe as its safer batch, so it is
-    /// taken off the other.
+    /// Each stretch, and how many objects it counts for.
     pub fn distinct_objects(&self) -> impl Iterator<Item = (&Stretch, u64)> {
-        let mut stretches: Vec<_> = self.stretches.iter().collect();
-        stretches.sort_by_key(|stretch| stretch.copies);
-        let mut twins = self.twins;
-        stretches.into_iter().map(move |stretch| {
-            let doubled = if stretch.is_listed { twins.min(stretch.len()) } else { 0 };
-            twins -= doubled;
-            (stretch, stretch.len() - doubled)
-        })
+        self.stretches.iter().map(|stretch| (stretch, stretch.len() - stretch.twins))
     }
 
     pub fn below_three(&self) -> impl Iterator<Item = &Stretch> {
@@ -89,15 +81,17 @@ impl Engine {
         let covers = self.covers(producer);
         self.reinstate(producer, &covers);
         let ours = self.unlost_runs(producer);
-        let listed =
-            ours.iter().flat_map(|(index, run)| depths(run.positions(), covers[*index].iter().cloned()));
-        let mut stretches: Vec<_> =
-            listed.map(|(positions, copies)| Stretch { positions, copies, is_listed: true }).collect();
-        let twins = stretches
-            .iter()
-            .map(Stretch::len)
-            .sum::<u64>()
-            .saturating_sub(self.store.objects(Shelf::Listed, producer));
+        let mut listed = Vec::new();
+        for (index, run) in ours {
+            let parts = depths(run.positions(), covers[index].iter().cloned()).into_iter();
+            listed.extend(
+                parts.map(|(positions, copies)| {
+                    (run, Stretch { positions, copies, is_listed: true, twins: 0 })
+                }),
+            );
+        }
+        self.mark_twins(producer, &mut listed);
+        let mut stretches: Vec<_> = listed.into_iter().map(|(_, stretch)| stretch).collect();
 
         let believed = self.claims.iter().filter(|(_, holder)| !holder.is_discounted);
         let claimed: Vec<_> = believed.flat_map(|(_, holder)| holder.list.runs(producer)).copied().collect();
@@ -112,9 +106,10 @@ impl Engine {
                 positions,
                 copies,
                 is_listed: false,
+                twins: 0,
             }));
         }
-        Tally { stretches, twins }
+        Tally { stretches }
     }
 
     /// A claim counts along the chain behind its tip. If we have another batch where its tip is, it

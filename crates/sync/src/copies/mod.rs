@@ -25,6 +25,7 @@ mod salvage;
 mod scrub;
 mod summary;
 mod suspect;
+mod twins;
 mod window;
 
 pub(crate) use alarm::Alarm;
