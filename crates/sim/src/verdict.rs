@@ -70,7 +70,10 @@ impl World {
         let lost =
             if keep == Keep::Own { 0 } else { self.objects_on(machine, false).difference(held).count() };
         let lists_the_lost = lost > 0;
-        let is_groundless = |alert: &Alert| !lists_the_lost || alert.code != "below_three";
+        // If it was this disk that rotted, it says that too.
+        let has_rotted = status.counters.damaged > 0 && self.ledger.harmed.contains(&machine);
+        let is_about_the_loss = |code: &str| code == "below_three" || code == "damaged" && has_rotted;
+        let is_groundless = |alert: &Alert| !lists_the_lost || !is_about_the_loss(&alert.code);
         let is_noticed =
             status.role == Role::Gateway || status.alerts.iter().any(|alert| alert.code == "below_three");
         // A gateway takes no census, so it alone cannot tell what it lists from what exists.
