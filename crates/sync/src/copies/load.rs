@@ -27,6 +27,8 @@ const BUSY_FOR: Duration = Duration::from_millis(750);
 const YIELD_FOR: Duration = Duration::from_secs(10);
 /// An archive lags when it has less than most others had this long ago.
 const LAG: Duration = Duration::from_secs(2);
+/// A partner's receipt that usually takes this long points at our own line.
+const SLOW_RELAY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Load {
@@ -87,7 +89,9 @@ impl Engine {
             // While nobody spreads, what each has says nothing of its speed.
             load.others.clear();
         }
-        self.load.is_lagging = self.measure_lag();
+        // In a drain we fetch gently on purpose, so being behind is not enough: relays must be slow too.
+        let is_held_up = self.relays.usual_wait() > SLOW_RELAY || !self.is_caught_up();
+        self.load.is_lagging = self.measure_lag() && is_held_up;
     }
 
     fn measure_lag(&mut self) -> bool {

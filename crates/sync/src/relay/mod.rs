@@ -30,6 +30,12 @@ pub(crate) struct Relays {
     lobby: Lobby,
 }
 
+impl Relays {
+    pub fn usual_wait(&self) -> Duration {
+        self.usual_wait
+    }
+}
+
 struct Relay {
     batch: BatchRef,
     size: u64,
