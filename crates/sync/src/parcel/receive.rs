@@ -113,6 +113,11 @@ impl Engine {
     /// Under whose name a large object is spooled: its sender's, if someone else is writing its producer's
     /// spool. That one may never finish, and the bytes are coming anyway.
     fn spool_owner(&mut self, conn: ConnId, producer: MachineId, id: ObjectId, offset: u64) -> MachineId {
+        if let Some(owner) =
+            self.staging.owner_of(id, offset).filter(|_| offset > 0 && self.conns[conn].is_archive())
+        {
+            return owner;
+        }
         let is_writer = self.roster.machine(producer).is_some_and(|machine| machine.role != Role::Archive);
         if is_writer && (offset > 0 || self.claim_spool(conn, producer, id)) {
             producer
@@ -133,7 +138,7 @@ impl Engine {
         if is_hashing || !self.claim_spool(conn, producer, id) {
             return Some(Place::Nowhere);
         }
-        self.staging.take_spool(producer, id);
+        self.staging.take_spool(id);
         match self.store.spool(producer, id, size) {
             Ok(spool) => (offset <= spool.len()).then_some(Place::Spool(spool)),
             Err(error) => {

@@ -68,8 +68,18 @@ impl Staging {
         Some(Buffer { bytes: Vec::with_capacity(size), reserved: size, total: Arc::clone(&self.reserved) })
     }
 
-    pub(super) fn take_spool(&mut self, producer: MachineId, id: ObjectId) {
-        self.idle_spools.remove(&(producer, id));
+    /// A `Resume` does not say whose spool it means, so none for this object is sent again. One that
+    /// could not be honoured would otherwise end every connection that it was sent on.
+    pub(super) fn take_spool(&mut self, id: ObjectId) {
+        self.idle_spools.retain(|&(_, idle), _| idle != id);
+    }
+
+    /// Under whose name lies the idle spool that a `Resume` at `offset` meant.
+    pub(super) fn owner_of(&self, id: ObjectId, offset: u64) -> Option<MachineId> {
+        self.idle_spools
+            .iter()
+            .find(|&(&(_, idle), &len)| idle == id && len == offset)
+            .map(|(&(owner, _), _)| owner)
     }
 
     /// Keeps what arrived, for the sender to resume from.

@@ -15,7 +15,7 @@ use crate::{Action, ConnId, DialId, Engine, Event, Now, Refusal};
 /// Connections that open this close together, in opposite directions, are two archives dialling at once.
 const CROSSED_DIALS: Duration = Duration::from_secs(2);
 /// A publisher that dials again has given up on any connection that was quiet for this long.
-/// One that follows us may be a clone's, and quiet only because it is receiving.
+/// One that follows us, or awaits receipts, may be a clone's, and quiet with good reason.
 const SUPERSEDED: Duration = Duration::from_millis(500);
 
 impl Engine {
@@ -147,7 +147,9 @@ impl Engine {
         let excess = (self.conns.of_peer(new.peer).count() + 1).saturating_sub(CONNS_PER_PEER);
         let older = self.conns.of_peer(new.peer).enumerate();
         older
-            .filter(|(n, (_, old))| *n < excess || !old.follows && self.now > old.heard_at + SUPERSEDED)
+            .filter(|(n, (_, old))| {
+                *n < excess || !old.follows && !old.guest.is_waiting() && self.now > old.heard_at + SUPERSEDED
+            })
             .map(|(_, (id, _))| id)
             .collect()
     }

@@ -40,6 +40,13 @@ pub(crate) struct Guest {
     pub visited_at: Now,
 }
 
+impl Guest {
+    /// Whether we owe it receipts.
+    pub fn is_waiting(&self) -> bool {
+        self.relays > 0
+    }
+}
+
 /// A publisher's challenge, while we gather answers to it.
 struct Gathering {
     nonce: Nonce,
