@@ -57,4 +57,5 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [The checker](checker.md) | How the lab knows that a promise held |
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |
+| [The simulator](simulation.md) | A seed replays a run; what 100,000 of them found |
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |

@@ -26,7 +26,7 @@ so the archive could read none of it for 13 s. And a "crawl" was anything under 
 ## Slow archives
 
 A gateway cannot tell a slow archive from a slow link, but the archive can: it sees the others' have-lists pull
-ahead. One that has less than most others had two seconds ago says `Crowded`, and its gateways dial rivals. They
+ahead. One that has less than most others had two seconds ago, and whose relays are slow, says `Crowded`, and its gateways dial rivals. They
 do that at most twice in a row, since everyone may be behind.
 
 ## Wrong guesses

@@ -1,0 +1,36 @@
+# The simulator drives the engine itself
+
+**The problem.** The bugs that lose data need three or four faults in the right order, and real processes take a
+minute to try one order.
+
+| | |
+|---|---|
+| `turmoil`, under the real tasks and TLS | Covers the driver too, but pays for TLS on every byte, and every `select!` and thread must be made repeatable |
+| **The engine's own interface: frames and the time in, actions out** | About 0.15 s of one core a seed. The driver is left to the process tests |
+
+Only the second was built. The store runs unchanged on a disk in memory that loses and tears unsynced writes. Its
+index is in memory there, so it is rebuilt at every start; checkpoints are tested in the store's own tests. The
+rewrap, the catalog and couriers are not simulated.
+
+A liar is an honest engine whose frames are rewritten, so the product has no code for lying.
+
+## What it found
+
+`crates/sim/tests/once-failed.txt` has every seed that ever failed, and why. None lost a saved object.
+
+| Run | Failed | Of which |
+|---|---|---|
+| The first 200 seeds | 13 | Two bugs in the engine, one in the simulator, one in a check |
+| 20,000 | 2 | A false alarm, and clones closing each other's connections |
+| 100,000 | 7 | A loss hidden by twins elsewhere in the log; a gateway that discounted its archive for good |
+| 100,000, after the fixes for attacks | 18 | 15 were one check that was too strict. Two were a new bug: an archive that hung up on every peer for ever |
+| 100,000, at `20e2afa` | 0 | 6.9 million objects, and 1.55 million faults |
+
+The fourth row is the lesson. That bug showed in one seed of 50,000, and had passed 500 seeds and every process
+test. The 300 seeds in the tests are a smoke alarm: run 100,000 after any change to the protocol.
+
+## Wrong guesses
+
+The checks were wrong more often than we expected, and always about the same thing: an object that was never
+replicated may lose every copy, and then the alarm should stand. Each check that was changed after failing was
+reviewed by someone else, who found two of the changes too lenient and tightened them.

@@ -1,0 +1,48 @@
+# The other 27 copies: fetched, and only with what the drain leaves
+
+**The problem.** Spreading moves nine times the bytes that the first three copies do, and nobody is waiting for
+it. Three times it turned out to be what made the drain slow.
+
+## Push, tree or pull
+
+Three runs each, on 8 cores ([experiments/drain-variants](../experiments/drain-variants/README.md)).
+
+| | `storm.toml`, no history (1 Gbit/s archives): p99 over floor | CPU a copy, µs | `dark-third-calm.toml` (100 Mbit/s): p99 over floor | worst gateway | converged, s |
+|---|---|---|---|---|---|
+| The first archive pushes to all | 1.003 to 1.005 | 339 to 425 | 2.07, 2.44, 2.47 | 13 to 14 | 90 to 152 |
+| A binary tree | 1.004 to 1.005 | 358 to 449 | 1.68, 1.74, 1.83 | 7.7 to 8.3 | 59 to 63 |
+| **Each fetches what it lacks** | 1.005 to 1.008 | 416 to 535 | 1.12, 1.13, 1.14 | 1.4 | 67 to 69 |
+
+On fast lines pushing is a little cheaper. On thin ones it ruins the drain, because only the receiver knows when
+its line is full. The pushes were not given a flow control of their own, which would have narrowed that. But
+fetching is needed in any case, for repair and refill, so it is also the least code.
+
+## Three ways in which it got in the way
+
+**1. The disk.** In `flood.toml`, 27 GB of further copies were competing with the fsyncs that receipts wait for.
+The median wait was 1.2 s, and the last 5,611 objects took until 21.8 s: a p99 of 5.8 times the floor. Each
+archive already held back while it was busy itself, but the other 27 were not busy. Now a busy archive tells the
+rest, and all hold back, for 10 s at most. The p99 fell to 1.6, and convergence stayed at 34 s.
+
+**2. The queue.** Each archive had up to 48 requests of 4 MiB open: 15 s of a 100 Mbit/s line, which a repair had
+to wait behind. The window now follows how long requests take.
+
+**3. The line.** That was not enough. `dark-third-calm.toml` stayed at 1.5 to 1.9, and its 8 Mbit/s gateways at
+three times their floor. Our guess was that 27 archives fetch each new batch from the three that have it, so
+that a relay gets one share in 28. Giving relays the line first at the sender left it at 1.55. A smaller fleet
+then showed where to look: 1.23 to 1.37 with 100 Mbit/s archives, and 1.14, which is all framing, with 1 Gbit/s.
+A window that settles at a second's worth keeps every line full, by design. While first copies are coming in, it
+now settles at one round trip's, and the small fleet gave 1.13. We found how tight it had to be by accident, from
+an edit that failed to apply.
+
+| `dark-third-calm.toml` | p99 over floor | Worst gateway | Converged, s |
+|---|---|---|---|
+| `baseline` | 1.65, 1.68, 1.90 | 4.3 to 5.9 | 51 to 60 |
+| Now | 1.11, 1.12, 1.14 | 1.3 to 1.5 | 66 to 70 |
+
+**The price** is in the last column: further copies come later, so for longer an object has only three. In
+`dark-third.toml`, repair ends 26 to 31 s after the fault, where it ended after 19 to 29 s.
+
+It had a second cost. Archives that fetch gently fall behind the others, which they took for a thin line, and sent
+gateways elsewhere: some 50 needless reconnects in a healthy storm, and 1.107 link bytes on packet links. They now
+do so only if their relays are slow as well.
