@@ -22,7 +22,8 @@ fetching is needed in any case, for repair and refill, so it is also the least c
 **1. The disk.** In `flood.toml`, 27 GB of further copies were competing with the fsyncs that receipts wait for.
 The median wait was 1.2 s, and the last 5,611 objects took until 21.8 s: a p99 of 5.8 times the floor. Each
 archive already held back while it was busy itself, but the other 27 were not busy. Now a busy archive tells the
-rest, and all hold back, for 10 s at most. The p99 fell to 1.6, and convergence stayed at 34 s.
+rest, and all hold back, for 10 s at most. The p99 fell to 1.6, and convergence stayed at 34 s. Run in turn later,
+the baseline gave 3.4, 7.6 and 19.8, and the new code 2.0, 2.2 and 2.4.
 
 **2. The queue.** Each archive had up to 48 requests of 4 MiB open: 15 s of a 100 Mbit/s line, which a repair had
 to wait behind. The window now follows how long requests take.
