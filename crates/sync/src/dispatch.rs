@@ -3,6 +3,7 @@
 use blindmesh_roster::Role;
 use bytes::Bytes;
 
+use crate::parcel::ResumePoint;
 use crate::refusal::Handled;
 use crate::wire::{Frame, Message};
 use crate::{ConnId, Engine, Now, Refusal};
@@ -48,7 +49,9 @@ impl Engine {
             }
             Abort(lane) => self.on_abort(conn, lane),
             Capsule(keyed) => self.on_capsule(conn, keyed),
-            Resume { contents, offset } => self.on_resume(conn, contents, offset),
+            Resume { contents, offset, owner } => {
+                self.on_resume(conn, contents, ResumePoint { offset, owner })
+            }
             Want(want) => self.on_want(conn, want),
             Served(number) => self.on_served(conn, number),
 

@@ -71,7 +71,7 @@ fn rare_messages() -> Vec<Message> {
         Message::Records { records: Vec::new(), heads: Some(Heads::default()) },
         Message::Offer { lane: Lane::Bulk, contents: large, offset: 0, producer: Some(producer) },
         Message::Abort(Lane::Urgent),
-        Message::Resume { contents: large, offset: 1 },
+        Message::Resume { contents: large, offset: 1, owner: None },
         Message::Attest(batch),
         Message::Lack(batch.id),
         Message::Decline(batch.id),

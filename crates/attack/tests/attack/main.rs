@@ -4,6 +4,7 @@ mod archives;
 mod corpus;
 mod gateways;
 mod laptops;
+mod resuming;
 mod strangers;
 
 use std::time::Duration;

@@ -93,7 +93,11 @@ impl Engine {
             if arrival.lane != Lane::Bulk && arrival.sender == staged.producer {
                 self.send(
                     arrival.conn,
-                    &Message::Resume { contents: staged.contents, offset: staged.offset },
+                    &Message::Resume {
+                        contents: staged.contents,
+                        offset: staged.offset,
+                        owner: Some(staged.producer),
+                    },
                 );
             }
             self.staging.keep(staged);

@@ -13,7 +13,7 @@ pub(crate) use accept::Arrival;
 use blindmesh_seal::Batch;
 pub(crate) use precedence::Precedence;
 pub(crate) use receive::Inbound;
-pub(crate) use send::Outbound;
+pub(crate) use send::{Outbound, ResumePoint};
 pub(crate) use staging::Staging;
 
 use crate::wire::{Contents, Lane};

@@ -86,6 +86,10 @@ impl Engine {
     ) -> Handled {
         let mut producer = producer.unwrap_or(self.conns[conn].peer);
         self.check_sender(conn, lane, producer)?;
+        if self.roster.machine(producer).is_none() {
+            // What a cut leaves is kept by name, so made-up names must not each get a place.
+            producer = self.conns[conn].peer;
+        }
         if offset > contents.size()
             || matches!(contents, Contents::Large { .. }) != (contents.size() > LARGE_OBJECT_BYTES)
         {
@@ -113,13 +117,9 @@ impl Engine {
     /// Under whose name a large object is spooled: its sender's, if someone else is writing its producer's
     /// spool. That one may never finish, and the bytes are coming anyway.
     fn spool_owner(&mut self, conn: ConnId, producer: MachineId, id: ObjectId, offset: u64) -> MachineId {
-        if let Some(owner) =
-            self.staging.owner_of(id, offset).filter(|_| offset > 0 && self.conns[conn].is_archive())
-        {
-            return owner;
-        }
         let is_writer = self.roster.machine(producer).is_some_and(|machine| machine.role != Role::Archive);
-        if is_writer && (offset > 0 || self.claim_spool(conn, producer, id)) {
+        // An offer that resumes names the owner that our `Resume` did.
+        if offset > 0 || is_writer && self.claim_spool(conn, producer, id) {
             producer
         } else {
             self.conns[conn].peer

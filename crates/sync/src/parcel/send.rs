@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Batch, BatchRef, CapsuleId, LARGE_OBJECT_BYTES};
+use blindmesh_seal::{Batch, BatchRef, CapsuleId, LARGE_OBJECT_BYTES, MachineId};
 use blindmesh_store::{Error, Shelf};
 
 use crate::limits::{
@@ -20,7 +20,14 @@ pub(crate) struct Outbound {
     /// Capsules that the peer is taken to have. If it does not, it says `Lack`.
     capsules: BTreeSet<CapsuleId>,
     /// Where the peer asked us to resume.
-    hints: BTreeMap<Contents, u64>,
+    hints: BTreeMap<Contents, ResumePoint>,
+}
+
+/// How much the peer has of a parcel, and under whose name.
+#[derive(Default)]
+pub(crate) struct ResumePoint {
+    pub offset: u64,
+    pub owner: Option<MachineId>,
 }
 
 #[derive(Default)]
@@ -52,8 +59,11 @@ impl Outbound {
     }
 
     /// Where to start a parcel. A hint is good for one try.
-    pub fn resume_at(&mut self, contents: Contents) -> u64 {
-        self.hints.remove(&contents.resume_key()).filter(|&offset| offset <= contents.size()).unwrap_or(0)
+    pub fn resume_at(&mut self, contents: Contents) -> ResumePoint {
+        self.hints
+            .remove(&contents.resume_key())
+            .filter(|hint| hint.offset <= contents.size())
+            .unwrap_or_default()
     }
 
     pub fn has_errands(&self) -> bool {
@@ -62,12 +72,12 @@ impl Outbound {
 }
 
 impl Engine {
-    pub(crate) fn on_resume(&mut self, conn: ConnId, contents: Contents, offset: u64) -> Handled {
+    pub(crate) fn on_resume(&mut self, conn: ConnId, contents: Contents, point: ResumePoint) -> Handled {
         let hints = &mut self.conns[conn].outbound.hints;
         if hints.len() >= RESUME_HINTS {
             hints.pop_first();
         }
-        hints.insert(contents.resume_key(), offset);
+        hints.insert(contents.resume_key(), point);
         Ok(())
     }
 
@@ -204,8 +214,10 @@ impl Engine {
     ) -> Result<(Batch, u64), Error> {
         let signed = self.store.batch(&batch)?;
         let contents = Contents::of(&signed);
-        let offset = self.conns[conn].outbound.resume_at(contents);
-        wire::put_message(out, &Message::Offer { lane, contents, offset, producer: Some(batch.producer) });
+        let ResumePoint { offset, owner } = self.conns[conn].outbound.resume_at(contents);
+        // Only an archive may write under another's name.
+        let producer = owner.filter(|_| self.role == Role::Archive).or(Some(batch.producer));
+        wire::put_message(out, &Message::Offer { lane, contents, offset, producer });
         self.queue(conn, lane).open = Some((signed.clone(), offset));
         Ok((signed, offset))
     }

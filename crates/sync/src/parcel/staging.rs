@@ -68,18 +68,9 @@ impl Staging {
         Some(Buffer { bytes: Vec::with_capacity(size), reserved: size, total: Arc::clone(&self.reserved) })
     }
 
-    /// A `Resume` does not say whose spool it means, so none for this object is sent again. One that
-    /// could not be honoured would otherwise end every connection that it was sent on.
+    /// One spool for this object is being written, so no other is worth a `Resume`.
     pub(super) fn take_spool(&mut self, id: ObjectId) {
         self.idle_spools.retain(|&(_, idle), _| idle != id);
-    }
-
-    /// Under whose name lies the idle spool that a `Resume` at `offset` meant.
-    pub(super) fn owner_of(&self, id: ObjectId, offset: u64) -> Option<MachineId> {
-        self.idle_spools
-            .iter()
-            .find(|&(&(_, idle), &len)| idle == id && len == offset)
-            .map(|(&(owner, _), _)| owner)
     }
 
     /// Keeps what arrived, for the sender to resume from.
@@ -123,8 +114,11 @@ impl Engine {
 
     /// Tells a peer where to resume large objects: one producer's, or anyone's.
     pub(crate) fn hint_spools(&mut self, conn: ConnId, producer: Option<MachineId>) {
-        let hint =
-            |(&(_, id), &offset)| Message::Resume { contents: Contents::Large { id, size: 0 }, offset };
+        let hint = |(&(owner, id), &offset)| Message::Resume {
+            contents: Contents::Large { id, size: 0 },
+            offset,
+            owner: Some(owner),
+        };
         let hints: Vec<_> = match producer {
             Some(producer) => self.staging.spools_of(producer).map(hint).collect(),
             None => self.staging.idle_spools.iter().take(RESUME_HINTS).map(hint).collect(),
@@ -140,10 +134,13 @@ impl Engine {
         let others = self.conns.of_peer(producer).filter(|&(other, _)| other != conn);
         let hints: Vec<_> = others.flat_map(|(_, other)| other.inbound.spooled()).collect();
         for (contents, offset) in hints {
-            self.send(conn, &Message::Resume { contents, offset });
+            self.send(conn, &Message::Resume { contents, offset, owner: None });
         }
         if let Some((contents, buffer)) = self.staging.cut_short.get(&producer) {
-            self.send(conn, &Message::Resume { contents: *contents, offset: buffer.bytes.len() as u64 });
+            self.send(
+                conn,
+                &Message::Resume { contents: *contents, offset: buffer.bytes.len() as u64, owner: None },
+            );
         }
     }
 }

@@ -194,7 +194,7 @@ impl Engine {
             Stage::Sending(offset) => offset,
             // Bodies give nothing away, so new ones fill the round trip that the roster check takes.
             _ if flight.is_fresh || session.is_welcomed() => {
-                let offset = self.conns[conn].outbound.resume_at(contents);
+                let offset = self.conns[conn].outbound.resume_at(contents).offset;
                 wire::put_message(out, &Message::Offer { lane, contents, offset, producer: None });
                 flight.departure = (offset == 0).then(|| self.publisher.pace.depart(self.now));
                 flight.is_fresh = false;

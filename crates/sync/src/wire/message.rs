@@ -28,13 +28,15 @@ pub enum Message {
     // Parcels. `Data` and `Batch` frames follow an `Offer`.
 
     /// Opens a parcel, whose data will start at `offset`. Without a `producer`, the sender is it.
+    /// One that follows a `Resume` with an `owner` gives that as the producer.
     #[n(3)] Offer { #[n(0)] lane: Lane, #[n(1)] contents: Contents, #[n(2)] offset: u64, #[n(3)] producer: Option<MachineId> },
     /// The sender could not read the rest of the open parcel.
     #[n(4)] Abort(#[n(0)] Lane),
     /// A capsule that the next batch needs.
     #[n(5)] Capsule(#[n(0)] Keyed),
     /// The sender has this many bytes of a parcel that was cut. A large one is known by its id alone.
-    #[n(6)] Resume { #[n(0)] contents: Contents, #[n(1)] offset: u64 },
+    /// They are kept under the name of `owner`. Without one, under the receiver's, which is their publisher.
+    #[n(6)] Resume { #[n(0)] contents: Contents, #[n(1)] offset: u64, #[n(2)] owner: Option<MachineId> },
 
     // Receipts.
 

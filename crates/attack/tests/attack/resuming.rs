@@ -1,0 +1,81 @@
+//! What a cut leaves of a parcel, and under whose name.
+
+use blindmesh_seal::MachineId;
+use blindmesh_sync::wire::{self, Contents, Lane, Message, Want};
+
+use crate::*;
+
+const RECEIVER: Who = ARCHIVES[0];
+const SENDER: Who = ARCHIVES[3];
+const CUT: usize = 50_000;
+
+fn contents_of(forged: &Forged) -> Contents {
+    let Message::Offer { contents, .. } = forged.offer(Lane::Bulk) else { unreachable!() };
+    contents
+}
+
+fn send_part(ring: &mut Ring, line: Line, contents: Contents, at: usize, name: MachineId, bytes: &[u8]) {
+    let (lane, mut out) = (Lane::UrgentLarge, Vec::new());
+    wire::put_message(&mut out, &Message::Offer { lane, contents, offset: at as u64, producer: Some(name) });
+    wire::put_data(&mut out, lane, bytes);
+    ring.write(line, &out);
+}
+
+#[test]
+fn of_two_spools_of_one_object_and_length_the_one_that_is_named_is_resumed() {
+    let forged = Thief::of(STOLEN_GATEWAY).forge(0, None, 300_000);
+    let (contents, producer) = (contents_of(&forged), forged.batch.producer());
+    for honest in [STOLEN_GATEWAY, SENDER] {
+        let mut ring = Ring::of([RECEIVER], |_| {});
+        let lines = [STOLEN_GATEWAY, SENDER].map(|who| {
+            let line = ring.break_in(who, RECEIVER);
+            let start = if who == honest { &forged.body[..CUT] } else { &[0; CUT] };
+            send_part(&mut ring, line, contents, 0, producer, start);
+            line
+        });
+        lines.into_iter().for_each(|line| ring.hang_up(line));
+
+        let (line, name) = (ring.break_in(SENDER, RECEIVER), CAST.signers[honest].id());
+        ring.settle();
+        let is_hint =
+            |heard: &Message| matches!(heard, Message::Resume { owner, .. } if *owner == Some(name));
+        assert!(ring.overhear(line).iter().any(is_hint));
+        send_part(&mut ring, line, contents, CUT, name, &forged.body[CUT..]);
+        let mut end = Vec::new();
+        let keyed = wire::Keyed { capsule: forged.capsule.to_bytes(), rewraps: Vec::new() };
+        wire::put_message(&mut end, &Message::Capsule(keyed));
+        wire::put_batch(&mut end, Lane::UrgentLarge, forged.batch.bytes());
+        ring.write(line, &end);
+        ring.settle();
+        assert_eq!(runs(&mut ring, RECEIVER, STOLEN_GATEWAY).len(), 1);
+    }
+}
+
+#[test]
+fn an_archive_that_resumes_names_the_spool_that_it_was_told_of() {
+    let (mut ring, forged) = (Ring::of([SENDER], |_| {}), Thief::of(STOLEN_GATEWAY).forge(0, None, 300_000));
+    let line = ring.break_in(RECEIVER, SENDER);
+    ring.write(line, &forged.parcel(Lane::Bulk));
+    ring.run_for(SECOND);
+    let (owner, run) = (Some(CAST.signers[ARCHIVES[1]].id()), runs(&mut ring, SENDER, STOLEN_GATEWAY)[0]);
+    ring.say(line, &Message::Resume { contents: contents_of(&forged), offset: 7, owner });
+    let (producer, positions) = (forged.batch.producer(), run.positions());
+    let want = Want { number: 0, producer, run, positions, newest_first: false, bodies: true, max_bytes: 1 };
+    ring.say(line, &Message::Want(want));
+    ring.settle();
+    let is_it =
+        |heard: &Message| matches!(heard, Message::Offer { offset: 7, producer, .. } if *producer == owner);
+    assert!(ring.overhear(line).iter().any(is_it));
+}
+
+/// One byte under each of a million names would count as a megabyte, and take hundreds.
+#[test]
+fn parcels_cut_short_under_made_up_names_share_one_place() {
+    let mut ring = Ring::of([RECEIVER], |_| {});
+    let line = ring.break_in(SENDER, RECEIVER);
+    let (name, contents) = (|n| MachineId::from_bytes([n; 32]), |first| Contents::Small { first, size: 2 });
+    (0..3).for_each(|n| send_part(&mut ring, line, contents(n.into()), 0, name(n), &[0]));
+    send_part(&mut ring, line, contents(0), 1, name(0), &[]);
+    ring.settle();
+    assert!(!ring.lines().contains(&line), "the first was kept beside the rest");
+}
