@@ -201,7 +201,7 @@ impl Outbox {
             let mut tail = self.tail.lock();
             // Asked again, now that no save can be under way.
             if let Some(last) = self.view.lock().take_last_if_drained() {
-                tail.close();
+                tail.close(last);
                 paths.push(last.path(DIR));
             }
         }

@@ -70,9 +70,10 @@ impl Tail {
         written
     }
 
-    /// Lets go of the newest log, which is about to be removed.
-    pub fn close(&mut self) {
-        self.open = None;
+    /// Lets go of a log that is about to be removed. One that a refused save began after it stays open,
+    /// for otherwise the next save would begin a second log at the same position.
+    pub fn close(&mut self, log: LogName) {
+        self.open.take_if(|open| open.log.name() == log);
     }
 
     fn try_write(

@@ -226,6 +226,23 @@ fn a_full_disk_refuses_saves_until_a_release_makes_room() {
     assert_eq!(producer.ids(), ids);
 }
 
+/// Two logs for one position would be in no order, and a restart could take the empty one for the newest.
+#[test]
+fn a_log_that_a_full_disk_left_empty_costs_no_later_save() {
+    for seed in 0..8 {
+        let mut producer = Producer::on(MemDisk::with_seed(seed), 0);
+        producer.save(&[250_000; 17]).unwrap();
+        producer.disk.set_capacity(Some(0));
+        assert!(matches!(producer.save(&[1]), Err(Error::Full)));
+        assert_eq!(producer.files().len(), 2, "the refused save began a log");
+        producer.disk.set_capacity(None);
+        producer.release(producer.outbox.end()).unwrap();
+
+        let ids = producer.save(&[1]).unwrap();
+        assert_eq!(producer.restart(1).ids(), ids, "seed {seed}");
+    }
+}
+
 #[test]
 fn after_a_failed_fsync_nothing_more_is_acknowledged() {
     let mut producer = Producer::new();
