@@ -28,7 +28,8 @@ struct State {
     /// Not part of the image: randomness does not repeat when a disk is restored.
     nonces: Random,
     capacity: Option<u64>,
-    failing_syncs: bool,
+    /// How many more syncs succeed, if not all do.
+    syncs_left: Option<u64>,
     changes: u64,
     power_lasts_until: Option<u64>,
 }
@@ -103,7 +104,12 @@ impl MemDisk {
 
     /// Makes syncs fail, or work again.
     pub fn fail_syncs(&self, failing: bool) {
-        self.0.lock().failing_syncs = failing;
+        self.0.lock().syncs_left = failing.then_some(0);
+    }
+
+    /// Makes syncs fail once this many more have succeeded.
+    pub fn fail_syncs_after(&self, syncs: u64) {
+        self.0.lock().syncs_left = Some(syncs);
     }
 
     /// Copies the disk, unsynced writes and all.
@@ -148,7 +154,7 @@ impl State {
     fn reboot(&mut self) {
         self.boot += 1;
         self.power_lasts_until = None;
-        self.failing_syncs = false;
+        self.syncs_left = None;
         self.image.inodes.values_mut().for_each(|inode| inode.handles = 0);
         self.image.collect_garbage();
     }
@@ -167,7 +173,10 @@ impl State {
 
     fn sync(&mut self) -> io::Result<()> {
         self.change()?;
-        if self.failing_syncs { Err(io::Error::other("the sync failed")) } else { Ok(()) }
+        if let Some(left) = &mut self.syncs_left {
+            *left = left.checked_sub(1).ok_or_else(|| io::Error::other("the sync failed"))?;
+        }
+        Ok(())
     }
 
     fn free_bytes(&self) -> u64 {

@@ -101,21 +101,26 @@ impl Flush {
     fn run(&mut self) -> Result<()> {
         self.logs.iter().try_for_each(|unsynced| unsynced.log.file().sync())?;
         self.dirs.iter().try_for_each(|dir| self.disk.sync_dir(dir))?;
-        for (&name, records) in &self.blanks {
-            let log = match Log::open(&*self.disk, KEYS, name) {
-                Err(Error::Missing) => continue,
-                log => log?,
-            };
-            let size = log.file().size()?;
-            let mut present = records.iter().filter(|record| record.0 < size);
-            present.try_for_each(|&(offset, len)| log.blank(offset, len, ERASED))?;
-            log.file().sync()?;
-        }
+        // If erasing fails halfway, the rewraps that take the place of what is gone must not be taken back.
+        self.logs.clear();
+        self.blanks.iter().try_for_each(|(&name, records)| self.erase(name, records))?;
         if let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| !self.defers_checkpoint) {
             checkpoint.write();
         }
         self.finished.iter().for_each(|path| self.disk.finish(path));
         Ok(())
+    }
+
+    /// Overwrites records of a key log, given their offsets and lengths.
+    fn erase(&self, name: LogName, records: &[(u64, usize)]) -> Result<()> {
+        let log = match Log::open(&*self.disk, KEYS, name) {
+            Err(Error::Missing) => return Ok(()),
+            log => log?,
+        };
+        let size = log.file().size()?;
+        let mut present = records.iter().filter(|&&(offset, _)| offset < size);
+        present.try_for_each(|&(offset, len)| log.blank(offset, len, ERASED))?;
+        Ok(log.file().sync()?)
     }
 }
 

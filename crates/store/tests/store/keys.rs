@@ -94,6 +94,26 @@ fn a_power_cut_during_erasure_leaves_a_way_in_and_it_can_be_finished() {
 }
 
 #[test]
+fn a_failed_fsync_during_erasure_leaves_a_way_in() {
+    let producer = Producer::new(0);
+    for syncs in 0.. {
+        let disk = MemDisk::new();
+        let mut store = open(&disk, &options());
+        producer.fill(&mut store, &producer.small_log(1));
+        store.put_note(&producer.rewrap(0)).unwrap();
+        assert_eq!(store.erase(&[producer.capsule.id()], &[]).unwrap(), 1);
+        disk.fail_syncs_after(syncs);
+        let committed = store.commit().is_ok();
+
+        disk.revive();
+        assert!(open(&disk, &options()).has_capsule(&producer.capsule.id()), "after {syncs} syncs");
+        if committed {
+            return assert!(syncs > 1);
+        }
+    }
+}
+
+#[test]
 fn capsules_and_notes_page_in_order_of_id() {
     let mut store = open(&MemDisk::new(), &options());
     let producers: Vec<_> = (0..7).map(Producer::new).collect();
