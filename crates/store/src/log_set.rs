@@ -11,7 +11,7 @@ use minicbor::{Decode, Encode};
 use crate::index::Index;
 use crate::index::rows::{Place, Tag};
 use crate::log::{Log, LogName};
-use crate::{Disk, Result};
+use crate::{Disk, Error, Result};
 
 const MAX_OPEN_LOGS: usize = 16;
 
@@ -54,13 +54,15 @@ pub(crate) struct LogSet {
 }
 
 impl LogSet {
-    /// Measures the logs in a folder. They all count as unread.
+    /// Measures the logs in a folder. They all count as unread, and one that has rotted away as gone.
     pub fn open(disk: Arc<dyn Disk>, dir: &'static str, tag: Tag) -> Result<Self> {
         disk.create_dir(dir)?;
         let mut extents = BTreeMap::new();
         for name in LogName::list(&*disk, dir)? {
-            let size = disk.open(&name.path(dir))?.size()?;
-            extents.insert(name, Extent { size, ..Extent::default() });
+            match disk.open(&name.path(dir)).and_then(|file| file.size()).map_err(Error::from) {
+                Err(Error::Missing | Error::Damaged) => tracing::warn!(%name, dir, "a log cannot be opened"),
+                size => drop(extents.insert(name, Extent { size: size?, ..Extent::default() })),
+            }
         }
         Ok(Self {
             disk,

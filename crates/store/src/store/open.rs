@@ -167,6 +167,7 @@ impl Store {
                 Ok(_) => Condition::Rotten,
                 Err(error) => match error.into() {
                     Error::Missing => Condition::Absent,
+                    Error::Damaged => Condition::Rotten,
                     error => return Err(error),
                 },
             },

@@ -186,6 +186,19 @@ fn what_the_bucket_loses_cuts_or_rots_is_found_and_repaired() {
 }
 
 #[test]
+fn a_rotten_stub_costs_only_its_own_file() {
+    let archive = Archive::with(&[&[5000], &[5000]]);
+    drop(archive.open_cold());
+    let stubs = archive.local.list("cold-segments").unwrap();
+    assert!(archive.local.flip_bit(&format!("cold-segments/{}", stubs[0]), 0));
+
+    let (mut store, _) = archive.open();
+    assert_eq!(store.objects(Shelf::Held, archive.producer.id()), 1);
+    archive.producer.fill(&mut store, &archive.log);
+    archive.assert_all_readable(&mut store);
+}
+
+#[test]
 fn a_lost_index_is_rebuilt_from_the_bucket_without_waiting_for_it() {
     let mut archive = Archive::new();
     drop(archive.open_cold());
