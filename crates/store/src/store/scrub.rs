@@ -29,6 +29,10 @@ pub struct Scrub {
     /// Large objects that it has come to, with the bytes checked so far.
     #[n(3)]
     large: VecDeque<(BatchRef, u64)>,
+    /// A large object that counted as rotten before its check began. Only such a one is cleared by it:
+    /// rot that a read finds meanwhile may lie behind the check.
+    #[n(4)]
+    doubted: Option<BatchRef>,
 }
 
 /// What one step of a scrub found.
@@ -80,7 +84,7 @@ impl Store {
         } else if let Some(&table) = [Tag::Capsule, Tag::Seal, Tag::Note].get(scrub.key_table) {
             self.scrub_key(table, scrub, step)
         } else if let Some((batch, offset)) = scrub.large.front_mut() {
-            match self.scrub_large(batch, *offset, step)? {
+            match self.scrub_large(batch, *offset, &mut scrub.doubted, step)? {
                 Some(next) => *offset = next,
                 None => drop(scrub.large.pop_front()),
             }
@@ -110,10 +114,19 @@ impl Store {
     }
 
     /// Checks the next part of a large object, and returns where to go on, if anywhere.
-    fn scrub_large(&mut self, batch: &BatchRef, offset: u64, step: &mut ScrubStep) -> Result<Option<u64>> {
+    fn scrub_large(
+        &mut self,
+        batch: &BatchRef,
+        offset: u64,
+        doubted: &mut Option<BatchRef>,
+        step: &mut ScrubStep,
+    ) -> Result<Option<u64>> {
         let Some(row) = self.ledger.row(batch)?.filter(|row| offset < row.filed.body_bytes) else {
             return Ok(None);
         };
+        if offset == 0 {
+            *doubted = (row.filed.bodies == Condition::Rotten).then_some(*batch);
+        }
         let read =
             self.read_large(row, |file| file.prove(offset..file.size().min(offset + LARGE_STEP_BYTES)));
         if is_rot(&read) {
@@ -122,6 +135,9 @@ impl Store {
             step.bytes += read?.len() as u64;
             if offset + LARGE_STEP_BYTES < row.filed.body_bytes {
                 return Ok(Some(offset + LARGE_STEP_BYTES));
+            }
+            if doubted.take() == Some(*batch) {
+                self.set_condition(row, Condition::Intact)?;
             }
         }
         step.checked += 1;

@@ -1,9 +1,9 @@
 //! Large objects and their spools.
 
 use blindmesh_seal::{ObjectId, range};
-use blindmesh_store::{Bodies, Error, FsDisk, MemDisk, Shelf};
+use blindmesh_store::{Bodies, Disk, Error, FsDisk, MemDisk, Scrub, Shelf};
 
-use crate::fixture::{LARGE_BYTES, Producer, noise, open, options, rot};
+use crate::fixture::{LARGE_BYTES, Producer, noise, open, options, rot, scrub};
 
 const SIZE: u64 = LARGE_BYTES as u64;
 
@@ -70,4 +70,33 @@ fn rot_in_a_large_object_leaves_its_other_ranges_provable() {
     assert!(!store.contains(Shelf::Held, &batch) && store.prove(&batch, 0, 0..1000).is_ok());
     producer.fill(&mut store, &log);
     log[0].assert_readable(&mut store);
+}
+
+#[test]
+fn a_large_file_that_was_only_out_of_reach_is_held_again_after_a_scrub() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let (log, mut store) = (producer.log(&[&[LARGE_BYTES]]), open(&disk, &options()));
+    producer.fill(&mut store, &log);
+    let path = format!("large/{}", log[0].batch.id());
+    disk.rename(&path, "elsewhere").unwrap();
+    assert_eq!(scrub(&mut store), (1, 1));
+
+    disk.rename("elsewhere", &path).unwrap();
+    assert_eq!(scrub(&mut store), (1, 0));
+    assert!(store.contains(Shelf::Held, &log[0].reference()));
+    log[0].assert_readable(&mut store);
+}
+
+#[test]
+fn a_scrub_does_not_clear_rot_that_a_read_found_behind_it() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let (log, mut store) = (producer.log(&[&[LARGE_BYTES]]), open(&disk, &options()));
+    producer.fill(&mut store, &log);
+    let mut pass = Scrub::default();
+    while store.scrub(&mut pass, 1).unwrap().bytes < range::GROUP_BYTES {}
+
+    assert!(rot(&disk, &log[0].bodies[..100]));
+    assert!(matches!(store.bodies(&log[0].reference(), 0, 100), Err(Error::Damaged)));
+    while !store.scrub(&mut pass, 1).unwrap().done {}
+    assert!(!store.contains(Shelf::Held, &log[0].reference()));
 }
