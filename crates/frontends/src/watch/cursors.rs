@@ -48,12 +48,25 @@ pub struct Cursor {
     /// Where the next part begins for a reader. Compression makes it less than `saved.len`.
     #[n(6)]
     pub offset: u64,
+    /// Whether the file has changed since all that was promised of it was last compared.
+    #[cbor(n(7), default)]
+    pub is_unchecked: bool,
 }
 
 impl Cursor {
     pub fn new(name: NameHash, stamp: Stamp, is_compressed: bool) -> Self {
         let (saved, promised) = (Fingerprint::EMPTY, Fingerprint::EMPTY);
-        Self { names: vec![name], is_announced: false, is_compressed, stamp, saved, promised, offset: 0 }
+        let (is_announced, is_unchecked) = (false, false);
+        Self {
+            names: vec![name],
+            is_announced,
+            is_compressed,
+            stamp,
+            saved,
+            promised,
+            offset: 0,
+            is_unchecked,
+        }
     }
 
     pub fn is_named(&self, name: &NameHash) -> bool {

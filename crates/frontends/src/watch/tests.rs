@@ -292,6 +292,24 @@ fn an_edit_deep_in_a_long_file_is_saved_before_the_file_is_deleted() {
 }
 
 #[test]
+fn a_long_file_whose_header_is_rewritten_as_it_grows_is_read_as_it_now_is() {
+    for (name, pause) in [("hydrophone.wav", Duration::ZERO), ("a.csv", HOUR)] {
+        let mut logger = Logger::new();
+        logger.append(name, &rows("xyz", 300_000));
+        logger.round();
+        logger.round();
+        File::options().write(true).open(logger.path(name)).unwrap().write_all_at(b"SIZE", 4).unwrap();
+        logger.append(name, "more\n");
+        logger.round();
+        logger.restart();
+        logger.round();
+        logger.now += pause;
+        logger.round();
+        assert!(logger.read_bytes(name) == fs::read(logger.path(name)).unwrap(), "{name}");
+    }
+}
+
+#[test]
 fn links_hidden_files_and_unfinished_downloads_are_left_alone() {
     let mut logger = Logger::with(|options| options.delete = true);
     fs::write(logger.dir.path().join("secret.txt"), "key\n").unwrap();

@@ -15,7 +15,7 @@ use super::piece::{Piece, Sent};
 use super::{Error, Options};
 
 /// A file up to this long is read again whole whenever it changes. Of a longer one that has grown,
-/// only the end is checked, until it is about to be deleted.
+/// only the end is checked, until it comes to rest.
 const RECHECK_BYTES: u64 = 4 << 20;
 /// A shorter file is not followed to a new name: it is cheap to save again, and may be just a header
 /// that other files share.
@@ -117,7 +117,7 @@ impl Tracker {
         let (mut claimed, mut unmatched) = (HashSet::new(), Vec::new());
         for (name, file) in &mut found {
             let number = highest.get(&hash_name(name)).copied();
-            match number.map_or(Ok(false), |number| self.still_fits(number, name, file.stamp)) {
+            match number.map_or(Ok(false), |number| self.still_fits(number, name, file)) {
                 Ok(true) => file.number = number,
                 Ok(false) => {
                     unmatched.push((name, file, number));
@@ -135,21 +135,26 @@ impl Tracker {
         self.found = found;
     }
 
-    fn still_fits(&mut self, number: u64, name: &str, stamp: Stamp) -> io::Result<bool> {
+    fn still_fits(&mut self, number: u64, name: &str, found: &Found) -> io::Result<bool> {
         let Some(cursor) = self.cursors.get(number).filter(|cursor| cursor.is_named(&hash_name(name))) else {
             return Ok(false);
         };
-        if cursor.stamp == stamp {
+        // Many a format that is not lines rewrites its header as it grows, so that is never saved unchecked.
+        let is_at_rest =
+            if files::has_lines(name) { self.is_finished(found) } else { self.holds_still(found) };
+        let stamp = found.stamp;
+        if cursor.stamp == stamp && !(cursor.is_unchecked && is_at_rest) {
             return Ok(true);
         }
         let file = self.open_file(name)?;
         let has_grown = stamp.inode == cursor.stamp.inode && stamp.len > cursor.stamp.len;
-        let fits = match has_grown && stamp.len > RECHECK_BYTES {
+        let is_unchecked = has_grown && stamp.len > RECHECK_BYTES && !is_at_rest;
+        let fits = match is_unchecked {
             true => cursor.promised.matches_end(&file)?,
             false => cursor.promised.matches_all(&file)?,
         };
         if fits {
-            self.cursors.set(number, Cursor { stamp, ..cursor.clone() });
+            self.cursors.set(number, Cursor { stamp, is_unchecked, ..cursor.clone() });
         }
         Ok(fits)
     }
@@ -171,7 +176,7 @@ impl Tracker {
         let file = self.open_file(name)?;
         for (number, cursor) in self.candidates(stamp, highest) {
             if cursor.promised.matches_all(&file)? {
-                let mut cursor = Cursor { stamp, ..cursor.clone() };
+                let mut cursor = Cursor { stamp, is_unchecked: false, ..cursor.clone() };
                 cursor.rename(hash_name(name));
                 self.cursors.set(number, cursor);
                 self.lost.remove(&number);
@@ -235,7 +240,7 @@ impl Tracker {
     /// Lines are taken as soon as they are whole; anything else, once a scan finds it unchanged.
     fn end_of_piece(&self, name: &str, found: &Found, file: &File, start: u64) -> io::Result<Option<u64>> {
         if !files::has_lines(name) {
-            return Ok((found.since < self.scanned_at).then_some(found.stamp.len));
+            return Ok(self.holds_still(found).then_some(found.stamp.len));
         }
         let end = found.stamp.len.min(start + MAX_PART_BYTES);
         if self.is_finished(found) && end == found.stamp.len {
@@ -283,8 +288,13 @@ impl Tracker {
         })
     }
 
+    /// Whether this scan found it as the one before did.
+    fn holds_still(&self, found: &Found) -> bool {
+        found.since < self.scanned_at
+    }
+
     fn is_finished(&self, found: &Found) -> bool {
-        found.since < self.scanned_at && self.scanned_at - found.since >= self.options.finished_after
+        self.holds_still(found) && self.scanned_at - found.since >= self.options.finished_after
     }
 
     fn open_file(&self, name: &str) -> io::Result<File> {
