@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::{Heads, MachineId, MeshId};
+use blindmesh_store::{FsDisk, scan};
+use blindmesh_sync::ROSTER_FILE;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Event, Folder, IdentityFile, Node, Result};
+use crate::{Event, Folder, IdentityFile, Node, Result};
 
 pub(crate) struct RosterCopy {
     snapshot: RwLock<Arc<Roster>>,
@@ -37,24 +39,44 @@ pub struct Machine {
 }
 
 impl RosterCopy {
+    /// A copy that has rotted is made again from the store's, so that it stops no saving.
     pub fn load(folder: &Folder, mesh: MeshId) -> Result<Self> {
-        let bytes = folder.read_identity(IdentityFile::Roster)?.ok_or(Error::NotJoined)?;
-        let roster = Roster::from_bytes(mesh, &bytes).map_err(|_| folder.damaged(IdentityFile::Roster))?;
-        Ok(Self { saved: Mutex::new(roster.heads().clone()), snapshot: RwLock::new(Arc::new(roster)) })
+        let intact = folder.spare_roster(mesh);
+        let saved = Mutex::new(intact.as_ref().map(|roster| roster.heads().clone()).unwrap_or_default());
+        let roster = intact.or_else(|| folder.stored_roster(mesh));
+        let roster = roster.ok_or_else(|| folder.damaged(IdentityFile::Roster))?;
+        let copy = Self { saved, snapshot: RwLock::new(Arc::new(roster)) };
+        copy.save(folder);
+        Ok(copy)
     }
 
     pub fn get(&self) -> Arc<Roster> {
         self.snapshot.read().clone()
     }
 
-    fn save(&self, folder: &Folder) -> Result<()> {
+    /// The store has it durably already. This copy is for the day when the store is gone.
+    fn save(&self, folder: &Folder) {
         let mut saved = self.saved.lock();
         let roster = self.get();
-        if *saved != *roster.heads() {
-            folder.write_identity(IdentityFile::Roster, &roster.to_bytes())?;
-            *saved = roster.heads().clone();
+        if *saved == *roster.heads() {
+            return;
         }
-        Ok(())
+        match folder.write_identity(IdentityFile::Roster, &roster.to_bytes()) {
+            Ok(()) => *saved = roster.heads().clone(),
+            Err(error) => tracing::warn!(%error, "could not update the roster's copy"),
+        }
+    }
+}
+
+impl Folder {
+    /// The roster in `identity/`, if that can be read.
+    pub(crate) fn spare_roster(&self, mesh: MeshId) -> Option<Roster> {
+        Roster::from_bytes(mesh, &self.read_identity(IdentityFile::Roster).ok()??).ok()
+    }
+
+    /// The roster in the store, likewise.
+    pub(crate) fn stored_roster(&self, mesh: MeshId) -> Option<Roster> {
+        Roster::from_bytes(mesh, &scan::file(&FsDisk::new(self.data_dir()), ROSTER_FILE).ok()??).ok()
     }
 }
 
@@ -92,13 +114,7 @@ impl Node {
         *self.0.roster.snapshot.write() = Arc::new(roster.clone());
         self.announce_change();
         self.tell(Event::Roster { members: roster.members().count() });
-
-        // The store has it durably already. This copy is for the day when the store is gone.
         let node = self.clone();
-        self.spawn_blocking(move || {
-            if let Err(error) = node.0.roster.save(node.folder()) {
-                tracing::warn!(%error, "could not update the roster's copy");
-            }
-        });
+        self.spawn_blocking(move || node.0.roster.save(node.folder()));
     }
 }

@@ -125,9 +125,7 @@ pub(super) fn settle(folder: &Folder, Ticket { mut roster, envelopes }: Ticket) 
     let name = member.ok_or_else(|| AdminError::NotInTicket(profile.name.clone()))?.name.clone();
 
     // An old ticket must not make the machine forget a removal.
-    let known =
-        folder.read_identity(IdentityFile::Roster)?.and_then(|bytes| Roster::from_bytes(mesh, &bytes).ok());
-    if let Some(known) = known {
+    if let Some(known) = folder.spare_roster(mesh) {
         roster.absorb(&known)?;
     }
     if profile.role == Role::Analyst {

@@ -6,14 +6,12 @@ use std::time::Duration;
 
 use blindmesh_reader::Salvage;
 use blindmesh_roster::{Role, Roster, Ticket};
-use blindmesh_store::{FsDisk, scan};
-use blindmesh_sync::ROSTER_FILE;
 use blindmesh_unseal::RecoveryKey;
 use serde::{Deserialize, Serialize};
 
 use super::{AdminError, Joined, enrol, keys};
 use crate::threads::blocking;
-use crate::{Error, Folder, IdentityFile, Node, Result};
+use crate::{Error, Folder, Node, Result};
 
 /// What [`Node::recover_keys`] gave back to the analysts.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -26,10 +24,8 @@ pub struct Recovered {
 
 /// The roster in another member's folder, which is only read. Either of its two copies will do.
 pub fn roster_in(folder: &Folder, recovery: &RecoveryKey) -> Result<Roster> {
-    let in_identity = folder.read_identity(IdentityFile::Roster).ok().flatten().map(|bytes| bytes.to_vec());
-    let in_store = scan::file(&FsDisk::new(folder.data_dir()), ROSTER_FILE).ok().flatten().map(Vec::from);
-    let copies = [in_identity, in_store].into_iter().flatten();
-    let mut copies = copies.filter_map(|bytes| Roster::from_bytes(recovery.mesh_id(), &bytes).ok());
+    let mesh = recovery.mesh_id();
+    let mut copies = folder.spare_roster(mesh).into_iter().chain(folder.stored_roster(mesh));
     let mut roster = copies.next().ok_or_else(|| AdminError::NoRosterIn(folder.path().to_owned()))?;
     for other in copies {
         roster.absorb(&other)?;
