@@ -27,15 +27,25 @@ enum Draft {
 }
 
 impl WholeFile {
+    /// A file that is there already passes on its permissions. A link to one, such as `/dev/stdout`, stays.
     pub fn create(path: &Path) -> io::Result<Self> {
-        let (file, draft) = match fs::metadata(path) {
-            Ok(existing) if !existing.is_file() => (File::options().write(true).open(path)?, Draft::InPlace),
-            _ => unnamed(folder_of(path)).or_else(|error| match error.kind() {
-                io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => Err(error),
-                _ => hidden(folder_of(path)),
-            })?,
-        };
-        Ok(Self { file, path: path.to_owned(), draft })
+        let Ok(existing) = fs::metadata(path) else { return Self::beside(path.to_owned()) };
+        if !existing.is_file() {
+            let file = File::options().write(true).open(path)?;
+            return Ok(Self { file, path: path.to_owned(), draft: Draft::InPlace });
+        }
+        let new = Self::beside(path.canonicalize()?)?;
+        // A stick's file system may have no permissions to set.
+        let _ = new.file.set_permissions(Permissions::from_mode(existing.permissions().mode() & 0o777));
+        Ok(new)
+    }
+
+    fn beside(path: PathBuf) -> io::Result<Self> {
+        let (file, draft) = unnamed(folder_of(&path)).or_else(|error| match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => Err(error),
+            _ => hidden(folder_of(&path)),
+        })?;
+        Ok(Self { file, path, draft })
     }
 
     /// For a file on a stick, which may be pulled out the moment that the command ends.

@@ -1,7 +1,8 @@
 //! `put` and `get` among real files, and input that goes wrong halfway.
 
-use std::fs;
+use std::fs::{self, Permissions};
 use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Output, Stdio};
 
 use blindmesh_lab::harness::{Fleet, Role, Saved};
@@ -118,6 +119,20 @@ fn a_get_that_fails_leaves_the_old_file_and_nothing_else() {
 
     assert_eq!(fs::read_dir(&out).unwrap().count(), 1);
     assert_eq!(fs::read_to_string(out.join("file")).unwrap(), "old");
+}
+
+#[test]
+fn a_get_writes_through_a_link_and_leaves_a_private_file_private() {
+    let fleet = lone_gateway();
+    let (gateway, file, link) = (&fleet["gateway-0"], fleet.root().join("file"), fleet.root().join("link"));
+    let id = gateway.put("level.csv", b"1.42").unwrap().id;
+    fs::write(&file, "old").unwrap();
+    fs::set_permissions(&file, Permissions::from_mode(0o600)).unwrap();
+    std::os::unix::fs::symlink(&file, &link).unwrap();
+
+    gateway.output(gateway.command(["get", "--raw", &id.to_string(), "-o", link.to_str().unwrap()])).unwrap();
+    assert!(link.is_symlink() && fs::read(&file).unwrap() == gateway.get_raw(id).unwrap());
+    assert_eq!(fs::metadata(&file).unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 #[test]
