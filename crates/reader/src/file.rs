@@ -133,16 +133,27 @@ enum Source {
 impl Reader {
     /// Finds a name or an id. A node that cannot be sure that it is missing says that it is behind.
     pub async fn open(&self, target: &Target) -> Result<File> {
+        self.open_after(self.catch_up_first(), target).await
+    }
+
+    /// Opens a file that [`browse`](Self::browse) has just listed, and has already waited to catch up for.
+    pub async fn open_listed(&self, file: &Stat) -> Result<File> {
+        self.open_after(async {}, &Target::Name(file.name.clone())).await
+    }
+
+    async fn open_after(&self, catching_up: impl Future<Output = ()>, target: &Target) -> Result<File> {
         // Objects move from the outbox to the store, so looking in that order misses none.
         let source = match self.find_in_outbox(target).await? {
             Some(object) => Source::Outbox(self.stat_of(&object), object.into()),
-            None => Source::Catalog(self.find_in_catalog(target).await?),
+            None => {
+                catching_up.await;
+                Source::Catalog(self.find_in_catalog(target).await?)
+            }
         };
         Ok(File { reader: self.clone(), source })
     }
 
     async fn find_in_catalog(&self, target: &Target) -> Result<Layout> {
-        self.catch_up_first().await;
         match self.find(target).await {
             Ok(Some(layout)) => Ok(layout),
             Ok(None) | Err(Error::Hidden(_)) => self.find_after_syncing(target).await,

@@ -98,7 +98,8 @@ impl Reader {
         Ok(())
     }
 
-    pub(crate) async fn has_sealed_under(&self, prefix: &str) -> Result<bool> {
+    /// Whether some objects that may have names with this prefix cannot be opened yet.
+    pub async fn has_sealed_under(&self, prefix: &str) -> Result<bool> {
         let (sealed, roster) =
             (self.query(|snapshot, _| snapshot.sealed_producers()).await?, self.0.host.roster());
         let mut folders = sealed.into_iter().map(|producer| folder_of(&roster, producer) + "/");
@@ -107,9 +108,14 @@ impl Reader {
 
     /// Just after a start, the catalog may have a name and lack its latest version.
     pub(crate) async fn catch_up_first(&self) {
-        if !self.0.host.with_engine(|engine, _| engine.is_caught_up()) {
+        if self.is_behind() {
             self.refresh().await;
         }
+    }
+
+    /// Whether this node has yet to catch up, so that what it lists and reads by name may be out of date.
+    pub fn is_behind(&self) -> bool {
+        !self.0.host.with_engine(|engine, _| engine.is_caught_up())
     }
 
     /// Asks the archives for news. True if this node then knows of every replicated object.

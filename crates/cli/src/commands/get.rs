@@ -21,6 +21,12 @@ use crate::whole_file::WholeFile;
 const FILES_AHEAD: usize = 32;
 const PAGE_FILES: usize = 1000;
 
+const BEHIND: &str =
+    "This node is behind, so there may be newer files than it knows: see `blindmesh status`.";
+const SEALED: &str =
+    "Some objects cannot be opened yet, and are left out: `blindmesh ls` shows them as sealed.";
+const UNSENT: &str = "What was saved here may be left out until it is replicated: run `blindmesh sync`.";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// An id, or a full name such as gauge-7/2027/01/04.csv; with -r, a prefix of names
@@ -56,6 +62,14 @@ pub struct Heading {
     size: u64,
 }
 
+/// Reasons to doubt that the answer is whole come before the first heading.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Reply {
+    Heading(Heading),
+    Doubt(String),
+}
+
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
@@ -71,7 +85,7 @@ impl Args {
 
     fn get_one(&self, client: &Client, path: Option<&Path>) -> Result<()> {
         let mut replies = client.call(&Read { target: self.target.clone(), raw: self.raw })?;
-        let heading = replies.next()?.context("the node sent nothing")?;
+        let heading = next_heading(&mut replies)?.context("the node sent nothing")?;
         let Some(path) = path else {
             return copy(&mut replies, &mut io::stdout().lock(), &ProgressBar::hidden());
         };
@@ -85,7 +99,7 @@ impl Args {
         let mut replies = client.call(&ReadAll { prefix: self.target.clone() })?;
         let bar = if json { ProgressBar::hidden() } else { output::byte_bar("Reading", None) };
         let (mut files, mut bytes, mut failed) = (0, 0, 0);
-        while let Some(heading) = replies.next()? {
+        while let Some(heading) = next_heading(&mut replies)? {
             if let Err(error) = receive_under(folder, &heading.name, &mut replies, &bar) {
                 failed += 1;
                 let said = printable(&format!("{}: {}", heading.name, crate::describe(&error)));
@@ -107,13 +121,18 @@ impl Args {
     }
 }
 
+fn next_heading(replies: &mut Receiver<Reply>) -> Result<Option<Heading>> {
+    while let Some(reply) = replies.next()? {
+        match reply {
+            Reply::Heading(heading) => return Ok(Some(heading)),
+            Reply::Doubt(doubt) => output::remark(doubt)?,
+        }
+    }
+    Ok(None)
+}
+
 /// Takes one stream off the socket, whether or not it can be written.
-fn receive_under(
-    folder: &Path,
-    name: &str,
-    replies: &mut Receiver<Heading>,
-    bar: &ProgressBar,
-) -> Result<()> {
+fn receive_under(folder: &Path, name: &str, replies: &mut Receiver<Reply>, bar: &ProgressBar) -> Result<()> {
     let written =
         create_under(folder, name).and_then(|mut file| copy(replies, &mut file, bar).map(|()| file));
     if written.as_ref().is_err_and(|error| !error.is::<Failure>()) {
@@ -140,7 +159,7 @@ fn path_under(folder: &Path, name: &str) -> Result<PathBuf> {
     Ok(path)
 }
 
-fn copy(replies: &mut Receiver<Heading>, to: &mut impl Write, bar: &ProgressBar) -> Result<()> {
+fn copy(replies: &mut Receiver<Reply>, to: &mut impl Write, bar: &ProgressBar) -> Result<()> {
     while let Some(bytes) = replies.data()? {
         to.write_all(bytes)?;
         bar.inc(bytes.len() as u64);
@@ -150,7 +169,7 @@ fn copy(replies: &mut Receiver<Heading>, to: &mut impl Write, bar: &ProgressBar)
 
 impl Call for Read {
     const NAME: &str = "get";
-    type Reply = Heading;
+    type Reply = Reply;
 
     async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
         if self.raw {
@@ -163,7 +182,11 @@ impl Call for Read {
             }
             return Ok(());
         }
-        let file = node.reader()?.open(&Target::from(self.target.as_str())).await?;
+        let (reader, target) = (node.reader()?, Target::from(self.target.as_str()));
+        let file = reader.open(&target).await?;
+        if matches!(target, Target::Name(_)) && reader.is_behind() {
+            output.message(&BEHIND).await?;
+        }
         output.message(&Heading { name: self.target, size: file.stat().size }).await?;
         Begun::start(&file).await?.send(output).await
     }
@@ -171,24 +194,36 @@ impl Call for Read {
 
 impl Call for ReadAll {
     const NAME: &str = "get-all";
-    type Reply = Heading;
+    type Reply = Reply;
 
     async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
-        let (reader, mut after) = (node.reader()?, None);
+        let reader = node.reader()?;
+        let browse =
+            |after| Browse { prefix: self.prefix.clone(), delimiter: None, after, limit: PAGE_FILES };
+        let mut page = reader.browse(browse(None)).await?;
+        for doubt in self.doubts(&reader).await? {
+            output.message(&doubt).await?;
+        }
         loop {
-            let browse = Browse { prefix: self.prefix.clone(), delimiter: None, after, limit: PAGE_FILES };
-            let page = reader.browse(browse).await?;
             let mut files = stream::iter(page.files).map(|stat| begin(&reader, stat)).buffered(FILES_AHEAD);
             while let Some((heading, begun)) = output.flush_unless_ready(files.next()).await? {
                 output.message(&heading).await?;
                 let sent = async { begun?.send(output).await }.await;
                 output.end(sent).await?;
             }
-            after = page.next;
-            if after.is_none() {
-                return Ok(());
-            }
+            let Some(last) = page.next else { return Ok(()) };
+            page = reader.browse(browse(Some(last))).await?;
         }
+    }
+}
+
+impl ReadAll {
+    async fn doubts(&self, reader: &Reader) -> Result<Vec<&'static str>> {
+        let (is_behind, has_sealed) = (reader.is_behind(), reader.has_sealed_under(&self.prefix).await?);
+        let has_unsent =
+            reader.unreplicated_names().await?.values().any(|name| name.starts_with(&self.prefix));
+        let doubts = [(is_behind, BEHIND), (has_sealed, SEALED), (has_unsent, UNSENT)];
+        Ok(doubts.into_iter().filter_map(|(is_so, doubt)| is_so.then_some(doubt)).collect())
     }
 }
 
@@ -198,9 +233,11 @@ struct Begun {
     rest: blindmesh_node::Contents,
 }
 
-async fn begin(reader: &Reader, stat: Stat) -> (Heading, Result<Begun>) {
-    let begun = async { Begun::start(&reader.open(&Target::Name(stat.name.clone())).await?).await }.await;
-    (Heading { name: stat.name, size: stat.size }, begun)
+async fn begin(reader: &Reader, listed: Stat) -> (Heading, Result<Begun>) {
+    let file = reader.open_listed(&listed).await;
+    // It may have grown since it was listed.
+    let size = file.as_ref().map_or(listed.size, |file| file.stat().size);
+    (Heading { name: listed.name, size }, async { Begun::start(&file?).await }.await)
 }
 
 impl Begun {

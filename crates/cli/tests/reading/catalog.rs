@@ -67,6 +67,25 @@ fn an_analyst_that_hears_none_of_an_objects_holders_does_not_say_not_found() -> 
 }
 
 #[test]
+fn a_read_on_an_analyst_that_cannot_catch_up_works_and_says_that_it_may_be_out_of_date() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    let (analyst, out) = (&fleet["analyst-0"], fleet.root().join("out"));
+    fleet["gateway-0"].put_replicated("level.csv", b"1.42")?;
+    analyst.sync()?;
+    let warnings = || -> Result<_> {
+        let one = analyst.command(["get", "gateway-0/level.csv"]).output()?;
+        let all = analyst.command(["get", "-r", "gateway-0/", "-o", out.to_str().unwrap()]).output()?;
+        assert!(one.status.success() && all.status.success(), "{one:?} {all:?}");
+        Ok([one, all].map(|output| String::from_utf8_lossy(&output.stderr).contains("behind")))
+    };
+    assert_eq!(warnings()?, [false; 2]);
+
+    ["archive-1", "archive-2", "analyst-0"].iter().for_each(|name| fleet[name].kill());
+    assert_eq!(warnings()?, [true; 2]);
+    Ok(())
+}
+
+#[test]
 fn a_catalog_that_is_lost_or_damaged_is_rebuilt() -> Result {
     let fleet = mesh(1, 3, 1)?;
     let analyst = &fleet["analyst-0"];

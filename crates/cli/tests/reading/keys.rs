@@ -131,6 +131,7 @@ fn an_archive_that_keeps_restarting_still_reaches_the_end_of_a_grace_period() ->
 #[test]
 fn an_analyst_admitted_without_a_generation_lists_by_id_until_another_grants_it() -> Result {
     let mut fleet = Fleet::running(BINARY, 2, 3, 2)?;
+    fleet["gateway-0"].put_replicated("early.csv", b"1.21")?;
     fleet["analyst-1"].stop();
     fleet["analyst-0"].remove("gateway-1", &[])?;
     fleet.converge()?;
@@ -140,10 +141,14 @@ fn an_analyst_admitted_without_a_generation_lists_by_id_until_another_grants_it(
     // Its admitter has not heard of the new generation, and must not be the one to grant it.
     newcomer.start()?;
     newcomer.sync()?;
-    assert_eq!(names(&newcomer)?, ["?"]);
+    assert_eq!(names(&newcomer)?, ["?", "gateway-0/early.csv"]);
+    let out = fleet.root().join("out");
+    let get = newcomer.command(["get", "-r", "", "-o", out.to_str().unwrap()]).output()?;
+    assert!(String::from_utf8_lossy(&get.stderr).contains("cannot be opened yet"), "{get:?}");
 
     fleet["analyst-0"].start()?;
-    wait_until("the grant", || Ok(names(&newcomer).is_ok_and(|names| names == ["gateway-0/level.csv"])))?;
+    let both = ["gateway-0/early.csv", "gateway-0/level.csv"];
+    wait_until("the grant", || Ok(names(&newcomer).is_ok_and(|names| names == both)))?;
     assert_eq!(newcomer.get("gateway-0/level.csv")?, b"1.42");
     Ok(())
 }
