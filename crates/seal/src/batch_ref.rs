@@ -1,4 +1,4 @@
-use std::ops::Range;
+use std::{fmt, ops::Range};
 
 use minicbor::{Decode, Encode};
 
@@ -30,5 +30,12 @@ impl BatchRef {
     /// The positions of its objects.
     pub fn positions(&self) -> Range<u64> {
         self.first..self.end()
+    }
+}
+
+impl fmt::Display for BatchRef {
+    /// For a log: enough of the hashes to find it by.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.12} ({} objects from machine {:.12})", self.id, self.count, self.producer)
     }
 }

@@ -111,7 +111,7 @@ impl Store {
         if row.filed.bodies == bodies {
             return Ok(());
         }
-        tracing::warn!(batch = ?row.batch, now = ?bodies, "a batch's bodies are not as they were");
+        tracing::warn!(batch = %row.batch, now = ?bodies, "a batch's bodies are not as they were");
         self.progress.corrected();
         let keyed = self.has_capsules(row.batch.producer, row.capsules())?;
         self.ledger.update(Some(row), Some(Row { filed: Filed { bodies, keyed, ..row.filed }, ..row }))
@@ -119,7 +119,7 @@ impl Store {
 
     /// Takes a batch off both shelves, because its own record has rotted.
     pub(super) fn lose(&mut self, row: Row) -> Result<()> {
-        tracing::warn!(batch = ?row.batch, "a batch has rotted");
+        tracing::warn!(batch = %row.batch, "a batch has rotted");
         self.progress.corrected();
         self.ledger.update(Some(row), None)
     }
