@@ -20,11 +20,25 @@ fn shell(folder: &Path, script: &str) -> String {
     succeed(Command::new("bash").args(["-e", "-c", script]).current_dir(folder))
 }
 
+fn build_deb(folder: &Path) -> Command {
+    let mut command = Command::new(format!("{REPOSITORY}/scripts/build-deb.sh"));
+    command.arg(folder).arg(BINARY);
+    command
+}
+
+#[test]
+fn a_build_with_planted_bugs_is_not_packaged() {
+    let temp = tempfile::tempdir().unwrap();
+    let refused = build_deb(temp.path()).output().unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("bugs planted"), "{refused:?}");
+    assert_eq!((refused.status.code(), fs::read_dir(&temp).unwrap().count()), (Some(1), 0));
+}
+
 #[test]
 fn it_has_a_working_program_a_hardened_unit_completions_and_man_pages() {
     let temp = tempfile::tempdir().unwrap();
     let root = temp.path();
-    succeed(Command::new(format!("{REPOSITORY}/scripts/build-deb.sh")).arg(root).arg(BINARY));
+    succeed(build_deb(root).env("BLINDMESH_PACKAGE_TEST_BUILD", "1"));
     shell(root, "dpkg-deb --raw-extract blindmesh_*.deb .; for s in DEBIAN/p*; do sh -n $s; done");
     assert!(shell(root, "dpkg-deb --field blindmesh_*.deb Depends").contains("libc6 (>="));
     assert!(shell(root, "usr/bin/blindmesh --dir node init --name ada").contains("Founded"));

@@ -139,7 +139,7 @@ impl Node {
             biased;
             () = found_to_be_out => Err(Error::Removed),
             _ = synced.wait_for(|synced| *synced >= Some(id)) => Ok(()),
-            () = self.stopped() => Err(Error::Stopped),
+            () = self.0.stop.cancelled() => Err(Error::Stopped),
         }
     }
 
@@ -151,11 +151,6 @@ impl Node {
     /// A number that grows whenever objects or notes are stored, the roster changes or a peer connects.
     pub fn changes(&self) -> watch::Receiver<u64> {
         self.0.changes.subscribe()
-    }
-
-    /// Waits until [`shutdown`](Self::shutdown) is called.
-    pub async fn stopped(&self) {
-        self.0.stop.cancelled().await;
     }
 
     pub(crate) fn is_stopped(&self) -> bool {

@@ -1,5 +1,8 @@
 //! Deliberate bugs, each of which proves that some checker can fail. No release contains them.
 
+/// Whether this build has them. Any that `cargo test` leaves behind does, even under `--release`.
+pub const COMPILED_IN: bool = cfg!(feature = "planted");
+
 /// Whether `BLINDMESH_PLANT`, a comma-separated list, names this bug.
 #[cfg(feature = "planted")]
 pub fn active(name: &str) -> bool {

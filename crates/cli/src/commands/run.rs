@@ -8,6 +8,7 @@ use std::{future, io, thread};
 use anyhow::{Context as _, Result, ensure};
 use blindmesh_frontends::{dashboard, s3, watch};
 use blindmesh_node::{Folder, NetOptions, Node, Options};
+use blindmesh_seal::planted;
 use sd_notify::NotifyState;
 use tokio::net::UnixListener;
 use tokio::net::unix::pipe;
@@ -52,8 +53,7 @@ impl Args {
         let outcome = self.serve(&node, claim).await;
         let _ = sd_notify::notify(false, &[NotifyState::Stopping]);
         node.shutdown().await;
-        tracing::info!("stopped");
-        outcome
+        outcome.inspect(|()| tracing::info!("stopped"))
     }
 
     async fn serve(&self, node: &Node, claim: &Claim) -> Result<()> {
@@ -66,10 +66,14 @@ impl Args {
 
         let listening = listening.map(tracing::field::display);
         tracing::info!(name = node.name(), role = %node.role(), listening, version = clap::crate_version!(), "running");
+        if planted::COMPILED_IN {
+            tracing::warn!(
+                "this is a test build, with bugs planted in it: deploy one from `cargo build --release`"
+            );
+        }
         let _ = sd_notify::notify(false, &[NotifyState::Ready]);
         tokio::select! {
             () = local::accept(socket, node.clone()) => {}
-            () = node.stopped() => anyhow::bail!("the node stopped by itself: see the log above"),
             closed = self.stdin_closed() => closed?,
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
