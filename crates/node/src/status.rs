@@ -16,6 +16,9 @@ pub struct Status {
     pub engine: sync::Status,
     /// The traffic.
     pub link: LinkStatus,
+    /// How many of its own objects have ever rotted before they were sent.
+    #[serde(default)]
+    pub saved_lost: u64,
 }
 
 /// The traffic of all connections together, in bytes of TCP payload.
@@ -69,6 +72,7 @@ impl Node {
             engine.alerts.push(Alert { code: "budget_spent".into(), message: message.into() });
         }
         engine.alerts.extend(self.bucket_alert());
-        Status { engine, link }
+        let saved_lost = self.0.saver.as_ref().map_or(0, |saver| saver.outbox.lost());
+        Status { engine, link, saved_lost }
     }
 }

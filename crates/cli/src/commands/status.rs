@@ -2,9 +2,10 @@
 
 use std::fmt::Display;
 use std::io;
+use std::time::Duration;
 
 use anyhow::Result;
-use blindmesh_node::{Node, Role, State, Status};
+use blindmesh_node::{Alert, Node, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, Unhealthy};
@@ -12,15 +13,19 @@ use crate::local::{Call, Caller};
 use crate::output::{
     BAD, BOLD, DIM, GOOD, WARN, count, number, paint, printable, say, say_json, short, size,
 };
+use crate::settings;
 
 /// `--json` names them all.
 const MAX_NAMES: usize = 12;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Exit 3 on any alert
+    /// Exit 3 on any alert, and if the node is not running
     #[arg(long)]
     check: bool,
+    /// Fail if the node takes longer than this to answer
+    #[arg(long, value_name = "TIME", value_parser = settings::duration, default_value = "1m")]
+    timeout: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -28,7 +33,11 @@ pub struct Report;
 
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
-        let status = context.client()?.ask(&Report)?;
+        let mut status = context.client()?.ask_within(&Report, Some(self.timeout))?;
+        if self.check && status.state == State::Stopped {
+            let message = "this node is not running, so it cannot tell whether all is well".to_owned();
+            status.engine.alerts.push(Alert { code: "stopped".to_owned(), message });
+        }
         print(&status, context.json)?;
         if self.check && !status.alerts.is_empty() { Err(Unhealthy.into()) } else { Ok(()) }
     }
@@ -57,8 +66,7 @@ pub fn print(status: &Status, json: bool) -> Result<()> {
     print_objects(status)?;
     print_roster(status)?;
     print_link(status)?;
-    let (roster, objects) = (short(&status.roster.digest), short(&status.objects.digest));
-    Ok(row("digests", format!("roster {roster}, objects {objects}"))?)
+    Ok(print_digests(status)?)
 }
 
 pub fn too_few_archives(status: &Status) -> Option<String> {
@@ -80,16 +88,32 @@ fn not_ready(state: State) -> Option<String> {
 
 fn print_objects(status: &Status) -> io::Result<()> {
     let (objects, is_running) = (&status.objects, status.state != State::Stopped);
-    let known = format!("{} known, {} held here", number(objects.known), number(objects.held));
+    let held = format!("{} held here", number(objects.held));
+    let is_gateway = status.role == Role::Gateway;
+    let first = if is_gateway { held } else { format!("{} known, {held}", number(objects.known)) };
     let below_three = if is_running { objects.below_three } else { 0 };
     let rest = [
         (objects.unreplicated, "not yet replicated"),
         (below_three, "below three copies"),
         (objects.suspect, "suspect"),
     ];
-    row("objects", with_counts(known, &rest))?;
-    if is_running && status.role != Role::Gateway {
+    row("objects", with_counts(first, &rest))?;
+    if is_running && !is_gateway {
         row("archives", format!("{} of {} live", status.holders.live, status.holders.total))?;
+    }
+    Ok(())
+}
+
+/// A gateway is told of the whole set only as it syncs, and forgets that when it stops.
+fn print_digests(status: &Status) -> io::Result<()> {
+    let (roster, objects) = (short(&status.roster.digest), short(&status.objects.digest));
+    if status.role != Role::Gateway {
+        return row("digests", format!("roster {roster}, objects {objects}"));
+    }
+    row("digests", format!("roster {roster}"))?;
+    if status.state == State::Ready {
+        let known = count(status.objects.known, "object");
+        row("last sync", format!("the mesh had {known}, with the digest {objects}"))?;
     }
     Ok(())
 }

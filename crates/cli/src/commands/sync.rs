@@ -1,9 +1,10 @@
 //! `sync`: the link-up nudge, and the wait for all to be replicated.
 
+use std::io;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use blindmesh_node::{Node, State, Status};
+use blindmesh_node::{Node, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, status};
@@ -25,7 +26,7 @@ impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
         if !context.json {
-            warn_of_endless_wait(&client)?;
+            warn_of_endless_wait(&client.ask_within(&status::Report, self.patience())?)?;
         }
         let spinner = output::spinner("Syncing");
         let status = self.wait(&client)?;
@@ -36,18 +37,26 @@ impl Args {
     /// Returns once the node has caught up, and all that it has saved so far is replicated.
     pub fn wait(&self, client: &Client) -> Result<Status> {
         client.go_online()?;
-        let replies = client.call(self)?;
-        replies.limit_wait(self.timeout.map(|timeout| timeout + GRACE))?;
-        replies.only()
+        client.ask_within(self, self.patience())
+    }
+
+    fn patience(&self) -> Option<Duration> {
+        self.timeout.map(|timeout| timeout + GRACE)
     }
 }
 
 /// A newcomer's first mesh has no archives, and waiting for three receipts there looks like a hang.
-pub fn warn_of_endless_wait(client: &Client) -> Result<()> {
-    if let Some(warning) = status::too_few_archives(&client.ask(&status::Report)?) {
-        output::remark(warning)?;
+pub fn warn_of_endless_wait(status: &Status) -> io::Result<()> {
+    status::too_few_archives(status).map_or(Ok(()), output::remark)
+}
+
+/// A gateway's count of live archives dates from its last sync, and so says nothing of this one.
+fn what_is_left(status: &Status) -> String {
+    let objects = format!("{} not yet replicated", count(status.objects.unreplicated, "object"));
+    if status.role == Role::Gateway {
+        return objects;
     }
-    Ok(())
+    format!("{} of {} live and {objects}", status.holders.live, count(status.holders.total as u64, "archive"))
 }
 
 impl Call for Args {
@@ -63,13 +72,8 @@ impl Call for Args {
             () = tokio::time::sleep(timeout) => {
                 let status = node.status();
                 ensure!(status.state != State::Removed, blindmesh_node::Error::Removed);
-                bail!(
-                    "timed out after {}, with {} of {} live and {} not yet replicated: see `blindmesh status`",
-                    humantime::format_duration(timeout),
-                    status.holders.live,
-                    count(status.holders.total as u64, "archive"),
-                    count(status.objects.unreplicated, "object"),
-                );
+                let timeout = humantime::format_duration(timeout);
+                bail!("timed out after {timeout}, with {}: see `blindmesh status`", what_is_left(&status));
             }
         }
         caller.output.message(&node.status()).await

@@ -104,6 +104,14 @@ impl Client {
         self.call(call)?.only()
     }
 
+    /// The same, but gives up on a node that says nothing for as long as `patience`.
+    pub fn ask_within<C: Call>(&self, call: &C, patience: Option<Duration>) -> Result<C::Reply> {
+        let replies = self.call(call)?;
+        // A socket has no timeout of zero.
+        replies.socket.get_ref().set_read_timeout(patience.map(|patience| patience.max(RETRY)))?;
+        replies.only()
+    }
+
     /// Makes a call that takes no input.
     pub fn call<C: Call>(&self, call: &C) -> Result<Receiver<C::Reply>> {
         Ok(self.converse(call)?.1)
@@ -176,7 +184,7 @@ impl<R: DeserializeOwned> Receiver<R> {
     }
 
     /// The next reply, unparsed.
-    pub fn next_json(&mut self) -> Result<Option<&[u8]>> {
+    fn next_json(&mut self) -> Result<Option<&[u8]>> {
         self.frame(Kind::Message)
     }
 
@@ -207,14 +215,9 @@ impl<R: DeserializeOwned> Receiver<R> {
     }
 
     /// Whether the next reply has yet to arrive whole.
-    pub fn may_wait(&self) -> bool {
+    fn may_wait(&self) -> bool {
         let Some((header, rest)) = self.socket.buffer().split_first_chunk() else { return true };
         frame::parse_header(*header).is_ok_and(|(_, len)| rest.len() < len)
-    }
-
-    /// Gives up on a node that says nothing for this long.
-    pub fn limit_wait(&self, limit: Option<Duration>) -> io::Result<()> {
-        self.socket.get_ref().set_read_timeout(limit)
     }
 
     fn frame(&mut self, expected: Kind) -> Result<Option<&[u8]>> {
@@ -239,7 +242,7 @@ fn parse<R: DeserializeOwned>(json: &[u8]) -> Result<R> {
 fn cut(error: io::Error) -> anyhow::Error {
     match error.kind() {
         io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => {
-            anyhow!("the node does not answer: is it frozen?")
+            anyhow!("the node does not answer: is it frozen, or overloaded?")
         }
         io::ErrorKind::InvalidInput | io::ErrorKind::InvalidData => error.into(),
         _ => anyhow!("the node stopped before this was done: see its log, and start it with `blindmesh run`"),

@@ -22,6 +22,30 @@ fn a_second_run_fails_and_the_first_goes_on() {
 }
 
 #[test]
+fn a_check_fails_on_a_node_that_is_stopped_or_frozen() {
+    let fleet = Fleet::found(BINARY).unwrap();
+    let node = &fleet["analyst-0"];
+    let stopped = run(node.command(["status", "--check"]), b"");
+    assert_eq!(stopped.status.code(), Some(3));
+    assert_eq!(serde_json::from_slice::<Value>(&stopped.stdout).unwrap()["alerts"][0]["code"], "stopped");
+
+    node.start().unwrap();
+    node.pause();
+    assert_fails(&run(node.plain_command(["status", "--check", "--timeout", "1s"]), b""), "frozen");
+    assert_fails(&run(node.plain_command(["sync", "--timeout", "0s"]), b""), "frozen");
+}
+
+#[test]
+fn a_run_that_cannot_start_says_only_why() {
+    let fleet = Fleet::found(BINARY).unwrap();
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = taken.local_addr().unwrap().to_string();
+    let failed = run(fleet["analyst-0"].plain_command(["run", "--listen", &address]), b"");
+    assert_fails(&failed, "cannot listen");
+    assert!(!String::from_utf8_lossy(&failed.stderr).contains("stopped"), "{failed:?}");
+}
+
+#[test]
 fn a_run_waits_for_a_command_that_has_the_folder() {
     let fleet = Fleet::found(BINARY).unwrap();
     let node = &fleet["analyst-0"];

@@ -83,12 +83,7 @@ fn verify_finds_rot_in_what_is_not_yet_published() -> Result<()> {
     let intact = gateway.put("level.csv", b"1.42")?.id;
     gateway.output(gateway.command(["verify"]))?;
 
-    let largest =
-        files_under(&gateway.data_dir()).into_iter().max_by_key(|path| path.metadata().unwrap().len());
-    let (path, at) = (largest.unwrap(), MIB / 2);
-    let mut contents = fs::read(&path)?;
-    contents[at] ^= 1;
-    fs::write(path, contents)?;
+    rot_largest_file(gateway)?;
     assert_eq!(gateway.command(["verify"]).output()?.status.code(), Some(3));
     assert!(gateway.get_raw(rotten).is_err());
 
@@ -96,6 +91,47 @@ fn verify_finds_rot_in_what_is_not_yet_published() -> Result<()> {
     fleet.converge()?;
     assert_eq!(listed(&fleet["archive-0"])?, [intact].into());
     assert!(!gateway.status()?.alerts.is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_put_that_waits_prints_no_line_for_an_object_that_rots_before_it_is_sent() -> Result<()> {
+    let fleet = enrolled(1, 3)?;
+    let (gateway, photo) = (&fleet["gateway-0"], fleet.root().join("photo"));
+    fs::write(&photo, bytes(0, MIB))?;
+    gateway.start()?;
+    let mut put = gateway.command(["put", "--wait", photo.to_str().unwrap()]);
+    let put = put.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    gateway.wait_for("the save", |status| status.objects.unreplicated == 1)?;
+    rot_largest_file(gateway)?;
+
+    fleet.start_all()?;
+    gateway.sync()?;
+    let put = put.wait_with_output()?;
+    assert_eq!((put.status.code(), &put.stdout[..]), (Some(1), &b""[..]));
+    assert!(String::from_utf8_lossy(&put.stderr).contains("rotted"), "{put:?}");
+    Ok(())
+}
+
+fn rot_largest_file(node: &Node) -> Result<()> {
+    let largest = files_under(&node.data_dir()).into_iter().max_by_key(|path| path.metadata().unwrap().len());
+    let path = largest.unwrap();
+    let mut contents = fs::read(&path)?;
+    contents[MIB / 2] ^= 1;
+    Ok(fs::write(path, contents)?)
+}
+
+#[test]
+fn a_gateway_whose_spare_roster_has_rotted_goes_on_saving_and_mends_it() -> Result<()> {
+    let fleet = enrolled(1, 3)?;
+    let gateway = &fleet["gateway-0"];
+    gateway.put("first", b"1.42")?;
+    let spare = gateway.dir().join("identity/roster");
+    let intact = fs::read(&spare)?;
+    fs::write(&spare, vec![0; intact.len()])?;
+
+    gateway.put("second", b"1.57")?;
+    assert!(fs::read(&spare)? == intact);
     Ok(())
 }
 

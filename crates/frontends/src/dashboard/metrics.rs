@@ -22,7 +22,11 @@ pub fn render(overview: &Overview) -> String {
 impl Metrics {
     fn objects(&mut self, status: &Status) {
         let objects = &status.objects;
-        self.one("objects_known", "Objects in the dataset.", objects.known);
+        self.one(
+            "objects_known",
+            "Objects in the dataset; on a gateway, as of its last sync.",
+            objects.known,
+        );
         self.one("objects_held", "Objects on this node's disk.", objects.held);
         self.one(
             "objects_unreplicated",
@@ -46,7 +50,11 @@ impl Metrics {
         let unaware = status.unaware_of_removal.len();
         self.one("members_unaware_of_removal", "Members not known to have seen every removal.", unaware);
         self.one("archives", "Archives in the roster.", status.holders.total);
-        self.one("archives_live", "Archives whose copies count.", status.holders.live);
+        self.one(
+            "archives_live",
+            "Archives whose copies count; on a gateway, as of its last sync.",
+            status.holders.live,
+        );
 
         let live = archives.iter().map(|archive| (&archive.name, u8::from(archive.is_live())));
         self.each("archive_live", "Whether an archive's copies count.", "archive", live);

@@ -1,5 +1,6 @@
 //! The page. It answers "is the data safe?" first, and in every list puts trouble on top.
 
+use blindmesh_node::Role;
 use maud::{DOCTYPE, Markup, html};
 
 use super::chart;
@@ -50,6 +51,7 @@ pub fn render(overview: &Overview, samples: &[Sample], span: Span) -> Markup {
 fn verdict(overview: &Overview) -> Markup {
     let (status, verdict) = (&overview.status, overview.verdict());
     let heard = overview.gateways.iter().filter(|gateway| gateway.tone() == Tone::Good).count();
+    let as_of = if status.role == Role::Gateway { ", at the last sync" } else { "" };
     let share =
         |part: usize, whole: usize| html! { (number(part as u64)) small { " / " (number(whole as u64)) } };
     html! {
@@ -59,8 +61,8 @@ fn verdict(overview: &Overview) -> Markup {
             }
             div { h1 { (verdict.headline) } p.faint { (verdict.reason) } }
             dl.figures {
-                div { dt { "Objects" } dd { (number(status.objects.known)) } }
-                div { dt { "Archives live" } dd { (share(status.holders.live, status.holders.total)) } }
+                div { dt { "Objects" (as_of) } dd { (number(status.objects.known)) } }
+                div { dt { "Archives live" (as_of) } dd { (share(status.holders.live, status.holders.total)) } }
                 div { dt { "Gateways in touch" } dd { (share(heard, overview.gateways.len())) } }
             }
             @if !status.alerts.is_empty() {
@@ -130,7 +132,7 @@ fn copies(overview: &Overview) -> Markup {
             }
         }
         p.faint {
-            "A copy is live while its archive's signed heartbeat is fresh."
+            "A copy is live while its archive's heartbeat is fresh."
             @if status.objects.suspect > 0 {
                 " Suspect: " (count(status.objects.suspect, "object")) " from removed machines."
             }

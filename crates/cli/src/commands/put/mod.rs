@@ -7,8 +7,8 @@ use std::path::PathBuf;
 use std::sync::mpsc as blocking;
 use std::thread;
 
-use anyhow::{Context as _, Result, anyhow};
-use blindmesh_node::{Meta, Node, Saving};
+use anyhow::{Context as _, Result, anyhow, ensure};
+use blindmesh_node::{Meta, Node, Saving, Status};
 use blindmesh_seal::ObjectId;
 use futures_util::FutureExt;
 use indicatif::ProgressBar;
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use self::feed::Source;
-use super::{Context, sync, usage};
+use super::{Context, status, sync, usage};
 use crate::local::{Call, Caller, Client, Input, Output, Receiver};
 use crate::output::{self, DIM, paint, printable, size};
 
@@ -54,8 +54,9 @@ impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let sources = self.sources()?;
         let client = context.client()?;
-        if self.wait && !context.json {
-            sync::warn_of_endless_wait(&client)?;
+        let before = self.wait.then(|| client.ask(&status::Report)).transpose()?;
+        if let Some(status) = before.as_ref().filter(|_| !context.json) {
+            sync::warn_of_endless_wait(status)?;
         }
         let (sender, mut saved) = client.converse(&Save)?;
         let is_typed = self.paths.iter().any(|path| path.as_os_str() == "-") && io::stdin().is_terminal();
@@ -72,10 +73,9 @@ impl Args {
             true => bar.suspend(|| line.describe(out).and_then(|()| out.flush())),
             false => line.describe(out),
         };
-        let outcome = if self.wait {
-            print_once_replicated(&client, saved, context.json, describe)
-        } else {
-            saved.print(context.json, describe)
+        let outcome = match before {
+            Some(before) => print_once_replicated(&client, &before, saved, context.json, describe),
+            None => saved.print(context.json, describe),
         };
         bar.finish_and_clear();
         // If the input failed, the node saw only that it was cut short.
@@ -100,6 +100,7 @@ impl Args {
 /// Holds lines back on a thread of their own, so that saving still never waits for the network.
 fn print_once_replicated(
     client: &Client,
+    before: &Status,
     mut saved: Receiver<Line>,
     json: bool,
     describe: impl Fn(Line, &mut dyn Write) -> io::Result<()>,
@@ -114,7 +115,12 @@ fn print_once_replicated(
     let mut out = output::lines(json);
     while let Ok(first) = held.recv() {
         let lines: Vec<_> = [first].into_iter().chain(held.try_iter()).collect();
-        sync::Args { timeout: None }.wait(client).context("saved, but not yet replicated")?;
+        let now = sync::Args { timeout: None }.wait(client).context("saved, but not yet replicated")?;
+        // A sync does not wait for what can no longer be sent.
+        ensure!(
+            now.saved_lost == before.saved_lost,
+            "an object rotted on this disk before it was sent: check the disk, and put again whatever has no line"
+        );
         for line in lines {
             if json { writeln!(out, "{}", serde_json::to_string(&line)?) } else { describe(line, &mut out) }?;
         }
