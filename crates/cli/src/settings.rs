@@ -149,7 +149,7 @@ pub fn file_flags(folder: &Folder) -> Result<Vec<(String, String)>> {
     read().with_context(|| path.display().to_string())
 }
 
-fn flags(table: toml::Table) -> Result<Vec<(String, String)>> {
+pub fn flags(table: toml::Table) -> Result<Vec<(String, String)>> {
     let mut flags = Vec::new();
     for (key, value) in table {
         let name = key.replace('_', "-");

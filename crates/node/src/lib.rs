@@ -12,6 +12,8 @@ mod driver;
 mod error;
 mod events;
 mod folder;
+#[doc(hidden)]
+pub mod fuzz;
 mod known;
 mod net;
 mod node;

@@ -26,7 +26,7 @@ const KEY_BYTES: usize = 32;
 const SECRET_FILES: [IdentityFile; 2] = [IdentityFile::MachineKey, IdentityFile::OpeningKey];
 
 /// Encrypts files of `identity/`. In the clear, it is only ever in memory.
-pub(crate) struct FileKey(Zeroizing<[u8; KEY_BYTES]>);
+pub(crate) struct FileKey(pub(crate) Zeroizing<[u8; KEY_BYTES]>);
 
 impl Folder {
     /// Whether its keys cannot be read before [`unlock`](Self::unlock).
@@ -38,8 +38,7 @@ impl Folder {
     pub fn unlock(&self, passphrase: &str) -> Result<Self> {
         let Some(file) = self.read_identity(IdentityFile::Passphrase)? else { return Ok(self.clone()) };
         let damaged = || self.damaged(IdentityFile::Passphrase);
-        let (salt, sealed) =
-            file.strip_prefix(&[VERSION]).and_then(<[u8]>::split_first_chunk).ok_or_else(damaged)?;
+        let (salt, sealed) = split_salt(&file).ok_or_else(damaged)?;
         let key = FileKey::derive(passphrase, salt)?.open(IdentityFile::Passphrase, sealed);
         let key = key.ok_or(Error::WrongPassphrase)?[..].try_into().map_err(|_| damaged())?;
         Ok(self.with_file_key(Some(Arc::new(FileKey(Zeroizing::new(key))))))
@@ -114,7 +113,7 @@ impl FileKey {
         [&nonce, &bytes[..], tag.as_ref()].concat()
     }
 
-    fn open(&self, file: IdentityFile, sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+    pub(crate) fn open(&self, file: IdentityFile, sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
         let (nonce, ciphertext) = sealed.split_first_chunk()?;
         let (nonce, mut bytes) = (Nonce::assume_unique_for_key(*nonce), Zeroizing::new(ciphertext.to_vec()));
         let len = self.cipher().open_in_place(nonce, Aad::from(file.name()), &mut bytes).ok()?.len();
@@ -133,6 +132,11 @@ impl fmt::Debug for FileKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("FileKey")
     }
+}
+
+/// The salt of a passphrase file, and its sealed key.
+pub(crate) fn split_salt(file: &[u8]) -> Option<(&[u8; SALT_BYTES], &[u8])> {
+    file.strip_prefix(&[VERSION])?.split_first_chunk()
 }
 
 fn random<const N: usize>() -> [u8; N] {

@@ -21,6 +21,8 @@ mod stitch;
 mod tasks;
 mod visibility;
 
+#[doc(hidden)]
+pub use catalog::fuzz;
 pub use error::{Error, Result};
 pub use file::{Contents, File, Stat, Target};
 pub use host::Host;

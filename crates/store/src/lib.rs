@@ -32,6 +32,8 @@ pub use index::IndexLocation;
 pub use large::{LargeFile, LargeWriter, VerifiedFile};
 pub use outbox::{Cut, CutBodies, Outbox, OutboxCursor, Saved, SavedBody};
 pub use run::{Run, Shelf};
+#[doc(hidden)]
+pub use store::fuzz;
 pub use store::{
     Bodies, CapsuleSummary, Commit, Committed, Cursor, Durable, Mark, Options, Scrub, ScrubStep, Spool, Store,
 };

@@ -10,6 +10,8 @@
 mod bucket;
 mod cache;
 mod disk;
+#[doc(hidden)]
+pub mod fuzz;
 mod mover;
 mod stubs;
 

@@ -124,6 +124,34 @@ impl Command {
     }
 }
 
+/// Hands the type of every call to another macro.
+macro_rules! with_every_call {
+    ($then:ident) => {
+        $then![
+            admin::recover::Keys,
+            admin::recover::Restate,
+            admin::retract::Retract,
+            admin::remove::Readmit,
+            admin::remove::Remove,
+            admin::trust::Vouch,
+            courier::Pack,
+            courier::Unpack,
+            enrol::Admission,
+            events::Follow,
+            get::Read,
+            get::ReadAll,
+            ls::Args,
+            members::Members,
+            put::Save,
+            s3_credentials::S3Credentials,
+            status::Report,
+            sync::Args,
+            verify::Verify,
+            write_off::WriteOff,
+        ]
+    };
+}
+
 /// Serves the call of this name, beside the node.
 pub async fn dispatch(name: &str, node: &Node, caller: &mut Caller) -> Result<()> {
     macro_rules! one_of {
@@ -134,28 +162,15 @@ pub async fn dispatch(name: &str, node: &Node, caller: &mut Caller) -> Result<()
             }
         };
     }
-    one_of![
-        admin::recover::Keys,
-        admin::recover::Restate,
-        admin::retract::Retract,
-        admin::remove::Readmit,
-        admin::remove::Remove,
-        admin::trust::Vouch,
-        courier::Pack,
-        courier::Unpack,
-        enrol::Admission,
-        events::Follow,
-        get::Read,
-        get::ReadAll,
-        ls::Args,
-        members::Members,
-        put::Save,
-        s3_credentials::S3Credentials,
-        status::Report,
-        sync::Args,
-        verify::Verify,
-        write_off::WriteOff,
-    ]
+    with_every_call!(one_of)
+}
+
+/// For the fuzzer: the name of every call, and what decodes it and its reply.
+pub fn decoders() -> Vec<(&'static str, crate::fuzz::Decode)> {
+    macro_rules! each_of {
+        ($($call:ty,)*) => { vec![$((<$call>::NAME, crate::fuzz::decode::<$call> as _),)*] };
+    }
+    with_every_call!(each_of)
 }
 
 impl Context {

@@ -44,8 +44,8 @@ pub struct Failure(String);
 pub struct Sender(BufWriter<UnixStream>);
 
 /// The replies to a call.
-pub struct Receiver<R> {
-    socket: BufReader<UnixStream>,
+pub struct Receiver<R, S = UnixStream> {
+    socket: BufReader<S>,
     payload: Vec<u8>,
     reply: PhantomData<fn() -> R>,
 }
@@ -126,8 +126,7 @@ impl Client {
             .and_then(|()| sender.message(call))
             .and_then(|()| sender.flush())
             .map_err(cut)?;
-        let socket = BufReader::with_capacity(BUFFER_BYTES, socket);
-        Ok((sender, Receiver { socket, payload: Vec::new(), reply: PhantomData }))
+        Ok((sender, Receiver::new(BufReader::with_capacity(BUFFER_BYTES, socket))))
     }
 
     fn connect(&self) -> Result<UnixStream> {
@@ -170,7 +169,11 @@ impl Sender {
     }
 }
 
-impl<R: DeserializeOwned> Receiver<R> {
+impl<R: DeserializeOwned, S: Read> Receiver<R, S> {
+    pub fn new(socket: BufReader<S>) -> Self {
+        Self { socket, payload: Vec::new(), reply: PhantomData }
+    }
+
     /// The next reply, or `None` once the call has succeeded.
     pub fn next(&mut self) -> Result<Option<R>> {
         self.next_json()?.map(parse).transpose()
@@ -224,8 +227,11 @@ impl<R: DeserializeOwned> Receiver<R> {
         let mut header = [0; HEADER_BYTES];
         self.socket.read_exact(&mut header).map_err(cut)?;
         let (kind, len) = frame::parse_header(header)?;
-        self.payload.resize(len, 0);
-        self.socket.read_exact(&mut self.payload).map_err(cut)?;
+        // Memory follows what arrives, and not what is claimed.
+        self.payload.clear();
+        if (&mut self.socket).take(len as u64).read_to_end(&mut self.payload).map_err(cut)? < len {
+            return Err(cut(io::ErrorKind::UnexpectedEof.into()));
+        }
         match kind {
             Kind::End => Ok(None),
             Kind::Failure => bail!(Failure(String::from_utf8_lossy(&self.payload).into_owned())),

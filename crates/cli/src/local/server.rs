@@ -10,7 +10,7 @@ use anyhow::Result;
 use blindmesh_node::Node;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{UnixListener, UnixStream};
 
@@ -29,8 +29,8 @@ pub struct Caller {
 }
 
 /// What a caller sends.
-pub struct Input {
-    socket: BufReader<OwnedReadHalf>,
+pub struct Input<S = BufReader<OwnedReadHalf>> {
+    socket: S,
     payload: Vec<u8>,
 }
 
@@ -57,7 +57,7 @@ pub async fn accept(listener: UnixListener, node: Node) {
 pub async fn answer(socket: UnixStream, node: Node) {
     let (read, write) = socket.into_split();
     let mut caller = Caller {
-        input: Input { socket: BufReader::with_capacity(BUFFER_BYTES, read), payload: Vec::new() },
+        input: Input::new(BufReader::with_capacity(BUFFER_BYTES, read)),
         output: Output { socket: write, gathered: Vec::new() },
     };
     let outcome = async {
@@ -78,7 +78,11 @@ impl Caller {
     }
 }
 
-impl Input {
+impl<S: AsyncBufRead + Unpin> Input<S> {
+    pub fn new(socket: S) -> Self {
+        Self { socket, payload: Vec::new() }
+    }
+
     /// The next message, or `None` at the end of the stream.
     pub async fn message<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
         let Some(json) = self.next(Kind::Message).await? else { return Ok(None) };

@@ -131,7 +131,7 @@ impl Dashboard {
 }
 
 /// A web page can point a name of its own at 127.0.0.1, and so read what is served there.
-fn is_addressed_to_this_machine(request: &Request<()>) -> bool {
+pub(crate) fn is_addressed_to_this_machine(request: &Request<()>) -> bool {
     let Some(host) = request.headers().get(header::HOST) else { return true };
     Authority::try_from(host.as_bytes()).is_ok_and(|authority| {
         let host = authority.host();

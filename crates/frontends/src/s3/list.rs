@@ -91,7 +91,7 @@ impl Bucket {
 }
 
 /// A token is the last name of the page before, in hex.
-fn from_token(token: &str) -> S3Result<String> {
+pub(super) fn from_token(token: &str) -> S3Result<String> {
     let name = hex::decode(token).ok().and_then(|bytes| String::from_utf8(bytes).ok());
     name.ok_or(s3_error!(InvalidArgument, "The continuation token is not one of ours."))
 }

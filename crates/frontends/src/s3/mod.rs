@@ -7,6 +7,8 @@ mod body;
 mod bucket;
 mod credentials;
 mod error;
+#[doc(hidden)]
+pub mod fuzz;
 mod guard;
 mod list;
 mod multipart;

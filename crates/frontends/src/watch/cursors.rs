@@ -86,6 +86,7 @@ impl Cursor {
 type Shard = (u64, BTreeMap<u64, Cursor>);
 
 /// Every cursor, by the number of its incarnation.
+#[derive(Default)]
 pub struct Cursors {
     dir: PathBuf,
     all: BTreeMap<u64, Cursor>,
@@ -98,20 +99,24 @@ impl Cursors {
     pub fn load(dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
         dir.parent().map_or(Ok(()), sync_dir)?;
-        let mut cursors =
-            Self { dir: dir.to_owned(), all: BTreeMap::new(), highest: 0, dirty_shards: [].into() };
+        let mut cursors = Self { dir: dir.to_owned(), ..Self::default() };
         for shard in 0..SHARDS {
-            match fs::read(cursors.path(shard)).map(|bytes| decode(&bytes)) {
-                Ok(Some((highest, some))) => {
-                    cursors.highest = cursors.highest.max(highest);
-                    cursors.all.extend(some);
-                }
-                Ok(None) => tracing::warn!(shard, "damaged cursors: some watched files will be saved again"),
+            match fs::read(cursors.path(shard)).map(|bytes| cursors.add_shard(&bytes)) {
+                Ok(true) => {}
+                Ok(false) => tracing::warn!(shard, "damaged cursors: some watched files will be saved again"),
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 Err(error) => return Err(error),
             }
         }
         Ok(cursors)
+    }
+
+    /// Takes in the cursors of one file, and says whether it was intact.
+    pub fn add_shard(&mut self, bytes: &[u8]) -> bool {
+        let Some((highest, some)) = decode(bytes) else { return false };
+        self.highest = self.highest.max(highest);
+        self.all.extend(some);
+        true
     }
 
     pub fn get(&self, number: u64) -> Option<&Cursor> {

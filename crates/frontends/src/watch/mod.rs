@@ -9,6 +9,8 @@
 mod cursors;
 mod files;
 mod fingerprint;
+#[doc(hidden)]
+pub mod fuzz;
 mod piece;
 #[cfg(test)]
 mod tests;

@@ -58,7 +58,7 @@ impl Node {
     }
 }
 
-fn parse_requests(text: &str, expected: Role) -> Result<Vec<Request>, AdminError> {
+pub(crate) fn parse_requests(text: &str, expected: Role) -> Result<Vec<Request>, AdminError> {
     let mut requests = Vec::new();
     for (line, number) in text.lines().filter(|line| !line.trim().is_empty()).zip(1..) {
         let request: Request = line.parse().map_err(|source| AdminError::BadRequest { number, source })?;

@@ -137,11 +137,14 @@ pub(super) fn keep_envelopes(
     folder.write_identity(IdentityFile::Envelopes, lines.concat().as_bytes())
 }
 
-/// One envelope a line, so that damage costs that line and no more.
 fn kept_envelopes(folder: &Folder, mesh: MeshId) -> Result<Vec<Note>> {
-    let file = folder.read_identity(IdentityFile::Envelopes)?.unwrap_or_default();
+    Ok(parse_envelopes(mesh, &folder.read_identity(IdentityFile::Envelopes)?.unwrap_or_default()))
+}
+
+/// One envelope a line, so that damage costs that line and no more.
+pub(crate) fn parse_envelopes(mesh: MeshId, file: &[u8]) -> Vec<Note> {
     let parse = |line: &[u8]| Note::verify(mesh, Bytes::from(hex::decode(line).ok()?)).ok();
-    Ok(file.split(|&byte| byte == b'\n').filter_map(parse).collect())
+    file.split(|&byte| byte == b'\n').filter_map(parse).collect()
 }
 
 impl Folder {

@@ -3,10 +3,10 @@
 //! All of it works offline. A change is signed on the roster that this machine has, stored durably,
 //! and then travels as any record does.
 
-mod admit;
+pub(crate) mod admit;
 mod enrol;
 mod error;
-mod keys;
+pub(crate) mod keys;
 mod recover;
 mod remove;
 mod restate;

@@ -3,7 +3,7 @@
 mod deliver;
 mod export;
 mod import;
-mod pouch;
+pub(crate) mod pouch;
 mod report;
 
 pub use export::Exported;

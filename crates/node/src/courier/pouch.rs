@@ -73,7 +73,7 @@ impl Pouch {
     }
 }
 
-fn parse(name: &str) -> Option<(MachineId, u64)> {
+pub(crate) fn parse(name: &str) -> Option<(MachineId, u64)> {
     let mut parts = name.split('-');
     Some((parts.next()?.parse().ok()?, u64::from_str_radix(parts.next()?, 16).ok()?))
 }

@@ -3,11 +3,11 @@
 mod connection;
 mod link;
 mod meter;
-mod socks;
+pub(crate) mod socks;
 mod tcp;
 #[cfg(test)]
 mod tests;
-mod tls;
+pub(crate) mod tls;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};

@@ -73,7 +73,7 @@ pub fn peer(connection: &Connection) -> Option<MachineId> {
     machine_id(connection.peer_certificates()?.first()?).ok()
 }
 
-fn machine_id(key: &CertificateDer<'_>) -> Result<MachineId, Error> {
+pub fn machine_id(key: &CertificateDer<'_>) -> Result<MachineId, Error> {
     let bytes = key.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|bytes| bytes.try_into().ok());
     bytes.map(MachineId::from_bytes).ok_or(CertificateError::BadEncoding.into())
 }

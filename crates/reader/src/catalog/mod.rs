@@ -3,6 +3,7 @@
 //! It holds nothing that cannot be derived again from the store's batches, and no key. So it is never
 //! synced or repaired: at the first doubt it is thrown away and rebuilt.
 
+pub mod fuzz;
 mod hashes;
 mod query;
 mod row;

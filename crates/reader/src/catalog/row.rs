@@ -87,7 +87,7 @@ impl Details {
     }
 }
 
-fn checksum(key: &Key, batch: &BatchRef, details: &[u8]) -> [u8; 4] {
+pub(super) fn checksum(key: &Key, batch: &BatchRef, details: &[u8]) -> [u8; 4] {
     let mut crc = crc32fast::Hasher::new();
     let numbers = [key.version, key.part, key.position, clamp(batch.first), batch.count.into()];
     crc.update(numbers.map(i64::to_le_bytes).as_flattened());

@@ -44,7 +44,7 @@ impl Fault {
 
 /// One connection. Clones share it.
 #[derive(Clone)]
-pub(crate) struct Table(Arc<Mutex<Connection>>);
+pub(crate) struct Table(pub(super) Arc<Mutex<Connection>>);
 
 impl Table {
     pub fn open(path: Option<&Path>) -> Result<Self, Fault> {

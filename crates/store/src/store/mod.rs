@@ -4,6 +4,7 @@ mod arrivals;
 mod commit;
 mod erase;
 pub(crate) mod files;
+pub mod fuzz;
 mod keys;
 mod open;
 mod put;

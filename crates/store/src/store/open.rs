@@ -26,19 +26,7 @@ impl Store {
     /// Opens the store on a disk, or starts an empty one. All that it then lists is there and durable,
     /// whatever has happened to the disk or the index since it was last open.
     pub fn open(disk: Arc<dyn Disk>, mesh: MeshId, options: Options) -> Result<Self> {
-        disk.create_dir(LARGE)?;
-        let mut store = Self {
-            segments: LogSet::open(disk.clone(), SEGMENTS, Tag::Segment)?,
-            key_logs: LogSet::open(disk.clone(), KEYS, Tag::KeyLog)?,
-            ledger: Ledger::load(Index::create(&IndexLocation::Memory)?)?,
-            disk,
-            mesh,
-            options,
-            progress: Progress::default(),
-            rotten_indexes: 0,
-            last_read: None,
-            claims: BTreeMap::new(),
-        };
+        let mut store = Self::unread(disk, mesh, options, Index::create(&IndexLocation::Memory)?)?;
         // A process that was killed may have left names that are not durable.
         store.disk.sync_dir(LARGE)?;
         match store.resume().and_then(|()| store.check_large_files()) {
@@ -48,6 +36,23 @@ impl Store {
         store.checkpoint()?;
         store.ledger.unreported.clear();
         Ok(store)
+    }
+
+    /// A store that has yet to compare its index with its logs.
+    pub(super) fn unread(disk: Arc<dyn Disk>, mesh: MeshId, options: Options, index: Index) -> Result<Self> {
+        disk.create_dir(LARGE)?;
+        Ok(Self {
+            segments: LogSet::open(disk.clone(), SEGMENTS, Tag::Segment)?,
+            key_logs: LogSet::open(disk.clone(), KEYS, Tag::KeyLog)?,
+            ledger: Ledger::load(index)?,
+            disk,
+            mesh,
+            options,
+            progress: Progress::default(),
+            rotten_indexes: 0,
+            last_read: None,
+            claims: BTreeMap::new(),
+        })
     }
 
     /// How much of the segments the index has yet to see, because they are in object storage.
@@ -78,6 +83,11 @@ impl Store {
         if self.ledger.index.get(&Tag::Head.key(&[]))? != Some(self.head()) {
             return Err(Error::Index);
         }
+        self.catch_up()
+    }
+
+    /// Takes in what has happened to the logs since the index saw them.
+    pub(super) fn catch_up(&mut self) -> Result<()> {
         // A key log that has shrunk may have been put back as it was before an erasure.
         if !self.key_logs.load(&self.ledger.index)?.is_empty() {
             return Err(self.ledger.index.distrust("a key log is missing or cut short"));
@@ -182,7 +192,7 @@ impl Store {
 
     /// Stops claiming large objects whose files are gone, and tells the disk that the rest are finished.
     /// There may be millions, so it keeps only the start of each name.
-    fn check_large_files(&mut self) -> Result<()> {
+    pub(super) fn check_large_files(&mut self) -> Result<()> {
         let start = |id: BatchId| id.as_bytes().first_chunk::<8>().copied();
         let mut present = Vec::new();
         self.disk.visit(LARGE, &mut |name| {

@@ -1,0 +1,102 @@
+//! `blindmesh`: the command line of docs/INTERFACE.md.
+
+mod commands;
+mod demo;
+mod folder;
+#[doc(hidden)]
+pub mod fuzz;
+mod local;
+mod logging;
+mod output;
+mod settings;
+mod whole_file;
+
+use std::env;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use blindmesh_node::Folder;
+use clap::parser::ValueSource;
+use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser};
+
+use crate::commands::{Command, Context, Unhealthy};
+use crate::output::{BAD, paint};
+use crate::settings::Settings;
+
+/// `scripts/build-deb.sh` looks for these words.
+const VERSION: &str = match blindmesh_seal::planted::COMPILED_IN {
+    true => concat!(clap::crate_version!(), " (TEST BUILD with planted bugs: never deploy it)"),
+    false => clap::crate_version!(),
+};
+
+const EXIT_FAILED: u8 = 1;
+const EXIT_UNHEALTHY: u8 = 3;
+
+/// One private dataset, copied across machines that mostly cannot read it, with no coordinator.
+#[derive(Parser)]
+#[command(
+    name = "blindmesh",
+    version = VERSION,
+    max_term_width = 110,
+    after_help = "New here? Try `blindmesh demo`.\nExit codes: 0 done, 1 failed, 2 bad usage, 3 unhealthy."
+)]
+struct Cli {
+    /// The node's folder [default: blindmesh, in the platform's data folder]
+    #[arg(
+        long,
+        global = true,
+        env = "BLINDMESH_DIR",
+        hide_env_values = true,
+        help_heading = "Global options"
+    )]
+    dir: Option<PathBuf>,
+    /// Print JSON, for scripts
+    #[arg(long, global = true, help_heading = "Global options")]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+/// Runs the command that the arguments give.
+pub fn main() -> ExitCode {
+    let Err(error) = run() else { return ExitCode::SUCCESS };
+    if error.is::<Unhealthy>() {
+        return EXIT_UNHEALTHY.into();
+    }
+    if let Some(usage) = error.downcast_ref::<clap::Error>() {
+        usage.exit();
+    }
+    // Whoever closed the pipe, as `head` does, has read all that they wanted.
+    if error.downcast_ref().map(io::Error::kind) != Some(io::ErrorKind::BrokenPipe) {
+        let _ = writeln!(anstream::stderr(), "{} {}", paint(BAD, "error:"), describe(&error));
+    }
+    EXIT_FAILED.into()
+}
+
+fn run() -> Result<()> {
+    let matches = Cli::command().try_get_matches()?;
+    let mut cli = Cli::from_arg_matches(&matches)?;
+    let folder = folder::find(cli.dir.take())?;
+    if let Some(given) = matches.subcommand_matches("run") {
+        cli = with_config_file(&folder, given)?;
+    }
+    cli.command.run(&Context { folder, json: cli.json })
+}
+
+/// Parses the command line again, with each flag of `config.toml` that it did not give itself.
+fn with_config_file(folder: &Folder, given: &ArgMatches) -> Result<Cli> {
+    // On its own first, so that a mistake in the file is blamed on the file.
+    Settings::from_file(folder)?;
+    let flags = settings::file_flags(folder)?.into_iter();
+    let wanted = flags.filter(|(field, _)| given.value_source(field) != Some(ValueSource::CommandLine));
+    Ok(Cli::try_parse_from(env::args_os().chain(wanted.map(|(_, flag)| flag.into())))?)
+}
+
+/// An error and its causes, leaving out any that the one before has already quoted.
+fn describe(error: &anyhow::Error) -> String {
+    error.chain().skip(1).map(ToString::to_string).fold(error.to_string(), |said, cause| {
+        if said.contains(&cause) { said } else { format!("{said}: {cause}") }
+    })
+}

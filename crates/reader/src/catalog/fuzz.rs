@@ -1,0 +1,99 @@
+//! The fuzzer's way in to the catalog's rows. The program never calls it.
+
+use std::cell::RefCell;
+
+use blindmesh_seal::{BatchId, BatchRef, MachineId, ObjectId};
+pub use rusqlite::types::Value;
+use rusqlite::{Connection, Params, params};
+
+use super::hashes::{self, Entry, Merge};
+use super::row::{Key, checksum};
+use super::{Snapshot, create};
+use crate::Result;
+
+const PRODUCER: MachineId = MachineId::from_bytes([1; 32]);
+const BATCH: BatchId = BatchId::from_bytes([2; 32]);
+const OBJECT: ObjectId = ObjectId::from_bytes([3; 32]);
+
+/// The columns that are read, by table.
+const COLUMNS: [(&str, &[&str]); 5] = [
+    ("producers", &["id"]),
+    ("batches", &["producer", "first", "count", "id", "sealed"]),
+    ("objects", &["name", "version", "part", "position", "id", "batch", "details"]),
+    ("hashes", &["prefix", "batch", "item", "crc"]),
+    ("runs", &["level", "entries"]),
+];
+
+/// What a catalog of one object holds. Its rows are given good checksums.
+pub struct Rows<'a> {
+    /// The batch's first position and count; the object's version, part, position and index.
+    pub numbers: [i64; 6],
+    /// The object's name.
+    pub name: &'a str,
+    /// The rest of its label, encoded.
+    pub details: &'a [u8],
+    /// A column to overwrite afterwards, and with what.
+    pub spoiled: Option<(u8, Value)>,
+}
+
+/// Asks one of the catalog's questions, and says whether it was answered.
+pub fn ask(rows: &Rows, question: u8) -> bool {
+    thread_local!(static DB: RefCell<Connection> = RefCell::new(empty().expect("a catalog in memory")));
+    DB.with_borrow_mut(|db| {
+        // Dropped and not committed, which leaves the catalog empty again.
+        let db = db.transaction()?;
+        let batch = insert(&db, rows)?;
+        if let Some(mut merge) = Merge::begin(&db)? {
+            merge.step(&db)?;
+        }
+        query(&Snapshot::new(db), rows.name, &batch, question)
+    })
+    .is_ok()
+}
+
+fn empty() -> Result<Connection> {
+    let db = Connection::open_in_memory()?;
+    db.set_prepared_statement_cache_capacity(64);
+    create(&db)?;
+    db.execute("INSERT INTO producers VALUES (1, ?, 'gauge')", [PRODUCER.as_bytes()])?;
+    db.execute("INSERT INTO runs VALUES (1, 0, 0)", [])?;
+    Ok(db)
+}
+
+fn insert(db: &Connection, rows: &Rows) -> Result<BatchRef> {
+    let [first, count, version, part, position, item] = rows.numbers;
+    let batch = BatchRef { producer: PRODUCER, first: first as u64, count: count as u32, id: BATCH };
+    let key = Key { name: rows.name.to_owned(), version, part, position, id: OBJECT };
+    let details = [rows.details, &checksum(&key, &batch, rows.details)].concat();
+    execute(db, "INSERT INTO batches VALUES (1, 1, ?, ?, ?, 1)", (first, count, BATCH.as_bytes()))?;
+    let object = params![key.name, version, part, position, OBJECT.as_bytes(), details];
+    execute(db, "INSERT INTO objects VALUES (?, ?, ?, ?, ?, 1, ?)", object)?;
+    hashes::insert(db, vec![Entry { prefix: hashes::prefix(&OBJECT), batch: 1, item: item as u32 }])?;
+
+    let columns = COLUMNS.iter().flat_map(|(table, columns)| columns.iter().map(move |it| (table, it)));
+    if let Some((which, value)) = &rows.spoiled
+        && let Some((table, column)) = columns.cycle().nth(usize::from(*which))
+    {
+        execute(db, &format!("UPDATE {table} SET {column} = ?"), [value])?;
+    }
+    Ok(batch)
+}
+
+fn execute(db: &Connection, sql: &str, params: impl Params) -> Result<usize> {
+    Ok(db.prepare_cached(sql)?.execute(params)?)
+}
+
+fn query(catalog: &Snapshot, name: &str, batch: &BatchRef, question: u8) -> Result<()> {
+    let twins = |batch: &BatchRef| catalog.opened_twins(batch).map(drop);
+    match question % 6 {
+        0 => catalog.scan(&Key::before(""), |object| {
+            _ = (object.position(), object.time_ns(), object.key.is_named(), object.key.part_end());
+            catalog.parts_beside(&object).map(|_| true)
+        }),
+        1 => catalog.versions(name, |object| twins(&object.batches[0]).map(|()| true)),
+        2 => catalog.first_name(name).and_then(|_| catalog.check_beside("")),
+        3 => catalog.places(&OBJECT)?.iter().try_for_each(|(batch, _)| twins(batch)),
+        4 => catalog.sealed_batches(0, batch.count as usize)?.iter().try_for_each(|(_, it)| twins(it)),
+        _ => catalog.sealed_producers().map(drop),
+    }
+}
