@@ -69,6 +69,13 @@ impl Ring {
         self.engines.insert(who, engine);
     }
 
+    /// Ends a machine's process.
+    pub fn stop(&mut self, who: Who) {
+        self.settle();
+        self.lines().into_iter().filter(|line| line.0 == who).for_each(|line| self.hang_up(line));
+        self.engines.remove(&who);
+    }
+
     /// A running machine's engine.
     pub fn engine(&mut self, who: Who) -> &mut Engine {
         self.engines.get_mut(&who).expect("the machine is running")
@@ -76,6 +83,13 @@ impl Ring {
 
     /// A gateway or an analyst saves a small object, and is told to sync.
     pub fn save(&mut self, who: Who) -> ObjectId {
+        let (id, now) = (self.save_quietly(who), self.now);
+        self.engine(who).sync(now);
+        id
+    }
+
+    /// The same, as a live write: nobody says that the link has come up.
+    pub fn save_quietly(&mut self, who: Who) -> ObjectId {
         let (me, now) = (CAST.signers[who].id(), self.now);
         let audience = self.engine(who).roster().audience_for_saving(me);
         let mut chain = Chain::start(CAST.roster.mesh(), me, &audience, &mut self.entropy);
@@ -84,7 +98,7 @@ impl Ring {
         let (link, record) = chain.wrap(&sealed.key, &id);
         let saved = Saved { item: sealed.item, link, record, body: SavedBody::Small(ciphertext.into()) };
         self.outboxes[&who].save(chain.capsule(), &[saved]).unwrap();
-        self.engine(who).sync(now);
+        self.engine(who).saved(now);
         id
     }
 
@@ -101,6 +115,11 @@ impl Ring {
     /// Every open connection.
     pub fn lines(&self) -> Vec<Line> {
         self.ends.keys().copied().collect()
+    }
+
+    /// The other end of a connection, unless a thief is there.
+    pub fn far_end(&self, line: Line) -> Option<Line> {
+        if let Some(FarEnd::Engine(far)) = self.ends.get(&line) { Some(*far) } else { None }
     }
 
     /// Hands an engine a message at once.
@@ -133,6 +152,13 @@ impl Ring {
         self.engine(who).closed(now, conn);
         if let Some(FarEnd::Engine(far)) = self.ends.remove(&(who, conn)) {
             self.hang_up(far);
+        }
+    }
+
+    /// Loses all that is sent on a connection from now on, and tells neither end.
+    pub fn kill_silently(&mut self, line: Line) {
+        if let Some(FarEnd::Engine(far)) = self.ends.remove(&line) {
+            self.ends.remove(&far);
         }
     }
 
@@ -208,6 +234,13 @@ impl Ring {
 pub(crate) fn frames(bytes: &[u8]) -> impl Iterator<Item = Bytes> + use<> {
     let mut buffer = BytesMut::from(bytes);
     std::iter::from_fn(move || wire::split_frame(&mut buffer).expect("no frame is oversized"))
+}
+
+/// A control message as a tap gives it.
+pub fn frame(message: &Message) -> Bytes {
+    let mut out = Vec::new();
+    wire::put_message(&mut out, message);
+    Bytes::from(out).split_off(3)
 }
 
 /// The control message in a frame, if it has one.

@@ -5,6 +5,7 @@ mod corpus;
 mod gateways;
 mod laptops;
 mod resuming;
+mod rosters;
 mod strangers;
 
 use std::time::Duration;

@@ -18,9 +18,10 @@ mod route;
 mod session;
 mod watch;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use blindmesh_seal::MachineId;
 use blindmesh_store::Outbox;
 
 use self::adopt::Adoption;
@@ -47,6 +48,8 @@ pub(crate) struct Publisher {
     pace: Pace,
     route: Route,
     session: Option<Session>,
+    /// Archives that we left for want of a fresh roster, since we last had one.
+    unconvincing: BTreeSet<MachineId>,
     /// What an archive last told us of the whole set.
     pub summary: Summary,
 }

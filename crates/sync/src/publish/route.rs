@@ -55,10 +55,6 @@ impl Route {
         1 << (self.failures / 2).min(4)
     }
 
-    pub fn has_tried_enough(&self) -> bool {
-        self.failures >= 2
-    }
-
     pub fn note_visit(&mut self, next: Now) {
         self.next_visit = next;
     }

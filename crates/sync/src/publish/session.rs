@@ -167,6 +167,7 @@ impl Engine {
         session.withheld.take_if(|(heads, _)| self.roster.knows(heads));
         if session.quorum.recount(&self.roster) {
             self.quorum.set_reached();
+            self.publisher.unconvincing.clear();
             if session.is_welcomed && !self.wants_to_publish() {
                 self.note_success();
             }
@@ -234,9 +235,10 @@ impl Engine {
         if session.quorum.is_reached() || self.now < session.began_at + patience {
             return false;
         }
-        // One copy is better than none. If we caught up since our start, and three archives in a row
-        // could not show that they have, we settle for this one's roster.
-        if self.quorum.is_reached() && session.is_welcomed && self.publisher.route.has_tried_enough() {
+        // One copy is better than none. An archive that we left went to the back of the line, so if we are
+        // with it again, no other did better. If we caught up since our start, we settle for its roster.
+        let is_last_resort = !self.publisher.unconvincing.insert(peer);
+        if is_last_resort && self.quorum.is_reached() && session.is_welcomed {
             session.quorum.set_reached();
             self.recount_session();
             return false;
