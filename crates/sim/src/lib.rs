@@ -9,6 +9,8 @@ mod ledger;
 mod liar;
 mod machine;
 mod network;
+#[cfg(test)]
+mod scenes;
 mod verdict;
 mod world;
 

@@ -1,9 +1,8 @@
 //! An archive that is a member, and hostile.
 
 use blindmesh_seal::{BatchId, Domain, Heads, MAX_POSITION, ObjectId};
-use blindmesh_sync::wire::{self, Lane, Message, ProducerRuns, Summary};
+use blindmesh_sync::wire::{Lane, Message, ProducerRuns, Summary};
 use blindmesh_sync::{Answer, Nonce};
-use bytes::Bytes;
 
 use crate::*;
 
@@ -16,12 +15,6 @@ fn claim(producer: Who, runs: Vec<Run>) -> Message {
 
 fn made_up(start: u64, end: u64, tip: u8) -> Run {
     Run { start, end, base: None, tip: BatchId::from_bytes([tip; 32]) }
-}
-
-fn frame(message: &Message) -> Bytes {
-    let mut out = Vec::new();
-    wire::put_message(&mut out, message);
-    Bytes::from(out).split_off(3)
 }
 
 #[test]
@@ -130,4 +123,31 @@ fn handing_over_a_harmless_record_does_not_make_a_gateway_forget_a_withheld_remo
     ring.save(GATEWAY);
     ring.run_for(SECOND);
     assert!(!ring.overhear(line).iter().any(|heard| matches!(heard, Message::Capsule(_))), "a page left");
+}
+
+/// A full list for each of thirty archives would take more memory than an archive has.
+#[test]
+fn a_list_is_not_kept_for_an_archive_that_we_never_asked_about() {
+    let (mut ring, absent) = (Ring::of([ARCHIVES[0]], |_| {}), ARCHIVES[1]);
+    let (line, signer) = (ring.break_in(HOSTILE, ARCHIVES[0]), &CAST.signers[absent]);
+    let Message::Have { changes, .. } = claim(GATEWAY, vec![made_up(0, 9, 1)]) else { unreachable!() };
+    ring.say(line, &Message::Have { changes, fresh: true, of: Some(signer.id()) });
+    ring.run_for(SECOND);
+
+    // Its heartbeat for an empty list counts only if nothing was kept.
+    let probe = |heard| match heard {
+        Message::Probe { nonce, archive } if archive == signer.id() => Some(nonce),
+        _ => None,
+    };
+    let nonce = ring.overhear(line).into_iter().find_map(probe).unwrap();
+    let (heads, list) = (CAST.roster.heads().clone(), blake3::derive_key("blindmesh 1 have-list", &[]));
+    let signed: Vec<_> =
+        nonce.0.into_iter().chain(list).chain(heads.iter().flat_map(|id| *id.as_bytes())).collect();
+    let signature = signer.sign(Domain::Answer, &signed);
+    ring.say(
+        line,
+        &Message::Answer(Answer { nonce, signer: signer.id(), heads, signature, list: Some(list) }),
+    );
+    let now = ring.now;
+    assert!(ring.engine(ARCHIVES[0]).status(now).archives.iter().any(|it| it.id == signer.id() && it.live));
 }

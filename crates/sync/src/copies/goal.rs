@@ -145,7 +145,13 @@ impl Engine {
         }
         let is_settled = |archive| match self.conns.to_archive(archive) {
             Some(conn) => has_answered(&self.conns[conn]),
-            None => self.role == Role::Gateway || self.dialler.has_failed(archive, since),
+            None if self.role == Role::Gateway => true,
+            None if self.can_meet(archive) => self.dialler.has_failed(archive, since),
+            // We could fetch nothing from it, so it is enough to know whether it lives.
+            None => {
+                self.claims.get(archive).is_some_and(|it| it.is_live)
+                    || self.hearers_of(archive).next().is_none()
+            }
         };
         others.into_iter().all(is_settled) || self.is_due(since + STRAGGLERS)
     }

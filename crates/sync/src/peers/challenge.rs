@@ -34,6 +34,7 @@ pub(crate) struct Challenges {
 #[derive(Default)]
 pub(crate) struct Mirrors {
     sent: BTreeMap<MachineId, HaveList>,
+    /// Only of those that we probed through this peer, or it could hand us a full list for every archive.
     received: BTreeMap<MachineId, HaveList>,
 }
 
@@ -103,8 +104,8 @@ impl Engine {
         changes: Vec<ProducerRuns>,
         fresh: bool,
     ) {
-        if self.claims.list_of(of).is_some() {
-            self.conns[conn].mirrors.received.entry(of).or_default().apply(changes, fresh);
+        if let Some(list) = self.conns[conn].mirrors.received.get_mut(&of) {
+            list.apply(changes, fresh);
         }
     }
 
@@ -120,6 +121,8 @@ impl Engine {
             self.claims.heartbeat(archive, asked_at, false);
             self.challenges.relays.insert(archive, conn);
             self.challenges.next_probe.insert(archive, asked_at + HEARTBEAT);
+            self.refresh_liveness();
+            self.wake_by(self.now);
         }
     }
 
@@ -129,12 +132,24 @@ impl Engine {
         self.challenges.spent.retain(|_, (_, since)| now < *since + LIVE_FOR);
         self.challenges.probes.retain(|_, (_, since)| now < *since + LIVE_FOR);
         for archive in self.unheard_archives() {
-            let due = self.challenges.next_probe.entry(archive).or_insert(self.started_at + PROBE_RETRY);
-            if now >= *due {
-                *due = now + PROBE_RETRY;
+            let first = if self.can_meet(archive) { self.started_at + PROBE_RETRY } else { now };
+            if now >= *self.challenges.next_probe.entry(archive).or_insert(first) {
                 self.probe(archive);
             }
         }
+    }
+
+    /// Whether one of the two has an address for the other to dial.
+    pub(crate) fn can_meet(&self, archive: MachineId) -> bool {
+        [archive, self.me()].iter().any(|&id| self.roster.machine(id).is_some_and(|it| it.address.is_some()))
+    }
+
+    /// The connected archives that may be able to reach this one.
+    pub(crate) fn hearers_of(&self, archive: MachineId) -> impl Iterator<Item = ConnId> {
+        self.conns
+            .archives()
+            .filter(move |(_, conn)| !conn.pulse.deaf_to.contains(&archive))
+            .map(|(id, _)| id)
     }
 
     pub(crate) fn unheard_archives(&self) -> Vec<MachineId> {
@@ -144,13 +159,14 @@ impl Engine {
 
     /// Asks whoever relayed it last. If that fails, the next try is a random peer that can reach it.
     fn probe(&mut self, archive: MachineId) {
-        let hearers = self.conns.archives().filter(|(_, conn)| !conn.pulse.deaf_to.contains(&archive));
-        let hearers: Vec<_> = hearers.map(|(id, _)| id).collect();
+        let hearers: Vec<_> = self.hearers_of(archive).collect();
         let last = self.challenges.relays.remove(&archive).filter(|conn| hearers.contains(conn));
         let random = self.random_below(hearers.len() as u64) as usize;
         if let Some(through) = last.or(hearers.get(random).copied()) {
             let nonce = self.nonce();
             self.challenges.probes.insert(nonce, (archive, self.now));
+            self.challenges.next_probe.insert(archive, self.now + PROBE_RETRY);
+            self.conns[through].mirrors.received.entry(archive).or_default();
             self.send(through, &Message::Probe { nonce, archive });
         }
     }

@@ -68,6 +68,10 @@ impl Engine {
         // A gateway sends no further pings, and takes an open connection for life.
         self.claims.heartbeat(peer, asked_at, self.role == Role::Gateway);
         self.refresh_liveness();
+        if self.role != Role::Gateway && !self.is_caught_up() {
+            // Catching up waits for them, and need not wait for housekeeping too.
+            self.probe_unheard_archives();
+        }
         self.wake_by(self.now);
         Ok(())
     }
