@@ -57,3 +57,18 @@ The merge itself needed no change. All four faults were in what surrounds it.
 - **`sync` on a machine that was out failed before it dialled,** so a gateway that runs only from its modem's
   hook could never hear of a restatement.
 - **After a restatement, archives sat out their 30 s pause** before dialling each other, and a backlog waited.
+
+## A restatement does not guess whose removals were the thief's
+
+`recover restate --without X` undid every removal by X that no honest admin had seen when it removed X. If nobody
+had removed X, as when the only admin's laptop is stolen, that was all of them: a gateway stolen last year came
+back. The plan showed only twelve gateways' names, and with `--yes --json` none.
+
+Rule 3 is not at fault: a restatement undoes just the removals of machines that it lists. The fault was in the list
+that we proposed, and no better guess exists, since records have no trusted time.
+
+| Default | A machine that was rightly removed | A fleet that the thief removed |
+|---|---|---|
+| Undo them (before) | Comes back | Comes back |
+| Let them stand | Stays out | Left out for good; a second restatement needs a `--keep` for each |
+| **Name them all, and stop** | Stays out, with a `--without` | Comes back, with `--undo-removals` |

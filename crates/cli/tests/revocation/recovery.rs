@@ -45,7 +45,7 @@ fn a_restatement_ends_a_thiefs_backdated_outage_and_nobody_visits_a_gateway() ->
     }
     let during = write(&mesh["gateway-1"], "saved-during", 300)?;
 
-    recover(&mesh, admin, &["restate", "--without", "analyst-1", "--yes"])?;
+    recover(&mesh, admin, &["restate", "--without", "analyst-1", "--undo-removals", "--yes"])?;
     for name in everyone.split(' ') {
         mesh[name].wait_for("its return", |status| {
             status.state == State::Ready && status.objects.unreplicated == 0
@@ -80,6 +80,34 @@ fn with_every_laptop_lost_the_phrase_makes_a_new_admin_that_reads_all_history() 
     fresh.start()?;
     wait_until("the gateway to hear", || Ok(out(&mesh["gateway-0"])? == names("analyst-0 analyst-1")))?;
     await_reads(&fresh, [&first, &second, &publish(&mesh["gateway-0"], "third-generation")?])
+}
+
+#[test]
+fn a_restatement_brings_back_no_removed_machine_unasked_and_names_all_that_would_return() -> Result<()> {
+    let mut mesh = Mesh::enrolled(20, 3, 1)?;
+    let gateways: Vec<_> = (0..20).map(|number| format!("gateway-{number}")).collect();
+    let others: Vec<_> = gateways[1..].iter().map(String::as_str).chain([OFFLINE]).collect();
+    mesh["analyst-0"].remove("gateway-0", &others)?;
+    let (fresh, roster) = (mesh.add(Role::Analyst), mesh["analyst-0"].dir().join("identity/roster"));
+    recover(&mesh, &fresh, &["join", "--name", fresh.name(), "--from", roster.to_str().unwrap(), OFFLINE])?;
+    let restate = |more: &[&str]| {
+        let args = [&["restate", "--without", "analyst-0", OFFLINE], more].concat();
+        with_phrase(&mesh, &fresh, mesh.recovery_phrase(), &args)
+    };
+    let names_all =
+        |said: &str| gateways.iter().all(|name| said.split([' ', ',', '.', '\n']).any(|it| it == name));
+
+    let said = refusal(restate(&["--yes"]));
+    assert!(names_all(&said) && said.contains("--undo-removals"), "{said}");
+    let mut dry_run =
+        fresh.plain_command(["recover", "restate", "--without", "analyst-0", "--undo-removals"]);
+    dry_run.args(["--dry-run", OFFLINE, "--phrase-file"]).arg(mesh.root().join("phrase"));
+    let shown = String::from_utf8(dry_run.output()?.stderr).unwrap();
+    assert!(names_all(&shown), "{shown}");
+
+    fresh.output(restate(&["--without", "gateway-7", "--undo-removals", "--yes"]))?;
+    assert_eq!(out(&fresh)?, names("analyst-0 gateway-7"));
+    Ok(())
 }
 
 #[test]

@@ -54,4 +54,9 @@ pub enum AdminError {
     NotAnalyst(String),
     #[error("{0} cannot be both kept and left out")]
     KeptAndLeftOut(String),
+    #[error(
+        "the machines that you leave out removed these, perhaps rightly and before the theft: {}. Add a --without for each that must stay out, and --undo-removals to bring back the rest",
+        .0.join(", ")
+    )]
+    WouldReturn(Vec<String>),
 }

@@ -12,11 +12,13 @@ use crate::{Node, Result};
 /// What an operator asks for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Restatement {
-    /// Stolen or lost machines. They are left out with the analysts that they admitted, and the
-    /// removals that they signed behind the other admins' backs are undone.
+    /// Stolen or lost machines. They are left out with the analysts that they admitted.
     pub without: Vec<String>,
     /// Machines to list whatever else is true of them. This machine is always listed.
     pub keep: Vec<String>,
+    /// Whether to bring back the machines that those removed behind the other admins' backs. If there
+    /// are any and this is not set, the plan is refused.
+    pub undo_removals: bool,
 }
 
 /// What a restatement would do.
@@ -68,6 +70,9 @@ impl Node {
             return Err(AdminError::KeptAndLeftOut(self.name_of(both)).into());
         }
         let stay = roster.survivors(&without, &keep);
+        if !asked.undo_removals {
+            check_none_returns(&roster, &stay, &keep)?;
+        }
 
         let mut trusted = Vec::new();
         for member in roster.members().filter(|member| stay.binary_search(&member.id).is_err()) {
@@ -96,6 +101,17 @@ impl Node {
     fn own_request(&self) -> Result<blindmesh_roster::Request> {
         enrol::sign_request(&self.0.profile, self.0.signer.key(), Some(&self.folder().opening_key()?))
     }
+}
+
+/// Nothing in the roster tells a thief's removals from those that the laptop made before it was stolen,
+/// so only the operator can say that a removed machine is to return.
+fn check_none_returns(roster: &Roster, stay: &[MachineId], keep: &[MachineId]) -> Result<(), AdminError> {
+    let is_unasked =
+        |machine: &&Member| stay.binary_search(&machine.id).is_ok() && !keep.contains(&machine.id);
+    let removed = roster.with_standing(Standing::Removed);
+    let mut names: Vec<_> = removed.filter(is_unasked).map(|machine| machine.name.clone()).collect();
+    names.sort_unstable();
+    if names.is_empty() { Ok(()) } else { Err(AdminError::WouldReturn(names)) }
 }
 
 fn outline(roster: &Roster, stay: &[MachineId]) -> RestatementOutline {

@@ -156,12 +156,26 @@ impl<T: Serialize> Report<T> {
 
 /// A heading, and under it a line for each role. Analysts can read, so each is always named.
 fn show_machines(out: &mut dyn Write, heading: &str, machines: &[(Role, String)]) -> io::Result<()> {
+    show_names(out, heading, machines, MAX_NAMES_SHOWN)
+}
+
+/// For a list in which one wrong name would do harm, however long it is.
+fn show_every_machine(out: &mut dyn Write, heading: &str, machines: &[(Role, String)]) -> io::Result<()> {
+    show_names(out, heading, machines, usize::MAX)
+}
+
+fn show_names(
+    out: &mut dyn Write,
+    heading: &str,
+    machines: &[(Role, String)],
+    most: usize,
+) -> io::Result<()> {
     if !machines.is_empty() {
         writeln!(out, "{heading}")?;
     }
     for group in machines.chunk_by(|a, b| a.0 == b.0).rev() {
         let role = group[0].0;
-        let shown = if role == Role::Analyst { group.len() } else { group.len().min(MAX_NAMES_SHOWN) };
+        let shown = if role == Role::Analyst { group.len() } else { group.len().min(most) };
         let names: Vec<_> = group[..shown].iter().map(|(_, name)| name.as_str()).collect();
         let more = if shown < group.len() { ", ... (--dry-run --json lists all)" } else { "" };
         writeln!(out, "  {}: {}{more}", count(group.len() as u64, role.as_str()), names.join(", "))?;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use zeroize::Zeroizing;
 
-use super::{Consent, Patience, Report, Step, await_consent, show_machines};
+use super::{Consent, Patience, Report, Step, await_consent, show_every_machine, show_machines};
 use crate::commands::get::create_under;
 use crate::commands::{Context, usage};
 use crate::local::{Call, Caller};
@@ -75,12 +75,15 @@ struct Join {
 
 #[derive(clap::Args, Clone, Serialize, Deserialize)]
 struct RestateFlags {
-    /// Leave out this stolen or lost machine and the analysts that it admitted, and undo its removals
+    /// Leave out this stolen or lost machine and the analysts that it admitted
     #[arg(long, value_name = "NAME")]
     without: Vec<String>,
     /// List this machine whatever else is true of it, even if it was removed
     #[arg(long, value_name = "NAME")]
     keep: Vec<String>,
+    /// Bring back the machines that those left out had removed, even before the theft
+    #[arg(long)]
+    undo_removals: bool,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
@@ -259,11 +262,10 @@ impl Call for Restate {
     type Reply = Step<RestatementOutline, Restated>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        let RestateFlags { without, keep, patience, .. } = self.flags;
+        let RestateFlags { without, keep, undo_removals, patience, .. } = self.flags;
+        let asked = Restatement { without, keep, undo_removals };
         let synced = patience.sync(node).await;
-        let plan = node
-            .plan_restatement(RecoveryKey::from_phrase(&self.phrase)?, &Restatement { without, keep })
-            .await?;
+        let plan = node.plan_restatement(RecoveryKey::from_phrase(&self.phrase)?, &asked).await?;
         await_consent(caller, &plan.outline, synced).await?;
         // A laptop that was out could not sync before, and can now.
         let report = patience.deliver(node, true, node.restate(plan).await?).await;
@@ -273,7 +275,11 @@ impl Call for Restate {
 
 fn show(out: &mut dyn Write, outline: &RestatementOutline) -> io::Result<()> {
     show_machines(out, "These stay:", &outline.staying)?;
-    show_machines(out, "These are out, and COME BACK. Make sure that none is stolen:", &outline.returning)?;
+    show_every_machine(
+        out,
+        "These are out, and COME BACK. Make sure that none is stolen:",
+        &outline.returning,
+    )?;
     show_machines(out, "These are LEFT OUT, for good, unless you --keep them:", &outline.leaving)?;
     show_machines(out, "These are out, and stay out:", &outline.staying_out)?;
     writeln!(out, "Any machine that this laptop has not heard of is left out too.")
