@@ -72,3 +72,17 @@ that we proposed, and no better guess exists, since records have no trusted time
 | Undo them (before) | Comes back | Comes back |
 | Let them stand | Stays out | Left out for good; a second restatement needs a `--keep` for each |
 | **Name them all, and stop** | Stays out, with a `--without` | Comes back, with `--undo-removals` |
+
+## A gateway keeps its old seals
+
+The attacker of the revocation tests, given a removed laptop and a gateway's disk, opens that gateway's history
+after the rewrap and the erasure. We looked for a simple cure, and found none that costs less than it buys.
+
+- *Keep no seals on a gateway.* It could then not mend archives that have lost a batch with its capsule, which is
+  the last defence when three copies go at once.
+- *Erase stale seals after the grace period.* Every removal, of any role, makes a new generation, so each would end
+  the mending of all earlier history. Nor would it help with a gateway that was stolen before it erased.
+- *Send gateways their rewraps.* That keeps both, but is new protocol on the metered link, and a gateway cannot tell
+  a good rewrap from garbage.
+
+So the [threat model](../docs/THREAT_MODEL.md#a-stolen-gateway) says it plainly instead.
