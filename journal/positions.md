@@ -9,6 +9,8 @@ publishing, after the producer had learned its log's end. Working through restor
 3. It is restored to that image, finds no batch at its old cursor with `w` in it, and publishes `w` at 201.
 
 `w` now has two positions, and no archive can tell without an index by hash.
+[`positions.rs`](../crates/store/tests/store/positions.rs) plays those steps against a real store, with a model of
+that rule and then with the real outbox. The store counts four objects where there are three, and then three.
 
 | | Twins | A wiped gateway | A restored one |
 |---|---|---|---|
@@ -25,4 +27,4 @@ is found again by that same query, so the path that handles a restored disk is t
 Objects saved by the running process can go at once.
 
 The simulator clones, restores and wipes gateways, and checks that each archive's count is the number of
-distinct ids on its disk. The first option was not built, so it has no figures.
+distinct ids on its disk. The first option was only modelled, so it has no figures.

@@ -7,5 +7,6 @@ mod keys;
 mod large;
 mod log;
 mod model;
+mod positions;
 mod restarts;
 mod rot;
