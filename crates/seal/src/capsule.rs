@@ -207,10 +207,9 @@ fn put_target<'a>(out: &mut Vec<u8>, readers: &'a Readers) -> Vec<&'a SealingKey
 fn read_target(fields: &mut Fields) -> Result<Target, Error> {
     match fields.u8()? {
         TO_GENERATION => Ok(Target::Generation(GenerationId::from_bytes(fields.array()?))),
-        TO_ANALYSTS => match fields.ids(MachineId::from_bytes)? {
-            analysts if analysts.len() > MAX_DIRECT_READERS => Err(Error::OutOfBounds("direct readers")),
-            analysts => Ok(Target::Direct(analysts)),
-        },
+        TO_ANALYSTS => {
+            fields.ids("direct readers", MAX_DIRECT_READERS, MachineId::from_bytes).map(Target::Direct)
+        }
         _ => Err(Error::Malformed("capsule target")),
     }
 }

@@ -1,6 +1,6 @@
 //! The pieces from which the hand-laid formats are built. Each value has exactly one encoding.
 
-use crate::{Error, Heads, RecordId, SUITE, VERSION};
+use crate::{Error, Heads, MAX_HEADS, RecordId, SUITE, VERSION};
 
 /// The first two bytes of a batch, capsule or note.
 pub(crate) const PREAMBLE: [u8; 2] = [VERSION, SUITE];
@@ -55,14 +55,22 @@ impl<'a> Fields<'a> {
         }
     }
 
-    /// A 16-bit count, and that many ids.
-    pub(crate) fn ids<T>(&mut self, id: fn([u8; 32]) -> T) -> Result<Vec<T>, Error> {
+    /// A 16-bit count of at most `max`, and that many ids.
+    pub(crate) fn ids<T>(
+        &mut self,
+        what: &'static str,
+        max: usize,
+        id: fn([u8; 32]) -> T,
+    ) -> Result<Vec<T>, Error> {
         let count = usize::from(self.u16()?);
+        if count > max {
+            return Err(Error::OutOfBounds(what));
+        }
         Ok(self.take(count * 32)?.as_chunks().0.iter().copied().map(id).collect())
     }
 
     pub(crate) fn heads(&mut self) -> Result<Heads, Error> {
-        Heads::from_sorted(self.ids(RecordId::from_bytes)?)
+        Heads::from_sorted(self.ids("heads", MAX_HEADS, RecordId::from_bytes)?)
     }
 
     /// Reads a field only if its flag was set.

@@ -63,6 +63,7 @@ pub(super) fn capsules() -> Cases {
         ("bad-seal", "its seals lifted by another producer", flipped(&erased, 2)),
         ("bad-seal", "its seals lifted under other heads", flipped(&erased, HEADS_AT)),
         ("wrong-seed", "a recovery seal of another seed", two_faced(&mut mesh, &capsule)),
+        ("out-of-bounds", "a count of 1,025 heads", patched(&erased, HEADS_AT - 2, &[1, 4])),
     ] {
         cases.refuse(reason, name, with(&bytes));
     }
