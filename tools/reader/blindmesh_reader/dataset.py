@@ -54,6 +54,8 @@ class Dataset:
         self._key, self._folders, self._report, self._with_hidden = recovery_key, folders, report, with_hidden
         self.roster = self._read_roster()
         self._producers = {id for id, machine in self.roster.machines.items() if only in (None, machine.name)}
+        if only and not self._producers:
+            raise Unreadable(f"no machine is called {only}")
         self.objects = self._read_objects(self._open_capsules(), *self._read_batches())
         self._parts = defaultdict(list)
         for part in sorted((o for o in self.objects if o.label.part), key=lambda o: o.label.part.offset):
@@ -81,9 +83,16 @@ class Dataset:
                 self._report(what, f"was refused: {reason}")
 
     def _read_roster(self):
-        roster = Roster(self._key.mesh)
-        records = dict.fromkeys(record for folder in self._folders for record in folder.records())
-        self._each("a roster record", records, roster.take)
+        roster, taken = Roster(self._key.mesh), set()
+
+        # A record that is refused for want of its parent may come again, after another folder's sound copy of that.
+        def take(data):
+            if data not in taken:
+                roster.take(data)
+                taken.add(data)
+
+        for folder in self._folders:
+            self._each("a roster record", folder.records(), take)
         if roster.recovery is None:
             raise Unreadable("no folder has the roster of this phrase's mesh")
         return roster.state()

@@ -29,9 +29,7 @@ def _read(line, prefix, parse):
 
 
 def _request(item):
-    profile = records.profile(item)
-    require(profile.has_consent, "damaged")
-    return profile
+    return records.profile(item, is_request=True)
 
 
 def _ticket(item):

@@ -16,7 +16,6 @@ class Profile(NamedTuple):
     id: bytes
     role: Role
     name: str
-    has_consent: bool
 
 
 class Grant(NamedTuple):
@@ -77,19 +76,19 @@ def byte_string(item, length):
     return item
 
 
-def profile(item):
+def profile(item, is_request=False):
     machine, role, name, site, address, sealing_key, consent = fields = array(item, 7)
     role = _one_of(Role, role)
     for text in [name] if site is None else [name, site]:
         require(re.fullmatch("[A-Za-z0-9][A-Za-z0-9._-]{0,62}", typed(text, str)), "bad-name")
-    require(address is None or re.fullmatch(".+:[0-9]+", typed(address, str)), "malformed")
+    require(address is None or re.fullmatch("[!-.0-~]+:[!-.0-~]+", typed(address, str)), "malformed")
     require((sealing_key is not None) == (role == Role.ANALYST), "malformed")
     if sealing_key is not None:
         byte_string(sealing_key, SEALING_KEY_BYTES)
     byte_string(machine, 32)
-    if consent is not None:
+    if is_request or role != Role.GATEWAY:
         _check_consent(fields[:6], byte_string(consent, 64))
-    return Profile(machine, role, name, consent is not None)
+    return Profile(machine, role, name)
 
 
 def _check_consent(fields, consent):
@@ -103,7 +102,6 @@ def _check_consent(fields, consent):
 
 def _admission(item, admin):
     admitted = profile(item)
-    require(admitted.has_consent or admitted.role == Role.GATEWAY, "malformed")
     return admitted.id, _grant(admitted.role, admin, admitted)
 
 

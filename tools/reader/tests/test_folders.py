@@ -42,6 +42,21 @@ class FrozenArchive(unittest.TestCase):
         self.assertIn("gauge-7/rotten.txt was not written", complaints)
         self.assertEqual(code, 3)
 
+    def test_a_second_folder_fills_a_hole_in_the_roster_of_the_first(self):
+        with tempfile.TemporaryDirectory() as holed:
+            twice = (VECTORS / "archive/data/files/roster").read_bytes()
+            roster = bytearray(twice[: len(twice) // 2 - 4])
+            roster[100] ^= 1
+            Path(holed, "identity").mkdir()
+            Path(holed, "identity/roster").write_bytes(roster)
+            files = read(self.frozen["phrase"], holed, VECTORS / "archive")[2]
+        self.assertEqual(files, read(self.frozen["phrase"], VECTORS / "archive")[2])
+
+    def test_a_mistyped_producer_is_not_an_empty_dataset(self):
+        code, complaints, _ = read(self.frozen["phrase"], "--producer", "gauge-8", VECTORS / "archive")
+        self.assertEqual(code, 1)
+        self.assertIn("no machine is called gauge-8", complaints)
+
     def test_another_phrase_reads_nothing(self):
         code, complaints, files = read("abandon " * 23 + "art", VECTORS / "archive")
         self.assertEqual((code, files), (1, {}))

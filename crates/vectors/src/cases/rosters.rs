@@ -1,7 +1,7 @@
 //! Histories of records, and the lines of text that carry requests and tickets.
 
 use blindmesh_roster::{Deed, Profile, Record, Request, Role, Roster, Seat, Ticket, Tip, Trust};
-use blindmesh_seal::{BatchId, Domain, Heads, ObjectId, SealingKey, Signer};
+use blindmesh_seal::{BatchId, Domain, Heads, ObjectId, SealingKey, Signature, Signer};
 use hex::encode as hex;
 use serde_json::{Value, json};
 
@@ -82,6 +82,7 @@ pub(super) fn rosters() -> Cases {
     add_histories(&founded, &newcomers, &mut cases);
     add_overreach(&founded, &newcomers[0], &mut cases);
     add_damage(&founded, &mut cases);
+    add_oddities(&founded, &newcomers[0], &mut cases);
     cases
 }
 
@@ -158,6 +159,19 @@ fn add_damage(founded: &Founded, cases: &mut Cases) {
     }
     let founding = hex(founded.records[0].bytes());
     cases.refuse("bad-signature", "in another mesh", json!({ "mesh": OTHER_MESH, "records": [founding] }));
+}
+
+/// No honest admin signs these, but nodes take them. A reader that did not would lose all later records.
+fn add_oddities(founded: &Founded, newcomer: &Signer, cases: &mut Cases) {
+    let profile = request(newcomer, Role::Gateway, "new").profile();
+    let consent = Some(Box::new(Signature::from_bytes([9; Signature::BYTES])));
+    for (name, profile) in [
+        ("a gateway's consent, which is not checked", Profile { consent, ..profile.clone() }),
+        ("a port with a sign", Profile { address: Some("192.0.2.1:+7400".into()), ..profile }),
+    ] {
+        let record = founded.next(&founded.ada, Deed::Admit { admin: false, machines: vec![profile] });
+        cases.accept(name, founded.with(&[&record]));
+    }
 }
 
 pub(super) fn lines() -> Cases {
