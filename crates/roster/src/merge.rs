@@ -5,7 +5,7 @@ use bytes::Bytes;
 
 use crate::graph::Graph;
 use crate::limits::MAX_ROSTER_BYTES;
-use crate::past::{Index, Past};
+use crate::past::Index;
 use crate::view::View;
 use crate::{Error, Record, Roster, Standing, rights};
 
@@ -84,18 +84,14 @@ impl Roster {
 
     /// The records that a peer lacks if it has `known`, parents first. Unknown ids are ignored.
     pub fn beyond(&self, known: impl Iterator<Item = RecordId>) -> Vec<Record> {
-        let known = self.known_part(known);
-        select(self.graph(), |index| !known.contains(index))
+        let graph = self.graph();
+        let known = graph.closure(known.filter_map(|id| graph.index(&id)));
+        select(graph, |index| !known.contains(index))
     }
 
     /// All that a machine that is out may be sent: the proof of that, and the restatements, with
     /// their past. A stranger gets nothing.
     pub fn proof_for(&self, machine: MachineId) -> Vec<Record> {
-        self.proof_beyond(machine, std::iter::empty())
-    }
-
-    /// The part of [`Self::proof_for`] that the machine lacks if it has `known`.
-    pub fn proof_beyond(&self, machine: MachineId, known: impl Iterator<Item = RecordId>) -> Vec<Record> {
         if self.standing(machine) == Standing::Stranger {
             return Vec::new();
         }
@@ -107,12 +103,7 @@ impl Roster {
             proof.extend(admins.flat_map(|admin| view.standing_removals(admin.id)));
         }
         let proof = graph.closure(proof.into_iter().chain(graph.restatements.iter().copied()));
-        let known = self.known_part(known);
-        select(graph, |index| proof.contains(index) && !known.contains(index))
-    }
-
-    fn known_part(&self, known: impl Iterator<Item = RecordId>) -> Past {
-        self.graph().closure(known.filter_map(|id| self.graph().index(&id)))
+        select(graph, |index| proof.contains(index))
     }
 
     /// A roster of exactly these records, given parents first.

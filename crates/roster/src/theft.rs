@@ -22,7 +22,8 @@ impl Roster {
     ///
     /// These are the members that there would be without the thief's removals, less the stolen
     /// machines and the analysts that they admitted, plus `keep`. A removal signed by a stolen key
-    /// is believed only if an honest admin had seen it when it removed that key.
+    /// is believed only if an honest admin had seen it when it removed that key. So the list may have
+    /// machines that were rightly removed before the theft: the operator must confirm each.
     pub fn survivors(&self, stolen: &[MachineId], keep: &[MachineId]) -> Vec<MachineId> {
         let graph = self.graph();
         let tainted = self.tainted(stolen, keep, |analyst| graph.grants_to(analyst));

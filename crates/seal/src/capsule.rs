@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The most analysts that a capsule is sealed straight to. Any others read it once it is rewrapped.
-pub const MAX_DIRECT_READERS: usize = 128;
+const MAX_DIRECT_READERS: usize = 128;
 
 const TO_GENERATION: u8 = 0;
 const TO_ANALYSTS: u8 = 1;

@@ -34,7 +34,7 @@ pub use batch::{
     Batch, Item, LARGE_OBJECT_BYTES, MAX_BATCH_BYTES, MAX_BATCH_OBJECTS, MAX_POSITION, VerifiedBodies,
 };
 pub use batch_ref::BatchRef;
-pub use capsule::{Capsule, MAX_DIRECT_READERS, Target};
+pub use capsule::{Capsule, Target};
 pub use chain::{AccessRecord, CHAIN_LINKS, Chain, ChainSeed, Link, MAX_LINKS};
 pub use domain::{Domain, SUITE, VERSION};
 pub use draft::{BATCH_OVERHEAD_BYTES, Draft, OwnedItem};
@@ -44,7 +44,7 @@ pub use error::Error;
 pub use heads::{Heads, MAX_HEADS};
 pub use ids::{BatchId, CapsuleId, GenerationId, MachineId, MeshId, NoteId, ObjectId, RecordId};
 pub use label::{Label, MAX_NAME_BYTES, MAX_SEALED_LABEL_BYTES, Part};
-pub use note::{Note, REWRAPPED_SEED_BYTES, Subject};
+pub use note::{Note, Subject};
 pub use object::{Cipher, MAX_OBJECT_BYTES, ObjectKey, ciphertext_len, plaintext_len};
 pub use sealing_key::{SEALED_SECRET_BYTES, SealingKey};
 pub use signing::{MachineKey, Signature, Signer};

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The length of a seed under AES-SIV.
-pub const REWRAPPED_SEED_BYTES: usize = 16 + 32;
+const REWRAPPED_SEED_BYTES: usize = 16 + 32;
 
 const ENVELOPE: u8 = 0;
 const REWRAP: u8 = 1;

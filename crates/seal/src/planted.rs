@@ -11,16 +11,16 @@ pub fn active(name: &str) -> bool {
     PLANTED.split(',').any(|planted| planted == name)
 }
 
-/// Writes a secret to the node's log, if this bug is planted.
-pub(crate) fn log_secret(name: &str, secret: &[u8]) {
-    if active(name) {
-        let _ = std::io::Write::write_all(&mut std::io::stderr(), secret);
-    }
-}
-
 /// Always false: this build has no planted bugs.
 #[cfg(not(feature = "planted"))]
 #[inline(always)]
 pub fn active(_name: &str) -> bool {
     false
+}
+
+/// Writes a secret to the node's log, if this bug is planted.
+pub(crate) fn log_secret(name: &str, secret: &[u8]) {
+    if active(name) {
+        let _ = std::io::Write::write_all(&mut std::io::stderr(), secret);
+    }
 }

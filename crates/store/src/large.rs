@@ -130,15 +130,8 @@ pub struct VerifiedFile {
     pub(crate) claim: Option<Arc<()>>,
 }
 
-impl VerifiedFile {
-    /// The object.
-    pub fn file(&self) -> &LargeFile {
-        &self.file
-    }
-}
-
 /// The length of the file for an object of this size.
-pub fn file_bytes(size: u64) -> u64 {
+pub(crate) fn file_bytes(size: u64) -> u64 {
     size + range::outboard_len(size)
 }
 

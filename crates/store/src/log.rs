@@ -22,7 +22,7 @@ use crate::{Disk, Error, File, Result};
 /// What a record adds to its payload.
 pub const HEADER_BYTES: u64 = 21;
 /// The longest payload.
-pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
+const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 /// How much a [`Reader`] reads at a time.
 const WINDOW_BYTES: usize = 256 << 10;
 /// How much a [`Reader`] gives up on when the disk cannot read a sector.
@@ -153,7 +153,7 @@ impl Log {
 
     /// Walks the intact records that lie wholly between two offsets.
     pub fn reader(&self, from: u64, to: u64) -> Reader {
-        Reader { log: self.clone(), offset: from, to, window: Bytes::new(), skipped_bytes: 0 }
+        Reader { log: self.clone(), offset: from, to, window: Bytes::new() }
     }
 }
 
@@ -198,18 +198,12 @@ pub struct Reader {
     to: u64,
     /// What has been read from `offset` on.
     window: Bytes,
-    skipped_bytes: u64,
 }
 
 impl Reader {
     /// Where it will look next.
     pub fn offset(&self) -> u64 {
         self.offset
-    }
-
-    /// How many bytes so far were no part of an intact record.
-    pub fn skipped_bytes(&self) -> u64 {
-        self.skipped_bytes
     }
 
     fn next_record(&mut self) -> Result<Option<Record>> {
@@ -219,11 +213,10 @@ impl Reader {
                     self.advance(record.end() - self.offset);
                     return Ok(Some(record));
                 }
-                Ok(None) => self.skip(self.distance_to_marker()),
                 Err(Error::Damaged) if self.window.len() < HEADER_BYTES as usize => {
-                    self.skip(SECTOR_BYTES - self.offset % SECTOR_BYTES);
+                    self.advance(SECTOR_BYTES - self.offset % SECTOR_BYTES);
                 }
-                Err(Error::Damaged) => self.skip(self.distance_to_marker()),
+                Ok(None) | Err(Error::Damaged) => self.advance(self.distance_to_marker()),
                 Err(error) => return Err(error),
             }
         }
@@ -268,13 +261,8 @@ impl Reader {
         1 + found as u64
     }
 
-    fn skip(&mut self, bytes: u64) {
-        let bytes = bytes.min(self.to - self.offset);
-        self.skipped_bytes += bytes;
-        self.advance(bytes);
-    }
-
     fn advance(&mut self, bytes: u64) {
+        let bytes = bytes.min(self.to - self.offset);
         self.offset += bytes;
         self.window.advance(self.window.len().min(bytes as usize));
     }

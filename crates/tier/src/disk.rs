@@ -56,8 +56,10 @@ pub(crate) struct Tier {
     pub queue: Mutex<Queue>,
     pub queued: Notify,
     pub cache: Mutex<Cache>,
-    /// For readers that block, and for those that do not.
-    fetched: (Condvar, Notify),
+    /// A fetch has ended: for readers that block.
+    fetch_ended: Condvar,
+    /// The same, for readers that do not.
+    fetched: Notify,
     outage: Mutex<Option<String>>,
     runtime: Handle,
 }
@@ -81,7 +83,8 @@ impl TieredDisk {
             queue: Mutex::default(),
             queued: Notify::new(),
             cache: Mutex::default(),
-            fetched: Default::default(),
+            fetch_ended: Condvar::new(),
+            fetched: Notify::new(),
             outage: Mutex::default(),
             runtime: runtime.handle().clone(),
         });
@@ -101,7 +104,7 @@ impl TieredDisk {
 
     /// Waits until cold bytes have been fetched since the last call, so that reads are worth trying again.
     pub async fn fetched(&self) {
-        self.tier.fetched.1.notified().await;
+        self.tier.fetched.notified().await;
     }
 
     /// Puts a new file at a path. If the old one is being moved, that must not remove the new.
@@ -206,8 +209,8 @@ impl Tier {
             tokio::time::sleep(RETRY_AFTER).await;
         }
         self.cache.lock().end_fetch(block, bytes);
-        self.fetched.0.notify_all();
-        self.fetched.1.notify_one();
+        self.fetch_ended.notify_all();
+        self.fetched.notify_one();
     }
 }
 
@@ -243,7 +246,7 @@ impl MovedFile {
             if self.tier.options.patience.is_zero() {
                 return Err(ErrorKind::WouldBlock.into());
             }
-            if self.tier.fetched.0.wait_until(&mut cache, deadline).timed_out() {
+            if self.tier.fetch_ended.wait_until(&mut cache, deadline).timed_out() {
                 let why = self.tier.outage.lock().clone().unwrap_or_else(|| "it is too slow".into());
                 return Err(io::Error::new(
                     ErrorKind::TimedOut,

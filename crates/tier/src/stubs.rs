@@ -19,7 +19,7 @@ pub(crate) fn of(path: &str) -> String {
     format!("cold-{path}")
 }
 
-pub(crate) fn folder(path: &str) -> &str {
+fn folder(path: &str) -> &str {
     path.split_once('/').map_or(path, |(folder, _)| folder)
 }
 

@@ -54,7 +54,7 @@ impl Tag {
     }
 
     pub fn key_of(self, batch: &BatchRef) -> Vec<u8> {
-        self.batch_key(batch.producer, batch.first.saturating_add(batch.count.into()), batch.id)
+        self.batch_key(batch.producer, batch.end(), batch.id)
     }
 
     pub fn log_key(self, log: LogName) -> Vec<u8> {
@@ -92,6 +92,9 @@ pub(crate) struct Place {
 }
 
 impl Place {
+    /// Before every record.
+    pub const START: Self = Self { log: LogName { number: 0, marker: 0 }, offset: 0 };
+
     pub fn key(&self) -> Vec<u8> {
         [Tag::Place.log_key(self.log), self.offset.to_be_bytes().to_vec()].concat()
     }

@@ -69,8 +69,7 @@ impl Ledger {
     }
 
     pub fn row(&self, batch: &BatchRef) -> Result<Option<Row>> {
-        let end = batch.first.saturating_add(batch.count.into());
-        Ok(self.row_ending(batch.producer, end, batch.id)?.filter(|row| row.batch == *batch))
+        Ok(self.row_ending(batch.producer, batch.end(), batch.id)?.filter(|row| row.batch == *batch))
     }
 
     /// The row of a batch that something else in the index has named.

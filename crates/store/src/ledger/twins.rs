@@ -3,6 +3,8 @@
 //! Twins share a producer and a position, so only batches that overlap can hold any. For those few
 //! the index keeps the objects' ids, which outlive a batch that rots.
 
+use std::collections::BTreeSet;
+
 use blindmesh_seal::{Batch, BatchRef, MAX_BATCH_OBJECTS, ObjectId};
 
 use super::Ledger;
@@ -46,7 +48,7 @@ impl Ledger {
         if neighbours.is_empty() {
             return Ok(batch.count.into());
         }
-        let mut only: std::collections::BTreeSet<_> = self.objects_of(batch)?.collect();
+        let mut only: BTreeSet<_> = self.objects_of(batch)?.collect();
         for row in neighbours {
             for object in self.objects_of(&row.batch)? {
                 only.remove(&object);

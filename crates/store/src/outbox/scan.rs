@@ -23,7 +23,7 @@ struct LogScan {
 }
 
 impl Scan {
-    pub fn from(position: u64) -> Self {
+    pub fn starting_at(position: u64) -> Self {
         Self { position, log: None, next: None }
     }
 

@@ -6,9 +6,6 @@ use minicbor::{Decode, Encode};
 use super::Store;
 use crate::Result;
 use crate::index::rows::Place;
-use crate::log::LogName;
-
-const START: Place = Place { log: LogName { number: 0, marker: 0 }, offset: 0 };
 
 /// The last arrival that a reader has seen. It can be kept across restarts and rebuilds of the
 /// index. The default is before the first.
@@ -20,7 +17,7 @@ impl Store {
     /// again when it gains its bodies. A cursor that is not [current](Self::is_current) starts over.
     pub fn arrivals(&self, after: Cursor, max: usize) -> Result<(Vec<BatchRef>, Cursor)> {
         let last = after.0.filter(|_| self.is_current(after));
-        let from = last.map_or(START, |place| Place { offset: place.offset + 1, ..place });
+        let from = last.map_or(Place::START, |place| Place { offset: place.offset + 1, ..place });
         let rows: Vec<_> = self.ledger.rows_from(from).take(max).collect::<Result<_>>()?;
         let cursor = Cursor(rows.last().map(|row| row.filed.place).or(last));
         Ok((rows.iter().map(|row| row.batch).collect(), cursor))

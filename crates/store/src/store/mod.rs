@@ -35,7 +35,7 @@ pub use spool::Spool;
 /// How a store is kept.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Whether to store capsules' reader seals. Only an archive should.
+    /// Whether to store capsules' reader seals. An archive must, and an analyst must not.
     pub keep_reader_seals: bool,
     /// If set, the oldest segments are dropped to stay within it. Never for an archive.
     pub budget_bytes: Option<u64>,

@@ -126,24 +126,23 @@ impl Store {
     }
 
     fn read_key_logs(&mut self) -> Result<()> {
-        for (name, extent) in self.key_logs.unread().collect::<Vec<_>>() {
-            let log = self.key_logs.adopt(name);
-            if !is_rot(&log) {
-                for record in log?.reader(extent.indexed, extent.size) {
-                    let record = record?;
-                    if let Some(key) = KeyRecord::parse(self.mesh, &record) {
-                        self.file_key(
-                            &key,
-                            Place { log: name, offset: record.offset },
-                            record.payload.len(),
-                        )?;
-                    }
-                    self.key_logs.update(name, |extent| extent.indexed = record.end());
-                    self.checkpoint_if_due()?;
+        let unread: Vec<_> = self.key_logs.unread().collect();
+        unread.into_iter().try_for_each(|(name, extent)| self.read_key_log(name, extent))
+    }
+
+    fn read_key_log(&mut self, name: LogName, extent: Extent) -> Result<()> {
+        let log = self.key_logs.adopt(name);
+        if !is_rot(&log) {
+            for record in log?.reader(extent.indexed, extent.size) {
+                let record = record?;
+                if let Some(key) = KeyRecord::parse(self.mesh, &record) {
+                    self.file_key(&key, Place { log: name, offset: record.offset }, record.payload.len())?;
                 }
+                self.key_logs.update(name, |extent| extent.indexed = record.end());
+                self.checkpoint_if_due()?;
             }
-            self.key_logs.update(name, |extent| extent.indexed = extent.size);
         }
+        self.key_logs.update(name, |extent| extent.indexed = extent.size);
         Ok(())
     }
 

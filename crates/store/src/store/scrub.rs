@@ -10,7 +10,6 @@ use super::Store;
 use super::keys::KeyRow;
 use super::read::is_rot;
 use crate::index::rows::{Condition, Place, Row, Tag, after};
-use crate::log::LogName;
 use crate::segment::{Contents, Entries, Entry};
 use crate::{Error, Result};
 
@@ -43,10 +42,10 @@ pub struct ScrubStep {
     /// Objects in batches that have rotted and are not yet repaired, and capsules, seals and notes that
     /// it found rotten.
     pub damaged: u64,
-    /// How often the index has proved wrong since the last step. It was rebuilt, and nothing was lost.
-    pub rotten_indexes: u64,
     /// Those batches.
     pub batches: Vec<BatchRef>,
+    /// How often the index has proved wrong since the last step. It was rebuilt, and nothing was lost.
+    pub rotten_indexes: u64,
     /// How much it read.
     pub bytes: u64,
     /// It stopped early, to wait for object storage or for the next commit. Go on a little later.
@@ -146,7 +145,7 @@ impl Store {
 
     /// The first place at or after `from` that is inside a segment, and how far that segment is indexed.
     fn next_stretch(&self, from: Option<Place>) -> Option<(Place, u64)> {
-        let from = from.unwrap_or(Place { log: LogName { number: 0, marker: 0 }, offset: 0 });
+        let from = from.unwrap_or(Place::START);
         let starts = self.segments.extents().range(from.log..);
         let mut stretches = starts.map(|(&log, extent)| (from.max(Place { log, offset: 0 }), extent.indexed));
         stretches.find(|(start, size)| start.offset < *size)

@@ -10,7 +10,7 @@ fn a_batch_is_held_only_while_its_capsule_can_be_opened() {
     let (producer, disk) = (Producer::new(0), MemDisk::new());
     let (log, mut store) = (producer.small_log(2), open(&disk, &options()));
     let held = |store: &blindmesh_store::Store| store.objects(Shelf::Held, producer.id());
-    log.iter().for_each(|parcel| drop(parcel.put(&mut store)));
+    log.iter().for_each(|parcel| _ = parcel.put(&mut store).unwrap());
     store.put_capsule(&producer.capsule.without_reader_seal()).unwrap();
     assert_eq!(held(&store), 0);
     store.put_capsule(&producer.capsule).unwrap();

@@ -74,7 +74,7 @@ fn a_put_is_one_write_and_a_commit_one_fsync() {
     let (log, mut store) = (producer.small_log(3), open(&disk, &Options::default()));
     producer.fill(&mut store, &log[..1]);
     let changes = disk.changes();
-    log[1..].iter().for_each(|parcel| drop(parcel.put(&mut store)));
+    log[1..].iter().for_each(|parcel| _ = parcel.put(&mut store).unwrap());
     store.commit().unwrap();
     assert_eq!(disk.changes() - changes, 3);
 }

@@ -128,9 +128,7 @@ impl Archive {
     /// Returns the recovery phrase.
     fn close(mut self, roster: &Roster) -> Result<String> {
         self.store.save_file("roster", &roster.to_bytes())?;
-        if let Some(commit) = self.store.begin_commit() {
-            self.store.end_commit(commit.run())?;
-        }
+        self.store.commit()?;
         Ok(self.mesh.recovery.phrase().to_string())
     }
 }
