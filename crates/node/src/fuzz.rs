@@ -1,10 +1,11 @@
 //! The fuzzer's way in to this crate's decoders. The program never calls it.
 
 use futures_util::FutureExt;
+use tokio_socks::tcp::Socks5Stream;
 
 use crate::admin::{admit, keys};
 use crate::courier::pouch;
-use crate::net::{socks, tls};
+use crate::net::tls;
 use crate::passphrase::{FileKey, split_salt};
 use crate::{IdentityFile, MeshId, Profile, Role, Spending};
 
@@ -27,7 +28,7 @@ pub fn files(mesh: MeshId, bytes: &[u8]) -> usize {
 /// Dials through a proxy that gives these replies, and says whether it connected.
 pub fn socks(target: &str, replies: &[u8]) -> bool {
     let mut proxy = tokio::io::join(replies, Vec::new());
-    matches!(socks::connect(&mut proxy, target).now_or_never(), Some(Ok(())))
+    matches!(Socks5Stream::connect_with_socket(&mut proxy, target).now_or_never(), Some(Ok(_)))
 }
 
 /// Says whether the key that a peer shows in a handshake names a machine.

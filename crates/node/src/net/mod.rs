@@ -3,7 +3,6 @@
 mod connection;
 mod link;
 mod meter;
-pub(crate) mod socks;
 mod tcp;
 #[cfg(test)]
 mod tests;
@@ -23,6 +22,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
+use tokio_socks::tcp::Socks5Stream;
 
 pub use connection::Bell;
 use link::Link;
@@ -59,7 +59,8 @@ impl Network {
     async fn connect(&self, peer: MachineId, address: &str) -> io::Result<(Link, MachineId)> {
         let mut stream = tcp::connect(self.proxy.as_deref().unwrap_or(address)).await?;
         if self.proxy.is_some() {
-            socks::connect(&mut stream, address).await?;
+            // The proxy resolves names.
+            Socks5Stream::connect_with_socket(&mut stream, address).await.map_err(io::Error::other)?;
         }
         let tls = self.tls.client(peer).map_err(io::Error::other)?;
         Link::handshake(Metered::new(stream, self.meter.clone()), tls).await
