@@ -1,5 +1,6 @@
 //! The ways in and out for people who never learn the protocol. Each is a thin client of a `Node`.
 
+mod accept;
 pub mod dashboard;
 pub mod s3;
 pub mod watch;

@@ -127,7 +127,7 @@ impl Folder {
     }
 
     /// Replaces the profile.
-    pub fn save_profile(&self, profile: &Profile) -> Result<()> {
+    pub(crate) fn save_profile(&self, profile: &Profile) -> Result<()> {
         let json = serde_json::to_vec_pretty(profile).map_err(io::Error::from)?;
         self.write_identity(IdentityFile::Profile, &json)
     }
@@ -140,7 +140,7 @@ impl Folder {
     }
 
     /// Stores the machine's signing key.
-    pub fn save_machine_key(&self, key: &MachineKey) -> Result<()> {
+    pub(crate) fn save_machine_key(&self, key: &MachineKey) -> Result<()> {
         self.write_identity(IdentityFile::MachineKey, &key.to_seed()[..])
     }
 
@@ -155,7 +155,7 @@ impl Folder {
     }
 
     /// Replaces an identity file, durably and all at once. Only its owner can read it.
-    pub fn write_identity(&self, file: IdentityFile, bytes: &[u8]) -> Result<()> {
+    pub(crate) fn write_identity(&self, file: IdentityFile, bytes: &[u8]) -> Result<()> {
         let dir = self.identity_dir();
         if !dir.is_dir() {
             create_private_dir(&dir)?;
@@ -166,7 +166,7 @@ impl Folder {
     }
 
     /// The error for an identity file that cannot be understood.
-    pub fn damaged(&self, file: IdentityFile) -> Error {
+    pub(crate) fn damaged(&self, file: IdentityFile) -> Error {
         Error::DamagedIdentity(self.identity_path(file))
     }
 
@@ -183,8 +183,8 @@ impl Folder {
     }
 }
 
-/// After a crash, the file holds either all the old bytes or all the new.
-pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+/// Durably gives a file these bytes, for its owner alone. After a crash it holds all the old or all the new.
+pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_added_extension("new");
     let mut file = private_file().truncate(true).open(&draft)?;
     file.write_all(bytes)?;

@@ -49,7 +49,7 @@ pub(crate) fn long_jobs(role: Role) -> usize {
 }
 
 /// Runs work that waits for a disk where it holds up no connection.
-pub(crate) async fn blocking<R: Send + 'static>(work: impl FnOnce() -> R + Send + 'static) -> R {
+pub async fn blocking<R: Send + 'static>(work: impl FnOnce() -> R + Send + 'static) -> R {
     joined(tokio::task::spawn_blocking(work)).await
 }
 

@@ -23,10 +23,11 @@ use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use self::history::{History, Sample, Span};
 use self::overview::Overview;
+use crate::accept;
 
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
@@ -34,7 +35,6 @@ const HEADER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A connection serves one request, so this ends a client that reads slowly.
 const CONNECTION_PATIENCE: Duration = Duration::from_secs(30);
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 const HTML: &str = "text/html; charset=utf-8";
 const TEXT: &str = "text/plain; charset=utf-8";
@@ -53,7 +53,8 @@ pub async fn start(node: &Node, address: SocketAddr) -> io::Result<SocketAddr> {
     let on_loopback = address.ip().is_loopback();
     let dashboard = Arc::new(Dashboard { node: node.clone(), history: Mutex::default(), on_loopback });
     node.spawn(dashboard.clone().keep_history());
-    node.spawn(dashboard.accept(listener));
+    let serve = move |socket| timeout(CONNECTION_PATIENCE, dashboard.clone().serve(socket));
+    accept::spawn(node, listener, MAX_CONNECTIONS, serve);
     Ok(address)
 }
 
@@ -63,21 +64,6 @@ impl Dashboard {
             let sample = Sample::of(&self.node.status());
             self.history.lock().push(sample);
             tokio::time::sleep(history::INTERVAL).await;
-        }
-    }
-
-    async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-        while let Ok(slot) = slots.clone().acquire_owned().await {
-            let Ok((socket, _)) = listener.accept().await else {
-                tokio::time::sleep(ACCEPT_RETRY).await;
-                continue;
-            };
-            let serving = self.clone().serve(socket);
-            self.node.spawn(async move {
-                let _ = tokio::time::timeout(CONNECTION_PATIENCE, serving).await;
-                drop(slot);
-            });
         }
     }
 

@@ -1,7 +1,7 @@
 //! Our errors, as S3 clients expect them.
 
 use blindmesh_node::{Error, ReadError};
-use s3s::{S3Error, S3ErrorCode};
+use s3s::{S3Error, S3ErrorCode, s3_error};
 
 /// Clients retry a 503, and believe a 404. So only a node that is sure ever answers the latter.
 pub(super) fn to_s3(error: impl Into<Error>) -> S3Error {
@@ -17,4 +17,8 @@ pub(super) fn to_s3(error: impl Into<Error>) -> S3Error {
         _ => S3ErrorCode::InternalError,
     };
     S3Error::with_message(code, error.to_string())
+}
+
+pub(super) fn conditional_write() -> S3Error {
+    s3_error!(NotImplemented, "A write cannot depend on what is there: it adds a version.")
 }

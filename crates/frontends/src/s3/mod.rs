@@ -26,11 +26,11 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 
 use self::bucket::Bucket;
 pub use self::credentials::Credentials;
 use self::multipart::Uploads;
+use crate::accept;
 
 /// The one bucket's name.
 pub const BUCKET: &str = "blindmesh";
@@ -44,7 +44,6 @@ const MAX_XML_BYTES: usize = 4 << 20;
 
 /// Also how long an idle connection is kept.
 const HEADER_PATIENCE: Duration = Duration::from_secs(30);
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Why the bucket could not be served.
 #[derive(Debug, thiserror::Error)]
@@ -71,24 +70,9 @@ pub async fn start(node: &Node, address: SocketAddr) -> Result<SocketAddr, Error
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
     service.set_auth(credentials);
     service.set_access(guard::Policy { can_read: node.role() == Role::Analyst });
-    node.spawn(accept(node.clone(), listener, service.build()));
+    let service = service.build();
+    accept::spawn(node, listener, MAX_CONNECTIONS, move |socket| serve(socket, service.clone()));
     Ok(address)
-}
-
-async fn accept(node: Node, listener: TcpListener, service: S3Service) {
-    let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(slot) = slots.clone().acquire_owned().await {
-        let Ok((socket, _)) = listener.accept().await else {
-            tokio::time::sleep(ACCEPT_RETRY).await;
-            continue;
-        };
-        let serving = serve(socket, service.clone());
-        node.spawn(async move {
-            // A client that hangs up knows that it did.
-            let _ = serving.await;
-            drop(slot);
-        });
-    }
 }
 
 async fn serve(socket: TcpStream, service: S3Service) -> hyper::Result<()> {

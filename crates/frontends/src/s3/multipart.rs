@@ -21,7 +21,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::body::{Body, Digests};
 use super::bucket::Bucket;
-use super::error::to_s3;
+use super::error::{conditional_write, to_s3};
 use super::write::{md5_tag, save};
 
 const MAX_UPLOADS: usize = 256;
@@ -126,10 +126,7 @@ impl Bucket {
     ) -> S3Result<CompleteMultipartUploadOutput> {
         let (mut digests, input) = (digests_of_whole(request.headers)?, request.input);
         if input.if_match.is_some() || input.if_none_match.is_some() {
-            return Err(s3_error!(
-                NotImplemented,
-                "A write cannot depend on what is there: it adds a version."
-            ));
+            return Err(conditional_write());
         }
         let listed = input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
         let choose =

@@ -7,7 +7,7 @@ use s3s::{S3Request, S3Result, s3_error};
 
 use super::body::Body;
 use super::bucket::Bucket;
-use super::error::to_s3;
+use super::error::{conditional_write, to_s3};
 
 impl Bucket {
     /// Answers only once the object is saved.
@@ -15,10 +15,7 @@ impl Bucket {
         let stream = request.input.body.take();
         let (mut body, input) = (Body::new(&request, stream, request.input.content_length)?, request.input);
         if input.if_match.is_some() || input.if_none_match.is_some() || input.write_offset_bytes.is_some() {
-            return Err(s3_error!(
-                NotImplemented,
-                "A write cannot depend on what is there: it adds a version."
-            ));
+            return Err(conditional_write());
         }
         // Some clients mark a folder with an empty object. Here a folder is there once a file is in it.
         if input.key.ends_with('/') && input.content_length == Some(0) {

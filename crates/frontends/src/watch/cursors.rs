@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use blindmesh_node::replace_file;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
@@ -98,7 +99,7 @@ impl Cursors {
     /// A damaged shard costs only radio bytes: its files are saved again, as new versions.
     pub fn load(dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
-        dir.parent().map_or(Ok(()), sync_dir)?;
+        dir.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())?;
         let mut cursors = Self { dir: dir.to_owned(), ..Self::default() };
         for shard in 0..SHARDS {
             match fs::read(cursors.path(shard)).map(|bytes| cursors.add_shard(&bytes)) {
@@ -154,11 +155,7 @@ impl Cursors {
 
     /// Makes every change durable.
     pub fn commit(&mut self) -> io::Result<()> {
-        if self.dirty_shards.is_empty() {
-            return Ok(());
-        }
         self.dirty_shards.iter().try_for_each(|&shard| self.write(shard))?;
-        sync_dir(&self.dir)?;
         self.dirty_shards.clear();
         Ok(())
     }
@@ -167,11 +164,7 @@ impl Cursors {
         let some: BTreeMap<_, _> = self.iter().filter(|(number, _)| number % SHARDS == shard).collect();
         let mut bytes = minicbor::to_vec((self.highest, some)).map_err(io::Error::other)?;
         bytes.extend(blake3::hash(&bytes).as_bytes());
-        let draft = self.dir.join("draft");
-        let mut file = File::create(&draft)?;
-        file.write_all(&bytes)?;
-        file.sync_all()?;
-        fs::rename(draft, self.path(shard))
+        replace_file(&self.path(shard), &bytes)
     }
 
     fn path(&self, shard: u64) -> PathBuf {
@@ -182,8 +175,4 @@ impl Cursors {
 fn decode(bytes: &[u8]) -> Option<Shard> {
     let (cbor, checksum) = bytes.split_last_chunk::<32>()?;
     minicbor::decode(cbor).ok().filter(|_| blake3::hash(cbor) == *checksum)
-}
-
-fn sync_dir(dir: &Path) -> io::Result<()> {
-    File::open(dir)?.sync_all()
 }

@@ -20,7 +20,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use blindmesh_node::{Node, Saving};
+use blindmesh_node::{Node, Saving, blocking};
 
 use self::piece::{Piece, Sent};
 use self::tracker::Tracker;
@@ -83,9 +83,9 @@ async fn watch(node: Node, mut tracker: Tracker) {
     let mut last_trouble = None;
     loop {
         let pieces;
-        (tracker, pieces) = blocking(tracker, |tracker| tracker.scan(Instant::now())).await;
+        (tracker, pieces) = lend(tracker, |tracker| tracker.scan(Instant::now())).await;
         let (sent, unsaved) = save_all(&node, pieces).await;
-        (tracker, ()) = blocking(tracker, move |tracker| tracker.settle(&sent)).await;
+        (tracker, ()) = lend(tracker, move |tracker| tracker.settle(&sent)).await;
 
         // A fault that lasts is logged once, and not at every scan.
         let trouble = tracker.take_trouble().or(unsaved).map(|error| error.to_string());
@@ -122,7 +122,7 @@ async fn queue(node: &Node, piece: Piece) -> Result<Option<(Saving, Sent)>, Erro
     let mut reader = piece.into_reader();
     while !reader.is_done() {
         let bytes;
-        (reader, bytes) = blocking(reader, |reader| reader.next()).await;
+        (reader, bytes) = lend(reader, |reader| reader.next()).await;
         let Some(bytes) = bytes? else { return Ok(None) };
         upload.write(&bytes).await?;
     }
@@ -131,18 +131,13 @@ async fn queue(node: &Node, piece: Piece) -> Result<Option<(Saving, Sent)>, Erro
 }
 
 /// Lends `state` to a thread that may wait for a disk.
-async fn blocking<S: Send + 'static, R: Send + 'static>(
+async fn lend<S: Send + 'static, R: Send + 'static>(
     mut state: S,
     work: impl FnOnce(&mut S) -> R + Send + 'static,
 ) -> (S, R) {
-    let job = tokio::task::spawn_blocking(move || {
+    blocking(move || {
         let result = work(&mut state);
         (state, result)
-    });
-    match job.await.map_err(tokio::task::JoinError::try_into_panic) {
-        Ok(outcome) => outcome,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down, and is about to drop this task too.
-        Err(Err(_)) => std::future::pending().await,
-    }
+    })
+    .await
 }
