@@ -88,7 +88,8 @@ impl Known {
             Some(last) if last.end == positions.start => last.end = positions.end,
             _ => self.from_outbox.push(positions),
         }
-        let list = |item| KnownObject { held: true, ..KnownObject::new(item, self.node.name()) };
+        let producer = self.node.name_of(self.node.id());
+        let list = |item| KnownObject { held: true, ..KnownObject::new(item, &producer) };
         cut.draft.items.iter().map(|item| list(item.as_item())).collect()
     }
 }

@@ -96,7 +96,9 @@ impl Node {
 
     /// Ends every connection and task, and waits for the disk. The folder is free once every clone is gone.
     pub async fn shutdown(&self) {
-        self.0.saver.iter().for_each(|saver| saver.close());
+        if let Some(saver) = &self.0.saver {
+            saver.close();
+        }
         self.0.stop.cancel();
         self.0.reader.lock().take();
         self.0.tasks.close();
@@ -173,7 +175,7 @@ impl Node {
         self.0.signer.mesh()
     }
 
-    /// Its name in the roster.
+    /// The name that it asked for. [`name_of`](Self::name_of) has the roster's, which may carry a suffix.
     pub fn name(&self) -> &str {
         &self.0.profile.name
     }

@@ -48,19 +48,18 @@ impl Args {
 
     async fn list_named(&self, node: &Node, output: &mut Output) -> Result<()> {
         // The catalog learns of this node's own objects only once they are published.
-        let may_be_own = self.matches(node.name()) || self.prefix.starts_with(node.name());
+        let me = node.name_of(node.id());
+        let may_be_own = self.matches(&me) || self.prefix.starts_with(&me);
         let (own, mut own_names) = match may_be_own {
             true => (node.unreplicated().await?, node.reader()?.unreplicated_names().await?),
             false => Default::default(),
         };
         let mut unlisted: BTreeMap<_, _> = own.into_iter().map(|object| (object.id, object)).collect();
-        let (roster, mut listing) = (node.roster(), node.reader()?.objects(&self.prefix));
+        let mut listing = node.reader()?.objects(&self.prefix);
         while let Some(page) = listing.next_page().await? {
             for listed in page {
                 let blindmesh_node::Listed { id, size, held, copies, suspect, name, retracted, .. } = listed;
-                let producer = roster.machine(listed.producer);
-                let producer =
-                    producer.map_or_else(|| listed.producer.to_string(), |machine| machine.name.clone());
+                let producer = node.name_of(listed.producer);
                 let held = unlisted.remove(&id).is_some() || held;
                 let object = KnownObject { id, producer, size, held, copies, suspect };
                 output.message(&Line { object, name, retracted }).await?;
@@ -68,7 +67,7 @@ impl Args {
         }
         for object in unlisted.into_values() {
             let name = own_names.remove(&object.id);
-            if name.as_ref().map_or(self.matches(node.name()), |name| name.starts_with(&self.prefix)) {
+            if name.as_ref().map_or(self.matches(&me), |name| name.starts_with(&self.prefix)) {
                 output.message(&Line { object, name, retracted: false }).await?;
             }
         }

@@ -44,6 +44,28 @@ fn removing_an_admin_shows_and_takes_the_analysts_that_it_admitted_but_those_kep
 }
 
 #[test]
+fn machines_admitted_under_one_name_list_their_backlogs_under_the_names_that_the_roster_gives() -> Result<()>
+{
+    let mut mesh = Mesh::enrolled(0, 3, 2)?;
+    let twins = [mesh.add(Role::Gateway), mesh.add(Role::Gateway)];
+    let path = |name: &str| mesh.root().join(format!("{name}.carried")).display().to_string();
+    let (request, ticket) = (path("request"), path("ticket"));
+    for (admin, twin) in mesh.of(Role::Analyst).zip(&twins) {
+        let ask = twin.plain_command(["request", "--role", "gateway", "--name", "weir"]);
+        std::fs::write(&request, twin.output(ask)?)?;
+        admin.output(admin.command(["admit", "--role", "gateway", "--out", &ticket, &request]))?;
+        admin.output(admin.command(["export", &path(admin.name())]))?;
+        twin.output(twin.command(["join", &ticket]))?;
+        twin.put("level.csv", b"1.42")?;
+    }
+    for twin in &twins {
+        twin.output(twin.command(["import", &path("analyst-0"), &path("analyst-1")]))?;
+    }
+    assert_ne!(twins[0].ls()?[0].producer, twins[1].ls()?[0].producer);
+    Ok(())
+}
+
+#[test]
 fn status_names_who_has_not_seen_a_removal() -> Result<()> {
     let mesh = Mesh::running(3, 3, 1)?;
     let admin = &mesh["analyst-0"];
