@@ -40,8 +40,8 @@ def settle():
             blindmesh(node, "sync")
 
 
-def client(node, **wrong):
-    s3 = NODES[node]["s3"] | wrong
+def client(node, **instead):
+    s3 = NODES[node]["s3"] | instead
     config = Config(signature_version="s3v4", retries={"total_max_attempts": 1})
     keys = {"aws_access_key_id": s3["access_key"], "aws_secret_access_key": s3["secret_key"]}
     return boto3.client("s3", "us-east-1", endpoint_url=s3["url"], config=config, **keys)
@@ -237,6 +237,18 @@ def an_analyst_that_is_cut_off_never_says_no_such_key():
             os.kill(node["pid"], signal.SIGKILL)
     assert refusal(client("analyst-0").get_object, Key="gateway-0/level.csv") == "ServiceUnavailable"
     assert refusal(client("analyst-0").list_objects_v2) == "ServiceUnavailable"
+
+
+def an_analyst_that_cannot_catch_up_reads_but_passes_off_no_listing_as_whole():
+    client("gateway-0").put_object(Bucket=BUCKET, Key="level.csv", Body=b"1.42")
+    settle()
+    for node in ["archive-1", "archive-2", "analyst-0"]:
+        os.kill(NODES[node]["pid"], signal.SIGKILL)
+    run = [MESH["binary"], "--dir", NODES["analyst-0"]["dir"], "--json", "run", "--s3=0", "--until-stdin-closes"]
+    with subprocess.Popen(run, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as restarted:
+        analyst = client("analyst-0", url=next(line["url"] for line in map(json.loads, restarted.stderr) if "url" in line))
+        assert analyst.get_object(Bucket=BUCKET, Key="gateway-0/level.csv")["Body"].read() == b"1.42"
+        assert refusal(analyst.list_objects_v2) == "ServiceUnavailable"
 
 
 def rclone(node, *args):

@@ -66,6 +66,7 @@ tests! {
     an_unfinished_upload_leaves_no_name_or_plaintext: 1,
     an_answered_put_outlives_its_gateway_being_killed: 1,
     an_analyst_that_is_cut_off_never_says_no_such_key: 1,
+    an_analyst_that_cannot_catch_up_reads_but_passes_off_no_listing_as_whole: 1,
     rclone_copies_a_folder_in_and_out: 1,
     duckdb_and_pandas_query_across_gateways: 6,
 }

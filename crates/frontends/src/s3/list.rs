@@ -1,6 +1,6 @@
 //! `ListObjectsV2`, and the older `ListObjects` in terms of it.
 
-use blindmesh_node::{Browse, Page, Stat};
+use blindmesh_node::{Browse, Page, ReadError, Stat};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
 use s3s::{S3Result, s3_error};
@@ -39,8 +39,7 @@ impl Bucket {
         let limit =
             max_keys.try_into().or(Err(s3_error!(InvalidArgument, "max-keys cannot be negative.")))?;
         let request = Browse { prefix: prefix.clone(), delimiter: input.delimiter.clone(), after, limit };
-        let Page { files, folders, next } =
-            self.node.reader().map_err(to_s3)?.browse(request).await.map_err(to_s3)?;
+        let Page { files, folders, next } = self.browse(request).await.map_err(to_s3)?;
         let (next, folder) =
             (next.filter(|_| limit > 0), |name| CommonPrefix { prefix: Some(encoding.apply(name)) });
         Ok(ListObjectsV2Output {
@@ -58,6 +57,13 @@ impl Bucket {
             common_prefixes: Some(folders.into_iter().map(folder).collect()),
             request_charged: None,
         })
+    }
+
+    /// A client takes a listing to be whole, and has no way to be told that it may not be.
+    async fn browse(&self, request: Browse) -> blindmesh_node::Result<Page> {
+        let (reader, prefix) = (self.node.reader()?, request.prefix.clone());
+        let page = reader.browse(request).await?;
+        if reader.is_behind() { Err(ReadError::Behind(prefix).into()) } else { Ok(page) }
     }
 
     pub(super) async fn list_v1(&self, input: ListObjectsInput) -> S3Result<ListObjectsOutput> {
