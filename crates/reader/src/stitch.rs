@@ -34,8 +34,8 @@ impl<T> Piece<T> {
     }
 }
 
-/// Lays out parts. Bytes that were sent twice are read once. What
-/// only hidden parts hold is cut out, and what no part holds is kept as a gap, never closed silently.
+/// Lays out parts. Bytes that were sent twice are read once. What only hidden parts hold is cut out, and
+/// what no part holds is kept as a gap, never closed silently.
 pub(crate) fn stitch<T>(mut parts: Vec<Part<T>>) -> Vec<Piece<T>> {
     parts.sort_by_key(|part| part.offset);
     let mut pieces: Vec<Piece<T>> = Vec::new();

@@ -29,7 +29,7 @@ pub fn run(context: &Context) -> Result<()> {
         _ if context.json => say_json(&verified)?,
         0 => say!("{} {checked} checked, and none damaged.", paint(GOOD, "Intact:"))?,
         damaged => say!(
-            "{} {} of {checked} checked. They are never served, and `blindmesh sync` fetches them again.",
+            "{} {} of {checked} checked. They are never served, and `blindmesh sync` fetches again any that were replicated.",
             paint(BAD, "Damaged:"),
             number(damaged)
         )?,

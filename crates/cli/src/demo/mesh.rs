@@ -120,13 +120,12 @@ impl Mesh {
         }
     }
 
-    /// Sleeps, and returns whether to go on.
-    pub fn rest(&self, duration: Duration) -> bool {
+    /// Sleeps, unless interrupted.
+    pub fn rest(&self, duration: Duration) {
         let start = Instant::now();
         while start.elapsed() < duration && !self.is_interrupted() {
             thread::sleep(POLL);
         }
-        !self.is_interrupted()
     }
 
     fn is_interrupted(&self) -> bool {

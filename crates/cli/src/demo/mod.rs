@@ -194,7 +194,7 @@ impl Demo {
         ];
         commands.iter().try_for_each(|command| say!("   {}", paint(COMMAND, command)))?;
         say!("\n   The dashboard is at {}. Ctrl-C ends it all.", self.dashboard_link())?;
-        while self.mesh.rest(Duration::MAX) {}
+        self.mesh.rest(Duration::MAX);
         Ok(())
     }
 

@@ -144,9 +144,10 @@ impl Mesh {
                 }
                 anyhow::Ok(saved)
             });
-            let _running = running;
+            // Moved in here, so that a panic ends the load too.
+            let running = running;
             let outcome = test();
-            drop(_running);
+            drop(running);
             (outcome, load.join().expect("saving does not panic"))
         });
         let (outcome, saved) = (outcome?, saved?);

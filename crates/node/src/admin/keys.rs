@@ -22,7 +22,7 @@ static REWRITING: Mutex<()> = Mutex::new(());
 
 impl Node {
     /// Adds a generation, and grants it to every analyst and the recovery key.
-    pub async fn mint(&self) -> Result<GenerationId> {
+    pub(crate) async fn mint(&self) -> Result<GenerationId> {
         let node = self.clone();
         blocking(move || node.mint_on(node.roster_as_admin()?, &node.0.signer, Vec::new())).await
     }

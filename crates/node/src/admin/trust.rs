@@ -83,7 +83,9 @@ impl Node {
             let claim = Run { start: tip.start, end: tip.end, base: None, tip: tip.id };
             let parts = self.with_engine(|engine, _| engine.store().cover(Shelf::Listed, producer, &claim));
             for (run, positions) in parts.into_iter().flatten() {
-                covered.get_mut(run).into_iter().for_each(|parts| parts.push(positions.clone()));
+                if let Some(parts) = covered.get_mut(run) {
+                    parts.push(positions);
+                }
             }
         }
         let trusted = covered.into_iter().map(union_len).sum();

@@ -133,7 +133,7 @@ impl<'a> Snapshot<'a> {
         if intact { Ok(()) } else { Err(Error::CatalogDamaged) }
     }
 
-    /// The index by hash has no checksums, but must add up to the same as the rows, which have.
+    /// No checksum shows an entry that is missing, so the index by hash must add up to the same as the rows.
     fn sum_of_objects(&self) -> Result<Wrapping<i64>> {
         let mut sum = Wrapping(0);
         self.scan(&Key::before(""), |Object { key, batches, .. }| {

@@ -11,7 +11,8 @@ use crate::output::{COMMAND, GOOD, paint, say};
 
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Retract {
-    /// The objects. A name means its latest version, and the one before then takes its place
+    /// The objects. A name means its latest version, and the one before then takes its place. Of a watched
+    /// file that grew, it means only the last part
     #[arg(value_name = "ID|NAME", required = true)]
     objects: Vec<String>,
     /// Bring retracted objects back
