@@ -8,7 +8,7 @@ scripts/install-test-tools.sh
 export PATH="$PWD/.venv/bin:$PATH"
 
 # Some tests start meshes of many processes. More of them at once would only make each one slower.
-cores=$(getconf _NPROCESSORS_ONLN)
+cores=$(nproc)
 export RUST_TEST_THREADS="${RUST_TEST_THREADS:-$((cores < 8 ? cores : 8))}"
 
 cargo fmt --all --check
