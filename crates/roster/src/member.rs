@@ -28,6 +28,9 @@ pub enum Role {
 }
 
 impl Role {
+    /// Every role.
+    pub const ALL: [Self; 3] = [Self::Gateway, Self::Archive, Self::Analyst];
+
     /// The role's name on the command line.
     pub fn as_str(self) -> &'static str {
         match self {
@@ -48,7 +51,7 @@ impl FromStr for Role {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let mut roles = [Self::Gateway, Self::Archive, Self::Analyst].into_iter();
+        let mut roles = Self::ALL.into_iter();
         roles.find(|role| role.as_str() == text).ok_or_else(|| Error::UnknownRole(text.to_owned()))
     }
 }

@@ -30,11 +30,12 @@ mod parallel;
 mod replies;
 mod wait;
 
+pub use blindmesh_roster::Role;
 pub use error::{Error, Result};
 pub use events::{Event, Events};
 pub use fleet::Fleet;
 pub use launcher::Launcher;
 pub use node::Node;
 pub use parallel::{at_most, side_by_side};
-pub use replies::{Alert, Id, Listed, Member, Role, Saved, State, Status};
+pub use replies::{Alert, Id, Listed, Member, Saved, State, Status};
 pub use wait::{PATIENCE, wait_until, wait_within};

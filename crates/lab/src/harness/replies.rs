@@ -3,7 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use blindmesh_roster::Role;
+use serde::{Deserialize, Deserializer};
 
 /// An object's id: the BLAKE3 hash of its ciphertext.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,38 +35,6 @@ impl FromStr for Id {
 impl<'de> Deserialize<'de> for Id {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         hex::serde::deserialize(deserializer).map(Self)
-    }
-}
-
-/// What a machine is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    /// Writes, and reads nothing.
-    Gateway,
-    /// Holds everything, and reads nothing.
-    Archive,
-    /// Reads everything.
-    Analyst,
-}
-
-impl Role {
-    /// Every role.
-    pub const ALL: [Self; 3] = [Self::Gateway, Self::Archive, Self::Analyst];
-
-    /// The role as the command line spells it.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Gateway => "gateway",
-            Self::Archive => "archive",
-            Self::Analyst => "analyst",
-        }
-    }
-}
-
-impl fmt::Display for Role {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.as_str())
     }
 }
 

@@ -103,7 +103,7 @@ impl TryFrom<OneOrMany> for Nodes {
 
 fn range(text: &str) -> Option<(Role, RangeInclusive<u16>)> {
     let (role, numbers) = text.split_once('-')?;
-    let role = Role::ALL.into_iter().find(|known| known.as_str() == role)?;
+    let role = role.parse().ok()?;
     let (first, last) = numbers.split_once("..").unwrap_or((numbers, numbers));
     let numbers = first.parse().ok()?..=last.parse().ok()?;
     (!numbers.is_empty()).then_some((role, numbers))
