@@ -2,18 +2,8 @@
 
 use std::time::Duration;
 
+use parse_size::parse_size;
 use serde::Deserialize;
-
-const BYTE_UNITS: &[(&str, f64)] = &[
-    ("B", 1.0),
-    ("kB", 1e3),
-    ("MB", 1e6),
-    ("GB", 1e9),
-    ("KiB", (1u64 << 10) as f64),
-    ("MiB", (1u64 << 20) as f64),
-    ("GiB", (1u64 << 30) as f64),
-];
-const RATE_UNITS: &[(&str, f64)] = &[("bit", 1.0), ("kbit", 1e3), ("mbit", 1e6), ("gbit", 1e9)];
 
 /// A size.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -45,34 +35,15 @@ pub(super) enum Written {
     Text(String),
 }
 
-impl Written {
-    fn value(self, units: &[(&str, f64)]) -> Result<f64, String> {
-        match self {
-            Self::Number(number) if number >= 0.0 => Ok(number),
-            Self::Number(number) => Err(format!("{number} is not a quantity")),
-            Self::Text(text) => quantity(&text, units),
-        }
-    }
-}
-
-fn quantity(text: &str, units: &[(&str, f64)]) -> Result<f64, String> {
-    let (number, unit) =
-        text.split_at(text.find(|c: char| !c.is_ascii_digit() && c != '.').unwrap_or(text.len()));
-    let factor = units.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit.trim()));
-    match (number.parse::<f64>(), factor) {
-        (Ok(number), Some((_, factor))) => Ok(number * factor),
-        _ => {
-            let names: Vec<_> = units.iter().map(|(name, _)| *name).collect();
-            Err(format!("{text:?} is not a number followed by one of: {}", names.join(", ")))
-        }
-    }
-}
-
 impl TryFrom<Written> for Bytes {
     type Error = String;
 
     fn try_from(written: Written) -> Result<Self, String> {
-        written.value(BYTE_UNITS).map(|bytes| Self(bytes as u64))
+        let text = match written {
+            Written::Number(number) => number.to_string(),
+            Written::Text(text) => text,
+        };
+        parse_size(&text).map(Self).map_err(|_| format!("{text:?} is not a size, such as \"26KiB\""))
     }
 }
 
@@ -80,9 +51,12 @@ impl TryFrom<String> for Rate {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        match quantity(&text, RATE_UNITS)? as u64 {
-            0 => Err("a rate of zero carries nothing; use `disconnect`".into()),
-            bits_per_s => Ok(Self { bits_per_s }),
+        // Bits take the same prefixes as bytes.
+        let count = text.to_lowercase().strip_suffix("bit").map(|count| parse_size(format!("{count}b")));
+        match count {
+            Some(Ok(0)) => Err("a rate of zero carries nothing; use `disconnect`".into()),
+            Some(Ok(bits_per_s)) => Ok(Self { bits_per_s }),
+            _ => Err(format!("{text:?} is not a rate, such as \"256kbit\"")),
         }
     }
 }
@@ -99,10 +73,13 @@ impl TryFrom<Written> for Share {
     type Error = String;
 
     fn try_from(written: Written) -> Result<Self, String> {
-        match written.value(&[("%", 0.01)])? {
-            share if share <= 1.0 => Ok(Self(share)),
-            _ => Err("a share is at most 1, or \"100%\"".into()),
-        }
+        let percentage = |text: &str| Some(text.strip_suffix('%')?.trim().parse::<f64>().ok()? * 0.01);
+        let share = match written {
+            Written::Number(number) => Some(number),
+            Written::Text(text) => percentage(&text),
+        };
+        let share = share.filter(|share| (0.0..=1.0).contains(share));
+        share.map(Self).ok_or("a share lies between 0 and 1, or \"0%\" and \"100%\"".into())
     }
 }
 
@@ -115,6 +92,8 @@ mod tests {
         assert_eq!(Bytes::try_from(Written::Text("26KiB".into())), Ok(Bytes(26 * 1024)));
         assert_eq!(Bytes::try_from(Written::Text("1.5 MB".into())), Ok(Bytes(1_500_000)));
         assert_eq!(Rate::try_from("256kbit".to_owned()), Ok(Rate { bits_per_s: 256_000 }));
+        assert_eq!(Rate::try_from("9600bit".to_owned()), Ok(Rate { bits_per_s: 9_600 }));
+        assert!(Rate::try_from("256kB".to_owned()).is_err());
     }
 
     #[test]
