@@ -65,13 +65,16 @@ fn waits_of(book: &Book, link: Link, disk: Duration, size: impl Fn(usize) -> u64
     let stuck = book.saves().iter().filter(|save| save.fate == Fate::Waiting);
     // When an ideal link would be done with all that came before. A backlog keeps it busy from the
     // first connect; a live write that finds it idle owes nothing to the objects before it.
-    let mut link_free: Option<Instant> = None;
+    let (mut link_free, mut all_so_far) = (None::<Instant>, Duration::ZERO);
     let wait = |save: &Save| {
         let connected = book.first_connect().unwrap_or(save.at);
         let start = connected.max(save.at);
         let carrying = link.bits_per_s.map_or(disk, |rate| {
             let own = Duration::from_secs_f64(size(save.object) as f64 * 8.0 / rate as f64);
-            *link_free.insert(link_free.map_or(start, |free| free.max(start)) + own) - start
+            all_so_far += own;
+            let done = *link_free.insert(link_free.map_or(start, |free| free.max(start)) + own);
+            // An object that a later one overtook owes it its bytes, and not the time until it was saved.
+            all_so_far.min(done - start)
         });
         let (wait_s, down) = match save.fate {
             Fate::Replicated { at, .. } => ((at - start).as_secs_f64(), book.down_between(start, at)),
@@ -111,5 +114,21 @@ mod tests {
         let waits = waits_of(&book, link, Duration::ZERO, |object| 1_000 * (object as u64 + 1));
         let pairs: Vec<_> = waits.iter().map(|wait| (wait.wait_s, wait.floor_s)).collect();
         assert_eq!(pairs, [(5.0, 2.0 + 2.0), (20.0, 2.0 + 3.0 + 7.0), (f64::INFINITY, 2.0 + 6.0)]);
+    }
+
+    #[test]
+    fn being_overtaken_by_a_late_write_does_not_excuse_a_stalled_object() {
+        let (mut book, start) = (Book::default(), Instant::now());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let ids = [Id([0; 32]), Id([1; 32])];
+        book.link_changed(at(0), true);
+        book.saved(0, ids[0], Phase::Backlog, at(0));
+        book.saved(1, ids[1], Phase::Live, at(50));
+        book.claimed(Claim { at: at(60), ids: vec![ids[1], ids[0]], holders: Vec::new() });
+
+        let link = Link { bits_per_s: Some(8_000), ..Link::default() };
+        let waits = waits_of(&book, link, Duration::ZERO, |_| 1_000);
+        let pairs: Vec<_> = waits.iter().map(|wait| (wait.wait_s, wait.floor_s)).collect();
+        assert_eq!(pairs, [(10.0, 1.0), (60.0, 2.0)]);
     }
 }
