@@ -23,6 +23,12 @@ pub struct Played {
     pub roster: RosterNews,
 }
 
+impl Played {
+    fn since_clock_s(&self, at: Instant) -> f64 {
+        (at - self.clock).as_secs_f64()
+    }
+}
+
 /// All that a run measured.
 pub struct Measured {
     pub disk_floor: DiskFloor,
@@ -71,15 +77,13 @@ impl Stage {
         let waits = Waits::new(&self.workload, &self.dataset, &self.record, disk_floor.three_copies);
         let wait_s = Spread::of(waits.iter().map(|wait| wait.wait_s));
         let floor_s = Spread::of(waits.iter().map(|wait| wait.floor_s));
-        let since_clock = |at: Instant| (at - played.clock).as_secs_f64();
-        let converged_s = played.converged_at.map(since_clock);
+        let converged_s = played.converged_at.map(|at| played.since_clock_s(at));
         let converged_floor_s =
             disk_floor.every_copy.as_secs_f64().max(floor_s.map_or(0.0, |floor| floor.max));
         let counts = self.counts();
-        let (cpu_us_per_copy, disk_bytes_per_copy) = self.per_copy(&played.cost, &counts).unzip();
-        let link_bytes = played.metered.bytes.iter().sum::<u64>() as f64;
+        let (cpu_us_per_copy, disk_bytes_per_copy) = self.per_copy(&played.cost).unzip();
         let worst = waits.worst_gateway();
-        let millis = |time: &Duration| time.as_secs_f64() * 1e3;
+        let (save_ms, read_ms) = self.live_times();
 
         Report {
             name: self.workload.name.clone(),
@@ -94,22 +98,14 @@ impl Stage {
             converged_s,
             converged_floor_s,
             converged_over_floor: converged_s.map(|time| time / converged_floor_s),
-            catalog_s: played.catalog_at.map(since_clock),
-            link_bytes_per_payload_byte: (counts.new_payload_bytes > 0)
-                .then(|| link_bytes / counts.new_payload_bytes as f64),
+            catalog_s: played.catalog_at.map(|at| played.since_clock_s(at)),
+            link_bytes_per_payload_byte: played.metered.per_byte_of(counts.new_payload_bytes),
             empty_sync_bytes: self.idle_gateways(&played.metered).chain(empty_syncs).max(),
             cpu_us_per_copy,
             disk_bytes_per_copy,
             peak_rss_mib: peak_rss,
-            save_ms: Spread::of(self.record.save_times.lock().iter().map(millis)),
-            read_ms: Spread::of(
-                self.record
-                    .reads
-                    .lock()
-                    .iter()
-                    .filter(|it| it.answer == Answer::Right)
-                    .map(|it| millis(&it.took)),
-            ),
+            save_ms,
+            read_ms,
             live_wait_p99_ms: self.live_wait(&waits, &played.roster),
             idle_bytes_per_day: idle,
             roster_converged_s: played.roster.converged.map(|time| time.as_secs_f64()),
@@ -122,13 +118,7 @@ impl Stage {
             not_applied: self.not_applied(),
             counts,
             lab: lab_cost(setup, *self.record.slowest_nudge.lock(), &played),
-            timeline: self
-                .record
-                .timeline
-                .lock()
-                .iter()
-                .map(|(at, what)| Moment { at_s: since_clock(*at), what: what.clone() })
-                .collect(),
+            timeline: self.timeline(&played),
             curve: Curve::new(waits.iter().map(|wait| wait.wait_s), waits.iter().map(|wait| wait.floor_s)),
         }
     }
@@ -161,16 +151,31 @@ impl Stage {
         counts
     }
 
-    /// CPU microseconds, and disk bytes beyond the payload.
-    fn per_copy(&self, cost: &Cost, counts: &Counts) -> Option<(f64, f64)> {
-        let members = self
-            .of(Role::Archive)
-            .zip(&cost.disk_bytes)
-            .filter(|(archive, _)| archive.condition().is_member());
-        let grown: Vec<_> = members.map(|(_, bytes)| *bytes as f64).collect();
-        let copies = counts.new as f64 * grown.len() as f64;
-        let beyond_payload = grown.iter().map(|bytes| bytes - counts.new_payload_bytes as f64).sum::<f64>();
-        (copies > 0.0).then(|| (cost.cpu.as_secs_f64() * 1e6 / copies, beyond_payload / copies))
+    /// CPU microseconds, and disk bytes beyond the payload. An object that the lab took makes no copies.
+    fn per_copy(&self, cost: &Cost) -> Option<(f64, f64)> {
+        let new = self.record.survivors().into_iter().filter(|(_, save)| save.phase != Phase::History);
+        let sizes: Vec<_> = new.map(|(_, save)| self.dataset.size(save.object)).collect();
+        let payload = sizes.iter().sum::<u64>() as f64;
+        let archives = self.of(Role::Archive).zip(&cost.disk_bytes);
+        let members = archives.filter(|(archive, _)| archive.condition().is_member());
+        let beyond_payload: Vec<_> = members.map(|(_, bytes)| *bytes as f64 - payload).collect();
+        let copies = (sizes.len() * beyond_payload.len()) as f64;
+        (copies > 0.0)
+            .then(|| (cost.cpu.as_secs_f64() * 1e6 / copies, beyond_payload.iter().sum::<f64>() / copies))
+    }
+
+    /// The milliseconds that the live saves took, and the reads, of those that succeeded.
+    fn live_times(&self) -> (Option<Spread>, Option<Spread>) {
+        let millis = |time: &Duration| time.as_secs_f64() * 1e3;
+        let (saves, reads) = (self.record.save_times.lock(), self.record.reads.lock());
+        let right = reads.iter().filter(|read| read.answer == Answer::Right);
+        (Spread::of(saves.iter().map(millis)), Spread::of(right.map(|read| millis(&read.took))))
+    }
+
+    fn timeline(&self, played: &Played) -> Vec<Moment> {
+        let moment =
+            |(at, what): &(Instant, String)| Moment { at_s: played.since_clock_s(*at), what: what.clone() };
+        self.record.timeline.lock().iter().map(moment).collect()
     }
 
     /// What the gateways with nothing new spent during the drain, unless a fault made them connect again.

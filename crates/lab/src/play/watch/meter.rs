@@ -18,6 +18,13 @@ pub struct Metered {
     pub lab_cpu: Duration,
 }
 
+impl Metered {
+    /// All the gateways' bytes, over this much payload.
+    pub fn per_byte_of(&self, payload: u64) -> Option<f64> {
+        (payload > 0).then(|| self.bytes.iter().sum::<u64>() as f64 / payload as f64)
+    }
+}
+
 impl Stage {
     /// Each gateway's bytes so far, both ways.
     pub(in crate::play) fn gateway_bytes(&self) -> Vec<u64> {
