@@ -13,7 +13,6 @@ import argparse
 import json
 import os
 import random
-import signal
 import socket
 import statistics
 import sys
@@ -23,6 +22,7 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from common.shaper import Shaper
+from common.steps import exit_on_sigterm
 from comparison.blindmesh import Blindmesh
 from comparison.syncthing import Syncthing
 
@@ -131,7 +131,7 @@ def parse_settings():
 
 def main():
     settings = parse_settings()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    exit_on_sigterm(1)
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: settings.cores])
     runs = []
     for system in SYSTEMS * settings.repeats:

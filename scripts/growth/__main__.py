@@ -1,7 +1,5 @@
 """Measures how blindmesh grows with its history and its fleet. docs/GROWTH.md has the results."""
 
-import argparse
-import signal
 import sys
 import tempfile
 from pathlib import Path
@@ -9,7 +7,7 @@ from pathlib import Path
 # Run as a folder, Python puts this package's inside on the path, and not the package.
 sys.path[0] = str(Path(__file__).resolve().parent.parent)
 
-from common.node import CommandFailed
+from common import steps
 from growth import fleet, history
 
 ROOT = Path(sys.path[0]).parent
@@ -55,20 +53,4 @@ STEPS = {
     "workload": (fleet.print_workload, add_workload),
 }
 
-
-def main():
-    parser = argparse.ArgumentParser(prog="scripts/growth", description=__doc__)
-    steps = parser.add_subparsers(required=True)
-    for name, (run, add_arguments) in STEPS.items():
-        step = steps.add_parser(name, help=run.__doc__, description=run.__doc__)
-        step.set_defaults(run=run)
-        add_arguments(step)
-    arguments = parser.parse_args()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    try:
-        arguments.run(arguments)
-    except (CommandFailed, OSError) as error:
-        sys.exit(f"error: {error}")
-
-
-main()
+steps.run("scripts/growth", __doc__, STEPS)

@@ -1,20 +1,23 @@
 """The storm drain on separate machines, in steps that you run on each. See README.md in this folder."""
 
-import argparse
-import signal
 import sys
 from pathlib import Path
 
 # Run as a folder, Python puts this package's inside on the path, and not the package.
 sys.path[0] = str(Path(__file__).resolve().parent.parent)
 
-from common.node import CommandFailed
+from common import steps
 from hosts import host, judge, plan, prepare, survey, workload
 
 RELEASE = Path(sys.path[0]).parent / "target" / "release"
 
 
+def add_plan(step):
+    step.add_argument("--plan", required=True, type=Path, help="the folder that `prepare` makes")
+
+
 def add_prepare(step):
+    add_plan(step)
     step.add_argument("--workload", required=True, type=Path, help="gives the fleet, backlog and radio links")
     step.add_argument(
         "--archive-hosts",
@@ -33,6 +36,7 @@ def add_prepare(step):
 
 
 def add_host(step):
+    add_plan(step)
     step.add_argument("--host", required=True, help="which of the plan's hosts this is")
     step.add_argument("--data", required=True, type=Path, help="where the nodes keep their folders")
     step.add_argument("--out", required=True, type=Path, help="where the records and logs go")
@@ -57,6 +61,7 @@ def add_survey(step):
 
 
 def add_judge(step):
+    add_plan(step)
     step.add_argument(
         "records", nargs="+", type=Path, help="folders that hold the hosts' --out, at any depth"
     )
@@ -80,21 +85,4 @@ STEPS = {
     "judge": (judge.judge, add_judge),
 }
 
-
-def main():
-    parser = argparse.ArgumentParser(prog="scripts/hosts", description=__doc__)
-    steps = parser.add_subparsers(required=True)
-    for name, (run, add_arguments) in STEPS.items():
-        step = steps.add_parser(name, help=run.__doc__, description=run.__doc__)
-        step.add_argument("--plan", required=True, type=Path, help="the folder that `prepare` makes")
-        step.set_defaults(run=run)
-        add_arguments(step)
-    arguments = parser.parse_args()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-    try:
-        arguments.run(arguments)
-    except (CommandFailed, OSError) as error:
-        sys.exit(f"error: {error}")
-
-
-main()
+steps.run("scripts/hosts", __doc__, STEPS)

@@ -12,6 +12,7 @@ from contextlib import ExitStack, closing
 from common import usage
 from common.node import CommandFailed, Node, end
 from common.shaper import Shaper
+from common.steps import exit_on_sigterm
 from common.waiting import side_by_side
 
 from . import survey, workload
@@ -143,6 +144,7 @@ class Host:
                 )
 
     def run(self, running):
+        exit_on_sigterm(0)
         links_up_at = float((self.arguments.data / START_TIME_FILE).read_text())
         trigger = self.arm_nudges(running)
         time.sleep(max(0, links_up_at - time.time()))
