@@ -13,14 +13,14 @@ import argparse
 import json
 import os
 import random
-import socket
 import statistics
 import sys
 import tempfile
 import time
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 from pathlib import Path
 
+from common.node import free_ports
 from common.shaper import Shaper
 from common.steps import exit_on_sigterm
 from comparison.blindmesh import Blindmesh
@@ -29,15 +29,6 @@ from comparison.syncthing import Syncthing
 RELEASE = Path(__file__).resolve().parent.parent / "target" / "release"
 SYSTEMS = [Blindmesh, Syncthing]
 UNSHAPED = (0, 0)
-
-
-def free_ports():
-    """Ports that nothing listens on, from below the range that the kernel hands out for dialling."""
-    for port in random.sample(range(20_000, 32_000), 12_000):
-        with suppress(OSError):
-            with socket.socket() as probe:
-                probe.bind(("127.0.0.1", port))
-            yield port
 
 
 def measure(system, settings):

@@ -3,9 +3,12 @@
 import io
 import json
 import os
+import random
+import socket
 import subprocess
 import tarfile
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 from .waiting import side_by_side, wait_until
@@ -52,11 +55,7 @@ class Node:
     def put_all(self, files):
         """Saves (name, bytes) pairs through one `put`, and returns its line for each."""
         with tempfile.TemporaryFile() as stream:
-            with tarfile.open(fileobj=stream, mode="w") as tar:
-                for name, content in files:
-                    entry = tarfile.TarInfo(name)
-                    entry.size = len(content)
-                    tar.addfile(entry, io.BytesIO(content))
+            write_tar(stream, files)
             stream.seek(0)
             return self.lines("put", "--tar", "-", stdin=stream)
 
@@ -76,6 +75,23 @@ class Node:
     def stop(self):
         if self.process:
             end(self.process)
+
+
+def write_tar(stream, files):
+    with tarfile.open(fileobj=stream, mode="w") as tar:
+        for name, content in files:
+            entry = tarfile.TarInfo(name)
+            entry.size = len(content)
+            tar.addfile(entry, io.BytesIO(content))
+
+
+def free_ports():
+    """Ports that nothing listens on, from below the range that the kernel hands out for dialling."""
+    for port in random.sample(range(20_000, 32_000), 12_000):
+        with suppress(OSError):
+            with socket.socket() as probe:
+                probe.bind(("127.0.0.1", port))
+            yield port
 
 
 def end(process):

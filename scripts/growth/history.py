@@ -3,17 +3,16 @@
 import io
 import os
 import random
-import socket
 import subprocess
-import tarfile
 import tempfile
 import time
 from contextlib import ExitStack, closing
+from itertools import islice
 from pathlib import Path
 from statistics import median
 
 from common import table, usage
-from common.node import CommandFailed, Node, admit
+from common.node import CommandFailed, Node, admit, free_ports, write_tar
 from common.shaper import Shaper
 from common.waiting import side_by_side, wait_until
 
@@ -60,7 +59,7 @@ class Mesh:
 
     def enrol(self, founder):
         founder.output("init", "--name", founder.name)
-        addresses = [["--address", f"127.0.0.1:{free_port()}"] for _ in self.archives]
+        addresses = [["--address", f"127.0.0.1:{port}"] for port in islice(free_ports(), ARCHIVES)]
         admit(founder, "archive", zip(self.archives, addresses), self.root / "ticket")
         side_by_side(lambda archive: archive.output("join", self.root / "ticket"), self.archives)
         admit(founder, "gateway", [(gateway, []) for gateway in self.gateways], self.root / "ticket")
@@ -160,17 +159,8 @@ class Mesh:
         return dict(verify_s=verify_s, index_mib=index_mib, rebuild_s=time.monotonic() - began)
 
 
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
-
-
 def tar_of(count):
     """Every sync saves these same files. Each object has its own key, so archives cannot tell."""
     stream = io.BytesIO()
-    with tarfile.open(fileobj=stream, mode="w") as tar:
-        for number in range(count):
-            entry = tarfile.TarInfo(f"history/{number:07d}.bin")
-            entry.size = OBJECT_BYTES
-            tar.addfile(entry, io.BytesIO(random.randbytes(OBJECT_BYTES)))
+    write_tar(stream, ((f"history/{n:07d}.bin", random.randbytes(OBJECT_BYTES)) for n in range(count)))
     return stream.getvalue()
