@@ -1,5 +1,6 @@
 //! What happens to the mesh: saves, nudges, removals, and faults.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Tip, Trust};
@@ -9,7 +10,7 @@ use blindmesh_unseal::OpeningKey;
 
 use crate::Violation;
 use crate::cast::{ADMINS, entropy};
-use crate::liar::Liar;
+use crate::liar::{Liar, Lie};
 use crate::machine::Machine;
 use crate::world::World;
 
@@ -17,15 +18,13 @@ impl World {
     /// Does one random thing to one random machine.
     pub fn act(&mut self) -> Result<(), Violation> {
         let machine = self.dice.usize(..self.machines.len());
-        let roll = self.dice.u8(..100);
-        self.tally.faults += u64::from(roll >= 55);
-        match roll {
+        match self.dice.u8(..100) {
             0..35 => self.save()?,
             35..47 => (0..self.machines.len()).for_each(|machine| self.start(machine)),
             47..51 => self.nudge(machine)?,
             51..55 => self.machines.iter_mut().for_each(|machine| machine.side = 0),
             55..60 => self.partition(),
-            60..65 => self.cut(|here, _| here == machine),
+            60..65 => self.unplug(machine),
             65..74 => self.crash(machine)?,
             74..78 => self.pause(machine),
             78..81 => self.fail_disk(machine),
@@ -37,6 +36,12 @@ impl World {
             _ => self.remove(machine)?,
         }
         Ok(())
+    }
+
+    /// Counts a fault, once it is certain to be applied.
+    fn fault(&mut self, machine: usize, story: impl Display) {
+        self.tally.faults += 1;
+        self.tell(machine, story);
     }
 
     fn pick(&mut self, is_fit: impl Fn(&Machine) -> bool) -> Option<usize> {
@@ -56,7 +61,10 @@ impl World {
         let plaintexts: Vec<_> = (0..self.dice.usize(1..=count))
             .map(|_| vec![self.dice.u8(..); self.dice.usize(sizes.clone())])
             .collect();
-        let saved = self.machines[machine].save(&plaintexts, &mut self.dice).unwrap_or_default();
+        let saved = self.machines[machine].save(&plaintexts, &mut self.dice).unwrap_or_else(|_| {
+            self.ledger.unacknowledged.extend(plaintexts.iter().map(|plaintext| blake3::hash(plaintext)));
+            Vec::new()
+        });
         self.tell(machine, format_args!("saves {saved:?}"));
         self.tally.objects += saved.len() as u64;
         saved
@@ -80,14 +88,21 @@ impl World {
 
     fn partition(&mut self) {
         let sides: Vec<_> = self.machines.iter().map(|_| self.dice.u8(..3).min(1)).collect();
-        self.tell(0, format_args!("partition {sides:?}"));
+        self.fault(0, format_args!("partition {sides:?}"));
         self.machines.iter_mut().zip(&sides).for_each(|(machine, &side)| machine.side = side);
         self.cut(|here, there| sides[here] != sides[there]);
     }
 
+    fn unplug(&mut self, machine: usize) {
+        self.fault(machine, "has its connections cut");
+        self.cut(|here, _| here == machine);
+    }
+
     fn crash(&mut self, machine: usize) -> Result<(), Violation> {
         let is_power_cut = self.dice.bool();
-        self.tell(machine, if is_power_cut { "loses power" } else { "is killed" });
+        if self.process(machine).is_some() {
+            self.fault(machine, if is_power_cut { "loses power" } else { "is killed" });
+        }
         self.stop(machine, is_power_cut)?;
         if self.dice.bool() {
             self.start(machine);
@@ -97,19 +112,19 @@ impl World {
 
     fn pause(&mut self, machine: usize) {
         let until = self.now + Duration::from_millis(self.dice.u64(..25_000));
-        self.tell(machine, format_args!("is paused until {until:?}"));
+        self.fault(machine, format_args!("is paused until {until:?}"));
         self.machines[machine].paused_until = until.max(self.machines[machine].paused_until);
     }
 
     fn fail_disk(&mut self, machine: usize) {
-        let disk = &self.machines[machine].disk;
+        let disk = self.machines[machine].disk.clone();
         if self.dice.bool() {
-            self.tell(machine, "fills its disk");
+            self.fault(machine, "fills its disk");
             disk.set_capacity(Some(
                 disk.files().iter().map(|(_, len)| len).sum::<u64>() + self.dice.u64(..200_000),
             ));
         } else {
-            self.tell(machine, "fails its syncs");
+            self.fault(machine, "fails its syncs");
             disk.fail_syncs(true);
             self.ledger.failed_disks.insert(machine);
         }
@@ -135,10 +150,11 @@ impl World {
             }
             None => {
                 self.machines[machine].disk = blindmesh_store::MemDisk::with_seed(self.dice.u64(..));
+                self.ledger.rotted.remove(&machine);
                 Now::ZERO
             }
         };
-        self.tell(machine, format_args!("gets its disk of {since:?}"));
+        self.fault(machine, format_args!("gets its disk of {since:?}"));
         self.ledger.forgive(machine, since);
         self.start(machine);
         Ok(())
@@ -157,7 +173,7 @@ impl World {
         else {
             return;
         };
-        self.tell(original, "is cloned");
+        self.fault(original, "is cloned");
         let Machine { name, role, signer, config, roster, disk, .. } = &self.machines[original];
         let twin = Machine::new(
             format!("{name}'"),
@@ -168,6 +184,9 @@ impl World {
             &mut self.dice,
         );
         twin.disk.restore(&disk.snapshot());
+        if self.ledger.torn.contains(&original) {
+            self.ledger.torn.insert(self.machines.len());
+        }
         self.machines.push(twin);
         self.start(self.machines.len() - 1);
     }
@@ -177,15 +196,17 @@ impl World {
             return;
         }
         for _ in 0..self.dice.u8(1..4) {
-            let disk = &self.machines[machine].disk;
+            let disk = self.machines[machine].disk.clone();
             if let Some((path, len)) = self.dice.choice(disk.files()).filter(|(_, len)| *len > 0) {
-                self.tell(machine, format_args!("rots in {path}"));
+                self.fault(machine, format_args!("rots in {path}"));
                 disk.flip_bit(&path, self.dice.u64(..8 * len));
+                self.ledger.rotted.insert(machine);
+                self.ledger.torn.insert(machine);
             }
         }
     }
 
-    /// Whether three honest archives, two of them with an address, would be left without this machine.
+    /// Whether three honest archives would be left without this machine.
     fn can_spare(&self, machine: usize) -> bool {
         let is_sound = |&n: &usize| {
             let is_liar = self.liar.as_ref().is_some_and(|liar| liar.machine == n);
@@ -204,7 +225,8 @@ impl World {
             && self.may_lose(machine)
         {
             let liar = Liar::new(machine, &mut self.dice);
-            self.tell(machine, format_args!("starts to lie: {:?}", liar.lie));
+            self.fault(machine, format_args!("starts to lie: {:?}", liar.lie));
+            self.ledger.has_garbled_bodies |= matches!(liar.lie, Lie::GarblesBodies);
             self.ledger.liars.insert(self.machines[machine].id());
             self.liar = Some(liar);
         }
@@ -220,7 +242,7 @@ impl World {
         if self.ledger.removed.contains(&id) || !self.can_spare(target) || !self.may_lose(target) {
             return Ok(());
         }
-        self.tell(admin, format_args!("removes {}", self.machines[target].name));
+        self.fault(admin, format!("removes {}", self.machines[target].name));
         let key = OpeningKey::generate(&mut entropy(&mut self.dice)).sealing_key();
         let roster = self.call(process, |engine, now| {
             let mut roster = engine.roster().clone();

@@ -1,6 +1,6 @@
 //! The record of a run, and the checks that are made as it goes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{
@@ -39,9 +39,16 @@ pub enum Violation {
 #[derive(Default)]
 pub struct Ledger {
     pub objects: BTreeMap<ObjectId, Object>,
+    /// The plaintexts of saves that reported a failure, which may have reached the disk all the same.
+    pub unacknowledged: HashSet<blake3::Hash>,
     /// Archives that were wiped, rolled back, rotted, removed or made to lie.
     pub harmed: BTreeSet<usize>,
+    /// Those of them that have had a bit flipped since they were last wiped.
+    pub rotted: BTreeSet<usize>,
     pub liars: BTreeSet<MachineId>,
+    /// Machines whose disk may have spoiled half an object: it rotted, or lost power.
+    pub torn: BTreeSet<usize>,
+    pub has_garbled_bodies: bool,
     pub removed: BTreeSet<MachineId>,
     pub failed_disks: BTreeSet<usize>,
     pub nudged: BTreeMap<usize, SyncId>,
@@ -77,6 +84,11 @@ impl Ledger {
         let plaintext = blake3::hash(plaintext);
         self.objects
             .insert(id, Object { machine, plaintext, saved_at, is_replicated: false, is_forgiven: false });
+    }
+
+    pub fn was_saved_as(&self, id: ObjectId, plaintext: &[u8]) -> bool {
+        let plaintext = blake3::hash(plaintext);
+        self.objects.get(&id).map_or(self.unacknowledged.contains(&plaintext), |it| it.plaintext == plaintext)
     }
 
     pub fn forgive(&mut self, machine: usize, since: Now) {
@@ -173,12 +185,14 @@ impl World {
         Ok(())
     }
 
-    /// Only a liar may be blamed, apart from what removals and a liar's leftovers explain.
+    /// Only a liar may be blamed, apart from what removals, bad disks and a liar's leftovers explain.
     pub fn check_refusal(&self, machine: usize, peer: MachineId, reason: Refusal) -> Result<(), Violation> {
         let is_explained = match reason {
             Refusal::Outsider | Refusal::BadRecord | Refusal::BadStatement => !self.ledger.removed.is_empty(),
-            Refusal::BadHash => !self.ledger.harmed.is_empty() || self.tally.faults > 0,
-            Refusal::Withholding => self.tally.faults > 0,
+            // The bad part of a large object may be an earlier sender's, or the fault of the receiver's disk.
+            Refusal::BadHash => self.ledger.has_garbled_bodies || self.ledger.torn.contains(&machine),
+            // A silent link looks the same, but only a removal makes a record that could be withheld.
+            Refusal::Withholding => !self.ledger.removed.is_empty(),
             _ => false,
         };
         if is_explained || self.ledger.liars.contains(&peer) {

@@ -66,31 +66,27 @@ impl World {
     ) -> Option<&'static str> {
         let keep = self.machines[machine].config.keep;
         let has = self.objects_on(machine, keep == Keep::All);
+        // A gateway takes no census, so it alone cannot tell what it has from what the archives have.
+        let takes_census = status.role != Role::Gateway;
+        let known = if takes_census || keep == Keep::Own { held.len() } else { has.len() };
         // An object that was never replicated can lose every copy. Whoever listed it must say so, for good.
-        let lost =
-            if keep == Keep::Own { 0 } else { self.objects_on(machine, false).difference(held).count() };
-        let lists_the_lost = lost > 0;
+        let lost = if takes_census { self.objects_on(machine, false).difference(held).count() } else { 0 };
         // If it was this disk that rotted, it says that too.
-        let has_rotted = status.counters.damaged > 0 && self.ledger.harmed.contains(&machine);
-        let is_about_the_loss = |code: &str| code == "below_three" || code == "damaged" && has_rotted;
-        let is_groundless = |alert: &Alert| !lists_the_lost || !is_about_the_loss(&alert.code);
-        let is_noticed =
-            status.role == Role::Gateway || status.alerts.iter().any(|alert| alert.code == "below_three");
-        // A gateway takes no census, so it alone cannot tell what it lists from what exists.
-        let may_differ = status.role == Role::Gateway && keep != Keep::Own && !self.ledger.harmed.is_empty();
+        let has_rotted = status.counters.damaged > 0 && self.ledger.rotted.contains(&machine);
+        let is_alarm = |alert: &Alert| alert.code == "below_three";
+        let is_grounded =
+            |alert: &Alert| lost > 0 && (is_alarm(alert) || alert.code == "damaged" && has_rotted);
+        let has_same_digest = status.objects.digest == expected.objects.digest;
         let complaints = [
-            (lists_the_lost && !is_noticed, "a loss goes unnoticed"),
+            (lost > 0 && !status.alerts.iter().any(is_alarm), "a loss goes unnoticed"),
             (status.state != State::Ready, "not ready"),
             (status.roster.digest != expected.roster.digest, "rosters differ"),
             (keep != Keep::Own && !has.is_superset(held), "objects are missing"),
             (status.role == Role::Archive && has != *held, "archives differ"),
-            (
-                !(may_differ && lists_the_lost) && status.objects.known != held.len() as u64,
-                "the count is wrong",
-            ),
-            (!may_differ && status.objects.digest != expected.objects.digest, "digests differ"),
-            (status.objects.below_three > lost as u64, "objects are below three"),
-            (status.alerts.iter().any(is_groundless), "an alert stands"),
+            (status.objects.known != known as u64, "the count is wrong"),
+            (has_same_digest != (known == held.len()), "the digest is wrong"),
+            (status.objects.below_three != lost as u64, "the count below three is wrong"),
+            (!status.alerts.iter().all(is_grounded), "an alert stands"),
         ];
         complaints.into_iter().find_map(|(is_so, complaint)| is_so.then_some(complaint))
     }
@@ -164,12 +160,7 @@ impl World {
                 &bodies.split_to(item.size as usize),
             )
             .ok()?;
-            // A save that reported a failure may still have reached the disk.
-            self.ledger
-                .objects
-                .get(&item.id)
-                .is_none_or(|saved| saved.plaintext == blake3::hash(&plaintext))
-                .then_some(())?;
+            self.ledger.was_saved_as(item.id, &plaintext).then_some(())?;
         }
         Some(())
     }

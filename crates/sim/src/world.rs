@@ -93,6 +93,7 @@ impl World {
         let Some(process) = self.process(machine) else { return Ok(()) };
         if power_cut {
             self.cut(|here, _| here == machine);
+            self.ledger.torn.insert(machine);
             self.machines[machine].disk.crash(if self.dice.bool() { self.dice.u64(..) } else { 0 });
         }
         let conns: Vec<_> =
