@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the real clients and tools that the tests drive, on Debian. Does nothing if they are there.
-# Python packages go into .venv, from scripts/requirements.txt.
+# Python packages, from scripts/requirements.txt, and promtool go into .venv.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -13,7 +13,6 @@ tools=(
     "strace strace"
     "rclone rclone"
     "chromium chromium"
-    "promtool prometheus"
     "dpkg-shlibdeps dpkg-dev"
     "systemd-analyze systemd"
 )
@@ -46,7 +45,20 @@ install_python_packages() {
     cp scripts/requirements.txt .venv/requirements.txt
 }
 
+# Debian 12 has it only in the server's package, and installing that would start a server on port 9090.
+install_promtool() {
+    PATH="$PATH:.venv/bin" command -v promtool >/dev/null && return
+    local package=prometheus
+    as_root apt-get update -qq
+    apt-cache show promtool 2>/dev/null | grep -q . && package=promtool
+    (cd .venv && apt-get download -qq -o APT::Sandbox::User="$(id -un)" "$package")
+    dpkg-deb --fsys-tarfile .venv/"$package"_*.deb | tar -x -C .venv --strip-components=2 ./usr/bin/promtool
+    rm .venv/"$package"_*.deb
+}
+
+command -v cargo >/dev/null || { echo "Install Rust first: https://rustup.rs" >&2; exit 1; }
 install_debian_packages
 install_python_packages
+install_promtool
 cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
