@@ -96,7 +96,10 @@ impl Case<'_> {
             return Vec::new();
         };
         let cover = cover_link(batch, seeds);
-        let bodies = parcel.bodies().unwrap_or_default();
+        let bodies = parcel.bodies().unwrap_or_else(|error| {
+            self.findings.broken(Promise::Saved, format!("the bodies of {batch:?} cannot be read: {error}"));
+            Vec::new()
+        });
         let (mut secrets, mut right) = (Vec::new(), 0);
         for ((item, link, key), body) in unwrap(batch, seed, cover.as_ref()).zip(bodies) {
             secrets.extend([(*link.as_bytes(), Secret::ChainLink), (*key.as_bytes(), Secret::ObjectKey)]);

@@ -1,4 +1,6 @@
 //! The JSON of docs/INTERFACE.md. Fields that a later build adds are ignored.
+//!
+//! No count has a default, or a check would pass once its field was renamed.
 
 use std::fmt;
 use std::str::FromStr;
@@ -79,13 +81,9 @@ pub struct Status {
     pub state: State,
     pub roster: RosterStatus,
     pub objects: ObjectStatus,
-    #[serde(default)]
     pub holders: HolderStatus,
-    #[serde(default)]
     pub access: AccessStatus,
-    #[serde(default)]
     pub link: LinkStatus,
-    #[serde(default)]
     pub alerts: Vec<Alert>,
 }
 
@@ -134,30 +132,29 @@ pub struct RosterStatus {
     pub generation: Option<String>,
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(default)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct ObjectStatus {
     pub known: u64,
-    pub digest: Option<String>,
+    pub digest: String,
     pub held: u64,
     pub unreplicated: u64,
     pub below_three: u64,
     pub suspect: u64,
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct HolderStatus {
     pub live: u64,
     pub total: u64,
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct AccessStatus {
     pub to_rewrap: u64,
     pub to_erase: u64,
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct LinkStatus {
     pub sent: u64,
     pub received: u64,

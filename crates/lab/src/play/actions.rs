@@ -22,7 +22,7 @@ impl Stage {
             Action::Disconnect { .. } => self.set_links(&targets, false),
             Action::Kill { lose_unsynced, .. } => self.kill(&targets, *lose_unsynced)?,
             Action::Start { .. } => self.restart(&targets),
-            Action::Pause { .. } => targets.iter().for_each(|machine| pause(machine)),
+            Action::Pause { .. } => targets.iter().for_each(|machine| self.pause(machine)),
             Action::Resume { .. } => targets.iter().for_each(|machine| resume(machine)),
             Action::Wipe { .. } => self.while_down(&targets, Self::wipe)?,
             Action::Snapshot { .. } => self.while_down(&targets, Self::snapshot)?,
@@ -133,6 +133,14 @@ impl Stage {
         }
     }
 
+    fn pause(&self, machine: &Machine) {
+        if machine.condition().life == Life::Down {
+            return self.record.could_not_apply(format!("the pause of {}, which was down", machine.name));
+        }
+        machine.change(|it| it.life = Life::Paused);
+        machine.node.pause();
+    }
+
     fn kill(&self, machines: &[&Machine], power_cut: bool) -> Result<()> {
         if power_cut {
             // A machine with no power closes no connection.
@@ -185,13 +193,6 @@ impl Stage {
             [] => self.network.heal(),
             _ => self.network.partition(&sides.iter().map(links).collect::<Vec<_>>()),
         }
-    }
-}
-
-fn pause(machine: &Machine) {
-    if machine.condition().life == Life::Up {
-        machine.change(|it| it.life = Life::Paused);
-        machine.node.pause();
     }
 }
 

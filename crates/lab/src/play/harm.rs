@@ -74,6 +74,9 @@ impl Stage {
             .rng(Draw::Damage, machine.name.number * Role::ALL.len() + machine.name.role as usize);
         let damaged = disks::corrupt(machine.node.dir(), self.recovery.mesh_id(), share, &mut rng)?;
         self.record.note(format_args!("{} objects rot on {}", damaged.len(), machine.name));
+        if damaged.is_empty() {
+            self.record.could_not_apply(format!("the corruption of {}, which held nothing", machine.name));
+        }
         *self.record.damaged.lock() += damaged.len();
         match machine.name.role {
             Role::Gateway => {

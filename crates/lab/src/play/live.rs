@@ -97,7 +97,7 @@ impl Stage {
                     self.record.update(gateway, |book| book.saved(object, saved.id, Phase::Live, at));
                     self.record.save_times.lock().push(at - due);
                 }
-                Err(error) => self.record.refused_saves.lock().push(error.to_string()),
+                Err(_) => _ = self.record.refused_saves.lock().insert(object),
             }
         });
     }

@@ -30,7 +30,7 @@ use self::live::InFlight;
 use self::machine::Life;
 use self::stage::Stage;
 use self::watch::LastCall;
-use crate::check::{Case, Witness};
+use crate::check::{Case, Promise, Witness};
 use crate::dataset::Dataset;
 use crate::harness::Role;
 use crate::measure::DiskFloor;
@@ -163,7 +163,7 @@ impl Stage {
 
         self.let_roster_spread()?;
         self.heal_all();
-        self.await_none(|| calls.in_flight.writes())?;
+        self.await_answers("saves", || calls.in_flight.writes())?;
         self.drain(clock)?;
         calls.drained.give();
 
@@ -173,16 +173,21 @@ impl Stage {
         let converged_at = self.await_all_have(Role::Archive, objects)?;
         let cost = Cost::of(self).since(cost_before);
         let catalog_at = joined(catalog)?;
-        self.await_none(|| calls.in_flight.reads())?;
+        self.await_answers("reads", || calls.in_flight.reads())?;
         self.await_agreement()?;
         calls.converged.give();
         let (metered, roster) = (joined(meter), joined(roster)?);
         Ok(Played { clock, metered, converged_at, catalog_at, cost, alarm, repairs, roster })
     }
 
-    fn await_none(&self, count: impl Fn() -> u64) -> Result<()> {
+    /// Once every fault is healed, each live operation must end, one way or the other.
+    fn await_answers(&self, what: &str, unanswered: impl Fn() -> u64) -> Result<()> {
         let mut patience = self.patience();
-        while count() > 0 && patience.lasts(count()) {
+        while let left @ 1.. = unanswered() {
+            if !patience.lasts(left) {
+                self.findings.broken(Promise::Converges, format!("{left} live {what} never ended"));
+                break;
+            }
             self.rest(TICK)?;
         }
         Ok(())

@@ -23,6 +23,9 @@ impl Stage {
             let before = gateway.link.traffic().total();
             gateway.link.connect();
             let synced = self.sync(gateway);
+            if !synced {
+                self.record.could_not_apply(format!("the empty sync of {}, which did not end", gateway.name));
+            }
             self.rest(STILL_FOR + 2 * self.workload.link_of(gateway.name).rtt)?;
             Ok(synced.then(|| gateway.link.traffic().total() - before))
         };

@@ -1,6 +1,5 @@
 //! After the last event: healing every fault, and waiting for the drain and for convergence.
 
-use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -119,8 +118,9 @@ impl Stage {
         let known = self.await_all_have(Role::Analyst, objects)?;
         // `status` counts an object before its name is in the catalog, and any `ls` waits for that.
         let list = |node: &Node| node.output(node.command(["ls", "nobody/"]));
-        side_by_side(&self.members(Role::Analyst), |analyst| analyst.visit(list));
-        Ok(known.map(|_| Instant::now()))
+        let listed = side_by_side(&self.members(Role::Analyst), |analyst| analyst.visit(list));
+        let all_answered = listed.iter().all(|answer| matches!(answer, Some(Ok(_))));
+        Ok((known.is_some() && all_answered).then(Instant::now))
     }
 
     /// Waits until all members agree and nothing is amiss, and tells the checker how that ended.
@@ -181,9 +181,8 @@ impl Stage {
     /// Those are rightly reported, until an admin writes them off.
     fn count_lost_on(&self, status: &Status) -> Option<u64> {
         let machine = self.machines().find(|it| it.name.to_string() == status.name)?;
-        let survivors: HashSet<_> = self.record.survivors().into_iter().map(|(_, save)| save.id).collect();
-        let listed = machine.visit(Node::ls)?.ok()?;
-        Some(listed.iter().filter(|it| it.copies == Some(0) && !survivors.contains(&it.id)).count() as u64)
+        let (casualties, listed) = (self.record.casualties(), machine.visit(Node::ls)?.ok()?);
+        Some(listed.iter().filter(|it| it.copies == Some(0) && casualties.contains_key(&it.id)).count() as u64)
     }
 }
 
@@ -218,7 +217,9 @@ mod tests {
         let status = serde_json::json!({
             "name": "archive-0", "role": "archive", "state": "ready",
             "roster": { "digest": roster, "members": 4, "removed": 0 },
-            "objects": { "known": 2, "digest": objects, "held": held },
+            "objects": { "known": 2, "digest": objects, "held": held, "unreplicated": 0, "below_three": 0, "suspect": 0 },
+            "holders": { "live": 3, "total": 3 }, "access": { "to_rewrap": 0, "to_erase": 0 },
+            "link": { "sent": 0, "received": 0 }, "alerts": [],
         });
         serde_json::from_value(status).unwrap()
     }

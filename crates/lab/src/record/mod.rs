@@ -5,6 +5,7 @@
 mod book;
 mod custody;
 
+use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
@@ -78,8 +79,8 @@ pub struct Record {
     pub reads: Mutex<Vec<Read>>,
     /// How long each acknowledged save of the live load took.
     pub save_times: Mutex<Vec<Duration>>,
-    /// Why saves of the live load were not acknowledged.
-    pub refused_saves: Mutex<Vec<String>>,
+    /// The live writes that were not acknowledged, by their objects' numbers. They may be in the mesh.
+    pub refused_saves: Mutex<BTreeSet<usize>>,
     /// What the lab did, and when.
     pub timeline: Mutex<Vec<(Instant, String)>>,
     /// What it was asked to do, and could not.
@@ -194,6 +195,16 @@ impl Record {
     /// How many they are.
     pub fn count_survivors(&self) -> usize {
         self.books().map(|book| book.saves().iter().filter(|it| self.must_survive(&book, it)).count()).sum()
+    }
+
+    /// The number of each acknowledged object that need not be in the mesh at the end, by its id.
+    pub fn casualties(&self) -> HashMap<Id, usize> {
+        let mut casualties = HashMap::new();
+        for book in self.books() {
+            let lost = book.saves().iter().filter(|it| !self.must_survive(&book, it));
+            casualties.extend(lost.map(|it| (it.id, it.object)));
+        }
+        casualties
     }
 
     /// The moments so far.

@@ -106,32 +106,20 @@ impl Stage {
         let unchanged =
             || (self.record.marks().copies_lost, self.record.marks().healed) == (Some(since), marks.healed);
         while survey.stuck > 0 && unchanged() {
-            let saved = self.record.count_saves() as u64;
-            let statuses: Vec<_> =
-                side_by_side(&self.live_core(), |it| it.status()).into_iter().flatten().collect();
-            let Some(wrong) = statuses.iter().find(|status| !survey.matches(status, ids.len() as u64, saved))
-            else {
-                self.findings.count(
-                    Promise::Noticed,
-                    "counts of objects below three that matched the disks",
-                    statuses.len(),
-                );
-                let least_reported =
-                    statuses.iter().map(|status| status.objects.below_three).min().unwrap_or(0);
-                if repairs.census.is_none_or(|census| census.below_three < survey.stuck) {
-                    let (below_three, at_none, reported_s) =
-                        (survey.stuck, survey.at_none, since.elapsed().as_secs_f64());
-                    repairs.census = Some(Census { below_three, at_none, least_reported, reported_s });
+            match self.least_reported(survey, ids.len() as u64) {
+                Ok(least_reported) => {
+                    let Survey { stuck: below_three, at_none, .. } = survey;
+                    let reported_s = since.elapsed().as_secs_f64();
+                    if repairs.census.is_none_or(|census| census.below_three < below_three) {
+                        repairs.census = Some(Census { below_three, at_none, least_reported, reported_s });
+                    }
+                    break;
                 }
-                break;
-            };
-            if Instant::now() > deadline {
-                let (name, counted) = (&wrong.name, wrong.objects.below_three);
-                self.findings.broken(
-                    Promise::Noticed,
-                    format!("{name} counts {counted} objects below three, and the disks {}", survey.stuck),
-                );
-                break;
+                Err(complaint) if Instant::now() > deadline => {
+                    self.findings.broken(Promise::Noticed, complaint);
+                    break;
+                }
+                Err(_) => {}
             }
             self.rest(ROUND)?;
             if surveyed_at.elapsed() > SURVEY_KEEPS {
@@ -139,6 +127,23 @@ impl Stage {
             }
         }
         Ok(())
+    }
+
+    /// The lowest count below three, if every live archive and analyst has one that matches the disks.
+    fn least_reported(&self, survey: Survey, surveyed: u64) -> Result<u64, String> {
+        let saved = self.record.count_saves() as u64;
+        let counts = side_by_side(&self.live_core(), |machine| {
+            let status = machine.status().ok_or_else(|| format!("{} does not answer", machine.name))?;
+            let (name, counted) = (machine.name, status.objects.below_three);
+            if survey.matches(&status, surveyed, saved) {
+                return Ok(counted);
+            }
+            Err(format!("{name} counts {counted} objects below three, and the disks {}", survey.stuck))
+        });
+        let counts = counts.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let what = "counts of objects below three that matched the disks";
+        self.findings.count(Promise::Noticed, what, counts.len());
+        Ok(counts.into_iter().min().unwrap_or(0))
     }
 
     /// The live archives, in groups that can reach each other.
