@@ -22,8 +22,6 @@ from .records import Recorder, digest, digest_of_get, short
 FOUNDER = "analyst-0"
 START_TIME_FILE = "links-up-at"
 POLL_S = 0.5
-# `events` does not say when it has begun to follow, so it is given this long before the links come up.
-FOLLOW_S = 1
 
 
 def start(arguments):
@@ -97,13 +95,18 @@ class Host:
             self.nodes.values(),
             os.cpu_count(),
         )
-        for number, gateway in enumerate(self.gateways):
+        streams = []
+        for gateway in self.gateways:
             events = subprocess.Popen(
                 self.nodes[gateway.name].command("events", "--json"), stdout=subprocess.PIPE
             )
             running.callback(end, events)
-            threading.Thread(target=self.follow, args=(number, events.stdout), daemon=True).start()
-        time.sleep(FOLLOW_S if self.gateways else 0)
+            streams.append(events.stdout)
+        for number, lines in enumerate(streams):
+            # The first line says that no later event will be missed.
+            if not lines.readline():
+                raise CommandFailed(f"{self.gateways[number].name} could not be followed")
+            threading.Thread(target=self.follow, args=(number, lines), daemon=True).start()
 
     def save_backlog(self, gateway):
         node, digests = self.nodes[gateway.name], {}

@@ -1,5 +1,8 @@
 """Checks the merged records against the promises. Each check yields the ways in which it was broken."""
 
+from collections import Counter
+from signal import SIGKILL
+
 COPIES = 3
 # A claim this close to a restart may have come after it, by another host's clock.
 CLOCK_ERROR_S = 0.2
@@ -78,6 +81,22 @@ def converges(evidence):
     for archive in evidence.plan.of("archive"):
         if missing := evidence.anywhere - evidence.held.get(archive.name, evidence.anywhere):
             yield f"{archive.name} lacks {len(missing)} objects"
+    # SIGTERM, after which a node exits with 0, and SIGKILL are faults that the operator may inflict.
+    for record in evidence.records.every("exited"):
+        if record["code"] not in (0, -SIGKILL):
+            yield f"{record['node']} ended unasked, with {record['code']}"
+    yield from never_replicated(evidence)
+
+
+def never_replicated(evidence):
+    """A gateway that was stopped may have taken an event with it. Any other must report every object."""
+    if sum(member.role == "archive" for member in evidence.survivors) < COPIES:
+        return
+    starts = Counter(record["node"] for record in evidence.records.every("up"))
+    reported = {id for claim in evidence.records.every("replicated") for id in claim["ids"]}
+    for id, facts in evidence.saved.items():
+        if id not in reported and facts["gateway"] not in evidence.lost and starts[facts["gateway"]] <= 1:
+            yield f"{facts['gateway']} never reported {id} replicated"
 
 
 def reads(evidence):

@@ -64,7 +64,7 @@ class JudgeTest(unittest.TestCase):
         self.records.remove(self.claims[1])
         for survey in [*self.archives, self.gateway]:
             survey["held"].remove(ONE)
-        self.assert_broken("saved")
+        self.assert_broken("saved", "converges")
         self.assert_broken(lost=["river"])
 
     def test_one_holder_does_not_count_twice(self):
@@ -86,6 +86,18 @@ class JudgeTest(unittest.TestCase):
     def test_members_must_agree(self):
         self.gateway["roster"] = "another"
         self.assert_broken("converges")
+
+    def test_a_node_may_be_killed_but_must_not_end_by_itself(self):
+        self.records.append(dict(kind="exited", node="archive-0", at=103, code=-9))
+        self.assert_broken()
+        self.records[-1]["code"] = 101
+        self.assert_broken("converges")
+
+    def test_only_a_restart_excuses_a_gateway_that_never_reports_an_object(self):
+        self.records.remove(self.claims[1])
+        self.assert_broken("converges")
+        self.records.append(dict(kind="up", node="gateway-0", at=110, agreed_at=100))
+        self.assert_broken()
 
     def test_a_read_must_return_what_was_saved(self):
         for wrong in ("other bytes", None):

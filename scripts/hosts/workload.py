@@ -3,10 +3,10 @@
 import math
 import random
 import re
-from collections import Counter
+from collections import ChainMap, Counter
 
 SECONDS = {"us": 1e-6, "ms": 1e-3, "s": 1}
-BYTES = {"B": 1, "KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30}
+BYTES = {"B": 1, "kB": 10**3, "MB": 10**6, "GB": 10**9, "KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30}
 BITS_PER_S = {"bit": 1, "kbit": 10**3, "mbit": 10**6, "gbit": 10**9}
 
 
@@ -31,8 +31,8 @@ def names(nodes):
 
 
 def link_of(workload, name):
-    """A node's round trip in seconds, and its rate in bits a second or 0."""
-    link = next((link for link in reversed(workload.get("links", [])) if name in names(link["nodes"])), {})
+    """A node's round trip in seconds, and its rate in bits a second or 0. Later entries win, key by key."""
+    link = ChainMap(*(link for link in reversed(workload.get("links", [])) if name in names(link["nodes"])))
     return seconds(link.get("rtt", "0s")), round(quantity(link.get("rate", "0bit"), BITS_PER_S))
 
 
