@@ -1,10 +1,10 @@
 //! Running the engine: one lock around it, and hands for the actions that it asks for.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use blindmesh_seal::MachineId;
-use blindmesh_sync::{self as sync, Action, ConnId, DialId, Engine, Job, Now, Query, QueryId, Reply};
+use blindmesh_sync::{self as sync, Action, ConnId, DialId, Done, Engine, Job, Now, Query, QueryId, Reply};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
 use tokio::task::AbortHandle;
@@ -30,6 +30,15 @@ struct State {
     dials: HashMap<DialId, AbortHandle>,
     queries: HashMap<QueryId, oneshot::Sender<Option<Reply>>>,
     timer_set_for: Now,
+}
+
+/// What the engine asked for that can wait until it has been let go. Waking a thread is a system call.
+#[derive(Default)]
+struct Afterwards {
+    bells: Vec<Arc<Bell>>,
+    is_tick_sooner: bool,
+    blocking_jobs: Vec<Job>,
+    brief_jobs: VecDeque<Job>,
 }
 
 impl Driver {
@@ -105,7 +114,23 @@ impl Node {
         self.0.driver.long_jobs.acquire().await.ok()
     }
 
+    /// Brief jobs are done by the thread that caused them, while other threads have the engine.
     fn drive<R>(&self, call: impl FnOnce(&mut State, Now) -> R) -> R {
+        let mut afterwards = Afterwards::default();
+        let result = self.hold(&mut afterwards, call);
+        loop {
+            afterwards.bells.drain(..).for_each(|bell| bell.wake());
+            afterwards.blocking_jobs.drain(..).for_each(|job| self.run_blocking(job));
+            if std::mem::take(&mut afterwards.is_tick_sooner) {
+                self.0.driver.sooner.notify_one();
+            }
+            let Some(job) = afterwards.brief_jobs.pop_front() else { return result };
+            let done = run(job);
+            self.hold(&mut afterwards, |state, now| state.engine.finished(now, done));
+        }
+    }
+
+    fn hold<R>(&self, afterwards: &mut Afterwards, call: impl FnOnce(&mut State, Now) -> R) -> R {
         let driver = &self.0.driver;
         let mut state = driver.state.lock();
         let fuse = AbortOnPanic;
@@ -113,27 +138,28 @@ impl Node {
         let now = driver.epoch.elapsed();
         let result = call(&mut state, now);
         while let Some(action) = state.engine.poll(now) {
-            self.carry_out(&mut state, action);
+            self.carry_out(&mut state, action, afterwards);
         }
         if state.engine.next_tick() < state.timer_set_for {
             state.timer_set_for = Now::ZERO;
-            driver.sooner.notify_one();
+            afterwards.is_tick_sooner = true;
         }
         std::mem::forget(fuse);
         result
     }
 
-    fn carry_out(&self, state: &mut State, action: Action) {
+    fn carry_out(&self, state: &mut State, action: Action, afterwards: &mut Afterwards) {
         match action {
             Action::Dial { dial, peer, address } => {
                 state.dials.insert(dial, self.spawn(net::dial(self.clone(), dial, peer, address)));
             }
             Action::CancelDial(dial) => drop(state.dials.remove(&dial).inspect(AbortHandle::abort)),
-            Action::Wake(conn) => state.connections.get(&conn).into_iter().for_each(|bell| bell.wake()),
+            Action::Wake(conn) => afterwards.bells.extend(state.connections.get(&conn).cloned()),
             Action::Close { conn, flush } => {
                 state.connections.get(&conn).into_iter().for_each(|bell| bell.close(flush));
             }
-            Action::Run(job) => self.run_job(job),
+            Action::Run(job) if job.is_brief() => afterwards.brief_jobs.push_back(job),
+            Action::Run(job) => afterwards.blocking_jobs.push(job),
             Action::Event(event) => self.observe(&state.engine, event),
             Action::Reply { query, reply } => {
                 state.queries.remove(&query).map(|asker| asker.send(reply));
@@ -142,22 +168,20 @@ impl Node {
     }
 
     /// Long jobs queue for a few threads of their own, so that a commit never waits behind one.
-    fn run_job(&self, job: Job) {
+    fn run_blocking(&self, job: Job) {
         let is_long = job.is_long();
         let node = self.clone();
-        let run = move || {
-            let fuse = AbortOnPanic;
-            let done = job.run();
-            std::mem::forget(fuse);
+        let work = move || {
+            let done = run(job);
             node.with_engine(|engine, now| engine.finished(now, done));
         };
         if !is_long {
-            return self.spawn_blocking(run);
+            return self.spawn_blocking(work);
         }
         let node = self.clone();
         self.spawn(async move {
             let _turn = node.long_turn().await;
-            blocking(run).await;
+            blocking(work).await;
         });
     }
 
@@ -181,6 +205,13 @@ impl Node {
             sync::Event::Damaged { records } => self.tell(Event::Damaged { records }),
         }
     }
+}
+
+fn run(job: Job) -> Done {
+    let fuse = AbortOnPanic;
+    let done = job.run();
+    std::mem::forget(fuse);
+    done
 }
 
 /// An engine that panicked half way through a step could go on to sign something false. A crash is safe.

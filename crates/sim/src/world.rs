@@ -188,6 +188,11 @@ impl World {
                     self.hang_up(process, conn, flush)?;
                     self.call(process, |engine, now| engine.closed(now, conn));
                 }
+                Action::Run(job) if job.is_brief() => {
+                    let slowest_us = if self.dice.u8(..16) == 0 { 20_000 } else { 200 };
+                    let wait = Duration::from_micros(self.dice.u64(..slowest_us));
+                    self.schedule(wait, process, Happening::Finished(job.run()));
+                }
                 Action::Run(job) => {
                     let slowest_ms = if self.dice.u8(..16) == 0 { 800 } else { 20 };
                     let wait = Duration::from_millis(self.dice.u64(..slowest_ms));

@@ -107,13 +107,26 @@ impl Engine {
     }
 
     fn sign_durable_batches(&mut self) {
-        let durable = self.commits.durable;
+        let (durable, mut ready) = (self.commits.durable, Vec::new());
         while let Some((_, batch, asker)) = self.commits.waiting.pop_front_if(|(mark, ..)| *mark <= durable) {
             if !self.quorum.is_reached() || self.store.is_failed() {
                 self.decline(batch, asker);
-                continue;
+            } else {
+                ready.push((batch, asker));
             }
-            let receipt = VerifiedReceipt::sign(&self.signer, batch.id, self.roster.heads());
+        }
+        if ready.is_empty() {
+            return;
+        }
+        let (signer, heads) = (self.signer.clone(), self.roster.heads().clone());
+        let sign = move |(batch, asker): (BatchRef, _)| {
+            (batch, asker, VerifiedReceipt::sign(&signer, batch.id, &heads))
+        };
+        self.aside(move || ready.into_iter().map(sign).collect(), Self::hand_out_receipts);
+    }
+
+    fn hand_out_receipts(&mut self, signed: Vec<(BatchRef, Option<ConnId>, VerifiedReceipt)>) {
+        for (batch, asker, receipt) in signed {
             self.counters.receipts_signed += 1;
             match asker {
                 Some(conn) => self.send_receipts(conn, batch, &[receipt]),

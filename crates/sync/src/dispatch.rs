@@ -12,9 +12,14 @@ impl Engine {
     /// Takes one frame, as `split_frame` gave it.
     pub fn receive(&mut self, now: Now, conn: ConnId, frame: Bytes) {
         self.heard(now, conn);
-        if let Some(open) = self.conns.get_mut(conn) {
-            open.framed_at = now;
+        let Some(open) = self.conns.get_mut(conn) else { return };
+        open.framed_at = now;
+        if let Some(frame) = open.turnstile.admit(frame) {
+            self.take_frame(conn, frame);
         }
+    }
+
+    pub(crate) fn take_frame(&mut self, conn: ConnId, frame: Bytes) {
         if let Err(reason) = Frame::decode(frame).and_then(|frame| self.on_frame(conn, frame)) {
             self.refuse(conn, reason);
         }

@@ -192,6 +192,7 @@ impl Engine {
     pub fn finished(&mut self, now: Now, done: Done) {
         self.now = now;
         match done.0 {
+            Outcome::Aside(sequel) => sequel(self),
             Outcome::Committed(committed) => self.on_committed(committed),
             Outcome::Hashed(arrival, file) => self.on_hashed(*arrival, file),
             Outcome::Released(cursor, result) => self.on_released(cursor, result),

@@ -4,21 +4,24 @@ use std::sync::Arc;
 
 use blindmesh_store::{Commit, Committed, Outbox, OutboxCursor, Spool, VerifiedFile};
 
+use crate::aside::Sequel;
 use crate::parcel::Arrival;
 
-/// Blocking work. [`run`](Self::run) it on any thread.
+/// Work to be done without the engine. [`run`](Self::run) it on any thread.
 pub struct Job(pub(crate) Work);
 
 /// The result of a [`Job`], for [`Engine::finished`](crate::Engine::finished).
 pub struct Done(pub(crate) Outcome);
 
 pub(crate) enum Work {
+    Aside(Box<dyn FnOnce() -> Sequel + Send>),
     Commit(Commit),
     Hash(Box<Arrival>, Spool),
     Release(Arc<Outbox>, OutboxCursor),
 }
 
 pub(crate) enum Outcome {
+    Aside(Sequel),
     Committed(Committed),
     Hashed(Box<Arrival>, blindmesh_store::Result<VerifiedFile>),
     Released(OutboxCursor, blindmesh_store::Result<()>),
@@ -28,14 +31,21 @@ impl Job {
     /// Does the work.
     pub fn run(self) -> Done {
         Done(match self.0 {
+            Work::Aside(work) => Outcome::Aside(work()),
             Work::Commit(commit) => Outcome::Committed(commit.run()),
             Work::Hash(arrival, spool) => Outcome::Hashed(arrival, spool.finish()),
             Work::Release(outbox, cursor) => Outcome::Released(cursor, outbox.release(cursor)),
         })
     }
 
+    /// Whether it only computes, and not for long. Frames may be waiting for it in memory, so finish it
+    /// before reading any more from the connection whose frames led to it.
+    pub fn is_brief(&self) -> bool {
+        matches!(self.0, Work::Aside(_))
+    }
+
     /// Whether receipts should not have to queue behind it.
     pub fn is_long(&self) -> bool {
-        !matches!(self.0, Work::Commit(_))
+        matches!(self.0, Work::Hash(..) | Work::Release(..))
     }
 }

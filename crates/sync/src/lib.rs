@@ -15,6 +15,7 @@
 //! `courier` goes the same way with a file in place of the first hop.
 
 mod action;
+mod aside;
 mod commit;
 mod config;
 mod copies;

@@ -38,14 +38,24 @@ pub(crate) struct VerifiedReceipt {
 impl Receipt {
     /// Finds the current archive that signed this. `declared` are the sender's heads.
     pub(crate) fn verify(self, batch: BatchId, declared: &Heads, roster: &Roster) -> Option<VerifiedReceipt> {
-        let heads = self.heads.unwrap_or_else(|| declared.clone());
-        let signed = with_heads(batch.as_bytes(), &heads);
-        let signer = roster
-            .archives()
-            .map(|archive| archive.id)
-            .filter(|&id| key_prefix(id) == self.signer)
-            .find(|&id| self.signature.verify(roster.mesh(), id, Domain::Receipt, &signed).is_ok())?;
-        Some(VerifiedReceipt { signer, heads, signature: self.signature })
+        roster.archives().find_map(|archive| self.verify_by(archive.id, roster.mesh(), batch, declared))
+    }
+
+    /// The same, if only one archive may have signed it.
+    pub(crate) fn verify_by(
+        &self,
+        signer: MachineId,
+        mesh: MeshId,
+        batch: BatchId,
+        declared: &Heads,
+    ) -> Option<VerifiedReceipt> {
+        let heads = self.heads.as_ref().unwrap_or(declared);
+        let is_signed = key_prefix(signer) == self.signer
+            && self
+                .signature
+                .verify(mesh, signer, Domain::Receipt, &with_heads(batch.as_bytes(), heads))
+                .is_ok();
+        is_signed.then(|| VerifiedReceipt { signer, heads: heads.clone(), signature: self.signature })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Checking a parcel against its batch, and storing it.
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Batch, CapsuleId, MachineId, planted};
+use blindmesh_seal::{Batch, CapsuleId, MachineId, VerifiedBodies, planted};
 use blindmesh_store::{Bodies, Run, Shelf, VerifiedFile};
 use bytes::Bytes;
 
@@ -21,13 +21,28 @@ pub(crate) struct Arrival {
     lane: Lane,
 }
 
+/// A batch with a good signature and, if its bodies were in memory, the verdict on those.
+type Checked = Result<(Batch, Option<Result<VerifiedBodies, Refusal>>), Refusal>;
+
 impl Engine {
     pub(crate) fn on_batch(&mut self, conn: ConnId, lane: Lane, bytes: Bytes) -> Handled {
         let open = &mut self.conns[conn];
         open.inbound.count(lane, bytes.len(), self.now);
+        let bodies = open.inbound.lanes[lane as usize].as_mut().and_then(Staged::take_small_bodies);
+        let mesh = self.roster.mesh();
+        let check = move || {
+            let batch = Batch::verify(mesh, bytes).or(Err(Refusal::BadBatch))?;
+            let bodies = bodies.map(|bodies| batch.check_bodies(bodies).or(Err(Refusal::BadHash)));
+            Ok((batch, bodies))
+        };
+        self.check_aside(conn, check, move |engine, checked| engine.on_checked_batch(conn, lane, checked))
+    }
+
+    fn on_checked_batch(&mut self, conn: ConnId, lane: Lane, checked: Checked) -> Handled {
+        let open = &mut self.conns[conn];
         let (staged, sender) = (open.inbound.lanes[lane as usize].take(), open.peer);
         let capsules = std::mem::take(&mut open.inbound.capsules);
-        let batch = Batch::verify(self.roster.mesh(), bytes).or(Err(Refusal::BadBatch))?;
+        let (batch, small) = checked?;
         // Any member may bring what a courier gave it. Until now the bytes were staged under its own name.
         self.check_sender(conn, lane, if lane == Lane::Bulk { batch.producer() } else { sender })?;
         let is_whole =
@@ -35,13 +50,13 @@ impl Engine {
         if !staged.as_ref().map_or(self.config.keep == Keep::Catalog, is_whole) {
             return Err(Refusal::Unexpected);
         }
-        let arrival = Arrival { batch, conn, sender, lane };
+        let (arrival, small) = (Arrival { batch, conn, sender, lane }, small.transpose()?);
         if !self.will_take(&arrival.batch) {
             self.turn_away(&arrival, Message::Decline(arrival.batch.id()));
         } else if self.store_capsules(&arrival, capsules)? {
-            return self.check_bodies(arrival, staged);
+            self.take_bodies(arrival, staged, small);
         } else {
-            self.ask_for_capsules(&arrival, staged);
+            self.ask_for_capsules(&arrival, staged.map(|staged| staged.with_small_bodies(small)));
         }
         Ok(())
     }
@@ -105,13 +120,12 @@ impl Engine {
         self.send(arrival.conn, &Message::Lack(arrival.batch.id()));
     }
 
-    fn check_bodies(&mut self, arrival: Arrival, staged: Option<Staged>) -> Handled {
+    fn take_bodies(&mut self, arrival: Arrival, staged: Option<Staged>, small: Option<VerifiedBodies>) {
+        if let Some(small) = small {
+            return self.store_arrival(&arrival, Bodies::Small(small));
+        }
         match staged.map(|staged| (staged.place, staged.contents)) {
             None => self.store_arrival(&arrival, Bodies::Absent),
-            Some((Place::Memory(mut buffer), _)) => {
-                let bodies = arrival.batch.check_bodies(std::mem::take(&mut buffer.bytes).into());
-                self.store_arrival(&arrival, Bodies::Small(bodies.or(Err(Refusal::BadHash))?));
-            }
             Some((Place::Spool(spool), Contents::Large { id, .. })) => {
                 self.staging.finishing.insert(arrival.batch.id(), (arrival.batch.producer(), id));
                 self.conns[arrival.conn].inbound.finishing += 1;
@@ -119,7 +133,6 @@ impl Engine {
             }
             Some(_) => self.turn_away(&arrival, Message::Decline(arrival.batch.id())),
         }
-        Ok(())
     }
 
     pub(crate) fn on_hashed(&mut self, arrival: Arrival, file: blindmesh_store::Result<VerifiedFile>) {

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use blindmesh_seal::{BatchId, MachineId, ObjectId};
+use blindmesh_seal::{BatchId, MachineId, ObjectId, VerifiedBodies};
 use blindmesh_store::Spool;
+use bytes::Bytes;
 
 use super::Inbound;
 use crate::limits::{RESUME_HINTS, STAGED_BYTES};
@@ -19,6 +20,22 @@ pub(super) struct Staged {
     /// Where the next byte belongs.
     pub offset: u64,
     pub place: Place,
+}
+
+impl Staged {
+    /// Takes the bytes to be checked. Their memory stays reserved.
+    pub fn take_small_bodies(&mut self) -> Option<Bytes> {
+        let Place::Memory(buffer) = &mut self.place else { return None };
+        Some(std::mem::take(&mut buffer.bytes).into())
+    }
+
+    /// Puts them back.
+    pub fn with_small_bodies(mut self, bodies: Option<VerifiedBodies>) -> Self {
+        if let (Place::Memory(buffer), Some(bodies)) = (&mut self.place, bodies) {
+            buffer.bytes = bodies.bytes().to_vec();
+        }
+        self
+    }
 }
 
 pub(super) enum Place {

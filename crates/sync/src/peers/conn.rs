@@ -8,6 +8,7 @@ use blindmesh_seal::{Heads, MachineId};
 use bytes::Bytes;
 
 use super::{Mirrors, Pulse};
+use crate::aside::Turnstile;
 use crate::limits::{BACKLOG_BYTES, BACKLOG_PAUSE_BYTES, FINISHING_PER_CONN, SILENCE};
 use crate::parcel::{Inbound, Outbound};
 use crate::relay::Guest;
@@ -44,6 +45,7 @@ pub(crate) struct Conn {
     pub pulse: Pulse,
     pub mirrors: Mirrors,
     pub guest: Guest,
+    pub turnstile: Turnstile,
     pub inbound: Inbound,
     pub outbound: Outbound,
     control: Vec<u8>,
@@ -76,6 +78,7 @@ impl Conn {
             pulse: Pulse::default(),
             mirrors: Mirrors::default(),
             guest: Guest::default(),
+            turnstile: Turnstile::default(),
             inbound: Inbound::default(),
             outbound: Outbound::default(),
             control: Vec::new(),

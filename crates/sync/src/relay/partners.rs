@@ -107,11 +107,17 @@ impl Engine {
         batch: u64,
         receipts: Vec<Receipt>,
     ) -> Handled {
-        let Some((id, relay)) = find(&mut self.relays.open, batch) else { return Ok(()) };
+        let Some(id) = find(&self.relays.open, batch) else { return Ok(()) };
         let open = &self.conns[conn];
-        let receipt = receipts.into_iter().next().zip(open.their_heads.as_ref());
-        let receipt = receipt.and_then(|(receipt, declared)| receipt.verify(id, declared, &self.roster));
-        let receipt = receipt.filter(|receipt| receipt.signer() == open.peer).ok_or(Refusal::BadStatement)?;
+        let (partner, declared, mesh) = (open.peer, open.their_heads.clone(), self.roster.mesh());
+        let check = move || receipts.first()?.verify_by(partner, mesh, id, &declared?);
+        self.check_aside(conn, check, move |engine, receipt| {
+            engine.on_partner_receipt(conn, id, receipt.ok_or(Refusal::BadStatement)?)
+        })
+    }
+
+    fn on_partner_receipt(&mut self, conn: ConnId, id: BatchId, receipt: VerifiedReceipt) -> Handled {
+        let Some(relay) = self.relays.open.get_mut(&id) else { return Ok(()) };
         let is_first = relay.receipts.iter().all(|earlier| earlier.signer() == self.signer.id());
         if let Some(asked_at) =
             relay.awaited.remove(&conn).filter(|_| is_first && relay.size < PARTNER_BYTES_PER_S)
@@ -146,9 +152,9 @@ impl Engine {
 }
 
 /// Receipts name their batch by the start of its id.
-fn find(open: &mut BTreeMap<BatchId, Relay>, start: u64) -> Option<(BatchId, &mut Relay)> {
+fn find(open: &BTreeMap<BatchId, Relay>, start: u64) -> Option<BatchId> {
     let mut lowest = [0; 32];
     lowest[..8].copy_from_slice(&start.to_be_bytes());
-    let (&id, relay) = open.range_mut(BatchId::from_bytes(lowest)..).next()?;
-    (prefix(id.as_bytes()) == start).then_some((id, relay))
+    let (&id, _) = open.range(BatchId::from_bytes(lowest)..).next()?;
+    (prefix(id.as_bytes()) == start).then_some(id)
 }
