@@ -16,7 +16,14 @@ impl Index {
         let cleared = table.0.lock().prepare_cached("DELETE FROM rows").and_then(|mut all| all.execute([]));
         assert!(cleared.is_ok() && table.start().is_ok(), "a table in memory can be emptied");
         let pending: BTreeMap<_, _> = rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
-        Self { reader: table.clone(), writer: table, pending, writing: None, broken: false.into() }
+        Self {
+            reader: table.clone(),
+            writer: table,
+            pending,
+            recent: Default::default(),
+            writing: None,
+            broken: false.into(),
+        }
     }
 
     /// Every row that has been checkpointed.

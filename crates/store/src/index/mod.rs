@@ -4,6 +4,7 @@
 //! is durable. So a write never waits for SQLite, and no crash leaves the index ahead of the logs.
 
 mod fuzz;
+mod recent;
 pub(crate) mod rows;
 mod sqlite;
 
@@ -14,8 +15,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
 use minicbor::{Decode, Encode};
+use parking_lot::Mutex;
 
 use crate::{Error, Result};
+use recent::Recent;
 use sqlite::{Change, Fault, Pair, Table};
 
 /// Most scans stop after a row or two, so they start with small reads.
@@ -42,6 +45,8 @@ pub(crate) struct Index {
     writer: Table,
     /// Changes since the last checkpoint. `None` is a deletion.
     pending: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    /// It may be older than SQLite, but only at keys that are still pending.
+    recent: Mutex<Recent>,
     /// A checkpoint that is being written on a thread of its own.
     writing: Option<JoinHandle<Checkpoint>>,
     broken: AtomicBool,
@@ -67,7 +72,8 @@ impl Index {
             tracing::warn!(%fault, "cannot open the index");
             Error::Index
         })?;
-        Ok(Self { reader, writer, pending: BTreeMap::new(), writing: None, broken: AtomicBool::new(false) })
+        let (pending, recent, broken) = Default::default();
+        Ok(Self { reader, writer, pending, recent, writing: None, broken })
     }
 
     /// Starts an empty index in place of whatever was there. If the disk will not take one, it is
@@ -100,8 +106,7 @@ impl Index {
         if let Some(pending) = self.pending.get(key) {
             return pending.as_deref().map(|value| self.decode(value)).transpose();
         }
-        let rows = self.reader.rows(key, 1).map_err(|fault| self.distrust(fault))?;
-        rows.first().filter(|row| row.0 == key).map(|row| self.decode(&row.1)).transpose()
+        self.first_stored(key, 1)?.filter(|row| row.0 == key).map(|row| self.decode(&row.1)).transpose()
     }
 
     pub fn set<T: Value>(&mut self, key: Vec<u8>, value: &T) {
@@ -181,6 +186,7 @@ impl Index {
                 self.writing = thread::Builder::new().name("checkpoint".into()).spawn(write).ok();
             }
             Some(Ok(())) => {
+                self.recent = Mutex::default();
                 for (key, value) in checkpoint.changes {
                     if self.pending.get(&key) == Some(&value) {
                         self.pending.remove(&key);
@@ -195,16 +201,24 @@ impl Index {
     /// SQLite's rows from `from` on, read a page at a time.
     fn stored(&self, from: Vec<u8>) -> impl Iterator<Item = Result<Pair>> {
         let (mut next, mut limit) = (Some(from), FIRST_PAGE_ROWS);
-        let pages = std::iter::from_fn(move || {
-            let rows = match self.reader.rows(&next.take()?, limit) {
-                Ok(rows) => rows,
-                Err(fault) => return Some(vec![Err(self.distrust(fault))]),
-            };
-            next = rows.get(limit - 1).map(|last| rows::after(last.0.clone()));
-            limit = (limit * 4).min(MAX_PAGE_ROWS);
-            Some(rows.into_iter().map(Ok).collect())
-        });
-        pages.flatten()
+        std::iter::from_fn(move || {
+            let row = self.first_stored(&next.take()?, limit).transpose()?;
+            next = row.as_ref().ok().map(|(key, _)| rows::after(key.clone()));
+            limit = (limit + 1).min(MAX_PAGE_ROWS);
+            Some(row)
+        })
+    }
+
+    /// SQLite's first row from `from` on. If it must be asked, it is asked for `limit` rows.
+    fn first_stored(&self, from: &[u8], limit: usize) -> Result<Option<Pair>> {
+        let mut recent = self.recent.lock();
+        if let Some(known) = recent.first_from(from) {
+            return Ok(known);
+        }
+        let page = self.reader.page(from, limit).map_err(|fault| self.distrust(fault))?;
+        let first = page.rows.first().cloned();
+        recent.learn(page);
+        Ok(first)
     }
 
     fn decode<T: Value>(&self, value: &[u8]) -> Result<T> {

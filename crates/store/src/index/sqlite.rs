@@ -15,6 +15,15 @@ pub(crate) type Change = (Vec<u8>, Option<Vec<u8>>);
 /// A key and its value.
 pub(crate) type Pair = (Vec<u8>, Vec<u8>);
 
+/// Rows that follow one another, with none left out.
+pub(crate) struct Page {
+    /// The key of the row before the first.
+    pub before: Vec<u8>,
+    pub rows: Vec<Pair>,
+    /// Whether the table ends here.
+    pub is_last: bool,
+}
+
 /// `NORMAL` may lose the last transactions in a power cut, which only lengthens the next rescan.
 const SETUP: &str = "
     PRAGMA journal_mode = WAL;
@@ -59,9 +68,14 @@ impl Table {
     }
 
     /// Up to `limit` rows from `from` on.
-    pub fn rows(&self, from: &[u8], limit: usize) -> Result<Vec<Pair>, Fault> {
-        let (_, rows) = around(&self.0.lock(), from, limit)?;
-        Ok(rows.into_iter().map(|row| (row.key, row.value)).collect())
+    pub fn page(&self, from: &[u8], limit: usize) -> Result<Page, Fault> {
+        let (before, rows) = around(&self.0.lock(), from, limit)?;
+        let is_last = rows.last().unwrap_or(&before).next.is_none();
+        Ok(Page {
+            before: before.key,
+            rows: rows.into_iter().map(|row| (row.key, row.value)).collect(),
+            is_last,
+        })
     }
 
     /// Applies all the changes, or none.
