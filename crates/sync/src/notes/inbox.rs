@@ -8,21 +8,24 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
+use blindmesh_seal::Note;
 use bytes::Bytes;
 
 use crate::limits::{HEDGE, NOTES_PER_MESSAGE, WAITING_NOTE_BYTES};
 use crate::refusal::Handled;
 use crate::{ConnId, Engine, Now, Refusal};
 
-/// A step takes about 2 ms.
+/// Their signatures are checked aside. The rest holds the engine for under a millisecond.
 const STEP_NOTES: usize = 12;
-const STEP_EVERY: Duration = Duration::from_millis(4);
+/// From when they have been checked, so that a machine that is short of CPU slows down.
+const STEP_PAUSE: Duration = Duration::from_millis(3);
 
 #[derive(Default)]
 pub(super) struct Inbox {
     queues: BTreeMap<ConnId, Queue>,
     /// Peers take turns, so that one cannot keep out the others.
     last_served: Option<ConnId>,
+    /// Never, while a step is being checked.
     step_at: Now,
     /// When a note from here was last new.
     fruitful_at: Option<Now>,
@@ -56,25 +59,25 @@ impl Inbox {
         self.queues.remove(&conn);
     }
 
-    /// The next few notes, whose they are, and what is left of their lot.
-    fn next(&mut self) -> Option<(ConnId, Vec<Bytes>, Lot)> {
+    /// The next few notes, and whose they are. Their lot stays first in its queue.
+    fn next(&mut self) -> Option<(ConnId, Vec<Bytes>)> {
         let later = self.queues.range((self.last_served.map_or(Unbounded, Excluded), Unbounded));
         let conn = *later.chain(&self.queues).next()?.0;
         self.last_served = Some(conn);
+        let notes = &mut self.queues.get_mut(&conn)?.lots.front_mut()?.notes;
+        Some((conn, notes.split_off(notes.len().saturating_sub(STEP_NOTES))))
+    }
+
+    /// Ends a step. Returns its lot, if that is finished.
+    fn end_step(&mut self, conn: ConnId, had_news: bool) -> Option<Lot> {
         let queue = self.queues.get_mut(&conn)?;
-        let mut lot = queue.lots.pop_front()?;
+        queue.lots.front_mut()?.has_news |= had_news;
+        let lot = queue.lots.pop_front_if(|lot| lot.notes.is_empty())?;
         queue.bytes -= lot.bytes;
         if queue.lots.is_empty() {
             self.forget(conn);
         }
-        let notes = lot.notes.split_off(lot.notes.len().saturating_sub(STEP_NOTES));
-        Some((conn, notes, lot))
-    }
-
-    fn put_back(&mut self, conn: ConnId, lot: Lot) {
-        let queue = self.queues.entry(conn).or_default();
-        queue.bytes += lot.bytes;
-        queue.lots.push_front(lot);
+        Some(lot)
     }
 }
 
@@ -100,18 +103,24 @@ impl Engine {
         if self.notes.inbox.is_empty() || !self.is_due(self.notes.inbox.step_at) {
             return;
         }
-        self.notes.inbox.step_at = self.now + STEP_EVERY;
-        self.wake_by(self.now + STEP_EVERY);
-        let Some((conn, notes, mut lot)) = self.notes.inbox.next() else { return };
-        match self.take_live_notes(notes) {
+        let Some((conn, notes)) = self.notes.inbox.next() else { return };
+        self.notes.inbox.step_at = Now::MAX;
+        let sifted = self.sift_notes(notes);
+        self.aside(|| sifted?.verify(), move |engine, notes| engine.end_inbox_step(conn, notes));
+    }
+
+    fn end_inbox_step(&mut self, conn: ConnId, notes: Result<Vec<Note>, Refusal>) {
+        self.notes.inbox.step_at = self.now + STEP_PAUSE;
+        self.wake_by(self.now + STEP_PAUSE);
+        let had_news = match notes {
+            Ok(notes) => !self.store_live_notes(notes).is_empty(),
             Err(reason) => return self.refuse(conn, reason),
-            Ok(new) if new.is_empty() => {}
-            Ok(_) => (lot.has_news, self.notes.inbox.fruitful_at) = (true, Some(self.now)),
+        };
+        if had_news {
+            self.notes.inbox.fruitful_at = Some(self.now);
         }
-        if !lot.notes.is_empty() {
-            self.notes.inbox.put_back(conn, lot);
-        } else if let Some(step) = lot.pull {
-            self.after_given_notes(conn, step, lot.has_news);
+        if let Some(Lot { pull: Some(step), has_news, .. }) = self.notes.inbox.end_step(conn, had_news) {
+            self.after_given_notes(conn, step, has_news);
         }
         if self.notes.inbox.is_empty() && !self.notes_are_durable() {
             self.commit_now();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Capsule, CapsuleId, MachineId, Note, Subject};
+use blindmesh_seal::{Capsule, CapsuleId, MachineId, MeshId, Note, Subject};
 use bytes::Bytes;
 
 use super::{is_live, lowest_ids, slot};
@@ -13,6 +13,19 @@ use crate::wire::{Keyed, Message, NoteMessage};
 use crate::{ConnId, Engine, Now, Refusal};
 
 type Stored<T> = Result<T, blindmesh_store::Error>;
+
+/// Notes that are worth a signature check, and have yet to have it.
+pub(super) struct Sifted {
+    mesh: MeshId,
+    notes: Vec<Note>,
+}
+
+impl Sifted {
+    pub fn verify(self) -> Result<Vec<Note>, Refusal> {
+        let verify = |note: &Note| Note::verify(self.mesh, note.bytes().clone()).or(Err(Refusal::BadNote));
+        self.notes.iter().map(verify).collect()
+    }
+}
 
 impl Engine {
     /// Stores envelopes that this machine made or was handed, and sends the new ones to the archives.
@@ -40,21 +53,31 @@ impl Engine {
         if self.conns[conn].is_archive() {
             return self.queue_notes(conn, notes, None);
         }
-        // An analyst's are taken at once, so that any later answer shows it that we have them.
-        let mut new = self.take_live_notes(notes.clone())?;
+        // An analyst's are taken before its next frame, so that any later answer shows it that we have them.
+        let sifted = self.sift_notes(notes.clone())?;
         self.hold_early_envelopes(conn, notes);
-        new.retain(|note| matches!(note.subject(), Subject::Rewrap { .. }));
-        self.push_notes(&self.conns.archive_ids(), &new);
-        self.commit_now();
-        Ok(())
+        self.check_aside(
+            conn,
+            || sifted.verify(),
+            |engine, notes| {
+                let mut new = engine.store_live_notes(notes?);
+                new.retain(|note| matches!(note.subject(), Subject::Rewrap { .. }));
+                engine.push_notes(&engine.conns.archive_ids(), &new);
+                engine.commit_now();
+                Ok(())
+            },
+        )
     }
 
     /// Returns those that were new. One that our roster cannot judge yet is pulled later.
     pub(super) fn take_live_notes(&mut self, notes: Vec<Bytes>) -> Result<Vec<Note>, Refusal> {
-        let mut notes = self.check_notes(notes)?;
+        Ok(self.store_live_notes(self.sift_notes(notes)?.verify()?))
+    }
+
+    pub(super) fn store_live_notes(&mut self, mut notes: Vec<Note>) -> Vec<Note> {
         notes.retain(|note| is_live(&self.roster, note));
         // A disk that is full or has failed is reported where that is found out.
-        Ok(self.store_notes(notes).unwrap_or_default())
+        self.store_notes(notes).unwrap_or_default()
     }
 
     /// Stores a capsule that a signed batch has named. A stale seal or rewrap that came with it is kept
@@ -63,7 +86,8 @@ impl Engine {
         let (id, is_archive) = (capsule.id(), self.role == Role::Archive);
         let (is_stale, is_needy) = (self.is_stale(capsule.generation()), !self.store.has_capsule(&id));
         // Nobody rewraps a capsule that is not stale, so there a rewrap could only be a way to drop its seal.
-        let mut rewraps = if is_archive && is_stale { self.check_notes(rewraps)? } else { Vec::new() };
+        let mut rewraps =
+            if is_archive && is_stale { self.sift_notes(rewraps)?.verify()? } else { Vec::new() };
         rewraps.retain(|note| {
             note.subject() == Subject::Rewrap { capsule: id } && (is_needy || is_live(&self.roster, note))
         });
@@ -79,22 +103,22 @@ impl Engine {
     }
 
     /// Keeps the notes that are not here yet, and whose authors had the right to sign them.
-    fn check_notes(&self, notes: Vec<Bytes>) -> Result<Vec<Note>, Refusal> {
+    pub(super) fn sift_notes(&self, notes: Vec<Bytes>) -> Result<Sifted, Refusal> {
         if notes.len() > NOTES_PER_MESSAGE {
             return Err(Refusal::TooMuch);
         }
-        let (mesh, mut checked) = (self.roster.mesh(), Vec::<Note>::new());
+        let (mesh, mut kept) = (self.roster.mesh(), Vec::<Note>::new());
         for bytes in notes {
-            let note = Note::parse_trusted(mesh, bytes.clone()).or(Err(Refusal::BadNote))?;
+            let note = Note::parse_trusted(mesh, bytes).or(Err(Refusal::BadNote))?;
             let is_like = |last: &Note| (last.author(), last.heads()) == (note.author(), note.heads());
             if !self.store.has_note(&note.id())
                 && self.roster.generation_key(note.generation()).is_some()
-                && (checked.last().is_some_and(is_like) || self.roster.may_sign(&note))
+                && (kept.last().is_some_and(is_like) || self.roster.may_sign(&note))
             {
-                checked.push(Note::verify(mesh, bytes).or(Err(Refusal::BadNote))?);
+                kept.push(note);
             }
         }
-        Ok(checked)
+        Ok(Sifted { mesh, notes: kept })
     }
 
     fn store_notes(&mut self, notes: Vec<Note>) -> Stored<Vec<Note>> {
