@@ -33,6 +33,8 @@ pub struct Ring {
     outboxes: BTreeMap<Who, Arc<Outbox>>,
     ends: BTreeMap<Line, FarEnd>,
     in_flight: VecDeque<(Line, Bytes)>,
+    /// What engines asked for as they were handed frames. It is done at the next step.
+    postponed: VecDeque<(Who, Action)>,
     entropy: SeededEntropy,
 }
 
@@ -45,9 +47,10 @@ enum FarEnd {
 impl Ring {
     /// Starts these machines, and lets them meet.
     pub fn of(machines: impl IntoIterator<Item = Who>, configure: fn(&mut Config)) -> Self {
-        let (engines, outboxes, ends, in_flight, replicated) = Default::default();
+        let (engines, outboxes, ends, in_flight, postponed, replicated) = Default::default();
         let (entropy, tap) = (SeededEntropy::new([2; 32]), Box::new(|_, frame| vec![frame]));
-        let mut ring = Self { now: Now::ZERO, replicated, tap, engines, outboxes, ends, in_flight, entropy };
+        let mut ring =
+            Self { now: Now::ZERO, replicated, tap, engines, outboxes, ends, in_flight, postponed, entropy };
         machines.into_iter().for_each(|who| ring.start(who, configure));
         ring.run_for(8 * STEP);
         ring
@@ -134,10 +137,16 @@ impl Ring {
         frames(bytes).for_each(|frame| self.inject(line, frame));
     }
 
-    /// Hands an engine one frame, without its length.
+    /// Hands an engine one frame, without its length. As on a node, it is checked before the next.
     pub fn inject(&mut self, (who, conn): Line, frame: Bytes) {
         let now = self.now;
         self.engine(who).receive(now, conn, frame);
+        while let Some(action) = self.engine(who).poll(now) {
+            match action {
+                Action::Run(job) if job.is_brief() => self.engine(who).finished(now, job.run()),
+                action => self.postponed.push_back((who, action)),
+            }
+        }
     }
 
     /// The messages that a thief has been sent since it last looked.
@@ -181,6 +190,9 @@ impl Ring {
     /// Every engine acts, and what they send arrives. False if there was nothing.
     pub fn step(&mut self) -> bool {
         let now = self.now;
+        while let Some((who, action)) = self.postponed.pop_front() {
+            self.carry_out(who, action);
+        }
         for who in self.engines.keys().copied().collect::<Vec<_>>() {
             while let Some(action) = self.engine(who).poll(now) {
                 self.carry_out(who, action);
