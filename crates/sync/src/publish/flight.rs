@@ -268,7 +268,7 @@ impl Engine {
             let was_uploaded = flight.stage != Stage::Sent(0);
             flight.stage = Stage::Queued;
             if was_uploaded && !session.may_resend(id) {
-                self.leave_archive();
+                self.leave_archive("it keeps losing a batch");
             }
             self.wake_session();
         }

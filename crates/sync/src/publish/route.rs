@@ -133,8 +133,10 @@ impl Engine {
     }
 
     /// The archive let us down. It goes to the back of the line.
-    pub(super) fn leave_archive(&mut self) {
+    pub(super) fn leave_archive(&mut self, why: &'static str) {
         let Some(conn) = self.publisher.conn() else { return };
+        let archive = self.roster.machine(self.conns[conn].peer).map(|machine| machine.name.as_str());
+        tracing::info!(archive, why, "leaving an archive for another");
         self.shun(self.conns[conn].peer);
         self.counters.archives_left += 1;
         self.close(conn, false);
@@ -161,7 +163,8 @@ impl Engine {
         match doubt {
             None => return false,
             Some(_) if rival == current || self.has_half_sent_object() => self.close(conn, false),
-            Some(_) => self.leave_archive(),
+            Some(Doubt::Slow) => self.leave_archive("it is slow"),
+            Some(Doubt::Silent(_)) => self.leave_archive("another answered first"),
         }
         true
     }

@@ -195,7 +195,7 @@ impl Engine {
 
     pub(crate) fn on_decline(&mut self, conn: ConnId) -> Handled {
         if self.publisher.conn() == Some(conn) {
-            self.leave_archive();
+            self.leave_archive("it declined a batch");
         }
         Ok(())
     }
@@ -216,8 +216,10 @@ impl Engine {
         // rival dial to the same archive would start that afresh, for ever.
         let is_clearing = session.withheld.is_some()
             || !session.quorum.is_reached() && self.conns[session.conn].their_heads.is_some();
-        if is_publishing && !session.has_room || self.is_uncleared() {
-            self.leave_archive();
+        if is_publishing && !session.has_room {
+            self.leave_archive("it is full");
+        } else if self.is_uncleared() {
+            self.leave_archive("it has not shown a fresh roster");
         } else if !is_clearing {
             self.watch_archive();
         }

@@ -132,7 +132,7 @@ impl Engine {
         let is_hopeless =
             matches!(doubt, Some(Doubt::Silent(since)) if self.now > since + 2 * PARCEL_SILENCE);
         if is_hopeless {
-            self.leave_archive();
+            self.leave_archive("it is silent");
         } else if self.are_receipts_overdue() {
             self.resend_or_leave();
         } else if doubt.is_some() {
@@ -152,7 +152,7 @@ impl Engine {
         let is_unsigned =
             |flight: &Flight| flight.stage == Stage::Sent(0) && !flight.holders.contains(&archive);
         if !self.publisher.flights.front().is_some_and(is_unsigned) {
-            return self.leave_archive();
+            return self.leave_archive("its receipts are overdue");
         }
         self.publisher
             .flights
@@ -169,7 +169,7 @@ impl Engine {
             self.dial_rivals();
         } else if self.conns.archives().nth(1).is_some() {
             // An analyst is connected to its rivals already.
-            self.leave_archive();
+            self.leave_archive("it is slow or silent");
         }
     }
 
