@@ -77,6 +77,7 @@ impl Engine {
             Attest(batch) if to_archive => self.on_publisher_attest(conn, batch),
             Welcome { summary, has_room } if from_archive => self.on_welcome(conn, summary, has_room),
             Crowded if from_archive => self.on_crowded(conn),
+            Queue(length) if from_archive => self.on_queue(conn, length),
             Busy if from_archive => self.on_busy(),
             Progress(bytes) if from_archive => self.on_progress(conn, bytes),
             Receipts { batch, receipts } if from_archive => self.on_receipts(conn, batch, receipts),

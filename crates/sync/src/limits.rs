@@ -73,6 +73,10 @@ pub const CHALLENGES_PER_ARCHIVE: usize = 32;
 pub const PROGRESS: Duration = millis(1_000);
 /// How long three receipts may take once an archive has the whole batch.
 pub const RECEIPTS_DUE: Duration = millis(6_000);
+/// What an archive is allowed on top of that, for each batch or visit in its queue.
+pub const QUEUE_STEP: Duration = millis(100);
+/// The most that a queue excuses.
+pub const QUEUE_WAIT: Duration = millis(120_000);
 /// Batches that one publisher may have on their way to three archives.
 pub const FLIGHTS: usize = 256;
 /// The least that an archive waits for a partner before it asks another.

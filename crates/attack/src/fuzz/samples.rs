@@ -77,6 +77,7 @@ fn rare_messages() -> Vec<Message> {
         Message::Decline(batch.id),
         Message::Visit { challenge: Some(nonce), runs: vec![run], progress_ms: 0 },
         Message::Progress(1),
+        Message::Queue(1),
         Message::Crowded,
         Message::Probe { nonce, archive },
         Message::Have { changes: runs.clone(), fresh: false, of: None },

@@ -128,7 +128,10 @@ impl Engine {
 
     pub(super) fn probe_unheard_archives(&mut self) {
         let now = self.now;
-        self.challenges.relayed.retain(|_, (_, since)| now < *since + LIVE_FOR);
+        let conns = &self.conns;
+        let is_awaited = |nonce, asker| conns.get(asker).is_some_and(|open| open.guest.awaits(nonce));
+        let relayed = &mut self.challenges.relayed;
+        relayed.retain(|&nonce, &mut (asker, since)| now < since + LIVE_FOR || is_awaited(nonce, asker));
         self.challenges.spent.retain(|_, (_, since)| now < *since + LIVE_FOR);
         self.challenges.probes.retain(|_, (_, since)| now < *since + LIVE_FOR);
         for archive in self.unheard_archives() {

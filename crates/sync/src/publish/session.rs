@@ -234,7 +234,9 @@ impl Engine {
             self.count_refusal(peer, Refusal::Withholding);
             return true;
         }
-        if session.quorum.is_reached() || self.now < session.began_at + patience {
+        // Only an archive that goes on talking keeps its excuse.
+        let due = (session.began_at + session.watch.excused).min(open.heard_at.max(session.began_at));
+        if session.quorum.is_reached() || self.now < due + patience {
             return false;
         }
         // One copy is better than none. An archive that we left went to the back of the line, so if we are

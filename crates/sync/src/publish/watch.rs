@@ -10,7 +10,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::BatchId;
 
 use super::flight::{Flight, Stage};
-use crate::limits::{PARCEL_SILENCE, PROGRESS, RECEIPTS_DUE};
+use crate::limits::{PARCEL_SILENCE, PROGRESS, QUEUE_STEP, QUEUE_WAIT, RECEIPTS_DUE};
 use crate::refusal::Handled;
 use crate::wire::Message;
 use crate::{ConnId, Engine, Now};
@@ -45,6 +45,8 @@ pub(super) enum Doubt {
 
 pub(super) struct Watch {
     pub doubt: Option<Doubt>,
+    /// How much later its answers may be, for the queue that it says it has.
+    pub excused: Duration,
     /// Since when the archive has owed us something.
     owed_since: Option<Now>,
     /// When we asked for a prompt answer, and how long that may take, until something is heard.
@@ -57,7 +59,14 @@ pub(super) struct Watch {
 
 impl Watch {
     pub fn new(now: Now) -> Self {
-        Self { doubt: None, owed_since: Some(now), asked: None, awaited: None, crawl: (now, 0) }
+        Self {
+            doubt: None,
+            excused: Duration::ZERO,
+            owed_since: Some(now),
+            asked: None,
+            awaited: None,
+            crawl: (now, 0),
+        }
     }
 
     pub fn is_owed(&self) -> bool {
@@ -112,6 +121,15 @@ impl Engine {
         {
             self.publisher.route.moves += 1;
             self.doubt_archive(Doubt::Slow);
+        }
+        Ok(())
+    }
+
+    /// Leaving costs a handshake and all that is in flight, and when every archive is busy it only
+    /// makes them busier. So we wait our turn. A liar gains [`QUEUE_WAIT`], and then goes to the back of the line.
+    pub(crate) fn on_queue(&mut self, conn: ConnId, length: u32) -> Handled {
+        if let Some(session) = self.publisher.session.as_mut().filter(|session| session.conn == conn) {
+            session.watch.excused = QUEUE_WAIT.min(QUEUE_STEP * length);
         }
         Ok(())
     }
@@ -194,12 +212,14 @@ impl Engine {
         };
         let has_arrived = matches!(flight.stage, Stage::Sent(at) if at <= session.received);
         let id = flight.batch().filter(|_| has_arrived && !self.frugal).map(|batch| batch.id());
-        let awaited = &mut session.watch.awaited;
-        *awaited = id.map(|id| awaited.filter(|&(awaited, _)| awaited == id).unwrap_or((id, self.now)));
+        let before = session.watch.awaited;
+        let awaited = id.map(|id| before.filter(|&(awaited, _)| awaited == id).unwrap_or((id, self.now)));
+        session.watch.awaited = awaited;
         let open = &self.conns[session.conn];
         let allowed = RECEIPTS_DUE + Duration::from_millis(flight.bytes() / ARCHIVE_BYTES_PER_MS) + open.rtt;
+        let allowed = allowed * self.publisher.route.leniency() + session.watch.excused;
         // Only an archive that goes on talking is refusing. Silence is for the rivals to settle.
-        awaited.is_some_and(|(_, since)| open.heard_at > since + allowed * self.publisher.route.leniency())
+        awaited.is_some_and(|(_, since)| open.heard_at > since + allowed)
     }
 
     /// A slow archive cannot be told from a slow link, except by trying another now and then.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 
-use crate::limits::{PROGRESS, RUNS_PER_PRODUCER, SHUN};
+use crate::limits::{COPIES, PROGRESS, QUEUE_WAIT, RUNS_PER_PRODUCER};
 use crate::peers::{Conn, affinity, quorum_of};
 use crate::refusal::Handled;
 use crate::wire::Message;
@@ -16,6 +16,8 @@ use crate::{Answer, ConnId, Engine, Nonce, Now};
 const ASK_MORE_AFTER: Duration = Duration::from_millis(500);
 /// The least time between two summaries, for each machine of the roster.
 const LOBBY_PER_MACHINE: Duration = Duration::from_micros(15);
+/// A shorter queue is not worth radio bytes to speak of: the usual deadlines leave room for it.
+const SHORT_QUEUE: usize = 32;
 
 /// Publishers that have yet to be welcomed.
 #[derive(Default)]
@@ -34,6 +36,8 @@ pub(crate) struct Guest {
     challenge: Option<Gathering>,
     /// We have told it that it would do better elsewhere.
     is_warned: bool,
+    /// How long we last told it that our queue is.
+    told_queue: usize,
     progress_every: Duration,
     /// What it could send again, and when it said so.
     pub offered: Vec<Run>,
@@ -44,6 +48,11 @@ impl Guest {
     /// Whether we owe it receipts.
     pub fn is_waiting(&self) -> bool {
         self.relays > 0
+    }
+
+    /// Whether we are still gathering answers to this challenge of its.
+    pub fn awaits(&self, nonce: Nonce) -> bool {
+        self.challenge.as_ref().is_some_and(|gathering| gathering.nonce == nonce)
     }
 }
 
@@ -134,7 +143,8 @@ impl Engine {
                 self.pass_on_challenge(conn, archive, nonce, false);
             }
         }
-        self.conns[conn].guest.challenge = Some(gathering).filter(|gathering| now < gathering.since + SHUN);
+        self.conns[conn].guest.challenge =
+            Some(gathering).filter(|gathering| now < gathering.since + QUEUE_WAIT);
         if is_first {
             self.answer_guest(conn, Answer::sign(&self.signer, nonce, self.roster.heads(), None));
         }
@@ -159,22 +169,41 @@ impl Engine {
         if !self.quorum.is_reached() {
             return;
         }
-        for conn in self.conns.select(|conn| conn.guest.challenge.is_some()) {
-            self.gather_answers(conn);
-        }
-        let now = self.now;
+        let challengers = self.conns.select(|conn| conn.guest.challenge.is_some());
+        let queue = if self.is_worth_waiting_for() { self.relays.open.len() + challengers.len() } else { 0 };
+        challengers.into_iter().for_each(|conn| self.gather_answers(conn));
         let is_busy = |conn: &Conn| {
             let is_arriving = conn.inbound.is_open() || conn.heard_at > conn.framed_at;
             let is_guest = conn.role.is_some() && !conn.is_archive();
-            is_guest && (conn.guest.relays > 0 || is_arriving && conn.heard_at > conn.sent_at)
+            let is_queued = conn.guest.relays > 0 || conn.guest.challenge.is_some();
+            is_guest && (is_queued || is_arriving && conn.heard_at > conn.sent_at)
         };
         for conn in self.conns.select(is_busy) {
-            if self.load.is_lagging() && !std::mem::replace(&mut self.conns[conn].guest.is_warned, true) {
-                self.send(conn, &Message::Crowded);
-            } else if now >= self.conns[conn].sent_at + self.conns[conn].guest.progress_every.max(PROGRESS) {
-                self.conns[conn].sent_at = now;
-                self.send(conn, &Message::Progress(self.conns[conn].inbound.received));
+            if let Some(word) = self.word_for(conn, queue) {
+                self.conns[conn].sent_at = self.now;
+                self.send(conn, &word);
             }
         }
+    }
+
+    /// A queue is an excuse only if it can move, and would be as long elsewhere.
+    fn is_worth_waiting_for(&self) -> bool {
+        self.conns.archives().count() >= COPIES - 1 && !self.load.is_lagging()
+    }
+
+    /// What a busy guest is due to hear, if anything.
+    fn word_for(&mut self, conn: ConnId, queue: usize) -> Option<Message> {
+        let open = &mut self.conns[conn];
+        let guest = &mut open.guest;
+        if self.load.is_lagging() && !std::mem::replace(&mut guest.is_warned, true) {
+            return Some(Message::Crowded);
+        }
+        // Its wait began when the queue was longest, so a shorter one is no news.
+        if queue > SHORT_QUEUE.max(2 * guest.told_queue) || queue == 0 && guest.told_queue > 0 {
+            guest.told_queue = queue;
+            return Some(Message::Queue(queue.try_into().unwrap_or(u32::MAX)));
+        }
+        let is_due = self.now >= open.sent_at + guest.progress_every.max(PROGRESS);
+        is_due.then_some(Message::Progress(open.inbound.received))
     }
 }

@@ -62,6 +62,9 @@ pub enum Message {
     #[n(13)] Progress(#[n(0)] u64),
     /// The archive has fallen behind the others, and the publisher would do better elsewhere.
     #[n(29)] Crowded,
+    /// This many batches and visits are waiting for the archive's partners, so its answers will be late,
+    /// and would be as late elsewhere. Zero takes that back.
+    #[n(32)] Queue(#[n(0)] u32),
 
     // Liveness.
 

@@ -1,0 +1,107 @@
+//! When every archive is busy a gateway waits its turn, but only while there is a reason to.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use blindmesh_attack::*;
+use blindmesh_seal::ObjectId;
+use blindmesh_sync::Nonce;
+use blindmesh_sync::limits::{LIVE_FOR, QUEUE_WAIT, RECEIPTS_DUE};
+use blindmesh_sync::wire::Message;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A gateway that has published once, and the archive that it did so through.
+fn settled_gateway() -> (Ring, Who) {
+    let mut ring = Ring::of(ARCHIVES.into_iter().chain([GATEWAY]), |_| {});
+    ring.save(GATEWAY);
+    ring.run_for(SECOND);
+    let (home, _) = ring.far_end(line_of_gateway(&ring).unwrap()).unwrap();
+    (ring, home)
+}
+
+fn line_of_gateway(ring: &Ring) -> Option<Line> {
+    ring.lines().into_iter().find(|line| line.0 == GATEWAY)
+}
+
+/// Sends many batches to an archive whose partners are too busy to sign for any.
+fn queue_up(ring: &mut Ring, home: Who) -> Vec<ObjectId> {
+    ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+        Some(Message::Receipts { .. }) if from != home => Vec::new(),
+        _ => vec![sent],
+    });
+    let publish = |_| {
+        let object = ring.save_quietly(GATEWAY);
+        ring.settle();
+        object
+    };
+    (0..200).map(publish).collect()
+}
+
+#[test]
+fn a_gateway_stays_with_an_archive_whose_queue_is_long() {
+    let (mut ring, home) = settled_gateway();
+    let (line, objects) = (line_of_gateway(&ring), queue_up(&mut ring, home));
+    ring.run_for(2 * RECEIPTS_DUE);
+    assert!(!ring.replicated.contains(&objects[0]));
+
+    ring.tap = Box::new(|_, sent| vec![sent]);
+    ring.run_for(2 * RECEIPTS_DUE);
+    assert!(objects.iter().all(|object| ring.replicated.contains(object)));
+    assert_eq!(line_of_gateway(&ring), line);
+}
+
+#[test]
+fn an_archive_that_loses_its_partners_takes_its_excuse_back() {
+    let (mut ring, home) = settled_gateway();
+    let line = line_of_gateway(&ring);
+    queue_up(&mut ring, home);
+    ring.run_for(2 * RECEIPTS_DUE);
+    ARCHIVES.into_iter().filter(|&archive| archive != home).take(2).for_each(|archive| ring.stop(archive));
+    ring.run_for(2 * SECOND);
+    assert_ne!(line_of_gateway(&ring), line);
+}
+
+#[test]
+fn an_archive_that_lies_about_its_queue_is_left_all_the_same() {
+    let (mut ring, liar) = settled_gateway();
+    ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+        Some(Message::Receipts { .. }) if from == liar => vec![frame(&Message::Queue(u32::MAX))],
+        _ => vec![sent],
+    });
+    let (line, object) = (line_of_gateway(&ring).unwrap(), ring.save_quietly(GATEWAY));
+    for _ in 0..(QUEUE_WAIT + 2 * RECEIPTS_DUE).as_secs() {
+        ring.run_for(SECOND);
+        if ring.lines().contains(&line) {
+            ring.say(line, &Message::Progress(u64::MAX));
+        }
+    }
+    assert!(ring.replicated.contains(&object));
+}
+
+#[test]
+fn answers_that_a_busy_partner_gives_late_still_reach_the_gateway() {
+    let (mut ring, host) = (Ring::of(ARCHIVES, |_| {}), ARCHIVES[0]);
+    let late = Rc::new(RefCell::new(Vec::new()));
+    let held = Rc::clone(&late);
+    ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+        Some(answer @ Message::Answer(_)) => {
+            held.borrow_mut().push((from, answer));
+            Vec::new()
+        }
+        _ => vec![sent],
+    });
+    let guest = ring.break_in(GATEWAY, host);
+    ring.say(guest, &Message::Visit { challenge: Some(Nonce([7; 16])), runs: Vec::new(), progress_ms: 0 });
+    ring.run_for(2 * LIVE_FOR);
+
+    for (partner, answer) in late.take() {
+        let is_from_partner = |&line: &Line| ring.far_end(line).is_some_and(|(far, _)| far == partner);
+        let line = ring.lines().into_iter().filter(|line| line.0 == host).find(is_from_partner).unwrap();
+        ring.say(line, &answer);
+    }
+    ring.settle();
+    let answers = ring.overhear(guest).into_iter().filter(|heard| matches!(heard, Message::Answer(_)));
+    assert_eq!(answers.count(), 3);
+}
