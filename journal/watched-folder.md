@@ -40,3 +40,22 @@ A file that the watcher deletes takes its cursors with it.
 and 1.08 GB when a scan took 1,024 files and not 16,384, since each such scan rewrites the cursors twice.
 Keeping those files then costs 3% of a core at the default interval, and the process peaks at 88 MB (one run
 each, on a shared Xeon). A gateway with that many should use `--watch-delete`.
+
+## Two wrong answers that a review found
+
+**A header that is rewritten as its file grows** (WAV, SQLite) was missed in files over 4 MiB, whose end alone was
+checked, and the old header was read back for ever. Checking all of every change would read a year's CSV at each
+row. So a cursor remembers that it was only spot-checked, and the file is compared in full once it is at rest: a
+file of lines when it is finished, and any other before more of it is saved.
+
+**A gateway restored from an image** goes on from an old offset with other rows, though the format said that
+overlapping parts agree. The reader spliced the two in mid-row. The options:
+
+| | |
+|---|---|
+| Begin each file afresh at every start | Sends a year's file again after each power cut. |
+| Fetch both parts, compare, and refuse | The file could never again be read by name. |
+| Let a later part discard the earlier ones that it overlaps | A restored clock that runs behind makes gaps where there were none. |
+| **Walk back from the end, through parts that meet exactly** | Chosen. It changes nothing where parts agree, and needs no new byte. |
+
+The shorter history's rows can then be read only by id, and a name reads as the old life until the new one outgrows it.

@@ -221,6 +221,29 @@ fn a_compressed_file_that_grew_is_one_file_to_gzip() -> Result<()> {
 }
 
 #[test]
+fn a_gateway_restored_from_an_image_never_splices_the_rows_of_its_two_lives() -> Result<()> {
+    let site = Site::new(&[])?;
+    let (data, image) = (site.gateway().data_dir(), site.fleet.root().join("image"));
+    let early = rows("early", 10);
+    site.append("level.csv", &early)?;
+    site.wait_to_read("level.csv", &early)?;
+    site.gateway().stop();
+    assert!(Command::new("cp").arg("-a").args([&data, &image]).status()?.success());
+    site.append("level.csv", "from the first life\n")?;
+    site.gateway().start()?;
+    site.wait_to_read("level.csv", early.clone() + "from the first life\n")?;
+
+    site.gateway().wipe()?;
+    fs::rename(image, data)?;
+    let restored = early + &rows("second", 10);
+    fs::write(site.folder.join("level.csv"), &restored)?;
+    site.gateway().start()?;
+    site.wait_for("level.csv", |bytes| bytes.len() == restored.len())?;
+    assert_eq!(String::from_utf8_lossy(&site.fleet["analyst-0"].get("gateway-0/level.csv")?), restored);
+    Ok(())
+}
+
+#[test]
 fn a_node_will_not_watch_its_own_keys_or_a_folder_that_is_not_there() -> Result<()> {
     let fleet = Fleet::found(env!("CARGO_BIN_EXE_blindmesh"))?;
     for (folder, reason) in

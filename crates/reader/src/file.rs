@@ -94,10 +94,10 @@ impl Layout {
         let Some(end) = latest.key.part_end() else { return Ok(Self::whole(stat, locate(latest))) };
         let parts = snapshot.parts_beside(latest)?.into_iter().filter_map(|part| {
             let offset = part.key.part_end()?.saturating_sub(part.details.size);
-            let size = part.details.size.min(end.checked_sub(offset)?);
-            Some(Part { object: locate(&part), offset, size, hidden: visibility.is_hidden(&part) })
+            let (size, time_ns) = (part.details.size, part.time_ns());
+            Some(Part { object: locate(&part), offset, size, time_ns, hidden: visibility.is_hidden(&part) })
         });
-        let pieces = stitch(parts.collect());
+        let pieces = stitch(parts.collect(), end);
         Ok(Self { stat: Stat { size: pieces.last().map_or(0, Piece::end), ..stat }, pieces })
     }
 

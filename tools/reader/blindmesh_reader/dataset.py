@@ -69,7 +69,8 @@ class Dataset:
     def contents(self, latest):
         """Yields, piece by piece, the file whose latest object this is."""
         if latest.label.part:
-            return _join(self._parts[latest.producer, latest.label.part.file], latest.end())
+            parts = self._parts[latest.producer, latest.label.part.file]
+            return _join(_unbroken_line(parts, latest.end()) or parts, latest.end())
         place = latest.sound_place()
         if place is None:
             raise Unreadable("no folder has a sound copy")
@@ -169,6 +170,20 @@ class Dataset:
                     name = self.roster.machines[machine].name
                     self._report(name, f"has no batch that ends at {end}, so trusted ones before it look suspect")
         return trusted
+
+
+def _unbroken_line(parts, length):
+    """The parts that lead from 0 to `length`, each ending where the next begins, if there are such and all are sound."""
+    by_end, line, at, next_ns = defaultdict(list), [], length, 2**64
+    for part in parts:
+        if not part.hidden and part.label.part.offset < part.end():
+            by_end[part.end()].append(part)
+    while at > 0:
+        if not by_end[at]:
+            return None
+        line.append(max(by_end[at], key=lambda part: (part.label.time_ns <= next_ns, part.label.time_ns)))
+        at, next_ns = line[-1].label.part.offset, line[-1].label.time_ns
+    return line[::-1] if all(part.sound_place() for part in line) else None
 
 
 def _join(parts, length):

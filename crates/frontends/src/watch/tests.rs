@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 use blindmesh_seal::Part;
 use tempfile::TempDir;
 
+use super::cursors::{Cursor, hash_name};
+use super::files::Stamp;
 use super::piece::{Piece, Sent};
 use super::{Options, Tracker};
 
@@ -334,6 +336,15 @@ fn damaged_cursors_cost_a_second_saving_and_nothing_else() {
     logger.append("a.csv", "2\n");
     logger.restart();
     assert_eq!((logger.round(), logger.read("a.csv").as_str()), (4, "1\n2\n"));
+}
+
+#[test]
+fn a_cursor_from_before_its_last_field_still_reads() {
+    let stamp = Stamp::of(&fs::metadata(".").unwrap());
+    let cursor = Cursor::new(hash_name("a.csv"), stamp, false);
+    let old =
+        minicbor::to_vec((&cursor.names, false, false, stamp, cursor.saved, cursor.promised, 0)).unwrap();
+    assert_eq!(minicbor::decode::<Cursor>(&old).unwrap(), cursor);
 }
 
 #[test]
