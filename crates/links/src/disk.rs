@@ -59,18 +59,8 @@ impl Disk {
         disk.format(size_bytes.max(MIN_JOURNALLED_BYTES)).map_err(during("format a disk"))?;
         disk.mount().map_err(|error| cannot_apply(error.to_string()))?;
         fs::remove_dir(disk.path.join("lost+found")).map_err(during("empty a new disk"))?;
-        disk.sync()?;
+        disk.sync().map_err(during("sync a new disk"))?;
         Ok(disk)
-    }
-
-    /// The folder on which the disk is mounted.
-    pub fn path(&self) -> &Path {
-        &self.path
-    }
-
-    /// Makes all that was written so far durable, as for files that were put there before the test.
-    pub fn sync(&self) -> Result<(), Error> {
-        File::open(&self.path).and_then(|root| Ok(rustix::fs::syncfs(root)?)).map_err(during("sync a disk"))
     }
 
     /// Drops every write that was not synced, and mounts the disk again. Kill the processes that use
@@ -88,6 +78,10 @@ impl Disk {
     fn format(&self, size_bytes: u64) -> io::Result<()> {
         File::create_new(&self.image)?.set_len(size_bytes)?;
         tool::run(Command::new("mkfs.ext4").args(FORMAT_OPTIONS.split(' ')).arg(&self.image))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(rustix::fs::syncfs(File::open(&self.path)?)?)
     }
 
     fn mount(&self) -> io::Result<()> {
