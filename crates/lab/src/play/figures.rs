@@ -111,7 +111,7 @@ impl Stage {
             roster_converged_s: played.roster.converged.map(|time| time.as_secs_f64()),
             rewrap_s: played.roster.rewrap.as_ref().map(|span| (span.end - span.start).as_secs_f64()),
             alarm_s: played.alarm.map(|time| time.as_secs_f64()),
-            repair_s: played.repairs.slowest.map(|time| time.as_secs_f64()),
+            repair_s: played.repairs.slowest().map(|time| time.as_secs_f64()),
             census: played.repairs.census,
             promises: self.findings.verdicts(),
             evidence: self.findings.evidence(),

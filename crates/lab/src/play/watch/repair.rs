@@ -22,10 +22,17 @@ const SURVEY_KEEPS: Duration = Duration::from_secs(10);
 /// What the watcher found.
 #[derive(Default)]
 pub struct Repairs {
-    /// The slowest repair of any fault.
-    pub slowest: Option<Duration>,
+    slowest: Option<Duration>,
+    has_stalled: bool,
     /// The census with the most objects below three copies.
     pub census: Option<Census>,
+}
+
+impl Repairs {
+    /// The slowest repair of any fault. `None` if there was none, or one never ended.
+    pub fn slowest(&self) -> Option<Duration> {
+        self.slowest.filter(|_| !self.has_stalled)
+    }
 }
 
 /// What the live disks hold of the objects that were replicated before a fault.
@@ -83,6 +90,7 @@ impl Stage {
                 return Ok(Some(survey));
             }
             if !patience.lasts(survey.deficit) {
+                repairs.has_stalled = true;
                 self.findings.broken(
                     Promise::Noticed,
                     format!("repair stopped with {} copies still to make", survey.deficit),
