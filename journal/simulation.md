@@ -24,7 +24,7 @@ A liar is an honest engine whose frames are rewritten, so the product has no cod
 | 20,000 | 2 | A false alarm, and clones closing each other's connections |
 | 100,000 | 7 | A loss hidden by twins elsewhere in the log; a gateway that discounted its archive for good |
 | 100,000, after the fixes for attacks | 18 | 15 were one check that was too strict. Two were a new bug: an archive that hung up on every peer for ever |
-| 100,000, at `20e2afa` | 0 | 6.9 million objects, and 1.55 million faults |
+| 100,000, at `20e2afa` | 0 | 6.9 million objects, and 1.55 million faults drawn, of which some found nothing to act on |
 
 The fourth row is the lesson. That bug showed in one seed of 50,000, and had passed 500 seeds and every process
 test. The 300 seeds in the tests are a smoke alarm: run 100,000 after any change to the protocol.
@@ -34,3 +34,8 @@ test. The 300 seeds in the tests are a smoke alarm: run 100,000 after any change
 The checks were wrong more often than we expected, and always about the same thing: an object that was never
 replicated may lose every copy, and then the alarm should stand. Each check that was changed after failing was
 reviewed by someone else, who found two of the changes too lenient and tightened them.
+
+A later review found checks that could hardly fail: any fault at all excused blaming an honest peer for bad bytes,
+the count below three had only an upper bound, and a gateway's digest went unchecked once an archive was harmed.
+All are exact now. The first try allowed a bad hash only after rot or a garbling liar, and failed 20 seeds of 1,500:
+a power cut can tear half a large object on the receiver's own disk, which then counts it against the sender.
