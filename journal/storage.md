@@ -35,6 +35,9 @@ objects' ids in the index, to count twins.
 
 **Erasing overwrites a record in place.** Copying a log without it would free 1.2 kB a capsule, and move
 every other record. Neither reaches the old blocks of a flash disk or a copy-on-write file system.
+A seal that a power cut tore, or that rotted before an index named it, was in no row, and so was never erased. The
+simulator found that in 11 seeds of 600. So whatever is no intact record is wiped as a key log is indexed, unless it
+looks like a capsule, which has the recovery seal, or is too long to be a tear.
 
 ## Wrong guesses
 

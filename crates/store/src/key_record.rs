@@ -7,7 +7,7 @@ use crate::log::Record;
 
 pub(crate) const KEYS: &str = "keys";
 
-const CAPSULE: u8 = 1;
+pub(crate) const CAPSULE: u8 = 1;
 const READER_SEAL: u8 = 2;
 const NOTE: u8 = 3;
 /// Zeros, where a reader seal or a note was.

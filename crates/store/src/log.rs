@@ -12,6 +12,7 @@
 //! file's name, so that no one part of the file is needed to read the rest.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
@@ -139,6 +140,26 @@ impl Log {
         Ok(self.file.write_at(offset, &[&header.encode(self.name.marker, offset), &zeros])?)
     }
 
+    /// Zeroes what a [`Reader`] stepped over, except for what looks like a record of the `spared` kind.
+    pub fn wipe(&self, gap: Range<u64>, spared: u8) -> Result<()> {
+        let bytes = self.file.read_at(gap.start, (gap.end - gap.start) as usize)?;
+        let mut rest = &bytes[..];
+        while !rest.is_empty() {
+            let offset = gap.start + (bytes.len() - rest.len()) as u64;
+            let to_marker = memchr::memmem::find(&rest[1..], &self.name.marker.to_le_bytes());
+            let mut len = to_marker.map_or(rest.len(), |after_first| after_first + 1);
+            // One that is intact could only not be read a moment ago.
+            let is_kept = |it: &Header| it.kind == spared || self.read(offset, it.len as usize).is_ok();
+            if let Some(header) = Header::unchecked(rest).filter(is_kept) {
+                len = len.min((header.len as usize).saturating_add(HEADER_BYTES as usize));
+            } else if rest[..len].iter().any(|&byte| byte != 0) {
+                self.file.write_at(offset, &[&vec![0; len]])?;
+            }
+            rest = &rest[len..];
+        }
+        Ok(())
+    }
+
     /// Reads and checks the record at `offset`, whose payload is known to be `len` bytes.
     pub fn read(&self, offset: u64, len: usize) -> Result<Record> {
         let total = HEADER_BYTES as usize + len.min(MAX_PAYLOAD_BYTES);
@@ -177,11 +198,15 @@ impl Header {
         bytes
     }
 
+    fn unchecked(bytes: &[u8]) -> Option<Self> {
+        let mut fields = bytes.get(8..HEADER_BYTES as usize)?;
+        Some(Self { kind: fields.get_u8(), len: fields.get_u32_le(), crc: fields.get_u32_le() })
+    }
+
     fn decode(bytes: &[u8], marker: u64, offset: u64) -> Option<Self> {
-        let bytes = bytes.get(..HEADER_BYTES as usize)?;
-        let mut fields = &bytes[8..];
-        let header = Self { kind: fields.get_u8(), len: fields.get_u32_le(), crc: fields.get_u32_le() };
-        (header.len as usize <= MAX_PAYLOAD_BYTES && header.encode(marker, offset) == bytes).then_some(header)
+        Self::unchecked(bytes).filter(|it| {
+            it.len as usize <= MAX_PAYLOAD_BYTES && bytes.starts_with(&it.encode(marker, offset))
+        })
     }
 
     fn matches(&self, payload: &[u8]) -> bool {

@@ -1,11 +1,18 @@
 //! Erasing what a removed analyst could open.
 
+use std::ops::Range;
+
 use blindmesh_seal::{CapsuleId, NoteId};
 
 use super::Store;
 use super::keys::{KeyRow, Kind};
 use crate::Result;
 use crate::index::rows::Tag;
+use crate::key_record::CAPSULE;
+use crate::log::LogName;
+
+/// More than this is no torn record, and may be all that an operator has to work with.
+const MAX_REMNANT_BYTES: u64 = 256 << 10;
 
 impl Store {
     /// Erases reader seals and notes, and returns how many. They are out of reach at once. The next
@@ -34,6 +41,17 @@ impl Store {
         }
         let is_rewrap = matches!(kind, Kind::Rewrap(..));
         Ok(is_rewrap && self.capsule(&id)?.is_none_or(|capsule| capsule.has_reader_seal()))
+    }
+
+    /// Wipes what lies between two intact records. No row will name it, so it could never be erased later,
+    /// and a seal that lost only its header to a power cut, or one bit to rot, still serves a thief.
+    pub(super) fn wipe_remnants(&mut self, name: LogName, gap: Range<u64>) {
+        if !gap.is_empty()
+            && gap.end - gap.start <= MAX_REMNANT_BYTES
+            && let Err(error) = self.key_logs.adopt(name).and_then(|log| log.wipe(gap, CAPSULE))
+        {
+            tracing::warn!(%error, log = %name, "what is left of a damaged seal or note could not be erased");
+        }
     }
 
     /// Has the next commit overwrite a record. A recovery seal is never erased, even if it has rotted.

@@ -4,6 +4,7 @@
 //! checkpoint. The same code, with every log counted as tail, rebuilds the index.
 
 use std::collections::BTreeMap;
+use std::mem::replace;
 use std::sync::Arc;
 
 use blindmesh_seal::{BatchId, BatchRef, MeshId};
@@ -133,14 +134,17 @@ impl Store {
     fn read_key_log(&mut self, name: LogName, extent: Extent) -> Result<()> {
         let log = self.key_logs.adopt(name);
         if !is_rot(&log) {
+            let mut intact_to = extent.indexed;
             for record in log?.reader(extent.indexed, extent.size) {
                 let record = record?;
+                self.wipe_remnants(name, replace(&mut intact_to, record.end())..record.offset);
                 if let Some(key) = KeyRecord::parse(self.mesh, &record) {
                     self.file_key(&key, Place { log: name, offset: record.offset }, record.payload.len())?;
                 }
                 self.key_logs.update(name, |extent| extent.indexed = record.end());
                 self.checkpoint_if_due()?;
             }
+            self.wipe_remnants(name, intact_to..extent.size);
         }
         self.key_logs.update(name, |extent| extent.indexed = extent.size);
         Ok(())

@@ -94,6 +94,23 @@ fn a_power_cut_during_erasure_leaves_a_way_in_and_it_can_be_finished() {
 }
 
 #[test]
+fn a_damaged_seal_that_no_index_names_is_wiped_and_a_damaged_recovery_seal_is_not() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let (seal, recovery_seal) = (producer.capsule.reader_seal().unwrap(), producer.capsule.recovery_seal());
+    let mut store = open(&disk, &options());
+    store.put_capsule(&producer.capsule).unwrap();
+    store.put_note(&producer.rewrap(0)).unwrap();
+    store.commit().unwrap();
+    assert!(rot(&disk, &seal[..16]) && rot(&disk, &recovery_seal[..16]));
+
+    drop(open(&disk, &options()));
+    disk.crash(0);
+    assert!(seal.chunks_exact(16).all(|piece| find(&disk, piece).is_empty()));
+    assert_eq!(find(&disk, &recovery_seal[16..]).len(), 1);
+    assert!(open(&disk, &options()).has_note(&producer.rewrap(0).id()));
+}
+
+#[test]
 fn a_failed_fsync_during_erasure_leaves_a_way_in() {
     let producer = Producer::new(0);
     for syncs in 0.. {
