@@ -10,7 +10,12 @@ minute to try one order.
 
 Only the second was built. The store runs unchanged on a disk in memory that loses and tears unsynced writes. Its
 index is in memory there, so it is rebuilt at every start; checkpoints are tested in the store's own tests. The
-rewrap, the catalog and couriers are not simulated.
+catalog and couriers are not simulated.
+
+With `--erasure`, analysts rewrap and archives erase under the same faults, and power also fails in the middle of
+commits. After every fault, each archive's disk must still open every capsule that it ever did. In the end, a search of
+its raw bytes must find no stale seal or rewrap, even after a rollback. The analysts there are stand-ins: the
+archives' side is what is tested. It is a second kind of run, so that no seed of the first kind changed.
 
 A liar is an honest engine whose frames are rewritten, so the product has no code for lying.
 

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use blindmesh_roster::{Role, Tip, Trust};
+use blindmesh_roster::{Role, Roster, Tip, Trust};
 use blindmesh_store::Shelf;
 use blindmesh_sync::{Engine, Now};
 use blindmesh_unseal::OpeningKey;
@@ -12,6 +12,7 @@ use crate::Violation;
 use crate::cast::{ADMINS, entropy};
 use crate::liar::{Liar, Lie};
 use crate::machine::Machine;
+use crate::network::Process;
 use crate::world::World;
 
 impl World {
@@ -39,12 +40,12 @@ impl World {
     }
 
     /// Counts a fault, once it is certain to be applied.
-    fn fault(&mut self, machine: usize, story: impl Display) {
+    pub fn fault(&mut self, machine: usize, story: impl Display) {
         self.tally.faults += 1;
         self.tell(machine, story);
     }
 
-    fn pick(&mut self, is_fit: impl Fn(&Machine) -> bool) -> Option<usize> {
+    pub fn pick(&mut self, is_fit: impl Fn(&Machine) -> bool) -> Option<usize> {
         let fit: Vec<_> = (0..self.machines.len()).filter(|&n| is_fit(&self.machines[n])).collect();
         self.dice.choice(fit)
     }
@@ -137,7 +138,7 @@ impl World {
     }
 
     /// Rolls a disk back to its image, or wipes it if it has none.
-    fn replace_disk(&mut self, machine: usize) -> Result<(), Violation> {
+    pub fn replace_disk(&mut self, machine: usize) -> Result<(), Violation> {
         if !self.may_lose(machine) {
             return Ok(());
         }
@@ -232,7 +233,7 @@ impl World {
         }
     }
 
-    fn remove(&mut self, target: usize) -> Result<(), Violation> {
+    pub fn remove(&mut self, target: usize) -> Result<(), Violation> {
         let (admin, id) = (self.dice.usize(..ADMINS), self.machines[target].id());
         let is_able =
             self.machines[admin].role == Role::Analyst && self.machines[admin].paused_until <= self.now;
@@ -243,21 +244,32 @@ impl World {
             return Ok(());
         }
         self.fault(admin, format!("removes {}", self.machines[target].name));
-        let key = OpeningKey::generate(&mut entropy(&mut self.dice)).sealing_key();
-        let roster = self.call(process, |engine, now| {
-            let mut roster = engine.roster().clone();
+        self.ledger.removed.insert(id);
+        self.mint_after(process, |engine, roster| {
             let runs = engine.store().runs(Shelf::Listed, id).iter();
             let tips = runs.map(|run| Tip { start: run.start, end: run.end, id: run.tip }).collect();
             roster.remove(engine.signer(), vec![Trust { machine: id, tips }]).expect("an admin may remove");
+        })
+    }
+
+    /// An admin changes the roster, and mints a generation for what it has become.
+    pub fn mint_after(
+        &mut self,
+        admin: Process,
+        change: impl FnOnce(&mut Engine, &mut Roster),
+    ) -> Result<(), Violation> {
+        let key = OpeningKey::generate(&mut entropy(&mut self.dice)).sealing_key();
+        let roster = self.call(admin, |engine, now| {
+            let mut roster = engine.roster().clone();
+            change(engine, &mut roster);
             roster.mint(engine.signer(), key).expect("an admin may mint");
             let records =
                 roster.beyond(engine.roster().ids()).into_iter().map(|record| record.bytes().clone());
             engine.add_records(now, &records.collect::<Vec<_>>()).expect("its own records are valid");
             roster
         });
-        self.ledger.removed.insert(id);
         self.ledger.mint(&roster);
-        self.carry_out(process)
+        self.carry_out(admin)
     }
 
     /// Ends every fault but the liar's, and nudges everyone, as link-up hooks would.

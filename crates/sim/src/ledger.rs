@@ -12,6 +12,7 @@ use blindmesh_sync::wire::{Frame, Lane, Message};
 use blindmesh_sync::{Now, Refusal, SyncId};
 use bytes::Bytes;
 
+use crate::erasure::openable;
 use crate::world::World;
 
 /// A broken promise.
@@ -136,9 +137,7 @@ impl World {
     fn is_on(&self, disk: &MemDisk, id: BatchId) -> Result<bool, Error> {
         let (keys, mut is_there) = (scan::keys(disk, self.recovery.mesh_id())?, false);
         scan::batches(disk, self.recovery.mesh_id(), |found| {
-            let has_keys = || {
-                found.batch.capsules().all(|id| keys.capsules.get(&id).is_some_and(Capsule::has_reader_seal))
-            };
+            let has_keys = || openable(&keys).is_superset(&found.batch.capsules().collect());
             is_there |= found.batch.id() == id
                 && matches!(found.bodies, FoundBodies::Small(_) | FoundBodies::Large(_))
                 && has_keys();
@@ -160,6 +159,7 @@ impl World {
             Frame::Message(Message::Capsule(keyed)) => {
                 let capsule = Capsule::parse(mesh, keyed.capsule)
                     .map_err(|error| Violation::Authentic(error.to_string()))?;
+                self.erasure.witness(&capsule);
                 self.ledger.capsules.insert(capsule.id(), capsule.target().clone());
             }
             Frame::Batch(Lane::Urgent | Lane::UrgentLarge, bytes)

@@ -4,6 +4,7 @@
 //! the liar, and every saved object must become replicated. Then the liar reforms, and all must converge.
 
 mod cast;
+mod erasure;
 mod faults;
 mod ledger;
 mod liar;
@@ -16,6 +17,7 @@ mod world;
 
 use std::time::Duration;
 
+pub use erasure::run_erasure;
 pub use ledger::Violation;
 use world::World;
 
@@ -26,6 +28,8 @@ pub struct Tally {
     pub objects: u64,
     /// Faults injected.
     pub faults: u64,
+    /// Rewraps made.
+    pub rewraps: u64,
     /// Frames delivered.
     pub frames: u64,
     /// A hash of every byte sent and when. Two runs of one seed have the same.

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use blindmesh_sim::{Tally, Violation};
 use clap::Parser;
 
 /// Plays the real protocol and storage code under random faults, in virtual time.
@@ -17,9 +18,22 @@ struct Args {
     /// How many to run at once. The default is one a core.
     #[arg(long)]
     threads: Option<usize>,
+    /// Also rewrap after removals, and erase the old seals.
+    #[arg(long)]
+    erasure: bool,
     /// Instead, replay this one seed and tell its story.
     #[arg(long)]
     replay: Option<u64>,
+}
+
+impl Args {
+    fn run(&self, seed: u64, verbose: bool) -> Result<Tally, Violation> {
+        if self.erasure {
+            blindmesh_sim::run_erasure(seed, verbose)
+        } else {
+            blindmesh_sim::run(seed, verbose)
+        }
+    }
 }
 
 #[derive(Default)]
@@ -28,32 +42,34 @@ struct Totals {
     failed: AtomicU64,
     objects: AtomicU64,
     faults: AtomicU64,
+    rewraps: AtomicU64,
 }
 
 fn main() -> ExitCode {
     let args = Args::parse();
     if let Some(seed) = args.replay {
-        let outcome = blindmesh_sim::run(seed, true);
+        let outcome = args.run(seed, true);
         outcome.as_ref().map_or_else(|violation| println!("{violation}"), |tally| println!("{tally:?}"));
         return ExitCode::from(u8::from(outcome.is_err()));
     }
     let totals = Totals::default();
     let threads = args.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(|| play(&args, &totals))));
-    let [failed, objects, faults] = [totals.failed, totals.objects, totals.faults].map(AtomicU64::into_inner);
-    println!("{} seeds, {objects} objects, {faults} faults: {failed} failed", args.seeds);
+    let [failed, objects, faults, rewraps] =
+        [totals.failed, totals.objects, totals.faults, totals.rewraps].map(AtomicU64::into_inner);
+    println!("{} seeds, {objects} objects, {faults} faults, {rewraps} rewraps: {failed} failed", args.seeds);
     ExitCode::from(u8::from(failed > 0))
 }
 
 fn play(args: &Args, totals: &Totals) {
     for n in std::iter::repeat_with(|| totals.started.fetch_add(1, Relaxed)).take_while(|&n| n < args.seeds) {
         let seed = args.from + n;
-        let outcome = std::panic::catch_unwind(|| {
-            blindmesh_sim::run(seed, false).map_err(|violation| violation.to_string())
-        });
+        let outcome =
+            std::panic::catch_unwind(|| args.run(seed, false).map_err(|violation| violation.to_string()));
         match outcome.unwrap_or_else(|_| Err("panicked".to_owned())) {
             Ok(tally) => {
                 totals.objects.fetch_add(tally.objects, Relaxed);
+                totals.rewraps.fetch_add(tally.rewraps, Relaxed);
                 totals.faults.fetch_add(tally.faults, Relaxed);
             }
             Err(violation) => {

@@ -11,11 +11,12 @@ use blindmesh_unseal::{decrypt, object_keys};
 use bytes::Bytes;
 
 use crate::Violation;
+use crate::erasure::openable;
 use crate::world::World;
 
 impl World {
     /// The machines that nobody tried to remove, and that do not lie.
-    fn members(&self) -> Vec<usize> {
+    pub fn members(&self) -> Vec<usize> {
         let is_liar = |n| self.liar.as_ref().is_some_and(|liar| liar.machine == n);
         (0..self.machines.len())
             .filter(|&n| !self.ledger.removed.contains(&self.machines[n].id()) && !is_liar(n))
@@ -119,8 +120,9 @@ impl World {
         let keys = scan::keys(&self.machines[machine].disk, self.recovery.mesh_id())
             .expect("a healed disk can be read");
         let needs_seal = self.machines[machine].role == Role::Archive;
+        let openable = openable(&keys);
         let has_capsule =
-            |id| keys.capsules.get(&id).is_some_and(|capsule| capsule.has_reader_seal() || !needs_seal);
+            |id| if needs_seal { openable.contains(&id) } else { keys.capsules.contains_key(&id) };
         let mut found = self.found_on(machine);
         found.retain(|found| bodies(found).is_some() && found.batch.capsules().all(has_capsule));
         found

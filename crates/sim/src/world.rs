@@ -9,6 +9,7 @@ use blindmesh_unseal::RecoveryKey;
 use bytes::Bytes;
 use fastrand::Rng;
 
+use crate::erasure::Erasure;
 use crate::ledger::Ledger;
 use crate::liar::Liar;
 use crate::machine::Machine;
@@ -28,6 +29,7 @@ pub struct World {
     pub network: Network,
     pub liar: Option<Liar>,
     pub ledger: Ledger,
+    pub erasure: Erasure,
     pub tally: Tally,
     pub verbose: bool,
     agenda: BTreeMap<(Now, u64), (Process, Happening)>,
@@ -50,7 +52,7 @@ impl World {
         let mut dice = Rng::with_seed(seed);
         let (recovery, machines) = cast::found(&mut dice);
         let ledger = Ledger::new(&machines[0].roster);
-        let (network, tally, agenda) = Default::default();
+        let (network, erasure, tally, agenda) = Default::default();
         let mut world = Self {
             dice,
             now: Now::ZERO,
@@ -59,6 +61,7 @@ impl World {
             network,
             liar: None,
             ledger,
+            erasure,
             tally,
             verbose,
             agenda,
@@ -199,7 +202,7 @@ impl World {
                     self.schedule(wait, process, Happening::Run(job));
                 }
                 Action::Event(event) => self.observe(process, event)?,
-                Action::Reply { .. } => {}
+                Action::Reply { query, reply } => self.on_reply(process, query, reply),
             }
         }
         self.set_timer(process);

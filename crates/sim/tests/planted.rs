@@ -4,9 +4,12 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 /// The first violation in a thousand seeds. A bug is planted for a whole process, so each gets its own.
-fn first_violation(bug: &str) -> String {
+fn first_violation(bug: &str, options: &[&str]) -> String {
     let mut sim = Command::new(env!("CARGO_BIN_EXE_blindmesh-sim"));
-    sim.args(["--seeds=1000", "--threads=1"]).env("BLINDMESH_PLANT", bug).stdout(Stdio::piped());
+    sim.args(["--seeds=1000", "--threads=1"])
+        .args(options)
+        .env("BLINDMESH_PLANT", bug)
+        .stdout(Stdio::piped());
     let (mut sim, mut line) = (sim.spawn().unwrap(), String::new());
     BufReader::new(sim.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
     sim.kill().and_then(|()| sim.wait()).unwrap();
@@ -15,7 +18,7 @@ fn first_violation(bug: &str) -> String {
 
 #[track_caller]
 fn assert_caught(bug: &str, promise: &str) {
-    let violation = first_violation(bug);
+    let violation = first_violation(bug, &[]);
     assert!(violation.contains(&format!(": {promise}: ")), "{violation}");
 }
 
@@ -32,4 +35,10 @@ fn a_holder_that_is_counted_twice_is_caught() {
 #[test]
 fn a_backlog_that_is_not_sealed_again_is_caught() {
     assert_caught("skip-reseal", "revoked");
+}
+
+#[test]
+fn a_seal_that_is_not_erased_is_caught() {
+    let violation = first_violation("keep-old-seals", &["--erasure"]);
+    assert!(violation.contains(": revoked: "), "{violation}");
 }

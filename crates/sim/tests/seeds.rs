@@ -27,3 +27,14 @@ fn the_first_three_hundred_seeds_keep_every_promise() {
         (0..6).for_each(|part| _ = scope.spawn(move || play(50 * part..50 * (part + 1))))
     });
 }
+
+#[test]
+fn erasure_leaves_a_way_in_and_nothing_for_a_thief() {
+    // These found torn and rotten seals that were left in the files.
+    let once_failed = [15, 61, 65, 69, 118, 175, 276, 382, 479, 495, 550];
+    let rewraps = (0..15).chain(once_failed).map(|seed| match blindmesh_sim::run_erasure(seed, false) {
+        Ok(tally) => tally.rewraps,
+        Err(violation) => panic!("seed {seed}: {violation}\nreplay it with --erasure --replay {seed}"),
+    });
+    assert!(rewraps.sum::<u64>() > 0);
+}
