@@ -43,6 +43,15 @@ impl Thief {
 }
 
 impl Forged {
+    /// Its twin: the same object at the same position, signed again after another batch.
+    pub fn after(&self, prev: BatchId) -> Self {
+        let (batch, signer) = (&self.batch, CAST.signers.iter().find(|it| it.id() == self.batch.producer()));
+        let (items, records) = batch.entries().map(|(item, record)| (item.to_owned(), record)).unzip();
+        let draft = Draft { first: batch.first(), capsule: batch.capsule(), first_link: 0, items, records };
+        let batch = draft.sign(signer.expect("its producer is in the cast"), Some(prev), None);
+        Self { batch, capsule: self.capsule.clone(), body: self.body.clone() }
+    }
+
     /// The message that opens its parcel.
     pub fn offer(&self, lane: Lane) -> Message {
         let (size, id) = (self.batch.body_bytes(), blindmesh_seal::ObjectId::of(&self.body));

@@ -1,8 +1,9 @@
 //! An archive that is a member, and hostile.
 
 use blindmesh_seal::{BatchId, Domain, Heads, MAX_POSITION, ObjectId};
+use blindmesh_store::Bodies;
 use blindmesh_sync::wire::{Lane, Message, ProducerRuns, Summary};
-use blindmesh_sync::{Answer, Nonce};
+use blindmesh_sync::{Answer, Keep, Nonce};
 
 use crate::*;
 
@@ -150,4 +151,21 @@ fn a_list_is_not_kept_for_an_archive_that_we_never_asked_about() {
     );
     let now = ring.now;
     assert!(ring.engine(ARCHIVES[0]).status(now).archives.iter().any(|it| it.id == signer.id() && it.live));
+}
+
+#[test]
+fn a_twin_that_no_archive_has_does_not_change_a_followers_digest() {
+    let forged = Thief::of(STOLEN_GATEWAY).forge(1, None, 10);
+    let mut twins = [forged.after(BatchId::from_bytes([1; 32])), forged];
+    twins.sort_by_key(|twin| twin.batch.id());
+    let [gone, kept] = twins;
+    let mut ring = Ring::of(ARCHIVES[..3].to_vec(), |_| {});
+    let line = ring.break_in(STOLEN_GATEWAY, ARCHIVES[0]);
+    ring.write(line, &kept.parcel(Lane::Urgent));
+    ring.start(GATEWAY, |config| config.keep = Keep::Catalog);
+    ring.engine(GATEWAY).store().put(&gone.batch, Bodies::Absent).unwrap();
+    ring.run_for(5 * SECOND);
+    let now = ring.now;
+    let [ours, theirs] = [GATEWAY, ARCHIVES[0]].map(|who| ring.engine(who).status(now).objects);
+    assert_eq!((ours.known, ours.digest), (1, theirs.digest));
 }

@@ -1,6 +1,9 @@
 //! The object set in a few bytes, by which members can tell that they have converged.
 
+use std::collections::BTreeSet;
+
 use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
@@ -32,7 +35,7 @@ impl Engine {
                 runs.extend(self.store.runs(Shelf::Held, producer));
             }
             let count = stranded.iter().fold(count, |n, p| n + (p.end - p.start));
-            runs.sort_unstable_by_key(|run| (run.end, run.tip));
+            self.sort_by_end(producer, &mut runs);
             for stretch in runs.iter().map(Run::positions).collect::<RangeSet<_>>() {
                 let tip = runs.get(runs.partition_point(|run| run.end < stretch.end)).map(|run| run.tip);
                 bytes.extend(count.to_le_bytes().into_iter().chain(stretch.start.to_le_bytes()));
@@ -42,5 +45,14 @@ impl Engine {
         }
         let digest = blake3::derive_key("blindmesh 1 object set", &bytes);
         Summary { objects, digest, live_archives: self.claims.live() as u32 }
+    }
+
+    /// Where two end together, the first names the stretch. A follower may list a twin that no archive has
+    /// any more, and that must not be the one.
+    fn sort_by_end(&self, producer: MachineId, runs: &mut [Run]) {
+        let claims =
+            self.claims.live_runs(producer).take_while(|_| self.role != Role::Archive && runs.len() > 1);
+        let claimed: BTreeSet<_> = claims.flat_map(|(_, runs)| runs).map(|run| run.tip).collect();
+        runs.sort_unstable_by_key(|run| (run.end, !claimed.contains(&run.tip), run.tip));
     }
 }
