@@ -57,7 +57,12 @@ pub static CAST: LazyLock<Cast> = LazyLock::new(|| {
 
 /// An object of about this size, and its ciphertext.
 pub(crate) fn encrypt(who: Who, size: usize, entropy: &mut dyn Entropy) -> (Sealed, Vec<u8>) {
-    let mut encryptor = Encryptor::new(CAST.roster.mesh(), CAST.signers[who].id(), entropy);
+    encrypt_as(&CAST.signers[who], size, entropy)
+}
+
+/// The same for a producer of any mesh.
+pub(crate) fn encrypt_as(producer: &Signer, size: usize, entropy: &mut dyn Entropy) -> (Sealed, Vec<u8>) {
+    let mut encryptor = Encryptor::new(producer.mesh(), producer.id(), entropy);
     let mut ciphertext = Vec::new();
     encryptor.update(&vec![0; size], &mut ciphertext);
     (encryptor.finish(&Label::new("level.csv", 0), &mut ciphertext).unwrap(), ciphertext)

@@ -1,14 +1,15 @@
 //! Signing, with a stolen key, what its owner never would.
 
-use blindmesh_seal::{Batch, BatchId, Capsule, Chain, Draft, SeededEntropy};
+use blindmesh_roster::Roster;
+use blindmesh_seal::{Batch, BatchId, Capsule, Chain, Draft, SeededEntropy, Signer};
 use blindmesh_sync::limits::DATA_FRAME_BYTES;
 use blindmesh_sync::wire::{self, Contents, Keyed, Lane, Message};
 
-use crate::{CAST, Who, encrypt};
+use crate::{CAST, Who, encrypt_as};
 
 /// Someone with a producer's key.
 pub struct Thief {
-    stolen: Who,
+    stolen: Signer,
     chain: Chain,
     entropy: SeededEntropy,
 }
@@ -24,21 +25,26 @@ pub struct Forged {
 }
 
 impl Thief {
-    /// Steals a machine's key.
+    /// Steals the key of one of the cast.
     pub fn of(stolen: Who) -> Self {
-        let (mut entropy, me) = (SeededEntropy::new([3; 32]), CAST.signers[stolen].id());
-        let chain = Chain::start(CAST.roster.mesh(), me, &CAST.roster.audience(), &mut entropy);
+        Self::with_key(CAST.signers[stolen].clone(), &CAST.roster)
+    }
+
+    /// Steals a key of any mesh.
+    pub fn with_key(stolen: Signer, roster: &Roster) -> Self {
+        let mut entropy = SeededEntropy::new([3; 32]);
+        let chain = Chain::start(roster.mesh(), stolen.id(), &roster.audience(), &mut entropy);
         Self { stolen, chain, entropy }
     }
 
     /// A batch of one new object, at any position and after any other.
     pub fn forge(&mut self, first: u64, prev: Option<BatchId>, size: usize) -> Forged {
-        let (sealed, body) = encrypt(self.stolen, size, &mut self.entropy);
+        let (sealed, body) = encrypt_as(&self.stolen, size, &mut self.entropy);
         let (capsule, record) =
             (self.chain.capsule().clone(), blindmesh_seal::AccessRecord::from_bytes([0; _]));
         let (items, records) = (vec![sealed.item], vec![record]);
         let draft = Draft { first, capsule: capsule.id(), first_link: 0, items, records };
-        Forged { batch: draft.sign(&CAST.signers[self.stolen], prev, None), capsule, body }
+        Forged { batch: draft.sign(&self.stolen, prev, None), capsule, body }
     }
 }
 

@@ -1,15 +1,22 @@
-//! Floods against real processes, on loopback. Memory must stay bounded, and honest traffic go on.
+//! Floods and lies against real processes, on loopback. Memory must stay bounded, and honest traffic go on.
 //!
 //! Lies that need no socket are in `crates/attack`.
 
+mod admins;
+mod archives;
+mod intruder;
 mod local;
 mod network;
 #[allow(dead_code, reason = "an attacker needs only the client's half")]
 #[path = "../../../node/src/net/tls.rs"]
 mod tls;
 
-use blindmesh_lab::harness::{Fleet, Role};
+use blindmesh_lab::harness::{Fleet, Node, Role, wait_until};
 use blindmesh_lab::measure::Usage;
+use blindmesh_roster::Request;
+use blindmesh_seal::{MachineKey, OsEntropy};
+use blindmesh_sync::wire::Message;
+use intruder::*;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_blindmesh");
 
@@ -18,6 +25,10 @@ fn assert_unharmed(fleet: &Fleet) {
     let saved = fleet["gateway-0"].put_replicated("level.csv", b"1.42").unwrap();
     fleet["analyst-0"].sync().unwrap();
     assert_eq!(fleet["analyst-0"].get(saved.id).unwrap(), b"1.42");
+    assert_within_bounds(fleet);
+}
+
+fn assert_within_bounds(fleet: &Fleet) {
     for node in fleet.nodes() {
         assert!(!node.has_crashed(), "{}", node.log());
         let Some(usage) = node.pid().and_then(Usage::of) else { continue };
@@ -29,4 +40,14 @@ fn assert_unharmed(fleet: &Fleet) {
         println!("{}: {} KiB", node.name(), usage.peak_rss_kib);
         assert!(usage.peak_rss_kib <= limit_mib << 10, "{} took {} KiB", node.name(), usage.peak_rss_kib);
     }
+}
+
+fn keys(count: usize) -> Vec<MachineKey> {
+    (0..count).map(|_| MachineKey::generate(&mut OsEntropy)).collect()
+}
+
+/// For machines that no process will ever run.
+fn requests(role: blindmesh_roster::Role, keys: &[MachineKey]) -> Vec<Request> {
+    let name = |key: &MachineKey| format!("absent-{}", &key.id().to_string()[..16]);
+    keys.iter().map(|key| Request::new(key, role, &name(key), None, None, None).unwrap()).collect()
 }

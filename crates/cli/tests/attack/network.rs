@@ -1,42 +1,15 @@
 //! An archive's port. The mesh has only three, so every honest object needs the victim's receipt.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
-use std::time::Duration;
 
-use blindmesh_lab::harness::{Node, wait_until};
-use blindmesh_node::Folder;
-use blindmesh_seal::{Heads, MachineKey, ObjectId, OsEntropy};
+use blindmesh_seal::{MachineKey, ObjectId, OsEntropy};
 use blindmesh_sync::Nonce;
-use blindmesh_sync::wire::{self, Contents, Lane, Message};
-use rustls::{ClientConnection, Connection, StreamOwned};
+use blindmesh_sync::wire::{self, Contents, Lane};
 
 use crate::*;
-
-fn key_of(node: &Node) -> MachineKey {
-    Folder::new(node.dir()).machine_key().unwrap()
-}
-
-/// Connects with any key, and says `Hello`.
-fn break_in(key: &MachineKey, victim: &Node) -> io::Result<StreamOwned<ClientConnection, TcpStream>> {
-    let Ok(Connection::Client(tls)) = tls::Tls::new(key).unwrap().client(key_of(victim).id()) else {
-        unreachable!("it is a client")
-    };
-    let socket = TcpStream::connect(victim.address().unwrap())?;
-    socket.set_write_timeout(Some(Duration::from_millis(500)))?;
-    let mesh = Folder::new(victim.dir()).profile().unwrap().mesh.unwrap();
-    let mut stream = StreamOwned::new(tls, socket);
-    stream.write_all(&frames([Message::Hello { version: wire::VERSION, mesh, heads: Heads::default() }]))?;
-    Ok(stream)
-}
-
-fn frames(messages: impl IntoIterator<Item = Message>) -> Vec<u8> {
-    let mut out = Vec::new();
-    messages.into_iter().for_each(|message| wire::put_message(&mut out, &message));
-    out
-}
 
 #[test]
 fn strangers_who_begin_much_and_finish_nothing_take_bounded_memory() {
@@ -56,17 +29,11 @@ fn strangers_who_begin_much_and_finish_nothing_take_bounded_memory() {
     let lot = Message::Records { records: vec![vec![0; 1_000_000].into()], heads: None };
     let endless = frames(vec![lot; 5]);
     let strangers: Vec<_> = (0..48)
-        .filter_map(|_| break_in(&MachineKey::generate(&mut OsEntropy), victim).ok())
-        .map(|mut stream| (stream.write_all(&endless[..endless.len() - 1]), stream))
+        .filter_map(|_| Intruder::dial(&MachineKey::generate(&mut OsEntropy), victim).ok())
+        .map(|mut stream| (stream.write(&endless[..endless.len() - 1]), stream))
         .collect();
     assert!(!strangers.is_empty());
     assert_unharmed(&fleet);
-}
-
-fn raise_file_limit() {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
 }
 
 #[test]
@@ -90,8 +57,9 @@ fn a_stolen_gateways_floods_take_bounded_memory_while_honest_objects_are_replica
         for flood in &floods {
             scope.spawn(|| {
                 while !is_over.load(Relaxed) {
-                    _ = break_in(&key, victim)
-                        .and_then(|mut stream| (0..4).try_for_each(|_| stream.write_all(flood)));
+                    _ = Intruder::dial(&key, victim)
+                        .map(Intruder::impatient)
+                        .and_then(|mut stream| (0..4).try_for_each(|_| stream.write(flood)));
                     rounds.fetch_add(1, Relaxed);
                 }
             });
@@ -104,4 +72,36 @@ fn a_stolen_gateways_floods_take_bounded_memory_while_honest_objects_are_replica
         is_over.store(true, Relaxed);
         verdict.unwrap();
     });
+}
+
+#[test]
+fn thousands_who_upload_at_once_take_bounded_memory_and_are_all_served() {
+    const SIZE: usize = 60_000;
+    raise_file_limit();
+    let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    let (victim, admin) = (&fleet["archive-0"], signer_of(&fleet["analyst-0"]));
+    let keys = keys(5_000);
+    let mut roster = roster_of(victim);
+    let admissions = roster.admit(&admin, &requests(blindmesh_roster::Role::Gateway, &keys), false).unwrap();
+    let mut spy = Intruder::dial(&key_of(&fleet["analyst-0"]), victim).unwrap();
+    spy.hand_over(&admissions).and_then(|()| spy.settle()).unwrap();
+    drop(spy);
+
+    let contents = Contents::Small { first: 0, size: SIZE as u64 };
+    let mut upload = frames([Message::Offer { lane: Lane::Urgent, contents, offset: 0, producer: None }]);
+    vec![0; SIZE].chunks(8 << 10).for_each(|chunk| wire::put_data(&mut upload, Lane::Urgent, chunk));
+    let (most, rest) = upload.split_at(SIZE - 1_000);
+    let mut crowd: Vec<_> =
+        keys.iter().map(|key| Intruder::dial_knowing(key, victim, roster.heads()).unwrap()).collect();
+    crowd.iter_mut().for_each(|gateway| gateway.write(most).unwrap());
+    // Those who have to wait are told that the archive is there, or they would take their bytes elsewhere.
+    let progress = |heard| if let Message::Progress(bytes) = heard { Some(bytes) } else { None };
+    crowd.iter_mut().for_each(|gateway| _ = gateway.hear(progress).unwrap());
+
+    let end = [rest, &frames([Message::Knock, Message::Abort(Lane::Urgent)])].concat();
+    crowd.iter_mut().for_each(|gateway| gateway.write(&end).unwrap());
+    for mut gateway in crowd {
+        gateway.hear(|heard| progress(heard).filter(|&bytes| bytes == SIZE as u64)).unwrap();
+    }
+    assert_unharmed(&fleet);
 }

@@ -1,0 +1,305 @@
+//! A hostile archive, at its own address. Gateways, analysts and other archives all come to it.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::TcpListener;
+use std::thread;
+
+use blindmesh_attack::Thief;
+use blindmesh_roster::{Role as Kind, Roster};
+use blindmesh_seal::{
+    Batch, BatchId, Domain, Heads, MAX_POSITION, MachineId, MachineKey, ObjectId, RecordId, Signer,
+};
+use blindmesh_sync::limits::{RUNS_PER_LIST, RUNS_PER_PRODUCER};
+use blindmesh_sync::wire::{self, Contents, Frame, Lane, ProducerRuns, Summary};
+use blindmesh_sync::{Answer, Keyed, Nonce, Receipt, Reply};
+use bytes::Bytes;
+
+use crate::*;
+
+const ABSENT_ARCHIVES: usize = 48;
+
+/// Whoever has seized `archive-0`.
+struct Lair {
+    key: MachineKey,
+    roster: Roster,
+    listener: TcpListener,
+}
+
+impl Lair {
+    fn seize(fleet: &Fleet) -> Self {
+        let archive = &fleet["archive-0"];
+        archive.stop();
+        let listener = TcpListener::bind(archive.address().unwrap()).unwrap();
+        listener.set_nonblocking(true).unwrap();
+        Self { key: key_of(archive), roster: roster_of(&fleet["analyst-0"]), listener }
+    }
+
+    /// Waits for one machine to dial, and hangs up on the others.
+    fn catch(&self, victim: &Node) -> Intruder {
+        let (id, mut caught) = (key_of(victim).id(), None);
+        wait_until("the victim to dial", || {
+            let callers = self.listener.incoming().map_while(Result::ok);
+            let mut greeted =
+                callers.filter_map(|socket| Intruder::answer(&self.key, socket, &self.roster).ok());
+            caught = greeted.find(|line| line.victim == id);
+            if caught.is_none() {
+                victim.command(["sync", "--timeout", "20ms"]).output()?;
+            }
+            Ok(caught.is_some())
+        })
+        .unwrap();
+        caught.unwrap()
+    }
+
+    fn signer(&self) -> Signer {
+        Signer::new(self.key.clone(), self.roster.mesh())
+    }
+}
+
+/// Each may end with the victim hanging up.
+type Flood = fn(&mut Intruder, &Roster) -> io::Result<()>;
+
+const FLOODS: [Flood; 5] =
+    [frames_that_swell, questions_without_listening, parcels_that_never_end, huge_lists, huge_hearsay];
+
+/// An empty string takes one byte on the wire.
+fn frames_that_swell(line: &mut Intruder, _: &Roster) -> io::Result<()> {
+    let keyed = Keyed { capsule: Bytes::new(), rewraps: vec![Bytes::new(); 16_000] };
+    line.say(Message::Reply { number: 0, reply: Reply::Capsules(vec![keyed; 64]) })
+}
+
+fn questions_without_listening(line: &mut Intruder, _: &Roster) -> io::Result<()> {
+    let heads = Heads::new([RecordId::from_bytes(id_bytes(0))]);
+    line.say(Message::Records { records: Vec::new(), heads: Some(heads) })?;
+    line.write(&frames(vec![Message::KnownRecords(Vec::new()); 200_000]))
+}
+
+/// What was cut short is kept for its producer, of whom any number can be made up.
+fn parcels_that_never_end(line: &mut Intruder, _: &Roster) -> io::Result<()> {
+    (0..2_000).try_for_each(|lot| {
+        let mut out = Vec::new();
+        for n in lot * 1_000..(lot + 1) * 1_000_u64 {
+            let mut producer = [0; 32];
+            producer[..8].copy_from_slice(&n.to_be_bytes());
+            let (contents, producer) =
+                (Contents::Small { first: 0, size: 2 }, Some(MachineId::from_bytes(producer)));
+            wire::put_message(&mut out, &Message::Offer { lane: Lane::Bulk, contents, offset: 0, producer });
+            wire::put_data(&mut out, Lane::Bulk, &[0]);
+        }
+        line.write(&out)
+    })
+}
+
+/// The largest have-list there is, for itself and for every archive that the victim asks after.
+fn huge_lists(line: &mut Intruder, roster: &Roster) -> io::Result<()> {
+    let of = |n| ProducerRuns { producer: MachineId::from_bytes(id_bytes(n)), runs: vec![made_up(0, 1, 0)] };
+    let list: Vec<_> = (0..RUNS_PER_LIST as u64).map(of).collect();
+    let mut probed = BTreeSet::from([None]);
+    while probed.len() <= ABSENT_ARCHIVES && roster.member(line.victim).unwrap().role != Kind::Gateway {
+        probed.insert(Some(
+            line.hear(|heard| if let Message::Probe { archive, .. } = heard { Some(archive) } else { None })?,
+        ));
+    }
+    for of in probed {
+        let have = |lot: &[ProducerRuns]| Message::Have { changes: lot.to_vec(), fresh: false, of };
+        line.write(&frames(list.chunks(8_192).map(have)))?;
+    }
+    Ok(())
+}
+
+/// Every dark archive is said to have had all that a list can hold, which its hearer then passes on.
+fn huge_hearsay(line: &mut Intruder, roster: &Roster) -> io::Result<()> {
+    let runs: Vec<_> = (0..RUNS_PER_PRODUCER as u64).map(|n| made_up(2 * n, 2 * n + 1, n)).collect();
+    let absent = || roster.members().filter(|machine| machine.name.starts_with("absent"));
+    let (archives, gateways): (Vec<_>, Vec<_>) = absent().partition(|it| it.role == Kind::Archive);
+    for (archive, gateway) in archives.iter().flat_map(|it| gateways.iter().map(|of| (it.id, of.id))) {
+        let runs = vec![ProducerRuns { producer: gateway, runs: runs.clone() }];
+        line.say(Message::Stranded { archive, runs })?;
+    }
+    Ok(())
+}
+
+/// A mesh of four archives, in whose roster there are also many machines that are switched off.
+fn mesh_with_absentees() -> Fleet {
+    let fleet = Fleet::running(BINARY, 1, 4, 1).unwrap();
+    let (admin, mut roster) = (&fleet["analyst-0"], roster_of(&fleet["analyst-0"]));
+    let mut requests = requests(Kind::Archive, &keys(ABSENT_ARCHIVES));
+    requests.extend(crate::requests(Kind::Gateway, &keys(32)));
+    let admissions = roster.admit(&signer_of(admin), &requests, false).unwrap();
+    let mut line = Intruder::dial(&key_of(admin), &fleet["archive-1"]).unwrap();
+    line.hand_over(&admissions).and_then(|()| line.settle()).unwrap();
+    fleet.converge().unwrap();
+    wait_until("the roster's copy", || Ok(roster_of(admin).heads() == roster.heads())).unwrap();
+    fleet
+}
+
+fn flood(fleet: &Fleet, lair: &Lair, victim: &str) {
+    for flood in FLOODS {
+        let mut line = lair.catch(&fleet[victim]);
+        _ = flood(&mut line, &lair.roster).and_then(|()| line.settle());
+        assert_within_bounds(fleet);
+    }
+}
+
+fn stop_honest_archives(fleet: &Fleet) {
+    fleet.of(Role::Archive).skip(1).for_each(|archive| _ = archive.stop());
+}
+
+fn start_honest_archives(fleet: &Fleet) {
+    fleet.of(Role::Archive).skip(1).for_each(|archive| archive.start().unwrap());
+}
+
+#[test]
+fn its_floods_take_bounded_memory_on_a_gateway() {
+    let fleet = mesh_with_absentees();
+    let lair = Lair::seize(&fleet);
+    stop_honest_archives(&fleet);
+    flood(&fleet, &lair, "gateway-0");
+    start_honest_archives(&fleet);
+    assert_unharmed(&fleet);
+}
+
+#[test]
+fn its_floods_take_bounded_memory_on_an_analyst() {
+    let fleet = mesh_with_absentees();
+    let lair = Lair::seize(&fleet);
+    flood(&fleet, &lair, "analyst-0");
+    assert_unharmed(&fleet);
+}
+
+#[test]
+fn its_floods_take_bounded_memory_on_an_archive() {
+    let fleet = mesh_with_absentees();
+    let lair = Lair::seize(&fleet);
+    flood(&fleet, &lair, "archive-1");
+    assert_unharmed(&fleet);
+}
+
+#[test]
+fn it_cannot_write_to_a_laptops_disk_what_was_never_asked_for() {
+    let fleet = Fleet::running(BINARY, 1, 4, 1).unwrap();
+    let (lair, analyst) = (Lair::seize(&fleet), &fleet["analyst-0"]);
+    let contents = Contents::Large { id: ObjectId::of(b""), size: 1 << 26 };
+    let mut junk = frames([Message::Offer { lane: Lane::Bulk, contents, offset: 0, producer: None }]);
+    (0..512).for_each(|_| wire::put_data(&mut junk, Lane::Bulk, &[1; 1 << 16]));
+    let mut line = lair.catch(analyst);
+    _ = line.write(&junk).and_then(|()| line.settle());
+    assert!(blindmesh_lab::measure::disk_bytes(analyst.dir()) < 16 << 20);
+    assert_unharmed(&fleet);
+}
+
+#[test]
+fn claims_that_it_never_serves_do_not_keep_an_analyst_from_catching_up() {
+    let fleet = Fleet::running(BINARY, 1, 4, 1).unwrap();
+    let lair = Lair::seize(&fleet);
+    let mut line = lair.catch(&fleet["analyst-0"]);
+    // No archive may produce, so its own batch is declined, and what we decline is not held against it.
+    let own = Thief::with_key(lair.signer(), &lair.roster).forge(0, None, 1).batch;
+    let changes = vec![ProducerRuns { producer: own.producer(), runs: vec![made_up(0, MAX_POSITION, 0)] }];
+    line.say(Message::Have { changes, fresh: true, of: None }).and_then(|()| line.settle()).unwrap();
+    let mut answer = Vec::new();
+    wire::put_batch(&mut answer, Lane::Bulk, own.bytes());
+    thread::spawn(move || {
+        while let Ok(number) =
+            line.hear(|heard| if let Message::Want(it) = heard { Some(it.number) } else { None })
+        {
+            _ = line.write(&answer).and_then(|()| line.say(Message::Served(number)));
+        }
+    });
+    assert_unharmed(&fleet);
+}
+
+fn signed(subject: &[u8], heads: &Heads) -> Vec<u8> {
+    subject.iter().copied().chain(heads.iter().flat_map(|id| *id.as_bytes())).collect()
+}
+
+/// What an archive says to a challenge. A hostile one gets the others' by passing the challenge on.
+fn answer(archive: &Signer, nonce: Nonce, heads: &Heads, list: Option<[u8; 32]>) -> Answer {
+    let subject = [&nonce.0[..], &list.unwrap_or_default()].concat();
+    let signature = archive.sign(Domain::Answer, &signed(&subject, heads));
+    Answer { nonce, signer: archive.id(), heads: heads.clone(), signature, list }
+}
+
+fn receipt(named: &Signer, signer: &Signer, batch: BatchId, heads: &Heads) -> Receipt {
+    let signature = signer.sign(Domain::Receipt, &signed(batch.as_bytes(), heads));
+    Receipt {
+        signer: u32::from_be_bytes(*named.id().as_bytes().first_chunk().unwrap()),
+        signature,
+        heads: None,
+    }
+}
+
+/// Plays the honest archive until the gateway has sent a batch.
+fn host(line: &mut Intruder, archives: &[Signer], heads: &Heads) -> io::Result<BatchId> {
+    let nonce =
+        line.hear(|heard| if let Message::Visit { challenge, .. } = heard { challenge } else { None })?;
+    line.write(&frames(archives.iter().map(|it| Message::Answer(answer(it, nonce, heads, None)))))?;
+    line.say(Message::Welcome { summary: Summary::default(), has_room: true })?;
+    loop {
+        if let Frame::Batch(_, bytes) = line.next_frame()? {
+            return Ok(Batch::verify(archives[0].mesh(), bytes).unwrap().id());
+        }
+    }
+}
+
+#[test]
+fn forged_repeated_and_replayed_receipts_replicate_nothing() {
+    let fleet = Fleet::running(BINARY, 1, 4, 1).unwrap();
+    let (lair, gateway) = (Lair::seize(&fleet), &fleet["gateway-0"]);
+    stop_honest_archives(&fleet);
+    let (archives, heads) =
+        (fleet.of(Role::Archive).map(|it| signer_of(it)).collect::<Vec<_>>(), lair.roster.heads());
+    let saved = gateway.put("first.csv", b"0.98").unwrap();
+    // A gateway that was kept waiting may have given up on the connection that we answer.
+    let mut tries = (0..10).map(|_| lair.catch(gateway));
+    let (batch, mut line) =
+        tries.find_map(|mut line| Some((host(&mut line, &archives, heads).ok()?, line))).unwrap();
+
+    let (me, earlier) = (&archives[0], BatchId::from_bytes(id_bytes(0)));
+    let repeated = vec![receipt(me, me, batch, heads); 3];
+    let forged = archives[1..].iter().map(|other| receipt(other, me, batch, heads)).collect();
+    let replayed = archives[1..].iter().map(|other| receipt(other, other, earlier, heads)).collect();
+    let batch = u64::from_be_bytes(*batch.as_bytes().first_chunk().unwrap());
+    line.write(&frames([repeated, forged, replayed].map(|receipts| Message::Receipts { batch, receipts })))
+        .unwrap();
+    line.settle().unwrap();
+    let status: serde_json::Value = gateway.json(&["status"]).unwrap();
+    assert_eq!(status["counters"]["refused"]["bad_statement"], 6, "{status}");
+    assert_eq!(status["objects"]["unreplicated"], 1);
+
+    // It goes on holding the connection, and says no more.
+    start_honest_archives(&fleet);
+    assert_unharmed(&fleet);
+    assert_eq!(fleet["analyst-0"].get(saved.id).unwrap(), b"0.98");
+}
+
+#[test]
+fn only_a_fresh_heartbeat_that_an_archive_signed_itself_makes_it_live() {
+    let fleet = Fleet::running(BINARY, 0, 2, 1).unwrap();
+    let (lair, analyst, dead) = (Lair::seize(&fleet), &fleet["analyst-0"], signer_of(&fleet["archive-1"]));
+    stop_honest_archives(&fleet);
+    analyst.stop();
+    analyst.start().unwrap();
+    let (heads, list) = (lair.roster.heads(), Some(blake3::derive_key("blindmesh 1 have-list", &[])));
+    let live_after = |heartbeat: &dyn Fn(Nonce) -> Answer| {
+        let mut line = lair.catch(analyst);
+        let nonce =
+            line.hear(|heard| if let Message::Probe { nonce, .. } = heard { Some(nonce) } else { None });
+        line.say(Message::Have { changes: Vec::new(), fresh: true, of: Some(dead.id()) }).unwrap();
+        _ = line.say(Message::Answer(heartbeat(nonce.unwrap()))).and_then(|()| line.settle());
+        let status: serde_json::Value = analyst.json(&["status"]).unwrap();
+        status["archives"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|it| it["name"] == "archive-1" && it["live"] == true)
+    };
+    assert!(!live_after(&|_| answer(&dead, Nonce([0; 16]), heads, list)), "a replay counted");
+    assert!(
+        !live_after(&|nonce| Answer { nonce, ..answer(&dead, Nonce([0; 16]), heads, list) }),
+        "a forgery counted"
+    );
+    assert!(!live_after(&|nonce| answer(&lair.signer(), nonce, heads, list)), "another's word counted");
+    assert!(live_after(&|nonce| answer(&dead, nonce, heads, list)));
+}
