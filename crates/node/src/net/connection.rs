@@ -109,8 +109,10 @@ impl Connection {
         self.has_more = if self.reading { frames.len() == TURN_FRAMES } else { self.has_more };
         PLAINTEXT.with_borrow_mut(|lot| {
             lot.clear();
-            self.node.with_engine(|engine, now| {
-                if received && frames.is_empty() && now >= self.heard_at + HEARD_EVERY {
+            let engine_bytes = self.node.with_engine(|engine, now| {
+                if self.link.is_queuing()
+                    || received && frames.is_empty() && now >= self.heard_at + HEARD_EVERY
+                {
                     self.heard_at = now;
                     engine.heard(now, self.id);
                 }
@@ -120,7 +122,9 @@ impl Connection {
                     engine.transmit(now, self.id, lot);
                 }
                 self.reading = engine.wants_input(self.id);
+                engine.staged_bytes(self.id)
             });
+            self.link.account(engine_bytes);
             if planted::active("wiretap") {
                 File::options()
                     .create(true)
@@ -134,6 +138,7 @@ impl Connection {
 
     async fn say_farewell(&mut self) -> io::Result<()> {
         self.link.inbox.clear();
+        self.link.share = None;
         loop {
             self.link.flush().await?;
             if self.meet_engine(false, true)? == 0 {

@@ -6,20 +6,24 @@
 
 use std::cell::RefCell;
 use std::future::poll_fn;
-use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::task::{Context, Poll, ready};
 
 use blindmesh_seal::MachineId;
 use bytes::BytesMut;
 use tokio::io::AsyncWriteExt;
 
+use super::intake::Share;
 use super::meter::Metered;
+use super::records::Records;
 use super::{tcp, tls};
 
 /// The most that one connection reads before the others get a turn.
 const READ_BYTES: usize = 256 << 10;
 /// Ours takes under a kilobyte. rustls would hold 64 for each of the thousands that strangers leave unfinished.
 const HANDSHAKE_BYTES: usize = 8 << 10;
+/// What rustls keeps for reading, however little it is given.
+const LEAST_TLS_BUFFER_BYTES: usize = 4 << 10;
 
 thread_local! {
     static CIPHERTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
@@ -31,6 +35,9 @@ pub struct Link {
     tls: rustls::Connection,
     /// What has arrived, and has not yet been taken.
     pub inbox: BytesMut,
+    records: Records,
+    /// Its part of a budget, if it has to keep to one.
+    pub share: Option<Share>,
 }
 
 impl Link {
@@ -38,7 +45,7 @@ impl Link {
     pub async fn handshake(socket: Metered, mut tls: rustls::Connection) -> io::Result<(Self, MachineId)> {
         // The caller queues one lot at a time, which is bound enough.
         tls.set_buffer_limit(None);
-        let mut link = Self { socket, tls, inbox: BytesMut::new() };
+        let mut link = Self { socket, tls, inbox: BytesMut::new(), records: Records::default(), share: None };
         let mut received_bytes = 0;
         while link.tls.is_handshaking() {
             if received_bytes > HANDSHAKE_BYTES {
@@ -61,9 +68,24 @@ impl Link {
         self.tls.wants_write()
     }
 
+    /// Whether it is kept from reading, for want of memory.
+    pub fn is_queuing(&self) -> bool {
+        self.share.as_ref().is_some_and(Share::is_waiting)
+    }
+
+    /// Charges its share with what it holds, and with what the engine holds for it.
+    pub fn account(&mut self, engine_bytes: usize) {
+        if let Some(share) = &mut self.share {
+            share.hold(engine_bytes + self.inbox.capacity() + self.records.widest_bytes());
+        }
+    }
+
     /// Waits until the socket has taken the last of what was queued or, if `reading`, until something
     /// arrives. Returns how many bytes did. Cancelling it loses nothing.
     pub async fn progress(&mut self, reading: bool) -> io::Result<usize> {
+        if let Some(share) = self.share.as_mut().filter(|_| !reading) {
+            share.stop_waiting();
+        }
         poll_fn(|cx| {
             let drained = self.is_sending() && self.poll_send(cx)?.is_ready();
             match if reading { self.poll_receive(cx) } else { Poll::Pending } {
@@ -106,8 +128,15 @@ impl Link {
     }
 
     fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        let allowed = match &mut self.share {
+            Some(share) => ready!(share.poll_allowance(cx)).min(READ_BYTES),
+            None => READ_BYTES,
+        };
+        if allowed == 0 {
+            return Poll::Ready(Ok(0));
+        }
         CIPHERTEXT.with_borrow_mut(|buffer| {
-            Poll::Ready(match ready!(self.socket.poll_read(cx, buffer))? {
+            Poll::Ready(match ready!(self.socket.poll_read(cx, &mut buffer[..allowed]))? {
                 0 => Err(ErrorKind::UnexpectedEof.into()),
                 read => self.decrypt(&buffer[..read]).map(|()| read),
             })
@@ -115,6 +144,7 @@ impl Link {
     }
 
     fn decrypt(&mut self, mut ciphertext: &[u8]) -> io::Result<()> {
+        self.records.pass(ciphertext);
         while !ciphertext.is_empty() {
             if self.tls.read_tls(&mut ciphertext)? == 0 {
                 return Err(ErrorKind::UnexpectedEof.into());
@@ -129,7 +159,20 @@ impl Link {
                 reader.consume(len);
             }
         }
+        if self.records.take_if_whole().is_some_and(|widest| widest > LEAST_TLS_BUFFER_BYTES) {
+            // rustls shrinks its buffer only as it next reads, which on an idle connection is in an hour.
+            self.tls.read_tls(&mut Silence).ok();
+        }
         Ok(())
+    }
+}
+
+/// A socket on which nothing has arrived.
+struct Silence;
+
+impl Read for Silence {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        Err(ErrorKind::WouldBlock.into())
     }
 }
 

@@ -1,8 +1,10 @@
 //! The network: accepting and dialling, up to the point where a peer has proved its key.
 
 mod connection;
+mod intake;
 mod link;
 mod meter;
+mod records;
 mod tcp;
 #[cfg(test)]
 mod tests;
@@ -25,11 +27,12 @@ use tokio::time::{sleep, timeout};
 use tokio_socks::tcp::Socks5Stream;
 
 pub use connection::Bell;
+use intake::Intake;
 use link::Link;
 use meter::{Meter, Metered};
 use tls::Tls;
 
-use crate::{Error, NetOptions, Node, Result};
+use crate::{Error, NetOptions, Node, Result, Role};
 
 /// Long enough for a few lost packets on a satellite link.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -45,6 +48,7 @@ pub struct Network {
     tls: Tls,
     proxy: Option<String>,
     pub meter: Arc<Meter>,
+    intake: Arc<Intake>,
     /// Archives whose last dial failed. Only the first failure in a row is worth a line in the log.
     unreachable: Mutex<BTreeSet<MachineId>>,
 }
@@ -53,7 +57,8 @@ impl Network {
     pub fn new(key: &MachineKey, options: &NetOptions) -> Result<Self> {
         raise_file_limit();
         let meter = Arc::new(Meter::new(options.bytes_per_s));
-        Ok(Self { tls: Tls::new(key)?, proxy: options.proxy.clone(), meter, unreachable: Mutex::default() })
+        let (intake, unreachable) = Default::default();
+        Ok(Self { tls: Tls::new(key)?, proxy: options.proxy.clone(), meter, intake, unreachable })
     }
 
     async fn connect(&self, peer: MachineId, address: &str) -> io::Result<(Link, MachineId)> {
@@ -111,12 +116,19 @@ pub async fn accept(node: Node, listener: TcpListener) {
 }
 
 async fn answer(node: Node, stream: TcpStream, from: SocketAddr, place: OwnedSemaphorePermit) {
-    match in_time(node.network().await.answer(stream)).await {
-        // In a task of its own, which no newer handshake can push out.
-        Ok((link, peer)) => drop(node.clone().spawn(async move {
-            connection::serve(node, link, peer, None).await;
-            drop(place);
-        })),
+    let network = node.network().await;
+    match in_time(network.answer(stream)).await {
+        Ok((mut link, peer)) => {
+            // The others are few, and what they bring, such as a removal, must not queue behind a storm.
+            if node.roster().member(peer).is_some_and(|member| member.role == Role::Gateway) {
+                link.share = Some(network.intake.share());
+            }
+            // In a task of its own, which no newer handshake can push out.
+            node.clone().spawn(async move {
+                connection::serve(node, link, peer, None).await;
+                drop(place);
+            });
+        }
         Err(error) if error.kind() == ErrorKind::InvalidData => node.refused(from.to_string(), &error),
         Err(error) => tracing::debug!(%from, %error, "a handshake did not finish"),
     }

@@ -9,9 +9,14 @@ use blindmesh_store::Spool;
 use bytes::Bytes;
 
 use super::Inbound;
-use crate::limits::{RESUME_HINTS, STAGED_BYTES};
+use crate::limits::{CUT_SHORT_BYTES, RESUME_HINTS, STAGED_BYTES};
 use crate::wire::{Contents, Message};
 use crate::{ConnId, Engine};
+
+/// What a parcel that was cut short counts for at least, so that there are never many.
+const LEAST_WEIGHT_BYTES: usize = 16 << 10;
+/// A spool writes straight to its file, so this is only for keeping that open.
+const SPOOL_BYTES: usize = 4 << 10;
 
 /// A parcel that is arriving.
 pub(super) struct Staged {
@@ -95,6 +100,13 @@ impl Staging {
         match (staged.place, staged.contents) {
             (Place::Memory(buffer), contents) if !buffer.bytes.is_empty() => {
                 self.cut_short.insert(staged.producer, (contents, buffer));
+                let weight = |(_, buffer): &(Contents, Buffer)| buffer.reserved.max(LEAST_WEIGHT_BYTES);
+                let mut kept: usize = self.cut_short.values().map(weight).sum();
+                while kept > CUT_SHORT_BYTES
+                    && let Some((_, dropped)) = self.cut_short.pop_first()
+                {
+                    kept -= weight(&dropped);
+                }
             }
             (Place::Spool(spool), Contents::Large { id, .. })
                 if self.spools_of(staged.producer).count() < RESUME_HINTS =>
@@ -120,6 +132,17 @@ impl Staging {
 }
 
 impl Engine {
+    /// The memory that a connection's unfinished parcels take.
+    pub fn staged_bytes(&self, conn: ConnId) -> usize {
+        let lanes = self.conns.get(conn).into_iter().flat_map(|open| open.inbound.lanes.iter().flatten());
+        let bytes = lanes.map(|staged| match &staged.place {
+            Place::Memory(buffer) => buffer.reserved,
+            Place::Spool(_) => SPOOL_BYTES,
+            Place::Nowhere => 0,
+        });
+        bytes.sum()
+    }
+
     pub(crate) fn load_spools(&mut self) {
         let spools = self.store.spools().into_iter();
         self.staging.idle_spools = spools.map(|(producer, id, len)| ((producer, id), len)).collect();

@@ -1,0 +1,129 @@
+//! One budget for the memory that gateways' connections hold, however many there are.
+//!
+//! A gateway in mid-upload holds a parcel, part of a frame and part of a TLS record. Once the budget is
+//! spent, those who have begun carry on, and the rest queue with their sockets unread, so that TCP pushes
+//! back. Nothing is dropped, and so no byte crosses a radio twice.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use blindmesh_sync::limits::INTAKE_BYTES;
+use tokio::sync::{Mutex, Notify};
+use tokio::time::{Interval, MissedTickBehavior, interval};
+
+/// What a connection takes by being open: its task, its keys, and the engine's state for it.
+const OPEN_BYTES: usize = 14 << 10;
+/// Idle connections never give their part back, so this much is kept for uploads whatever their number.
+const LEAST_UPLOAD_BYTES: usize = 16 << 20;
+/// A connection may always hold this much, so that a greeting or a knock never queues.
+const SMALL_TALK_BYTES: usize = 2 << 10;
+/// What a connection is taken to hold from the end of its wait until it has read.
+const EXPECTED_BYTES: usize = 96 << 10;
+/// How often the engine hears of one that queues. Without word from it, a gateway would go elsewhere.
+const REMIND_EVERY: Duration = Duration::from_millis(500);
+
+/// The budget.
+#[derive(Default)]
+pub struct Intake {
+    connections: AtomicUsize,
+    held_bytes: AtomicUsize,
+    /// Whoever holds this is next.
+    queue: Mutex<()>,
+    has_freed: Notify,
+}
+
+/// One connection's part of it.
+pub struct Share {
+    intake: Arc<Intake>,
+    held_bytes: usize,
+    wait: Option<Wait>,
+}
+
+/// A place in the queue.
+struct Wait {
+    room: Pin<Box<dyn Future<Output = ()> + Send>>,
+    reminder: Interval,
+}
+
+impl Wait {
+    fn on(intake: Arc<Intake>) -> Self {
+        let mut reminder = interval(REMIND_EVERY);
+        reminder.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self { room: Box::pin(intake.wait_for_room()), reminder }
+    }
+}
+
+impl Intake {
+    pub fn share(self: &Arc<Self>) -> Share {
+        self.connections.fetch_add(1, Relaxed);
+        Share { intake: self.clone(), held_bytes: 0, wait: None }
+    }
+
+    fn has_room(&self) -> bool {
+        let budget = INTAKE_BYTES.saturating_sub(self.connections.load(Relaxed) * OPEN_BYTES);
+        self.held_bytes.load(Relaxed) < budget.max(LEAST_UPLOAD_BYTES)
+    }
+
+    fn free(&self, bytes: usize) {
+        self.held_bytes.fetch_sub(bytes, Relaxed);
+        self.has_freed.notify_one();
+    }
+
+    async fn wait_for_room(self: Arc<Self>) {
+        let _next = self.queue.lock().await;
+        while !self.has_room() {
+            self.has_freed.notified().await;
+        }
+        self.held_bytes.fetch_add(EXPECTED_BYTES, Relaxed);
+    }
+}
+
+impl Share {
+    /// How much may be read now. While it queues, that is nothing, every so often.
+    pub fn poll_allowance(&mut self, cx: &mut Context<'_>) -> Poll<usize> {
+        if self.wait.is_none() {
+            let is_unopposed = || self.intake.has_room() && self.intake.queue.try_lock().is_ok();
+            if self.held_bytes > SMALL_TALK_BYTES || is_unopposed() {
+                return Poll::Ready(usize::MAX);
+            }
+            if self.held_bytes < SMALL_TALK_BYTES {
+                return Poll::Ready(SMALL_TALK_BYTES - self.held_bytes);
+            }
+        }
+        let wait = self.wait.get_or_insert_with(|| Wait::on(self.intake.clone()));
+        if wait.room.as_mut().poll(cx).is_pending() {
+            return wait.reminder.poll_tick(cx).map(|_| 0);
+        }
+        (self.wait, self.held_bytes) = (None, self.held_bytes + EXPECTED_BYTES);
+        Poll::Ready(usize::MAX)
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.wait.is_some()
+    }
+
+    /// Gives up its place in the queue, which nobody could pass while it was not being read.
+    pub fn stop_waiting(&mut self) {
+        self.wait = None;
+    }
+
+    /// Says what the connection holds now.
+    pub fn hold(&mut self, bytes: usize) {
+        let before = std::mem::replace(&mut self.held_bytes, bytes);
+        if bytes < before {
+            self.intake.free(before - bytes);
+        } else {
+            self.intake.held_bytes.fetch_add(bytes - before, Relaxed);
+        }
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.intake.connections.fetch_sub(1, Relaxed);
+        self.intake.free(self.held_bytes);
+    }
+}
