@@ -56,7 +56,8 @@ impl Runs {
 
     /// The run whose last batch this is.
     pub fn with_tip(&self, end: u64, tip: BatchId) -> Option<usize> {
-        self.0.iter().rposition(|run| run.end == end && run.tip == tip)
+        let earlier = &self.0[..self.0.partition_point(|run| run.start < end)];
+        earlier.iter().rposition(|run| run.end == end && run.tip == tip)
     }
 
     pub fn overlapping(&self, positions: Range<u64>) -> impl Iterator<Item = usize> {

@@ -10,7 +10,7 @@ use blindmesh_store::{Outbox, Store};
 
 use crate::commit::Commits;
 use crate::copies::{
-    Alarm, Announcer, Audits, Claims, Fetcher, Goals, Load, Lost, Salvager, Scrubber, SuspectBytes,
+    Alarm, Announcer, Audits, Claims, Fetcher, Goals, Load, Lost, Overgrown, Salvager, Scrubber, SuspectBytes,
 };
 use crate::courier::Deliveries;
 use crate::job::Outcome;
@@ -64,6 +64,7 @@ pub struct Engine {
     pub(crate) goals: Goals,
     pub(crate) alarm: Alarm,
     pub(crate) lost: Lost,
+    pub(crate) overgrown: Overgrown,
     pub(crate) audits: Audits,
     pub(crate) scrubber: Scrubber,
     pub(crate) salvager: Salvager,
@@ -117,6 +118,7 @@ impl Engine {
             goals: Goals::default(),
             alarm: Alarm::default(),
             lost: Lost::new(),
+            overgrown: Overgrown::new(),
             audits: Audits::default(),
             scrubber: Scrubber::default(),
             salvager: Salvager::default(),

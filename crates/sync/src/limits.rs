@@ -106,6 +106,8 @@ pub const LAZY_COMMIT: Duration = millis(250);
 pub const ANNOUNCE: Duration = millis(100);
 /// Runs of one producer in a have-list. More are left unclaimed, and further forks are refused.
 pub const RUNS_PER_PRODUCER: usize = 2_048;
+/// Runs of one producer at one position. Each clone of it makes one more, and so can a removal.
+pub const RUNS_SIDE_BY_SIDE: usize = 32;
 /// Runs in one have-list.
 pub const RUNS_PER_LIST: usize = 65_536;
 /// Requests for batches that we have open, in all.

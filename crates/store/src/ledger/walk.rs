@@ -35,7 +35,7 @@ impl Ledger {
             let run = runs.as_slice()[index];
             parts.push((index, run.start.max(claim.start)..end));
             end = run.start;
-            next = run.base.and_then(|base| runs.with_tip(end, base));
+            next = run.base.filter(|_| claim.start < end).and_then(|base| runs.with_tip(end, base));
         }
         Ok(Some(parts))
     }

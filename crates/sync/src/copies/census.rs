@@ -1,5 +1,6 @@
 //! Counting live copies, from fresh heartbeats alone. The work follows the runs, not the objects.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -43,9 +44,6 @@ impl Tally {
     }
 }
 
-/// Where a claim lies on our listed runs: which run, and which positions of it.
-type Parts = Vec<(usize, Range<u64>)>;
-
 impl Engine {
     pub(crate) fn census(&mut self) -> BTreeMap<MachineId, Tally> {
         self.known_producers().into_iter().map(|producer| (producer, self.tally(producer))).collect()
@@ -59,18 +57,11 @@ impl Engine {
     /// For each of a producer's listed runs, the parts that live archives claim.
     pub(super) fn covers(&self, producer: MachineId) -> Vec<Vec<Range<u64>>> {
         let mut covers = vec![Vec::new(); self.store.runs(Shelf::Listed, producer).len()];
-        let mut placed = BTreeMap::new();
         // Most archives say the same, and a census holds up every connection.
         let mut claimers = BTreeMap::<&[Run], usize>::new();
         self.claims.live_runs(producer).for_each(|(_, runs)| *claimers.entry(runs).or_default() += 1);
         for (runs, archives) in claimers {
-            let parts = runs
-                .iter()
-                .flat_map(|run| placed.entry(*run).or_insert_with(|| self.place(producer, run)).clone());
-            // Merged for each archive, so that one that repeats itself still counts once.
-            let mut merged = BTreeMap::<usize, RangeSet<u64>>::new();
-            parts.for_each(|(run, positions)| merged.entry(run).or_default().insert(positions));
-            for (run, positions) in merged {
+            for (run, positions) in self.place_all(producer, runs) {
                 (0..archives).for_each(|_| covers[run].extend(positions.iter().cloned()));
             }
         }
@@ -112,18 +103,34 @@ impl Engine {
         Tally { stretches }
     }
 
+    /// Where one archive's claims lie on our listed runs. One that repeats itself still counts once.
+    ///
     /// A claim counts along the chain behind its tip. If we have another batch where its tip is, it
     /// counts for nothing. Where we have none, it cannot be checked yet, and position has to do.
-    pub(super) fn place(&self, producer: MachineId, claim: &Run) -> Parts {
-        let mut parts = self.store.cover(Shelf::Listed, producer, claim).unwrap_or_default();
-        let reached = parts.last().map_or(claim.end, |(_, positions)| positions.start);
+    pub(super) fn place_all(&self, producer: MachineId, claims: &[Run]) -> BTreeMap<usize, RangeSet<u64>> {
         let ours = self.store.runs(Shelf::Listed, producer);
-        if reached > claim.start && !ours.iter().any(|run| run.positions().contains(&(reached - 1))) {
-            let clipped = ours.iter().map(|run| run.start.max(claim.start)..run.end.min(reached));
-            parts.extend(clipped.enumerate());
+        let listed = LazyCell::new(|| ours.iter().map(Run::positions).collect::<RangeSet<_>>());
+        let (mut placed, mut unchecked) = (BTreeMap::<usize, RangeSet<u64>>::new(), RangeSet::new());
+        for claim in claims {
+            let parts = self.store.cover(Shelf::Listed, producer, claim).unwrap_or_default();
+            let reached = parts.last().map_or(claim.end, |(_, positions)| positions.start);
+            if reached > claim.start && !listed.contains(&(reached - 1)) {
+                unchecked.insert(claim.start..reached);
+            }
+            for (run, positions) in parts.into_iter().filter(|(_, positions)| !positions.is_empty()) {
+                placed.entry(run).or_default().insert(positions);
+            }
         }
-        parts.retain(|(_, positions)| !positions.is_empty());
-        parts
+        // Merged first, or thousands of claims that each lie over thousands of runs would make millions.
+        for (index, run) in ours.iter().enumerate() {
+            for claimed in unchecked.overlapping(run.positions()) {
+                placed
+                    .entry(index)
+                    .or_default()
+                    .insert(run.start.max(claimed.start)..run.end.min(claimed.end));
+            }
+        }
+        placed
     }
 
     /// The live archives that hold a batch which we list.
@@ -134,21 +141,16 @@ impl Engine {
         if ours.iter().filter(|run| run.positions().contains(&batch.first)).count() <= 1 {
             return covering.map(|(archive, _)| archive).collect();
         }
-        let covering: Vec<_> = covering.map(|(archive, runs)| (archive, runs.to_vec())).collect();
         let own = Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
-        let Some((branch, _)) = self.place(batch.producer, &own).into_iter().next() else {
+        let Some(branch) = self.place_all(batch.producer, &[own]).into_keys().next() else {
             return Vec::new();
         };
-        let is_on_branch = |run: &Run| {
-            self.place(batch.producer, run)
-                .iter()
-                .any(|(r, positions)| *r == branch && positions.contains(&batch.first))
+        let is_on_branch = |runs: &[Run]| {
+            self.place_all(batch.producer, runs)
+                .get(&branch)
+                .is_some_and(|placed| placed.contains(&batch.first))
         };
-        covering
-            .into_iter()
-            .filter(|(_, runs)| runs.iter().any(is_on_branch))
-            .map(|(archive, _)| archive)
-            .collect()
+        covering.filter(|(_, runs)| is_on_branch(runs)).map(|(archive, _)| archive).collect()
     }
 
     /// How many live copies a batch has. A gateway takes no census, and knows only of its three receipts.

@@ -33,13 +33,11 @@ impl Engine {
         for producer in self.store.producers().collect::<Vec<_>>() {
             let (listed, mut kept) =
                 (self.store.runs(Shelf::Listed, producer).to_vec(), self.covers(producer));
-            let ours = self
-                .store
-                .runs(Shelf::Held, producer)
-                .iter()
-                .chain(self.lost.get(&producer).into_iter().flatten());
-            ours.flat_map(|run| self.place(producer, run))
-                .for_each(|(run, positions)| kept[run].push(positions));
+            let mut ours = self.store.runs(Shelf::Held, producer).to_vec();
+            ours.extend(self.lost.get(&producer).into_iter().flatten());
+            self.place_all(producer, &ours)
+                .into_iter()
+                .for_each(|(run, positions)| kept[run].extend(positions));
             for (run, kept) in listed.iter().zip(kept) {
                 for gone in RangeSet::from_iter(kept).gaps(&run.positions()) {
                     let gone = self.part_of(producer, run, gone);

@@ -7,6 +7,7 @@
 //! - `darkness` remembers what only dark archives had, and `summary` digests the whole set.
 //! - `lost` keeps out of the counts what an operator has written off.
 //! - `audit` checks the claims of others, `scrub` our own disk, and `salvage` mends what rotted everywhere.
+//! - `forks` bounds what one producer can make us keep track of.
 //! - `goal` decides when this node has caught up.
 
 mod alarm;
@@ -16,6 +17,7 @@ mod census;
 mod claims;
 mod darkness;
 mod fetch;
+mod forks;
 mod goal;
 mod have;
 mod load;
@@ -33,6 +35,7 @@ pub(crate) use announce::Announcer;
 pub(crate) use audit::Audits;
 pub(crate) use claims::Claims;
 pub(crate) use fetch::Fetcher;
+pub(crate) use forks::Overgrown;
 pub(crate) use goal::Goals;
 pub(crate) use have::HaveList;
 pub(crate) use load::Load;

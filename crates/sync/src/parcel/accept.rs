@@ -2,13 +2,12 @@
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, CapsuleId, MachineId, VerifiedBodies, planted};
-use blindmesh_store::{Bodies, Run, Shelf, VerifiedFile};
+use blindmesh_store::{Bodies, VerifiedFile};
 use bytes::Bytes;
 
 use super::receive::Capsules;
 use super::staging::{Place, Staged};
 use crate::job::{Job, Work};
-use crate::limits::RUNS_PER_PRODUCER;
 use crate::refusal::Handled;
 use crate::wire::{Contents, Lane, Message};
 use crate::{Action, ConnId, Engine, Keep, Refusal};
@@ -69,17 +68,6 @@ impl Engine {
 
     pub(crate) fn has_room(&self) -> bool {
         !self.store.is_full() && !self.store.is_failed()
-    }
-
-    fn forks_endlessly(&self, batch: &Batch) -> bool {
-        let runs = self.store.runs(Shelf::Listed, batch.producer());
-        let joins = |run: &Run| {
-            (run.end, Some(run.tip)) == (batch.first(), batch.prev())
-                || (run.start, run.base) == (batch.end(), Some(batch.id()))
-        };
-        runs.len() >= RUNS_PER_PRODUCER
-            && !runs.iter().any(joins)
-            && !self.store.contains(Shelf::Listed, &batch.reference())
     }
 
     /// Stores the capsules that came with a batch, and says whether we now have all that it needs.

@@ -1,0 +1,42 @@
+//! Keeping a producer that forks on purpose from costing the others anything.
+//!
+//! Beyond two bounds its further forks are declined. Archives then differ in which of them they have,
+//! and nobody waits for that to end.
+
+use std::collections::BTreeSet;
+
+use blindmesh_seal::{Batch, MachineId};
+use blindmesh_store::{Run, Shelf};
+
+use crate::Engine;
+use crate::limits::{RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
+
+/// The producers of which we have declined a fork since we started.
+pub(crate) type Overgrown = BTreeSet<MachineId>;
+
+impl Engine {
+    pub(crate) fn forks_endlessly(&mut self, batch: &Batch) -> bool {
+        let runs = self.store.runs(Shelf::Listed, batch.producer());
+        let joins = |run: &Run| {
+            (run.end, Some(run.tip)) == (batch.first(), batch.prev())
+                || (run.start, run.base) == (batch.end(), Some(batch.id()))
+        };
+        let is_one_too_many = runs.len() >= RUNS_PER_PRODUCER && !runs.iter().any(joins);
+        let is_endless = (is_one_too_many || is_crowded(runs, batch))
+            && !self.store.contains(Shelf::Listed, &batch.reference());
+        if is_endless && self.overgrown.insert(batch.producer()) {
+            tracing::warn!(producer = %batch.producer(), "a machine's log forks without end: was its key stolen?");
+        }
+        is_endless
+    }
+}
+
+/// Whether any of a batch's positions is in too many runs already. Storing it reads every one of them.
+fn is_crowded(runs: &[Run], batch: &Batch) -> bool {
+    let positions = batch.first()..batch.end();
+    let beside = || runs.iter().filter(|run| run.start < positions.end && positions.start < run.end);
+    beside().count() >= RUNS_SIDE_BY_SIDE
+        && super::need::depths(positions.clone(), beside().map(Run::positions))
+            .iter()
+            .any(|&(_, depth)| depth >= RUNS_SIDE_BY_SIDE)
+}
