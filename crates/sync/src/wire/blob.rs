@@ -31,10 +31,15 @@ pub mod list {
         blobs.iter().try_for_each(|blob| e.bytes(blob)?.ok())
     }
 
-    pub fn decode<C>(d: &mut Decoder<'_>, _: &mut C) -> Result<Vec<Bytes>, DecodeError> {
-        let blobs = d.array_iter::<&ByteSlice>()?.take(MAX_LEN + 1);
-        let blobs: Vec<_> =
-            blobs.map(|blob| blob.map(|b| Bytes::copy_from_slice(b))).collect::<Result<_, _>>()?;
-        if blobs.len() > MAX_LEN { Err(DecodeError::message("too many strings")) } else { Ok(blobs) }
+    pub fn decode<C>(d: &mut Decoder<'_>, context: &mut C) -> Result<Vec<Bytes>, DecodeError> {
+        at_most::<C, MAX_LEN>(d, context)
+    }
+
+    pub fn at_most<C, const MAX: usize>(
+        d: &mut Decoder<'_>,
+        context: &mut C,
+    ) -> Result<Vec<Bytes>, DecodeError> {
+        let blobs = crate::wire::bounded::list::<C, &ByteSlice, MAX>(d, context)?;
+        Ok(blobs.into_iter().map(|blob| Bytes::copy_from_slice(blob)).collect())
     }
 }

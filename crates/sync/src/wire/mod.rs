@@ -3,6 +3,7 @@
 //! Bodies and batches travel bare, so that they are never copied to be decoded. All else is CBOR.
 
 pub(crate) mod blob;
+mod bounded;
 mod message;
 mod notes;
 mod query;

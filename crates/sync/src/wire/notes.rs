@@ -9,7 +9,8 @@ use bytes::Bytes;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
-use super::blob;
+use super::{blob, bounded};
+use crate::limits::TWIGS_PER_MESSAGE;
 
 /// The hash of a set of notes, or of a roster.
 pub type Digest = ByteArray<32>;
@@ -24,7 +25,7 @@ pub enum NoteMessage {
     /// Asks what lies under these twigs of the peer's tree.
     #[n(2)] Explore { #[n(0)] step: u64, #[n(1)] topic: Topic, #[n(2)] twigs: Vec<Twig> },
     /// Answers the `Explore` of that step.
-    #[n(3)] Branches { #[n(0)] step: u64, #[n(1)] branches: Vec<Branch> },
+    #[n(3)] Branches { #[n(0)] step: u64, #[cbor(n(1), decode_with = "bounded::list::<_, _, TWIGS_PER_MESSAGE>")] branches: Vec<Branch> },
     /// Asks for notes.
     #[n(4)] Want { #[n(0)] step: u64, #[n(1)] ids: Vec<NoteId> },
     /// Answers the `Want` of that step.

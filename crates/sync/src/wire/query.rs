@@ -8,7 +8,8 @@ use blindmesh_seal::{BatchRef, CapsuleId, ObjectId};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use super::{Serial, blob};
+use super::{Serial, blob, bounded};
+use crate::limits::{QUERY_CAPSULES, REWRAPS_PER_CAPSULE};
 
 /// A question.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -34,7 +35,7 @@ pub enum Reply {
     #[n(0)] Missing,
     /// The archive cannot say yet. Ask later, or elsewhere.
     #[n(1)] Behind,
-    #[n(2)] Capsules(#[n(0)] Vec<Keyed>),
+    #[n(2)] Capsules(#[cbor(n(0), decode_with = "bounded::list::<_, _, QUERY_CAPSULES>")] Vec<Keyed>),
     #[n(3)] Range(#[cbor(n(0), with = "blob")] Bytes),
     #[n(4)] Batches(#[cbor(n(0), with = "blob::list")] Vec<Bytes>),
     #[n(10)] Due(#[n(0)] Vec<CapsuleId>),
@@ -46,5 +47,5 @@ pub enum Reply {
 #[rustfmt::skip]
 pub struct Keyed {
     #[cbor(n(0), with = "blob")] pub capsule: Bytes,
-    #[cbor(n(1), with = "blob::list")] pub rewraps: Vec<Bytes>,
+    #[cbor(n(1), encode_with = "blob::list::encode", decode_with = "blob::list::at_most::<_, REWRAPS_PER_CAPSULE>")] pub rewraps: Vec<Bytes>,
 }
