@@ -37,6 +37,8 @@ pub(crate) struct Conn {
     pub our_heads: Heads,
     /// Our heads when we last made sure that the peer had all our records.
     pub shared_heads: Heads,
+    /// Whether it has said which records it knows.
+    pub has_listed_records: bool,
     /// Records that await the rest of their lot, and the memory that they take.
     pub pending_records: (Vec<Bytes>, usize),
 
@@ -73,6 +75,7 @@ impl Conn {
             their_heads: None,
             our_heads: heads,
             shared_heads: Heads::default(),
+            has_listed_records: false,
             pending_records: Default::default(),
             follows: false,
             pulse: Pulse::default(),

@@ -95,6 +95,10 @@ impl Engine {
     }
 
     pub(crate) fn on_known_records(&mut self, conn: ConnId, ids: Vec<RecordId>) -> Handled {
+        // It takes a few bytes, and its answer can be the whole roster.
+        if std::mem::replace(&mut self.conns[conn].has_listed_records, true) {
+            return Err(Refusal::Unexpected);
+        }
         // If one end is out in the other's eyes, our records may not let the peer place our heads, and
         // it could then never tell what we lack. This goes first, since those records may make it hang up.
         let open = &self.conns[conn];
