@@ -94,7 +94,7 @@ impl Engine {
 
             Follow(digest) if to_archive => self.on_follow(conn, digest),
             Have { changes, fresh, of } if from_archive => self.on_have(conn, changes, fresh, of),
-            Stranded { archive, runs } if from_archive => self.on_stranded(archive, runs),
+            Stranded { archive, runs } if from_archive && no_gateway => self.on_stranded(archive, runs),
 
             Query { number, query } if to_archive => self.on_query(conn, sender, number, query),
             Reply { number, reply } if from_archive => self.on_reply(conn, number, reply),

@@ -110,6 +110,10 @@ pub const RUNS_PER_PRODUCER: usize = 2_048;
 pub const RUNS_SIDE_BY_SIDE: usize = 32;
 /// Runs in one have-list.
 pub const RUNS_PER_LIST: usize = 65_536;
+/// Runs in all the have-lists that one archive relays to us. The heartbeats of further ones do not count.
+pub const MIRRORED_RUNS: usize = 4 * RUNS_PER_LIST;
+/// Runs of one producer that are passed on, or taken as hearsay, for one dark archive.
+pub const STRANDED_RUNS: usize = 16;
 /// Requests for batches that we have open, in all.
 pub const WANTS: usize = 48;
 /// Requests for batches that we have open for one producer.

@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
+use blindmesh_store::Run;
 
 use super::announce::in_lots;
+use crate::limits::STRANDED_RUNS;
 use crate::refusal::Handled;
 use crate::wire::{Message, ProducerRuns};
 use crate::{ConnId, Engine};
@@ -50,8 +52,9 @@ impl Engine {
         {
             return;
         }
-        for ProducerRuns { producer, runs } in stranded {
-            if self.roster.machine(producer).is_some() {
+        for ProducerRuns { producer, mut runs } in stranded {
+            if self.is_writer(producer) {
+                runs.truncate(STRANDED_RUNS);
                 self.claims.hear_of(archive, producer, runs);
             }
         }
@@ -76,11 +79,22 @@ impl Engine {
     fn find_stranded(&self) -> BTreeMap<MachineId, Vec<ProducerRuns>> {
         let dark = self.claims.iter().filter(|(_, holder)| !holder.is_live && !holder.is_discounted);
         let stranded = dark.map(|(archive, holder)| {
-            let lacking =
-                holder.list.iter().filter(|&(producer, runs)| !self.unlisted(producer, runs).is_empty());
-            (archive, lacking.map(|(producer, _)| holder.list.entry(producer)).collect::<Vec<_>>())
+            let known = holder.list.iter().filter(|&(producer, _)| self.is_writer(producer));
+            (
+                archive,
+                known.filter_map(|(producer, runs)| self.stranded_of(producer, runs)).collect::<Vec<_>>(),
+            )
         });
         stranded.filter(|(_, runs)| !runs.is_empty()).collect()
+    }
+
+    /// Every follower is sent this, and a liar may have claimed anything before it went dark. So of
+    /// many runs only a few are told: enough to raise the alarm.
+    fn stranded_of(&self, producer: MachineId, claimed: &[Run]) -> Option<ProducerRuns> {
+        let unlisted = self.unlisted(producer, claimed);
+        let is_told = |run: &&Run| claimed.len() <= STRANDED_RUNS || unlisted.overlaps(&run.positions());
+        let runs = || claimed.iter().filter(is_told).take(STRANDED_RUNS).copied().collect();
+        (!unlisted.is_empty()).then(|| ProducerRuns { producer, runs: runs() })
     }
 
     fn send_stranded(&mut self, conns: &[ConnId], stranded: BTreeMap<MachineId, Vec<ProducerRuns>>) {

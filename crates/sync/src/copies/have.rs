@@ -29,6 +29,10 @@ impl HaveList {
         self.runs.keys().copied()
     }
 
+    pub fn total_runs(&self) -> usize {
+        self.total_runs
+    }
+
     /// How many positions it claims.
     pub fn objects(&self) -> u64 {
         self.objects.try_into().unwrap_or(u64::MAX)

@@ -61,9 +61,10 @@ impl Engine {
     }
 
     pub(crate) fn will_take(&mut self, batch: &Batch) -> bool {
-        let is_writer =
-            self.roster.machine(batch.producer()).is_some_and(|machine| machine.role != Role::Archive);
-        is_writer && self.has_room() && !self.forks_endlessly(batch) && self.is_within_suspect_cap(batch)
+        self.is_writer(batch.producer())
+            && self.has_room()
+            && !self.forks_endlessly(batch)
+            && self.is_within_suspect_cap(batch)
     }
 
     pub(crate) fn has_room(&self) -> bool {

@@ -86,6 +86,10 @@ impl Engine {
     ) -> Handled {
         let mut producer = producer.unwrap_or(self.conns[conn].peer);
         self.check_sender(conn, lane, producer)?;
+        if self.role != Role::Archive && self.config.keep != Keep::All {
+            // We never ask for bodies, so these could only be meant to fill our disk.
+            return Err(Refusal::Unexpected);
+        }
         if self.roster.machine(producer).is_none() {
             // What a cut leaves is kept by name, so made-up names must not each get a place.
             producer = self.conns[conn].peer;
@@ -117,9 +121,8 @@ impl Engine {
     /// Under whose name a large object is spooled: its sender's, if someone else is writing its producer's
     /// spool. That one may never finish, and the bytes are coming anyway.
     fn spool_owner(&mut self, conn: ConnId, producer: MachineId, id: ObjectId, offset: u64) -> MachineId {
-        let is_writer = self.roster.machine(producer).is_some_and(|machine| machine.role != Role::Archive);
         // An offer that resumes names the owner that our `Resume` did.
-        if offset > 0 || is_writer && self.claim_spool(conn, producer, id) {
+        if offset > 0 || self.is_writer(producer) && self.claim_spool(conn, producer, id) {
             producer
         } else {
             self.conns[conn].peer

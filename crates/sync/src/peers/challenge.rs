@@ -9,7 +9,7 @@ use std::time::Duration;
 use blindmesh_seal::MachineId;
 
 use crate::copies::HaveList;
-use crate::limits::{CHALLENGES_PER_ARCHIVE, HEARTBEAT, LIVE_FOR, RELAYED_CHALLENGES};
+use crate::limits::{CHALLENGES_PER_ARCHIVE, HEARTBEAT, LIVE_FOR, MIRRORED_RUNS, RELAYED_CHALLENGES};
 use crate::refusal::Handled;
 use crate::wire::{Message, ProducerRuns};
 use crate::{Answer, ConnId, Engine, Nonce, Now, Refusal};
@@ -104,8 +104,12 @@ impl Engine {
         changes: Vec<ProducerRuns>,
         fresh: bool,
     ) {
-        if let Some(list) = self.conns[conn].mirrors.received.get_mut(&of) {
+        let received = &mut self.conns[conn].mirrors.received;
+        if let Some(list) = received.get_mut(&of) {
             list.apply(changes, fresh);
+            if received.values().map(HaveList::total_runs).sum::<usize>() > MIRRORED_RUNS {
+                received.remove(&of);
+            }
         }
     }
 

@@ -9,6 +9,7 @@ mod membership;
 mod quorum;
 mod sightings;
 
+use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 pub(crate) use challenge::{Challenges, Mirrors};
 pub(crate) use conn::{Conn, Conns};
@@ -21,6 +22,11 @@ use crate::Engine;
 use crate::statement::prefix;
 
 impl Engine {
+    /// Whether a machine may have batches, as a member or not. An archive has none.
+    pub(crate) fn is_writer(&self, machine: MachineId) -> bool {
+        self.roster.machine(machine).is_some_and(|machine| machine.role != Role::Archive)
+    }
+
     /// Whether an archive has let us down lately, is dark, or has failed our audits.
     pub(crate) fn is_last_choice(&self, conn: &Conn) -> bool {
         self.now < conn.shunned_until || !self.claims.counts(conn.peer)

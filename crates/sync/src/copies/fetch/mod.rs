@@ -114,7 +114,7 @@ impl Fetcher {
 impl Engine {
     pub(super) fn consider_claim(&mut self, archive: MachineId, producer: MachineId) {
         let is_news = self.claims.runs(archive, producer) != self.store.runs(self.shelf(), producer);
-        if is_news && archive != self.me() && self.roster.machine(producer).is_some() {
+        if is_news && archive != self.me() && self.is_writer(producer) {
             self.fetcher.pending(producer, self.now).claimers.insert(archive);
             self.fetch_soon();
         }
