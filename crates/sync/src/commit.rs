@@ -136,9 +136,10 @@ impl Engine {
     }
 
     fn decline(&mut self, batch: BatchRef, asker: Option<ConnId>) {
+        let decline = Message::Decline { batch: batch.id, takes_others: false };
         match asker {
-            Some(conn) => self.send(conn, &Message::Decline(batch.id)),
-            None => self.end_relay(batch.id, Some(Message::Decline(batch.id))),
+            Some(conn) => self.send(conn, &decline),
+            None => self.end_relay(batch.id, Some(decline)),
         }
     }
 

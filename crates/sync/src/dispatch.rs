@@ -65,7 +65,9 @@ impl Engine {
                 self.on_partner_receipts(conn, batch, receipts)
             }
             Lack(batch) if to_archive && from_archive => self.on_partner_lack(conn, batch),
-            Decline(batch) if to_archive && from_archive => self.on_partner_decline(conn, batch),
+            Decline { batch, takes_others } if to_archive && from_archive => {
+                self.on_partner_decline(conn, batch, takes_others)
+            }
             Challenge { nonce, with_list } if to_archive && from_archive => {
                 self.on_challenge(conn, nonce, with_list)
             }
@@ -83,7 +85,7 @@ impl Engine {
             Receipts { batch, receipts } if from_archive => self.on_receipts(conn, batch, receipts),
             Lack(batch) if from_archive => self.on_lack(conn, batch),
             Lack(_) => self.on_follower_lack(conn),
-            Decline(_) if from_archive => self.on_decline(conn),
+            Decline { .. } if from_archive => self.on_decline(conn),
 
             Ping(number) if to_archive => self.on_ping(conn, number),
             Pong(number) if from_archive => self.on_pong(conn, number),

@@ -74,7 +74,7 @@ fn rare_messages() -> Vec<Message> {
         Message::Resume { contents: large, offset: 1, owner: None },
         Message::Attest(batch),
         Message::Lack(batch.id),
-        Message::Decline(batch.id),
+        Message::Decline { batch: batch.id, takes_others: true },
         Message::Visit { challenge: Some(nonce), runs: vec![run], progress_ms: 0 },
         Message::Progress(1),
         Message::Queue(1),

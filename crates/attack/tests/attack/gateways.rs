@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use blindmesh_seal::Batch;
 use blindmesh_sync::Nonce;
-use blindmesh_sync::limits::{RELAYED_CHALLENGES, RUNS_PER_PRODUCER};
+use blindmesh_sync::limits::{RELAYED_CHALLENGES, RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
 use blindmesh_sync::wire::{Frame, Lane, Message};
 
 use crate::*;
@@ -155,4 +155,24 @@ fn a_removed_gateway_is_refused_and_capped_even_if_a_member_carries_its_batches(
     for archive in ARCHIVES {
         assert!((1..=5).contains(&runs(&mut ring, archive, STOLEN_GATEWAY).len()));
     }
+}
+
+#[test]
+fn a_batch_that_a_partner_has_to_decline_does_not_get_it_shunned() {
+    let (mut ring, mut thief) = (archives(), Thief::of(STOLEN_GATEWAY));
+    let [first, partners @ ..] = break_into_all(&mut ring);
+    let now = ring.now;
+    let preferred = |ring: &mut Ring| {
+        let firsts = (0..200).map(|_| ring.engine(first.0).sources(now, None)[0]);
+        firsts.collect::<std::collections::BTreeSet<_>>()
+    };
+    assert_eq!(preferred(&mut ring).len(), 3);
+    // No time passes, so no other archive fetches these.
+    for full in &partners[..2] {
+        (0..RUNS_SIDE_BY_SIDE).for_each(|_| ring.write(*full, &thief.forge(0, None, 1).parcel(Lane::Bulk)));
+    }
+    ring.write(first, &thief.forge(0, None, 1).parcel(Lane::Urgent));
+    ring.settle();
+    assert_eq!(runs(&mut ring, partners[2].0, STOLEN_GATEWAY).len(), 1);
+    assert_eq!(preferred(&mut ring).len(), 3);
 }

@@ -51,7 +51,7 @@ impl Engine {
         }
         let (arrival, small) = (Arrival { batch, conn, sender, lane }, small.transpose()?);
         if !self.will_take(&arrival.batch) {
-            self.turn_away(&arrival, Message::Decline(arrival.batch.id()));
+            self.decline_arrival(&arrival);
         } else if self.store_capsules(&arrival, capsules)? {
             self.take_bodies(arrival, staged, small);
         } else {
@@ -120,7 +120,7 @@ impl Engine {
                 self.conns[arrival.conn].inbound.finishing += 1;
                 self.actions.push_back(Action::Run(Job(Work::Hash(Box::new(arrival), spool))));
             }
-            Some(_) => self.turn_away(&arrival, Message::Decline(arrival.batch.id())),
+            Some(_) => self.decline_arrival(&arrival),
         }
     }
 
@@ -135,9 +135,11 @@ impl Engine {
             Err(blindmesh_store::Error::Damaged) => {
                 // An earlier sender may have written the bad part, so this one gets to start again.
                 self.count_refusal(arrival.sender, Refusal::BadHash);
-                self.turn_away(&arrival, Message::Lack(arrival.batch.id()));
+                if arrival.lane != Lane::Bulk {
+                    self.send(arrival.conn, &Message::Lack(arrival.batch.id()));
+                }
             }
-            Err(_) => self.turn_away(&arrival, Message::Decline(arrival.batch.id())),
+            Err(_) => self.decline_arrival(&arrival),
         }
         self.advance_relay(arrival.batch.id());
         self.fetch_soon();
@@ -152,7 +154,7 @@ impl Engine {
         let bodies = if planted::active("drop-bodies") { Bodies::Absent } else { bodies };
         if let Err(error) = self.store.put(&arrival.batch, bodies) {
             tracing::warn!(%error, "a batch could not be stored");
-            return self.turn_away(arrival, Message::Decline(batch.id));
+            return self.decline_arrival(arrival);
         }
         self.counters.batches_received += 1;
         self.counters.objects_received += u64::from(batch.count);
@@ -170,10 +172,13 @@ impl Engine {
     }
 
     /// Whoever sent an urgent parcel is waiting to hear. For the rest, the fetcher notices by itself.
-    fn turn_away(&mut self, arrival: &Arrival, message: Message) {
+    fn decline_arrival(&mut self, arrival: &Arrival) {
         if arrival.lane != Lane::Bulk {
-            self.send(arrival.conn, &message);
-        } else if let (Some(open), Message::Decline(_)) = (self.conns.get_mut(arrival.conn), message) {
+            self.send(
+                arrival.conn,
+                &Message::Decline { batch: arrival.batch.id(), takes_others: self.has_room() },
+            );
+        } else if let Some(open) = self.conns.get_mut(arrival.conn) {
             open.inbound.declined = Some(arrival.batch.producer());
         }
     }

@@ -91,7 +91,7 @@ impl Engine {
             relay.held && relay.publisher.and_then(peer) == producer && peer(asker) != producer
         });
         if is_taken {
-            self.send(asker, &Message::Decline(id));
+            self.send(asker, &Message::Decline { batch: id, takes_others: true });
         }
         is_taken
     }

@@ -92,9 +92,12 @@ impl Engine {
         Ok(())
     }
 
-    pub(crate) fn on_partner_decline(&mut self, conn: ConnId, id: BatchId) -> Handled {
+    pub(crate) fn on_partner_decline(&mut self, conn: ConnId, id: BatchId, takes_others: bool) -> Handled {
         let open = &mut self.conns[conn];
-        open.shunned_until = self.now + SHUN;
+        // Any member can make a batch that an honest partner has to decline.
+        if !takes_others {
+            open.shunned_until = self.now + SHUN;
+        }
         open.outbound.forget_capsules();
         self.relays.stop_awaiting(id, conn);
         self.advance_relay(id);

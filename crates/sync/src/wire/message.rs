@@ -46,8 +46,8 @@ pub enum Message {
     #[n(8)] Receipts { #[n(0)] batch: u64, #[n(1)] receipts: Vec<Receipt> },
     /// The sender does not have this batch. Send it, with its capsules.
     #[n(9)] Lack(#[n(0)] BatchId),
-    /// The sender will not take this batch.
-    #[n(10)] Decline(#[n(0)] BatchId),
+    /// The sender will not take this batch. If it `takes_others`, the batch is to blame and not the sender.
+    #[n(10)] Decline { #[n(0)] batch: BatchId, #[cbor(n(1), default)] takes_others: bool },
 
     // A publisher and its archive.
 
