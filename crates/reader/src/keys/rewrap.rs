@@ -11,6 +11,7 @@ use blindmesh_sync::limits::{QUERY_CAPSULES, QUERY_DUE_CAPSULES};
 use blindmesh_sync::wire::{RewrapReport, Serial};
 use blindmesh_sync::{Query, Reply};
 use blindmesh_unseal::{OpeningKey, RecoveryKey, Seed};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tokio::time::Instant;
 
@@ -139,7 +140,9 @@ impl Reader {
             let stale: Vec<_> = page.iter().map(|capsule| capsule.id).collect();
             rewrapped += self.rewrap(archive, &stale, Effort::Recovering(recovery)).await;
             // An archive takes its messages in order, so any answer shows that it has them.
-            host.ask(archive, Query::Due(after)).await.ok_or(Error::CannotRewrap)?;
+            let takers = host.with_engine(|engine, now| engine.sources(now, None));
+            let answers = join_all(takers.into_iter().map(|taker| host.ask(taker, Query::Due(after)))).await;
+            answers.into_iter().flatten().next().ok_or(Error::CannotRewrap)?;
         }
     }
 
@@ -175,7 +178,12 @@ impl Reader {
             self.0.host.with_engine(|engine, _| engine.send_rewraps(archive, &rewraps[..1]));
             return std::future::pending().await;
         }
-        self.0.host.with_engine(|engine, _| engine.send_rewraps(archive, &rewraps));
+        self.0.host.with_engine(|engine, now| {
+            // An archive keeps only rewraps of capsules that it has, and these were not taken from its list.
+            let is_for_all = matches!(effort, Effort::Recovering(_));
+            let takers = if is_for_all { engine.sources(now, None) } else { vec![archive] };
+            takers.into_iter().for_each(|taker| engine.send_rewraps(taker, &rewraps));
+        });
         rewraps.len() as u64
     }
 }

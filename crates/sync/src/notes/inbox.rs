@@ -105,7 +105,7 @@ impl Engine {
         }
         let Some((conn, notes)) = self.notes.inbox.next() else { return };
         self.notes.inbox.step_at = Now::MAX;
-        let sifted = self.sift_notes(notes);
+        let sifted = self.sift_notes(notes, None);
         self.aside(|| sifted?.verify(), move |engine, notes| engine.end_inbox_step(conn, notes));
     }
 

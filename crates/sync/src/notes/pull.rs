@@ -50,7 +50,9 @@ impl Engine {
 
     /// Picked at random, so that a peer whose root never stops changing cannot keep us from the rest.
     fn peer_with_news(&mut self, topic: Topic) -> Option<(ConnId, Topic, Digest)> {
-        let is_unsure = self.is_surveying() || self.notes.inbox.is_promising(self.now);
+        // Until we have caught up, most would be for capsules that we lack, and be thrown away.
+        let is_unsure =
+            !self.is_caught_up() || self.is_surveying() || self.notes.inbox.is_promising(self.now);
         if topic == Topic::Rewraps && (self.role != Role::Archive || is_unsure) {
             return None;
         }

@@ -1,12 +1,13 @@
 //! Which notes and seals are stored. Every one that arrives comes through here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Capsule, CapsuleId, MachineId, MeshId, Note, Subject};
+use blindmesh_seal::{Capsule, CapsuleId, MachineId, MeshId, Note, NoteId, Subject};
 use bytes::Bytes;
 
-use super::{is_live, lowest_ids, slot};
+use super::report::Reports;
+use super::{is_live, slot};
 use crate::limits::{NOTES_PER_MESSAGE, REWRAPS_PER_CAPSULE};
 use crate::refusal::Handled;
 use crate::wire::{Keyed, Message, NoteMessage};
@@ -54,7 +55,7 @@ impl Engine {
             return self.queue_notes(conn, notes, None);
         }
         // An analyst's are taken before its next frame, so that any later answer shows it that we have them.
-        let sifted = self.sift_notes(notes.clone())?;
+        let sifted = self.sift_notes(notes.clone(), None)?;
         self.hold_early_envelopes(conn, notes);
         self.check_aside(
             conn,
@@ -71,7 +72,7 @@ impl Engine {
 
     /// Returns those that were new. One that our roster cannot judge yet is pulled later.
     pub(super) fn take_live_notes(&mut self, notes: Vec<Bytes>) -> Result<Vec<Note>, Refusal> {
-        Ok(self.store_live_notes(self.sift_notes(notes)?.verify()?))
+        Ok(self.store_live_notes(self.sift_notes(notes, None)?.verify()?))
     }
 
     pub(super) fn store_live_notes(&mut self, mut notes: Vec<Note>) -> Vec<Note> {
@@ -87,7 +88,7 @@ impl Engine {
         let (is_stale, is_needy) = (self.is_stale(capsule.generation()), !self.store.has_capsule(&id));
         // Nobody rewraps a capsule that is not stale, so there a rewrap could only be a way to drop its seal.
         let mut rewraps =
-            if is_archive && is_stale { self.sift_notes(rewraps)?.verify()? } else { Vec::new() };
+            if is_archive && is_stale { self.sift_notes(rewraps, Some(id))?.verify()? } else { Vec::new() };
         rewraps.retain(|note| {
             note.subject() == Subject::Rewrap { capsule: id } && (is_needy || is_live(&self.roster, note))
         });
@@ -98,12 +99,17 @@ impl Engine {
         }
         if keeps_seal && is_stale {
             self.review(id);
+            self.notes.reports.values_mut().for_each(Reports::forget_pulls);
         }
         Ok(())
     }
 
     /// Keeps the notes that are not here yet, and whose authors had the right to sign them.
-    pub(super) fn sift_notes(&self, notes: Vec<Bytes>) -> Result<Sifted, Refusal> {
+    pub(super) fn sift_notes(
+        &self,
+        notes: Vec<Bytes>,
+        arriving: Option<CapsuleId>,
+    ) -> Result<Sifted, Refusal> {
         if notes.len() > NOTES_PER_MESSAGE {
             return Err(Refusal::TooMuch);
         }
@@ -112,6 +118,7 @@ impl Engine {
             let note = Note::parse_trusted(mesh, bytes).or(Err(Refusal::BadNote))?;
             let is_like = |last: &Note| (last.author(), last.heads()) == (note.author(), note.heads());
             if !self.store.has_note(&note.id())
+                && self.has_subject(&note, arriving)
                 && self.roster.generation_key(note.generation()).is_some()
                 && (kept.last().is_some_and(is_like) || self.roster.may_sign(&note))
             {
@@ -119,6 +126,12 @@ impl Engine {
             }
         }
         Ok(Sifted { mesh, notes: kept })
+    }
+
+    /// Any analyst can rewrap capsules that never were. A real one's rewraps come with it, or are pulled after it.
+    fn has_subject(&self, note: &Note, arriving: Option<CapsuleId>) -> bool {
+        let Subject::Rewrap { capsule } = note.subject() else { return true };
+        arriving == Some(capsule) || matches!(self.store.capsule_summary(&capsule), Ok(Some(_)))
     }
 
     fn store_notes(&mut self, notes: Vec<Note>) -> Stored<Vec<Note>> {
@@ -148,14 +161,24 @@ impl Engine {
         Ok(new)
     }
 
+    /// An author can sign any number for one slot, each lower than the last. Only the lowest is kept, and
+    /// the first, so that a thief cannot take back what the laptop's owner had granted.
     fn store_beside(&mut self, here: &[Note], notes: Vec<Note>, new: &mut Vec<Note>) -> Stored<()> {
-        let mut lowest = lowest_ids(here);
+        let mut slots = BTreeMap::<_, BTreeSet<NoteId>>::new();
+        here.iter().for_each(|note| _ = slots.entry(slot(note)).or_default().insert(note.id()));
         for note in notes {
-            let is_lowest = lowest.get(&slot(&note)).is_none_or(|id| note.id() < *id);
-            if is_lowest && self.store.put_note(&note)? {
-                lowest.insert(slot(&note), note.id());
+            let ids = slots.entry(slot(&note)).or_default();
+            if ids.first().is_none_or(|lowest| note.id() < *lowest) && self.store.put_note(&note)? {
                 self.notes.written = Some(self.store.mark());
                 self.commit_soon();
+                if ids.len() > 1
+                    && let Some(replaced) = ids.pop_first()
+                {
+                    self.store.erase(&[], &[replaced])?;
+                    self.notes.envelopes.set(replaced, false);
+                    self.notes.rewraps.set(replaced, false);
+                }
+                ids.insert(note.id());
                 new.push(note);
             }
         }
