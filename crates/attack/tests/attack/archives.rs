@@ -169,3 +169,25 @@ fn a_twin_that_no_archive_has_does_not_change_a_followers_digest() {
     let [ours, theirs] = [GATEWAY, ARCHIVES[0]].map(|who| ring.engine(who).status(now).objects);
     assert_eq!((ours.known, ours.digest), (1, theirs.digest));
 }
+
+#[test]
+fn claims_that_are_never_answered_stop_neither_a_refill_nor_its_end() {
+    let mut ring = Ring::of(ARCHIVES[..3].to_vec(), |_| {});
+    assert_replicates_despite(&mut ring, |_| {});
+    let wiped = ARCHIVES[0];
+    ring.lines().into_iter().filter(|line| line.0 == wiped).for_each(|line| ring.hang_up(line));
+    ring.start(wiped, |_| {});
+    let line = ring.break_in(HOSTILE, wiped);
+    // With one copy, this seems to be in more danger than the object that is really missing.
+    ring.say(line, &claim(GATEWAY, vec![made_up(0, 99, 1)]));
+    for _ in 0..90 * 8 {
+        for heard in ring.overhear(line) {
+            if let Message::Ping(number) = heard {
+                ring.say(line, &Message::Pong(number));
+            }
+        }
+        ring.run_for(SECOND / 8);
+    }
+    assert_eq!(runs(&mut ring, wiped, GATEWAY).len(), 1);
+    assert!(ring.engine(wiped).is_caught_up());
+}

@@ -23,7 +23,7 @@ impl Engine {
         if self.staging.is_finishing_for(producer) || self.fetcher.spare_requests(producer) == 0 {
             return None;
         }
-        let claims = self.reachable_claims(producer);
+        let claims = self.claims_to_follow(producer);
         let runs: Vec<_> = claims.iter().map(|&(_, run)| run).collect();
         let mut gaps = self.gaps(self.shelf(), producer, &runs);
         self.fetcher.open_for(producer).for_each(|request| gaps.remove(request.positions.clone()));
@@ -44,6 +44,21 @@ impl Engine {
         }
         let sources = claims.into_iter().filter(|(_, run)| run.positions().contains(&positions.start));
         Some(Choice { copies, need: Need::Gap(positions.clone()), sources: sources.collect() })
+    }
+
+    /// A made-up claim has the fewest copies of all, and would always go first. So those of archives
+    /// that have let us down wait while the others' leave anything to ask for.
+    fn claims_to_follow(&mut self, producer: MachineId) -> Vec<(ConnId, Run)> {
+        let mut claims = self.reachable_claims(producer);
+        let is_reliable = |(conn, _): &(ConnId, Run)| !self.is_last_choice(&self.conns[*conn]);
+        if !claims.iter().all(is_reliable) {
+            let runs: Vec<_> =
+                claims.iter().filter(|claim| is_reliable(claim)).map(|&(_, run)| run).collect();
+            if !self.gaps(self.shelf(), producer, &runs).is_empty() {
+                claims.retain(is_reliable);
+            }
+        }
+        claims
     }
 
     /// The unsettled claims of archives that we can ask now.

@@ -196,9 +196,16 @@ impl Engine {
             let is_slow = now > request.at + WANT_TIMEOUT && !open.inbound.is_fetching_large();
             if is_radio { now > request.at.max(open.heard_at) + WANT_TIMEOUT } else { is_stuck || is_slow }
         });
-        for (_, request) in late.collect::<Vec<_>>() {
+        for ((producer, _), request) in late.collect::<Vec<_>>() {
             self.conns[request.conn].shunned_until = now + SHUN;
             self.fetcher.window.observe(request.at, now, Duration::ZERO, 0);
+            // Silence must not be a safer way to claim what one has not got than an empty answer.
+            let open = &self.conns[request.conn];
+            if open.is_archive() && self.shelved_within(producer, &request.positions) <= request.before {
+                let peer = open.peer;
+                self.fetcher.pending(producer, now).fruitless.insert(peer, now + RELAY_GRACE);
+                self.doubt(peer, producer, request.positions.start);
+            }
         }
     }
 
