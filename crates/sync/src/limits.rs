@@ -26,6 +26,8 @@ pub const BACKLOG_PAUSE_BYTES: usize = MIB;
 pub const BACKLOG_BYTES: usize = 16 * MIB;
 /// Roster records held for one connection until the rest of their past arrives.
 pub const PENDING_RECORD_BYTES: usize = 4 * MIB;
+/// The same for all connections together. Beyond it, whoever holds the most is dropped.
+pub const ALL_PENDING_RECORD_BYTES: usize = 2 * PENDING_RECORD_BYTES;
 /// Connections, in all, of machines that are not members.
 pub const OUTSIDER_CONNS: usize = 16;
 /// How long a machine that is not a member may stay to trade records.

@@ -6,7 +6,7 @@ use blindmesh_roster::{Record, Roster, Standing};
 use blindmesh_seal::{Heads, MeshId, RecordId, planted};
 use bytes::Bytes;
 
-use crate::limits::{FRAME_BYTES, PENDING_RECORD_BYTES};
+use crate::limits::{ALL_PENDING_RECORD_BYTES, FRAME_BYTES, PENDING_RECORD_BYTES};
 use crate::refusal::Handled;
 use crate::wire::{self, Message};
 use crate::{ConnId, Engine, Event, Now, ROSTER_FILE, Refusal};
@@ -75,6 +75,7 @@ impl Engine {
         }
         // An outsider's records are judged together, by the author of the last.
         if !from_member && heads.is_none() {
+            self.bound_pending_records();
             return Ok(());
         }
         let (records, _) = std::mem::take(&mut self.conns[conn].pending_records);
@@ -92,6 +93,15 @@ impl Engine {
             self.note_heads(conn, heads);
         }
         Ok(())
+    }
+
+    fn bound_pending_records(&mut self) {
+        let held = || self.conns.iter().map(|(id, conn)| (conn.pending_records.1, id));
+        if held().map(|(bytes, _)| bytes).sum::<usize>() > ALL_PENDING_RECORD_BYTES
+            && let Some((_, greediest)) = held().max()
+        {
+            self.refuse(greediest, Refusal::TooMuch);
+        }
     }
 
     pub(crate) fn on_known_records(&mut self, conn: ConnId, ids: Vec<RecordId>) -> Handled {
