@@ -5,6 +5,7 @@
 //! backdated removal holds, but the thief does not get to say what is trusted.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use blindmesh_seal::{MachineId, ObjectId};
 
@@ -16,8 +17,8 @@ use crate::{Deed, Roster, Standing, Tip, Trust};
 pub(crate) struct Verdicts {
     /// Each trusted run, with the record that says so.
     tips: BTreeMap<MachineId, Vec<(Index, Tip)>>,
-    /// The retractions of each object that nothing has undone.
-    retractions: BTreeMap<ObjectId, Vec<Index>>,
+    /// In order. There may be hundreds of thousands, and only a reader asks, so they are found then.
+    retracted: OnceLock<Vec<ObjectId>>,
 }
 
 impl Verdicts {
@@ -32,15 +33,7 @@ impl Verdicts {
                 Deed::Vouch { trusted } | Deed::Restate { trusted, .. } => {
                     trusted.iter().for_each(|trust| verdicts.add(index, trust));
                 }
-                Deed::Retract { objects } => {
-                    objects
-                        .iter()
-                        .for_each(|&object| verdicts.retractions.entry(object).or_default().push(index));
-                }
-                Deed::Restore { objects } => {
-                    objects.iter().for_each(|object| verdicts.restore(view, index, object))
-                }
-                Deed::Found { .. } | Deed::Admit { .. } | Deed::Generation { .. } => {}
+                _ => {}
             }
         }
         verdicts
@@ -60,14 +53,26 @@ impl Verdicts {
             self.add(removal, target);
         }
     }
+}
 
-    fn restore(&mut self, view: &View<'_>, restoration: Index, object: &ObjectId) {
-        let Some(retractions) = self.retractions.get_mut(object) else { return };
-        retractions.retain(|&retraction| !view.graph.saw(restoration, retraction));
-        if retractions.is_empty() {
-            self.retractions.remove(object);
+/// The objects with a retraction that no restoration had seen.
+fn retracted(view: &View<'_>) -> Vec<ObjectId> {
+    let (mut retractions, mut restorations) = (Vec::new(), Vec::new());
+    for (index, record) in view.graph.records().filter(|&(index, _)| view.is_authorised(index)) {
+        match record.deed() {
+            Deed::Retract { objects } => retractions.extend(objects.iter().map(|object| (object, index))),
+            Deed::Restore { objects } => restorations.extend(objects.iter().map(|object| (object, index))),
+            _ => {}
         }
     }
+    restorations.sort_unstable();
+    retractions.retain(|&(object, retraction)| {
+        let later = &restorations[restorations.partition_point(|other| *other < (object, retraction))..];
+        !later.iter().take_while(|(other, _)| *other == object).any(|&(_, it)| view.graph.saw(it, retraction))
+    });
+    retractions.sort_unstable();
+    retractions.dedup_by_key(|(object, _)| *object);
+    retractions.into_iter().map(|(object, _)| *object).collect()
 }
 
 impl Roster {
@@ -86,11 +91,15 @@ impl Roster {
 
     /// Whether the object is hidden from reads by name.
     pub fn is_retracted(&self, object: &ObjectId) -> bool {
-        self.state().verdicts.retractions.contains_key(object)
+        self.retracted_objects().binary_search(object).is_ok()
     }
 
     /// Every object that is hidden from reads by name.
     pub fn retracted(&self) -> impl Iterator<Item = ObjectId> {
-        self.state().verdicts.retractions.keys().copied()
+        self.retracted_objects().iter().copied()
+    }
+
+    fn retracted_objects(&self) -> &[ObjectId] {
+        self.state().verdicts.retracted.get_or_init(|| retracted(&self.view()))
     }
 }
