@@ -45,11 +45,11 @@ impl HaveList {
         self.objects -= u128::from(length(&old));
         runs.retain(|run| run.start < run.end && run.end <= MAX_POSITION);
         runs.truncate(RUNS_PER_PRODUCER.min(RUNS_PER_LIST - self.total_runs));
-        runs.shrink_to_fit();
         self.total_runs += runs.len();
         self.objects += u128::from(length(&runs));
         if !runs.is_empty() {
-            self.runs.insert(producer, runs);
+            // A copy, since shrinking it in place leaves a hole in the heap that no later list fits.
+            self.runs.insert(producer, runs.as_slice().to_vec());
         }
     }
 
