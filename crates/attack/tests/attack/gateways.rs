@@ -160,6 +160,8 @@ fn a_removed_gateway_is_refused_and_capped_even_if_a_member_carries_its_batches(
 #[test]
 fn a_batch_that_a_partner_has_to_decline_does_not_get_it_shunned() {
     let (mut ring, mut thief) = (archives(), Thief::of(STOLEN_GATEWAY));
+    // Until the round trips that they have measured are alike.
+    ring.run_for(60 * SECOND);
     let [first, partners @ ..] = break_into_all(&mut ring);
     let now = ring.now;
     let preferred = |ring: &mut Ring| {

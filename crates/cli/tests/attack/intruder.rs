@@ -82,6 +82,11 @@ impl Intruder {
 
     pub fn next_frame(&mut self) -> io::Result<Frame> {
         loop {
+            // The first frames can come with the end of the handshake, so this goes before any read.
+            let state = self.tls.process_new_packets().map_err(io::Error::other)?;
+            let start = self.inbox.len();
+            self.inbox.resize(start + state.plaintext_bytes_to_read(), 0);
+            self.tls.reader().read_exact(&mut self.inbox[start..])?;
             if let Some(frame) = wire::split_frame(&mut self.inbox).unwrap() {
                 return Ok(Frame::decode(frame).unwrap());
             }
@@ -90,10 +95,6 @@ impl Intruder {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
                 _ => {}
             }
-            let state = self.tls.process_new_packets().map_err(io::Error::other)?;
-            let start = self.inbox.len();
-            self.inbox.resize(start + state.plaintext_bytes_to_read(), 0);
-            self.tls.reader().read_exact(&mut self.inbox[start..])?;
         }
     }
 
