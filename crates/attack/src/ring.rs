@@ -29,6 +29,8 @@ pub struct Ring {
     pub replicated: BTreeSet<ObjectId>,
     /// What lies on every link.
     pub tap: Tap,
+    /// A machine whose disk finishes nothing any more.
+    pub stalled: Option<Who>,
     engines: BTreeMap<Who, Engine>,
     outboxes: BTreeMap<Who, Arc<Outbox>>,
     ends: BTreeMap<Line, FarEnd>,
@@ -49,8 +51,18 @@ impl Ring {
     pub fn of(machines: impl IntoIterator<Item = Who>, configure: fn(&mut Config)) -> Self {
         let (engines, outboxes, ends, in_flight, postponed, replicated) = Default::default();
         let (entropy, tap) = (SeededEntropy::new([2; 32]), Box::new(|_, frame| vec![frame]));
-        let mut ring =
-            Self { now: Now::ZERO, replicated, tap, engines, outboxes, ends, in_flight, postponed, entropy };
+        let mut ring = Self {
+            now: Now::ZERO,
+            replicated,
+            tap,
+            stalled: None,
+            engines,
+            outboxes,
+            ends,
+            in_flight,
+            postponed,
+            entropy,
+        };
         machines.into_iter().for_each(|who| ring.start(who, configure));
         ring.run_for(8 * STEP);
         ring
@@ -222,6 +234,7 @@ impl Ring {
                 last_words.into_iter().for_each(|(line, frame)| self.inject(line, frame));
                 self.hang_up((who, conn));
             }
+            Action::Run(job) if self.stalled == Some(who) && !job.is_brief() => {}
             Action::Run(job) => self.engine(who).finished(now, job.run()),
             Action::Event(Event::Replicated { ids, .. }) => self.replicated.extend(ids),
             Action::Event(_) | Action::CancelDial(_) | Action::Reply { .. } => {}

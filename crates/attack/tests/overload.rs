@@ -7,7 +7,7 @@ use std::time::Duration;
 use blindmesh_attack::*;
 use blindmesh_seal::ObjectId;
 use blindmesh_sync::Nonce;
-use blindmesh_sync::limits::{LIVE_FOR, QUEUE_WAIT, RECEIPTS_DUE};
+use blindmesh_sync::limits::{HEDGE, LIVE_FOR, QUEUE_WAIT, RECEIPTS_DUE};
 use blindmesh_sync::wire::Message;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -61,6 +61,16 @@ fn an_archive_that_loses_its_partners_takes_its_excuse_back() {
     ARCHIVES.into_iter().filter(|&archive| archive != home).take(2).for_each(|archive| ring.stop(archive));
     ring.run_for(2 * SECOND);
     assert_ne!(line_of_gateway(&ring), line);
+}
+
+#[test]
+fn an_archive_whose_disk_stalls_finds_a_third_partner_and_keeps_its_gateway() {
+    let (mut ring, home) = settled_gateway();
+    ring.stalled = Some(home);
+    let (line, object) = (line_of_gateway(&ring), ring.save_quietly(GATEWAY));
+    ring.run_for(2 * HEDGE);
+    assert!(ring.replicated.contains(&object));
+    assert_eq!(line_of_gateway(&ring), line);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Group commit, and the receipts that wait for it. This is the only place where one is signed.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use blindmesh_seal::{BatchRef, planted};
 use blindmesh_store::{Committed, Mark, Shelf};
@@ -15,14 +16,20 @@ pub(crate) struct Commits {
     /// Every write through this mark is on the disk.
     pub durable: Mark,
     due: Option<Now>,
-    running: bool,
+    /// When the commit that is running began.
+    running: Option<Now>,
     /// Batches to sign for once a mark is durable, and the partner that asked. `None` is our own relay.
     waiting: VecDeque<(Mark, BatchRef, Option<ConnId>)>,
 }
 
 impl Commits {
     pub fn new(durable: Mark) -> Self {
-        Self { durable, due: None, running: false, waiting: VecDeque::new() }
+        Self { durable, due: None, running: None, waiting: VecDeque::new() }
+    }
+
+    /// For how long the disk has been at the present commit.
+    pub fn running_for(&self, now: Now) -> Duration {
+        self.running.map_or(Duration::ZERO, |since| now - since)
     }
 }
 
@@ -58,17 +65,17 @@ impl Engine {
     }
 
     pub(crate) fn start_commit_if_due(&mut self) {
-        if self.commits.running || self.commits.due.take_if(|due| *due <= self.now).is_none() {
+        if self.commits.running.is_some() || self.commits.due.take_if(|due| *due <= self.now).is_none() {
             return;
         }
         if let Some(commit) = self.store.begin_commit() {
-            self.commits.running = true;
+            self.commits.running = Some(self.now);
             self.actions.push_back(Action::Run(Job(Work::Commit(commit))));
         }
     }
 
     pub(crate) fn on_committed(&mut self, committed: Committed) {
-        self.commits.running = false;
+        self.commits.running = None;
         match self.store.end_commit(committed) {
             Ok(durable) => {
                 self.commits.durable = durable.through;

@@ -17,6 +17,11 @@ use crate::{ConnId, Engine, Receipt, Refusal};
 const PARTNER_BYTES_PER_S: u64 = 2 << 20;
 
 impl Relays {
+    /// How long a receipt may take before another archive is asked for one.
+    fn patience(&self) -> Duration {
+        HEDGE.max(3 * self.usual_wait)
+    }
+
     fn stop_awaiting(&mut self, id: BatchId, partner: ConnId) {
         if let Some(relay) = self.open.get_mut(&id) {
             relay.awaited.remove(&partner);
@@ -30,7 +35,9 @@ impl Engine {
         let relay = self.relays.open.get(&id)?;
         let signed = relay.receipts.iter().map(VerifiedReceipt::signer);
         let awaited = relay.awaited.keys().filter_map(|&conn| Some(self.conns.get(conn)?.peer));
-        let holders: BTreeSet<_> = signed.chain(awaited).chain(relay.held.then(|| self.me())).collect();
+        // Our own disk gets no more patience than a partner's.
+        let will_sign = relay.held && self.commits.running_for(self.now) <= self.relays.patience();
+        let holders: BTreeSet<_> = signed.chain(awaited).chain(will_sign.then(|| self.me())).collect();
         if holders.len() >= COPIES {
             return None;
         }
@@ -136,7 +143,7 @@ impl Engine {
     }
 
     pub(super) fn give_up_on_late_partners(&mut self, id: BatchId) {
-        let (now, patience) = (self.now, HEDGE.max(3 * self.relays.usual_wait));
+        let (now, patience) = (self.now, self.relays.patience());
         let Some(relay) = self.relays.open.get_mut(&id) else { return };
         let patience = patience + Duration::from_millis(relay.size / (PARTNER_BYTES_PER_S / 1000));
         for (conn, _) in relay.awaited.extract_if(.., |_, &mut asked_at| now > asked_at + patience) {
