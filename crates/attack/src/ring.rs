@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Chain, ObjectId, SeededEntropy};
+use blindmesh_seal::{Chain, LARGE_OBJECT_BYTES, ObjectId, SeededEntropy};
 use blindmesh_store::{MemDisk, Options, Outbox, Saved, SavedBody, Store};
 use blindmesh_sync::wire::{self, Frame, Message};
 use blindmesh_sync::{Action, Config, ConnId, Engine, Event, Now};
@@ -31,6 +31,8 @@ pub struct Ring {
     pub tap: Tap,
     /// A machine whose disk finishes nothing any more.
     pub stalled: Option<Who>,
+    /// A machine whose every dial fails.
+    pub offline: Option<Who>,
     engines: BTreeMap<Who, Engine>,
     outboxes: BTreeMap<Who, Arc<Outbox>>,
     ends: BTreeMap<Line, FarEnd>,
@@ -56,6 +58,7 @@ impl Ring {
             replicated,
             tap,
             stalled: None,
+            offline: None,
             engines,
             outboxes,
             ends,
@@ -105,13 +108,25 @@ impl Ring {
 
     /// The same, as a live write: nobody says that the link has come up.
     pub fn save_quietly(&mut self, who: Who) -> ObjectId {
+        self.save_sized(who, 100)
+    }
+
+    /// A live write of this many bytes.
+    pub fn save_sized(&mut self, who: Who, size: usize) -> ObjectId {
         let (me, now) = (CAST.signers[who].id(), self.now);
         let audience = self.engine(who).roster().audience_for_saving(me);
         let mut chain = Chain::start(CAST.roster.mesh(), me, &audience, &mut self.entropy);
-        let (sealed, ciphertext) = encrypt(who, 100, &mut self.entropy);
+        let (sealed, ciphertext) = encrypt(who, size, &mut self.entropy);
         let id = sealed.item.id;
         let (link, record) = chain.wrap(&sealed.key, &id);
-        let saved = Saved { item: sealed.item, link, record, body: SavedBody::Small(ciphertext.into()) };
+        let body = if ciphertext.len() as u64 > LARGE_OBJECT_BYTES {
+            let mut writer = self.outboxes[&who].large_writer().unwrap();
+            writer.append(&ciphertext).unwrap();
+            SavedBody::Large(writer.finish().unwrap())
+        } else {
+            SavedBody::Small(ciphertext.into())
+        };
+        let saved = Saved { item: sealed.item, link, record, body };
         self.outboxes[&who].save(chain.capsule(), &[saved]).unwrap();
         self.engine(who).saved(now);
         id
@@ -220,7 +235,8 @@ impl Ring {
         let now = self.now;
         match action {
             Action::Dial { dial, peer, .. } => {
-                let Some(&far) = self.engines.keys().find(|&&far| CAST.signers[far].id() == peer) else {
+                let far = self.engines.keys().find(|&&far| CAST.signers[far].id() == peer);
+                let Some(&far) = far.filter(|_| self.offline != Some(who)) else {
                     return self.engine(who).dial_failed(now, dial);
                 };
                 let near = (who, self.engine(who).opened(now, peer, Some(dial)));

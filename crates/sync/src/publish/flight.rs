@@ -1,5 +1,7 @@
 //! Cutting batches from the outbox, and sending them.
 
+use std::ops::Range;
+
 use blindmesh_seal::{Batch, BatchId, Capsule, MachineId};
 use blindmesh_store::{Cut, CutBodies, Error};
 use bytes::Bytes;
@@ -23,6 +25,8 @@ pub(super) struct Flight {
     /// Set when the batch first leaves.
     pub signed: Option<Signed>,
     pub stage: Stage,
+    /// The part of its bodies that has gone since it was last offered.
+    pub stint: Range<u64>,
     /// The archives whose receipts for `signed` we have checked.
     pub holders: Vec<MachineId>,
     pub departure: Option<Departure>,
@@ -56,6 +60,7 @@ impl Flight {
             cut,
             signed: None,
             stage: Stage::Queued,
+            stint: 0..0,
             holders: Vec::with_capacity(COPIES),
             departure: None,
             is_fresh,
@@ -198,6 +203,11 @@ impl Engine {
                 wire::put_message(out, &Message::Offer { lane, contents, offset, producer: None });
                 flight.departure = (offset == 0).then(|| self.publisher.pace.depart(self.now));
                 flight.is_fresh = false;
+                // Cuts are not held against an archive that keeps most of what it was sent.
+                let last = std::mem::replace(&mut flight.stint, offset..offset);
+                if offset > last.start.midpoint(last.end) && !last.is_empty() {
+                    self.publisher.route.note_success();
+                }
                 offset
             }
             _ => return false,
@@ -210,6 +220,7 @@ impl Engine {
             };
             bytes.chunks(RADIO_FRAME_BYTES).for_each(|chunk| wire::put_data(out, lane, chunk));
             offset += bytes.len() as u64;
+            flight.stint.end = offset;
             session.sent += bytes.len() as u64;
         }
         flight.stage = Stage::Sending(offset);

@@ -42,6 +42,8 @@ pub(super) struct Route {
     next_nudge: Now,
     /// Sessions and rounds of dials that came to nothing, since the last that did not.
     failures: u32,
+    /// The sessions among those. Dials fail whenever the link is down, which says nothing against home.
+    hangups: u32,
     /// How often we left an archive for being slow: by our own judgement, and by its.
     pub crawls: u32,
     pub moves: u32,
@@ -53,6 +55,10 @@ impl Route {
     /// Deadlines stretch when they keep being missed, since then it is the link that is slow.
     pub fn leniency(&self) -> u32 {
         1 << (self.failures / 2).min(4)
+    }
+
+    pub fn note_success(&mut self) {
+        (self.failures, self.hangups) = (0, 0);
     }
 
     pub fn note_visit(&mut self, next: Now) {
@@ -127,8 +133,9 @@ impl Engine {
     pub(super) fn has_half_sent_object(&self) -> bool {
         let mut large = self.publisher.flights.iter().filter(|flight| flight.is_large());
         large.any(|flight| match flight.stage {
-            Stage::Sending(offset) => offset > WORTH_RESUMING_BYTES,
-            stage => matches!(stage, Stage::Sent(_)),
+            Stage::Queued | Stage::Sending(_) => flight.stint.end > WORTH_RESUMING_BYTES,
+            Stage::Sent(_) => true,
+            Stage::Replicated => false,
         })
     }
 
@@ -184,14 +191,10 @@ impl Engine {
         let route = &mut self.publisher.route;
         route.fail(self.now, self.config.sync_interval);
         route.next_visit = self.now;
-        // It keeps hanging up.
-        if let Some(home) = route.home.filter(|_| route.failures >= FREE_FAILURES) {
+        route.hangups = route.hangups.saturating_add(1);
+        if let Some(home) = route.home.filter(|_| route.hangups >= FREE_FAILURES) {
             self.shun(home);
         }
-    }
-
-    pub(super) fn note_success(&mut self) {
-        self.publisher.route.failures = 0;
     }
 
     pub(crate) fn nudge_publisher(&mut self) {
@@ -208,7 +211,8 @@ impl Engine {
 
     pub(super) fn reset_route(&mut self) {
         let route = &mut self.publisher.route;
-        (route.failures, route.next_dial, route.next_visit) = (0, self.now, self.now);
+        route.note_success();
+        (route.next_dial, route.next_visit) = (self.now, self.now);
         route.round.clear();
         self.wake_by(self.now);
     }

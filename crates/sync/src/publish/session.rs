@@ -169,7 +169,7 @@ impl Engine {
             self.quorum.set_reached();
             self.publisher.unconvincing.clear();
             if session.is_welcomed && !self.wants_to_publish() {
-                self.note_success();
+                self.publisher.route.note_success();
             }
         }
         self.wake_session();
@@ -185,7 +185,7 @@ impl Engine {
 
     /// A flight that was at `stage` is replicated.
     pub(super) fn note_delivery(&mut self, stage: Stage) {
-        self.note_success();
+        self.publisher.route.note_success();
         let Some(session) = &mut self.publisher.session else { return };
         session.resent.clear();
         if let Stage::Sent(at) = stage {

@@ -78,6 +78,14 @@ impl Watch {
         self.asked.is_some()
     }
 
+    /// Whether the archive has been silent, while it owed us something, for longer than any connection lasts.
+    fn is_hopeless(&self, now: Now) -> bool {
+        let (Some(Doubt::Silent(heard_at)), Some(owed_since)) = (self.doubt, self.owed_since) else {
+            return false;
+        };
+        now > heard_at.max(owed_since) + 2 * PARCEL_SILENCE
+    }
+
     pub fn set_owed(&mut self, is_owed: bool, now: Now) {
         self.owed_since = is_owed.then(|| self.owed_since.unwrap_or(now));
         self.doubt = self.doubt.filter(|_| is_owed);
@@ -144,13 +152,15 @@ impl Engine {
     pub(super) fn watch_archive(&mut self) {
         let doubt = self.current_doubt();
         let Some(session) = &mut self.publisher.session else { return };
-        if std::mem::replace(&mut session.watch.doubt, doubt).is_some() && doubt.is_none() {
+        let conn = session.conn;
+        let was_doubted = std::mem::replace(&mut session.watch.doubt, doubt).is_some();
+        let is_hopeless = session.watch.is_hopeless(self.now);
+        if was_doubted && doubt.is_none() {
             self.call_off_rivals();
         }
-        let is_hopeless =
-            matches!(doubt, Some(Doubt::Silent(since)) if self.now > since + 2 * PARCEL_SILENCE);
         if is_hopeless {
-            self.leave_archive("it is silent");
+            // No rival has answered either, so it is the link that is down, and home stays home.
+            self.close(conn, false);
         } else if self.are_receipts_overdue() {
             self.resend_or_leave();
         } else if doubt.is_some() {

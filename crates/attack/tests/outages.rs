@@ -1,0 +1,67 @@
+//! A radio that drops in the middle of a large object pays for each byte once.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use blindmesh_attack::*;
+use blindmesh_sync::wire::Frame;
+
+const SECOND: Duration = Duration::from_secs(1);
+const SIZE: usize = 2 << 20;
+
+/// Carries the gateway's frames until `bytes` of bodies have passed, and then loses them. Gives what is left.
+fn carry_only(ring: &mut Ring, bytes: usize) -> Rc<Cell<usize>> {
+    let left = Rc::new(Cell::new(bytes));
+    let budget = Rc::clone(&left);
+    ring.tap = Box::new(move |from, sent| {
+        let is_lost = from == GATEWAY && budget.get() == 0;
+        if let (GATEWAY, Ok(Frame::Data(_, body))) = (from, Frame::decode(sent.clone())) {
+            budget.set(budget.get().saturating_sub(body.len()));
+        }
+        if is_lost { Vec::new() } else { vec![sent] }
+    });
+    left
+}
+
+fn line_of_gateway(ring: &Ring) -> Line {
+    ring.lines().into_iter().find(|line| line.0 == GATEWAY).unwrap()
+}
+
+fn gateway_and_archives() -> Ring {
+    Ring::of(ARCHIVES.into_iter().chain([GATEWAY]), |_| {})
+}
+
+#[test]
+fn an_upload_resumes_after_an_outage_of_any_length_with_nobody_to_say_that_it_is_over() {
+    for seconds in [10, 60, 200, 1_000] {
+        let mut ring = gateway_and_archives();
+        carry_only(&mut ring, SIZE * 3 / 4);
+        let object = ring.save_sized(GATEWAY, SIZE);
+        ring.settle();
+        let line = line_of_gateway(&ring);
+        ring.kill_silently(line);
+        ring.offline = Some(GATEWAY);
+        ring.run_for(seconds * SECOND);
+
+        ring.offline = None;
+        let left = carry_only(&mut ring, SIZE / 2);
+        ring.run_for(130 * SECOND);
+        assert!(ring.replicated.contains(&object) && left.get() > 0, "after {seconds} s");
+    }
+}
+
+#[test]
+fn an_archive_that_keeps_what_it_is_sent_is_not_blamed_for_one_cut_after_another() {
+    let (mut ring, mut unsent) = (gateway_and_archives(), SIZE);
+    let object = ring.save_sized(GATEWAY, SIZE);
+    for _ in 0..5 {
+        carry_only(&mut ring, unsent * 3 / 5);
+        unsent = unsent * 2 / 5;
+        ring.run_for(SECOND);
+        ring.hang_up(line_of_gateway(&ring));
+    }
+    let left = carry_only(&mut ring, SIZE / 16);
+    ring.run_for(SECOND);
+    assert!(ring.replicated.contains(&object) && left.get() > 0);
+}
