@@ -1,7 +1,7 @@
 //! An admin's laptop: destroyed at the worst moment, or stolen.
 
 use blindmesh_seal::{CapsuleId, Note, SeededEntropy, Subject};
-use blindmesh_sync::wire::{Message, NoteMessage, Query};
+use blindmesh_sync::wire::{Lane, Message, NoteMessage, Query, Reply};
 use blindmesh_unseal::OpeningKey;
 
 use crate::*;
@@ -76,4 +76,33 @@ fn archives_that_a_thief_removed_claim_their_copies_again_once_restated() {
     let now = ring.now;
     let status = ring.engine(ARCHIVES[0]).status(now);
     assert_eq!(status.archives.iter().map(|archive| archive.held).collect::<Vec<_>>(), [1; 4]);
+}
+
+/// An analyst asks only for what changed after its last page, so what a page leaves out is never checked.
+#[test]
+fn a_garbage_rewrap_is_not_left_off_the_list_to_check_while_an_archive_recounts() {
+    let (mut ring, mut roster, admin) = (archives(), CAST.roster.clone(), &CAST.signers[ADMIN]);
+    let (archive, forged) = (ARCHIVES[0], Thief::of(STOLEN_GATEWAY).forge(0, None, 10));
+    let line = ring.break_in(STOLEN_GATEWAY, archive);
+    ring.write(line, &forged.parcel(Lane::Urgent));
+    let removal = roster.remove(admin, vec![distrust(GATEWAY)]).unwrap();
+    let key = OpeningKey::generate(&mut SeededEntropy::new([9; 32])).sealing_key();
+    let (mint, now) = (roster.mint(admin, key).unwrap(), ring.now);
+    ring.engine(archive).add_records(now, &[removal.bytes().clone(), mint.bytes().clone()]).unwrap();
+    let subject = Subject::Rewrap { capsule: forged.capsule.id() };
+    let garbage = Note::sign(admin, roster.heads(), mint.id(), subject, &[0; 48]).unwrap();
+    let line = ring.break_in(ADMIN, archive);
+    ring.say(line, &Message::Notes(NoteMessage::Push(vec![garbage.bytes().clone()])));
+    ring.run_for(SECOND);
+
+    ring.engine(archive).note_damage(1);
+    let page = (0..10).find_map(|number| {
+        ring.say(line, &Message::Query { number, query: Query::Rewrapped(Default::default()) });
+        ring.run_for(SECOND);
+        ring.overhear(line).into_iter().find_map(|heard| match heard {
+            Message::Reply { reply: Reply::Rewrapped { notes, .. }, .. } => Some(notes),
+            _ => None,
+        })
+    });
+    assert_eq!(page, Some(vec![garbage.bytes().clone()]));
 }

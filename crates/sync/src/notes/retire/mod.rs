@@ -166,6 +166,10 @@ impl Engine {
 
     /// Answers [`Query::Rewrapped`](crate::Query::Rewrapped).
     pub(crate) fn rewraps_to_check(&mut self, after: Serial) -> Reply {
+        if self.is_surveying() {
+            // The asker would go on from beyond rewraps that we have yet to find live again.
+            return Reply::Behind;
+        }
         let Retirement { by_number, latest, .. } = &self.notes.retirement;
         let after = if after.session == latest.session { after.number } else { 0 };
         let (mut notes, mut bytes, mut through) = (Vec::new(), 0, *latest);
