@@ -6,7 +6,7 @@
 //! One object's way to its third receipt:
 //!
 //! 1. `publish` cuts a batch from the outbox, sends its bodies, and signs it as it leaves.
-//! 2. `parcel::receive`, on the first archive, checks and stores it.
+//! 2. On the first archive, `parcel::receive` stages it, and `parcel::accept` checks and stores it.
 //! 3. `relay` sends it to two more, and `commit`, on each of the three, signs a receipt after fsync.
 //! 4. `publish` checks the receipts.
 //!

@@ -1,4 +1,4 @@
-//! Every bound on memory and on waiting, in one place.
+//! The bounds on memory and on waiting, in one place. A number that tunes only one rule lives beside it.
 
 use std::time::Duration;
 
