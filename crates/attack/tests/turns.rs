@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use blindmesh_attack::*;
 use blindmesh_roster::{Request, Role};
-use blindmesh_seal::{BatchId, CapsuleId, MachineKey, Note, Subject};
+use blindmesh_seal::{BatchId, Chain, MachineKey, Note, SeededEntropy, Subject};
 use blindmesh_store::Run;
 use blindmesh_sync::limits::{NOTES_PER_MESSAGE, PROGRESS, WAITING_NOTE_BYTES, WANTS_PER_CONN};
 use blindmesh_sync::wire::{Message, NoteMessage, ProducerRuns};
@@ -99,12 +99,14 @@ fn a_producer_whose_source_was_busy_is_asked_for_as_soon_as_it_is_free() {
     assert_eq!(asked.len(), keys.len());
 }
 
-/// One message's worth of live rewraps.
-fn rewraps(lot: u8) -> Vec<Note> {
-    let (heads, generation) = (CAST.roster.heads(), CAST.roster.current_generation().unwrap());
-    let rewrap = |n: usize| {
-        let capsule = CapsuleId::from_bytes(*blake3::hash(&[lot, n as u8]).as_bytes());
-        Note::sign(&CAST.signers[ADMIN], heads, generation, Subject::Rewrap { capsule }, &[0; 48]).unwrap()
+/// One message's worth of live rewraps, of capsules that the archive is given.
+fn rewraps(ring: &mut Ring, lot: u8) -> Vec<Note> {
+    let (roster, admin, mut entropy) = (&CAST.roster, &CAST.signers[ADMIN], SeededEntropy::new([lot; 32]));
+    let rewrap = |_| {
+        let chain = Chain::start(roster.mesh(), admin.id(), &roster.audience(), &mut entropy);
+        ring.engine(ARCHIVE).store().put_capsule(chain.capsule()).unwrap();
+        let subject = Subject::Rewrap { capsule: chain.capsule().id() };
+        Note::sign(admin, roster.heads(), roster.current_generation().unwrap(), subject, &[0; 48]).unwrap()
     };
     (0..NOTES_PER_MESSAGE).map(rewrap).collect()
 }
@@ -122,7 +124,7 @@ fn rewraps_from_archives_are_taken_a_few_at_a_time_in_turns_and_a_flood_is_dropp
     const STEP: Duration = Duration::from_millis(5);
     let mut ring = Ring::of([ARCHIVE], |_| {});
     let [flooder, other] = [1, 2].map(|n| ring.break_in(ARCHIVES[n], ARCHIVE));
-    let [flood, beyond, theirs] = [0, 1, 2].map(rewraps);
+    let [flood, beyond, theirs] = [0, 1, 2].map(|lot| rewraps(&mut ring, lot));
     let lots = WAITING_NOTE_BYTES / (NOTES_PER_MESSAGE * flood[0].bytes().len());
     (0..=lots).for_each(|_| ring.say(flooder, &push(&flood)));
     ring.say(flooder, &push(&beyond));
