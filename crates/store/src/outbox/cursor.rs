@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use blindmesh_seal::BatchId;
+use blindmesh_seal::{BatchId, MAX_POSITION};
 use bytes::{Buf, BufMut};
 
 use super::{DIR, OutboxCursor};
@@ -76,6 +76,7 @@ impl Checkpoint {
         }
         let (position, lost, time_ns) = (slot.get_u64_le(), slot.get_u64_le(), slot.get_u64_le());
         let prev = (slot.get_u8() == 1).then_some(BatchId::from_bytes(slot.try_into().ok()?));
-        Some(Self { cursor: OutboxCursor { position, prev }, lost, time_ns })
+        let is_possible = lost <= position && position <= MAX_POSITION;
+        is_possible.then_some(Self { cursor: OutboxCursor { position, prev }, lost, time_ns })
     }
 }

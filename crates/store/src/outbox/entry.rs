@@ -58,13 +58,17 @@ pub fn check(Saved { item, link, body, .. }: &Saved) -> Result<()> {
             (item.id, item.size) == (file.id, file.size) && item.size > LARGE_OBJECT_BYTES
         }
     };
-    if !body_fits || plaintext_len(item.size).is_none() {
+    if !body_fits {
         return Err(Error::Invalid("the body is not that of its item"));
     }
-    if item.label.len() > MAX_SEALED_LABEL_BYTES || *link >= MAX_LINKS {
+    if !fits_a_batch(item, *link) {
         return Err(Error::Invalid("no batch can carry this object"));
     }
     Ok(())
+}
+
+fn fits_a_batch(item: &OwnedItem, link: u32) -> bool {
+    plaintext_len(item.size).is_some() && item.label.len() <= MAX_SEALED_LABEL_BYTES && link < MAX_LINKS
 }
 
 pub fn encode(position: u64, capsule: CapsulePlace, Saved { item, link, record, body }: &Saved) -> Vec<u8> {
@@ -101,7 +105,14 @@ impl Entry {
         let body_at = OBJECT_FIELDS_BYTES + usize::from(fields.get_u16_le());
         let label = payload.get(OBJECT_FIELDS_BYTES..body_at)?.to_vec();
         payload.advance(body_at);
-        Some(Self { position, capsule, link, record, item: OwnedItem { id, size, label }, body: payload })
+        let item = OwnedItem { id, size, label };
+        Some(Self { position, capsule, link, record, item, body: payload }).filter(Self::is_sendable)
+    }
+
+    /// What [`check`] asked when it was saved. Signing anything else would end the process.
+    fn is_sendable(&self) -> bool {
+        let inline_bytes = if self.is_large() { 0 } else { self.item.size };
+        self.body.len() as u64 == inline_bytes && fits_a_batch(&self.item, self.link)
     }
 
     pub fn is_large(&self) -> bool {

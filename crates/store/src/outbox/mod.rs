@@ -23,7 +23,7 @@ mod view;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use blindmesh_seal::{AccessRecord, BatchId, Capsule, Entropy, MeshId, OwnedItem};
+use blindmesh_seal::{AccessRecord, BatchId, Capsule, Entropy, MAX_POSITION, MeshId, OwnedItem};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
@@ -35,7 +35,7 @@ use tail::Tail;
 use view::View;
 
 use crate::log::LogName;
-use crate::{Disk, Result};
+use crate::{Disk, Error, Result};
 
 pub(crate) const DIR: &str = "outbox";
 /// A new outbox starts anywhere below this, so that a wiped machine does not collide with its past.
@@ -97,7 +97,8 @@ impl Outbox {
     /// Opens the outbox on `disk`, or makes one. It reads only the newest log.
     pub fn open(disk: Arc<dyn Disk>, mesh: MeshId, entropy: &mut dyn Entropy) -> Result<Self> {
         disk.create_dir(DIR)?;
-        let logs = LogName::list(&*disk, DIR)?;
+        let mut logs = LogName::list(&*disk, DIR)?;
+        logs.retain(|log| log.number <= MAX_POSITION);
         let start = logs.first().map_or_else(|| random_start(entropy), |log| log.number);
         let (cursor_file, checkpoint) = CursorFile::open(&*disk, Checkpoint::starting_at(start))?;
         let (tail, recovered) = Tail::recover(&*disk, logs.last().copied())?;
@@ -124,6 +125,9 @@ impl Outbox {
         }
         let mut tail = self.tail.lock();
         let first = self.end();
+        if objects.len() as u64 > MAX_POSITION - first {
+            return Err(Error::Invalid("the outbox has no positions left"));
+        }
         let written = tail.write(&*self.disk, capsule, first, objects, self.latest_time_ns())?;
         self.view.lock().extend(written, objects);
         Ok(())
