@@ -23,7 +23,7 @@ use crate::{Disk, Error, File, Result};
 /// What a record adds to its payload.
 pub const HEADER_BYTES: u64 = 21;
 /// The longest payload.
-const MAX_PAYLOAD_BYTES: usize = 16 << 20;
+pub(crate) const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 /// How much a [`Reader`] reads at a time.
 const WINDOW_BYTES: usize = 256 << 10;
 /// How much a [`Reader`] gives up on when the disk cannot read a sector.

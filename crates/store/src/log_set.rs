@@ -9,7 +9,7 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 
 use crate::index::Index;
-use crate::index::rows::{Place, Tag};
+use crate::index::rows::{MAX_DISK_BYTES, Place, Tag, at_most};
 use crate::log::{Log, LogName};
 use crate::{Disk, Error, Result};
 
@@ -24,7 +24,7 @@ pub(crate) struct Extent {
     #[n(0)]
     pub indexed: u64,
     /// The size of the large files that its batches brought.
-    #[n(1)]
+    #[cbor(n(1), decode_with = "at_most::<_, _, MAX_DISK_BYTES>")]
     pub large_bytes: u64,
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::BatchId;
+use blindmesh_seal::{BatchId, MAX_POSITION};
 use minicbor::{Decode, Encode};
 
 /// How much of a batch is here. Whatever is held is also listed.
@@ -54,6 +54,11 @@ impl Runs {
         &self.0
     }
 
+    /// Whether runs that were read from a disk are such as these methods keep.
+    pub fn are_possible(&self) -> bool {
+        self.0.is_sorted() && self.0.iter().all(|run| run.start < run.end && run.end <= MAX_POSITION)
+    }
+
     /// The run whose last batch this is.
     pub fn with_tip(&self, end: u64, tip: BatchId) -> Option<usize> {
         let earlier = &self.0[..self.0.partition_point(|run| run.start < end)];
@@ -101,7 +106,7 @@ impl Runs {
         let starting_here = (from..self.0.len()).take_while(|&index| self.0[index].start == end);
         let mut children = starting_here.filter(|&index| self.0[index].base == Some(tip));
         let (Some(child), None) = (children.next(), children.next()) else { return };
-        let Some(parent) = self.with_tip(end, tip) else { return };
+        let Some(parent) = self.with_tip(end, tip).filter(|&parent| parent < child) else { return };
         // The child starts later, so it is further along the list.
         let (child, parent) = (self.0.remove(child), self.0.remove(parent));
         self.insert(Run { end: child.end, tip: child.tip, ..parent });

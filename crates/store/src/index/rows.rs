@@ -1,10 +1,13 @@
 //! What the index holds: the layout of every key, and the values.
 
-use blindmesh_seal::{BatchId, BatchRef, CapsuleId, MachineId, MeshId};
-use minicbor::{Decode, Encode};
+use blindmesh_seal::{BatchId, BatchRef, CapsuleId, MAX_OBJECT_BYTES, MAX_POSITION, MachineId, MeshId};
+use minicbor::{Decode, Decoder, Encode, decode};
 
 use crate::log::LogName;
 use crate::{Run, Shelf};
+
+/// More than any disk holds, and little enough to add up.
+pub(crate) const MAX_DISK_BYTES: u64 = 1 << 52;
 
 /// A key's first byte. The comments give the rest of the key, and the value.
 #[derive(Clone, Copy)]
@@ -87,7 +90,7 @@ pub(crate) struct Head {
 pub(crate) struct Place {
     #[n(0)]
     pub log: LogName,
-    #[n(1)]
+    #[cbor(n(1), decode_with = "at_most::<_, _, MAX_DISK_BYTES>")]
     pub offset: u64,
 }
 
@@ -123,7 +126,7 @@ pub(crate) struct Filed {
     pub place: Place,
     #[n(3)]
     pub batch_bytes: u32,
-    #[n(4)]
+    #[cbor(n(4), decode_with = "at_most::<_, _, MAX_OBJECT_BYTES>")]
     pub body_bytes: u64,
     #[n(5)]
     pub large: bool,
@@ -155,7 +158,7 @@ impl Row {
             count: filed.count,
             id: BatchId::from_bytes(id.try_into().ok()?),
         };
-        Some(Self { batch, filed })
+        (batch.count > 0 && batch.end() <= MAX_POSITION).then_some(Self { batch, filed })
     }
 
     pub fn is_on(&self, shelf: Shelf) -> bool {
@@ -182,4 +185,13 @@ impl Row {
         ];
         aliases.into_iter().flatten()
     }
+}
+
+/// Decodes a number that will be added to, or allocated. A larger one is damage that passed its checksum.
+pub(crate) fn at_most<C, T: TryFrom<u64>, const MAX: u64>(
+    decoder: &mut Decoder<'_>,
+    _: &mut C,
+) -> Result<T, decode::Error> {
+    let number = Some(decoder.u64()?).filter(|&number| number <= MAX);
+    number.and_then(|number| number.try_into().ok()).ok_or(decode::Error::message("a number is too large"))
 }

@@ -9,11 +9,11 @@ mod walk;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use blindmesh_seal::{BatchId, BatchRef, MachineId};
+use blindmesh_seal::{BatchId, BatchRef, MAX_POSITION, MachineId};
 use minicbor::{Decode, Encode};
 
 use crate::index::Index;
-use crate::index::rows::{PRODUCER_PREFIX_BYTES, Place, Row, Tag};
+use crate::index::rows::{PRODUCER_PREFIX_BYTES, Place, Row, Tag, at_most};
 use crate::log::LogName;
 use crate::run::Runs;
 use crate::{Result, Shelf};
@@ -34,14 +34,18 @@ pub(crate) struct Ledger {
 struct Shelved {
     #[n(0)]
     runs: Runs,
-    #[n(1)]
+    #[cbor(n(1), decode_with = "at_most::<_, _, MAX_POSITION>")]
     objects: u64,
 }
 
 impl Ledger {
     /// Takes the runs from the index's last checkpoint.
     pub fn load(index: Index) -> Result<Self> {
-        let producers = index.values(Tag::Producer.key(&[])).collect::<Result<_>>()?;
+        let producers: BTreeMap<_, [Shelved; 2]> =
+            index.values(Tag::Producer.key(&[])).collect::<Result<_>>()?;
+        if !producers.values().flatten().all(|shelved| shelved.runs.are_possible()) {
+            return Err(index.distrust("a producer's runs are empty, or out of order"));
+        }
         Ok(Self { index, producers, unsaved: BTreeSet::new(), unreported: BTreeSet::new() })
     }
 

@@ -5,8 +5,9 @@ use minicbor::{Decode, Encode};
 
 use super::Store;
 use super::read::is_rot;
-use crate::index::rows::{Filed, Place, Row, Tag, after};
+use crate::index::rows::{Filed, Place, Row, Tag, after, at_most};
 use crate::key_record::KeyRecord;
+use crate::log::MAX_PAYLOAD_BYTES;
 use crate::{Error, Result};
 
 const KEY_LOG_BYTES: u64 = 64 << 20;
@@ -29,7 +30,7 @@ pub struct CapsuleSummary {
 pub(super) struct KeyRow {
     #[n(0)]
     pub place: Place,
-    #[n(1)]
+    #[cbor(n(1), decode_with = "at_most::<_, _, { MAX_PAYLOAD_BYTES as u64 }>")]
     pub len: usize,
     #[n(2)]
     pub kind: Kind,
