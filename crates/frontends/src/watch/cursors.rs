@@ -174,5 +174,12 @@ impl Cursors {
 
 fn decode(bytes: &[u8]) -> Option<Shard> {
     let (cbor, checksum) = bytes.split_last_chunk::<32>()?;
-    minicbor::decode(cbor).ok().filter(|_| blake3::hash(cbor) == *checksum)
+    minicbor::decode(cbor).ok().filter(|shard| blake3::hash(cbor) == *checksum && is_possible(shard))
+}
+
+/// Numbers are times and lengths are those of files, so all leave room to be added to.
+fn is_possible((highest, cursors): &Shard) -> bool {
+    let fits = |number: u64| i64::try_from(number).is_ok();
+    let lengths_fit = |it: &Cursor| [it.offset, it.saved.len, it.promised.len].into_iter().all(fits);
+    fits(*highest) && cursors.iter().all(|(number, cursor)| number <= highest && lengths_fit(cursor))
 }
