@@ -12,6 +12,7 @@ use blindmesh_sync::wire::{Lane, Message};
 use bytes::Bytes;
 use minicbor::data::Token;
 
+use super::pick;
 use super::samples::{FORGED, FRAMES};
 use crate::*;
 
@@ -34,7 +35,7 @@ struct Play {
     wiretap: Rc<RefCell<Wiretap>>,
 }
 
-pub fn play(input: &[u8]) {
+pub fn play(input: &[u8]) -> bool {
     let mut ring = Ring::of(VICTIMS, |config| config.audit_interval = Duration::from_secs(2));
     let wiretap = Rc::new(RefCell::new(Wiretap::default()));
     let tapped = Rc::clone(&wiretap);
@@ -46,6 +47,7 @@ pub fn play(input: &[u8]) {
     input.as_chunks().0.iter().take(MOVES).for_each(|&bytes| play.make(bytes));
     play.ring.run_for(Duration::from_secs(1));
     VICTIMS.into_iter().for_each(|who| _ = play.ring.engine(who).status(Duration::from_secs(600)));
+    input.len() >= 6
 }
 
 impl Play {
@@ -103,10 +105,6 @@ impl Wiretap {
             }
         }
     }
-}
-
-fn pick<T>(choices: &[T], byte: u8) -> &T {
-    &choices[usize::from(byte) % choices.len()]
 }
 
 /// Changes one number, flag or id of a control message.

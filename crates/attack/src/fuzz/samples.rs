@@ -6,8 +6,7 @@ use std::rc::Rc;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use blindmesh_roster::{Roster, Ticket};
-use blindmesh_seal::{Heads, Note, ObjectId, Signature, Subject, range};
+use blindmesh_seal::{Heads, Note, ObjectId, Signature, Subject};
 use blindmesh_store::Run;
 use blindmesh_sync::courier::{Entry, Proof};
 use blindmesh_sync::wire::*;
@@ -15,16 +14,9 @@ use blindmesh_sync::{Nonce, Receipt};
 use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
 
-use super::decoders::unarmored;
 use crate::*;
 
 pub static FORGED: LazyLock<Forged> = LazyLock::new(|| Thief::of(STOLEN_GATEWAY).forge(0, None, 10));
-
-/// An object whose ranges are proven.
-pub static PROVEN: LazyLock<(ObjectId, Vec<u8>)> = LazyLock::new(|| {
-    let bytes: Vec<_> = (0..17_000).map(|n| (n % 251) as u8).collect();
-    (ObjectId::of(&bytes), bytes)
-});
 
 /// A frame of each kind of message: those of a quiet mesh, and the rarer ones, about [`FORGED`].
 pub static FRAMES: LazyLock<Vec<Bytes>> = LazyLock::new(|| {
@@ -90,7 +82,7 @@ fn rare_messages() -> Vec<Message> {
     others.into_iter().chain(queries).chain(notes.map(Message::Notes)).collect()
 }
 
-fn note() -> Note {
+pub fn note() -> Note {
     let subject = Subject::Rewrap { capsule: FORGED.capsule.id() };
     let (heads, generation) = (CAST.roster.heads(), CAST.roster.current_generation().unwrap());
     Note::sign(&CAST.signers[ADMIN], heads, generation, subject, &vec![0; subject.payload_len()]).unwrap()
@@ -110,28 +102,6 @@ pub fn keys() -> Vec<Vec<u8>> {
     [capsule.to_bytes(), capsule.without_reader_seal().to_bytes(), note().bytes().clone()]
         .map(Vec::from)
         .into()
-}
-
-pub fn objects() -> Vec<Vec<u8>> {
-    let proof = range::prove_small(PROVEN.0, &PROVEN.1, 16_990..17_000).unwrap();
-    let numbers = [17_000_u64, 16_990, 17_000].map(u64::to_le_bytes).concat();
-    vec![FORGED.body.clone(), [&numbers[..], &proof].concat()]
-}
-
-pub fn records() -> Vec<Vec<u8>> {
-    CAST.roster.records().map(|record| record.bytes().to_vec()).chain([founding().to_bytes()]).collect()
-}
-
-pub fn requests() -> Vec<Vec<u8>> {
-    [ADMIN, ARCHIVES[0], GATEWAY].map(|who| unarmored(&CAST.requests[who].to_string())).into()
-}
-
-pub fn tickets() -> Vec<Vec<u8>> {
-    vec![unarmored(&Ticket { roster: founding(), envelopes: vec![note()] }.to_string())]
-}
-
-fn founding() -> Roster {
-    Roster::found(&CAST.recovery.signer(), CAST.recovery.sealing_key(), &CAST.requests[ADMIN]).unwrap()
 }
 
 pub fn courier_files() -> Vec<Vec<u8>> {
