@@ -13,7 +13,7 @@ RUSTC_WRAPPER="$PWD/instrument.sh" cargo build --release --target-dir target
 fuzz() {
     local work="target/work/$1"
     TARGET=$1 CORPUS=$work target/release/blindmesh-fuzz "$work" "corpus/$1" -artifact_prefix="corpus/$1/" \
-        -runs=$(((RUNS + SHARDS - 1) / SHARDS)) -max_total_time="$SECONDS_EACH" -timeout=20 -malloc_limit_mb=64 \
+        -runs=$(((RUNS + SHARDS - 1) / SHARDS)) -max_total_time="$SECONDS_EACH" -timeout=20 \
         -reload=10 -len_control=100 -print_final_stats=1 2>"$work.$2.log" || echo "$1: FAILED, see fuzz/$work.$2.log"
 }
 export -f fuzz

@@ -2,13 +2,19 @@
 
 #![no_main]
 
+use std::alloc::System;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{env, fs, process};
 
 use blindmesh_attack::fuzz::{TARGETS, Target, numbers};
+use cap::Cap;
 
 const REPORT_EVERY: u64 = 10_000;
+
+/// libFuzzer's own limit on allocations needs a sanitizer, which stable Rust lacks. Passing this one aborts.
+#[global_allocator]
+static MEMORY: Cap<System> = Cap::new(System, 128 << 20);
 
 static TARGET: LazyLock<&Target> = LazyLock::new(|| {
     let Ok(name) = env::var("TARGET") else {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::SeededEntropy;
-use blindmesh_store::Run;
+use blindmesh_seal::{MachineId, SeededEntropy};
+use blindmesh_store::{Run, Scrub, Store};
 use blindmesh_sync::wire::ProducerRuns;
 use blindmesh_sync::{Config, Engine};
 
@@ -16,24 +16,45 @@ use crate::{ARCHIVES, CAST};
 
 /// Long enough for the scrub to take a step.
 const LATER: Duration = Duration::from_secs(1_000_000);
-const FILES: [&str; 6] = ["stranded", "lost", "suspect", "scrub", "grace", "home"];
+
+/// Whether a file's contents decode.
+type Decodes = fn(&[u8]) -> bool;
+
+const FILES: [(&str, Decodes); 6] = [
+    ("stranded", decodes::<BTreeMap<MachineId, Vec<ProducerRuns>>>),
+    ("lost", decodes::<BTreeMap<MachineId, Vec<Run>>>),
+    ("suspect", decodes::<BTreeMap<MachineId, u64>>),
+    ("scrub", decodes::<Scrub>),
+    ("grace", decodes::<BTreeMap<u64, u64>>),
+    ("home", |bytes| bytes.len() == 32),
+];
+
+fn decodes<T: for<'a> minicbor::Decode<'a, ()>>(bytes: &[u8]) -> bool {
+    minicbor::decode::<T>(bytes).is_ok()
+}
 
 /// A byte that picks a file, and what is in that file when an archive starts.
 pub fn restart(input: &[u8]) -> bool {
     let Some((&file, contents)) = input.split_first() else { return false };
-    let mut store = SAMPLE.open(BTreeMap::new()).unwrap();
-    store.save_file(pick::<&str>(&FILES, file), contents).unwrap();
+    let (name, decodes) = pick(&FILES, file);
     // A catalog's place among the arrivals is kept in the same way.
-    if let Ok(cursor) = minicbor::decode(contents) {
-        _ = store.arrivals(cursor, 1);
+    let (is_decoded, cursor) = (decodes(contents), minicbor::decode(contents).ok());
+    // Starting is slow, and goes the same way whenever a file does not decode.
+    if is_decoded || cursor.is_some() || contents.len() % 32 == 0 {
+        let mut store = SAMPLE.open(BTreeMap::new()).unwrap();
+        _ = store.arrivals(cursor.unwrap_or_default(), 1);
+        store.save_file(name, contents).unwrap();
+        start(store);
     }
+    is_decoded
+}
 
+fn start(store: Store) {
     let (config, signer) = (Config::for_role(Role::Archive), CAST.signers[ARCHIVES[0]].clone());
     let entropy = Box::new(SeededEntropy::new([0; 32]));
     let mut engine = Engine::new(config, signer, CAST.roster.clone(), store, None, entropy, Duration::ZERO);
     engine.tick(LATER);
     engine.status(LATER);
-    minicbor::Decoder::new(contents).skip().is_ok()
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {

@@ -86,6 +86,8 @@ fn execute(db: &Connection, sql: &str, params: impl Params) -> Result<usize> {
 fn query(catalog: &Snapshot, name: &str, batch: &BatchRef, question: u8) -> Result<()> {
     let twins = |batch: &BatchRef| catalog.opened_twins(batch).map(drop);
     match question % 6 {
+        // Far slower than the others, so it is asked seldom.
+        _ if question == u8::MAX => catalog.check(),
         0 => catalog.scan(&Key::before(""), |object| {
             _ = (object.position(), object.time_ns(), object.key.is_named(), object.key.part_end());
             catalog.parts_beside(&object).map(|_| true)

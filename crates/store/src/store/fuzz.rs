@@ -7,11 +7,13 @@ pub use rusqlite::types::Value;
 
 use super::{Options, Store};
 use crate::index::Index;
+use crate::index::rows::{Head, Tag};
 use crate::{Disk, Result};
 
 /// Opens a store as if its index had these rows, with good checksums. A thread may use one at a time.
 pub fn open(disk: Arc<dyn Disk>, mesh: MeshId, rows: Vec<(Vec<u8>, Vec<u8>)>) -> Result<Store> {
     let mut store = Store::unread(disk, mesh, Options::default(), Index::scratch(rows))?;
+    store.ledger.index.get::<Head>(&Tag::Head.key(&[]))?;
     store.catch_up()?;
     store.check_large_files()?;
     Ok(store)
