@@ -1,6 +1,6 @@
 //! An admin's laptop: destroyed at the worst moment, or stolen.
 
-use blindmesh_seal::{CapsuleId, Note, SeededEntropy, Subject};
+use blindmesh_seal::{GenerationId, Heads, Note, SeededEntropy, Subject};
 use blindmesh_sync::wire::{Lane, Message, NoteMessage, Query, Reply};
 use blindmesh_unseal::OpeningKey;
 
@@ -44,7 +44,9 @@ fn a_removed_admin_is_given_no_capsule_and_its_notes_are_not_kept() {
     ring.engine(ARCHIVES[0]).add_records(now, &[removal.bytes().clone()]).unwrap();
     ring.settle();
 
-    let capsule = CapsuleId::from_bytes([1; 32]);
+    let real = Thief::of(GATEWAY).forge(0, None, 10).capsule;
+    ring.engine(ARCHIVES[1]).store().put_capsule(&real).unwrap();
+    let capsule = real.id();
     let subject = Subject::Rewrap { capsule };
     let garbage = Note::sign(&CAST.signers[ADMIN], heads, generation, subject, &[0; 48]).unwrap();
     let line = ring.break_in(ADMIN, ARCHIVES[1]);
@@ -105,4 +107,46 @@ fn a_garbage_rewrap_is_not_left_off_the_list_to_check_while_an_archive_recounts(
         })
     });
     assert_eq!(page, Some(vec![garbage.bytes().clone()]));
+}
+
+fn garbage(subject: Subject, generation: GenerationId, heads: &Heads) -> Note {
+    Note::sign(&CAST.signers[ADMIN], heads, generation, subject, &vec![0; subject.payload_len()]).unwrap()
+}
+
+/// There are thousands of gateways, and every envelope is in memory at once.
+#[test]
+fn an_envelope_for_a_machine_that_can_open_none_is_not_kept() {
+    let (mut ring, generation) = (archives(), CAST.roster.current_generation().unwrap());
+    let line = ring.break_in(ADMIN, ARCHIVES[0]);
+    for (recipient, is_kept) in [(GATEWAY, false), (ARCHIVES[1], false), (ADMIN, true)] {
+        let subject = Subject::Envelope { recipient: CAST.signers[recipient].id() };
+        let envelope = garbage(subject, generation, CAST.roster.heads());
+        ring.say(line, &Message::Notes(NoteMessage::Push(vec![envelope.bytes().clone()])));
+        ring.settle();
+        assert_eq!(ring.engine(ARCHIVES[0]).store().has_note(&envelope.id()), is_kept);
+    }
+}
+
+#[test]
+fn a_rewrap_that_came_before_its_capsule_is_pulled_after_it() {
+    let (mut ring, mut roster, admin) = (archives(), CAST.roster.clone(), &CAST.signers[ADMIN]);
+    let removal = roster.remove(admin, vec![distrust(GATEWAY)]).unwrap();
+    let minted =
+        roster.mint(admin, OpeningKey::generate(&mut SeededEntropy::new([9; 32])).sealing_key()).unwrap();
+    let now = ring.now;
+    ring.engine(ARCHIVES[0]).add_records(now, &[removal.bytes().clone(), minted.bytes().clone()]).unwrap();
+    ring.run_for(SECOND);
+
+    let forged = Thief::of(STOLEN_GATEWAY).forge(0, None, 10);
+    let rewrap = garbage(Subject::Rewrap { capsule: forged.capsule.id() }, minted.id(), roster.heads());
+    ring.engine(ARCHIVES[0]).store().put_capsule(&forged.capsule).unwrap();
+    let laptop = ring.break_in(ADMIN, ARCHIVES[0]);
+    ring.say(laptop, &Message::Notes(NoteMessage::Push(vec![rewrap.bytes().clone()])));
+    ring.run_for(5 * SECOND);
+    assert!(!ring.engine(ARCHIVES[1]).store().has_note(&rewrap.id()));
+
+    let gateway = ring.break_in(STOLEN_GATEWAY, ARCHIVES[1]);
+    ring.write(gateway, &forged.parcel(Lane::Urgent));
+    ring.run_for(5 * SECOND);
+    assert!(ring.engine(ARCHIVES[1]).store().has_note(&rewrap.id()));
 }

@@ -36,3 +36,15 @@ fn a_lot_that_no_admin_signed_is_refused_before_its_signatures_are_checked() {
     let merged = CAST.roster.clone().merge(&[Bytes::from(unsigned)], false);
     assert!(matches!(merged, Err(Error::Unsponsored)), "{merged:?}");
 }
+
+#[test]
+fn strangers_share_one_bound_on_the_records_that_they_leave_pending() {
+    let mut ring = Ring::of([ARCHIVES[0]], |_| {});
+    let lot = Message::Records { records: vec![vec![0; 1_000_000].into()], heads: None };
+    for _ in 0..10 {
+        let line = ring.break_in(STRANGER, ARCHIVES[0]);
+        (0..3).for_each(|_| ring.say(line, &lot));
+        ring.settle();
+    }
+    assert_eq!(ring.lines().len(), blindmesh_sync::limits::ALL_PENDING_RECORD_BYTES / 3_000_000);
+}

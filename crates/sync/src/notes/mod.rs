@@ -54,10 +54,13 @@ impl NoteState {
     }
 }
 
-/// Whether a note is worth spreading: an envelope for a member, or a member's rewrap under a
+/// Whether a note is worth spreading: an envelope for an analyst, or an analyst's rewrap under a
 /// generation that no removed machine has.
 fn is_live(roster: &Roster, note: &Note) -> bool {
-    let is_trusted = |machine| roster.member(machine).is_some() || machine == roster.recovery_id();
+    let is_trusted = |machine| {
+        roster.member(machine).is_some_and(|member| member.role == Role::Analyst)
+            || machine == roster.recovery_id()
+    };
     match note.subject() {
         Subject::Envelope { recipient } => roster.contains(&note.generation()) && is_trusted(recipient),
         Subject::Rewrap { .. } => roster.is_usable_generation(note.generation()) && is_trusted(note.author()),
