@@ -86,9 +86,10 @@ pub const HEDGE: Duration = millis(1_000);
 /// How long an archive that let us down is the last choice.
 pub const SHUN: Duration = millis(10_000);
 /// Once gateways' connections hold this much between them, no further upload is read until one ends.
-pub const INTAKE_BYTES: usize = 176 * MIB;
+/// The process then takes about 100 MiB more, most of it holes in the heap.
+pub const INTAKE_BYTES: usize = 128 * MIB;
 /// Memory for small parcels that are still arriving. Beyond it we hang up, so [`INTAKE_BYTES`] comes first.
-pub const STAGED_BYTES: usize = INTAKE_BYTES;
+pub const STAGED_BYTES: usize = INTAKE_BYTES + 2 * CUT_SHORT_BYTES;
 /// The part of that which is kept for senders that were cut off, to resume from.
 pub const CUT_SHORT_BYTES: usize = 16 * MIB;
 /// Large objects of one connection that are waiting to be hashed.

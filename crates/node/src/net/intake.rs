@@ -20,7 +20,7 @@ const OPEN_BYTES: usize = 14 << 10;
 const LEAST_UPLOAD_BYTES: usize = 16 << 20;
 /// A connection may always hold this much, so that a greeting or a knock never queues.
 const SMALL_TALK_BYTES: usize = 2 << 10;
-/// What a connection is taken to hold from the end of its wait until it has read.
+/// What a connection is taken to hold once it has begun, until we know what it brings.
 const EXPECTED_BYTES: usize = 96 << 10;
 /// How often the engine hears of one that queues. Without word from it, a gateway would go elsewhere.
 const REMIND_EVERY: Duration = Duration::from_millis(500);
@@ -110,8 +110,12 @@ impl Share {
         self.wait = None;
     }
 
-    /// Says what the connection holds now.
-    pub fn hold(&mut self, bytes: usize) {
+    /// Says what the connection holds now, in its own buffers and in the engine's.
+    pub fn hold(&mut self, buffered_bytes: usize, parcel_bytes: usize) {
+        // Radios begin all together, and slowly. Each would get in for the few bytes that it has sent so far.
+        let is_beginning = parcel_bytes == 0 && buffered_bytes > SMALL_TALK_BYTES;
+        let bytes =
+            if is_beginning { buffered_bytes.max(EXPECTED_BYTES) } else { buffered_bytes + parcel_bytes };
         let before = std::mem::replace(&mut self.held_bytes, bytes);
         if bytes < before {
             self.intake.free(before - bytes);
@@ -125,5 +129,38 @@ impl Drop for Share {
     fn drop(&mut self) {
         self.intake.connections.fetch_sub(1, Relaxed);
         self.intake.free(self.held_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+
+    fn may_upload(share: &mut Share) -> bool {
+        share.poll_allowance(&mut Context::from_waker(Waker::noop())) == Poll::Ready(usize::MAX)
+    }
+
+    #[tokio::test]
+    async fn those_who_have_only_begun_fill_the_budget_and_the_rest_get_in_by_turns() {
+        let intake = Arc::new(Intake::default());
+        let (mut admitted, mut waiting) = (Vec::new(), Vec::new());
+        let mut shares: Vec<_> = (0..3_000).map(|_| intake.share()).collect();
+        shares.iter_mut().for_each(|share| share.hold(SMALL_TALK_BYTES, 0));
+        for mut share in shares {
+            if may_upload(&mut share) {
+                share.hold(SMALL_TALK_BYTES + 1, 0);
+                admitted.push(share);
+            } else {
+                waiting.push(share);
+            }
+        }
+        assert!(admitted.len() * EXPECTED_BYTES <= INTAKE_BYTES);
+
+        admitted[0].hold(SMALL_TALK_BYTES, 0);
+        assert!(!may_upload(&mut admitted[0]) && !may_upload(&mut waiting[1]), "the queue was jumped");
+        assert!(may_upload(&mut waiting[0]));
+        assert!(!may_upload(&mut waiting[1]));
     }
 }

@@ -76,7 +76,7 @@ impl Link {
     /// Charges its share with what it holds, and with what the engine holds for it.
     pub fn account(&mut self, engine_bytes: usize) {
         if let Some(share) = &mut self.share {
-            share.hold(engine_bytes + self.inbox.capacity() + self.records.widest_bytes());
+            share.hold(self.inbox.capacity() + self.records.widest_bytes(), engine_bytes);
         }
     }
 
