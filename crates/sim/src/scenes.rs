@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use blindmesh_roster::Role;
+use blindmesh_store::MemDisk;
 use blindmesh_sync::Engine;
 
 use crate::Violation;
 use crate::world::World;
 
 const ANALYST: usize = 0;
+const SIZE: usize = 16 << 20;
 
 /// A mesh on short links with an archive that can only dial out, and which machine that is.
 fn with_home_server() -> (World, usize) {
@@ -40,5 +42,57 @@ fn an_analysts_sync_does_not_wait_out_an_archive_that_it_cannot_dial() -> Result
         let archives = world.machines.iter().filter(|machine| machine.role == Role::Archive).count();
         assert_eq!(holders.live, archives - usize::from(!is_up));
     }
+    Ok(())
+}
+
+/// A large object whose only copies are on the archives, and have each rotted at `place`, and their disks.
+fn with_rot_everywhere(place: fn(usize) -> usize) -> Result<(World, Vec<MemDisk>), Violation> {
+    let (mut world, _) = with_home_server();
+    world.machines.iter_mut().for_each(|machine| machine.bytes_per_s = 50_000_000);
+    let gateway = world.pick(|machine| machine.role == Role::Gateway).unwrap();
+    world.machines[gateway].save(&[vec![0; SIZE]], &mut world.dice).unwrap();
+    world.nudge(gateway)?;
+    world.run_for(Duration::from_secs(10))?;
+    world.stop(gateway, false)?;
+    let archives = world.machines.iter().filter(|machine| machine.role == Role::Archive);
+    let disks: Vec<_> = archives.map(|archive| archive.disk.clone()).collect();
+    for (n, disk) in disks.iter().enumerate() {
+        let (path, _) = disk.files().into_iter().max_by_key(|(_, len)| *len).unwrap();
+        assert!(disk.flip_bit(&path, 8 * place(n) as u64));
+    }
+    Ok((world, disks))
+}
+
+#[test]
+fn a_large_object_is_salvaged_from_copies_that_have_rotted_in_different_places() -> Result<(), Violation> {
+    let (mut world, _) = with_rot_everywhere(|n| SIZE - (n << 20))?;
+    // Each finds its rot alone. Otherwise one would be mended by resuming from those that still claim it.
+    world.machines.iter_mut().enumerate().for_each(|(n, machine)| machine.side = n as u8);
+    world.cut(|_, _| true);
+    world.run_for(Duration::from_secs(40))?;
+    world.machines.iter_mut().for_each(|machine| machine.side = 0);
+    world.run_for(Duration::from_secs(120))?;
+    let archives = (0..world.machines.len()).filter(|&n| world.machines[n].role == Role::Archive);
+    let archives: Vec<_> = archives.filter_map(|n| world.process(n)).collect();
+    let statuses: Vec<_> = archives.into_iter().map(|archive| world.call(archive, Engine::status)).collect();
+    assert!(statuses.iter().any(|status| status.counters.salvaged > 0));
+    assert!(statuses.iter().all(|status| status.objects.held == 1 && status.alerts.is_empty()));
+    Ok(())
+}
+
+/// Salvage copies what is intact while it holds the engine, so it must take small steps, and seldom start over.
+#[test]
+fn a_large_object_that_cannot_be_salvaged_does_not_keep_archives_copying() -> Result<(), Violation> {
+    let (mut world, disks) = with_rot_everywhere(|_| SIZE)?;
+    let (mut copied, mut before) = (0, 0);
+    for _ in 0..600 {
+        world.run_for(Duration::from_millis(100))?;
+        let spools = disks[0].files().into_iter().filter(|(path, _)| path.starts_with("spool/"));
+        let after = spools.map(|(_, len)| len as usize).sum();
+        let step = if after < before { after } else { after - before };
+        assert!(step < SIZE / 2, "{step} bytes at once");
+        (copied, before) = (copied + step, after);
+    }
+    assert!((SIZE / 2..2 * SIZE).contains(&copied), "{copied}");
     Ok(())
 }

@@ -3,6 +3,7 @@
 //! Rot takes a batch out of our have-list, and it is fetched again like any other. But when every copy
 //! of a batch has rotted somewhere, nobody claims it. Then it is salvaged, one intact piece at a time.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,6 +16,10 @@ use crate::wire::{Query, Reply};
 use crate::{Engine, Keep, Now};
 
 const SALVAGE_EVERY: Duration = Duration::from_secs(2);
+/// The most of our own copy that is read in one round of housekeeping, since the engine is held meanwhile.
+const STEP_BYTES: u64 = 4 << 20;
+/// A failed attempt is made again only after its bytes would have been copied at this rate.
+const RETRY_BYTES_PER_S: u64 = 200_000;
 
 #[derive(Default)]
 pub(crate) struct Salvager {
@@ -22,6 +27,8 @@ pub(crate) struct Salvager {
     /// The batch that was tried last, so that a hopeless one does not starve the rest.
     salvaged: Option<BatchRef>,
     next_salvage: Now,
+    /// Batches that failed, and until when they are left alone.
+    resting: BTreeMap<BatchRef, Now>,
 }
 
 struct Salvage {
@@ -32,6 +39,8 @@ struct Salvage {
     gathered: Gathered,
     /// Archives not yet asked for this piece.
     unasked: Vec<MachineId>,
+    /// It waits for housekeeping, and not for a reply.
+    is_paused: bool,
 }
 
 enum Gathered {
@@ -67,7 +76,9 @@ impl Salvage {
 
 impl Engine {
     pub(crate) fn tick_salvage(&mut self) {
-        if self.salvager.salvage.is_none()
+        if self.salvager.salvage.as_mut().is_some_and(|salvage| std::mem::take(&mut salvage.is_paused)) {
+            self.continue_salvage(true);
+        } else if self.salvager.salvage.is_none()
             && self.config.keep == Keep::All
             && self.now >= self.salvager.next_salvage
         {
@@ -77,7 +88,9 @@ impl Engine {
     }
 
     fn begin_salvage(&mut self) {
+        self.salvager.resting.retain(|_, until| self.now < *until);
         let mut damaged = self.store.damaged();
+        damaged.retain(|batch| !self.salvager.resting.contains_key(batch));
         damaged.retain(|batch| {
             self.claims.live_runs(batch.producer).all(|(archive, _)| !self.claims.covers(archive, batch))
         });
@@ -94,15 +107,20 @@ impl Engine {
             Some(item) => self.fresh_spool(next.producer, item.id, item.size).map(Gathered::Large),
         };
         let Ok(gathered) = gathered else { return };
-        self.salvager.salvage = Some(Salvage { batch, index: 0, offset: 0, gathered, unasked: Vec::new() });
+        self.salvager.salvage =
+            Some(Salvage { batch, index: 0, offset: 0, gathered, unasked: Vec::new(), is_paused: false });
         self.continue_salvage(true);
     }
 
     fn continue_salvage(&mut self, mut is_new_piece: bool) {
         let Some(mut salvage) = self.salvager.salvage.take() else { return };
-        let batch = salvage.batch.reference();
+        let (batch, step_end) = (salvage.batch.reference(), salvage.offset + STEP_BYTES);
         while let Some((.., range)) = salvage.piece() {
             if self.store.contains(Shelf::Held, &batch) {
+                return;
+            }
+            if range.start >= step_end {
+                self.salvager.salvage = Some(Salvage { is_paused: true, ..salvage });
                 return;
             }
             if is_new_piece {
@@ -116,7 +134,11 @@ impl Engine {
                 salvage.unasked = self.conns.archives().map(|(_, conn)| conn.peer).collect();
                 is_new_piece = false;
             }
-            let Some(archive) = salvage.unasked.pop() else { return };
+            let Some(archive) = salvage.unasked.pop() else {
+                let rest = Duration::from_secs(salvage.offset / RETRY_BYTES_PER_S);
+                self.salvager.resting.insert(batch, self.now + rest);
+                return;
+            };
             if let Some(conn) = self.conns.to_archive(archive) {
                 self.put_query(conn, Asker::Salvage, Query::Range { batch, index: salvage.index, range });
                 self.salvager.salvage = Some(salvage);
