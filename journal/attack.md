@@ -36,6 +36,57 @@ gateway, a hostile archive and a stolen laptop. [The threat model](../docs/THREA
 Replayed receipts and heartbeats, claims to everything, and a removed gateway's batches brought by a member all
 failed at the first try. No way was found to forge "replicated" or "authentic".
 
+## The second round: real processes
+
+The first round played the hostile archive and the stolen admin only against engines in memory, and never attacked an
+analyst. Another reviewer stopped a real archive, took its key, listened at its address, and let the gateway, the
+analyst and the other archives come. The figures are peak memory, from single runs of the test build.
+
+| Who | Could | Now |
+|---|---|---|
+| An archive | Take an analyst or an archive to 765 MiB, with have-lists and hearsay for 48 absent archives | Four lists' worth a connection, and 16 runs of hearsay a producer: 91 MiB on an archive |
+| An archive | Take a gateway to 50 MiB with one frame of empty strings | Lists that swell are bounded as they are decoded: 23 MiB |
+| An archive | Ask a gateway for its records for ever, and never read (from reading) | Once a connection |
+| An archive | **Stop all repair of a producer,** by claiming a made-up run and answering only pings | Reliable archives' claims go first, and silence counts towards the verdict |
+| An archive | Keep `sync` from ending, by claiming batches of its own | Claims for a machine that cannot write are ignored |
+| An archive | Write to a laptop's disk without end | A node that keeps no bodies takes none |
+| An archive | Have an honest one pass a whole list on to every follower, by going dark (from reading) | 16 runs a producer |
+| A producer | Keep every analyst's `sync` from ending, with forks that cannot converge | Nobody waits for a producer whose forks were declined |
+| A producer | Make storing each fork read 2,048 others, and a census build four million ranges | 32 side by side, and claims are merged first |
+| A member | Get a partner shunned, with a batch that it had to decline | `Decline` says whether the batch is to blame |
+| An analyst | Fill disks with rewraps of capsules that never were | Only with the capsule here, and pulled again after it |
+| An analyst | Pile up notes in one slot, in falling order of id; or sign an envelope for every gateway | The first and the lowest are kept; only for analysts |
+| An admin | Take an archive to 349 MiB, and an analyst to 371, with retractions | One sorted list, made when a reader asks: 132 and 129 |
+| Strangers | Hold 4 MiB of records each, 64 in all (from reading) | 8 MiB in all |
+
+Repeated, forged and replayed receipts and heartbeats failed at the first try, again. An archive that withholds
+records was already played on real processes, in `crates/cli/tests/revocation`.
+
+### One budget for uploads
+
+An archive took about 105 KiB for each gateway in mid-upload, and beyond about 2,200 it hung up on the rest.
+
+| Option | |
+|---|---|
+| Smaller buffers, or ones that grow | Moves the limit, and is no bound. Not built. |
+| Spill parcels to disk | TLS and the frame in hand still grow with the crowd. Not built. |
+| Have the engine pause a connection | It sees an offer only after up to 256 KiB have been read. Not built. |
+| **Do not read the socket** (`node/net/intake.rs`) | Bytes wait in TCP, and none is sent twice. A greeting still passes, and those who queue hear `Progress`. |
+
+A test with 5,000 and then 11,000 hand-made uploads passed at once, at 214 and 221 MiB. It misled us: real gateways
+(`examples/crowd.rs`) begin all together, with a few bytes each, so every one got in before the budget noticed. An
+upload is now charged from its first record. And the heap's holes are not in the sum. With 1,800 real gateways at
+40 kB/s on one archive, all three runs side by side on a machine whose load was over 150:
+
+| Budget, MiB | Archive's peak, MiB | Slowest gateway | Bytes sent over payload |
+|---|---|---|---|
+| 176 | 274 | 48 s | 1.021 |
+| **128** | **224** | 52 s | 1.018 |
+| 96 | 191 | 45 s | 1.018 |
+
+With 1,200 and a budget of 64 the peak was 157 MiB; 128 with one heap for all threads, and 108 with every parcel
+mapped on its own. Neither was taken, since their cost in speed was not measured.
+
 ## Fuzzing
 
 Overflow checks were on. Inputs are given good checksums, but not good signatures, so what lies behind a

@@ -47,8 +47,8 @@ objects to one archive at once.
 | 2,000 | 214, 225 |
 
 That is about 105 KiB for each connection in mid-upload, which holds a parcel, part of a frame and part of a TLS
-record. So one archive passes 256 MiB at about 2,300 simultaneous uploads; 10,000 gateways on 30 archives are 333
-each. The cure, if it is ever needed, is for the engine to take a data frame in pieces.
+record. So one archive passed 256 MiB at about 2,300 simultaneous uploads; 10,000 gateways on 30 archives are 333
+each. They now share [one budget](attack.md#one-budget-for-uploads).
 
 At 2,000, a few gateways finished up to two minutes after the rest, and we suspected the protocol. They had sent
 nothing but their greeting. The example's own process needs about ten file descriptors a gateway, and had 20,000;
