@@ -174,7 +174,7 @@ impl Log {
 
     /// Walks the intact records that lie wholly between two offsets.
     pub fn reader(&self, from: u64, to: u64) -> Reader {
-        Reader { log: self.clone(), offset: from, to, window: Bytes::new() }
+        Reader { log: self.clone(), offset: from, to, window: Bytes::new(), last_unreadable: None }
     }
 }
 
@@ -223,6 +223,7 @@ pub struct Reader {
     to: u64,
     /// What has been read from `offset` on.
     window: Bytes,
+    last_unreadable: Option<u64>,
 }
 
 impl Reader {
@@ -231,9 +232,18 @@ impl Reader {
         self.offset
     }
 
+    /// Whether the disk has failed to read anything from this offset on.
+    pub fn met_unreadable_from(&self, offset: u64) -> bool {
+        self.last_unreadable >= Some(offset)
+    }
+
     fn next_record(&mut self) -> Result<Option<Record>> {
         while self.offset < self.to {
-            match self.record_here() {
+            let found = self.record_here();
+            if matches!(found, Err(Error::Damaged)) {
+                self.last_unreadable = Some(self.offset);
+            }
+            match found {
                 Ok(Some(record)) => {
                     self.advance(record.end() - self.offset);
                     return Ok(Some(record));

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use super::random::Random;
 use super::{Disk, File};
 
 /// What a write that is cut short keeps or loses as a whole.
@@ -49,6 +50,8 @@ struct Inode {
     /// What the medium still holds for each sector changed since the last sync.
     undo: BTreeMap<usize, Vec<u8>>,
     handles: usize,
+    /// Reads that reach beyond this offset fail.
+    unreadable: Option<(u64, ErrorKind)>,
 }
 
 impl MemDisk {
@@ -142,6 +145,14 @@ impl MemDisk {
             .and_then(|inode| inode.bytes.get_mut((bit / 8) as usize))
             .map(|byte| *byte ^= 1 << (bit % 8))
             .is_some()
+    }
+
+    /// Makes reads of a file fail beyond an offset, or work again.
+    pub fn fail_reads(&self, path: &str, beyond: Option<(u64, ErrorKind)>) {
+        let image = &mut self.0.lock().image;
+        if let Some(inode) = image.names.get(path).and_then(|inode| image.inodes.get_mut(inode)) {
+            inode.unreadable = beyond;
+        }
     }
 
     fn handle(&self, state: &mut State, inode: u64) -> Arc<dyn File> {
@@ -337,9 +348,12 @@ impl File for MemFile {
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes> {
         let read = |inode: &mut Inode, ()| {
             let rest = inode.bytes.get(offset as usize..).unwrap_or_default();
-            Bytes::copy_from_slice(&rest[..len.min(rest.len())])
+            match inode.unreadable {
+                Some((from, kind)) if offset.saturating_add(len as u64) > from => Err(kind.into()),
+                _ => Ok(Bytes::copy_from_slice(&rest[..len.min(rest.len())])),
+            }
         };
-        self.with(|state| state.check_power(), read)
+        self.with(|state| state.check_power(), read)?
     }
 
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
@@ -375,18 +389,5 @@ impl File for MemFile {
 impl Drop for MemFile {
     fn drop(&mut self) {
         self.with(|_| Ok(()), |inode, ()| inode.handles -= 1).ok();
-    }
-}
-
-/// SplitMix64: faults must replay from a seed.
-#[derive(Default)]
-struct Random(u64);
-
-impl Random {
-    fn next(&mut self) -> u64 {
-        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
-        let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-        mixed ^ (mixed >> 31)
     }
 }

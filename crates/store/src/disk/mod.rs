@@ -5,6 +5,7 @@
 
 mod fs;
 mod mem;
+mod random;
 
 use std::io;
 use std::sync::Arc;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use blindmesh_seal::{BatchId, MAX_POSITION};
 use bytes::{Buf, BufMut};
 
+use super::reach::{Reach, ReachNote};
 use super::{DIR, OutboxCursor};
 use crate::{Disk, Error, File, Result};
 
@@ -40,10 +41,18 @@ impl CursorFile {
         match found {
             // A process that was killed may have left it in the page cache only.
             Some(_) => file.0.sync()?,
-            None => file.write(&fallback)?,
+            None => {
+                // The positions may be starting afresh, and then an old note would count a gap as lost.
+                file.reach_note().write(Reach::default())?;
+                file.write(&fallback)?;
+            }
         }
         disk.sync_dir(DIR)?;
         Ok((file, found.unwrap_or(fallback)))
+    }
+
+    pub fn reach_note(&self) -> ReachNote {
+        ReachNote(self.0.clone())
     }
 
     pub fn write(&mut self, checkpoint: &Checkpoint) -> Result<()> {

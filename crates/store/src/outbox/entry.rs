@@ -16,7 +16,7 @@ use blindmesh_seal::{
 use bytes::{Buf, BufMut, Bytes};
 
 use super::{Saved, SavedBody};
-use crate::log::Record;
+use crate::log::{HEADER_BYTES, Record};
 use crate::{Error, Result};
 
 pub const CAPSULE: u8 = 1;
@@ -24,6 +24,8 @@ pub const OBJECT: u8 = 2;
 pub const COMMIT: u8 = 3;
 
 const OBJECT_FIELDS_BYTES: usize = 8 + 8 + 4 + 4 + 32 + 8 + AccessRecord::BYTES + 2;
+/// No object takes less of a log than this.
+pub const LEAST_OBJECT_BYTES: u64 = HEADER_BYTES + OBJECT_FIELDS_BYTES as u64;
 
 /// Where in its log the first copy of a capsule is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 //! What this machine has saved, and has not yet seen replicated.
 //!
 //! ```text
-//! outbox/cursor            the first position that is not yet released
+//! outbox/cursor            the first position that is not yet released, and how far the logs reach
 //! outbox/NUMBER-MARKER     a log of objects, named for its first position
 //! outbox/large-POSITION    the body of a large object
 //! outbox/staged-NONCE      one that is still being written
@@ -13,6 +13,7 @@
 mod cursor;
 mod cut;
 pub(crate) mod entry;
+mod reach;
 mod scan;
 mod staged;
 mod tail;
@@ -29,6 +30,7 @@ use parking_lot::Mutex;
 
 use cursor::{Checkpoint, CursorFile};
 pub use cut::{Cut, CutBodies};
+use reach::ReachNote;
 use scan::Scan;
 pub use staged::{StagedFile, StagedWriter};
 use tail::Tail;
@@ -49,6 +51,7 @@ pub struct Outbox {
     cursor_file: Mutex<CursorFile>,
     tail: Mutex<Tail>,
     view: Mutex<View>,
+    reach_note: ReachNote,
     /// Where recent cuts ended, so that the next need not search.
     bookmarks: Mutex<Vec<Scan>>,
     latest_time_ns: AtomicU64,
@@ -101,7 +104,9 @@ impl Outbox {
         logs.retain(|log| log.number <= MAX_POSITION);
         let start = logs.first().map_or_else(|| random_start(entropy), |log| log.number);
         let (cursor_file, checkpoint) = CursorFile::open(&*disk, Checkpoint::starting_at(start))?;
-        let (tail, recovered) = Tail::recover(&*disk, logs.last().copied())?;
+        let reach_note = cursor_file.reach_note();
+        let noted = reach_note.read().unwrap_or_default();
+        let (tail, recovered) = Tail::recover(&*disk, logs.last().copied(), noted)?;
         let view = View::load(&*disk, &logs, &checkpoint, recovered.end)?;
         let outbox = Self {
             disk,
@@ -109,6 +114,7 @@ impl Outbox {
             cursor_file: Mutex::new(cursor_file),
             tail: Mutex::new(tail),
             view: Mutex::new(view),
+            reach_note,
             bookmarks: Mutex::default(),
             latest_time_ns: checkpoint.time_ns.max(recovered.time_ns).into(),
         };
@@ -131,6 +137,15 @@ impl Outbox {
         let written = tail.write(&*self.disk, capsule, first, objects, self.latest_time_ns())?;
         self.view.lock().extend(written, objects);
         Ok(())
+    }
+
+    /// Notes how far saves have come, so that a restart can count the last ones if they rot. Call it
+    /// between saves, when nobody is waiting. It does not sync.
+    pub fn note_end(&self) {
+        let reach = self.view.lock().reach();
+        if let Some(Err(error)) = reach.map(|reach| self.reach_note.write(reach)) {
+            tracing::debug!(%error, "cannot note where the outbox ends");
+        }
     }
 
     /// Forgets, durably, everything before `cursor`. A cursor that is not ahead of the last is ignored.

@@ -1,8 +1,9 @@
 //! The writing end of the outbox.
 
-use blindmesh_seal::{Capsule, CapsuleId};
+use blindmesh_seal::{Capsule, CapsuleId, MAX_POSITION};
 
-use super::entry::{self, CAPSULE, COMMIT, CapsulePlace, Commit, OBJECT};
+use super::entry::{self, CAPSULE, COMMIT, CapsulePlace, Commit, LEAST_OBJECT_BYTES, OBJECT};
+use super::reach::Reach;
 use super::{DIR, Saved, SavedBody};
 use crate::log::{Log, LogName};
 use crate::{Disk, Error, Result};
@@ -33,12 +34,16 @@ pub struct Written {
 
 impl Tail {
     /// Cuts off whatever a crash tore, makes the rest durable, and says how far that goes.
-    pub fn recover(disk: &dyn Disk, newest: Option<LogName>) -> Result<(Self, Commit)> {
-        let Some(name) = newest else { return Ok(Default::default()) };
+    ///
+    /// An end that was `noted` as saved, or that cannot be read, was not torn. It is left as it is, its
+    /// positions stay taken, and the next save begins a new log.
+    pub fn recover(disk: &dyn Disk, newest: Option<LogName>, noted: Reach) -> Result<(Self, Commit)> {
+        let Some(name) = newest else { return Ok((Self::default(), Commit { end: noted.end, time_ns: 0 })) };
         let log = Log::open(disk, DIR, name)?;
         let size = log.file().size()?;
         let (mut len, mut reached) = (0, Commit { end: name.number, time_ns: 0 });
-        for record in log.reader(0, size) {
+        let mut reader = log.reader(0, size);
+        for record in &mut reader {
             let record = record?;
             len = record.end();
             match entry::position(&record) {
@@ -46,11 +51,21 @@ impl Tail {
                 None => reached = Commit::decode(&record).unwrap_or(reached),
             }
         }
-        if len < size {
+        let is_unreadable = reader.met_unreadable_from(len);
+        let is_damaged = is_unreadable || noted.end > reached.end;
+        if is_damaged {
+            tracing::warn!(log = %name, "the end of the outbox is damaged");
+            let is_note_later = noted.end > name.number && noted.end >= reached.end;
+            let known = if is_note_later { noted } else { Reach { end: reached.end, len } };
+            // It may be readable another day, so every position that it could hold is left to it.
+            let unknown_bytes = if is_unreadable { size.saturating_sub(known.len) } else { 0 };
+            reached.end = (known.end + unknown_bytes.div_ceil(LEAST_OBJECT_BYTES)).min(MAX_POSITION);
+        } else if len < size {
             log.file().truncate(len)?;
         }
         log.file().sync()?;
-        Ok((Self { open: Some(OpenLog { log, len, capsule: None }), has_failed: false }, reached))
+        let open = (!is_damaged).then_some(OpenLog { log, len, capsule: None });
+        Ok((Self { open, has_failed: false }, reached))
     }
 
     /// Writes a group of objects at the positions from `first` on, durably.

@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 
 use blindmesh_seal::{
     Audience, Chain, Encryptor, Heads, LARGE_OBJECT_BYTES, Label, MachineKey, ObjectId, Readers, RecordId,
@@ -199,6 +200,56 @@ fn one_flipped_bit_costs_one_object_at_most_and_never_a_position() {
         }
     }
     assert!(losses > 0);
+}
+
+#[test]
+fn rot_over_the_last_objects_and_their_commit_is_counted() {
+    for is_read_error in [false, true] {
+        let mut producer = Producer::new();
+        let mut ids = producer.save(&[10]).unwrap();
+        let (path, intact) = producer.files().remove(0);
+        producer.save(&[5000, 5000]).unwrap();
+        producer.outbox.note_end();
+        let end = producer.outbox.end();
+        if is_read_error {
+            producer.disk.fail_reads(&path, Some((intact, ErrorKind::InvalidData)));
+        } else {
+            let file = producer.disk.open(&path).unwrap();
+            file.write_at(intact, &[&vec![0; (file.size().unwrap() - intact) as usize]]).unwrap();
+        }
+
+        let mut producer = producer.restart(1);
+        ids.extend(producer.save(&[1]).unwrap());
+        assert_eq!(producer.ids(), ids);
+        assert_eq!((producer.outbox.end(), producer.outbox.lost()), (end + 1, 2));
+    }
+}
+
+#[test]
+fn an_end_that_cannot_be_read_is_neither_cut_off_nor_given_to_other_objects() {
+    let mut producer = Producer::new();
+    let mut ids = producer.save(&[10]).unwrap();
+    let (path, intact) = producer.files().remove(0);
+    ids.extend(producer.save(&[0; 100]).unwrap());
+    producer.disk.fail_reads(&path, Some((intact, ErrorKind::InvalidData)));
+
+    let mut producer = producer.restart(1);
+    assert!(producer.ids() == ids[..1] && producer.outbox.lost() >= 100);
+    ids.extend(producer.save(&[1]).unwrap());
+    producer.disk.fail_reads(&path, None);
+    assert_eq!(producer.restart(2).ids(), ids);
+}
+
+#[test]
+fn a_torn_save_is_not_counted_as_lost() {
+    let mut producer = Producer::new();
+    let ids = producer.save(&[10]).unwrap();
+    producer.outbox.note_end();
+    let (path, intact) = producer.files().remove(0);
+    producer.save(&[5000]).unwrap();
+    producer.disk.open(&path).unwrap().truncate(intact + 1000).unwrap();
+    let producer = producer.restart(1);
+    assert_eq!((producer.ids(), producer.outbox.lost()), (ids, 0));
 }
 
 #[test]

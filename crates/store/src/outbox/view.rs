@@ -6,6 +6,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 
 use super::cursor::Checkpoint;
+use super::reach::Reach;
 use super::tail::Written;
 use super::{DIR, OutboxCursor, Saved, SavedBody, staged};
 use crate::log::LogName;
@@ -64,6 +65,10 @@ impl View {
     pub fn log_beyond(&self, log: LogName, offset: u64) -> Option<(LogName, u64)> {
         let logs = self.logs.range(LogName { number: log.number, marker: 0 }..);
         logs.map(|(&name, &len)| (name, len)).find(|&(name, len)| name != log || len > offset)
+    }
+
+    pub fn reach(&self) -> Option<Reach> {
+        self.logs.last_key_value().map(|(_, &len)| Reach { end: self.end, len })
     }
 
     pub fn pending(&self) -> u64 {
