@@ -76,7 +76,7 @@ impl Folder {
 
     /// The roster in the store, likewise.
     pub(crate) fn stored_roster(&self, mesh: MeshId) -> Option<Roster> {
-        Roster::from_bytes(mesh, &scan::file(&FsDisk::new(self.data_dir()), ROSTER_FILE).ok()??).ok()
+        Roster::from_bytes(mesh, &scan::file(&FsDisk::for_reading(self.data_dir()), ROSTER_FILE).ok()??).ok()
     }
 }
 

@@ -19,12 +19,18 @@ const MAX_SLICES: usize = 1024;
 #[derive(Clone, Debug)]
 pub struct FsDisk {
     root: PathBuf,
+    opens_for_writing: bool,
 }
 
 impl FsDisk {
     /// Touches nothing. The folder is made when something is first created in it.
     pub fn new(root: impl Into<PathBuf>) -> Self {
-        Self { root: root.into() }
+        Self { root: root.into(), opens_for_writing: true }
+    }
+
+    /// For a folder that is only to be read, such as a backup, whose files need not be writable.
+    pub fn for_reading(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into(), opens_for_writing: false }
     }
 }
 
@@ -68,12 +74,7 @@ impl Disk for FsDisk {
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        let path = self.root.join(path);
-        let file = match OpenOptions::new().read(true).write(true).open(&path) {
-            // Recovery reads disks that were mounted read-only.
-            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => fs::File::open(&path),
-            file => file,
-        };
+        let file = OpenOptions::new().read(true).write(self.opens_for_writing).open(self.root.join(path));
         Ok(Arc::new(FsFile(file?)))
     }
 
@@ -164,6 +165,20 @@ impl File for FsFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        if planted::active("skip-fsync") { Ok(()) } else { self.0.sync_data() }
+        if planted::active("skip-fsync") {
+            return Ok(());
+        }
+        self.0.sync_data().inspect_err(|_| self.drop_cache())
+    }
+}
+
+impl FsFile {
+    /// Linux marks the pages that it could not write as clean, goes on serving them, and lets the next
+    /// fsync succeed. Once they are dropped, this process and the next read what the disk really has.
+    fn drop_cache(&self) {
+        #[cfg(target_os = "linux")]
+        if let Err(error) = rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed) {
+            tracing::error!(%error, "an fsync failed, and its pages are still cached: reboot");
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use blindmesh_seal::{ObjectId, range};
 use blindmesh_store::scan::{self, FoundBodies};
-use blindmesh_store::{Disk, Error, MemDisk, Shelf};
+use blindmesh_store::{Disk, Error, FsDisk, MemDisk, Shelf};
 
 use crate::fixture::{LARGE_BYTES, MESH, Producer, open, options, rot, scrub};
 
@@ -100,4 +100,13 @@ fn a_scan_gives_up_all_that_is_intact_and_changes_nothing() {
     assert_eq!(disk.open(&found[2].path).unwrap().read_at(found[2].offset, 90).unwrap(), log[3].bodies);
     assert!(scan::keys(&disk, MESH).unwrap().capsules[&producer.capsule.id()].has_reader_seal());
     assert_eq!(disk.changes(), changes);
+}
+
+/// Permissions would show nothing to a test that runs as root.
+#[test]
+fn a_folder_that_is_only_read_is_not_opened_for_writing() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("backup"), b"kept").unwrap();
+    let file = FsDisk::for_reading(dir.path()).open("backup").unwrap();
+    assert!(file.read_at(0, 4).unwrap() == b"kept"[..] && file.write_at(0, &[b"lost"]).is_err());
 }
