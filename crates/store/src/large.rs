@@ -54,10 +54,19 @@ impl LargeWriter {
 
     /// Hashes the object, adds its outboard, and syncs the file, but not its folder. Blocks.
     pub fn finish(self) -> Result<LargeFile> {
+        let id = self.add_outboard()?;
+        self.sync(id)
+    }
+
+    /// The first half of [`finish`](Self::finish). If it fails, the object is as it was.
+    pub(crate) fn add_outboard(&self) -> Result<ObjectId> {
         let mut outboard = BufWriter::new(Stream { file: &*self.file, offset: self.size });
         let id = range::outboard(Stream { file: &*self.file, offset: 0 }, self.size, &mut outboard)?;
         outboard.flush()?;
-        drop(outboard);
+        Ok(id)
+    }
+
+    pub(crate) fn sync(self, id: ObjectId) -> Result<LargeFile> {
         self.file.sync()?;
         Ok(LargeFile { path: self.path.into(), file: self.file, id, size: self.size })
     }

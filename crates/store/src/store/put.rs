@@ -25,12 +25,21 @@ pub enum Bodies {
 impl Store {
     /// Writes a batch, or adds bodies to one that is listed or damaged. If there is nothing to add, it
     /// writes nothing. The batch is held once it has bodies and its capsules, in either order.
+    ///
+    /// A large file always takes the place of the one that is here, which may have rotted unseen.
     pub fn put(&mut self, batch: &Batch, bodies: Bodies) -> Result<Mark> {
         self.check_writable()?;
         check_belong(batch, &bodies)?;
         let condition = if matches!(bodies, Bodies::Absent) { Condition::Absent } else { Condition::Intact };
         let old = self.ledger.row(&batch.reference())?;
-        if old.is_none_or(|old| condition == Condition::Intact && old.filed.bodies != Condition::Intact) {
+        let has_file = |old: &Row| old.filed.bodies != Condition::Absent;
+        if let (Some(old), Bodies::Large(large)) = (old.filter(has_file), &bodies) {
+            // With no new record, only a checkpoint can say that it is mended, and that follows the fsyncs.
+            self.link(batch, large)?;
+            self.set_condition(old, Condition::Intact).map_err(|error| self.ledger.index.distrust(error))?;
+        } else if old
+            .is_none_or(|old| condition == Condition::Intact && old.filed.bodies != Condition::Intact)
+        {
             self.learn_twins(batch)?;
             let place = self.write(batch, &bodies)?;
             self.file(batch, old, place, condition).map_err(|error| self.ledger.index.distrust(error))?;
@@ -48,11 +57,6 @@ impl Store {
         if self.is_full() {
             return Err(Error::Full);
         }
-        if let Bodies::Large(large) = bodies {
-            let path = large_path(batch.id());
-            self.disk.link(large.file.path(), &path)?;
-            self.progress.linked.push(path);
-        }
         let records: &[(u8, &[u8])] = match bodies {
             Bodies::Absent => &[(LISTED_BATCH, batch.bytes())],
             Bodies::Small(_) => &[(WHOLE_BATCH, batch.bytes()), (BODIES, small)],
@@ -63,7 +67,19 @@ impl Store {
         let is_full = |extent: &Extent| extent.size >= limit || extent.size + extent.large_bytes > share;
         let place = self.segments.append(records, is_full)?;
         self.progress.wrote(len);
+        // Last, since a record without its file only lists the batch, but nothing would name a file alone.
+        if let Bodies::Large(large) = bodies {
+            self.link(batch, large)?;
+        }
         Ok(place)
+    }
+
+    fn link(&mut self, batch: &Batch, large: &VerifiedFile) -> Result<()> {
+        let path = large_path(batch.id());
+        self.disk.link(large.file.path(), &path)?;
+        self.progress.linked.push(path);
+        self.progress.wrote(0);
+        Ok(())
     }
 
     /// If a batch shares positions with others, makes sure that the index knows the objects of all.
@@ -105,10 +121,19 @@ impl Store {
             capsule: batch.capsule(),
             cover: batch.cover(),
         };
-        if filed.large && bodies == Condition::Intact {
-            self.segments.update(place.log, |extent| extent.large_bytes += filed.body_bytes);
+        self.replace_row(old, Some(Row { batch: batch.reference(), filed }))
+    }
+
+    /// Replaces a batch's row, and counts its large file with the segment that the row now names.
+    pub(super) fn replace_row(&mut self, old: Option<Row>, new: Option<Row>) -> Result<()> {
+        let has_file = |row: &Row| row.filed.large && row.filed.bodies != Condition::Absent;
+        if let Some(Row { filed: Filed { place, body_bytes, .. }, .. }) = old.filter(has_file) {
+            self.segments.update(place.log, |it| it.large_bytes = it.large_bytes.saturating_sub(body_bytes));
         }
-        self.ledger.update(old, Some(Row { batch: batch.reference(), filed }))
+        if let Some(Row { filed: Filed { place, body_bytes, .. }, .. }) = new.filter(has_file) {
+            self.segments.update(place.log, |it| it.large_bytes += body_bytes);
+        }
+        self.ledger.update(old, new)
     }
 
     /// Drops the oldest segments, with their large files, until the rest fit the budget.

@@ -47,6 +47,13 @@ impl Store {
         Ok(self.noting_rot(row, record)?.payload.slice(wanted.start as usize..wanted.end as usize))
     }
 
+    /// The file of a large batch, to be read on another thread. Rot that it shows is noted only once
+    /// [`bodies`](Self::bodies) has been asked for the same place.
+    pub fn large_file(&mut self, batch: &BatchRef) -> Result<Option<LargeFile>> {
+        let row = self.with_bodies(batch)?;
+        row.filed.large.then(|| self.read_large(row, Ok)).transpose()
+    }
+
     /// One small object. Rot in its neighbours does not matter.
     pub fn object(&mut self, batch: &BatchRef, index: u32) -> Result<Bytes> {
         Ok(self.small_object(self.with_bodies(batch)?, index)?.1)
@@ -121,7 +128,7 @@ impl Store {
     pub(super) fn lose(&mut self, row: Row) -> Result<()> {
         tracing::warn!(batch = %row.batch, "a batch has rotted");
         self.progress.corrected();
-        self.ledger.update(Some(row), None)
+        self.replace_row(Some(row), None)
     }
 }
 

@@ -166,9 +166,11 @@ impl Store {
         }
         // Most entries that no row names have a better copy elsewhere.
         for entry in entries.values() {
-            let is_known = self.ledger.row(&entry.batch.reference())?.is_some();
-            if !is_known || matches!(entry.contents, Contents::Small(_)) {
-                self.adopt(entry)?;
+            let known = self.ledger.row(&entry.batch.reference())?.map(|row| row.filed.bodies);
+            match (known, &entry.contents) {
+                (None | Some(Condition::Absent), Contents::Large) => self.look_for_file(entry, scrub)?,
+                (None, _) | (_, Contents::Small(_)) => self.adopt(entry)?,
+                _ => {}
             }
         }
         step.bytes += end - from.offset;
@@ -202,6 +204,17 @@ impl Store {
         Ok((entries, size))
     }
 
+    /// A large file may only have been out of reach when its entry was indexed.
+    fn look_for_file(&mut self, entry: &Entry, scrub: &mut Scrub) -> Result<()> {
+        let batch = entry.batch.reference();
+        self.adopt(entry)?;
+        if self.ledger.row(&batch)?.is_some_and(|row| row.filed.bodies != Condition::Absent) {
+            self.progress.corrected();
+            scrub.large.push_back((batch, 0));
+        }
+        Ok(())
+    }
+
     fn compare(
         &mut self,
         row: Row,
@@ -214,6 +227,9 @@ impl Store {
             return self.lose(row);
         };
         match entry.contents {
+            Contents::Large if row.filed.bodies == Condition::Absent => {
+                return self.look_for_file(&entry, scrub);
+            }
             _ if row.filed.bodies == Condition::Absent => return Ok(()),
             Contents::Large => {
                 scrub.large.push_back((row.batch, 0));

@@ -49,20 +49,23 @@ impl Spool {
     /// Checks the whole object and makes it durable. Blocks; it may run on any thread.
     ///
     /// If the hash is wrong, the spool is discarded and the error is [`Error::Damaged`]. That need not
-    /// be the last sender's fault: an earlier one, or a power cut, may have left bad bytes.
+    /// be the last sender's fault: an earlier one, or a power cut, may have left bad bytes. If the
+    /// disk is only full, the spool is kept.
     pub fn finish(self) -> Result<VerifiedFile> {
         if self.len() < self.size {
             return Err(Error::Invalid("the object is not all here"));
         }
         let path = self.writer.path().to_owned();
-        let error = match self.writer.finish() {
-            Ok(file) if file.id() == self.id => return Ok(VerifiedFile { file, claim: Some(self.claim) }),
-            Ok(_) => Error::Damaged,
-            Err(error) => error,
+        let synced = match self.writer.add_outboard() {
+            Ok(id) if id == self.id => self.writer.sync(id),
+            Ok(_) | Err(Error::Damaged) => Err(Error::Damaged),
+            Err(error) => return Err(error),
         };
-        // After a failed fsync the file may read well and still not be on the disk.
-        self.disk.remove(&path)?;
-        Err(error)
+        if synced.is_err() {
+            // After a failed fsync the file may read well and still not be on the disk.
+            self.disk.remove(&path)?;
+        }
+        Ok(VerifiedFile { file: synced?, claim: Some(self.claim) })
     }
 }
 

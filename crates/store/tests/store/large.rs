@@ -3,7 +3,7 @@
 use blindmesh_seal::{ObjectId, range};
 use blindmesh_store::{Bodies, Disk, Error, FsDisk, MemDisk, Scrub, Shelf};
 
-use crate::fixture::{LARGE_BYTES, Producer, noise, open, options, rot, scrub};
+use crate::fixture::{LARGE_BYTES, Producer, noise, open, options, options_with_index, rot, scrub};
 
 const SIZE: u64 = LARGE_BYTES as u64;
 
@@ -99,4 +99,90 @@ fn a_scrub_does_not_clear_rot_that_a_read_found_behind_it() {
     assert!(matches!(store.bodies(&log[0].reference(), 0, 100), Err(Error::Damaged)));
     while !store.scrub(&mut pass, 1).unwrap().done {}
     assert!(!store.contains(Shelf::Held, &log[0].reference()));
+}
+
+#[test]
+fn a_large_file_that_was_out_of_reach_during_a_rebuild_is_held_again_after_a_scrub() {
+    for was_listed_first in [false, true] {
+        let (producer, disk) = (Producer::new(0), MemDisk::new());
+        let (log, mut store) = (producer.log(&[&[LARGE_BYTES]]), open(&disk, &options()));
+        if was_listed_first {
+            store.put(&log[0].batch, Bodies::Absent).unwrap();
+        }
+        producer.fill(&mut store, &log);
+        let path = format!("large/{}", log[0].batch.id());
+        disk.rename(&path, "elsewhere").unwrap();
+        let mut store = open(&disk, &options());
+        assert_eq!(scrub(&mut store), (0, 0));
+
+        disk.rename("elsewhere", &path).unwrap();
+        assert_eq!(scrub(&mut store), (1, 0));
+        assert!(store.contains(Shelf::Held, &log[0].reference()));
+    }
+}
+
+#[test]
+fn a_fresh_copy_mends_rot_that_nobody_has_found() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let (log, mut store) = (producer.log(&[&[LARGE_BYTES]]), open(&disk, &options()));
+    producer.fill(&mut store, &log);
+    assert!(rot(&disk, &log[0].bodies[290_000..290_100]));
+    assert!(log[0].put(&mut store).unwrap() > store.durable(), "a receipt must wait for the new name");
+    store.commit().unwrap();
+    disk.crash(0);
+    log[0].assert_readable(&mut open(&disk, &options()));
+}
+
+#[test]
+fn a_power_cut_at_any_point_of_a_repair_leaves_no_rot_held() {
+    let producer = Producer::new(0);
+    let log = producer.log(&[&[LARGE_BYTES]]);
+    for (point, seed) in (0..14).flat_map(|point| (0..4).map(move |seed| (point, seed))) {
+        let (disk, dir) = (MemDisk::new(), tempfile::tempdir().unwrap());
+        let options = options_with_index(dir.path());
+        let mut store = open(&disk, &options);
+        producer.fill(&mut store, &log);
+        assert!(rot(&disk, &log[0].bodies[..100]) && scrub(&mut store) == (1, 1));
+        store.commit().unwrap();
+        disk.halt_after(point);
+        let is_repaired = log[0].put(&mut store).and_then(|_| store.commit()).is_ok();
+        assert!(is_repaired || point < 13, "the last cases must outlast the work");
+        drop(store);
+        disk.crash(seed);
+
+        let mut store = open(&disk, &options);
+        if is_repaired || store.contains(Shelf::Held, &log[0].reference()) {
+            log[0].assert_readable(&mut store);
+        }
+    }
+}
+
+#[test]
+fn a_repaired_file_is_counted_once() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let (log, mut store) = (producer.log(&[&[LARGE_BYTES]]), open(&disk, &options()));
+    producer.fill(&mut store, &log);
+    for rotten in [&log[0].bodies[..100], log[0].batch.bytes()] {
+        assert!(rot(&disk, rotten) && scrub(&mut store).1 == 1);
+        producer.fill(&mut store, &log);
+        assert_eq!(store.stored_bytes() / SIZE, 1);
+    }
+}
+
+#[test]
+fn a_disk_that_fills_at_the_last_moment_costs_no_upload_and_leaves_no_orphan() {
+    for room in [0, range::outboard_len(SIZE)] {
+        let (producer, disk) = (Producer::new(0), MemDisk::new());
+        let (log, mut store) = (producer.log(&[&[LARGE_BYTES]]), open(&disk, &options()));
+        let id = ObjectId::of(&log[0].bodies);
+        store.spool(producer.id(), id, SIZE).unwrap().append(&log[0].bodies).unwrap();
+        disk.set_capacity(Some(SIZE + room));
+        assert!(matches!(log[0].put(&mut store), Err(Error::Full)));
+        assert_eq!(store.spools(), [(producer.id(), id, SIZE)]);
+        assert!(disk.list("large").unwrap().is_empty());
+
+        disk.set_capacity(None);
+        producer.fill(&mut store, &log);
+        log[0].assert_readable(&mut store);
+    }
 }
