@@ -1,7 +1,7 @@
 //! Moving finished files to the bucket, one at a time.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -116,8 +116,10 @@ async fn reach(tier: &Arc<Tier>) -> Result<(), Failure> {
 async fn move_file(tier: &Arc<Tier>, path: String) -> Result<(), Failure> {
     reach(tier).await?;
     let size = match upload(tier, &path).await {
-        // What cannot be read is for the scrub to report, and is queued again once it is repaired.
-        Err(Failure::Local(error)) => {
+        // What is gone or rotten is for the scrub to report, and is queued again once it is repaired.
+        Err(Failure::Local(error))
+            if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) =>
+        {
             tier.queue.lock().withdraw(&path);
             return Err(error.into());
         }

@@ -5,6 +5,7 @@ mod fixture;
 mod server;
 
 use std::fs;
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -183,6 +184,21 @@ fn what_the_bucket_loses_cuts_or_rots_is_found_and_repaired() {
     wait_until(|| disk.status().local_bytes == 0);
     archive.assert_all_readable(&mut store);
     assert_eq!(scrub(&mut store), 0);
+}
+
+#[test]
+fn a_file_that_could_not_be_read_for_a_while_still_moves() {
+    let archive = Archive::with(&[&[LARGE_BYTES], &[LARGE_BYTES]]);
+    let [first, second] = [0, 1].map(|index| format!("large/{}", archive.log[index].batch.id()));
+    archive.local.fail_reads(&first, Some((0, ErrorKind::OutOfMemory)));
+    let disk = archive.disk(Options { local_bytes: Some(0), ..Options::default() });
+    disk.finish(&first);
+    disk.finish(&second);
+    wait_until(|| archive.local.open(&second).is_err());
+    assert!(disk.status().local_bytes > 0);
+
+    archive.local.fail_reads(&first, None);
+    wait_until(|| archive.local.open(&first).is_err());
 }
 
 #[test]
