@@ -9,5 +9,5 @@ mod ring;
 mod thief;
 
 pub use cast::*;
-pub use ring::{Line, Ring, frame, message};
+pub use ring::{Line, Ring, frame, frames, message};
 pub use thief::{Forged, Thief};

@@ -34,6 +34,7 @@ pub struct Ring {
     /// A machine whose every dial fails.
     pub offline: Option<Who>,
     engines: BTreeMap<Who, Engine>,
+    disks: BTreeMap<Who, MemDisk>,
     outboxes: BTreeMap<Who, Arc<Outbox>>,
     ends: BTreeMap<Line, FarEnd>,
     in_flight: VecDeque<(Line, Bytes)>,
@@ -51,7 +52,7 @@ enum FarEnd {
 impl Ring {
     /// Starts these machines, and lets them meet.
     pub fn of(machines: impl IntoIterator<Item = Who>, configure: fn(&mut Config)) -> Self {
-        let (engines, outboxes, ends, in_flight, postponed, replicated) = Default::default();
+        let (engines, disks, outboxes, ends, in_flight, postponed, replicated) = Default::default();
         let (entropy, tap) = (SeededEntropy::new([2; 32]), Box::new(|_, frame| vec![frame]));
         let mut ring = Self {
             now: Now::ZERO,
@@ -60,6 +61,7 @@ impl Ring {
             stalled: None,
             offline: None,
             engines,
+            disks,
             outboxes,
             ends,
             in_flight,
@@ -76,6 +78,7 @@ impl Ring {
         let (role, mesh) = (CAST.requests[who].role(), CAST.roster.mesh());
         let (mut config, disk) = (Config::for_role(role), Arc::new(MemDisk::new()));
         configure(&mut config);
+        self.disks.insert(who, MemDisk::clone(&disk));
         let options = Options { keep_reader_seals: config.keeps_reader_seals(role), ..Options::default() };
         let store = Store::open(disk.clone(), mesh, options).unwrap();
         if role != Role::Archive {
@@ -97,6 +100,11 @@ impl Ring {
     /// A running machine's engine.
     pub fn engine(&mut self, who: Who) -> &mut Engine {
         self.engines.get_mut(&who).expect("the machine is running")
+    }
+
+    /// A machine's disk.
+    pub fn disk(&self, who: Who) -> &MemDisk {
+        &self.disks[&who]
     }
 
     /// A gateway or an analyst saves a small object, and is told to sync.
@@ -272,7 +280,8 @@ impl Ring {
     }
 }
 
-pub(crate) fn frames(bytes: &[u8]) -> impl Iterator<Item = Bytes> + use<> {
+/// The frames in some bytes, without their lengths.
+pub fn frames(bytes: &[u8]) -> impl Iterator<Item = Bytes> + use<> {
     let mut buffer = BytesMut::from(bytes);
     std::iter::from_fn(move || wire::split_frame(&mut buffer).expect("no frame is oversized"))
 }

@@ -95,7 +95,7 @@ impl Engine {
         self.fetch_soon();
     }
 
-    /// Whether we hold a batch. Small bodies are read back, so that rot is not signed for.
+    /// Whether we hold a batch. Small bodies are read back, but of a large object only the start.
     pub(crate) fn holds_intact(&mut self, batch: &BatchRef) -> bool {
         self.store.contains(Shelf::Held, batch)
             && self

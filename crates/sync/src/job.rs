@@ -15,6 +15,8 @@ pub struct Done(pub(crate) Outcome);
 
 pub(crate) enum Work {
     Aside(Box<dyn FnOnce() -> Sequel + Send>),
+    /// The same, but it may wait for the disk, and for long.
+    Lengthy(Box<dyn FnOnce() -> Sequel + Send>),
     Commit(Commit),
     Hash(Box<Arrival>, Spool),
     Release(Arc<Outbox>, OutboxCursor),
@@ -31,7 +33,7 @@ impl Job {
     /// Does the work.
     pub fn run(self) -> Done {
         Done(match self.0 {
-            Work::Aside(work) => Outcome::Aside(work()),
+            Work::Aside(work) | Work::Lengthy(work) => Outcome::Aside(work()),
             Work::Commit(commit) => Outcome::Committed(commit.run()),
             Work::Hash(arrival, spool) => Outcome::Hashed(arrival, spool.finish()),
             Work::Release(outbox, cursor) => Outcome::Released(cursor, outbox.release(cursor)),
@@ -46,6 +48,6 @@ impl Job {
 
     /// Whether receipts should not have to queue behind it.
     pub fn is_long(&self) -> bool {
-        matches!(self.0, Work::Hash(..) | Work::Release(..))
+        matches!(self.0, Work::Lengthy(_) | Work::Hash(..) | Work::Release(..))
     }
 }

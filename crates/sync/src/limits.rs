@@ -117,6 +117,8 @@ pub const RUNS_PER_LIST: usize = 65_536;
 pub const MIRRORED_RUNS: usize = 4 * RUNS_PER_LIST;
 /// Runs of one producer that are passed on, or taken as hearsay, for one dark archive.
 pub const STRANDED_RUNS: usize = 16;
+/// Large objects that may wait to be read back for a receipt.
+pub const REREADS: usize = 1_024;
 /// Requests for batches that we have open, in all.
 pub const WANTS: usize = 48;
 /// Requests for batches that we have open for one producer.

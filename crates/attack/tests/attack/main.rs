@@ -2,6 +2,7 @@
 
 mod archives;
 mod corpus;
+mod disks;
 mod gateways;
 mod laptops;
 mod resuming;

@@ -51,6 +51,9 @@ impl Engine {
         }
         let (arrival, small) = (Arrival { batch, conn, sender, lane }, small.transpose()?);
         if !self.will_take(&arrival.batch) {
+            if let Some(spooled @ Staged { place: Place::Spool(_), .. }) = staged {
+                self.staging.keep(spooled);
+            }
             self.decline_arrival(&arrival);
         } else if self.store_capsules(&arrival, capsules)? {
             self.take_bodies(arrival, staged, small);
@@ -139,7 +142,7 @@ impl Engine {
                     self.send(arrival.conn, &Message::Lack(arrival.batch.id()));
                 }
             }
-            Err(_) => self.decline_arrival(&arrival),
+            Err(_) => self.decline_unstored(&arrival),
         }
         self.advance_relay(arrival.batch.id());
         self.fetch_soon();
@@ -154,7 +157,7 @@ impl Engine {
         let bodies = if planted::active("drop-bodies") { Bodies::Absent } else { bodies };
         if let Err(error) = self.store.put(&arrival.batch, bodies) {
             tracing::warn!(%error, "a batch could not be stored");
-            return self.decline_arrival(arrival);
+            return self.decline_unstored(arrival);
         }
         self.counters.batches_received += 1;
         self.counters.objects_received += u64::from(batch.count);
@@ -169,6 +172,14 @@ impl Engine {
         if arrival.lane != Lane::Bulk {
             self.note_first_copy(size);
         }
+    }
+
+    /// The disk has let us down. If a large object is still in its spool, it need not be sent again.
+    fn decline_unstored(&mut self, arrival: &Arrival) {
+        if let Contents::Large { id, size } = Contents::of(&arrival.batch) {
+            self.keep_whole_spool(id, size);
+        }
+        self.decline_arrival(arrival);
     }
 
     /// Whoever sent an urgent parcel is waiting to hear. For the rest, the fetcher notices by itself.

@@ -148,6 +148,14 @@ impl Engine {
         self.staging.idle_spools = spools.map(|(producer, id, len)| ((producer, id), len)).collect();
     }
 
+    pub(super) fn keep_whole_spool(&mut self, id: ObjectId, size: u64) {
+        for (owner, ..) in self.store.spools().into_iter().filter(|spool| (spool.1, spool.2) == (id, size)) {
+            if self.staging.spools_of(owner).count() < RESUME_HINTS {
+                self.staging.idle_spools.insert((owner, id), size);
+            }
+        }
+    }
+
     pub(crate) fn keep_unfinished(&mut self, inbound: Inbound) {
         inbound.lanes.into_iter().flatten().for_each(|staged| self.staging.keep(staged));
     }

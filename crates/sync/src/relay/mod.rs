@@ -8,6 +8,7 @@
 
 mod guest;
 mod partners;
+mod reread;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use blindmesh_seal::{BatchId, BatchRef};
 pub(crate) use guest::Guest;
 use guest::Lobby;
+use reread::Rereads;
 
 use crate::limits::{COPIES, FLIGHTS, PROGRESS};
 use crate::refusal::Handled;
@@ -28,6 +30,7 @@ pub(crate) struct Relays {
     /// How long the quicker partner usually takes. Under load everyone is slow, and nobody is late.
     usual_wait: Duration,
     lobby: Lobby,
+    rereads: Rereads,
 }
 
 impl Relays {
@@ -44,6 +47,8 @@ struct Relay {
     since: Now,
     /// Whether we hold it ourselves, and so have signed or are about to.
     held: bool,
+    /// We have it, but could not read it back, and will not try again for this relay.
+    is_unreadable: bool,
     receipts: Vec<VerifiedReceipt>,
     /// How many of those the publisher has been sent.
     reported: usize,
@@ -112,6 +117,7 @@ impl Engine {
             publisher,
             since: self.now,
             held: false,
+            is_unreadable: false,
             receipts,
             reported: 0,
             awaited,
@@ -133,9 +139,9 @@ impl Engine {
 
     /// Asks partners until three receipts are in hand or on their way.
     pub(crate) fn advance_relay(&mut self, id: BatchId) {
-        let unheld = self.relays.open.get(&id).filter(|relay| !relay.held).map(|relay| relay.batch);
-        if let Some(batch) = unheld.filter(|batch| self.quorum.is_reached() && self.holds_intact(batch)) {
-            self.hold_for_relay(batch);
+        let unheld = self.relays.open.get(&id).filter(|relay| !relay.held && !relay.is_unreadable);
+        if let Some(batch) = unheld.map(|relay| relay.batch).filter(|_| self.quorum.is_reached()) {
+            self.attest(batch, None);
         }
         while let Some(partner) = self.next_partner(id) {
             self.ask_partner(id, partner);
@@ -145,6 +151,7 @@ impl Engine {
         if self.relays.open.get(&id).is_some_and(is_hopeless)
             && self.quorum.is_reached()
             && !self.staging.is_finishing(id)
+            && !self.relays.rereads.has(id)
         {
             self.end_relay(id, Some(Message::Lack(id)));
         }

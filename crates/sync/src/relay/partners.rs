@@ -84,9 +84,7 @@ impl Engine {
     }
 
     pub(crate) fn on_partner_attest(&mut self, conn: ConnId, batch: BatchRef) -> Handled {
-        if self.holds_intact(&batch) {
-            self.sign_when_durable(batch, Some(conn));
-        } else {
+        if !self.attest(batch, Some(conn)) {
             self.send(conn, &Message::Lack(batch.id));
         }
         Ok(())
