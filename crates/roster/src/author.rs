@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_seal::{Heads, MachineId, ObjectId, SealingKey, Signer};
 
 use crate::graph::Graph;
-use crate::limits::{MAX_ANALYSTS, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
+use crate::limits::{MAX_ANALYSTS, MAX_EXTRA_TIPS, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
 use crate::{Deed, Error, Profile, Record, Request, Roster, Seat, Standing, Trust, merge};
 
 /// Even the longest profiles of gateways or archives fit one record, and analysts are few.
@@ -117,7 +117,8 @@ impl Roster {
 
     /// Rule 3: says, with the recovery key, who stays. `trusted` gives the trusted runs of members
     /// that it leaves out. What admins that it leaves out had validly trusted or retracted is carried
-    /// forward. No generation is usable until the next [`Self::mint`].
+    /// forward, with vouchings for up to [`MAX_EXTRA_TIPS`] runs that its own record has no room for.
+    /// No generation is usable until the next [`Self::mint`].
     pub fn restate(
         &mut self,
         recovery: &Signer,
@@ -132,14 +133,27 @@ impl Roster {
         let seats = stay.iter().map(seat).collect::<Result<_, _>>()?;
         let left_out = self.machines().map(|machine| machine.id).filter(|id| !stay.contains(id));
         let carried = left_out.filter_map(|machine| Some(Trust { machine, tips: self.trusted(machine)? }));
-        let trusted = tidy(carried.chain(trusted).filter(|trust| !trust.tips.is_empty()).collect());
+        let wanted = merged(carried.chain(trusted).filter(|trust| !trust.tips.is_empty()).collect());
 
         let mut next = self.clone();
-        let mut records = vec![next.sign(recovery, Deed::Restate { seats, trusted })?];
+        let mut records = vec![next.sign(recovery, Deed::Restate { seats, trusted: tidy(wanted.clone()) })?];
+        records.extend(next.vouch(recovery, next.still_untrusted(wanted))?);
         let lapsed: Vec<_> = self.retracted().filter(|object| !next.is_retracted(object)).collect();
         records.extend(next.retract(recovery, &lapsed)?);
         *self = next;
         Ok(records)
+    }
+
+    /// Those of these runs that are not trusted yet, up to [`MAX_EXTRA_TIPS`] in all.
+    fn still_untrusted(&self, mut wanted: Vec<Trust>) -> Vec<Trust> {
+        let mut room = MAX_EXTRA_TIPS;
+        for Trust { machine, tips } in &mut wanted {
+            let trusted = self.trusted(*machine);
+            tips.retain(|tip| trusted.as_ref().is_some_and(|trusted| trusted.binary_search(tip).is_err()));
+            tips.truncate(room);
+            room -= tips.len();
+        }
+        wanted
     }
 
     fn sign(&mut self, signer: &Signer, deed: Deed) -> Result<Record, Error> {
@@ -172,6 +186,13 @@ fn admissions(machines: Vec<Profile>, admin: bool) -> Vec<Deed> {
 
 /// One entry for each machine, in order of id, with its longest runs.
 fn tidy(trusted: Vec<Trust>) -> Vec<Trust> {
+    let mut trusted = merged(trusted);
+    trusted.iter_mut().for_each(|trust| trust.tips.truncate(MAX_TIPS));
+    trusted
+}
+
+/// One entry for each machine, in order of id, with all its runs, longest first.
+fn merged(trusted: Vec<Trust>) -> Vec<Trust> {
     let mut merged: BTreeMap<MachineId, Vec<_>> = BTreeMap::new();
     for trust in trusted {
         merged.entry(trust.machine).or_default().extend(trust.tips);
@@ -179,7 +200,6 @@ fn tidy(trusted: Vec<Trust>) -> Vec<Trust> {
     for tips in merged.values_mut() {
         tips.sort_unstable_by_key(|tip| (Reverse(tip.end.saturating_sub(tip.start)), *tip));
         tips.dedup();
-        tips.truncate(MAX_TIPS);
     }
     merged.into_iter().map(|(machine, tips)| Trust { machine, tips }).collect()
 }

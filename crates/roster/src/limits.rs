@@ -22,6 +22,10 @@ pub const MACHINE_OVERHEAD_BYTES: usize = 512;
 /// The most runs of one producer that one record can trust. It keeps a removal small on a radio link.
 pub const MAX_TIPS: usize = 128;
 
+/// The most runs that a restatement vouches for, beyond those in its own record. A thief can make any
+/// number, and they must not take the room that the repair needs.
+pub const MAX_EXTRA_TIPS: usize = 16_384;
+
 /// The most objects that one record can retract or restore.
 pub const MAX_RETRACTED: usize = 8192;
 

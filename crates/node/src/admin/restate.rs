@@ -32,6 +32,8 @@ pub struct RestatementOutline {
     pub leaving: Vec<(Role, String)>,
     /// Machines that were removed, and that it leaves out.
     pub staying_out: Vec<(Role, String)>,
+    /// Machines with more trusted runs than it can carry forward. The shortest become suspect.
+    pub losing_trust: Vec<(Role, String)>,
 }
 
 /// A restatement that is ready to be signed.
@@ -78,7 +80,11 @@ impl Node {
         for member in roster.members().filter(|member| stay.binary_search(&member.id).is_err()) {
             trusted.push(Trust { machine: member.id, tips: self.tips(member.id, Cutoff::Everything).await? });
         }
-        Ok(RestatementPlan { outline: outline(&roster, &stay), recovery, roster, stay, trusted })
+        let mut after = roster.clone();
+        after.restate(&recovery.signer(), &stay, trusted.clone())?;
+        let losing_trust = losing_trust(&roster, &after, &trusted);
+        let outline = RestatementOutline { losing_trust, ..outline(&roster, &stay) };
+        Ok(RestatementPlan { outline, recovery, roster, stay, trusted })
     }
 
     /// Signs the restatement, makes this machine an admin, and mints a generation.
@@ -128,4 +134,15 @@ fn outline(roster: &Roster, stay: &[MachineId]) -> RestatementOutline {
         group.push((machine.role, machine.name.clone()));
     }
     outline
+}
+
+/// The machines with runs that were trusted, or were `meant` to be, and are not trusted `after`.
+fn losing_trust(before: &Roster, after: &Roster, meant: &[Trust]) -> Vec<(Role, String)> {
+    let is_losing = |machine: &&Member| {
+        let Some(kept) = after.trusted(machine.id) else { return false };
+        let meant = meant.iter().filter(|trust| trust.machine == machine.id).flat_map(|trust| &trust.tips);
+        let earlier = before.trusted(machine.id).unwrap_or_default();
+        earlier.iter().chain(meant).any(|tip| kept.binary_search(tip).is_err())
+    };
+    before.machines().filter(is_losing).map(|machine| (machine.role, machine.name.clone())).collect()
 }

@@ -1,5 +1,6 @@
 //! Rule 6, and retractions.
 
+use blindmesh_roster::limits::{MAX_EXTRA_TIPS, MAX_TIPS};
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::ObjectId;
 
@@ -65,4 +66,14 @@ fn a_thief_cannot_backdate_a_retraction() {
 fn a_retraction_outlives_a_restatement_that_leaves_its_author_out() {
     let (retracted, object) = retracts(&founded(), "b");
     assert!(retracted.restates("a c d").is_retracted(&object));
+}
+
+#[test]
+fn a_restatement_carries_forward_more_runs_than_one_record_holds_up_to_a_bound() {
+    for (runs, kept) in [(300, 300), (20_000, MAX_TIPS + MAX_EXTRA_TIPS)] {
+        let ends: Vec<u64> = (1..=runs).map(|n| n << 20).collect();
+        let removed = founded().enrols("a", Role::Gateway, "gauge").removes("b", "gauge");
+        let vouched = removed.then(|roster| roster.vouch(&signer("b"), trust("gauge", &ends)));
+        assert_eq!(vouched.restates("a c d").trusted(id("gauge")).unwrap().len(), kept);
+    }
 }

@@ -282,6 +282,11 @@ fn show(out: &mut dyn Write, outline: &RestatementOutline) -> io::Result<()> {
     )?;
     show_machines(out, "These are LEFT OUT, for good, unless you --keep them:", &outline.leaving)?;
     show_machines(out, "These are out, and stay out:", &outline.staying_out)?;
+    show_every_machine(
+        out,
+        "These have too many trusted runs, and some become SUSPECT until you vouch for them:",
+        &outline.losing_trust,
+    )?;
     writeln!(out, "Any machine that this laptop has not heard of is left out too.")
 }
 
