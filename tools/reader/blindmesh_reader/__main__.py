@@ -4,6 +4,7 @@ import argparse
 import getpass
 import sys
 import tempfile
+import unicodedata
 from pathlib import Path
 
 from .conventions import Refused
@@ -21,19 +22,23 @@ def parse_arguments():
     return parser.parse_args()
 
 
-def write_whole(out, name, pieces):
-    """A file appears under its name only once all of it has been checked."""
+def write_whole(out, name, pieces, written):
+    """A file appears under its name only once all of it has been checked, and never in place of one just `written`."""
+    alike = written.setdefault(unicodedata.normalize("NFD", name).casefold(), [])
+    if alike and (out / name).exists() and any((out / name).samefile(out / other) for other in alike):
+        raise FileExistsError("this disk takes its name for another's; use one that tells upper case from lower")
     with tempfile.TemporaryDirectory(dir=out) as scratch:
         unfinished = Path(scratch, "file")
         with open(unfinished, "wb") as file:
             file.writelines(pieces)
         (out / name).parent.mkdir(parents=True, exist_ok=True)
         unfinished.replace(out / name)
+    alike.append(name)
 
 
 def main():
     arguments = parse_arguments()
-    problems, written = [], 0
+    problems, written = [], {}
 
     def report(subject, problem):
         problems.append(subject)
@@ -52,12 +57,11 @@ def main():
     for name, latest in sorted(files.items()):
         try:
             free_name = f"{name}~{latest.id.hex()[:8]}" if name in folder_names else name
-            write_whole(arguments.out, free_name, dataset.contents(latest))
-            written += 1
+            write_whole(arguments.out, free_name, dataset.contents(latest), written)
         except (Refused, Unreadable, OSError) as reason:
             report(name, f"was not written: {reason}")
     hidden = sum(o.hidden for o in dataset.objects)
-    print(f"Wrote {written} of {len(files)} files. Left out {hidden} suspect or retracted objects.")
+    print(f"Wrote {sum(map(len, written.values()))} of {len(files)} files. Left out {hidden} suspect or retracted objects.")
     return 3 if problems else 0
 
 

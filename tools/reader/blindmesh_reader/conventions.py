@@ -1,9 +1,7 @@
 """FORMAT.md, "Conventions": numbers, hashes, seals and signatures."""
 
 import hashlib
-import io
 
-import cbor2
 from blake3 import blake3
 from cryptography.exceptions import InvalidSignature, InvalidTag
 from cryptography.hazmat.primitives import hpke
@@ -79,16 +77,6 @@ class Fields:
         suite = self.uint(8)
         require(suite in suites, "unknown-suite")
         return suite
-
-
-def one_cbor_item(data):
-    stream = io.BytesIO(data)
-    try:
-        item = cbor2.load(stream)
-    except cbor2.CBORDecodeError:
-        raise Refused("malformed") from None
-    require(stream.tell() == len(data), "malformed")
-    return item
 
 
 def hashed(data):

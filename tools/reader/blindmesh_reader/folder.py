@@ -1,6 +1,6 @@
 """FORMAT.md, "An archive's folder". Nothing here is trusted yet: a CRC only finds accidents."""
 
-import mmap
+import os
 import re
 import struct
 import zlib
@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from .conventions import Fields, Refused
 
+_SECTOR_BYTES, _STEP_BYTES = 4096, 1 << 20
 _ENTRY = struct.Struct("<QBIII")
 _CAPSULE, _BARE_BATCH, _BATCH_WITH_BODIES = 1, 1, 2
 
@@ -26,7 +27,7 @@ class Folder:
                 report(stub, "is in the bucket: copy it back to read it")
 
     def records(self):
-        for contents in (self._roster_file(), _read_if_there(self.path / "identity/roster")):
+        for contents in (self._roster_file(), bytes(self._read(self.path / "identity/roster"))):
             fields = Fields(contents)
             try:
                 while fields.at < len(contents):
@@ -50,7 +51,7 @@ class Folder:
 
     def _roster_file(self):
         path = self.data / "files/roster"
-        data = _read_if_there(path)
+        data = bytes(self._read(path))
         for half in (data[: len(data) // 2], data[len(data) // 2 :]):
             if half[-4:] == struct.pack("<I", zlib.crc32(half[:-4])):
                 return half[:-4]
@@ -60,9 +61,22 @@ class Folder:
     def _entries(self, folder):
         for path in sorted((self.data / folder).glob("*")):
             name = re.fullmatch("[0-9a-f]{16}-([0-9a-f]{16})", path.name)
-            if name and path.stat().st_size:
-                with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as log:
-                    yield from self._log(path, log, struct.pack("<Q", int(name[1], 16)))
+            if name:
+                yield from self._log(path, self._read(path), struct.pack("<Q", int(name[1], 16)))
+
+    def _read(self, path):
+        """A file's bytes, with zeros for any that the disk has lost. A log has about 128 MiB at most."""
+        data = bytearray()
+        try:
+            with open(path, "rb") as file:
+                size = os.fstat(file.fileno()).st_size
+                for at in range(0, size, _STEP_BYTES):
+                    data += _read_around_damage(file, at, min(_STEP_BYTES, size - at))
+        except FileNotFoundError:
+            pass
+        except OSError as reason:
+            self.report(path, f"cannot be read: {reason}")
+        return data
 
     def _log(self, path, log, marker):
         sound_to, at = 0, log.find(marker, 0)
@@ -88,9 +102,15 @@ def _entry_at(log, at):
     _, kind, length, payload_crc, header_crc = _ENTRY.unpack(header)
     if header_crc != zlib.crc32(struct.pack("<Q", at) + header[:17]) or length > 2**24:
         return None
-    payload = log[at + _ENTRY.size : at + _ENTRY.size + length]
+    payload = bytes(log[at + _ENTRY.size : at + _ENTRY.size + length])
     return (kind, payload) if len(payload) == length and zlib.crc32(payload) == payload_crc else None
 
 
-def _read_if_there(path):
-    return path.read_bytes() if path.exists() else b""
+def _read_around_damage(file, at, count):
+    try:
+        return os.pread(file.fileno(), count, at).ljust(count, b"\0")
+    except OSError:
+        if count <= _SECTOR_BYTES:
+            return bytes(count)
+    sectors = range(at, at + count, _SECTOR_BYTES)
+    return b"".join(_read_around_damage(file, start, min(_SECTOR_BYTES, at + count - start)) for start in sectors)

@@ -4,7 +4,8 @@ import base64
 
 from . import records
 from .capsules import Note
-from .conventions import Refused, hashed, one_cbor_item, require
+from .cbor import one_cbor_item
+from .conventions import Refused, hashed, require
 from .roster import Roster
 
 

@@ -6,7 +6,8 @@ from typing import NamedTuple
 
 import cbor2
 
-from .conventions import SEALING_KEY_BYTES, Fields, Refused, ascending, one_cbor_item, require, signed_id
+from .cbor import one_cbor_item
+from .conventions import SEALING_KEY_BYTES, Fields, Refused, ascending, require, signed_id
 
 Deed = IntEnum("Deed", "FOUND ADMIT REMOVE RESTATE GENERATION VOUCH RETRACT RESTORE", start=0)
 Role = IntEnum("Role", "GATEWAY ARCHIVE ANALYST", start=0)
