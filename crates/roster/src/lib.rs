@@ -14,6 +14,7 @@
 
 mod armor;
 mod author;
+mod cbor;
 mod error;
 mod generations;
 mod graph;

@@ -248,7 +248,9 @@ fn split(bytes: &[u8]) -> Result<(&[u8], Signature), Error> {
 
 fn parse(signed: &[u8]) -> Result<Body, Error> {
     match signed {
-        [VERSION, SUITE, cbor @ ..] => decode(cbor).ok_or(Error::Malformed("bad encoding")),
+        [VERSION, SUITE, cbor @ ..] => {
+            decode(cbor).filter(|_| crate::cbor::is_well_formed(cbor)).ok_or(Error::Malformed("bad encoding"))
+        }
         [_, _, ..] => Err(Error::UnknownVersion),
         _ => Err(Error::Malformed("too short")),
     }

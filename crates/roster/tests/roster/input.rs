@@ -2,7 +2,7 @@
 
 use blindmesh_roster::limits::{MAX_RECORD_BYTES, MAX_RETRACTED, MAX_TIPS};
 use blindmesh_roster::{Deed, Error, Profile, Record, Request, Role, Roster, Ticket};
-use blindmesh_seal::{MachineId, MeshId, ObjectId, Signer};
+use blindmesh_seal::{Domain, MachineId, MeshId, ObjectId, Signer};
 use proptest::prelude::*;
 
 use crate::cast::*;
@@ -62,6 +62,24 @@ fn an_admin_cannot_put_its_own_sealing_key_under_anothers_id() {
     let deed = Deed::Admit { admin: false, machines: vec![swapped] };
     let record = Record::sign(&signer("b"), roster.heads().clone(), deed).unwrap();
     assert!(matches!(roster.merge(&bytes(&[record]), true), Err(Error::Malformed(_))));
+}
+
+#[test]
+fn an_extra_field_may_be_any_cbor_that_is_well_formed() {
+    let record = founded().mint(&signer("a"), sealing_key("a")).unwrap();
+    let is_taken = |extra: &[u8]| {
+        let mut bytes = [&record.bytes()[..record.bytes().len() - 64], extra].concat();
+        bytes[2] += 1;
+        bytes.extend(signer("a").sign(Domain::Record, &bytes).as_bytes());
+        Record::verify(mesh(), &bytes).is_ok()
+    };
+    let deep = [vec![0x81; 5000], vec![0]].concat();
+    for extra in [&deep[..], b"\xc0\x01", b"\xbf\x00\x9f\xff\xff", b"\xf9\x7e\x00", b"\x5f\x41a\xff"] {
+        assert!(is_taken(extra), "{extra:x?}");
+    }
+    for extra in [&b"\xff"[..], b"\x82\x00\xff", b"\x9f\xc0\xff", b"\x61\xff", b"\x1c"] {
+        assert!(!is_taken(extra), "{extra:x?}");
+    }
 }
 
 #[test]
