@@ -2,6 +2,7 @@
 
 mod commands;
 mod demo;
+mod destination;
 mod folder;
 #[doc(hidden)]
 pub mod fuzz;

@@ -1,8 +1,7 @@
 //! `get`: one object, or every file under a prefix.
 
-use std::fs;
 use std::io::{self, Write};
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use blindmesh_node::{Browse, Node, Reader, Stat, Target};
@@ -13,6 +12,7 @@ use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 
 use super::{Context, usage};
+use crate::destination::Destination;
 use crate::local::{Call, Caller, Client, Failure, Output, Receiver};
 use crate::output::{self, BAD, count, paint, printable, say, say_json, size};
 use crate::whole_file::WholeFile;
@@ -99,8 +99,9 @@ impl Args {
         let mut replies = client.call(&ReadAll { prefix: self.target.clone() })?;
         let bar = if json { ProgressBar::hidden() } else { output::byte_bar("Reading", None) };
         let (mut files, mut bytes, mut failed) = (0, 0, 0);
+        let mut destination = Destination::new(folder);
         while let Some(heading) = next_heading(&mut replies)? {
-            if let Err(error) = receive_under(folder, &heading.name, &mut replies, &bar) {
+            if let Err(error) = receive_under(&mut destination, &heading.name, &mut replies, &bar) {
                 failed += 1;
                 let said = printable(&format!("{}: {}", heading.name, crate::describe(&error)));
                 bar.suspend(|| writeln!(anstream::stderr(), "{} {said}", paint(BAD, "failed:")))?;
@@ -132,31 +133,18 @@ fn next_heading(replies: &mut Receiver<Reply>) -> Result<Option<Heading>> {
 }
 
 /// Takes one stream off the socket, whether or not it can be written.
-fn receive_under(folder: &Path, name: &str, replies: &mut Receiver<Reply>, bar: &ProgressBar) -> Result<()> {
-    let written =
-        create_under(folder, name).and_then(|mut file| copy(replies, &mut file, bar).map(|()| file));
-    if written.as_ref().is_err_and(|error| !error.is::<Failure>()) {
+fn receive_under(
+    to: &mut Destination<'_>,
+    name: &str,
+    replies: &mut Receiver<Reply>,
+    bar: &ProgressBar,
+) -> Result<()> {
+    let mut is_taken = false;
+    let written = to.write(name, |file| copy(replies, file, bar).map(|()| is_taken = true));
+    if !is_taken && written.as_ref().is_err_and(|error| !error.is::<Failure>()) {
         let _ = copy(replies, &mut io::sink(), bar);
     }
-    Ok(written?.commit()?)
-}
-
-pub(super) fn create_under(folder: &Path, name: &str) -> Result<WholeFile> {
-    let path = path_under(folder, name)?;
-    fs::create_dir_all(path.parent().unwrap_or(folder))?;
-    Ok(WholeFile::create(&path)?)
-}
-
-/// Names come from gateways, and gateways get stolen.
-fn path_under(folder: &Path, name: &str) -> Result<PathBuf> {
-    let mut path = folder.to_owned();
-    for component in Path::new(name).components() {
-        ensure!(matches!(component, Component::Normal(_)), "this name would lead out of the folder");
-        path.push(component);
-        ensure!(!path.is_symlink(), "{} is a link, which may lead out of the folder", path.display());
-    }
-    ensure!(path != folder, "this name is empty");
-    Ok(path)
+    written
 }
 
 fn copy(replies: &mut Receiver<Reply>, to: &mut impl Write, bar: &ProgressBar) -> Result<()> {
@@ -253,20 +241,5 @@ impl Begun {
             next = self.rest.next().await?;
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_name_leads_out_of_the_folder() {
-        let folder = tempfile::tempdir().unwrap();
-        std::os::unix::fs::symlink("/etc", folder.path().join("link")).unwrap();
-        for name in ["", ".", "/etc/passwd", "../up", "gauge/../../up", "link/passwd", "link"] {
-            assert!(path_under(folder.path(), name).is_err(), "{name:?} was allowed");
-        }
-        assert_eq!(path_under(folder.path(), "gauge/a..b").unwrap(), folder.path().join("gauge/a..b"));
     }
 }

@@ -16,8 +16,8 @@ use serde_json::json;
 use zeroize::Zeroizing;
 
 use super::{Consent, Patience, Report, Step, await_consent, show_every_machine, show_machines};
-use crate::commands::get::create_under;
 use crate::commands::{Context, usage};
+use crate::destination::Destination;
 use crate::local::{Call, Caller};
 use crate::output::{self, BAD, COMMAND, GOOD, count, paint, printable, say, say_json, short, size};
 
@@ -147,7 +147,9 @@ impl Read {
         drop(spinner);
 
         let (bar, mut tally) = (output::byte_bar("Reading", None), Tally::default());
-        salvage.each_name(&self.prefix, |found| self.take(found, &bar, json, &mut tally))?;
+        let mut destination = Destination::new(&self.output);
+        salvage
+            .each_name(&self.prefix, |found| Self::take(found, &mut destination, &bar, json, &mut tally))?;
         drop(bar);
         if !json {
             say!(
@@ -174,16 +176,19 @@ impl Read {
     }
 
     /// One file's failure stops no other.
-    fn take(&self, found: Salvaged<'_>, bar: &ProgressBar, json: bool, tally: &mut Tally) -> Result<()> {
+    fn take(
+        found: Salvaged<'_>,
+        to: &mut Destination<'_>,
+        bar: &ProgressBar,
+        json: bool,
+        tally: &mut Tally,
+    ) -> Result<()> {
         let Salvaged::File(file) = found else {
             tally.hidden += 1;
             return Ok(());
         };
         let (name, size) = (&file.stat().name, file.stat().size);
-        let written = create_under(&self.output, name).and_then(|mut out| {
-            file.write_to(&mut bar.wrap_write(&mut out))?;
-            Ok(out.commit()?)
-        });
+        let written = to.write(name, |out| Ok(file.write_to(&mut bar.wrap_write(out))?));
         if let Err(error) = written {
             tally.failed += 1;
             let said = printable(&format!("{name}: {}", crate::describe(&error)));
