@@ -6,9 +6,9 @@ use std::time::Duration;
 use blindmesh_attack::*;
 use blindmesh_roster::{Request, Role};
 use blindmesh_seal::{BatchId, Chain, MachineKey, Note, SeededEntropy, Subject};
-use blindmesh_store::Run;
+use blindmesh_store::{Run, Shelf};
 use blindmesh_sync::limits::{NOTES_PER_MESSAGE, PROGRESS, WAITING_NOTE_BYTES, WANTS_PER_CONN};
-use blindmesh_sync::wire::{Message, NoteMessage, ProducerRuns};
+use blindmesh_sync::wire::{Lane, Message, NoteMessage, ProducerRuns};
 
 const SECOND: Duration = Duration::from_secs(1);
 const ARCHIVE: Who = ARCHIVES[0];
@@ -142,4 +142,37 @@ fn rewraps_from_archives_are_taken_a_few_at_a_time_in_turns_and_a_flood_is_dropp
     }
     let stored = [flood, theirs, beyond].map(|notes| count_stored(&mut ring, &notes));
     assert_eq!(stored, [NOTES_PER_MESSAGE, NOTES_PER_MESSAGE, 0]);
+}
+
+/// How long the archive takes to fetch thousands of tiny batches that this many others have.
+fn catch_up_time(holders: usize, has_live_writes: bool) -> Duration {
+    const BATCHES: u64 = 4_000;
+    let mut ring = Ring::of(ARCHIVES[..=holders].to_vec(), |_| {});
+    let (mut history, mut parcels, mut prev) = (Thief::of(STOLEN_GATEWAY), Vec::new(), None);
+    for position in 0..BATCHES {
+        let forged = history.forge(position, prev, 1);
+        prev = Some(forged.batch.id());
+        parcels.extend(forged.parcel(Lane::Bulk));
+    }
+    for &holder in &ARCHIVES[1..=holders] {
+        let line = ring.break_in(STOLEN_GATEWAY, holder);
+        ring.write(line, &parcels);
+    }
+    let (line, mut live, start) = (ring.break_in(GATEWAY, ARCHIVE), Thief::of(GATEWAY), ring.now);
+    let (producer, mut position) = (CAST.signers[STOLEN_GATEWAY].id(), 0);
+    while ring.engine(ARCHIVE).store().objects(Shelf::Held, producer) < BATCHES {
+        assert!(ring.now < start + 20 * SECOND);
+        if has_live_writes {
+            ring.write(line, &live.forge(position, None, 1).parcel(Lane::Urgent));
+            position += 1;
+        }
+        ring.run_for(SECOND / 8);
+    }
+    ring.now - start
+}
+
+#[test]
+fn a_catch_up_slows_down_for_live_writes_unless_copies_are_short() {
+    assert!(catch_up_time(3, true) > 2 * catch_up_time(3, false));
+    assert!(catch_up_time(2, true) < catch_up_time(2, false) + SECOND);
 }

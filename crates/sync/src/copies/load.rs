@@ -52,6 +52,12 @@ impl Load {
         now < self.draining_until
     }
 
+    /// Whether first copies are coming in, but too few to make a drain.
+    pub fn is_trickling(&self, now: Now) -> bool {
+        let (rate, at) = self.rate;
+        rate > 0.0 && now < at + 2 * BUSY_FOR && !self.is_draining(now)
+    }
+
     pub fn is_lagging(&self) -> bool {
         self.is_lagging
     }

@@ -165,7 +165,7 @@ impl Engine {
         let size = arrival.batch.body_bytes() + arrival.batch.bytes().len() as u64;
         let is_from_archive = self.roster.machine(arrival.sender).is_some_and(|m| m.role == Role::Archive);
         match arrival.lane {
-            Lane::Bulk => {}
+            Lane::Bulk => self.note_fetching(),
             _ if !is_from_archive => self.start_relay(Some(arrival.conn), batch, size),
             _ => self.sign_when_durable(batch, Some(arrival.conn)),
         }

@@ -4,10 +4,11 @@
 //! A producer has one request open, so that none starves another. Only while there are requests to spare
 //! is a long gap cut into stripes, for several archives at once. No two overlap: each byte comes once.
 //!
-//! `schedule` gives a producer its turn and a source, and `choose` says what to ask for.
+//! `schedule` gives a producer its turn and a source, and `choose` says what to ask for. `throttle` sets a pace.
 
 mod choose;
 mod schedule;
+mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -17,6 +18,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 
+use self::throttle::Throttle;
 use super::Claims;
 use super::need::Need;
 use super::window::Window;
@@ -37,6 +39,7 @@ pub(crate) struct Fetcher {
     /// By producer and number.
     open: BTreeMap<(MachineId, u64), Request>,
     window: Window,
+    throttle: Throttle,
 }
 
 struct Pending {

@@ -42,10 +42,29 @@ impl Engine {
             self.rank_producers();
         }
         while self.can_fetch()
+            && !self.must_rest()
             && let Some(producer) = self.fetcher.ranked.pop()
         {
             while self.can_fetch() && self.fetch(producer).is_some() {}
         }
+        if self.fetcher.ranked.is_empty() && self.fetcher.open.is_empty() {
+            self.fetcher.throttle.note_idle(self.now);
+        }
+    }
+
+    /// Counts a request, or a batch that it brought. A refill is not held back, nor is a drain's spreading.
+    pub(crate) fn note_fetching(&mut self) {
+        if self.load.is_trickling(self.now) && self.is_caught_up() {
+            self.fetcher.throttle.charge(self.now);
+        }
+    }
+
+    /// Whether the producer whose turn it is has to wait. What is short of copies never does.
+    fn must_rest(&mut self) -> bool {
+        let (rest, next) = (self.fetcher.throttle.rest(self.now), self.fetcher.ranked.last().copied());
+        let Some((until, producer)) = rest.zip(next) else { return false };
+        self.wake_by(until);
+        self.choose(producer).is_some_and(|choice| choice.copies >= COPIES)
     }
 
     fn can_fetch(&self) -> bool {
@@ -87,6 +106,7 @@ impl Engine {
         let before = self.shelved_within(producer, &positions);
         let request = Request { conn, at: self.now, positions: positions.clone(), before, copies };
         self.fetcher.open.insert((producer, number), request);
+        self.note_fetching();
         if bodies {
             self.hint_spools(conn, Some(producer));
         }
