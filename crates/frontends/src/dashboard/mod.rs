@@ -53,7 +53,7 @@ pub async fn start(node: &Node, address: SocketAddr) -> io::Result<SocketAddr> {
     let on_loopback = address.ip().is_loopback();
     let dashboard = Arc::new(Dashboard { node: node.clone(), history: Mutex::default(), on_loopback });
     node.spawn(dashboard.clone().keep_history());
-    let serve = move |socket| timeout(CONNECTION_PATIENCE, dashboard.clone().serve(socket));
+    let serve = move |socket, _| timeout(CONNECTION_PATIENCE, dashboard.clone().serve(socket));
     accept::spawn(node, listener, MAX_CONNECTIONS, serve);
     Ok(address)
 }

@@ -1,5 +1,8 @@
 //! What a request may be, and what it may ask for.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper::{HeaderMap, Method, Uri};
 use s3s::access::{S3Access, S3AccessContext};
@@ -42,6 +45,16 @@ fn signed_header_lists(uri: &Uri, headers: &HeaderMap) -> Vec<String> {
     lists
 }
 
+/// Whether a connection has carried a well-signed request. It travels with each, for [`Policy`] to set.
+#[derive(Clone, Default)]
+pub(super) struct Signed(Arc<AtomicBool>);
+
+impl Signed {
+    pub fn is_seen(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
+
 /// Runs once the signature has been checked.
 pub(super) struct Policy {
     pub can_read: bool,
@@ -55,6 +68,9 @@ impl S3Access for Policy {
                 AccessDenied,
                 "Sign requests with the keys from `blindmesh s3-credentials`."
             ));
+        }
+        if let Some(signed) = request.extensions_mut().get::<Signed>() {
+            signed.0.store(true, Relaxed);
         }
         if request.s3_path().get_bucket_name().is_some_and(|bucket| bucket != BUCKET) {
             return Err(s3_error!(NoSuchBucket, "The only bucket is `{BUCKET}`."));

@@ -30,7 +30,7 @@ use tokio::net::{TcpListener, TcpStream};
 use self::bucket::Bucket;
 pub use self::credentials::Credentials;
 use self::multipart::Uploads;
-use crate::accept;
+use crate::accept::{self, Queue};
 
 /// The one bucket's name.
 pub const BUCKET: &str = "blindmesh";
@@ -44,6 +44,9 @@ const MAX_XML_BYTES: usize = 4 << 20;
 
 /// Also how long an idle connection is kept.
 const HEADER_PATIENCE: Duration = Duration::from_secs(30);
+
+/// How long a connection has to show a signed request, before it may lose its place to one that waits.
+const STRANGER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Why the bucket could not be served.
 #[derive(Debug, thiserror::Error)]
@@ -71,13 +74,30 @@ pub async fn start(node: &Node, address: SocketAddr) -> Result<SocketAddr, Error
     service.set_auth(credentials);
     service.set_access(guard::Policy { can_read: node.role() == Role::Analyst });
     let service = service.build();
-    accept::spawn(node, listener, MAX_CONNECTIONS, move |socket| serve(socket, service.clone()));
+    accept::spawn(node, listener, MAX_CONNECTIONS, move |socket, queue| {
+        serve(socket, queue, service.clone())
+    });
     Ok(address)
 }
 
-async fn serve(socket: TcpStream, service: S3Service) -> hyper::Result<()> {
+async fn serve(socket: TcpStream, mut queue: Queue, service: S3Service) -> hyper::Result<()> {
+    let signed = guard::Signed::default();
+    let turned_out = async {
+        tokio::time::sleep(STRANGER_PATIENCE).await;
+        queue.forms().await;
+        !signed.is_seen()
+    };
+    tokio::select! {
+        biased;
+        served = converse(socket, service, &signed) => served,
+        true = turned_out => Ok(()),
+    }
+}
+
+async fn converse(socket: TcpStream, service: S3Service, signed: &guard::Signed) -> hyper::Result<()> {
     let _ = socket.set_nodelay(true);
-    let answer = |request: hyper::Request<hyper::body::Incoming>| async {
+    let answer = |mut request: hyper::Request<hyper::body::Incoming>| async {
+        request.extensions_mut().insert(signed.clone());
         match guard::screen(request.method(), request.uri(), request.headers()) {
             Ok(()) => service.call(request.map(Into::into)).await,
             Err(refusal) => refusal.to_http_response().map_err(|error| s3s::HttpError::new(error.into())),
