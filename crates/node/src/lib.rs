@@ -29,7 +29,7 @@ mod verify;
 mod walk;
 
 pub use blindmesh_reader::{
-    Browse, Contents, Error as ReadError, File, Listed, Listing, Page, Reader, Stat, Target,
+    Browse, Contents, Doubt, Error as ReadError, File, Listed, Listing, Page, Reader, Stat, Target,
 };
 pub use blindmesh_roster::Role;
 pub use blindmesh_seal::{MachineId, MeshId, ObjectId, Part};

@@ -16,7 +16,7 @@ use crate::object::{Located, Opened};
 use crate::stitch::{Part, Piece, stitch};
 use crate::tasks::ahead;
 use crate::visibility::{Latest, Visibility};
-use crate::{Error, Reader, Result};
+use crate::{Doubt, Error, Reader, Result};
 
 /// The most whole chunks that fit in one query, with their tags and the header.
 const SLICE_BYTES: u64 = 3 * CHUNK_BYTES as u64;
@@ -123,6 +123,7 @@ fn locate(object: &Object) -> Located {
 pub struct File {
     reader: Reader,
     source: Source,
+    doubts: Vec<Doubt>,
 }
 
 enum Source {
@@ -133,24 +134,37 @@ enum Source {
 impl Reader {
     /// Finds a name or an id. A node that cannot be sure that it is missing says that it is behind.
     pub async fn open(&self, target: &Target) -> Result<File> {
-        self.open_after(self.catch_up_first(), target).await
+        if let Some(file) = self.open_unsent(target).await? {
+            return Ok(file);
+        }
+        self.catch_up_first().await;
+        // Asked first, since catching up afterwards would not make the answer any newer.
+        let was_behind = self.may_lack_news();
+        let mut file = self.file(Source::Catalog(self.find_in_catalog(target).await?));
+        if let Target::Name(name) = target {
+            file.doubts = self.catalog_doubts(was_behind, name).await?;
+        }
+        Ok(file)
     }
 
     /// Opens a file that [`browse`](Self::browse) has just listed, and has already waited to catch up for.
+    /// Any doubts are the listing's.
     pub async fn open_listed(&self, file: &Stat) -> Result<File> {
-        self.open_after(async {}, &Target::Name(file.name.clone())).await
+        let target = Target::Name(file.name.clone());
+        match self.open_unsent(&target).await? {
+            Some(file) => Ok(file),
+            None => Ok(self.file(Source::Catalog(self.find_in_catalog(&target).await?))),
+        }
     }
 
-    async fn open_after(&self, catching_up: impl Future<Output = ()>, target: &Target) -> Result<File> {
-        // Objects move from the outbox to the store, so looking in that order misses none.
-        let source = match self.find_in_outbox(target).await? {
-            Some(object) => Source::Outbox(self.stat_of(&object), object.into()),
-            None => {
-                catching_up.await;
-                Source::Catalog(self.find_in_catalog(target).await?)
-            }
-        };
-        Ok(File { reader: self.clone(), source })
+    /// Objects move from the outbox to the store, so looking here first misses none.
+    async fn open_unsent(&self, target: &Target) -> Result<Option<File>> {
+        let found = self.find_in_outbox(target).await?;
+        Ok(found.map(|object| self.file(Source::Outbox(self.stat_of(&object), object.into()))))
+    }
+
+    fn file(&self, source: Source) -> File {
+        File { reader: self.clone(), source, doubts: Vec::new() }
     }
 
     async fn find_in_catalog(&self, target: &Target) -> Result<Layout> {
@@ -207,6 +221,11 @@ impl File {
         match &self.source {
             Source::Catalog(Layout { stat, .. }) | Source::Outbox(stat, _) => stat,
         }
+    }
+
+    /// Why this may not be the latest version of the name that was asked for.
+    pub fn doubts(&self) -> &[Doubt] {
+        &self.doubts
     }
 
     /// Starts to read all of it.

@@ -5,6 +5,7 @@
 
 mod canvass;
 mod catalog;
+mod doubt;
 mod error;
 mod file;
 mod host;
@@ -23,6 +24,7 @@ mod visibility;
 
 #[doc(hidden)]
 pub use catalog::fuzz;
+pub use doubt::Doubt;
 pub use error::{Error, Result};
 pub use file::{Contents, File, Stat, Target};
 pub use host::Host;

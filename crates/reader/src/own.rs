@@ -21,6 +21,14 @@ impl Reader {
         .await
     }
 
+    pub(crate) async fn has_unsent_under(&self, prefix: &str) -> Result<bool> {
+        let folder = self.own_folder();
+        let Some(rest) = prefix.strip_prefix(&folder).map(str::to_owned) else {
+            return Ok(folder.starts_with(prefix) && self.0.host.outbox().is_some_and(|it| it.pending() > 0));
+        };
+        self.fold_outbox(false, move |found, object| *found |= object.label.name.starts_with(&rest)).await
+    }
+
     /// The last such object saved. A part is left to the catalog, which has the rest of its file.
     pub(crate) async fn find_in_outbox(&self, target: &Target) -> Result<Option<Opened>> {
         let (id, name) = match target {

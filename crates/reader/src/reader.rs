@@ -99,7 +99,7 @@ impl Reader {
     }
 
     /// Whether some objects that may have names with this prefix cannot be opened yet.
-    pub async fn has_sealed_under(&self, prefix: &str) -> Result<bool> {
+    pub(crate) async fn has_sealed_under(&self, prefix: &str) -> Result<bool> {
         let (sealed, roster) =
             (self.query(|snapshot, _| snapshot.sealed_producers()).await?, self.0.host.roster());
         let mut folders = sealed.into_iter().map(|producer| folder_of(&roster, producer) + "/");

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
-use blindmesh_node::{Browse, Node, Reader, Stat, Target};
+use blindmesh_node::{Browse, Doubt, Node, Reader, Stat, Target};
 use blindmesh_roster::Role;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
@@ -20,12 +20,6 @@ use crate::whole_file::WholeFile;
 /// Under `-r`, this many files are fetched at once, as far as their first bytes.
 const FILES_AHEAD: usize = 32;
 const PAGE_FILES: usize = 1000;
-
-const BEHIND: &str =
-    "This node is behind, so there may be newer files than it knows: see `blindmesh status`.";
-const SEALED: &str =
-    "Some objects cannot be opened yet, and are left out: `blindmesh ls` shows them as sealed.";
-const UNSENT: &str = "What was saved here may be left out until it is replicated: run `blindmesh sync`.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -172,8 +166,8 @@ impl Call for Read {
         }
         let (reader, target) = (node.reader()?, Target::from(self.target.as_str()));
         let file = reader.open(&target).await?;
-        if matches!(target, Target::Name(_)) && reader.is_behind() {
-            output.message(&BEHIND).await?;
+        for doubt in file.doubts() {
+            output.message(&warning(*doubt)).await?;
         }
         output.message(&Heading { name: self.target, size: file.stat().size }).await?;
         Begun::start(&file).await?.send(output).await
@@ -189,8 +183,8 @@ impl Call for ReadAll {
         let browse =
             |after| Browse { prefix: self.prefix.clone(), delimiter: None, after, limit: PAGE_FILES };
         let mut page = reader.browse(browse(None)).await?;
-        for doubt in self.doubts(&reader).await? {
-            output.message(&doubt).await?;
+        for doubt in reader.doubts_under(&self.prefix).await? {
+            output.message(&warning(doubt)).await?;
         }
         loop {
             let mut files = stream::iter(page.files).map(|stat| begin(&reader, stat)).buffered(FILES_AHEAD);
@@ -205,13 +199,15 @@ impl Call for ReadAll {
     }
 }
 
-impl ReadAll {
-    async fn doubts(&self, reader: &Reader) -> Result<Vec<&'static str>> {
-        let (is_behind, has_sealed) = (reader.is_behind(), reader.has_sealed_under(&self.prefix).await?);
-        let has_unsent =
-            reader.unreplicated_names().await?.values().any(|name| name.starts_with(&self.prefix));
-        let doubts = [(is_behind, BEHIND), (has_sealed, SEALED), (has_unsent, UNSENT)];
-        Ok(doubts.into_iter().filter_map(|(is_so, doubt)| is_so.then_some(doubt)).collect())
+fn warning(doubt: Doubt) -> &'static str {
+    match doubt {
+        Doubt::Behind => {
+            "This node is behind, so there may be newer files than it knows: see `blindmesh status`."
+        }
+        Doubt::Sealed => {
+            "Some objects cannot be opened yet, and are left out: `blindmesh ls` shows them as sealed."
+        }
+        Doubt::Unsent => "What was saved here may be left out until it is replicated: run `blindmesh sync`.",
     }
 }
 

@@ -151,3 +151,16 @@ fn names_that_clash_or_would_lead_outside_cost_only_themselves() {
     assert_eq!(fs::read_to_string(out.join("gateway-0/z")).unwrap(), "z");
     assert_eq!(fs::read_dir(&outside).unwrap().count(), 0);
 }
+
+#[test]
+fn getting_a_folder_warns_of_files_that_were_saved_here_and_not_yet_sent() {
+    let fleet = Fleet::running(BINARY, 0, 3, 1).unwrap();
+    let (analyst, out) = (&fleet["analyst-0"], fleet.root().join("out"));
+    analyst.put_replicated("sent/a", b"1.42").unwrap();
+    fleet["archive-0"].kill();
+    analyst.put("unsent/b", b"1.57").unwrap();
+    for (prefix, is_warned) in [("", true), ("analyst-0/", true), ("analyst-0/sent/", false)] {
+        let get = run(analyst.command(["get", "-r", prefix, "-o", out.to_str().unwrap()]), b"");
+        assert_eq!(String::from_utf8_lossy(&get.stderr).contains("saved here"), is_warned, "{get:?}");
+    }
+}

@@ -1,6 +1,7 @@
 """The tests of main.rs, which starts a mesh and then runs: clients.py TEST MESH_AS_JSON."""
 
 import base64
+import contextlib
 import hashlib
 import io
 import json
@@ -8,9 +9,13 @@ import os
 import random
 import select
 import signal
+import socket
 import subprocess
 import sys
+import threading
+import time
 import urllib.error
+import urllib.parse
 import urllib.request
 import zlib
 from pathlib import Path
@@ -53,6 +58,10 @@ def refusal(call, **arguments):
     except ClientError as error:
         return error.response["Error"]["Code"]
     raise AssertionError(f"{call} allowed {arguments}")
+
+
+def doubt(reply):
+    return reply["ResponseMetadata"]["HTTPHeaders"].get("x-blindmesh-doubt")
 
 
 def send(url, body=None, headers=None, method="PUT"):
@@ -248,7 +257,52 @@ def an_analyst_that_cannot_catch_up_reads_but_passes_off_no_listing_as_whole():
     with subprocess.Popen(run, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as restarted:
         analyst = client("analyst-0", url=next(line["url"] for line in map(json.loads, restarted.stderr) if "url" in line))
         assert analyst.get_object(Bucket=BUCKET, Key="gateway-0/level.csv")["Body"].read() == b"1.42"
+        assert doubt(analyst.head_object(Bucket=BUCKET, Key="gateway-0/level.csv")) == "behind"
         assert refusal(analyst.list_objects_v2) == "ServiceUnavailable"
+
+
+def an_analyst_that_loses_touch_reads_and_lists_but_says_so():
+    version = client("gateway-0").put_object(Bucket=BUCKET, Key="level.csv", Body=b"1.42")["VersionId"]
+    analyst, level = client("analyst-0"), {"Bucket": BUCKET, "Key": "gateway-0/level.csv"}
+    settle()
+    assert doubt(analyst.get_object(**level)) is None and doubt(analyst.list_objects_v2(Bucket=BUCKET)) is None
+    assert doubt(analyst.head_object(VersionId=version, **level)) is None
+    for node in NODES.values():
+        if not node["s3"]:
+            os.kill(node["pid"], signal.SIGKILL)
+    while blindmesh("analyst-0", "status")[0]["holders"]["live"] > 0:
+        pass
+    assert doubt(analyst.head_object(**level)) == "behind"
+    analyst.put_object(Bucket=BUCKET, Key="analyst-0/notes", Body=b"dry")
+    for listing in [analyst.list_objects, analyst.list_objects_v2]:
+        assert doubt(listing(Bucket=BUCKET)) == "behind, unsent"
+        assert doubt(listing(Bucket=BUCKET, Prefix="gateway-0/")) == "behind"
+
+
+def strangers_cannot_hold_every_connection():
+    gateway, url = client("gateway-0"), urllib.parse.urlsplit(NODES["gateway-0"]["s3"]["url"])
+    strangers = [socket.create_connection((url.hostname, url.port)) for _ in range(200)]
+
+    def keep_busy():
+        while True:
+            for stranger in strangers:
+                with contextlib.suppress(OSError):
+                    stranger.send(b"HEAD / HTTP/1.1\r\nHost: here\r\n\r\n")
+            time.sleep(1)  # Their pace, so that none is ever idle for long.
+
+    threading.Thread(target=keep_busy, daemon=True).start()
+    gateway.put_object(Bucket=BUCKET, Key="level.csv", Body=b"1.42")
+
+
+def a_slow_upload_is_not_turned_out_with_the_strangers():
+    url = urllib.parse.urlsplit(client("gateway-0").generate_presigned_url("put_object", {"Bucket": BUCKET, "Key": "slow"}))
+    slow = socket.create_connection((url.hostname, url.port))
+    head = f"PUT {url.path}?{url.query} HTTP/1.1\r\nHost: {url.netloc}\r\nContent-Length: 4\r\nExpect: 100-continue\r\n\r\n"
+    slow.sendall(head.encode())
+    assert b" 100 " in slow.recv(4096)
+    strangers_cannot_hold_every_connection()
+    slow.sendall(b"1.42")
+    assert b" 200 " in slow.recv(4096)
 
 
 def rclone(node, *args):

@@ -67,6 +67,9 @@ tests! {
     an_answered_put_outlives_its_gateway_being_killed: 1,
     an_analyst_that_is_cut_off_never_says_no_such_key: 1,
     an_analyst_that_cannot_catch_up_reads_but_passes_off_no_listing_as_whole: 1,
+    an_analyst_that_loses_touch_reads_and_lists_but_says_so: 1,
+    strangers_cannot_hold_every_connection: 1,
+    a_slow_upload_is_not_turned_out_with_the_strangers: 1,
     rclone_copies_a_folder_in_and_out: 1,
     duckdb_and_pandas_query_across_gateways: 6,
 }

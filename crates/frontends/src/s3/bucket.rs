@@ -12,7 +12,7 @@ pub(super) struct Bucket {
     pub uploads: Uploads,
 }
 
-type Answer<T> = S3Result<S3Response<T>>;
+pub(super) type Answer<T> = S3Result<S3Response<T>>;
 
 #[async_trait::async_trait]
 impl S3 for Bucket {
@@ -39,19 +39,19 @@ impl S3 for Bucket {
     }
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Answer<ListObjectsOutput> {
-        self.list_v1(request.input).await.map(S3Response::new)
+        self.list_v1(request.input).await
     }
 
     async fn list_objects_v2(&self, request: S3Request<ListObjectsV2Input>) -> Answer<ListObjectsV2Output> {
-        self.list(request.input).await.map(S3Response::new)
+        self.list(request.input).await
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
-        self.head(request.input).await.map(S3Response::new)
+        self.head(request.input).await
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
-        self.get(request.input).await.map(S3Response::new)
+        self.get(request.input).await
     }
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {

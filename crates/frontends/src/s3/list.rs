@@ -1,11 +1,12 @@
 //! `ListObjectsV2`, and the older `ListObjects` in terms of it.
 
-use blindmesh_node::{Browse, Page, ReadError, Stat};
+use blindmesh_node::{Browse, Doubt, Page, ReadError, Stat};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
-use s3s::{S3Result, s3_error};
+use s3s::{S3Response, S3Result, s3_error};
 
-use super::bucket::Bucket;
+use super::bucket::{Answer, Bucket};
+use super::doubt;
 use super::error::to_s3;
 use super::read::{modified, signed, tag};
 
@@ -30,7 +31,7 @@ impl Encoding {
 }
 
 impl Bucket {
-    pub(super) async fn list(&self, input: ListObjectsV2Input) -> S3Result<ListObjectsV2Output> {
+    pub(super) async fn list(&self, input: ListObjectsV2Input) -> Answer<ListObjectsV2Output> {
         let encoding = Encoding::new(input.encoding_type.as_ref());
         let after =
             input.continuation_token.as_deref().map(from_token).transpose()?.or(input.start_after.clone());
@@ -39,10 +40,10 @@ impl Bucket {
         let limit =
             max_keys.try_into().or(Err(s3_error!(InvalidArgument, "max-keys cannot be negative.")))?;
         let request = Browse { prefix: prefix.clone(), delimiter: input.delimiter.clone(), after, limit };
-        let Page { files, folders, next } = self.browse(request).await.map_err(to_s3)?;
+        let (Page { files, folders, next }, doubts) = self.browse(request).await.map_err(to_s3)?;
         let (next, folder) =
             (next.filter(|_| limit > 0), |name| CommonPrefix { prefix: Some(encoding.apply(name)) });
-        Ok(ListObjectsV2Output {
+        let output = ListObjectsV2Output {
             name: Some(input.bucket),
             prefix: Some(encoding.apply(prefix)),
             delimiter: input.delimiter.map(|delimiter| encoding.apply(delimiter)),
@@ -56,17 +57,22 @@ impl Bucket {
             contents: Some(files.into_iter().map(|file| describe(file, encoding)).collect()),
             common_prefixes: Some(folders.into_iter().map(folder).collect()),
             request_charged: None,
-        })
+        };
+        Ok(doubt::reply(output, &doubts))
     }
 
-    /// A client takes a listing to be whole, and has no way to be told that it may not be.
-    async fn browse(&self, request: Browse) -> blindmesh_node::Result<Page> {
+    /// A client takes a listing to be whole, so it is refused while catching up, which soon passes. The
+    /// other doubts can last, and one gateway can cause them, so they are only told.
+    async fn browse(&self, request: Browse) -> blindmesh_node::Result<(Page, Vec<Doubt>)> {
         let (reader, prefix) = (self.node.reader()?, request.prefix.clone());
         let page = reader.browse(request).await?;
-        if reader.is_behind() { Err(ReadError::Behind(prefix).into()) } else { Ok(page) }
+        if reader.is_behind() {
+            return Err(ReadError::Behind(prefix).into());
+        }
+        Ok((page, reader.doubts_under(&prefix).await?))
     }
 
-    pub(super) async fn list_v1(&self, input: ListObjectsInput) -> S3Result<ListObjectsOutput> {
+    pub(super) async fn list_v1(&self, input: ListObjectsInput) -> Answer<ListObjectsOutput> {
         let ListObjectsInput { bucket, prefix, delimiter, marker, max_keys, encoding_type, .. } = input;
         let (encoding, start_after) = (Encoding::new(encoding_type.as_ref()), marker);
         let input = ListObjectsV2Input {
@@ -78,9 +84,9 @@ impl Bucket {
             encoding_type,
             ..Default::default()
         };
-        let page = self.list(input).await?;
+        let S3Response { output: page, headers, .. } = self.list(input).await?;
         let next = page.next_continuation_token.as_deref().map(from_token).transpose()?;
-        Ok(ListObjectsOutput {
+        let output = ListObjectsOutput {
             name: page.name,
             prefix: page.prefix,
             delimiter: page.delimiter,
@@ -92,7 +98,8 @@ impl Bucket {
             contents: page.contents,
             common_prefixes: page.common_prefixes,
             request_charged: None,
-        })
+        };
+        Ok(S3Response::with_headers(output, headers))
     }
 }
 

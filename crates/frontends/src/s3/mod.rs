@@ -6,6 +6,7 @@
 mod body;
 mod bucket;
 mod credentials;
+mod doubt;
 mod error;
 #[doc(hidden)]
 pub mod fuzz;

@@ -9,27 +9,29 @@ use parking_lot::Mutex;
 use s3s::dto::*;
 use s3s::{S3Result, s3_error};
 
-use super::bucket::Bucket;
+use super::bucket::{Answer, Bucket};
+use super::doubt;
 use super::error::to_s3;
 use super::write::md5_tag;
 
 impl Bucket {
-    pub(super) async fn head(&self, input: HeadObjectInput) -> S3Result<HeadObjectOutput> {
+    pub(super) async fn head(&self, input: HeadObjectInput) -> Answer<HeadObjectOutput> {
         let file = self.open(input.key, input.version_id, input.part_number).await?;
         let stat = file.stat();
         expect_unchanged(stat, input.if_match, input.if_unmodified_since)?;
         expect_changed(stat, input.if_none_match, input.if_modified_since)?;
-        Ok(HeadObjectOutput {
+        let output = HeadObjectOutput {
             content_length: Some(signed(stat.size)),
             content_type: Some(media_type(stat)),
             e_tag: Some(tag(stat)),
             last_modified: Some(modified(stat)),
             accept_ranges: Some("bytes".to_owned()),
             ..Default::default()
-        })
+        };
+        Ok(doubt::reply(output, file.doubts()))
     }
 
-    pub(super) async fn get(&self, input: GetObjectInput) -> S3Result<GetObjectOutput> {
+    pub(super) async fn get(&self, input: GetObjectInput) -> Answer<GetObjectOutput> {
         let file = self.open(input.key, input.version_id, input.part_number).await?;
         let stat = file.stat();
         expect_unchanged(stat, input.if_match, input.if_unmodified_since)?;
@@ -37,7 +39,7 @@ impl Bucket {
         let asked =
             input.range.map(|range| range.check(stat.size)).transpose()?.filter(|range| !range.is_empty());
         let range = asked.clone().unwrap_or(0..stat.size);
-        Ok(GetObjectOutput {
+        let output = GetObjectOutput {
             content_length: Some(signed(range.end - range.start)),
             content_range: asked
                 .map(|range| format!("bytes {}-{}/{}", range.start, range.end - 1, stat.size)),
@@ -47,7 +49,8 @@ impl Bucket {
             accept_ranges: Some("bytes".to_owned()),
             body: Some(body(file.read(range).map_err(to_s3)?).await?),
             ..Default::default()
-        })
+        };
+        Ok(doubt::reply(output, file.doubts()))
     }
 
     /// A version's id is its object's.
