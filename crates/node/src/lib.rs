@@ -15,6 +15,7 @@ mod folder;
 #[doc(hidden)]
 pub mod fuzz;
 mod known;
+mod losses;
 mod net;
 mod node;
 mod options;
@@ -42,6 +43,7 @@ pub use error::{Error, Result};
 pub use events::{Event, Events};
 pub use folder::{Folder, FolderLock, IdentityFile, Profile, replace_file};
 pub use known::{Known, KnownObject};
+pub use losses::OutboxMarks;
 pub use node::Node;
 pub use options::{NetOptions, Options};
 pub use raw::Raw;

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Node, Spending};
 
+const SAVED_LOST: &str = "saved_lost";
+
 /// The `status` of docs/INTERFACE.md. The engine's fields can be named as if they were its own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -43,6 +45,13 @@ impl Deref for Status {
     }
 }
 
+impl Status {
+    /// Whether any of its own objects, other than those written off, was found to have rotted since `before`.
+    pub fn has_lost_since(&self, before: &Self) -> bool {
+        self.saved_lost > before.saved_lost && self.alerts.iter().any(|alert| alert.code == SAVED_LOST)
+    }
+}
+
 impl Node {
     /// When each member was last heard from.
     pub fn contacts(&self) -> Vec<crate::Contact> {
@@ -72,7 +81,10 @@ impl Node {
             engine.alerts.push(Alert { code: "budget_spent".into(), message: message.into() });
         }
         engine.alerts.extend(self.bucket_alert());
-        let saved_lost = self.0.saver.as_ref().map_or(0, |saver| saver.outbox.lost());
+        let saved_lost = self.outbox_marks().lost;
+        if self.not_written_off(saved_lost) == 0 {
+            engine.alerts.retain(|alert| alert.code != SAVED_LOST);
+        }
         Status { engine, link, saved_lost }
     }
 }

@@ -25,13 +25,20 @@ pub struct Args {
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
+        let before = client.ask_within(&status::Report, self.patience())?;
         if !context.json {
-            warn_of_endless_wait(&client.ask_within(&status::Report, self.patience())?)?;
+            warn_of_endless_wait(&before)?;
         }
         let spinner = output::spinner("Syncing");
         let status = self.wait(&client)?;
         drop(spinner);
-        status::print(&status, context.json)
+        status::print(&status, context.json)?;
+        // A sync does not wait for what can no longer be sent.
+        ensure!(
+            !status.has_lost_since(&before),
+            "an object rotted on this disk before it was sent, and the rest are replicated: check the disk"
+        );
+        Ok(())
     }
 
     /// Returns once the node has caught up, and all that it has saved so far is replicated.

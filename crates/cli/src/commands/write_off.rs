@@ -34,15 +34,15 @@ impl Call for WriteOff {
     type Reply = WrittenOff;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        let before = node.status().objects.lost;
+        let (before, own) = (node.status().objects.lost, node.write_off_saved().await?);
         ensure!(
-            node.write_off(),
+            node.write_off() || own > 0,
             "only a running archive or analyst that hears every archive can tell what is lost: \
              bring the dark ones back, or remove them"
         );
         caller
             .output
-            .message(&WrittenOff { objects: node.status().objects.lost.saturating_sub(before) })
+            .message(&WrittenOff { objects: own + node.status().objects.lost.saturating_sub(before) })
             .await
     }
 }

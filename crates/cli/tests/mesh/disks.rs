@@ -106,15 +106,41 @@ fn a_put_that_waits_prints_no_line_for_an_object_that_rots_before_it_is_sent() -
     rot_largest_file(gateway)?;
 
     fleet.start_all()?;
-    gateway.sync()?;
+    // This only spares the gateway its pause. It fails too, if it is the first to meet the rot.
+    gateway.command(["sync"]).output()?;
     let put = put.wait_with_output()?;
     assert_eq!((put.status.code(), &put.stdout[..]), (Some(1), &b""[..]));
     assert!(String::from_utf8_lossy(&put.stderr).contains("rotted"), "{put:?}");
     Ok(())
 }
 
+#[test]
+fn a_sync_that_meets_rot_fails_and_the_alert_lasts_until_it_is_written_off() -> Result<()> {
+    let fleet = enrolled(1, 3)?;
+    let gateway = &fleet["gateway-0"];
+    let has_alert = || Ok::<_, Error>(gateway.status()?.alerts.iter().any(|it| it.code == "saved_lost"));
+    start_all_but_gateways(&fleet)?;
+    for round in 0..2 {
+        gateway.put("photo", &bytes(round, MIB))?;
+        rot_largest_file(gateway)?;
+        let intact = gateway.put("level.csv", b"1.42")?.id;
+        assert!(says_clearly(gateway.sync().unwrap_err(), "rotted"));
+        assert!(held(&fleet["archive-0"])?.contains(&intact));
+        gateway.sync()?;
+        assert!(has_alert()?);
+
+        assert_eq!(gateway.json::<serde_json::Value>(&["write-off"])?["objects"], 1);
+        assert!(!has_alert()?);
+    }
+    gateway.start()?;
+    gateway.sync()?;
+    gateway.output(gateway.command(["status", "--check"])).map(drop)
+}
+
 fn rot_largest_file(node: &Node) -> Result<()> {
-    let largest = files_under(&node.data_dir()).into_iter().max_by_key(|path| path.metadata().unwrap().len());
+    let largest = files_under(&node.data_dir().join("outbox"))
+        .into_iter()
+        .max_by_key(|path| path.metadata().unwrap().len());
     let path = largest.unwrap();
     let mut contents = fs::read(&path)?;
     contents[MIB / 2] ^= 1;

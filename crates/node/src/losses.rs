@@ -1,0 +1,48 @@
+//! This machine's own objects that rotted in its outbox, and the operator's word that they are known of.
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::{Node, Result, blocking, replace_file};
+
+/// How far the outbox has come, and what it has lost on the way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OutboxMarks {
+    /// Each object before this position is replicated, or is counted in `lost`.
+    pub released: u64,
+    /// The position that the next object will get.
+    pub end: u64,
+    /// How many objects have ever rotted. After a restart, the latest count only once they are found again.
+    pub lost: u64,
+}
+
+impl Node {
+    /// All zero on an archive, which saves nothing.
+    pub fn outbox_marks(&self) -> OutboxMarks {
+        self.0.saver.as_ref().map_or_else(OutboxMarks::default, |saver| {
+            // Read first, so that no loss before it can be missing from the count.
+            let released = saver.outbox.cursor().position;
+            OutboxMarks { released, end: saver.outbox.end(), lost: saver.outbox.lost() }
+        })
+    }
+
+    /// Ends the `saved_lost` alert, until the next loss. Returns how many objects that writes off.
+    pub async fn write_off_saved(&self) -> Result<u64> {
+        let (lost, path) = (self.outbox_marks().lost, self.written_off_path());
+        let fresh = self.not_written_off(lost);
+        if fresh > 0 {
+            blocking(move || replace_file(&path, lost.to_string().as_bytes())).await?;
+        }
+        Ok(fresh)
+    }
+
+    /// Of `lost` objects. A file that cannot be read only brings the alert back.
+    pub(crate) fn not_written_off(&self, lost: u64) -> u64 {
+        let written_off = || fs::read_to_string(self.written_off_path()).ok()?.parse().ok();
+        if lost == 0 { 0 } else { lost.saturating_sub(written_off().unwrap_or(0)) }
+    }
+
+    fn written_off_path(&self) -> PathBuf {
+        self.folder().data_dir().join("saved-written-off")
+    }
+}
