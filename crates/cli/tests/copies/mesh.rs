@@ -2,17 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::io::Read;
 use std::ops::{Deref, Range};
-use std::path::PathBuf;
-use std::process::Command;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use blindmesh_lab::disks::{self, Holdings};
-use blindmesh_lab::harness::{Fleet, Id, Node, PATIENCE, Role, side_by_side, wait_until, wait_within};
+/// The contents of the object that [`save`] names after a number.
+pub use blindmesh_lab::harness::noise_bytes as contents;
+use blindmesh_lab::harness::{
+    Fleet, Id, Node, PATIENCE, Role, copy_folder, side_by_side, wait_until, wait_within,
+};
 use blindmesh_links::{self as links, Kind, Link, Network};
 use blindmesh_seal::MeshId;
 use blindmesh_sync::Status;
@@ -69,7 +70,7 @@ impl Mesh {
     /// A second machine with the same keys and the same disk.
     pub fn clone_gateway(&mut self, name: &str) -> Result<String> {
         let clone = self.fleet.add_at(Role::Gateway, None);
-        copy(self[name].dir().into(), clone.dir().into())?;
+        copy_folder(self[name].dir(), clone.dir())?;
         self.wire(clone.name(), self.network.add_node()?)?;
         Ok(clone.name().to_owned())
     }
@@ -124,7 +125,7 @@ impl Mesh {
     /// Stops a node, and copies its disk.
     pub fn take_image(&self, name: &str) -> Result {
         self[name].kill();
-        copy(self[name].data_dir(), self.root().join(format!("{name}.image")))
+        Ok(copy_folder(&self[name].data_dir(), &self.root().join(format!("{name}.image")))?)
     }
 
     pub fn restore_image(&self, name: &str) -> Result {
@@ -157,19 +158,6 @@ impl Mesh {
         }
         Ok(outcome)
     }
-}
-
-fn copy(from: PathBuf, to: PathBuf) -> Result {
-    ensure!(Command::new("cp").arg("-a").arg(from).arg(to).status()?.success(), "cp failed");
-    Ok(())
-}
-
-/// The contents of the object that [`save`] names after this number.
-pub fn contents(number: u64, len: usize) -> Vec<u8> {
-    let mut bytes = vec![0; len];
-    let mut noise = blake3::Hasher::new().update(&number.to_le_bytes()).finalize_xof();
-    noise.read_exact(&mut bytes).expect("the stream is endless");
-    bytes
 }
 
 pub fn save(gateway: &Node, numbers: Range<u64>, len: usize) -> Result<Vec<Id>> {

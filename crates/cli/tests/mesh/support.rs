@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::Read;
-use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::path::Path;
 use std::time::Duration;
 
 use blindmesh_lab::harness::{Fleet, Id, Node, Result, Role, wait_until};
+pub use blindmesh_lab::harness::{copy_folder, files_under, noise, noise_bytes as bytes};
 use blindmesh_links::{self as links, Kind, Link, Network};
 use serde_json::Value;
 
@@ -27,17 +26,6 @@ pub fn enrolled(gateways: usize, archives: usize) -> Result<Fleet> {
 pub fn start_all_but_gateways(fleet: &Fleet) -> Result<()> {
     fleet.nodes().iter().filter(|node| node.role() != Role::Gateway).try_for_each(|node| node.start())?;
     fleet.converge()
-}
-
-/// An endless stream of bytes that depends only on `seed`.
-pub fn noise(seed: u64) -> impl Read + Send {
-    blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof()
-}
-
-pub fn bytes(seed: u64, len: usize) -> Vec<u8> {
-    let mut bytes = vec![0; len];
-    noise(seed).read_exact(&mut bytes).unwrap();
-    bytes
 }
 
 /// Saves `count` objects named `PREFIX/0` and so on, whose bytes are `bytes(number, len)`.
@@ -78,17 +66,8 @@ pub fn process_number(node: &Node, field: &str) -> usize {
     line.trim().trim_end_matches(" kB").parse().unwrap()
 }
 
-pub fn files_under(dir: &Path) -> Vec<PathBuf> {
-    let entries = walkdir::WalkDir::new(dir).into_iter().flatten();
-    entries.filter(|entry| entry.file_type().is_file()).map(walkdir::DirEntry::into_path).collect()
-}
-
 pub fn bytes_under(dir: &Path) -> usize {
     files_under(dir).iter().filter_map(|path| path.metadata().ok()).map(|file| file.len() as usize).sum()
-}
-
-pub fn copy_dir(from: &Path, to: &Path) {
-    assert!(Command::new("cp").arg("-a").arg(from).arg(to).status().unwrap().success());
 }
 
 /// A gateway's link, measured and cut from outside its process.

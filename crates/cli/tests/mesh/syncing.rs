@@ -131,7 +131,7 @@ fn a_gateway_restored_from_an_image_forks_its_log_and_loses_nothing() -> Result<
     let fleet = enrolled(1, 3)?;
     let (gateway, image) = (&fleet["gateway-0"], fleet.root().join("image"));
     let mut ids = BTreeSet::from_iter(put_many(gateway, "before", 50, 100)?);
-    copy_dir(&gateway.data_dir(), &image);
+    copy_folder(&gateway.data_dir(), &image)?;
     ids.extend(put_many(gateway, "first-life", 30, 100)?);
     fleet.start_all()?;
     gateway.sync()?;

@@ -4,7 +4,7 @@ use std::fs;
 
 use blindmesh_lab::harness::Fleet;
 
-use crate::{BINARY, Result, complaint, copy, mesh, names, noise};
+use crate::{BINARY, Result, complaint, copy_folder, mesh, names, noise_bytes};
 
 #[test]
 fn a_name_can_be_read_as_soon_as_it_is_replicated() -> Result {
@@ -119,14 +119,14 @@ fn a_catalog_ahead_of_a_store_that_was_rolled_back_lists_only_what_the_store_has
     fleet["gateway-0"].put_replicated("old.csv", b"old")?;
     analyst.sync()?;
     analyst.stop();
-    copy(&analyst.data_dir(), &image)?;
+    copy_folder(&analyst.data_dir(), &image)?;
 
     analyst.start()?;
     fleet["gateway-0"].put_replicated("new.csv", b"new")?;
     analyst.sync()?;
     analyst.stop();
     fs::remove_dir_all(image.join("catalog"))?;
-    copy(&analyst.data_dir().join("catalog"), &image)?;
+    copy_folder(&analyst.data_dir().join("catalog"), &image)?;
     fs::remove_dir_all(analyst.data_dir())?;
     fs::rename(&image, analyst.data_dir())?;
 
@@ -141,7 +141,7 @@ fn a_catalog_ahead_of_a_store_that_was_rolled_back_lists_only_what_the_store_has
 #[test]
 fn an_analyst_with_no_archive_reads_what_it_saved_itself() -> Result {
     let fleet = Fleet::found(BINARY)?;
-    let (analyst, large) = (&fleet["analyst-0"], noise("own", 1 << 20));
+    let (analyst, large) = (&fleet["analyst-0"], noise_bytes(1, 1 << 20));
     let first = analyst.put("notes", b"dry")?;
     analyst.put_many(
         &[],

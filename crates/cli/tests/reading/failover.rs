@@ -2,12 +2,12 @@
 
 use blindmesh_lab::harness::Role;
 
-use crate::{Result, complaint, mesh, noise};
+use crate::{Result, complaint, mesh, noise_bytes};
 
 #[test]
 fn reads_pass_over_dead_frozen_and_lying_archives() -> Result {
     let fleet = mesh(1, 5, 1)?;
-    let objects = [("small", noise("small", 300)), ("large", noise("large", 3 << 20))];
+    let objects = [("small", noise_bytes(2, 300)), ("large", noise_bytes(3, 3 << 20))];
     for (name, bytes) in &objects {
         fleet["gateway-0"].put_replicated(name, bytes)?;
     }
@@ -36,7 +36,7 @@ fn reads_pass_over_dead_frozen_and_lying_archives() -> Result {
 #[test]
 fn an_analyst_that_keeps_everything_needs_archives_only_for_seeds() -> Result {
     let fleet = mesh(1, 3, 1)?;
-    let (analyst, bytes) = (&fleet["analyst-0"], noise("kept", 1 << 20));
+    let (analyst, bytes) = (&fleet["analyst-0"], noise_bytes(4, 1 << 20));
     analyst.stop();
     analyst.add_flags(["--keep", "all"]);
     analyst.start()?;

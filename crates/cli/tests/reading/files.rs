@@ -5,7 +5,7 @@ use std::ops::Range;
 use blindmesh_lab::harness;
 use blindmesh_node::{Browse, Folder, Meta, NetOptions, Node, Options, Part, ReadError, Reader};
 
-use crate::{Result, mesh, noise};
+use crate::{Result, mesh, noise_bytes};
 
 /// Moves a node into this process.
 async fn adopt(process: &harness::Node) -> Result<Node> {
@@ -45,7 +45,7 @@ async fn browse(reader: &Reader, prefix: &str, delimiter: Option<&str>, limit: u
 async fn any_range_reads_as_written_and_costs_only_its_chunks() -> Result {
     const CHUNK: u64 = 64 << 10;
     let fleet = mesh(1, 3, 1)?;
-    let bytes = noise("ranges", 4 << 20 | 17);
+    let bytes = noise_bytes(0, 4 << 20 | 17);
     fleet["gateway-0"].put("empty", b"")?;
     fleet["gateway-0"].put_replicated("large", &bytes)?;
     let analyst = adopt(&fleet["analyst-0"]).await?;

@@ -8,7 +8,7 @@ use blindmesh_node::Folder;
 use blindmesh_seal::Subject;
 use blindmesh_sync::limits::QUERY_DUE_CAPSULES;
 
-use crate::{BINARY, Result, copy, names};
+use crate::{BINARY, Result, copy_folder, names};
 
 /// How many reader seals and how many rewraps are in an archive's files.
 fn openers(archive: &Node) -> Result<(usize, usize)> {
@@ -68,7 +68,7 @@ fn an_archive_restored_from_an_old_image_brings_back_nothing_that_was_erased() -
     let fleet = mesh_with_history("0s")?;
     let (restored, image) = (&fleet["archive-3"], fleet.root().join("image"));
     restored.stop();
-    copy(&restored.data_dir(), &image)?;
+    copy_folder(&restored.data_dir(), &image)?;
     restored.start()?;
     for removed in ["gateway-1", "gateway-2"] {
         fleet["analyst-0"].remove(removed, &[])?;
@@ -144,6 +144,8 @@ fn an_analyst_admitted_without_a_generation_lists_by_id_until_another_grants_it(
     assert_eq!(names(&newcomer)?, ["?", "gateway-0/early.csv"]);
     let out = fleet.root().join("out");
     let get = newcomer.command(["get", "-r", "", "-o", out.to_str().unwrap()]).output()?;
+    assert!(String::from_utf8_lossy(&get.stderr).contains("cannot be opened yet"), "{get:?}");
+    let get = newcomer.command(["get", "gateway-0/early.csv"]).output()?;
     assert!(String::from_utf8_lossy(&get.stderr).contains("cannot be opened yet"), "{get:?}");
 
     fleet["analyst-0"].start()?;

@@ -5,10 +5,7 @@ mod failover;
 mod files;
 mod keys;
 
-use std::path::Path;
-use std::process::Command;
-
-use blindmesh_lab::harness::{Error, Fleet, Node};
+use blindmesh_lab::harness::{Error, Fleet, Node, copy_folder, noise_bytes};
 
 type Result<T = ()> = anyhow::Result<T>;
 
@@ -16,13 +13,6 @@ const BINARY: &str = env!("CARGO_BIN_EXE_blindmesh");
 
 fn mesh(gateways: usize, archives: usize, analysts: usize) -> Result<Fleet> {
     Ok(Fleet::running(BINARY, gateways, archives, analysts)?)
-}
-
-/// Bytes that differ at every offset, and for every seed.
-fn noise(seed: &str, len: usize) -> Vec<u8> {
-    let mut bytes = vec![0; len];
-    blake3::Hasher::new().update(seed.as_bytes()).finalize_xof().fill(&mut bytes);
-    bytes
 }
 
 /// Every name that the node lists, with `?` for one that it cannot open.
@@ -36,9 +26,4 @@ fn complaint(node: &Node, target: &str) -> String {
         Err(Error::Failed { stderr, .. }) => stderr,
         other => panic!("`get {target}` gave {other:?}"),
     }
-}
-
-fn copy(from: &Path, to: &Path) -> Result {
-    anyhow::ensure!(Command::new("cp").arg("-a").arg(from).arg(to).status()?.success());
-    Ok(())
 }

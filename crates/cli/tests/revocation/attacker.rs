@@ -8,6 +8,7 @@ use std::fs;
 use std::path::Path;
 
 use blindmesh_lab::harness::Node;
+use blindmesh_lab::harness::files_under;
 use blindmesh_node::{Folder, IdentityFile};
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, Capsule, CapsuleId, ChainSeed, Link, MachineId, Note, ObjectId, ObjectKey};
@@ -44,7 +45,7 @@ impl Attacker {
         for laptop in laptops {
             let folder = Folder::new(laptop.dir());
             attacker.laptops.push((folder.machine_key().unwrap().id(), folder.opening_key().unwrap()));
-            attacker.stolen_files.extend(files_under(laptop.dir()));
+            attacker.stolen_files.extend(contents_under(laptop.dir()));
             let envelopes = folder.read_identity(IdentityFile::Envelopes).unwrap().unwrap();
             for line in str::from_utf8(&envelopes).unwrap().lines() {
                 attacker
@@ -193,10 +194,6 @@ pub fn roster_of(node: &Node) -> Roster {
 }
 
 /// The bytes of every file under a folder.
-pub fn files_under(folder: &Path) -> Vec<Vec<u8>> {
-    let entries = walkdir::WalkDir::new(folder).into_iter().flatten();
-    entries
-        .filter(|entry| entry.file_type().is_file())
-        .filter_map(|entry| fs::read(entry.path()).ok())
-        .collect()
+pub fn contents_under(folder: &Path) -> Vec<Vec<u8>> {
+    files_under(folder).into_iter().filter_map(|path| fs::read(path).ok()).collect()
 }

@@ -7,7 +7,7 @@ use blindmesh_lab::harness::{Node, Result, Role, State, wait_until};
 use blindmesh_seal::OsEntropy;
 use blindmesh_unseal::RecoveryKey;
 
-use crate::attacker::{Attacker, files_under};
+use crate::attacker::{Attacker, contents_under};
 use crate::mesh::*;
 
 fn with_phrase(mesh: &Mesh, node: &Node, phrase: &str, args: &[&str]) -> Command {
@@ -125,14 +125,14 @@ fn the_phrase_and_one_archives_folder_give_back_the_dataset() -> Result<()> {
     mesh.destroy("analyst-0")?;
 
     let (stranger, out) = (mesh.add(Role::Analyst), mesh.root().join("dataset"));
-    let (archive, untouched) = (mesh["archive-1"].dir(), files_under(mesh["archive-1"].dir()));
+    let (archive, untouched) = (mesh["archive-1"].dir(), contents_under(mesh["archive-1"].dir()));
     recover(&mesh, &stranger, &["read", "--from", archive.to_str().unwrap(), "-o", out.to_str().unwrap()])?;
     for object in &objects {
         let name = object.saved.name.trim_start_matches("gateway-0/");
         assert!(fs::read(out.join("gateway-0").join(name))? == object.plaintext, "{name}");
     }
-    assert_eq!(files_under(&out).len(), objects.len(), "the suspect object, or a stray file, was written");
-    assert!(files_under(archive) == untouched, "the archive's folder was changed");
+    assert_eq!(contents_under(&out).len(), objects.len(), "the suspect object, or a stray file, was written");
+    assert!(contents_under(archive) == untouched, "the archive's folder was changed");
     Ok(())
 }
 
@@ -163,7 +163,7 @@ fn a_frozen_archive_with_rot_gives_up_all_that_is_intact_and_says_what_is_not() 
         assert_eq!(hash.as_deref(), file["blake3"].as_str(), "{name}");
         assert_eq!(said.contains(name), file.is_null(), "{said}");
     }
-    assert_eq!(files_under(&out).len(), files.values().filter(|file| !file.is_null()).count());
+    assert_eq!(contents_under(&out).len(), files.values().filter(|file| !file.is_null()).count());
     Ok(())
 }
 

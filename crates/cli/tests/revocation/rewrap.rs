@@ -4,7 +4,7 @@ use blindmesh_lab::harness::{Node, Result, Role, wait_until};
 use blindmesh_seal::Subject;
 use blindmesh_store::{FsDisk, scan};
 
-use crate::attacker::{Attacker, files_under, roster_of};
+use crate::attacker::{Attacker, contents_under, roster_of};
 use crate::mesh::*;
 
 fn keys_on(node: &Node) -> scan::Keys {
@@ -78,7 +78,7 @@ fn a_stolen_laptop_that_listed_everything_and_led_a_rewrap_opens_nothing_after_t
     thief.read_disk(archive);
     assert!(history.iter().all(|object| thief.has_seen(object) && !thief.opens(object, archive)));
     assert!(!seals.is_empty() && !first_rewraps.is_empty());
-    let files = files_under(archive.dir());
+    let files = contents_under(archive.dir());
     for erased in seals.iter().map(|seal| &seal[..]).chain(first_rewraps.iter().map(|note| note.payload())) {
         assert!(
             files.iter().all(|file| memchr::memmem::find(file, erased).is_none()),

@@ -2,17 +2,16 @@
 
 use std::fs;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Result;
-use walkdir::WalkDir;
 
 use super::machine::{Life, Machine};
 use super::stage::Stage;
 use crate::dataset::Draw;
 use crate::disks;
-use crate::harness::Role;
+use crate::harness::{Role, copy_folder};
 
 impl Stage {
     /// Keeps the evidence on a disk that nothing is writing to, which a restart might tidy away.
@@ -99,19 +98,4 @@ impl Stage {
         copy_folder(machine.node.dir(), &image)?;
         Ok(image)
     }
-}
-
-/// Copies folders and plain files, with their modes. Sockets are left out.
-fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
-    for entry in WalkDir::new(from) {
-        let entry = entry?;
-        let target = to.join(entry.path().strip_prefix(from).map_err(io::Error::other)?);
-        if entry.file_type().is_dir() {
-            fs::create_dir_all(&target)?;
-            fs::set_permissions(&target, entry.metadata()?.permissions())?;
-        } else if entry.file_type().is_file() {
-            fs::copy(entry.path(), &target)?;
-        }
-    }
-    Ok(())
 }
