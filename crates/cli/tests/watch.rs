@@ -2,12 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
-use blindmesh_lab::harness::{Error, Fleet, Node, Result, Role, wait_until};
+use blindmesh_lab::harness::{Error, Fleet, Node, Result, Role, copy_folder, files_under, wait_until};
 
 struct Site {
     fleet: Fleet,
@@ -70,11 +71,6 @@ impl Site {
 
 fn rows(tag: &str, count: usize) -> String {
     (0..count).map(|row| format!("{tag},{row:06},12.5\n")).collect()
-}
-
-fn files_under(folder: &Path) -> impl Iterator<Item = PathBuf> {
-    let entries = walkdir::WalkDir::new(folder).into_iter().flatten();
-    entries.filter(|entry| entry.file_type().is_file()).map(walkdir::DirEntry::into_path)
 }
 
 #[test]
@@ -173,7 +169,7 @@ fn once_files_are_saved_and_deleted_a_stolen_gateway_holds_no_name_and_no_plaint
     fs::write(staging.join("telltale.raw"), &photo)?;
     fs::rename(staging, site.folder.join("telltale"))?;
 
-    wait_until("the files to be deleted", || Ok(files_under(&site.folder).next().is_none()))?;
+    wait_until("the files to be deleted", || Ok(files_under(&site.folder).is_empty()))?;
     site.gateway().kill();
     assert_no_telltale(site.gateway())?;
 
@@ -190,7 +186,7 @@ fn the_cursor_of_a_live_file_holds_no_name_and_no_plaintext() -> Result<()> {
     site.wait_to_read("telltale.csv", "telltale\n")?;
     wait_until("the warning", || Ok(site.gateway().log().contains("control characters")))?;
     site.gateway().kill();
-    assert!(files_under(&site.gateway().data_dir().join("watch")).next().is_some());
+    assert!(!files_under(&site.gateway().data_dir().join("watch")).is_empty());
     assert_no_telltale(site.gateway())
 }
 
@@ -228,7 +224,7 @@ fn a_gateway_restored_from_an_image_never_splices_the_rows_of_its_two_lives() ->
     site.append("level.csv", &early)?;
     site.wait_to_read("level.csv", &early)?;
     site.gateway().stop();
-    assert!(Command::new("cp").arg("-a").args([&data, &image]).status()?.success());
+    copy_folder(&data, &image)?;
     site.append("level.csv", "from the first life\n")?;
     site.gateway().start()?;
     site.wait_to_read("level.csv", early.clone() + "from the first life\n")?;
@@ -241,6 +237,25 @@ fn a_gateway_restored_from_an_image_never_splices_the_rows_of_its_two_lives() ->
     site.wait_for("level.csv", |bytes| bytes.len() == restored.len())?;
     assert_eq!(String::from_utf8_lossy(&site.fleet["analyst-0"].get("gateway-0/level.csv")?), restored);
     Ok(())
+}
+
+#[test]
+fn a_file_whose_part_rots_before_it_is_sent_is_saved_again() -> Result<()> {
+    let (site, table) = (Site::new(&[])?, rows("first", 60_000));
+    site.fleet.of(Role::Archive).for_each(|archive| archive.kill());
+    site.append("level.tmp", &table)?;
+    fs::rename(site.folder.join("level.tmp"), site.folder.join("level.csv"))?;
+    site.gateway().wait_for("the part", |status| status.objects.unreplicated == 1)?;
+    site.append("level.csv", "last\n")?;
+    site.gateway().wait_for("the next", |status| status.objects.unreplicated == 2)?;
+    let outbox = files_under(&site.gateway().data_dir().join("outbox"));
+    let part = outbox.into_iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    File::options().write(true).open(part)?.write_all_at(b"rotten", 500_000)?;
+
+    site.fleet.start_all()?;
+    // This only spares the gateway its pause. It fails, if it is the first to meet the rot.
+    site.gateway().command(["sync"]).output()?;
+    site.wait_to_read("level.csv", table + "last\n")
 }
 
 #[test]

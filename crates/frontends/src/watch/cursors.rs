@@ -52,6 +52,12 @@ pub struct Cursor {
     /// Whether the file has changed since all that was promised of it was last compared.
     #[cbor(n(7), default)]
     pub is_unchecked: bool,
+    /// Its parts all lie before this position of the outbox.
+    #[cbor(n(8), default)]
+    pub outbox_end: u64,
+    /// Whether one of them may have rotted there. No file carries on such a cursor.
+    #[cbor(n(9), default)]
+    pub may_have_gap: bool,
 }
 
 impl Cursor {
@@ -67,6 +73,8 @@ impl Cursor {
             promised,
             offset: 0,
             is_unchecked,
+            outbox_end: 0,
+            may_have_gap: false,
         }
     }
 
@@ -114,7 +122,7 @@ impl Cursors {
 
     /// Takes in the cursors of one file, and says whether it was intact.
     pub fn add_shard(&mut self, bytes: &[u8]) -> bool {
-        let Some((highest, some)) = decode(bytes) else { return false };
+        let Some((highest, some)) = decode(bytes).filter(is_possible) else { return false };
         self.highest = self.highest.max(highest);
         self.all.extend(some);
         true
@@ -162,9 +170,7 @@ impl Cursors {
 
     fn write(&self, shard: u64) -> io::Result<()> {
         let some: BTreeMap<_, _> = self.iter().filter(|(number, _)| number % SHARDS == shard).collect();
-        let mut bytes = minicbor::to_vec((self.highest, some)).map_err(io::Error::other)?;
-        bytes.extend(blake3::hash(&bytes).as_bytes());
-        replace_file(&self.path(shard), &bytes)
+        write_checked(&self.path(shard), (self.highest, some))
     }
 
     fn path(&self, shard: u64) -> PathBuf {
@@ -172,9 +178,16 @@ impl Cursors {
     }
 }
 
-fn decode(bytes: &[u8]) -> Option<Shard> {
+pub fn write_checked(path: &Path, value: impl Encode<()>) -> io::Result<()> {
+    let mut bytes = minicbor::to_vec(value).map_err(io::Error::other)?;
+    bytes.extend(blake3::hash(&bytes).as_bytes());
+    replace_file(path, &bytes)
+}
+
+/// What [`write_checked`] wrote, if it is intact.
+pub fn decode<'a, T: Decode<'a, ()>>(bytes: &'a [u8]) -> Option<T> {
     let (cbor, checksum) = bytes.split_last_chunk::<32>()?;
-    minicbor::decode(cbor).ok().filter(|shard| blake3::hash(cbor) == *checksum && is_possible(shard))
+    minicbor::decode(cbor).ok().filter(|_| blake3::hash(cbor) == *checksum)
 }
 
 /// Numbers are times and lengths are those of files, so all leave room to be added to.

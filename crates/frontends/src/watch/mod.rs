@@ -11,6 +11,7 @@ mod files;
 mod fingerprint;
 #[doc(hidden)]
 pub mod fuzz;
+mod gaps;
 mod piece;
 #[cfg(test)]
 mod tests;
@@ -82,10 +83,12 @@ fn check_folder(node: &Node, folder: &Path) -> Result<PathBuf, Error> {
 async fn watch(node: Node, mut tracker: Tracker) {
     let mut last_trouble = None;
     loop {
+        let outbox = node.outbox_marks();
         let pieces;
-        (tracker, pieces) = lend(tracker, |tracker| tracker.scan(Instant::now())).await;
+        (tracker, pieces) = lend(tracker, move |tracker| tracker.scan(Instant::now(), outbox)).await;
         let (sent, unsaved) = save_all(&node, pieces).await;
-        (tracker, ()) = lend(tracker, move |tracker| tracker.settle(&sent)).await;
+        let outbox_end = node.outbox_marks().end;
+        (tracker, ()) = lend(tracker, move |tracker| tracker.settle(&sent, outbox_end)).await;
 
         // A fault that lasts is logged once, and not at every scan.
         let trouble = tracker.take_trouble().or(unsaved).map(|error| error.to_string());

@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use blindmesh_node::OutboxMarks;
 use blindmesh_seal::Part;
 use tempfile::TempDir;
 
@@ -22,6 +23,7 @@ struct Logger {
     tracker: Tracker,
     now: Instant,
     saved: Vec<(String, Part, Vec<u8>)>,
+    outbox: OutboxMarks,
 }
 
 impl Logger {
@@ -37,7 +39,7 @@ impl Logger {
             Options { folder, interval: HOUR, finished_after: HOUR, delete: false, compress: false };
         change(&mut options);
         let tracker = Tracker::open(&dir.path().join("state"), options.clone()).unwrap();
-        Self { dir, options, tracker, now: Instant::now(), saved: Vec::new() }
+        Self { dir, options, tracker, now: Instant::now(), saved: Vec::new(), outbox: OutboxMarks::default() }
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -59,7 +61,7 @@ impl Logger {
 
     fn scan(&mut self) -> Vec<Piece> {
         self.now += Duration::from_secs(1);
-        self.tracker.scan(self.now)
+        self.tracker.scan(self.now, self.outbox)
     }
 
     fn save(&mut self, piece: Piece) -> Option<Sent> {
@@ -69,13 +71,14 @@ impl Logger {
         }
         let (meta, sent) = reader.finish();
         self.saved.push((meta.name, meta.part.unwrap(), bytes));
+        self.outbox.end += 1;
         Some(sent)
     }
 
     /// One whole round. Returns how many bytes it saved.
     fn round(&mut self) -> usize {
         let sent: Vec<_> = self.scan().into_iter().filter_map(|piece| self.save(piece)).collect();
-        self.tracker.settle(&sent);
+        self.tracker.settle(&sent, self.outbox.end);
         assert!(self.tracker.take_trouble().is_none());
         sent.iter().map(|sent| sent.len as usize).sum()
     }
@@ -250,7 +253,7 @@ fn a_file_is_deleted_only_once_it_is_finished_saved_and_closed() {
     logger.round();
     logger.now += HOUR;
     drop(logger.scan());
-    logger.tracker.settle(&[]);
+    logger.tracker.settle(&[], logger.outbox.end);
     assert!(logger.path("a.csv").exists(), "its last line could not be saved");
 
     let held = File::open(logger.path("a.csv")).unwrap();
@@ -361,4 +364,28 @@ fn compressed_parts_join_into_one_gzip_file_even_after_a_crash() {
         .read_to_string(&mut unzipped)
         .unwrap();
     assert!(unzipped == first + &second);
+}
+
+#[test]
+fn rot_in_the_outbox_saves_again_once_the_files_that_had_a_part_there_and_no_others() {
+    let (mut logger, level) = (Logger::new(), rows("level", 1000));
+    logger.append("replicated.csv", &rows("safe", 1000));
+    logger.round();
+    logger.outbox.released = logger.outbox.end;
+    logger.append("level.csv", &level);
+    logger.round();
+
+    logger.saved.pop();
+    logger.outbox = OutboxMarks { released: logger.outbox.end, lost: 1, ..logger.outbox };
+    logger.rename("level.csv", "rotated.csv");
+    logger.restart();
+    assert_eq!(logger.round(), level.len());
+    assert_eq!(logger.read("rotated.csv"), level);
+
+    // A restarted outbox may take a while to find the same rot.
+    for lost in [0, 1] {
+        logger.restart();
+        logger.outbox.lost = lost;
+        assert_eq!(logger.round(), 0);
+    }
 }

@@ -9,8 +9,11 @@ use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use blindmesh_node::OutboxMarks;
+
 use super::cursors::{Cursor, Cursors, NameHash, hash_name};
 use super::files::{self, Listing, Stamp};
+use super::gaps::GapCheck;
 use super::piece::{Piece, Sent};
 use super::{Error, Options};
 
@@ -41,6 +44,7 @@ struct Found {
 pub struct Tracker {
     options: Options,
     cursors: Cursors,
+    gap_check: GapCheck,
     found: BTreeMap<String, Found>,
     /// The cursors that match no file, and since when.
     lost: BTreeMap<u64, Instant>,
@@ -54,6 +58,7 @@ impl Tracker {
         Ok(Self {
             options,
             cursors: Cursors::load(state)?,
+            gap_check: GapCheck::load(state),
             found: BTreeMap::new(),
             lost: BTreeMap::new(),
             scanned_at: Instant::now(),
@@ -63,20 +68,24 @@ impl Tracker {
     }
 
     /// Finds what is new, and promises it durably.
-    pub fn scan(&mut self, now: Instant) -> Vec<Piece> {
+    pub fn scan(&mut self, now: Instant, outbox: OutboxMarks) -> Vec<Piece> {
         self.scanned_at = now;
         self.list();
+        if let Err(error) = self.gap_check.run(outbox, &mut self.cursors) {
+            self.trouble = Some(Error::Cursors(error));
+        }
         self.match_cursors();
         let pieces = self.promise_pieces();
         if self.commit() { pieces } else { Vec::new() }
     }
 
     /// Records the pieces that were saved, and deletes the files that are done with.
-    pub fn settle(&mut self, saved: &[Sent]) {
+    pub fn settle(&mut self, saved: &[Sent], outbox_end: u64) {
         for sent in saved {
             let Some(cursor) = self.cursors.get(sent.number) else { continue };
             let offset = cursor.offset + sent.len;
-            let moved = Cursor { saved: cursor.promised, offset, is_announced: true, ..cursor.clone() };
+            let moved =
+                Cursor { saved: cursor.promised, offset, is_announced: true, outbox_end, ..cursor.clone() };
             self.cursors.set(sent.number, moved);
         }
         self.has_backlog &= !saved.is_empty();
@@ -136,7 +145,9 @@ impl Tracker {
     }
 
     fn still_fits(&mut self, number: u64, name: &str, found: &Found) -> io::Result<bool> {
-        let Some(cursor) = self.cursors.get(number).filter(|cursor| cursor.is_named(&hash_name(name))) else {
+        let Some(cursor) =
+            self.cursors.get(number).filter(|it| it.is_named(&hash_name(name)) && !it.may_have_gap)
+        else {
             return Ok(false);
         };
         // Many a format that is not lines rewrites its header as it grows, so that is never saved unchecked.
@@ -193,7 +204,8 @@ impl Tracker {
     fn candidates(&self, stamp: Stamp, highest: Option<u64>) -> Vec<(u64, &Cursor)> {
         let lost = self.lost.range(highest.map_or(0, |number| number + 1)..).rev();
         let lost = lost.filter_map(|(&number, _)| Some((number, self.cursors.get(number)?)));
-        let possible = lost.filter(|(_, cursor)| (FOLLOW_BYTES..=stamp.len).contains(&cursor.promised.len));
+        let possible =
+            lost.filter(|(_, it)| !it.may_have_gap && (FOLLOW_BYTES..=stamp.len).contains(&it.promised.len));
         let same_inode = possible.clone().filter(|(_, cursor)| cursor.stamp.inode == stamp.inode);
         same_inode.chain(possible).take(MAX_CANDIDATES).collect()
     }
