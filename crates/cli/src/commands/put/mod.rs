@@ -1,10 +1,11 @@
 //! `put`: saves objects, and prints a line for each once it is safe from a power cut.
 
 mod feed;
+mod held;
 
 use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
-use std::sync::mpsc as blocking;
+use std::sync::{Arc, mpsc as blocking};
 use std::thread;
 
 use anyhow::{Context as _, Result, anyhow, ensure};
@@ -12,10 +13,12 @@ use blindmesh_node::{Meta, Node, Saving, Status};
 use blindmesh_seal::ObjectId;
 use futures_util::FutureExt;
 use indicatif::ProgressBar;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use self::feed::Source;
+use self::held::Held;
 use super::{Context, status, sync, usage};
 use crate::local::{Call, Caller, Client, Input, Output, Receiver};
 use crate::output::{self, DIM, paint, printable, size};
@@ -74,7 +77,7 @@ impl Args {
             false => line.describe(out),
         };
         let outcome = match before {
-            Some(before) => print_once_replicated(&client, &before, saved, context.json, describe),
+            Some(before) => print_once_replicated(&client, &before, saved, context, describe),
             None => saved.print(context.json, describe),
         };
         bar.finish_and_clear();
@@ -102,28 +105,30 @@ fn print_once_replicated(
     client: &Client,
     before: &Status,
     mut saved: Receiver<Line>,
-    json: bool,
+    context: &Context,
     describe: impl Fn(Line, &mut dyn Write) -> io::Result<()>,
 ) -> Result<()> {
-    let (hold, held) = blocking::channel();
+    let held = Arc::new(Mutex::new(Held::new(context.folder.data_dir())));
+    let (hold, (nudge, nudged)) = (held.clone(), blocking::sync_channel(1));
     let saving = thread::spawn(move || {
         while let Some(line) = saved.next()? {
-            hold.send(line)?;
+            hold.lock().push(&line).context("saved, but there is no room to hold back more lines")?;
+            let _ = nudge.try_send(());
         }
         anyhow::Ok(())
     });
-    let mut out = output::lines(json);
-    while let Ok(first) = held.recv() {
-        let lines: Vec<_> = [first].into_iter().chain(held.try_iter()).collect();
+    let mut out = output::lines(context.json);
+    for lines in nudged.iter().filter_map(|()| held.lock().take()) {
         let now = sync::Args { timeout: None }.wait(client).context("saved, but not yet replicated")?;
         // A sync does not wait for what can no longer be sent.
         ensure!(
             now.saved_lost == before.saved_lost,
             "an object rotted on this disk before it was sent: check the disk, and put again whatever has no line"
         );
-        for line in lines {
-            if json { writeln!(out, "{}", serde_json::to_string(&line)?) } else { describe(line, &mut out) }?;
-        }
+        lines.try_for_each(|line| match context.json {
+            true => Ok(writeln!(out, "{}", serde_json::to_string(&line)?)?),
+            false => Ok(describe(line, &mut out)?),
+        })?;
         out.flush()?;
     }
     saving.join().map_err(|_| anyhow!("lost track of what was saved"))?
