@@ -191,3 +191,15 @@ fn claims_that_are_never_answered_stop_neither_a_refill_nor_its_end() {
     assert_eq!(runs(&mut ring, wiped, GATEWAY).len(), 1);
     assert!(ring.engine(wiped).is_caught_up());
 }
+
+/// A gateway never stops reading from its archive, so the answers would pile up in its memory.
+#[test]
+fn asking_a_gateway_twice_what_records_it_has_ends_the_connection() {
+    let mut ring = Ring::of([GATEWAY], |_| {});
+    let line = ring.break_in(HOSTILE, GATEWAY);
+    for is_open in [true, false] {
+        ring.say(line, &Message::KnownRecords(Vec::new()));
+        ring.settle();
+        assert_eq!(ring.lines().contains(&line), is_open);
+    }
+}
