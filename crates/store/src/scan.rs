@@ -93,6 +93,23 @@ pub fn keys(disk: &dyn Disk, mesh: MeshId) -> Result<Keys> {
     Ok(keys)
 }
 
+/// Visits every intact capsule and keeps none. Each may lack its reader seal, and may come twice.
+pub fn capsules<E: From<Error>>(
+    disk: &dyn Disk,
+    mesh: MeshId,
+    mut visit: impl FnMut(Capsule) -> Result<(), E>,
+) -> Result<(), E> {
+    for log in logs(disk, KEYS)? {
+        let (log, size) = log?;
+        for record in log.reader(0, size) {
+            if let Some(KeyRecord::Capsule(capsule)) = KeyRecord::parse(mesh, &record?) {
+                visit(capsule)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Reads every intact record of the outbox.
 pub fn unsent(disk: &dyn Disk, mesh: MeshId) -> Result<Unsent> {
     let mut unsent = Unsent::default();

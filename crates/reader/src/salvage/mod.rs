@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchId, BatchRef, Capsule, CapsuleId};
+use blindmesh_seal::{Batch, BatchId, BatchRef, CapsuleId};
 use blindmesh_store::{Disk, scan};
 use blindmesh_unseal::{Decryptor, RecoveryKey, Seed, object_key};
 use tempfile::TempDir;
@@ -31,11 +31,13 @@ const PAGE_OBJECTS: usize = 1 << 16;
 /// Opening a capsule takes 0.1 ms, and neighbouring objects mostly share one.
 const CACHED_SEEDS: usize = 4096;
 
+/// Of a batch's capsule, and of its cover if it has one.
+type Seeds = (Arc<Seed>, Option<Arc<Seed>>);
+
 /// An archive's folder, listed and ready to read.
 pub struct Salvage {
     roster: Arc<Roster>,
     recovery: RecoveryKey,
-    capsules: BTreeMap<CapsuleId, Capsule>,
     seeds: RefCell<BTreeMap<CapsuleId, Arc<Seed>>>,
     shelf: Shelf,
     catalog: Catalog,
@@ -71,7 +73,6 @@ impl Salvage {
     ) -> Result<Self> {
         let scratch = tempfile::Builder::new().prefix(".blindmesh-").tempdir_in(scratch)?;
         let mut salvage = Self {
-            capsules: scan::keys(&*disk, roster.mesh())?.capsules,
             seeds: RefCell::default(),
             shelf: Shelf::create(scratch.path(), disk.clone(), roster.mesh())?,
             catalog: Catalog::new(scratch.path()),
@@ -81,6 +82,7 @@ impl Salvage {
             recovery,
             _scratch: scratch,
         };
+        scan::capsules(&*disk, salvage.roster.mesh(), |capsule| salvage.shelf.put_capsule(&capsule))?;
         salvage.unopened = salvage.list(&*disk)?;
         salvage.trusted = (!trust_suspects).then(|| salvage.trusted_batches()).transpose()?;
         Ok(salvage)
@@ -130,7 +132,7 @@ impl Salvage {
                 return Ok(());
             };
             if self.shelf.put(&found)? {
-                let seeds = self.seeds_of(&batch);
+                let seeds = self.seeds_of(&batch)?;
                 let arrival = describe(
                     &self.roster,
                     &batch,
@@ -168,23 +170,24 @@ impl Salvage {
         Ok(trusted)
     }
 
-    fn seeds_of(&self, batch: &Batch) -> Option<(Arc<Seed>, Option<Arc<Seed>>)> {
-        let cover = match batch.cover() {
-            Some(cover) => Some(self.seed(cover)?),
-            None => None,
+    fn seeds_of(&self, batch: &Batch) -> Result<Option<Seeds>> {
+        let cover = match batch.cover().map(|cover| self.seed(cover)).transpose()? {
+            Some(None) => return Ok(None),
+            cover => cover.flatten(),
         };
-        Some((self.seed(batch.capsule())?, cover))
+        Ok(self.seed(batch.capsule())?.map(|seed| (seed, cover)))
     }
 
-    fn seed(&self, capsule: CapsuleId) -> Option<Arc<Seed>> {
+    fn seed(&self, id: CapsuleId) -> Result<Option<Arc<Seed>>> {
         let mut seeds = self.seeds.borrow_mut();
-        if !seeds.contains_key(&capsule) {
+        if !seeds.contains_key(&id) {
             if seeds.len() >= CACHED_SEEDS {
                 seeds.clear();
             }
-            seeds.insert(capsule, Arc::new(self.recovery.open_capsule(self.capsules.get(&capsule)?).ok()?));
+            let seed = self.shelf.capsule(id)?.and_then(|capsule| self.recovery.open_capsule(&capsule).ok());
+            seeds.extend(seed.map(|seed| (id, Arc::new(seed))));
         }
-        seeds.get(&capsule).cloned()
+        Ok(seeds.get(&id).cloned())
     }
 
     /// Decrypts a whole object, and hands over its plaintext a piece at a time.
@@ -193,7 +196,7 @@ impl Salvage {
             object.places.iter().filter_map(|(batch, index)| self.shelf.object(batch.id, *index).transpose());
         let (batch, index, mut ciphertext) = intact.next().ok_or(Error::NotIntact(object.id))??;
         let garbage = |_| Error::NotIntact(object.id);
-        let (seed, cover) = self.seeds_of(&batch).ok_or(Error::NotIntact(object.id))?;
+        let (seed, cover) = self.seeds_of(&batch)?.ok_or(Error::NotIntact(object.id))?;
         let key = object_key(&batch, index, &seed, cover.as_deref()).map_err(garbage)?;
         let mut decryptor = Decryptor::new(self.roster.mesh(), batch.producer(), key, ciphertext.size());
         let mut plaintext = Vec::new();

@@ -1,10 +1,10 @@
-//! Where in an archive's files each batch's bodies lie. There may be too many to keep in memory.
+//! Where in an archive's files each batch's bodies lie, and its capsules. There may be too many to keep in memory.
 
 use std::cell::RefCell;
 use std::path::Path;
 use std::sync::Arc;
 
-use blindmesh_seal::{Batch, BatchId, MeshId, ObjectId, range};
+use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId, MeshId, ObjectId, range};
 use blindmesh_store::scan::{Found, FoundBodies};
 use blindmesh_store::{Disk, LargeFile};
 use bytes::Bytes;
@@ -41,7 +41,8 @@ impl Shelf {
         // It lives only as long as this process, so one transaction serves, and never commits.
         db.execute_batch(
             "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; BEGIN;
-            CREATE TABLE batches (id BLOB PRIMARY KEY, bytes BLOB, path TEXT, offset INTEGER)",
+            CREATE TABLE batches (id BLOB PRIMARY KEY, bytes BLOB, path TEXT, offset INTEGER);
+            CREATE TABLE capsules (id BLOB PRIMARY KEY, bytes BLOB)",
         )?;
         Ok(Self { db, disk, mesh, last: RefCell::default() })
     }
@@ -58,6 +59,18 @@ impl Shelf {
             update.execute(params![found.path, offset, id.as_bytes()])?;
         }
         Ok(is_new)
+    }
+
+    pub fn put_capsule(&self, capsule: &Capsule) -> Result<()> {
+        let mut insert = self.db.prepare_cached("INSERT OR IGNORE INTO capsules VALUES (?, ?)")?;
+        insert.execute(params![capsule.id().as_bytes(), &capsule.to_bytes()[..]])?;
+        Ok(())
+    }
+
+    pub fn capsule(&self, id: CapsuleId) -> Result<Option<Capsule>> {
+        let mut select = self.db.prepare_cached("SELECT bytes FROM capsules WHERE id = ?")?;
+        let bytes: Option<Vec<u8>> = select.query_row([id.as_bytes()], |row| row.get(0)).optional()?;
+        bytes.map(|bytes| Capsule::parse(self.mesh, bytes.into()).or(Err(Error::CatalogDamaged))).transpose()
     }
 
     pub fn batch(&self, id: BatchId) -> Result<Option<Batch>> {
