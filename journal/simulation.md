@@ -16,6 +16,8 @@ With `--erasure`, analysts rewrap and archives erase under the same faults, and 
 commits. After every fault, each archive's disk must still open every capsule that it ever did. In the end, a search of
 its raw bytes must find no stale seal or rewrap, even after a rollback. The analysts there are stand-ins: the
 archives' side is what is tested. It is a second kind of run, so that no seed of the first kind changed.
+Its first 600 seeds found that [torn seals were never erased](storage.md). At `4044f96`, 5,000 seeds passed, with 101,336
+faults and 100,642 rewraps.
 
 A liar is an honest engine whose frames are rewritten, so the product has no code for lying.
 
