@@ -65,3 +65,34 @@ fn an_archive_that_keeps_what_it_is_sent_is_not_blamed_for_one_cut_after_another
     ring.run_for(SECOND);
     assert!(ring.replicated.contains(&object) && left.get() > 0);
 }
+
+#[test]
+fn an_upload_goes_on_at_another_archive_when_the_first_is_lost() {
+    let mut ring = gateway_and_archives();
+    let object = ring.save_sized(GATEWAY, SIZE);
+    carry_only(&mut ring, SIZE * 3 / 4);
+    ring.run_for(SECOND);
+    let (home, _) = ring.far_end(line_of_gateway(&ring)).unwrap();
+    let left = carry_only(&mut ring, SIZE / 2);
+    ring.stop(home);
+    ring.run_for(5 * SECOND);
+    assert!(ring.replicated.contains(&object) && left.get() > 0);
+}
+
+#[test]
+fn what_was_forwarded_is_not_relayed_again() {
+    let (mut ring, moved) = (gateway_and_archives(), Rc::new(Cell::new(0)));
+    let object = ring.save_sized(GATEWAY, SIZE);
+    carry_only(&mut ring, SIZE * 3 / 4);
+    ring.run_for(SECOND);
+    let count = Rc::clone(&moved);
+    ring.tap = Box::new(move |from, sent| {
+        count.set(count.get() + if from == GATEWAY { 0 } else { sent.len() });
+        vec![sent]
+    });
+    ring.hang_up(line_of_gateway(&ring));
+    ring.run_for(5 * SECOND);
+    assert!(ring.replicated.contains(&object));
+    // Two archives need all of it, and the heir a quarter.
+    assert!((2 * SIZE..2 * SIZE + SIZE / 2).contains(&moved.get()), "{}", moved.get());
+}

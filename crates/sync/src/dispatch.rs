@@ -60,6 +60,9 @@ impl Engine {
             Want(want) => self.on_want(conn, want),
             Served(number) => self.on_served(conn, number),
 
+            Forward { producer, id, size, offset, bytes } if to_archive && from_archive => {
+                self.on_forward(conn, producer, (id, size), offset, &bytes)
+            }
             Attest(batch) if to_archive && from_archive => self.on_partner_attest(conn, batch),
             Receipts { batch, receipts } if to_archive && from_archive => {
                 self.on_partner_receipts(conn, batch, receipts)

@@ -100,6 +100,8 @@ pub const LANE_BATCHES: usize = 8_192;
 pub const REMEMBERED_CAPSULES: usize = 4_096;
 /// Places to resume from that we remember for a connection.
 pub const RESUME_HINTS: usize = 64;
+/// The same for an archive, to which many uploads may be forwarded at once.
+pub const ARCHIVE_RESUME_HINTS: usize = 1_024;
 /// How long bytes that nobody is waiting for stay unsynced.
 pub const LAZY_COMMIT: Duration = millis(250);
 

@@ -63,6 +63,7 @@ fn rare_messages() -> Vec<Message> {
         Message::Records { records: Vec::new(), heads: Some(Heads::default()) },
         Message::Offer { lane: Lane::Bulk, contents: large, offset: 0, producer: Some(producer) },
         Message::Abort(Lane::Urgent),
+        Message::Forward { producer, id, size: 300_000, offset: 0, bytes: vec![3; 40].into() },
         Message::Resume { contents: large, offset: 1, owner: None },
         Message::Attest(batch),
         Message::Lack(batch.id),

@@ -4,6 +4,7 @@
 //! bytes are unverified, and wait in memory or in a spool file.
 
 mod accept;
+mod forward;
 mod precedence;
 mod receive;
 mod send;

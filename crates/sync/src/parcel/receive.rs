@@ -38,6 +38,10 @@ impl Inbound {
         self.lanes.iter().any(Option::is_some)
     }
 
+    pub fn is_relaying_large(&self) -> bool {
+        self.lanes[Lane::UrgentLarge as usize].is_some()
+    }
+
     pub fn is_fetching_large(&self) -> bool {
         matches!(self.lanes[Lane::Bulk as usize], Some(Staged { contents: Contents::Large { .. }, .. }))
     }
@@ -187,6 +191,7 @@ impl Engine {
             }
             Place::Nowhere => Ok(()),
         };
+        let before = staged.offset;
         staged.offset += bytes.len() as u64;
         if let Err(error) = written {
             tracing::warn!(%error, "a large object could not be spooled");
@@ -194,6 +199,8 @@ impl Engine {
             if !from_archive {
                 self.close(conn, true);
             }
+        } else if lane == Lane::UrgentLarge && !from_archive {
+            self.forward_soon(conn, before, before + bytes.len() as u64);
         }
         Ok(())
     }

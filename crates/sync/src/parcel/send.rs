@@ -6,12 +6,14 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, BatchRef, CapsuleId, LARGE_OBJECT_BYTES, MachineId};
 use blindmesh_store::{Error, Shelf};
 
+use super::forward::Turns;
 use crate::limits::{
-    DATA_FRAME_BYTES, LANE_BATCHES, REMEMBERED_CAPSULES, RESUME_HINTS, WANT_BATCHES, WANT_BYTES,
+    ARCHIVE_RESUME_HINTS, DATA_FRAME_BYTES, LANE_BATCHES, REMEMBERED_CAPSULES, RESUME_HINTS, WANT_BATCHES,
+    WANT_BYTES,
 };
 use crate::refusal::Handled;
 use crate::wire::{self, Contents, Lane, Message, Want};
-use crate::{ConnId, Engine, Refusal, lies};
+use crate::{ConnId, Engine, Now, Refusal, lies};
 
 /// The sending side of a connection.
 #[derive(Default)]
@@ -19,8 +21,9 @@ pub(crate) struct Outbound {
     lanes: [Queue; 3],
     /// Capsules that the peer is taken to have. If it does not, it says `Lack`.
     capsules: BTreeSet<CapsuleId>,
-    /// Where the peer asked us to resume.
-    hints: BTreeMap<Contents, ResumePoint>,
+    /// Where we are to resume, and since when.
+    hints: BTreeMap<Contents, (ResumePoint, Now)>,
+    pub(super) turns: Turns,
 }
 
 /// How much the peer has of a parcel, and under whose name.
@@ -62,8 +65,15 @@ impl Outbound {
     pub fn resume_at(&mut self, contents: Contents) -> ResumePoint {
         self.hints
             .remove(&contents.resume_key())
+            .map(|(hint, _)| hint)
             .filter(|hint| hint.offset <= contents.size())
             .unwrap_or_default()
+    }
+
+    /// How much of a parcel the peer has under this name, as far as we know.
+    pub(super) fn hinted(&self, contents: Contents, owner: MachineId) -> u64 {
+        let hint = self.hints.get(&contents.resume_key()).filter(|(hint, _)| hint.owner == Some(owner));
+        hint.map_or(0, |(hint, _)| hint.offset)
     }
 
     pub fn has_errands(&self) -> bool {
@@ -73,12 +83,20 @@ impl Outbound {
 
 impl Engine {
     pub(crate) fn on_resume(&mut self, conn: ConnId, contents: Contents, point: ResumePoint) -> Handled {
-        let hints = &mut self.conns[conn].outbound.hints;
-        if hints.len() >= RESUME_HINTS {
-            hints.pop_first();
-        }
-        hints.insert(contents.resume_key(), point);
+        self.note_resume_point(conn, contents, point);
         Ok(())
+    }
+
+    pub(super) fn note_resume_point(&mut self, conn: ConnId, contents: Contents, point: ResumePoint) {
+        let open = &mut self.conns[conn];
+        let most = if open.is_archive() { ARCHIVE_RESUME_HINTS } else { RESUME_HINTS };
+        let hints = &mut open.outbound.hints;
+        hints.insert(contents.resume_key(), (point, self.now));
+        if hints.len() > most
+            && let Some((&oldest, _)) = hints.iter().min_by_key(|(_, (_, since))| *since)
+        {
+            hints.remove(&oldest);
+        }
     }
 
     /// Queues a batch for a partner, which will sign for it. False if its queue is full.
@@ -134,7 +152,7 @@ impl Engine {
     }
 
     /// Bytes that were cold have been fetched, so what waited for them need not wait for housekeeping.
-    pub fn warmed(&mut self, now: crate::Now) {
+    pub fn warmed(&mut self, now: Now) {
         self.now = now;
         self.retry_errands();
         self.commit_soon();
@@ -149,6 +167,7 @@ impl Engine {
         self.run_errands(conn, Lane::Urgent, out, limit);
         self.note_urgent_lot(conn, out.len() > start);
         self.run_errands(conn, Lane::UrgentLarge, out, limit);
+        self.transmit_forwards(conn, out, limit);
         if !self.queue(conn, Lane::Bulk).errands.is_empty() && self.may_send_bulk(conn) {
             self.run_errands(conn, Lane::Bulk, out, limit);
         }

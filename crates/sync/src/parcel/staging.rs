@@ -109,7 +109,7 @@ impl Staging {
                 }
             }
             (Place::Spool(spool), Contents::Large { id, .. })
-                if self.spools_of(staged.producer).count() < RESUME_HINTS =>
+                if !spool.is_empty() && self.spools_of(staged.producer).count() < RESUME_HINTS =>
             {
                 self.idle_spools.insert((staged.producer, id), spool.len());
             }

@@ -37,6 +37,11 @@ pub enum Message {
     /// The sender has this many bytes of a parcel that was cut. A large one is known by its id alone.
     /// They are kept under the name of `owner`. Without one, under the receiver's, which is their publisher.
     #[n(6)] Resume { #[n(0)] contents: Contents, #[n(1)] offset: u64, #[n(2)] owner: Option<MachineId> },
+    /// Part of a large object that its producer is still uploading to the sender, to be kept for a `Resume`.
+    #[n(33)] Forward {
+        #[n(0)] producer: MachineId, #[n(1)] id: ObjectId, #[n(2)] size: u64,
+        #[n(3)] offset: u64, #[cbor(n(4), with = "blob")] bytes: Bytes,
+    },
 
     // Receipts.
 

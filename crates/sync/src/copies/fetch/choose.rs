@@ -10,7 +10,7 @@ use blindmesh_store::Run;
 
 use super::Choice;
 use crate::copies::need::{Need, depths};
-use crate::limits::{COPIES, RELAY_GRACE};
+use crate::limits::{ALARM_GRACE, COPIES, RELAY_GRACE};
 use crate::{ConnId, Engine};
 
 /// How long an offer waits for the claims of the archives that have just signed for it.
@@ -86,12 +86,11 @@ impl Engine {
             self.claims.live_runs(producer).flat_map(|(_, runs)| runs).map(Run::positions).collect();
         let parts: Vec<_> = gaps.take(64).flat_map(|gap| depths(gap, live.iter().cloned())).collect();
         let scarce = || parts.iter().filter(|(_, copies)| *copies < COPIES);
-        let (now, waits) = (self.now, self.role == Role::Archive);
+        let (now, grace) = (self.now, self.grace_for_relays());
         let noticed = &mut self.fetcher.pending.get_mut(&producer)?.scarce;
         noticed.take_if(|(end, _)| scarce().all(|(part, _)| part.start >= *end));
         *noticed = noticed.or(scarce().map(|(part, _)| (part.end, now)).next_back());
-        let overdue_end =
-            noticed.filter(|&(_, since)| !waits || now >= since + RELAY_GRACE).map_or(0, |(end, _)| end);
+        let overdue_end = noticed.filter(|&(_, since)| now >= since + grace).map_or(0, |(end, _)| end);
         if let Some((part, copies)) =
             scarce().filter(|(part, _)| part.start < overdue_end).min_by_key(|(_, copies)| *copies)
         {
@@ -101,6 +100,18 @@ impl Engine {
         let mut stretch = safe.next()?;
         safe.for_each(|part| stretch.end = if part.start == stretch.end { part.end } else { stretch.end });
         Some((stretch, COPIES))
+    }
+
+    /// How long a scarce batch is left to whoever may be relaying it to us. Behind a large object it may
+    /// wait long, and fetching it as well would only halve our line.
+    fn grace_for_relays(&self) -> Duration {
+        match self.role {
+            Role::Archive if self.conns.archives().any(|(_, conn)| conn.inbound.is_relaying_large()) => {
+                ALARM_GRACE
+            }
+            Role::Archive => RELAY_GRACE,
+            _ => Duration::ZERO,
+        }
     }
 
     /// With no gaps left, the fingerprints are compared. A claim that matches is settled.
