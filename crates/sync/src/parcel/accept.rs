@@ -18,6 +18,8 @@ pub(crate) struct Arrival {
     conn: ConnId,
     sender: MachineId,
     lane: Lane,
+    /// Whether the bodies are all as this sender sent them, so that it is to blame if they are wrong.
+    is_all_its_own: bool,
 }
 
 /// A batch with a good signature and, if its bodies were in memory, the verdict on those.
@@ -49,7 +51,8 @@ impl Engine {
         if !staged.as_ref().map_or(self.config.keep == Keep::Catalog, is_whole) {
             return Err(Refusal::Unexpected);
         }
-        let (arrival, small) = (Arrival { batch, conn, sender, lane }, small.transpose()?);
+        let is_all_its_own = staged.as_ref().is_none_or(|staged| !staged.is_inherited);
+        let (arrival, small) = (Arrival { batch, conn, sender, lane, is_all_its_own }, small.transpose()?);
         if !self.will_take(&arrival.batch) {
             if let Some(spooled @ Staged { place: Place::Spool(_), .. }) = staged {
                 self.staging.keep(spooled);
@@ -137,7 +140,11 @@ impl Engine {
             Ok(file) => self.store_arrival(&arrival, Bodies::Large(file)),
             Err(blindmesh_store::Error::Damaged) => {
                 // An earlier sender may have written the bad part, so this one gets to start again.
-                self.count_refusal(arrival.sender, Refusal::BadHash);
+                if arrival.is_all_its_own {
+                    self.count_refusal(arrival.sender, Refusal::BadHash);
+                } else {
+                    tracing::warn!("a large object that was resumed came out wrong, and will be sent again");
+                }
                 if arrival.lane != Lane::Bulk {
                     self.send(arrival.conn, &Message::Lack(arrival.batch.id()));
                 }

@@ -98,7 +98,13 @@ impl Engine {
             spool.append(news).ok()?;
         }
         let (offset, contents) = (spool.len(), Contents::Large { id, size });
-        self.staging.keep(Staged { producer, contents, offset, place: Place::Spool(spool) });
+        self.staging.keep(Staged {
+            producer,
+            contents,
+            offset,
+            place: Place::Spool(spool),
+            is_inherited: true,
+        });
         Some(offset)
     }
 }

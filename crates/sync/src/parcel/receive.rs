@@ -113,8 +113,9 @@ impl Engine {
         };
         match place {
             Some(place) => {
+                let is_inherited = matches!(&place, Place::Spool(spool) if !spool.is_empty());
                 self.conns[conn].inbound.lanes[lane as usize] =
-                    Some(Staged { producer, contents, offset, place })
+                    Some(Staged { producer, contents, offset, place, is_inherited })
             }
             // We are out of memory, or have lost what it would resume from. Hanging up wastes the fewest bytes.
             None => self.close(conn, true),

@@ -25,6 +25,8 @@ pub(super) struct Staged {
     /// Where the next byte belongs.
     pub offset: u64,
     pub place: Place,
+    /// Its spool was begun earlier, perhaps by somebody else.
+    pub is_inherited: bool,
 }
 
 impl Staged {
