@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use blindmesh_attack::*;
-use blindmesh_sync::wire::Frame;
+use blindmesh_sync::wire::{Frame, Message};
 
 const SECOND: Duration = Duration::from_secs(1);
 const SIZE: usize = 2 << 20;
@@ -95,4 +95,19 @@ fn what_was_forwarded_is_not_relayed_again() {
     assert!(ring.replicated.contains(&object));
     // Two archives need all of it, and the heir a quarter.
     assert!((2 * SIZE..2 * SIZE + SIZE / 2).contains(&moved.get()), "{}", moved.get());
+}
+
+#[test]
+fn an_archive_that_answers_every_dial_and_then_falls_silent_cannot_keep_a_large_object() {
+    let mut ring = gateway_and_archives();
+    ring.save(GATEWAY);
+    ring.run_for(SECOND);
+    let (home, _) = ring.far_end(line_of_gateway(&ring)).unwrap();
+    ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+        Some(Message::Receipts { .. } | Message::Progress(_)) if from == home => Vec::new(),
+        _ => vec![sent],
+    });
+    let object = ring.save_sized(GATEWAY, SIZE);
+    ring.run_for(30 * SECOND);
+    assert!(ring.replicated.contains(&object));
 }

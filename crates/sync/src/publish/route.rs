@@ -282,9 +282,11 @@ impl Engine {
         let (route, mut archives) = (&self.publisher.route, self.dialable_archives());
         archives.sort_by_cached_key(|&id| (self.roster.member(id).is_none(), route.rank(self.me(), id)));
         // After a nudge it was the link that died, and home has whatever was cut short.
-        let is_home_worth_a_wait = self.has_half_sent_object()
-            || self.now < route.next_nudge
+        let is_link_suspect = self.now < route.next_nudge
             || self.publisher.session.as_ref().is_some_and(|session| session.watch.is_asking());
+        // Or an archive that answers every dial, and nothing after it, would keep us for ever.
+        let is_home_worth_a_wait =
+            (is_link_suspect || self.has_half_sent_object()) && route.hangups < FREE_FAILURES;
         match self.current_doubt() {
             Some(Doubt::Slow) => archives.retain(|&id| Some(id) != route.home),
             Some(Doubt::Silent(_))
