@@ -18,6 +18,7 @@ const STRAY: u8 = 255;
 const STRAY_FOLDERS: [&str; 5] = ["segments", "keys", "outbox", "large", "spool"];
 /// An outbox's cursor, without its checksum.
 const CURSOR_BYTES: usize = 57;
+const REACH_AT: u64 = 2048;
 
 static SAVED: LazyLock<[Saved; 2]> = LazyLock::new(|| {
     [0, 1].map(|link| {
@@ -104,12 +105,15 @@ pub fn store(input: &[u8]) -> bool {
     store.scrub(&mut Scrub::default(), 1 << 20).is_ok_and(|step| step.bytes > 0)
 }
 
-/// The number of a log, a cursor, and records. The outbox is then sent, as far as two batches.
+/// The number of a log, a cursor with its note of the end, and records.
+/// The outbox is then sent, as far as two batches.
 pub fn outbox(input: &[u8]) -> bool {
     let mut input = Input(input);
     let (number, cursor) = (input.number(), input.piece());
     let (disk, mesh) = (disk_of(input, number), CAST.roster.mesh());
-    write(&disk, "outbox", "cursor", &checksummed(cursor));
+    let (slot, reach) = cursor.split_at(cursor.len().min(CURSOR_BYTES));
+    write(&disk, "outbox", "cursor", &checksummed(slot));
+    disk.open("outbox/cursor").unwrap().write_at(REACH_AT, &[&checksummed(reach)]).unwrap();
     let Ok(outbox) = Outbox::open(disk, mesh, &mut SeededEntropy::new([0; 32])) else { return false };
     let send = || {
         let cut = outbox.cut(outbox.cursor().position, 1 << 20).ok()??;
@@ -127,7 +131,11 @@ pub fn outbox_seeds() -> Vec<Vec<u8>> {
     let number = LogName::list(&*disk, "outbox").unwrap()[0].number.to_le_bytes();
     let cursor = disk.open("outbox/cursor").unwrap().read_at(0, CURSOR_BYTES).unwrap();
     let large = [vec![2, STRAY], piece(b"large-0000000000000001")].concat();
-    vec![[&number[..], &piece(&cursor), &large, &records_of(&disk, 2)].concat()]
+    let seed = |objects: u64| {
+        let reach = [u64::from_le_bytes(number) + objects, 9000].map(u64::to_le_bytes).concat();
+        [&number[..], &piece(&[&cursor, &reach[..]].concat()), &large, &records_of(&disk, 2)].concat()
+    };
+    vec![seed(2), seed(5)]
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {

@@ -2,10 +2,12 @@
 
 use std::fs::File;
 
-use super::cursors::{Cursors, hash_name};
+use super::cursors::{Cursors, decode, hash_name};
 
 /// Loads a file of cursors, and tries each against `watched`. Says how many there were.
 pub fn cursors(shard: &[u8], watched: &File) -> usize {
+    // The file of the last check for gaps is kept in the same way.
+    decode::<(u64, u64)>(shard);
     let mut cursors = Cursors::default();
     cursors.add_shard(shard);
     let number = cursors.next_number();
