@@ -47,6 +47,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | | |
 |---|---|
 | [Threads and memory](threads-and-memory.md) | Four threads on a gateway, and where the bytes go |
+| [The engine's lock](engine-lock.md) | Signatures are checked outside it, and a catch-up is paced |
 | [The command line](command-line.md) | How a command reaches its node; the dashboard |
 | [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |
 | [The watched folder](watched-folder.md) | A file is known by its bytes |

@@ -86,7 +86,8 @@ trip after every 4 MiB. Now, while requests are spare, a long gap is cut into st
 changed between those two rows as well, and the loopback runs are too noisy to rank them.
 
 **Over loopback the target of 2 is missed.** The engine verifies on one thread, and with small batches half
-of its time is Ed25519. Checking signatures on other threads, or many at once, is the remedy not yet tried.
+of its time is Ed25519. Checking signatures on other threads, or many at once, was the remedy not yet tried;
+[the first](engine-lock.md) has since halved it.
 
 ## What real processes found, and the simulator had not
 

@@ -69,6 +69,8 @@ meets the target.
 
 ## What is left
 
+[Later work](engine-lock.md) found that most of what remained was the catch-up after the heal.
+
 An analyst's own rewraps are still taken at once by the one archive that it sends them to. A survey step
 and a step of the queue are sized by count, so on a starved machine they leave no gap. Each rewrap costs
 several index look-ups that could be one.
