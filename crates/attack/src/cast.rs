@@ -33,7 +33,14 @@ pub struct Cast {
 }
 
 /// The cast.
-pub static CAST: LazyLock<Cast> = LazyLock::new(|| {
+pub static CAST: LazyLock<Cast> = LazyLock::new(|| cast(&[]));
+
+/// The same machines in another roster, where these archives have no address.
+pub fn roster_with_dial_only(archives: &[Who]) -> Roster {
+    cast(archives).roster
+}
+
+fn cast(dial_only: &[Who]) -> Cast {
     let mut entropy = SeededEntropy::new([1; 32]);
     let recovery = RecoveryKey::generate(&mut entropy);
     let (mut requests, mut signers) = (Vec::new(), Vec::new());
@@ -44,7 +51,7 @@ pub static CAST: LazyLock<Cast> = LazyLock::new(|| {
             _ => Role::Archive,
         };
         let (key, name) = (MachineKey::generate(&mut entropy), format!("{role}-{who}"));
-        let address = (role == Role::Archive).then(|| format!("{name}:1"));
+        let address = (role == Role::Archive && !dial_only.contains(&who)).then(|| format!("{name}:1"));
         let sealing_key = (role == Role::Analyst).then(|| OpeningKey::generate(&mut entropy).sealing_key());
         requests.push(Request::new(&key, role, &name, address.as_deref(), None, sealing_key).unwrap());
         signers.push(Signer::new(key, recovery.mesh_id()));
@@ -53,7 +60,7 @@ pub static CAST: LazyLock<Cast> = LazyLock::new(|| {
     roster.admit(&signers[ADMIN], &requests[ADMIN + 1..STRANGER], false).unwrap();
     roster.mint(&signers[ADMIN], OpeningKey::generate(&mut entropy).sealing_key()).unwrap();
     Cast { recovery, requests, signers, roster }
-});
+}
 
 /// An object of about this size, and its ciphertext.
 pub(crate) fn encrypt(who: Who, size: usize, entropy: &mut dyn Entropy) -> (Sealed, Vec<u8>) {

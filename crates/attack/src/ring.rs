@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindmesh_roster::Role;
+use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Chain, LARGE_OBJECT_BYTES, ObjectId, SeededEntropy};
 use blindmesh_store::{MemDisk, Options, Outbox, Saved, SavedBody, Store};
 use blindmesh_sync::wire::{self, Frame, Message};
@@ -33,6 +33,7 @@ pub struct Ring {
     pub stalled: Option<Who>,
     /// A machine whose every dial fails.
     pub offline: Option<Who>,
+    roster: Roster,
     engines: BTreeMap<Who, Engine>,
     disks: BTreeMap<Who, MemDisk>,
     outboxes: BTreeMap<Who, Arc<Outbox>>,
@@ -52,6 +53,15 @@ enum FarEnd {
 impl Ring {
     /// Starts these machines, and lets them meet.
     pub fn of(machines: impl IntoIterator<Item = Who>, configure: fn(&mut Config)) -> Self {
+        Self::under(CAST.roster.clone(), machines, configure)
+    }
+
+    /// The same, with another roster to begin from.
+    pub fn under(
+        roster: Roster,
+        machines: impl IntoIterator<Item = Who>,
+        configure: fn(&mut Config),
+    ) -> Self {
         let (engines, disks, outboxes, ends, in_flight, postponed, replicated) = Default::default();
         let (entropy, tap) = (SeededEntropy::new([2; 32]), Box::new(|_, frame| vec![frame]));
         let mut ring = Self {
@@ -60,6 +70,7 @@ impl Ring {
             tap,
             stalled: None,
             offline: None,
+            roster,
             engines,
             disks,
             outboxes,
@@ -86,7 +97,7 @@ impl Ring {
         }
         let (signer, outbox) = (CAST.signers[who].clone(), self.outboxes.get(&who).cloned());
         let entropy = Box::new(SeededEntropy::new([100 + who as u8; 32]));
-        let engine = Engine::new(config, signer, CAST.roster.clone(), store, outbox, entropy, self.now);
+        let engine = Engine::new(config, signer, self.roster.clone(), store, outbox, entropy, self.now);
         self.engines.insert(who, engine);
     }
 
@@ -145,7 +156,7 @@ impl Ring {
         let now = self.now;
         let line = (victim, self.engine(victim).opened(now, CAST.signers[stolen].id(), None));
         self.ends.insert(line, FarEnd::Thief(Vec::new()));
-        let (mesh, heads) = (CAST.roster.mesh(), CAST.roster.heads().clone());
+        let (mesh, heads) = (CAST.roster.mesh(), self.roster.heads().clone());
         self.say(line, &Message::Hello { version: wire::VERSION, mesh, heads });
         line
     }

@@ -98,7 +98,7 @@ impl Engine {
 
     fn has_fetched(&mut self, goal: &mut Goal) -> bool {
         if goal.targets.is_none() && self.have_archives_answered(goal.since) {
-            if self.count_silent(goal.since) >= COPIES {
+            if self.may_all_holders_be_out_of_reach(goal.since) {
                 self.goals.doubted_at = Some(self.now);
             }
             let unsettled = self.fetcher.unsettled();
@@ -125,13 +125,18 @@ impl Engine {
         true
     }
 
-    /// The archives that have not answered since then. One that cannot be dialled speaks by its heartbeat.
-    fn count_silent(&self, since: Now) -> usize {
-        let is_heard = |archive, has_address: bool| match self.conns.to_archive(archive) {
+    /// Whether the archives that have not answered since then could hold an object between them.
+    ///
+    /// We can fetch nothing from one that only dials. But a publisher gave its object to one that can be
+    /// dialled, so live ones that only dial are no cause for doubt until some other is silent.
+    fn may_all_holders_be_out_of_reach(&self, since: Now) -> bool {
+        let has_answered = |archive| match self.conns.to_archive(archive) {
             Some(conn) => self.conns[conn].pulse.answered.is_some_and(|at| at >= since),
-            None => archive == self.me() || !has_address && self.claims.counts(archive),
+            None => archive == self.me(),
         };
-        self.roster.archives().filter(|archive| !is_heard(archive.id, archive.address.is_some())).count()
+        let unheard: Vec<_> = self.roster.archives().filter(|archive| !has_answered(archive.id)).collect();
+        unheard.len() >= COPIES
+            && unheard.iter().any(|archive| self.can_meet(archive.id) || !self.claims.counts(archive.id))
     }
 
     /// Every archive that can be reached has sent its have-list since `since`, and one has our roster.
