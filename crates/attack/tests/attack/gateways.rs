@@ -178,3 +178,19 @@ fn a_batch_that_a_partner_has_to_decline_does_not_get_it_shunned() {
     assert_eq!(runs(&mut ring, partners[2].0, STOLEN_GATEWAY).len(), 1);
     assert_eq!(preferred(&mut ring).len(), 3);
 }
+
+#[test]
+fn a_suspect_batch_that_is_sent_again_with_its_capsule_counts_once() {
+    let mut ring = Ring::of([ARCHIVES[0]], |config| config.suspect_cap_bytes = 500);
+    remove(&mut ring, STOLEN_GATEWAY, [ARCHIVES[0]]);
+    let (line, forged) =
+        (ring.break_in(ARCHIVES[1], ARCHIVES[0]), Thief::of(STOLEN_GATEWAY).forge(0, None, 1_000));
+    let parcel = forged.parcel(Lane::Urgent);
+    let bare = frames(&parcel).filter(|sent| !matches!(message(sent.clone()), Some(Message::Capsule(_))));
+    bare.for_each(|sent| ring.inject(line, sent));
+    ring.settle();
+    assert!(ring.overhear(line).iter().any(|heard| matches!(heard, Message::Lack(_))));
+    ring.write(line, &parcel);
+    ring.settle();
+    assert_eq!(runs(&mut ring, ARCHIVES[0], STOLEN_GATEWAY).len(), 1);
+}

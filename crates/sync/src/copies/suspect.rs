@@ -1,13 +1,13 @@
 //! The batches of machines that are out, beyond those that an admin trusted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use blindmesh_seal::{Batch, BatchRef, MachineId};
+use blindmesh_seal::{Batch, BatchId, BatchRef, MachineId};
 use blindmesh_store::{Run, Shelf};
 
 use super::Claims;
 use crate::Engine;
-use crate::limits::COPIES;
+use crate::limits::{COPIES, FLIGHTS};
 
 const SUSPECT_FILE: &str = "suspect";
 
@@ -15,7 +15,18 @@ const SUSPECT_FILE: &str = "suspect";
 #[derive(Default)]
 pub(crate) struct SuspectBytes {
     taken: BTreeMap<MachineId, u64>,
+    /// The last batches that were counted. One comes twice if it lacked a capsule the first time.
+    recent: VecDeque<BatchId>,
     is_unsaved: bool,
+}
+
+impl SuspectBytes {
+    fn count(&mut self, batch: &Batch) {
+        *self.taken.entry(batch.producer()).or_default() += batch.body_bytes() + batch.bytes().len() as u64;
+        self.recent.truncate(FLIGHTS - 1);
+        self.recent.push_front(batch.id());
+        self.is_unsaved = true;
+    }
 }
 
 impl Claims {
@@ -69,7 +80,7 @@ impl Engine {
     }
 
     pub(crate) fn save_suspect_bytes(&mut self) {
-        let SuspectBytes { taken, is_unsaved } = &mut self.suspect_bytes;
+        let SuspectBytes { taken, is_unsaved, .. } = &mut self.suspect_bytes;
         let readmitted = taken.extract_if(.., |&producer, _| self.roster.member(producer).is_some()).count();
         if std::mem::take(is_unsaved) || readmitted > 0 {
             self.save_state(SUSPECT_FILE, &self.suspect_bytes.taken.clone());
@@ -96,7 +107,8 @@ impl Engine {
             .any(|run| run.start < batch.end() && batch.first() < run.end);
         let is_trusted =
             !is_fork && trusted.iter().any(|tip| tip.start <= batch.first() && batch.end() <= tip.end);
-        if is_trusted || self.store.contains(Shelf::Listed, &reference) {
+        let is_counted = self.suspect_bytes.recent.contains(&batch.id());
+        if is_trusted || is_counted || self.store.contains(Shelf::Listed, &reference) {
             return true;
         }
         if !is_fork && self.claims.is_attested(producer, batch.end() - 1) {
@@ -104,9 +116,7 @@ impl Engine {
         }
         let is_within = !self.is_capped(producer) || self.claims.has_three_tips(producer, &reference);
         if is_within {
-            let size = batch.body_bytes() + batch.bytes().len() as u64;
-            *self.suspect_bytes.taken.entry(producer).or_default() += size;
-            self.suspect_bytes.is_unsaved = true;
+            self.suspect_bytes.count(batch);
         }
         is_within
     }
