@@ -79,3 +79,17 @@ fn parcels_cut_short_under_made_up_names_share_one_place() {
     ring.settle();
     assert!(!ring.lines().contains(&line), "the first was kept beside the rest");
 }
+
+#[test]
+fn forwarded_garbage_does_not_spoil_an_object_that_is_sent_from_its_start() {
+    let (mut ring, forged) =
+        (Ring::of([RECEIVER], |_| {}), Thief::of(STOLEN_GATEWAY).forge(0, None, 300_000));
+    let Contents::Large { id, size } = contents_of(&forged) else { unreachable!() };
+    let (producer, bytes) = (forged.batch.producer(), vec![0; 100].into());
+    let hostile = ring.break_in(SENDER, RECEIVER);
+    ring.say(hostile, &Message::Forward { producer, id, size, offset: 0, bytes });
+    let line = ring.break_in(STOLEN_GATEWAY, RECEIVER);
+    ring.write(line, &forged.parcel(Lane::UrgentLarge));
+    ring.settle();
+    assert_eq!(runs(&mut ring, RECEIVER, STOLEN_GATEWAY).len(), 1);
+}

@@ -147,7 +147,9 @@ impl Engine {
             return Some(Place::Nowhere);
         }
         self.staging.take_spool(id);
-        match self.store.spool(producer, id, size) {
+        // Any archive may have forwarded what is there, and could spoil every new attempt in the same way.
+        let cleared = if offset == 0 { self.store.discard_spool(producer, id) } else { Ok(()) };
+        match cleared.and_then(|()| self.store.spool(producer, id, size)) {
             Ok(spool) => (offset <= spool.len()).then_some(Place::Spool(spool)),
             Err(error) => {
                 tracing::warn!(%error, "a large object could not be spooled");
