@@ -111,3 +111,26 @@ fn an_archive_that_answers_every_dial_and_then_falls_silent_cannot_keep_a_large_
     ring.run_for(30 * SECOND);
     assert!(ring.replicated.contains(&object));
 }
+
+#[test]
+fn an_archive_that_claims_progress_and_takes_it_back_in_turn_is_left() {
+    let (mut ring, mut is_forgetful) = (gateway_and_archives(), true);
+    ring.tap = Box::new(move |from, sent| {
+        let decoded = Frame::decode(sent.clone());
+        is_forgetful ^= from == GATEWAY && matches!(decoded, Ok(Frame::Message(Message::Offer { .. })));
+        match decoded {
+            Ok(Frame::Batch(..)) if from == GATEWAY => Vec::new(),
+            Ok(Frame::Message(Message::Resume { .. })) if is_forgetful => Vec::new(),
+            _ => vec![sent],
+        }
+    });
+    ring.save_sized(GATEWAY, SIZE);
+    let mut hang_up = || {
+        ring.run_for(SECOND / 4);
+        let (home, conn) = ring.far_end(line_of_gateway(&ring)).unwrap();
+        ring.hang_up((home, conn));
+        home
+    };
+    let first = hang_up();
+    assert!((0..20).any(|_| hang_up() != first));
+}

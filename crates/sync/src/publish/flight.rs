@@ -27,6 +27,8 @@ pub(super) struct Flight {
     pub stage: Stage,
     /// The part of its bodies that has gone since it was last offered.
     pub stint: Range<u64>,
+    /// The bytes of all its earlier stints.
+    spent: u64,
     /// The archives whose receipts for `signed` we have checked.
     pub holders: Vec<MachineId>,
     pub departure: Option<Departure>,
@@ -55,12 +57,23 @@ pub(super) enum Stage {
 }
 
 impl Flight {
+    /// Notes an offer from `offset`. True if the archive kept most of the last stint, so that the cut is
+    /// not held against it. It has only its word for that, and could take it back and give it again for ever.
+    fn begin_stint(&mut self, offset: u64) -> bool {
+        const EXCUSED_UPLOADS: u64 = 3;
+        let last = std::mem::replace(&mut self.stint, offset..offset);
+        self.spent += last.end - last.start;
+        let has_kept_most = !last.is_empty() && offset > last.start.midpoint(last.end);
+        has_kept_most && self.spent <= EXCUSED_UPLOADS * self.bytes()
+    }
+
     pub fn new(cut: Cut, is_fresh: bool) -> Self {
         Self {
             cut,
             signed: None,
             stage: Stage::Queued,
             stint: 0..0,
+            spent: 0,
             holders: Vec::with_capacity(COPIES),
             departure: None,
             is_fresh,
@@ -203,9 +216,7 @@ impl Engine {
                 wire::put_message(out, &Message::Offer { lane, contents, offset, producer: None });
                 flight.departure = (offset == 0).then(|| self.publisher.pace.depart(self.now));
                 flight.is_fresh = false;
-                // Cuts are not held against an archive that keeps most of what it was sent.
-                let last = std::mem::replace(&mut flight.stint, offset..offset);
-                if offset > last.start.midpoint(last.end) && !last.is_empty() {
+                if flight.begin_stint(offset) {
                     self.publisher.route.note_success();
                 }
                 offset
