@@ -1,8 +1,11 @@
 //! A mesh of nodes in one temporary folder.
 
 use std::fs;
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Index;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self as unix, UnixDatagram};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -21,6 +24,7 @@ pub struct Fleet {
     recovery_phrase: String,
     /// Each fleet has its own stretch of 127.0.0.0/8, so that many can run side by side.
     first_address: u32,
+    _claim: UnixDatagram,
     launcher: Arc<Launcher>,
     root: TempDir,
 }
@@ -62,10 +66,12 @@ impl Fleet {
 
     /// A fleet with no nodes, in a new folder under `parent`, for those who take the steps themselves.
     pub fn empty(launcher: Launcher, parent: &Path) -> Result<Self> {
+        let (first_address, _claim) = claim_addresses()?;
         Ok(Self {
             nodes: Vec::new(),
             recovery_phrase: String::new(),
-            first_address: u32::from(Ipv4Addr::new(127, 1, 0, 1)) + (rand::random_range(0..0xf000) << 8),
+            first_address,
+            _claim,
             launcher: Arc::new(launcher),
             root: tempfile::Builder::new().prefix("blindmesh-").tempdir_in(parent)?,
         })
@@ -202,4 +208,16 @@ fn refreshed(node: &Node) -> Result<Status> {
         node.command(["sync", "--timeout", "2s"]).output()?;
     }
     node.status()
+}
+
+/// The first of 256 loopback addresses that no other fleet on this host takes while the socket is open.
+fn claim_addresses() -> io::Result<(u32, UnixDatagram)> {
+    loop {
+        let first = u32::from(Ipv4Addr::new(127, 1, 0, 1)) + (rand::random_range(0..0xf000) << 8);
+        let name = unix::SocketAddr::from_abstract_name(format!("blindmesh-fleet-{first}"))?;
+        match UnixDatagram::bind_addr(&name) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+            claim => return Ok((first, claim?)),
+        }
+    }
 }
