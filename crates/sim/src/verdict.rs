@@ -85,6 +85,7 @@ impl World {
             (keep != Keep::Own && !has.is_superset(held), "objects are missing"),
             (status.role == Role::Archive && has != *held, "archives differ"),
             (status.objects.known != known as u64, "the count is wrong"),
+            (known != held.len() && self.ledger.harmed.is_empty(), "it lists what no archive has or lost"),
             (has_same_digest != (known == held.len()), "the digest is wrong"),
             (status.objects.below_three != lost as u64, "the count below three is wrong"),
             (!status.alerts.iter().all(is_grounded), "an alert stands"),
