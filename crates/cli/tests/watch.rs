@@ -254,7 +254,9 @@ fn a_file_whose_part_rots_before_it_is_sent_is_saved_again() -> Result<()> {
 
     site.fleet.start_all()?;
     // This only spares the gateway its pause. It fails, if it is the first to meet the rot.
-    site.gateway().command(["sync"]).output()?;
+    if let Err(error) = site.gateway().sync() {
+        assert!(error.to_string().contains("rotted"), "{error}");
+    }
     site.wait_to_read("level.csv", table + "last\n")
 }
 

@@ -30,6 +30,7 @@ fn strangers_who_begin_much_and_finish_nothing_take_bounded_memory() {
     let endless = frames(vec![lot; 5]);
     let strangers: Vec<_> = (0..48)
         .filter_map(|_| Intruder::dial(&MachineKey::generate(&mut OsEntropy), victim).ok())
+        .map(Intruder::impatient)
         .map(|mut stream| (stream.write(&endless[..endless.len() - 1]), stream))
         .collect();
     assert!(!strangers.is_empty());

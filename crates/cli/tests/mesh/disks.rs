@@ -107,7 +107,7 @@ fn a_put_that_waits_prints_no_line_for_an_object_that_rots_before_it_is_sent() -
 
     fleet.start_all()?;
     // This only spares the gateway its pause. It fails too, if it is the first to meet the rot.
-    gateway.command(["sync"]).output()?;
+    assert!(gateway.sync().err().is_none_or(|error| says_clearly(error, "rotted")));
     let put = put.wait_with_output()?;
     assert_eq!((put.status.code(), &put.stdout[..]), (Some(1), &b""[..]));
     assert!(String::from_utf8_lossy(&put.stderr).contains("rotted"), "{put:?}");
