@@ -14,6 +14,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Batch size](batch-size.md) | When to cut a batch |
 | [The first three copies](first-three-copies.md) | Who sends what to whom, before the receipts |
 | [Failover](failover.md) | Leaving an archive that is slow or silent |
+| [Overload](overload.md) | Staying with an archive when all are busy |
+| [Long uploads](long-uploads.md) | Resuming a large object after an outage, or at another archive |
 | [The last resort](last-resort.md) | When a gateway publishes on one archive's roster |
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys, and not QUIC |
 | [Couriers](couriers.md) | A stick in place of the first hop |

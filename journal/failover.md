@@ -41,5 +41,4 @@ do that at most twice in a row, since everyone may be behind.
   the batch garbles it, everybody waited for that archive. The simulator found it (seed 149); the gateway now
   sends it again to an archive that cannot get it.
 
-**Left as it is.** When every archive's disk stalls at once for over 6 s, as happened with four labs on one
-disk, gateways change archive and send their window again: 1.06 link bytes in place of 1.025.
+These deadlines were still wrong when every archive is slow at once: see [overload](overload.md).

@@ -29,11 +29,9 @@ A page may not leave until three archives have shown their roster, but bodies ma
 
 The gain is one round trip, as expected. It pays for most of the framing.
 
-## Not forwarding while receiving
+## Forwarding while receiving
 
 The design has the first archive forward bytes as they come. It forwards a batch once the batch has arrived,
 and before its own fsync. For small objects that is the same thing. For a large one it adds the time to send it
-twice between archives: by arithmetic, 2 s at 100 Mbit/s for 12 MB, beside 375 s of radio. `unshrunk.toml` is at
-1.013, though its archives' links are not shaped. Forwarding as it comes was not built.
-
-What that gives up: if the first archive dies in the middle of a large object, no other has its start.
+twice between archives: by arithmetic, 2 s at 100 Mbit/s for 12 MB, beside 375 s of radio. So we did not build it
+at first. That was a mistake, for another reason than speed: see [long uploads](long-uploads.md).
