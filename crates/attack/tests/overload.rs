@@ -91,6 +91,35 @@ fn an_archive_that_lies_about_its_queue_is_left_all_the_same() {
 }
 
 #[test]
+fn an_archive_that_delivers_each_batch_at_the_last_moment_is_left_too() {
+    let (mut ring, liar) = settled_gateway();
+    let (line, late) = (line_of_gateway(&ring).unwrap(), Rc::new(RefCell::new(Vec::new())));
+    let held = Rc::clone(&late);
+    ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+        Some(receipts @ Message::Receipts { .. }) if from == liar => {
+            held.borrow_mut().push(receipts);
+            vec![frame(&Message::Queue(u32::MAX))]
+        }
+        _ => vec![sent],
+    });
+    // A batch arrives every half minute, which is well within what one may take.
+    let mut newest = ring.save_quietly(GATEWAY);
+    for second in 1..2 * QUEUE_WAIT.as_secs() {
+        ring.run_for(SECOND);
+        if !ring.lines().contains(&line) {
+            break;
+        }
+        ring.say(line, &Message::Progress(u64::MAX));
+        if second % 30 == 0 {
+            newest = ring.save_quietly(GATEWAY);
+            late.take().iter().for_each(|receipts| ring.say(line, receipts));
+        }
+    }
+    ring.run_for(SECOND);
+    assert!(ring.replicated.contains(&newest));
+}
+
+#[test]
 fn answers_that_a_busy_partner_gives_late_still_reach_the_gateway() {
     let (mut ring, host) = (Ring::of(ARCHIVES, |_| {}), ARCHIVES[0]);
     let late = Rc::new(RefCell::new(Vec::new()));

@@ -57,6 +57,11 @@ impl Route {
         1 << (self.failures / 2).min(4)
     }
 
+    /// The same for how long we put up with a slow archive, since then the others were slow too.
+    pub fn slow_patience(&self) -> u32 {
+        1 << self.crawls.min(10)
+    }
+
     pub fn note_success(&mut self) {
         (self.failures, self.hangups) = (0, 0);
     }

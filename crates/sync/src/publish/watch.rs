@@ -47,6 +47,8 @@ pub(super) struct Watch {
     pub doubt: Option<Doubt>,
     /// How much later its answers may be, for the queue that it says it has.
     pub excused: Duration,
+    /// How late its receipts have been in all, since it last owed us nothing.
+    lateness: Duration,
     /// Since when the archive has owed us something.
     owed_since: Option<Now>,
     /// When we asked for a prompt answer, and how long that may take, until something is heard.
@@ -62,6 +64,7 @@ impl Watch {
         Self {
             doubt: None,
             excused: Duration::ZERO,
+            lateness: Duration::ZERO,
             owed_since: Some(now),
             asked: None,
             awaited: None,
@@ -89,6 +92,7 @@ impl Watch {
     pub fn set_owed(&mut self, is_owed: bool, now: Now) {
         self.owed_since = is_owed.then(|| self.owed_since.unwrap_or(now));
         self.doubt = self.doubt.filter(|_| is_owed);
+        self.lateness = if is_owed { self.lateness } else { Duration::ZERO };
     }
 }
 
@@ -222,14 +226,20 @@ impl Engine {
         };
         let has_arrived = matches!(flight.stage, Stage::Sent(at) if at <= session.received);
         let id = flight.batch().filter(|_| has_arrived && !self.frugal).map(|batch| batch.id());
-        let before = session.watch.awaited;
-        let awaited = id.map(|id| before.filter(|&(awaited, _)| awaited == id).unwrap_or((id, self.now)));
-        session.watch.awaited = awaited;
-        let open = &self.conns[session.conn];
+        let (open, route, watch) = (&self.conns[session.conn], &mut self.publisher.route, &mut session.watch);
         let allowed = RECEIPTS_DUE + Duration::from_millis(flight.bytes() / ARCHIVE_BYTES_PER_MS) + open.rtt;
-        let allowed = allowed * self.publisher.route.leniency() + session.watch.excused;
+        let allowed = allowed * route.leniency();
+        if let Some((_, since)) = watch.awaited.take_if(|&mut (awaited, _)| Some(awaited) != id) {
+            watch.lateness += self.now.saturating_sub(since + allowed);
+        }
+        watch.awaited = watch.awaited.or(id.map(|id| (id, self.now)));
+        // The excuse wears out, or a liar could deliver every batch at the last moment.
+        let unspent = (QUEUE_WAIT * route.slow_patience()).saturating_sub(watch.lateness);
+        let allowed = allowed + watch.excused.min(unspent);
         // Only an archive that goes on talking is refusing. Silence is for the rivals to settle.
-        awaited.is_some_and(|(_, since)| open.heard_at > since + allowed)
+        let is_overdue = watch.awaited.is_some_and(|(_, since)| open.heard_at > since + allowed);
+        route.crawls += u32::from(is_overdue && unspent < watch.excused);
+        is_overdue
     }
 
     /// A slow archive cannot be told from a slow link, except by trying another now and then.
@@ -238,7 +248,7 @@ impl Engine {
         let usual = if self.has_half_sent_object() { 0 } else { self.publisher.pace.rate() };
         let Some(session) = &mut self.publisher.session else { return false };
         let (since, received_then) = session.watch.crawl;
-        let window = CRAWL_WINDOW * (1 << self.publisher.route.crawls.min(10));
+        let window = CRAWL_WINDOW * self.publisher.route.slow_patience();
         let is_waiting = session.received < session.sent;
         if is_waiting && self.now < since + window {
             return false;
