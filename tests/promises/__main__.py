@@ -13,16 +13,26 @@ from play import play
 from record import load
 
 
+def was_struck(history, saved):
+    """Whether a fault began on its producer, or on an archive that signed for it, before it was replicated."""
+    carriers = {saved.machine}.union(*(event["holders"] for event in saved.receipts))
+    faults = (fault for name in carriers for fault in history.faults(name, saved.ended, saved.replicated_at))
+    return any(fault["began"] > saved.ended for fault in faults)
+
+
 def tally(entries):
     """What was tried. A check that had nothing to look at shows here as a zero."""
     history = History(entries)
     thieves = [name for name in history.removed if name.startswith("analyst-")]
     stolen = [ids for disk in history.final_disks for ids in disk.get("stolen", {}).values()]
+    large = [saved for saved in history.objects.values() if "/large-" in saved.name]
     return {
         "commands": Counter(entry["kind"] for entry in entries if "error" in entry),
         "faults": Counter(fault["what"] for fault in history.all("fault")),
         "objects saved": len(history.objects),
         "reported replicated": sum(saved.replicated_at < inf for saved in history.objects.values()),
+        "large objects over slow links": len(large),
+        "of them, struck on their way": sum(was_struck(history, saved) for saved in large),
         "lost unreplicated with their producer": len(history.objects.keys() - history.survivors),
         "reads that gave bytes": len(history.all("get", code=0)),
         "disks read": len(history.all("disk")),

@@ -34,12 +34,12 @@ class Clients:
         files = {f"{MARK}/{next(self._serial)}": _contents(dice) for _ in range(dice.choice([1, 1, 3, 20]))}
         if dice.random() < 0.3:
             files[f"{MARK}/latest"] = _contents(dice)
-        flags, patience = (["--wait"], {"patience_s": 3}) if wait else ([], {})
-        if answer := machine.ask("put", *flags, "--tar", "-", send=_tar(files), **patience):
-            sent = {f"{machine.name}/{name}": blake3(data).hexdigest() for name, data in files.items()}
-            saved = {line["id"]: _full(machine, line["name"]) for line in answer.lines()}
-            self._record.note("put", machine=machine.name, wait=wait, sent=sent, saved=saved, **answer.facts())
-            self._saved += saved.items()
+        self._put(machine, files, wait)
+
+    def put_large(self, machine, dice):
+        """One object that takes seconds to cross a slow link."""
+        contents = MARK.encode() + dice.randbytes(dice.randint(400_000, 2_500_000))
+        self._put(machine, {f"{MARK}/large-{next(self._serial)}": contents}, wait=False)
 
     def get(self, machine, target, by, patience_s=3, **labels):
         if target is None:
@@ -72,6 +72,14 @@ class Clients:
 
     def sample(self, dice, count):
         return dice.sample(self._saved, min(count, len(self._saved)))
+
+    def _put(self, machine, files, wait):
+        flags, patience = (["--wait"], {"patience_s": 3}) if wait else ([], {})
+        if answer := machine.ask("put", *flags, "--tar", "-", send=_tar(files), **patience):
+            sent = {f"{machine.name}/{name}": blake3(data).hexdigest() for name, data in files.items()}
+            saved = {line["id"]: _full(machine, line["name"]) for line in answer.lines()}
+            self._record.note("put", machine=machine.name, wait=wait, sent=sent, saved=saved, **answer.facts())
+            self._saved += saved.items()
 
     def _recent(self, dice):
         return dice.choice(self._saved[-dice.choice([30, 300, 100_000]) :] or [None])

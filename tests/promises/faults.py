@@ -22,7 +22,9 @@ class Faults:
     def act(self, dice):
         fleet = self._fleet
         pool = dice.choices([fleet.gateways, fleet.archives, self._unlucky, fleet.analysts], [10, 4, 1, 2])[0]
-        machine = dice.choice(pool)
+        self.strike(dice.choice(pool), dice)
+
+    def strike(self, machine, dice):
         if machine.fault_lock.acquire(blocking=False):
             try:
                 dice.choice(self._open_to(machine))(machine, dice)

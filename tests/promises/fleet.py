@@ -29,10 +29,11 @@ class Fleet:
         names = [f"{role}-{n}" for role, count in counts.items() for n in range(count)]
         self.machines = [Machine(options.program, root, name, _address(n), record) for n, name in enumerate(names)]
         self.analysts, self.archives, self.gateways = ([m for m in self.machines if m.role == r] for r in counts)
-        self.admins = self.analysts[:2]
+        self.admins, self.slow = self.analysts[:2], self.gateways[:-1:20]
         self._cuts, self._cuts_lock = [], threading.Lock()
         addresses = [machine.address for machine in self.machines]
         self._proxy = subprocess.Popen([sys.executable, HERE / "proxy.py", *addresses], stdin=PIPE, stdout=PIPE)
+        self._proxy.stdin.write(json.dumps([gateway.address for gateway in self.slow]).encode() + b"\n")
 
     def members(self, machines=None):
         return [machine for machine in machines or self.machines if machine.name not in self.removed]

@@ -60,6 +60,7 @@ class Run:
         size, seconds = len(self.fleet.machines), self.options.seconds
         loops = [(self.clients.act, 0.1)] * (6 + size // 12) + [(self.faults.act, 1)] * (4 + size // 25)
         loops += [(lambda dice: self.faults.partition(dice, dice.uniform(0, min(20, seconds / 3))), seconds / 4)]
+        loops += [(self._send_large, 0.5)] * (1 + size // 75)
         with ThreadPoolExecutor(len(loops) + 2) as pool:
             jobs = [pool.submit(self._repeat, *loop, random.Random(self.dice.random())) for loop in loops]
             jobs += [pool.submit(self._remove_machines), pool.submit(self._black_out)]
@@ -115,6 +116,15 @@ class Run:
     def _repeat(self, act, mean_rest_s, dice):
         while not self.over.wait(dice.uniform(0, 2 * mean_rest_s)):
             act(dice)
+
+    def _send_large(self, dice):
+        """Archives fail often enough to be caught carrying it. A gateway has to be aimed at."""
+        gateway = dice.choice([gateway for gateway in self.fleet.slow if gateway not in self.offline])
+        self.clients.put_large(gateway, dice)
+        self.clients.sync(gateway, "1s")
+        if dice.random() < 0.3:
+            self.faults.strike(gateway, dice)
+        self.clients.sync(gateway, "5s")
 
     def _black_out(self):
         if not self.over.wait(self.options.seconds * 0.65):

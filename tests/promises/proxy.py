@@ -1,6 +1,7 @@
 """A SOCKS5 proxy for each machine, through which links are cut. It runs as a process of its own.
 
-Its arguments are the machines' loopback addresses. Each line of its input gives every address a side.
+Its arguments are the machines' loopback addresses. The first line of its input lists those that send slowly.
+Each later line gives every address a side.
 Bytes between different sides are held silently, as by a dead link, and flow again when the sides rejoin.
 """
 
@@ -12,11 +13,12 @@ from contextlib import closing, suppress
 from functools import partial
 
 PORT = 1080
+SLOW_BYTES_PER_S = 256 << 10
 
 
 class Links:
-    def __init__(self):
-        self._sides, self._changed = {}, asyncio.Event()
+    def __init__(self, slow):
+        self._slow, self._sides, self._changed = slow, {}, asyncio.Event()
 
     def arrange(self, sides):
         self._changed.set()
@@ -31,8 +33,8 @@ class Links:
                 await asyncio.sleep(0.25)
             far_reader, far_writer = await asyncio.open_connection(host, port)
             writer.write(b"\5\0\0\1" + bytes(6))
-            carry = partial(self._carry, source, host)
-            await asyncio.gather(carry(reader, far_writer), carry(far_reader, writer))
+            up, down = self._carry(source, host, reader, far_writer), self._carry(host, source, far_reader, writer)
+            await asyncio.gather(up, down)
 
     def _is_joined(self, one, other):
         return self._sides.get(one) == self._sides.get(other)
@@ -40,7 +42,9 @@ class Links:
     async def _carry(self, one, other, reader, writer):
         with closing(writer), suppress(OSError):
             while True:
-                data = await reader.read(1 << 18)
+                data = await reader.read(1 << 14 if one in self._slow else 1 << 18)
+                if one in self._slow:
+                    await asyncio.sleep(len(data) / SLOW_BYTES_PER_S)
                 while not self._is_joined(one, other):
                     await self._changed.wait()
                 if not data:
@@ -61,7 +65,7 @@ async def _request(reader, writer):
 
 
 async def main(addresses):
-    links = Links()
+    links = Links(set(json.loads(sys.stdin.readline())))
     for address in addresses:
         await asyncio.start_server(partial(links.serve, address), address, PORT)
     while line := await asyncio.to_thread(sys.stdin.readline):
