@@ -31,6 +31,12 @@ class Faults:
             finally:
                 machine.fault_lock.release()
 
+    def decay(self, dice):
+        """Rot is too rare among the other faults."""
+        archive = dice.choice(self._unlucky)
+        with archive.fault_lock:
+            self.rot(archive, dice)
+
     def _open_to(self, machine):
         faults = [self.kill, self.kill, self.pause, self.cut]
         faults += [self.cut_power] * 4 if machine.disk else []

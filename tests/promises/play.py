@@ -60,7 +60,7 @@ class Run:
         size, seconds = len(self.fleet.machines), self.options.seconds
         loops = [(self.clients.act, 0.1)] * (6 + size // 12) + [(self.faults.act, 1)] * (4 + size // 25)
         loops += [(lambda dice: self.faults.partition(dice, dice.uniform(0, min(20, seconds / 3))), seconds / 4)]
-        loops += [(self._send_large, 0.5)] * (1 + size // 75)
+        loops += [(self._send_large, 0.5)] * (1 + size // 75) + [(self.faults.decay, 6)]
         with ThreadPoolExecutor(len(loops) + 2) as pool:
             jobs = [pool.submit(self._repeat, *loop, random.Random(self.dice.random())) for loop in loops]
             jobs += [pool.submit(self._remove_machines), pool.submit(self._black_out)]
