@@ -29,6 +29,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [The census](census.md) | Counting runs, on heartbeats that answer our own question |
 | [Audits](audits.md) | Checking claims, scrubbing, and salvaging what rotted everywhere |
 | [Storage](storage.md) | Segments are the truth, and the index is a hint |
+| [The outbox's end](damaged-outbox-end.md) | Telling rot from a torn write |
 | [Cold store](cold-store.md) | Object storage under the store, where "not found" needs a witness |
 
 ## Keys and members

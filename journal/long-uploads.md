@@ -9,7 +9,8 @@ archive "for being silent", in a run where they had merely been idle. Two new wo
 
 ## Blaming the archive for the link
 
-After two minutes of silence a gateway gave its archive up and sent it to the back of the line. So did a third
+The baseline did not have this fault; it came in with [rivals](failover.md), and no test noticed. After two minutes
+of silence a gateway gave its archive up and sent it to the back of the line. So did a third
 broken connection. When the link came back it went to another archive, which had none of the object.
 
 | `long-outage.toml`, one run each | Link bytes | p99 over floor |
@@ -44,7 +45,11 @@ is true of a healthy mesh, and misses the point: the start of the object was in 
 | `unshrunk.toml` | Start again | 1.013 | | 1.006 |
 | | **An heir** | 1.016 | 1.03 | 1.006 |
 
-[BENCHMARKS.md](../docs/BENCHMARKS.md) has repeats. To the heir, forwarded bytes are an upload that was cut, so
+**That 1.08 was luck.** Three repeats gave 1.37 to 1.54, and 1.02 to 1.04 link bytes, against the baseline's 1.65 to 1.74
+and 1.08 to 1.18. The p99 of 30 objects is the worst one. The workload fails two of its eight archives ten seconds
+apart, so we take it that some gateway usually loses both its archive and its heir; the bytes fit one or two starting again.
+
+To the heir, forwarded bytes are an upload that was cut, so
 whoever brings the rest resumes it: the gateway, the relay, or the heir's own fetch. No byte crosses twice.
 
 ## What went wrong on the way

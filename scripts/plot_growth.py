@@ -144,7 +144,7 @@ def main():
         "How many gateways three archives serve",
         "fleet.gateways",
         [2000, 3000, 4000, 5000, 6000],
-        by("fleet.archives", "capacity", "{} archives"),
+        by("fleet.archives", "capacity-before", "before") | by("fleet.archives", "capacity", "now"),
         on_hosts,
         log=False,
     )
