@@ -89,20 +89,33 @@ mapped on its own. Neither was taken, since their cost in speed was not measured
 
 ## Fuzzing
 
-Overflow checks were on. Inputs are given good checksums, but not good signatures, so what lies behind a
-signature is reached only by `engines`, which signs with stolen keys.
+Overflow checks were on. [The table of targets](../fuzz/README.md) says which decoders each one reaches. On commit
+`7935704` nothing failed:
 
-| Target | Inputs | Panics |
-|---|---|---|
-| `frames`, `batch`, `keys`, `object`, `record`, `request`, `ticket`, `courier`, `log` | 10 million each | 0 |
-| `folder`: segments, key logs and outboxes, read as recovery does | 14 million | 0 |
-| `store`: the same, opened as a node does | 1,582,224 | 2 |
-| `state`: the small files that an engine reads as it starts | 340,029 | 1 |
-| `engines`: five engines, and up to 48 hostile moves | 103,372 | 0 |
+| Targets | Inputs | Faults found before, and fixed |
+|---|--:|---|
+| Network: `frames`, `batch`, `keys`, `object`, `range`, `record`, `deeds`, `dial` | 10 million each | None |
+| `ticket`, `request`, `phrase`, `courier` | 10 million each | None |
+| Local users: `socket`, `http`, `config` | 10 million each | None. From reading: a command set aside the 64 MiB that a reply could claim |
+| Disk: `log`, `folder`, `store`, `table`, `catalog`, `stubs`, `identity` | 10 million each | None |
+| `outbox` | 10 million | 6: a size and a link that panicked when signed; four overflows |
+| `index` | 10 million | 6: an erasure that asked for 16 TiB; an empty run that broke the list; four overflows |
+| `watch` | 10 million | 2 overflows |
+| `state` | 10 million | 1: an empty key in the scrub's place |
+| `engines`: five engines and up to 48 hostile moves; not a decoder | 41,950 | None |
 
-The last three are far short of 10 million, since each input opens a store or five. There is no target yet for the
-index's and the catalog's rows, the outbox's cursor, the watched folder's cursors, the cold
-store's stubs, or the local socket. HTTP and TLS are left to `hyper`, `s3s` and `rustls`.
+Every fault needs a good checksum over impossible contents, so rot alone would hardly bring one about. Such
+contents now count as damage.
+
+`store` and `state` once managed only 1,582,224 and 340,029 inputs, since each started SQLite three times. They now
+reuse one table, and `state` starts an engine only for a file that decodes, and for a few that do not. Private
+decoders are reached through hidden modules. A cargo feature would have hidden them better, but a change that
+broke one would then pass its own crate's checks. The linker leaves them out of the program.
+
+Two things looked like a clean result and were not. Over a million inputs found nothing in the index, as a CBOR
+number must change its length to become large; putting each extreme in place of each number found all six faults in
+one short run, and is now a test. And libFuzzer's `-malloc_limit_mb` does nothing without a sanitizer, so the driver
+caps its own allocator.
 
 ## Wrong guesses
 
