@@ -32,6 +32,8 @@ A liar is an honest engine whose frames are rewritten, so the product has no cod
 | 100,000 | 7 | A loss hidden by twins elsewhere in the log; a gateway that discounted its archive for good |
 | 100,000, after the fixes for attacks | 18 | 15 were one check that was too strict. Two were a new bug: an archive that hung up on every peer for ever |
 | 100,000, at `20e2afa` | 0 | 6.9 million objects, and 1.55 million faults drawn, of which some found nothing to act on |
+| 3,000, with [forwarding](long-uploads.md) | 11 | An honest sender blamed for forwarded rot. A stray seed also found an archive that kept a gateway for ever |
+| 100,000, at `7935704` | 0 | 6.9 million objects, and 1.27 million faults applied. 5,000 more with `--erasure` passed too |
 
 The fourth row is the lesson. That bug showed in one seed of 50,000, and had passed 500 seeds and every process
 test. The 300 seeds in the tests are a smoke alarm: run 100,000 after any change to the protocol.
