@@ -7,9 +7,9 @@ gateway, a hostile archive and a stolen laptop. [The threat model](../docs/THREA
 
 | Way | For | Why |
 |---|---|---|
-| Real engines on perfect links (`crates/attack`) | Lies | A thief needs to say exactly one thing at exactly one moment. The simulator's liar only rewrites honest frames, at random. |
+| Real engines on perfect links (`testing/attack`) | Lies | A thief needs to say exactly one thing at exactly one moment. The simulator's liar only rewrites honest frames, at random. |
 | Real processes (`crates/cli/tests/attack`) | Memory | Three of the leaks were in buffers that no engine sees. |
-| libFuzzer (`fuzz/run.sh`) | Panics | It needs only stable Rust, with coverage switched on for our own crates and their parsers. |
+| libFuzzer (`testing/fuzz/run.sh`) | Panics | It needs only stable Rust, with coverage switched on for our own crates and their parsers. |
 
 ## What was found, and fixed
 
@@ -89,7 +89,7 @@ mapped on its own. Neither was taken, since their cost in speed was not measured
 
 ## Fuzzing
 
-Overflow checks were on. [The table of targets](../fuzz/README.md) says which decoders each one reaches. On commit
+Overflow checks were on. [The table of targets](../testing/fuzz/README.md) says which decoders each one reaches. On commit
 `7935704` nothing failed:
 
 | Targets | Inputs | Faults found before, and fixed |

@@ -46,7 +46,7 @@ The price is a ping for each pair, in each direction, every 8 s. The idle mesh o
 | TCP payload (`--links stream`) | 38 kB | 49 MB |
 | Whole packets (`--links packet`) | 66 kB | 188 MB |
 
-`blindmesh-lab run workloads/trickle.toml --scale 0.1 --quiet-spell 120s --links packet`
+`blindmesh-lab run testing/workloads/trickle.toml --scale 0.1 --quiet-spell 120s --links packet`
 
 Three quarters of an archive's bytes are headers and acknowledgements, and they grow with the number of
 archives. **At about 32 the budget is spent.** The next step is to let one exchange serve both directions.
@@ -59,7 +59,7 @@ gives the count at once, and the alert 30 s later.
 
 If every holder of an object is dark, a node that never heard them would not know that it exists. So archives
 save, and pass on, what only dark archives claimed. That is hearsay: it can raise the alarm, and never counts
-as a copy. In `workloads/below-three.toml` the disks showed 15,000 objects below three, 4,031 of them at none,
+as a copy. In `testing/workloads/below-three.toml` the disks showed 15,000 objects below three, 4,031 of them at none,
 and every live archive and analyst reported 15,000 within 17 s of a silent cut.
 
 What is lost for good would hold the alarm up for ever, and hide the next loss. `write-off` silences it. It

@@ -23,7 +23,7 @@ A liar is an honest engine whose frames are rewritten, so the product has no cod
 
 ## What it found
 
-`crates/sim/tests/once-failed.txt` has every seed that ever failed, and why. None lost a saved object.
+`testing/sim/tests/once-failed.txt` has every seed that ever failed, and why. None lost a saved object.
 
 | Run | Failed | Of which |
 |---|---|---|

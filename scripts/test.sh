@@ -19,7 +19,7 @@ cargo test --workspace --locked --no-fail-fast "$@"
 # on the programs that were just built.
 if [ $# = 0 ]; then
     export BLINDMESH_PROGRAMS="${CARGO_TARGET_DIR:-target}/debug"
-    python3 -m unittest discover --start-directory scripts
+    python3 -m unittest discover --start-directory testing/drivers
     python3 -m unittest discover --start-directory tools/reader
-    python3 -m unittest discover --start-directory tests/promises
+    python3 -m unittest discover --start-directory testing/promises
 fi

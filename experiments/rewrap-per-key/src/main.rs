@@ -15,7 +15,7 @@ use blindmesh_unseal::{OpeningKey, RecoveryKey, object_keys, open_label};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
-/// As in `workloads/revocation.toml`.
+/// As in `testing/workloads/revocation.toml`.
 const BATCH_OBJECTS: usize = 57;
 const OLD: RecordId = RecordId::from_bytes([1; 32]);
 const NEW: RecordId = RecordId::from_bytes([2; 32]);

@@ -12,7 +12,7 @@ from blindmesh_reader.cbor import one_cbor_item
 from blindmesh_reader.conventions import Refused
 from blindmesh_reader.folder import Folder
 
-ARCHIVE = Path(__file__).parents[3] / "tests/vectors/archive"
+ARCHIVE = Path(__file__).parents[3] / "testing/vectors/frozen/archive"
 
 
 class Awkward(unittest.TestCase):

@@ -17,7 +17,7 @@ from blake3 import blake3
 
 READER = Path(__file__).parents[1]
 REPOSITORY = READER.parents[1]
-VECTORS = REPOSITORY / "tests/vectors"
+VECTORS = REPOSITORY / "testing/vectors/frozen"
 BLINDMESH = REPOSITORY / os.environ.get("BLINDMESH_PROGRAMS", "target/debug") / "blindmesh"
 PATIENCE_S = 120
 

@@ -12,7 +12,7 @@ from blindmesh_reader.conventions import OpeningKey, Refused, hashed
 from blindmesh_reader.phrase import RecoveryKey
 from blindmesh_reader.roster import Roster
 
-VECTORS = Path(__file__).parents[3] / "tests/vectors"
+VECTORS = Path(__file__).parents[3] / "testing/vectors/frozen"
 NOT_HEXADECIMAL = {"phrase", "slices", "request", "ticket"}
 
 

@@ -1,6 +1,6 @@
 //! Floods and lies against real processes, on loopback. Memory must stay bounded, and honest traffic go on.
 //!
-//! Lies that need no socket are in `crates/attack`.
+//! Lies that need no socket are in `testing/attack`.
 
 mod admins;
 mod archives;

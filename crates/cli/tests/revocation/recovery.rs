@@ -150,7 +150,7 @@ fn a_wrong_phrase_says_so_and_changes_nothing() -> Result<()> {
 
 #[test]
 fn a_frozen_archive_with_rot_gives_up_all_that_is_intact_and_says_what_is_not() -> Result<()> {
-    let vectors = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/vectors");
+    let vectors = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/vectors/frozen");
     let expected: serde_json::Value = serde_json::from_slice(&fs::read(vectors.join("archive.json"))?)?;
     let mesh = Mesh::enrolled(0, 0, 1)?;
     let (archive, out) = (vectors.join("archive"), mesh.root().join("dataset"));

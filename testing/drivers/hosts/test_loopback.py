@@ -1,0 +1,97 @@
+"""Runs every step with real nodes, on loopback addresses that stand in for hosts."""
+
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from contextlib import suppress
+from pathlib import Path
+
+from common.node import end
+from common.waiting import side_by_side, wait_until
+
+from .records import Records
+
+HERE = Path(__file__).resolve().parent
+PROGRAMS = Path(os.environ.get("BLINDMESH_PROGRAMS", HERE.parents[2] / "target" / "debug"))
+ARCHIVE_HOSTS = [f"127.0.0.{n}" for n in range(10, 15)]
+GATEWAY_HOSTS = ["127.0.0.20", "127.0.0.21"]
+WORKLOAD = """
+name = "loopback"
+seed = 1
+fleet = { gateways = 4, archives = 5, analysts = 2 }
+objects = { size = { median = "26KiB", sigma = 0.5, max = "1MiB" }, skew = 0.7 }
+backlog = { objects = 60, gateways = 3 }
+links = [{ nodes = "gateway-0..3", rtt = "120ms", rate = "1mbit" }]
+"""
+
+
+class LoopbackTest(unittest.TestCase):
+    def setUp(self):
+        self.root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.running = {}
+
+    def step(self, name, *arguments):
+        return [sys.executable, HERE, name, "--plan", self.root / "plan", *map(str, arguments)]
+
+    def on_host(self, name, host, *arguments):
+        folders = ["--data", self.root / host, "--out", self.root / "records" / host]
+        return self.step(name, "--host", host, *folders, "--binary", PROGRAMS / "blindmesh", *arguments)
+
+    def launch(self, name, host, *arguments):
+        command = self.on_host(name, host, "--shaper", PROGRAMS / "blindmesh-shaper", *arguments)
+        self.running[host] = subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True)
+        self.addCleanup(self.running[host].stdout.close)
+        self.addCleanup(end, self.running[host])
+
+    def crash(self, host):
+        process = self.running.pop(host)
+        with suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+    def test_promises_hold_with_one_archive_crashed_and_one_lost_in_mid_drain(self):
+        (self.root / "workload.toml").write_text(WORKLOAD)
+        subprocess.run(
+            self.step(
+                "prepare",
+                "--workload",
+                self.root / "workload.toml",
+                "--binary",
+                PROGRAMS / "blindmesh",
+                "--first-port",
+                random.randrange(20_000, 30_000),
+                "--archive-hosts",
+                *ARCHIVE_HOSTS,
+                "--gateway-hosts",
+                *GATEWAY_HOSTS,
+            ),
+            check=True,
+        )
+        links_up_at = time.time() + 3
+        for host in ARCHIVE_HOSTS + GATEWAY_HOSTS:
+            self.launch("start", host, "--at", links_up_at)
+        for process in self.running.values():
+            self.assertIn(b"ready", process.stdout.readline())
+
+        wait_until("a first receipt", lambda: Records.load([self.root / "records"]).every("replicated"))
+        crashed, lost = ARCHIVE_HOSTS[:2]
+        self.crash(crashed)
+        self.crash(lost)
+        self.launch("restart", crashed)
+        self.assertIn(b"restarted", self.running[crashed].stdout.readline())
+        side_by_side(lambda host: subprocess.run(self.on_host("survey", host), check=True), self.running)
+
+        judged = subprocess.run(
+            self.step("judge", self.root / "records", "--lost", lost), stdout=subprocess.PIPE
+        )
+        report = json.loads(judged.stdout)
+        self.assertEqual(set(report["promises"].values()), {"held"}, report)
+        self.assertEqual(
+            (judged.returncode, report["objects"], report["never_replicated"]), (0, 60, 0), report
+        )

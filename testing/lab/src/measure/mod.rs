@@ -1,0 +1,11 @@
+//! From the record to the figures of testing/workloads/README.md.
+
+mod disk_floor;
+mod spread;
+mod usage;
+mod waits;
+
+pub use disk_floor::DiskFloor;
+pub use spread::Spread;
+pub use usage::{Usage, disk_bytes, own_cpu};
+pub use waits::{Wait, Waits};
