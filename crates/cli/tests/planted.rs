@@ -36,7 +36,7 @@ fn assert_caught(report: &Report, promise: Promise, words: &str) {
 
 /// Without root a power cut is only a kill, and drops nothing.
 fn cut_power(report: &Report) -> bool {
-    report.not_applied.iter().inspect(|part| eprintln!("skipped: {part}")).count() == 0
+    report.not_applied.iter().inspect(|part| blindmesh_links::skip_test(part)).count() == 0
 }
 
 #[test]

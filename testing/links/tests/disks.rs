@@ -11,7 +11,7 @@ const SIZE_BYTES: u64 = 64 << 20;
 fn with_folder(test: impl FnOnce(&Path)) {
     match Disk::check_available() {
         Ok(()) => test(&tempfile::tempdir().unwrap().path().join("disk")),
-        Err(error) => eprintln!("skipped: {error}"),
+        Err(error) => blindmesh_links::skip_test(error),
     }
 }
 

@@ -28,7 +28,7 @@ impl Pair {
     fn start(kind: Kind) -> Option<Self> {
         let network = match Network::start(kind, 1) {
             Err(error @ Error::CannotApply { .. }) => {
-                eprintln!("skipped: {error}");
+                blindmesh_links::skip_test(error);
                 return None;
             }
             started => started.unwrap(),

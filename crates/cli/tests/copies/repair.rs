@@ -87,7 +87,7 @@ fn an_archive_whose_disk_is_full_says_so_signs_nothing_and_is_drained_around() -
     let _disk = match Disk::create(&full.data_dir(), 48 * MIB as u64) {
         Ok(disk) => disk,
         Err(error) => {
-            eprintln!("skipped: {error}");
+            blindmesh_links::skip_test(error);
             return Ok(());
         }
     };

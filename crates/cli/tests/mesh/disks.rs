@@ -168,7 +168,7 @@ fn a_full_disk_refuses_a_save_clearly_and_loses_nothing() -> Result<()> {
     let _disk = match Disk::create(&gateway.data_dir(), 32 * MIB as u64) {
         Ok(disk) => disk,
         Err(error) => {
-            eprintln!("skipped: {error}");
+            blindmesh_links::skip_test(error);
             return Ok(());
         }
     };
@@ -207,7 +207,7 @@ fn a_save_whose_fsync_fails_is_not_acknowledged_and_loses_nothing() -> Result<()
     gateway.kill();
     strace.wait()?;
     let Some(outcome) = outcome else {
-        eprintln!("skipped: {greeting}");
+        blindmesh_links::skip_test(greeting);
         return Ok(());
     };
     assert!(says_clearly(outcome.unwrap_err(), "failed to make a write durable"));
