@@ -11,6 +11,7 @@ tools=(
     "ip iproute2"
     "mkfs.ext4 e2fsprogs"
     "strace strace"
+    "faketime faketime"
     "rclone rclone"
     "chromium chromium"
     "dpkg-shlibdeps dpkg-dev"

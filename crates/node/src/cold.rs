@@ -8,7 +8,7 @@ use blindmesh_seal::MachineId;
 use blindmesh_store::{Disk, FsDisk};
 use blindmesh_tier::{self as tier, Location, TieredDisk};
 
-use crate::{Alert, Error, Folder, Node, Result};
+use crate::{Alert, Error, Fault, Folder, Node, Result};
 
 /// How long a recovery waits for one read from the bucket.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
@@ -75,9 +75,6 @@ impl Node {
 
     pub(crate) fn bucket_alert(&self) -> Option<Alert> {
         let outage = self.0.tier.as_ref()?.status().outage?;
-        let message = format!(
-            "the bucket is out of reach, so old objects cannot be served or new ones moved: {outage}"
-        );
-        Some(Alert { code: "cold_store_down".into(), message })
+        Some(Alert::new(Fault::ColdStoreDown, format!("{}: {outage}", Fault::ColdStoreDown.cause())))
     }
 }

@@ -10,7 +10,7 @@ use blindmesh_reader::Reader;
 use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::{MachineId, MeshId, OsEntropy, Signer};
 use blindmesh_store::{Outbox, Store};
-use blindmesh_sync::{Engine, Now, SyncId};
+use blindmesh_sync::{Alerts, Engine, Now, SyncId};
 use blindmesh_tier::TieredDisk;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -50,6 +50,7 @@ pub(crate) struct Shared {
     pub reader: Mutex<Option<Reader>>,
     pub network: SetOnce<Network>,
     pub budget: Budget,
+    pub alerts: Alerts,
     /// Only an archive with a bucket has one.
     pub tier: Option<Arc<TieredDisk>>,
     /// Handshakes and frames too broken to reach the engine.
@@ -252,6 +253,7 @@ impl Shared {
             driver: Driver::new(engine, threads::long_jobs(role)),
             saver: outbox.map(|outbox| Arc::new(Saver::new(outbox))),
             budget: Budget::load(&folder),
+            alerts: Alerts::default(),
             reader: Mutex::default(),
             network: SetOnce::new(),
             refused: AtomicU64::new(0),

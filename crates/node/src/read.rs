@@ -6,7 +6,7 @@ use blindmesh_reader::{Host, Reader};
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::MachineId;
 use blindmesh_store::Outbox;
-use blindmesh_sync::{Engine, Now, Query, Reply};
+use blindmesh_sync::{Alerts, Engine, Now, Query, Reply};
 use futures_util::future::BoxFuture;
 use tokio::sync::watch;
 
@@ -67,6 +67,10 @@ impl Host for Lent {
                 Err(error) => tracing::warn!(%error, "could not mint a generation"),
             }
         })
+    }
+
+    fn alerts(&self) -> &Alerts {
+        self.0.alerts()
     }
 
     fn roster(&self) -> Arc<Roster> {

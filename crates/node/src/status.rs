@@ -3,12 +3,10 @@
 use std::ops::Deref;
 use std::sync::atomic::Ordering::Relaxed;
 
-use blindmesh_sync::{self as sync, Alert, State};
+use blindmesh_sync::{self as sync, Alert, Alerts, Fault, State};
 use serde::{Deserialize, Serialize};
 
 use crate::{Node, Spending};
-
-const SAVED_LOST: &str = "saved_lost";
 
 /// The `status` of docs/INTERFACE.md. The engine's fields can be named as if they were its own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,11 +46,17 @@ impl Deref for Status {
 impl Status {
     /// Whether any of its own objects, other than those written off, was found to have rotted since `before`.
     pub fn has_lost_since(&self, before: &Self) -> bool {
-        self.saved_lost > before.saved_lost && self.alerts.iter().any(|alert| alert.code == SAVED_LOST)
+        self.saved_lost > before.saved_lost
+            && self.alerts.iter().any(|alert| alert.code == Fault::SavedLost.code())
     }
 }
 
 impl Node {
+    /// Where any part of the program raises and clears alerts.
+    pub fn alerts(&self) -> &Alerts {
+        &self.0.alerts
+    }
+
     /// When each member was last heard from.
     pub fn contacts(&self) -> Vec<crate::Contact> {
         self.with_engine(|engine, now| engine.contacts(now))
@@ -78,12 +82,13 @@ impl Node {
         if link.spending.is_exhausted() {
             let message =
                 "this month's byte budget is spent: until next month, only roster news is exchanged";
-            engine.alerts.push(Alert { code: "budget_spent".into(), message: message.into() });
+            engine.alerts.push(Alert::new(Fault::BudgetSpent, message));
         }
+        engine.alerts.extend(self.alerts().standing());
         engine.alerts.extend(self.bucket_alert());
         let saved_lost = self.outbox_marks().lost;
         if self.not_written_off(saved_lost) == 0 {
-            engine.alerts.retain(|alert| alert.code != SAVED_LOST);
+            engine.alerts.retain(|alert| alert.code != Fault::SavedLost.code());
         }
         Status { engine, link, saved_lost }
     }

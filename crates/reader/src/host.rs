@@ -5,7 +5,7 @@ use std::sync::Arc;
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
 use blindmesh_store::Outbox;
-use blindmesh_sync::{Engine, Now, Query, Reply};
+use blindmesh_sync::{Alerts, Engine, Now, Query, Reply};
 use futures_util::future::BoxFuture;
 use tokio::sync::watch;
 
@@ -28,6 +28,9 @@ pub trait Host: Send + Sync + 'static {
 
     /// Adds a generation, and grants it to every analyst. A failure is the host's to report.
     fn mint(&self) -> BoxFuture<'_, ()>;
+
+    /// Where faults are reported.
+    fn alerts(&self) -> &Alerts;
 
     /// The roster as it is now, without the engine's lock.
     fn roster(&self) -> Arc<Roster>;

@@ -15,6 +15,7 @@
 //! `courier` goes the same way with a file in place of the first hop.
 
 mod action;
+mod alerts;
 mod aside;
 mod commit;
 mod config;
@@ -38,6 +39,7 @@ mod status;
 pub mod wire;
 
 pub use action::{Action, ConnId, DialId, Event, QueryId, SyncId};
+pub use alerts::{Alert, Alerts, Fault};
 pub use config::{Config, Keep};
 pub use engine::Engine;
 pub use job::{Done, Job};

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::Result;
-use blindmesh_node::{Alert, Node, Role, State, Status};
+use blindmesh_node::{Fault, Node, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, Unhealthy};
@@ -35,8 +35,7 @@ impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let mut status = context.client()?.ask_within(&Report, Some(self.timeout))?;
         if self.check && status.state == State::Stopped {
-            let message = "this node is not running, so it cannot tell whether all is well".to_owned();
-            status.engine.alerts.push(Alert { code: "stopped".to_owned(), message });
+            status.engine.alerts.push(Fault::Stopped.into());
         }
         print(&status, context.json)?;
         if self.check && !status.alerts.is_empty() { Err(Unhealthy.into()) } else { Ok(()) }
@@ -54,6 +53,7 @@ pub fn print(status: &Status, json: bool) -> Result<()> {
             printable(&alert.message),
             paint(DIM, format!("[{}]", alert.code))
         )?;
+        say!("  {}", printable(&alert.cure))?;
     }
     let warnings: Vec<_> = too_few_archives(status).into_iter().chain(not_ready(status.state)).collect();
     for warning in &warnings {

@@ -4,8 +4,8 @@ use blindmesh_roster::Standing;
 use blindmesh_seal::{BatchRef, planted};
 use blindmesh_store::Shelf;
 
-use super::{Alert, ArchiveStatus, State, Status};
-use crate::{Engine, Keep};
+use super::{ArchiveStatus, State, Status};
+use crate::{Alert, Engine, Fault, Keep};
 
 /// How many names an alert spells out.
 const NAMED: usize = 12;
@@ -15,30 +15,21 @@ impl Engine {
     pub(super) fn alerts(&mut self, status: &Status, is_alarming: bool) -> Vec<Alert> {
         let when = |is_so: bool, message: &str| is_so.then(|| message.to_owned());
         let alerts = [
+            (Fault::Removed, when(status.state == State::Removed, Fault::Removed.cause())),
+            (Fault::DiskFailed, when(self.store.is_failed(), Fault::DiskFailed.cause())),
+            (Fault::BelowThree, below_three(status).filter(|_| is_alarming)),
+            (Fault::SavedLost, self.saved_lost()),
+            (Fault::HoldersDark, self.holders_dark(&status.archives)),
+            (Fault::AuditFailed, audit_failed(&status.archives)),
             (
-                "removed",
-                when(status.state == State::Removed, "this machine is out of the mesh; ask an admin"),
-            ),
-            (
-                "disk_failed",
-                when(self.store.is_failed(), "a write failed; check the disk, and restart this node"),
-            ),
-            ("below_three", below_three(status).filter(|_| is_alarming)),
-            ("saved_lost", self.saved_lost()),
-            ("holders_dark", self.holders_dark(&status.archives)),
-            ("audit_failed", audit_failed(&status.archives)),
-            (
-                "disk_full",
+                Fault::DiskFull,
                 when(self.store.is_full(), "the disk is full; this node takes and signs nothing more"),
             ),
-            ("damaged", self.damaged()),
-            ("suspect_cap", self.suspect_cap()),
-            ("void_members", self.void_members()),
+            (Fault::Damaged, self.damaged()),
+            (Fault::SuspectCap, self.suspect_cap()),
+            (Fault::VoidMembers, self.void_members()),
         ];
-        let raised = |(code, message): (&str, Option<String>)| {
-            Some(Alert { code: code.to_owned(), message: message? })
-        };
-        alerts.into_iter().filter_map(raised).collect()
+        alerts.into_iter().filter_map(|(fault, message)| Some(Alert::new(fault, message?))).collect()
     }
 
     fn saved_lost(&self) -> Option<String> {

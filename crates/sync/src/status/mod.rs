@@ -11,7 +11,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use serde::{Deserialize, Serialize};
 
-use crate::Refusal;
+use crate::{Alert, Refusal};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -74,13 +74,6 @@ pub struct Holders {
 pub struct Access {
     pub to_rewrap: u64,
     pub to_erase: u64,
-}
-
-/// Something that an operator should act on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Alert {
-    pub code: String,
-    pub message: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -72,9 +72,20 @@ impl Node {
         self.flags.lock().extend(flags.into_iter().map(Into::into));
     }
 
+    /// Replaces the flags of every later `run`.
+    pub fn set_flags(&self, flags: impl IntoIterator<Item = impl Into<String>>) {
+        self.flags.lock().clear();
+        self.add_flags(flags);
+    }
+
     /// Sets a variable in every later process of this node.
     pub fn set_env(&self, key: &str, value: &str) {
         self.env.lock().push((key.to_owned(), value.to_owned()));
+    }
+
+    /// Undoes [`set_env`](Self::set_env).
+    pub fn unset_env(&self, key: &str) {
+        self.env.lock().retain(|(other, _)| other != key);
     }
 
     /// `blindmesh --dir DIR --json ARGS`, ready to run.

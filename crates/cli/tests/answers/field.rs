@@ -1,0 +1,116 @@
+//! A small mesh, and the things that the field does to its machines.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Output;
+
+pub use blindmesh_lab::harness::{Fleet, Node, Result, Role, files_under, noise_bytes, wait_until};
+use blindmesh_lab::harness::{Status, copy_folder};
+use blindmesh_links::{Disk, skip_test};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_blindmesh");
+pub const MIB: usize = 1 << 20;
+/// Flags with which a node reaches nobody.
+pub const OFFLINE: [&str; 2] = ["--proxy", "socks5://127.0.0.1:1"];
+/// The exit code of a command that found something wrong, or could not give a whole answer.
+pub const UNHEALTHY: i32 = 3;
+
+/// Three archives, which run, and `analyst-0` and `gateway-0`, which do not.
+pub fn mesh() -> Result<Fleet> {
+    let mut fleet = Fleet::found(BINARY)?;
+    let archives = fleet.enrol(Role::Archive, 3)?;
+    fleet.enrol(Role::Gateway, 1)?;
+    archives.iter().try_for_each(|archive| archive.start())?;
+    fleet["analyst-0"].sync()?;
+    Ok(fleet)
+}
+
+/// Runs a command, without `--json`, whether or not it succeeds.
+pub fn attempt(node: &Node, args: &[&str]) -> Result<Output> {
+    Ok(node.plain_command(args).output()?)
+}
+
+pub fn exit_code(node: &Node, args: &[&str]) -> Result<i32> {
+    Ok(attempt(node, args)?.status.code().expect("no signal ends it"))
+}
+
+/// Waits until a node has an alert, and returns its message.
+pub fn wait_for_alert(node: &Node, code: &str) -> Result<String> {
+    let Status { alerts, .. } = node.wait_for(code, |status| status.has_alert(code))?;
+    Ok(alerts.into_iter().filter(|alert| alert.code == code).map(|alert| alert.message).collect())
+}
+
+pub fn wait_for_no_alert(node: &Node, code: &str) -> Result<()> {
+    node.wait_for(&format!("the end of {code}"), |status| !status.has_alert(code)).map(drop)
+}
+
+/// Gives a node's later processes a wrong wall clock, in libfaketime's terms: `@1970-01-01 00:10:00`
+/// runs on from there, and `+3y` is an offset. Files' times stay true.
+pub fn set_clock(node: &Node, time: &str) {
+    node.set_env("LD_PRELOAD", &faketime_library().to_string_lossy());
+    node.set_env("FAKETIME", time);
+    node.set_env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+    node.set_env("NO_FAKE_STAT", "1");
+}
+
+/// Undoes [`set_clock`].
+pub fn mend_clock(node: &Node) {
+    node.unset_env("LD_PRELOAD");
+}
+
+fn faketime_library() -> PathBuf {
+    let folders = fs::read_dir("/usr/lib").into_iter().flatten().flatten().map(|entry| entry.path());
+    let mut candidates = folders.map(|folder| folder.join("faketime/libfaketimeMT.so.1"));
+    candidates.find(|path| path.exists()).expect("libfaketime is missing: run scripts/install-test-tools.sh")
+}
+
+/// A copy of a machine's whole folder, as on a spare card.
+pub struct Image(tempfile::TempDir);
+
+impl Image {
+    pub fn of(node: &Node) -> Result<Self> {
+        let folder = tempfile::tempdir()?;
+        copy_folder(node.dir(), folder.path())?;
+        Ok(Self(folder))
+    }
+
+    /// Kills a machine, and replaces its folder. On another machine than the original, that makes a clone.
+    pub fn restore(&self, node: &Node) -> Result<()> {
+        node.kill();
+        if node.dir().exists() {
+            fs::remove_dir_all(node.dir())?;
+        }
+        Ok(copy_folder(self.0.path(), node.dir())?)
+    }
+}
+
+/// Inverts `len` bytes of a file.
+pub fn spoil(path: &Path, offset: u64, len: usize) -> Result<()> {
+    let file = File::options().read(true).write(true).open(path)?;
+    let mut bytes = vec![0; len];
+    file.read_exact_at(&mut bytes, offset)?;
+    bytes.iter_mut().for_each(|byte| *byte = !*byte);
+    Ok(file.write_all_at(&bytes, offset)?)
+}
+
+/// The log to which a producer is appending what it saves.
+pub fn outbox_log(producer: &Node) -> PathBuf {
+    let is_log = |path: &PathBuf| path.file_name().is_some_and(|name| name.as_encoded_bytes()[0] == b'0');
+    files_under(&producer.data_dir().join("outbox")).into_iter().filter(is_log).max().expect("it has a log")
+}
+
+/// Mounts a disk that can fill up or lose power. `None` means that the test is skipped.
+pub fn own_disk(path: &Path, size_bytes: usize) -> Option<Disk> {
+    Disk::create(path, size_bytes as u64).map_err(skip_test).ok()
+}
+
+/// Writes a file until its disk is full.
+pub fn fill(path: &Path) -> Result<()> {
+    let mut file = File::create(path)?;
+    for piece in [MIB, 4096] {
+        while file.write_all(&vec![1; piece]).and_then(|()| file.sync_all()).is_ok() {}
+    }
+    Ok(())
+}

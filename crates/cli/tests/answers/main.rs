@@ -1,0 +1,7 @@
+//! Never a wrong answer, and no silent fault, on machines that are treated as the field treats them: wrong
+//! clocks, spare cards, full disks, and rot.
+
+mod alerts;
+
+#[allow(dead_code, unused_imports, reason = "each helper is for whichever tests need it")]
+mod field;
