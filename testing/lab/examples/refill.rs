@@ -20,7 +20,7 @@ use blindmesh_links::{Kind, Link, Network};
 use clap::Parser;
 use history::{History, cpu};
 
-const LINK: Link = Link { rtt: Duration::from_millis(30), bits_per_s: Some(1_000_000_000), loss: 0.0 };
+const LINK: Link = Link::new(Duration::from_millis(30), Some(1_000_000_000));
 const ROUNDS: usize = 3;
 
 #[derive(Parser)]

@@ -36,6 +36,14 @@ impl Fabric {
         change();
         connections.retain(|open| open.upgrade().is_some_and(|connection| connection.survives()));
     }
+
+    /// Cuts every connection that has an end at `port`.
+    pub fn cut_all_of(&self, port: &Arc<Port>) {
+        let connections = self.connections.lock();
+        let open = connections.iter().filter_map(Weak::upgrade);
+        open.filter(|it| Arc::ptr_eq(&it.dialler, port) || Arc::ptr_eq(&it.listener, port))
+            .for_each(|connection| connection.sever());
+    }
 }
 
 /// One TCP connection between two ports. Once cut, it stays cut.
@@ -63,9 +71,13 @@ impl Connection {
     fn survives(&self) -> bool {
         let reachable = self.dialler.reaches(&self.listener);
         if !reachable {
-            self.cut_at.get_or_init(Instant::now);
-            self.on_cut.notify_waiters();
+            self.sever();
         }
         reachable
+    }
+
+    fn sever(&self) {
+        self.cut_at.get_or_init(Instant::now);
+        self.on_cut.notify_waiters();
     }
 }

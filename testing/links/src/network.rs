@@ -54,7 +54,7 @@ impl Network {
         let _runtime = self.threads.handle().enter();
         let access = match &self.carrier {
             Carrier::Stream(proxy) => Access::Stream(proxy.attach(Arc::clone(&port))?),
-            Carrier::Packet(switch) => Access::Packet(switch.attach(Arc::clone(&port))?),
+            Carrier::Packet(switch) => Access::Packet(switch.attach(Arc::clone(&port))?, Arc::clone(switch)),
         };
         self.ports.lock().push(Arc::clone(&port));
         Ok(Node { port, fabric: Arc::clone(&self.fabric), access: Arc::new(access) })
@@ -92,16 +92,16 @@ pub struct Node {
 
 enum Access {
     Stream(Endpoint),
-    Packet(Namespace),
+    Packet(Namespace, Arc<Switch>),
 }
 
 impl Node {
-    /// Where the node should listen, which is also where others dial it. It never changes, and no
-    /// other network on this machine uses it.
+    /// Where the node should listen, which is also where others dial it. No other network on this
+    /// machine uses it.
     pub fn address(&self) -> SocketAddr {
         match &*self.access {
             Access::Stream(endpoint) => endpoint.node_address(),
-            Access::Packet(namespace) => namespace.node_address(),
+            Access::Packet(namespace, _) => namespace.node_address(),
         }
     }
 
@@ -110,7 +110,7 @@ impl Node {
     pub fn proxy(&self) -> Option<SocketAddr> {
         match &*self.access {
             Access::Stream(endpoint) => Some(endpoint.proxy_address()),
-            Access::Packet(_) => None,
+            Access::Packet(..) => None,
         }
     }
 
@@ -119,7 +119,7 @@ impl Node {
     pub fn enter<T>(&self, spawn: impl FnOnce() -> T) -> Result<T, Error> {
         match &*self.access {
             Access::Stream(_) => Ok(spawn()),
-            Access::Packet(namespace) => namespace.enter(spawn),
+            Access::Packet(namespace, _) => namespace.enter(spawn),
         }
     }
 
@@ -143,6 +143,16 @@ impl Node {
     /// Brings the link up, for new connections.
     pub fn connect(&self) {
         self.port.set_online(true);
+    }
+
+    /// Gives the node another address, as a carrier may at any time. Its link stays up, its connections
+    /// are cut silently, and nobody is told. On stream links the proxy hides addresses, so only the cut shows.
+    pub fn readdress(&self) -> Result<(), Error> {
+        if let Access::Packet(namespace, switch) = &*self.access {
+            switch.readdress(namespace)?;
+        }
+        self.fabric.cut_all_of(&self.port);
+        Ok(())
     }
 
     /// Puts this node on the same side of the partition as `other`.

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rand::Rng;
 use tokio::time::Instant;
 
 use crate::{Link, Traffic};
@@ -63,6 +64,7 @@ impl Port {
 pub(crate) struct Lane {
     busy_until: Mutex<Option<Instant>>,
     carried: AtomicU64,
+    has_just_lost: AtomicBool,
 }
 
 impl Lane {
@@ -76,6 +78,14 @@ impl Lane {
 
     pub fn is_full(&self, link: &Link, now: Instant) -> bool {
         link.bits_per_s.is_some() && self.busy_until.lock().is_some_and(|until| until > now + link.queue())
+    }
+
+    /// Draws whether the next packet is lost.
+    pub fn loses(&self, link: &Link, draws: &mut impl Rng) -> bool {
+        let chance = link.chance_of_loss(self.has_just_lost.load(Relaxed));
+        let is_lost = link.loss > 0.0 && draws.random::<f64>() < chance;
+        self.has_just_lost.store(is_lost, Relaxed);
+        is_lost
     }
 
     pub fn count(&self, bytes: usize) {

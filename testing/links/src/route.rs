@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::Rng;
 use tokio::time::Instant;
 
 use crate::Link;
@@ -28,7 +29,7 @@ pub(crate) struct Passage {
 
 impl<'a> Route<'a> {
     pub fn new(from: &'a Port, to: &'a Port) -> Self {
-        Self { from, to, near: from.link(), far: to.link() }
+        Self { from, to, near: from.link().upward(), far: to.link() }
     }
 
     pub fn rtt(&self) -> Duration {
@@ -45,8 +46,13 @@ impl<'a> Route<'a> {
         [self.near, self.far].iter().filter_map(Link::bytes_per_s).reduce(f64::min)
     }
 
-    pub fn loss(&self) -> f64 {
-        1.0 - (1.0 - self.near.loss) * (1.0 - self.far.loss)
+    pub fn is_lossless(&self) -> bool {
+        self.near.loss == 0.0 && self.far.loss == 0.0
+    }
+
+    /// Draws whether either link loses the next packet.
+    pub fn loses(&self, draws: &mut impl Rng) -> bool {
+        self.from.outbound.loses(&self.near, draws) || self.to.inbound.loses(&self.far, draws)
     }
 
     /// Whether bytes arrive at once.
@@ -92,6 +98,9 @@ pub(crate) async fn until(deadline: Instant) {
 
 #[cfg(test)]
 mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
@@ -99,7 +108,7 @@ mod tests {
     fn port(rtt_ms: u64, bytes_per_s: u64) -> Port {
         let port = Port::default();
         let rtt = Duration::from_millis(rtt_ms);
-        port.set_link(Link { rtt, bits_per_s: Some(8 * bytes_per_s), loss: 0.0 });
+        port.set_link(Link::new(rtt, Some(8 * bytes_per_s)));
         port
     }
 
@@ -126,6 +135,39 @@ mod tests {
         assert!(!route.is_full(now));
         assert_eq!(route.send(1_000, now).room, now + SECOND);
         assert!(route.is_full(now));
+    }
+
+    #[test]
+    fn a_queue_can_be_seconds_long() {
+        let (node, peer, now) = (port(100, 1_000), Port::default(), Instant::now());
+        node.set_link(Link { queue: Some(3 * SECOND), ..node.link() });
+        let route = Route::new(&node, &peer);
+        route.send(3_000, now);
+        assert!(!route.is_full(now));
+        route.send(1, now);
+        assert!(route.is_full(now));
+    }
+
+    #[test]
+    fn the_upload_rate_holds_only_for_what_the_node_sends() {
+        let (node, peer, now) = (port(0, 1_000), Port::default(), Instant::now());
+        node.set_link(Link { bits_per_s_up: Some(800), ..node.link() });
+        assert_eq!(Route::new(&node, &peer).send(1_000, now).arrives - now, 10 * SECOND);
+        assert_eq!(Route::new(&peer, &node).send(1_000, now).arrives - now, SECOND);
+    }
+
+    #[test]
+    fn bursts_gather_the_losses_and_keep_their_share() {
+        let (node, peer, mut draws) = (Port::default(), Port::default(), SmallRng::seed_from_u64(1));
+        for (burst, mean_length) in [(None, 1.0 / 0.98), (Some(5.0), 5.0)] {
+            node.set_link(Link { loss: 0.02, burst, ..Link::default() });
+            let route = Route::new(&node, &peer);
+            let fates: Vec<_> = (0..1_000_000).map(|_| route.loses(&mut draws)).collect();
+            let lost = fates.iter().filter(|&&is_lost| is_lost).count() as f64;
+            let bursts = fates.windows(2).filter(|pair| pair == &[false, true]).count() as f64;
+            assert!((lost / 20_000.0 - 1.0).abs() < 0.1, "{lost} were lost");
+            assert!((lost / bursts / mean_length - 1.0).abs() < 0.1, "in {bursts} bursts");
+        }
     }
 
     #[test]

@@ -192,6 +192,22 @@ fn a_cut_is_silent_and_its_connections_never_revive() {
 }
 
 #[test]
+fn a_new_address_cuts_a_nodes_connections_and_it_can_dial_again_at_once() {
+    for pair in Pair::each_kind() {
+        let (mut near, far) = pair.connect();
+        pair.client.readdress().unwrap();
+        near.write_all(b"from the old address").unwrap();
+        assert_silent(&far);
+
+        let (near, new_far) = pair.connect();
+        transfer(&near, &new_far, 100);
+        if pair.client.proxy().is_none() {
+            assert_ne!(new_far.peer_addr().unwrap().ip(), far.peer_addr().unwrap().ip());
+        }
+    }
+}
+
+#[test]
 fn a_cut_loses_what_was_on_its_way() {
     let one_way = 6 * SILENCE;
     for pair in Pair::each_kind() {

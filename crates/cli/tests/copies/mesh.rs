@@ -94,7 +94,7 @@ impl Mesh {
     /// Applies fully to the connections that are made afterwards.
     pub fn throttle(&self, name: &str, bytes_per_s: Option<usize>) {
         let bits_per_s = bytes_per_s.map(|rate| 8 * rate as u64);
-        self.link(name).set_link(Link { rtt: Duration::from_millis(10), bits_per_s, loss: 0.0 });
+        self.link(name).set_link(Link::new(Duration::from_millis(10), bits_per_s));
     }
 
     /// Whoever is on neither side reaches both.

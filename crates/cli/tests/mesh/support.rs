@@ -82,7 +82,7 @@ impl Radio {
         let network = Network::start(Kind::Stream, 0).unwrap();
         let link = network.add_node().unwrap();
         let bits_per_s = bytes_per_s.map(|rate| 8 * rate as u64);
-        link.set_link(Link { rtt: Duration::from_millis(20), bits_per_s, loss: 0.0 });
+        link.set_link(Link::new(Duration::from_millis(20), bits_per_s));
         gateway.add_flags(["--proxy".to_owned(), format!("socks5://{}", link.proxy().unwrap())]);
         Self { link, _network: network }
     }

@@ -6,11 +6,12 @@ use blindmesh_links::Link;
 
 use super::Spread;
 use crate::dataset::{Dataset, Phase};
-use crate::harness::Role;
 use crate::record::{Book, Fate, Record, Save};
 use crate::workload::{Name, Workload};
 
 const ROUND_TRIPS: u32 = 4;
+/// The largest object that counts as a fresh reading.
+const FRESH_BYTES: u64 = 64 << 10;
 
 /// One object's wait.
 #[derive(Clone, Copy, Debug)]
@@ -19,6 +20,8 @@ pub struct Wait {
     pub wait_s: f64,
     /// Its floor.
     pub floor_s: f64,
+    /// If it is a fresh reading, its wait less its own bytes over the rate and the link's outages.
+    pub fresh_wait_s: Option<f64>,
     /// When it was saved, if it was a live write on a gateway that had connected.
     pub live_at: Option<Instant>,
 }
@@ -30,10 +33,10 @@ pub struct Waits(Vec<Vec<Wait>>);
 impl Waits {
     /// Reads them from the record. `disk` is the floor of gateways whose rate has no limit.
     pub fn new(workload: &Workload, dataset: &Dataset, record: &Record, disk: Duration) -> Self {
-        let archives = (0..workload.fleet.archives).map(|number| Name { role: Role::Archive, number });
+        let archives = workload.listening_archives();
         let nearest_archive = archives.map(|name| workload.link_of(name).rtt).min().unwrap_or_default();
         let of_gateway = |(number, book): (usize, &Book)| {
-            let mut link = workload.link_of(Name::gateway(number));
+            let mut link = workload.link_of(Name::gateway(number)).upward();
             link.rtt += nearest_archive;
             waits_of(book, link, disk, |object| dataset.size(object))
         };
@@ -63,14 +66,20 @@ impl Waits {
 fn waits_of(book: &Book, link: Link, disk: Duration, size: impl Fn(usize) -> u64) -> Vec<Wait> {
     let replicated = book.replicated().filter(|save| save.phase != Phase::History);
     let stuck = book.saves().iter().filter(|save| save.fate == Fate::Waiting);
+    let newest_of_backlog =
+        book.saves().iter().rfind(|save| save.phase == Phase::Backlog).map(|save| save.id);
+    let is_fresh = |save: &Save| {
+        (save.phase == Phase::Live || Some(save.id) == newest_of_backlog) && size(save.object) <= FRESH_BYTES
+    };
     // When an ideal link would be done with all that came before. A backlog keeps it busy from the
     // first connect; a live write that finds it idle owes nothing to the objects before it.
     let (mut link_free, mut all_so_far) = (None::<Instant>, Duration::ZERO);
     let wait = |save: &Save| {
         let connected = book.first_connect().unwrap_or(save.at);
         let start = connected.max(save.at);
-        let carrying = link.bits_per_s.map_or(disk, |rate| {
-            let own = Duration::from_secs_f64(size(save.object) as f64 * 8.0 / rate as f64);
+        let own =
+            link.bits_per_s.map(|rate| Duration::from_secs_f64(size(save.object) as f64 * 8.0 / rate as f64));
+        let carrying = own.map_or(disk, |own| {
             all_so_far += own;
             let done = *link_free.insert(link_free.map_or(start, |free| free.max(start)) + own);
             // An object that a later one overtook owes it its bytes, and not the time until it was saved.
@@ -83,6 +92,8 @@ fn waits_of(book: &Book, link: Link, disk: Duration, size: impl Fn(usize) -> u64
         Wait {
             wait_s,
             floor_s: (link.rtt * ROUND_TRIPS + carrying + down).as_secs_f64(),
+            fresh_wait_s: is_fresh(save)
+                .then(|| (wait_s - (own.unwrap_or_default() + down).as_secs_f64()).max(0.0)),
             live_at: (save.phase == Phase::Live && save.at >= connected).then_some(save.at),
         }
     };
@@ -110,10 +121,29 @@ mod tests {
         replicate(&mut book, 0, 30);
         book.lose(|save| save.object == 3);
 
-        let link = Link { rtt: Duration::from_millis(500), bits_per_s: Some(8_000), loss: 0.0 };
+        let link = Link::new(Duration::from_millis(500), Some(8_000));
         let waits = waits_of(&book, link, Duration::ZERO, |object| 1_000 * (object as u64 + 1));
         let pairs: Vec<_> = waits.iter().map(|wait| (wait.wait_s, wait.floor_s)).collect();
         assert_eq!(pairs, [(5.0, 2.0 + 2.0), (20.0, 2.0 + 3.0 + 7.0), (f64::INFINITY, 2.0 + 6.0)]);
+    }
+
+    #[test]
+    fn fresh_readings_are_the_newest_of_the_backlog_and_the_small_live_writes() {
+        let (mut book, start) = (Book::default(), Instant::now());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let saves = [(Phase::Backlog, 0), (Phase::Backlog, 0), (Phase::Live, 20), (Phase::Live, 20)];
+        for (object, (phase, second)) in (0..).zip(saves) {
+            book.saved(object.into(), Id([object; 32]), phase, at(second));
+        }
+        for (second, up) in [(10, true), (12, false), (17, true)] {
+            book.link_changed(at(second), up);
+        }
+        book.claimed(Claim { at: at(30), ids: (0..4).map(|it| Id([it; 32])).collect(), holders: Vec::new() });
+
+        let size = |object| if object == 3 { FRESH_BYTES + 1 } else { 2_000 };
+        let waits = waits_of(&book, Link::new(Duration::from_secs(1), Some(8_000)), Duration::ZERO, size);
+        let fresh: Vec<_> = waits.iter().map(|wait| wait.fresh_wait_s).collect();
+        assert_eq!(fresh, [None, Some(20.0 - 2.0 - 5.0), Some(10.0 - 2.0), None]);
     }
 
     #[test]

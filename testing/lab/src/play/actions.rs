@@ -20,6 +20,7 @@ impl Stage {
         match action {
             Action::Connect { .. } => self.set_links(&targets, true),
             Action::Disconnect { .. } => self.set_links(&targets, false),
+            Action::Readdress { .. } => each(&targets, |machine| Ok(machine.link.readdress()?))?,
             Action::Kill { lose_unsynced, .. } => self.kill(&targets, *lose_unsynced)?,
             Action::Start { .. } => self.restart(&targets),
             Action::Pause { .. } => targets.iter().for_each(|machine| self.pause(machine)),

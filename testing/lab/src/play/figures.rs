@@ -95,6 +95,7 @@ impl Stage {
             p99_over_floor: wait_s.zip(floor_s).map(|(wait, floor)| wait.p99 / floor.p99),
             worst_gateway_over_floor: worst.map(|(_, ratio)| ratio),
             worst_gateway: worst.map(|(name, _)| name.to_string()),
+            fresh_wait_s: Spread::of(waits.iter().filter_map(|wait| wait.fresh_wait_s)),
             converged_s,
             converged_floor_s,
             converged_over_floor: converged_s.map(|time| time / converged_floor_s),

@@ -40,9 +40,9 @@ impl Stage {
 /// The longest that a healthy link of this workload could take between two receipts.
 pub(super) fn slowest_step(workload: &Workload, largest_object: u64) -> Duration {
     let step = |name: Name| {
-        let link = workload.link_of(name);
+        let link = workload.link_of(name).upward();
         let carrying = link.bits_per_s.map_or(0.0, |rate| largest_object as f64 * 8.0 / rate as f64);
-        link.rtt + Duration::from_secs_f64(carrying)
+        link.rtt + link.queue.unwrap_or_default() + Duration::from_secs_f64(carrying)
     };
     workload.links.iter().flat_map(|link| link.nodes.iter()).map(step).max().unwrap_or_default() * SLACK
 }

@@ -191,7 +191,7 @@ fn machine(
     record: &Record,
 ) -> Result<Machine> {
     let link = network.add_node()?;
-    let node = fleet.add_at(name.role, (name.role == Role::Archive).then(|| link.address()));
+    let node = fleet.add_at(name.role, workload.listens(name).then(|| link.address()));
     let done_to_it = || workload.actions().filter(|it| it.targets().iter().any(|nodes| nodes.contains(name)));
     if done_to_it().any(|action| matches!(action, Action::Corrupt { .. })) {
         node.add_flags(SCRUB_SOON);

@@ -27,6 +27,7 @@ pub struct Report {
     pub p99_over_floor: Option<f64>,
     pub worst_gateway_over_floor: Option<f64>,
     pub worst_gateway: Option<String>,
+    pub fresh_wait_s: Option<Spread>,
     pub converged_s: Option<f64>,
     pub converged_floor_s: f64,
     pub converged_over_floor: Option<f64>,

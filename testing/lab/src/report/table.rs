@@ -40,6 +40,7 @@ impl Report {
             ("wait", self.wait_s.map(|it| spread(it, "s"))),
             ("p99 over floor", over(self.p99_over_floor, self.floor_p99_s)),
             ("worst gateway over floor", worst.map(|(ratio, name)| format!("{ratio:.3} ({name})"))),
+            ("fresh wait", self.fresh_wait_s.map(|it| spread(it, "s"))),
             ("never replicated", some(self.counts.never_replicated)),
             ("converged", Some(self.converged_s.map_or("never".into(), seconds))),
             ("converged over floor", over(self.converged_over_floor, Some(self.converged_floor_s))),

@@ -39,6 +39,9 @@ pub enum Action {
     Disconnect {
         nodes: Nodes,
     },
+    Readdress {
+        nodes: Nodes,
+    },
     Kill {
         nodes: Nodes,
         #[serde(default)]
@@ -89,6 +92,7 @@ impl Action {
         match self {
             Self::Connect { nodes }
             | Self::Disconnect { nodes }
+            | Self::Readdress { nodes }
             | Self::Kill { nodes, .. }
             | Self::Start { nodes }
             | Self::Pause { nodes }
@@ -130,6 +134,7 @@ impl fmt::Display for Action {
         let verb = match self {
             Self::Connect { .. } => "connect",
             Self::Disconnect { .. } => "disconnect",
+            Self::Readdress { .. } => "readdress",
             Self::Kill { lose_unsynced: false, .. } => "kill",
             Self::Kill { lose_unsynced: true, .. } => "cut the power of",
             Self::Start { .. } => "start",

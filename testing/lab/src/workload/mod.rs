@@ -109,7 +109,11 @@ pub struct Link {
     pub nodes: Nodes,
     pub rtt: Option<Span>,
     pub rate: Option<Rate>,
+    pub rate_up: Option<Rate>,
+    pub queue: Option<Span>,
     pub loss: Option<Share>,
+    pub burst: Option<f64>,
+    pub dial_only: Option<bool>,
 }
 
 /// Open-loop load from the clock's start.
@@ -165,19 +169,39 @@ impl Workload {
 
     /// A node's link. Where entries overlap, the later one has its way with the keys that it gives.
     pub fn link_of(&self, name: Name) -> blindmesh_links::Link {
-        let entries = || self.links.iter().rev().filter(|link| link.nodes.contains(name));
+        let entries = || self.entries_of(name);
         blindmesh_links::Link {
             rtt: entries().find_map(|link| link.rtt).map_or(Duration::ZERO, |rtt| rtt.0),
             bits_per_s: entries().find_map(|link| link.rate).map(|rate| rate.bits_per_s),
+            bits_per_s_up: entries().find_map(|link| link.rate_up).map(|rate| rate.bits_per_s),
+            queue: entries().find_map(|link| link.queue).map(|queue| queue.0),
             loss: entries().find_map(|link| link.loss).map_or(0.0, |loss| loss.0),
+            burst: entries().find_map(|link| link.burst),
         }
+    }
+
+    /// Whether others can dial a node.
+    pub fn listens(&self, name: Name) -> bool {
+        name.role == Role::Archive && self.entries_of(name).find_map(|link| link.dial_only) != Some(true)
+    }
+
+    /// The archives that others can dial from the start.
+    pub fn listening_archives(&self) -> impl Iterator<Item = Name> {
+        let archives = (0..self.fleet.archives).map(|number| Name { role: Role::Archive, number });
+        archives.filter(|&name| self.listens(name))
+    }
+
+    fn entries_of(&self, name: Name) -> impl Iterator<Item = &Link> {
+        self.links.iter().rev().filter(move |link| link.nodes.contains(name))
     }
 
     /// Whether anything shapes, cuts or partitions the link of an archive or an analyst.
     pub fn troubles_the_core(&self) -> bool {
         let in_core = |nodes: &Nodes| nodes.iter().any(|name| name.role != Role::Gateway);
         let cuts = |action: &Action| match action {
-            Action::Disconnect { nodes } | Action::Destroy { nodes } => in_core(nodes),
+            Action::Disconnect { nodes } | Action::Readdress { nodes } | Action::Destroy { nodes } => {
+                in_core(nodes)
+            }
             Action::Kill { nodes, lose_unsynced } => *lose_unsynced && in_core(nodes),
             Action::Partition { .. } => true,
             _ => false,

@@ -9,6 +9,7 @@ pub(super) fn validate(workload: &Workload) -> Result<(), Error> {
     counts(workload)?;
     distributions(workload)?;
     names(workload)?;
+    links(workload)?;
     events(workload)
 }
 
@@ -50,11 +51,21 @@ fn names(workload: &Workload) -> Result<(), Error> {
         .map_or(Ok(()), |name| Err(Error::NoSuchNode(name)))
 }
 
+fn links(workload: &Workload) -> Result<(), Error> {
+    let mut bursts = workload.links.iter().filter_map(|link| link.burst);
+    require(bursts.all(|burst| burst.is_finite() && burst >= 1.0), "a `burst` is one packet or more")?;
+    require(workload.listening_archives().next().is_some(), "at least one archive must not be `dial_only`")
+}
+
 fn events(workload: &Workload) -> Result<(), Error> {
     let has_backlog = workload.backlog.as_ref().is_some_and(|backlog| backlog.objects > 0);
     for event in &workload.events {
         require(has_backlog || matches!(event.at, Trigger::After(_)), "an event at a share needs a backlog")?;
         require(event.action.admin().is_none_or(|by| by.role == Role::Analyst), "`by` names an analyst")?;
+        if let Action::Readdress { nodes } = &event.action {
+            let only_dial = nodes.iter().all(|name| !workload.listens(name));
+            require(only_dial, "the roster has the address of an archive that listens, so it keeps it")?;
+        }
         if let Action::Partition { sides } = &event.action {
             let mut seen = HashSet::new();
             require(sides.len() >= 2, "a partition has at least two sides")?;
@@ -102,6 +113,15 @@ mod tests {
         ] {
             assert!(parse(rest).unwrap_err().to_string().contains("colour"), "{rest}");
         }
+    }
+
+    #[test]
+    fn only_a_machine_that_nobody_dials_can_change_its_address() {
+        let readdress = "events = [{ at = '1s', do = 'readdress', nodes = ['gateway-0', 'archive-2'] }]";
+        assert!(matches!(parse(readdress), Err(Error::Impossible(_))));
+        assert!(
+            parse(&format!("links = [{{ nodes = 'archive-2', dial_only = true }}]\n{readdress}")).is_ok()
+        );
     }
 
     #[test]

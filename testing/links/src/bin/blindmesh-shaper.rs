@@ -21,7 +21,7 @@ struct Arguments {
 fn parse_link(text: &str) -> Result<Link, Box<dyn Error + Send + Sync>> {
     let (rtt, rate) = text.split_once(',').ok_or("expected ROUND_TRIP,BITS_PER_SECOND")?;
     let bits_per_s = Some(rate.parse()?).filter(|&bits| bits > 0);
-    Ok(Link { rtt: humantime::parse_duration(rtt)?, bits_per_s, loss: 0.0 })
+    Ok(Link::new(humantime::parse_duration(rtt)?, bits_per_s))
 }
 
 fn main() -> Result<(), Box<dyn Error>> {

@@ -11,8 +11,8 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
 
 use crate::error::{Error, during};
@@ -54,13 +54,24 @@ impl Switch {
     /// Makes a namespace for `port`, served by the current runtime.
     pub fn attach(self: &Arc<Self>, port: Arc<Port>) -> Result<Namespace, Error> {
         let mut inlets = self.inlets.write();
-        let ip = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + inlets.len() as u32);
+        let ip = unused_address(&inlets);
         let (namespace, device) = Namespace::create(ip).map_err(during("make a network namespace"))?;
         let tun = Arc::new(Tun::new(device).map_err(during("watch a TUN device"))?);
         inlets.insert(ip, Arc::new(Inlet::start(Arc::clone(&port), Arc::clone(&tun))));
         let draws = SmallRng::seed_from_u64(self.seed ^ (u64::from(ip.to_bits()) << 32));
         tokio::spawn(Outlet { switch: Arc::clone(self), port, draws }.run(tun));
         Ok(namespace)
+    }
+
+    /// Gives a node an address that nobody has had. Its old one leads to it still, as a carrier's might,
+    /// and its kernel drops what comes that way.
+    pub fn readdress(&self, namespace: &Namespace) -> Result<(), Error> {
+        let mut inlets = self.inlets.write();
+        let (old, new) = (namespace.ip(), unused_address(&inlets));
+        let inlet = Arc::clone(&inlets[&old]);
+        inlets.insert(new, inlet);
+        drop(inlets);
+        namespace.set_ip(new)
     }
 
     /// The connection to which `frame` belongs. A repeated SYN belongs to the one that it first
@@ -79,6 +90,10 @@ impl Switch {
         self.flows.write().insert(sockets, Flow { first_sequence, connection: Arc::clone(&connection) });
         Some(connection)
     }
+}
+
+fn unused_address(inlets: &HashMap<Ipv4Addr, Arc<Inlet>>) -> Ipv4Addr {
+    Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + inlets.len() as u32)
 }
 
 /// Takes the packets that one node sends.
@@ -111,7 +126,7 @@ impl Outlet {
         }
         let port = Arc::clone(&self.port);
         let route = Route::new(&port, inlet.port());
-        let lossless = route.loss() == 0.0;
+        let lossless = route.is_lossless();
         if lossless && route.is_instant() {
             route.count(frame.wire_bytes());
             inlet.hand_over(frame.bytes());
@@ -142,7 +157,7 @@ impl Outlet {
             connection: Arc::clone(connection),
             passage: route.send(wire_bytes, now),
             wire_bytes,
-            bytes: (self.draws.random::<f64>() >= route.loss()).then_some(bytes),
+            bytes: (!route.loses(&mut self.draws)).then_some(bytes),
         };
         inlet.expect(packet);
     }

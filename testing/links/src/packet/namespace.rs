@@ -7,6 +7,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::process::Command;
 
+use parking_lot::Mutex;
 use rustix::thread::{LinkNameSpaceType, UnshareFlags};
 
 use super::tun;
@@ -19,7 +20,7 @@ const THIS_THREADS: &str = "/proc/thread-self/ns/net";
 const DEVICE_QUEUE_PACKETS: usize = 10_000;
 
 pub(crate) struct Namespace {
-    ip: Ipv4Addr,
+    ip: Mutex<Ipv4Addr>,
     handle: File,
 }
 
@@ -35,11 +36,24 @@ impl Namespace {
         run_ip(&format!("link set {name} up txqueuelen {DEVICE_QUEUE_PACKETS}"))?;
         // Or a new connection would start from what an old one learned of a different link.
         std::fs::write("/proc/sys/net/ipv4/tcp_no_metrics_save", "1")?;
-        Ok((Self { ip, handle: File::open(THIS_THREADS)? }, device))
+        Ok((Self { ip: Mutex::new(ip), handle: File::open(THIS_THREADS)? }, device))
     }
 
     pub fn node_address(&self) -> SocketAddr {
-        (self.ip, NODE_PORT).into()
+        (self.ip(), NODE_PORT).into()
+    }
+
+    pub(super) fn ip(&self) -> Ipv4Addr {
+        *self.ip.lock()
+    }
+
+    pub(super) fn set_ip(&self, new: Ipv4Addr) -> Result<(), Error> {
+        let (old, name) = (std::mem::replace(&mut *self.ip.lock(), new), tun::NAME);
+        let change = || {
+            run_ip(&format!("address delete {old}/8 dev {name}"))?;
+            run_ip(&format!("address add {new}/8 dev {name}"))
+        };
+        self.enter(change)?.map_err(during("change a node's address"))
     }
 
     pub fn enter<T>(&self, work: impl FnOnce() -> T) -> Result<T, Error> {

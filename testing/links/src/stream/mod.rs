@@ -100,6 +100,6 @@ impl Endpoint {
 
     /// Sizes the buffers of the connections that the node dials from now on.
     pub fn size_buffers(&self, link: &Link) {
-        buffers::size(&SockRef::from(&*self.listener), link.bytes_per_s());
+        buffers::size(&SockRef::from(&*self.listener), link.upward().bytes_per_s());
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use blindmesh_links::{Link, Node};
 
 pub fn link(rtt_ms: u64, bits_per_s: u64) -> Link {
-    Link { rtt: Duration::from_millis(rtt_ms), bits_per_s: Some(bits_per_s), loss: 0.0 }
+    Link::new(Duration::from_millis(rtt_ms), Some(bits_per_s))
 }
 
 pub fn listen(node: &Node) -> TcpListener {
