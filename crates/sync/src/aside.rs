@@ -7,12 +7,13 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use crate::job::{Job, Work};
+use crate::cx::cx;
+use crate::job::{Outcome, Work};
 use crate::refusal::Handled;
-use crate::{Action, ConnId, Engine};
+use crate::{ConnId, Engine};
 
 /// The second half of a rule.
-pub(crate) type Sequel = Box<dyn FnOnce(&mut Engine) + Send>;
+pub(crate) type Sequel = Box<dyn FnOnce(&mut Engine) -> Handled + Send>;
 
 /// Keeps a connection's frames in order while one of them is being checked.
 #[derive(Default)]
@@ -31,6 +32,10 @@ impl Turnstile {
         Some(frame)
     }
 
+    pub fn hold(&mut self) {
+        self.is_checking = true;
+    }
+
     fn next(&mut self) -> Option<Bytes> {
         self.behind.pop_front_if(|_| !self.is_checking)
     }
@@ -45,9 +50,12 @@ impl Engine {
     ) {
         let work = move || -> Sequel {
             let result = work();
-            Box::new(move |engine| then(engine, result))
+            Box::new(move |engine| {
+                then(engine, result);
+                Ok(())
+            })
         };
-        self.actions.push_back(Action::Run(Job(Work::Aside(Box::new(work)))));
+        self.run(Work::Aside(Box::new(work)));
     }
 
     /// The same for the frame in hand. The connection's later frames wait for `then`, which is dropped
@@ -58,17 +66,24 @@ impl Engine {
         check: impl FnOnce() -> T + Send + 'static,
         then: impl FnOnce(&mut Self, T) -> Handled + Send + 'static,
     ) -> Handled {
-        self.conns[conn].turnstile.is_checking = true;
-        self.aside(check, move |engine, checked| {
-            let Some(open) = engine.conns.get_mut(conn) else { return };
-            open.turnstile.is_checking = false;
-            if let Err(reason) = then(engine, checked) {
-                engine.refuse(conn, reason);
-            }
-            while let Some(frame) = engine.conns.get_mut(conn).and_then(|open| open.turnstile.next()) {
-                engine.take_frame(conn, frame);
-            }
-        });
+        let work = move || -> Sequel {
+            let checked = check();
+            Box::new(move |engine| then(engine, checked))
+        };
+        cx!(self).check(conn, Work::Aside(Box::new(work)));
         Ok(())
+    }
+
+    /// Routes the outcome of a check, and then the frames that waited for it.
+    pub(crate) fn end_check(&mut self, conn: ConnId, outcome: Outcome) {
+        let Some(open) = self.conns.get_mut(conn) else { return };
+        open.turnstile.is_checking = false;
+        if let Err(reason) = self.route_outcome(outcome) {
+            self.refuse(conn, reason);
+        }
+        self.route_news();
+        while let Some(frame) = self.conns.get_mut(conn).and_then(|open| open.turnstile.next()) {
+            self.take_frame(conn, frame);
+        }
     }
 }

@@ -6,11 +6,11 @@ use std::time::Duration;
 use blindmesh_seal::{BatchRef, planted};
 use blindmesh_store::{Committed, Mark, Shelf};
 
-use crate::job::{Job, Work};
+use crate::job::Work;
 use crate::limits::{LAZY_COMMIT, UNSYNCED_BYTES};
 use crate::statement::{VerifiedReceipt, prefix};
 use crate::wire::Message;
-use crate::{Action, ConnId, Engine, Event, Now};
+use crate::{ConnId, Engine, Event, Now};
 
 pub(crate) struct Commits {
     /// Every write through this mark is on the disk.
@@ -70,7 +70,7 @@ impl Engine {
         }
         if let Some(commit) = self.store.begin_commit() {
             self.commits.running = Some(self.now);
-            self.actions.push_back(Action::Run(Job(Work::Commit(commit))));
+            self.run(Work::Commit(commit));
         }
     }
 

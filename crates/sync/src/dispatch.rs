@@ -3,6 +3,7 @@
 use blindmesh_roster::Role;
 use bytes::Bytes;
 
+use crate::cx::cx;
 use crate::parcel::ResumePoint;
 use crate::refusal::Handled;
 use crate::wire::{Frame, Message};
@@ -23,6 +24,7 @@ impl Engine {
         if let Err(reason) = Frame::decode(frame).and_then(|frame| self.on_frame(conn, frame)) {
             self.refuse(conn, reason);
         }
+        self.route_news();
     }
 
     fn on_frame(&mut self, conn: ConnId, frame: Frame) -> Handled {
@@ -95,7 +97,7 @@ impl Engine {
             Probe { nonce, archive } if to_archive && no_gateway => self.on_probe(conn, nonce, archive),
             Answer(answer) if from_archive => self.on_answer(conn, answer),
             Deaf(archives) if from_archive => self.on_deaf(conn, archives),
-            Sightings(sightings) if from_archive => self.on_sightings(sightings),
+            Sightings(sightings) if from_archive => self.sightings.on_sightings(cx!(self), sightings),
 
             Follow(digest) if to_archive => self.on_follow(conn, digest),
             Have { changes, fresh, of } if from_archive => self.on_have(conn, changes, fresh, of),

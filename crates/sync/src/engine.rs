@@ -1,6 +1,5 @@
 //! The engine's state, and the doors through which everything but a frame comes in.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,13 +12,16 @@ use crate::copies::{
     Alarm, Announcer, Audits, Claims, Fetcher, Goals, Load, Lost, Overgrown, Salvager, Scrubber, SuspectBytes,
 };
 use crate::courier::Deliveries;
-use crate::job::Outcome;
+use crate::cx::cx;
+use crate::job::{Outcome, Work};
 use crate::limits::{HOUSEKEEPING, TRANSMIT_BYTES};
 use crate::notes::NoteState;
+use crate::outputs::Outputs;
 use crate::parcel::{Precedence, Staging};
 use crate::peers::{Challenges, Conns, Dialler, Quorum, Sightings};
 use crate::publish::Publisher;
 use crate::query::Queries;
+use crate::refusal::Handled;
 use crate::relay::Relays;
 use crate::{Action, Config, ConnId, Counters, Done, Event, Nonce, Now, SyncId};
 
@@ -38,11 +40,9 @@ pub struct Engine {
     pub(crate) started_at: Now,
     /// The link's budget is spent: only the roster moves.
     pub(crate) frugal: bool,
-    pub(crate) actions: VecDeque<Action>,
+    pub(crate) out: Outputs,
     pub(crate) counters: Counters,
-    next_tick: Now,
     next_housekeeping: Now,
-    next_number: u64,
 
     pub(crate) conns: Conns,
     pub(crate) dialler: Dialler,
@@ -97,11 +97,9 @@ impl Engine {
             now,
             started_at: now,
             frugal: false,
-            actions: VecDeque::new(),
+            out: Outputs::default(),
             counters: Counters::default(),
-            next_tick: now,
             next_housekeeping: now,
-            next_number: 0,
             conns: Conns::default(),
             dialler: Dialler::default(),
             quorum: Quorum::default(),
@@ -126,6 +124,7 @@ impl Engine {
             notes: NoteState::default(),
             suspect_bytes: SuspectBytes::default(),
         };
+        engine.out.sleep_until(now);
         engine.load_roster();
         engine.load_spools();
         engine.load_home();
@@ -178,6 +177,7 @@ impl Engine {
     /// Call it only when the socket has taken the last lot: a batch is signed here, as it leaves.
     pub fn transmit(&mut self, now: Now, conn: ConnId, out: &mut Vec<u8>) {
         self.now = now;
+        self.route_news();
         let start = out.len();
         self.take_control(conn, out);
         // On a slow radio, a TLS record takes seconds, and none of it can be read before its end.
@@ -193,30 +193,37 @@ impl Engine {
     /// Takes the result of a job.
     pub fn finished(&mut self, now: Now, done: Done) {
         self.now = now;
-        match done.0 {
-            Outcome::Aside(sequel) => sequel(self),
+        match done.holds {
+            Some(conn) => self.end_check(conn, done.outcome),
+            None => self.route_outcome(done.outcome).unwrap_or_default(),
+        }
+        self.route_news();
+    }
+
+    /// Only the outcome of a check can refuse its connection.
+    pub(crate) fn route_outcome(&mut self, outcome: Outcome) -> Handled {
+        match outcome {
+            Outcome::Aside(sequel) => return sequel(self),
             Outcome::Committed(committed) => self.on_committed(committed),
             Outcome::Hashed(arrival, file) => self.on_hashed(*arrival, file),
             Outcome::Released(cursor, result) => self.on_released(cursor, result),
         }
+        Ok(())
     }
 
     /// The next thing to do.
     pub fn poll(&mut self, now: Now) -> Option<Action> {
         self.now = now;
-        if self.actions.is_empty() {
+        self.route_news();
+        if !self.out.has_actions() {
             self.start_commit_if_due();
         }
-        let action = self.actions.pop_front()?;
-        if let Action::Wake(conn) = action {
-            self.conns.woken(conn);
-        }
-        Some(action)
+        self.out.next_action()
     }
 
     /// When to call [`tick`](Self::tick). Any other call may bring it forward.
     pub fn next_tick(&self) -> Now {
-        self.next_tick
+        self.out.next_tick()
     }
 
     /// Lets time pass.
@@ -226,7 +233,7 @@ impl Engine {
             self.next_housekeeping = now + self.housekeeping_interval();
             self.housekeeping();
         }
-        self.next_tick = self.next_housekeeping;
+        self.out.sleep_until(self.next_housekeeping);
         self.tick_dialler();
         self.tick_publisher();
         self.tick_lobby();
@@ -236,6 +243,7 @@ impl Engine {
         self.tick_inbox();
         self.tick_goals();
         self.tick_commits();
+        self.route_news();
     }
 
     /// A gateway may run on a battery, and has few slow deadlines.
@@ -257,7 +265,8 @@ impl Engine {
             self.tick_heartbeats();
             self.tick_load();
             self.tick_relays();
-            self.tick_sightings();
+            let followers = self.census_takers();
+            self.sightings.tick(cx!(self), &followers);
             self.tick_alarm();
             self.tick_audits();
             self.tick_notes();
@@ -269,36 +278,30 @@ impl Engine {
     }
 
     pub(crate) fn emit(&mut self, event: Event) {
-        self.actions.push_back(Action::Event(event));
+        cx!(self).emit(event);
     }
 
-    /// Asks for a tick no later than `at`.
+    pub(crate) fn run(&mut self, work: Work) {
+        cx!(self).run(work);
+    }
+
     pub(crate) fn wake_by(&mut self, at: Now) {
-        self.next_tick = self.next_tick.min(at);
+        self.out.wake_by(at);
     }
 
-    /// Whether a deadline has passed. If not, a tick is asked for when it does.
     pub(crate) fn is_due(&mut self, at: Now) -> bool {
-        if at > self.now {
-            self.wake_by(at);
-        }
-        at <= self.now
+        cx!(self).is_due(at)
     }
 
-    /// A number that this engine has not used before.
     pub(crate) fn next_number(&mut self) -> u64 {
-        self.next_number += 1;
-        self.next_number
+        self.out.next_number()
     }
 
     pub(crate) fn nonce(&mut self) -> Nonce {
-        let mut bytes = [0; 16];
-        self.entropy.fill(&mut bytes);
-        Nonce(bytes)
+        cx!(self).nonce()
     }
 
-    /// A random number below `bound`, or zero if that is zero.
     pub(crate) fn random_below(&mut self, bound: u64) -> u64 {
-        (u128::from_le_bytes(self.nonce().0) % u128::from(bound.max(1))) as u64
+        cx!(self).random_below(bound)
     }
 }

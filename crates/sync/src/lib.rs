@@ -21,12 +21,19 @@ mod commit;
 mod config;
 mod copies;
 pub mod courier;
+#[allow(dead_code, reason = "parts are still being moved onto it")]
+mod cx;
 mod dispatch;
 mod engine;
 mod job;
+#[cfg(test)]
+#[allow(dead_code, reason = "parts are still being moved onto it")]
+mod kit;
 mod lies;
 pub mod limits;
+mod news;
 mod notes;
+mod outputs;
 mod parcel;
 mod peers;
 mod publish;

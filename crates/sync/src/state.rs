@@ -11,10 +11,7 @@ impl Engine {
         saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default()
     }
 
-    pub(crate) fn save_state(&mut self, file: &str, state: &impl Encode<()>) {
-        let bytes = minicbor::to_vec(state).expect("a Vec takes any write");
-        if let Err(error) = self.store.save_file(file, &bytes) {
-            tracing::warn!(%error, file, "a file could not be saved");
-        }
+    pub(crate) fn save_state(&mut self, file: &'static str, state: &impl Encode<()>) {
+        crate::cx::cx!(self).save_state(file, state);
     }
 }

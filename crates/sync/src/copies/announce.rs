@@ -97,7 +97,7 @@ impl Engine {
         }
         if self.conns[conn].role != Some(Role::Gateway) {
             self.share_darkness(conn);
-            self.share_sightings(conn);
+            self.sightings.share(crate::cx::cx!(self), conn);
         }
         Ok(())
     }

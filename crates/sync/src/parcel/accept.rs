@@ -7,10 +7,10 @@ use bytes::Bytes;
 
 use super::receive::Capsules;
 use super::staging::{Place, Staged};
-use crate::job::{Job, Work};
+use crate::job::Work;
 use crate::refusal::Handled;
 use crate::wire::{Contents, Lane, Message};
-use crate::{Action, ConnId, Engine, Keep, Refusal};
+use crate::{ConnId, Engine, Keep, Refusal};
 
 /// A batch with a good signature, and where it came from.
 pub(crate) struct Arrival {
@@ -124,7 +124,7 @@ impl Engine {
             Some((Place::Spool(spool), Contents::Large { id, .. })) => {
                 self.staging.finishing.insert(arrival.batch.id(), (arrival.batch.producer(), id));
                 self.conns[arrival.conn].inbound.finishing += 1;
-                self.actions.push_back(Action::Run(Job(Work::Hash(Box::new(arrival), spool))));
+                self.run(Work::Hash(Box::new(arrival), spool));
             }
             Some(_) => self.decline_arrival(&arrival),
         }

@@ -9,11 +9,12 @@ use bytes::Bytes;
 
 use super::{Mirrors, Pulse};
 use crate::aside::Turnstile;
-use crate::limits::{BACKLOG_BYTES, BACKLOG_PAUSE_BYTES, FINISHING_PER_CONN, SILENCE};
+use crate::cx::cx;
+use crate::limits::{BACKLOG_PAUSE_BYTES, FINISHING_PER_CONN, SILENCE};
 use crate::parcel::{Inbound, Outbound};
 use crate::relay::Guest;
-use crate::wire::{self, Message};
-use crate::{Action, ConnId, Engine, Now};
+use crate::wire::Message;
+use crate::{ConnId, Engine, Now};
 
 /// One connection, after TLS.
 pub(crate) struct Conn {
@@ -50,7 +51,6 @@ pub(crate) struct Conn {
     pub turnstile: Turnstile,
     pub inbound: Inbound,
     pub outbound: Outbound,
-    control: Vec<u8>,
 }
 
 impl Conn {
@@ -84,7 +84,6 @@ impl Conn {
             turnstile: Turnstile::default(),
             inbound: Inbound::default(),
             outbound: Outbound::default(),
-            control: Vec::new(),
         }
     }
 
@@ -96,12 +95,6 @@ impl Conn {
     pub fn patience(&self) -> Duration {
         SILENCE + 3 * self.rtt
     }
-
-    /// Two archives never stop reading for a backlog, since each could then wait for the other.
-    fn wants_input(&self) -> bool {
-        (self.is_archive() || self.control.len() < BACKLOG_PAUSE_BYTES)
-            && self.inbound.finishing < FINISHING_PER_CONN
-    }
 }
 
 /// The open connections.
@@ -111,9 +104,6 @@ pub(crate) struct Conns {
     by_peer: BTreeSet<(MachineId, ConnId)>,
     /// The one connection to each archive, while both ends are members.
     archives: BTreeMap<MachineId, ConnId>,
-    /// The last frames of connections that we have closed.
-    farewells: BTreeMap<ConnId, Vec<u8>>,
-    waking: BTreeSet<ConnId>,
 }
 
 impl Conns {
@@ -155,7 +145,7 @@ impl Conns {
         self.archives.values().copied().collect()
     }
 
-    pub(super) fn insert(&mut self, id: ConnId, conn: Conn) {
+    pub fn insert(&mut self, id: ConnId, conn: Conn) {
         if conn.is_archive() {
             self.archives.insert(conn.peer, id);
         }
@@ -163,22 +153,25 @@ impl Conns {
         self.open.insert(id, conn);
     }
 
-    /// With `flush`, the connection's unsent control messages can still be transmitted.
-    pub(super) fn remove(&mut self, id: ConnId, flush: bool) -> Option<Conn> {
-        self.farewells.remove(&id);
-        let mut conn = self.open.remove(&id)?;
+    pub fn remove(&mut self, id: ConnId) -> Option<Conn> {
+        let conn = self.open.remove(&id)?;
         self.by_peer.remove(&(conn.peer, id));
         if self.to_archive(conn.peer) == Some(id) {
             self.archives.remove(&conn.peer);
         }
-        if flush {
-            self.farewells.insert(id, std::mem::take(&mut conn.control));
-        }
         Some(conn)
     }
 
-    pub fn woken(&mut self, id: ConnId) {
-        self.waking.remove(&id);
+    pub fn shun(&mut self, id: ConnId, until: Now) {
+        if let Some(conn) = self.get_mut(id) {
+            conn.shunned_until = until;
+        }
+    }
+
+    pub fn hold(&mut self, id: ConnId) {
+        if let Some(conn) = self.get_mut(id) {
+            conn.turnstile.hold();
+        }
     }
 }
 
@@ -198,51 +191,36 @@ impl std::ops::IndexMut<ConnId> for Conns {
 }
 
 impl Engine {
-    /// Whether to go on reading from a connection. If not, wait for [`Action::Wake`].
+    /// Whether to go on reading from a connection. If not, wait for [`Wake`](crate::Action::Wake).
     pub fn wants_input(&self, conn: ConnId) -> bool {
-        self.conns.get(conn).is_none_or(Conn::wants_input)
+        // Two archives never stop reading for a backlog, since each could then wait for the other.
+        self.conns.get(conn).is_none_or(|open| {
+            (open.is_archive() || self.out.queued_bytes(conn) < BACKLOG_PAUSE_BYTES)
+                && open.inbound.finishing < FINISHING_PER_CONN
+        })
     }
 
-    /// Queues a control message. It never closes the connection, so a handler need not check.
     pub(crate) fn send(&mut self, conn: ConnId, message: &Message) {
-        self.send_all(&[conn], message);
+        cx!(self).send(conn, message);
     }
 
     pub(crate) fn send_all(&mut self, conns: &[ConnId], message: &Message) {
-        let mut frame = Vec::new();
-        wire::put_message(&mut frame, message);
-        for &conn in conns {
-            // Once over the limit it stays over, taking nothing more, until housekeeping drops it.
-            if let Some(open) = self.conns.get_mut(conn).filter(|open| !open.is_overflowing()) {
-                open.control.extend_from_slice(&frame);
-                self.wake(conn);
-            }
-        }
+        cx!(self).send_all(conns, message);
     }
 
     pub(crate) fn wake(&mut self, conn: ConnId) {
-        if self.conns.waking.insert(conn) {
-            self.actions.push_back(Action::Wake(conn));
-        }
+        self.out.wake(conn);
     }
 
+    /// A connection that was closed with a flush still has its last messages here.
     pub(crate) fn take_control(&mut self, conn: ConnId, out: &mut Vec<u8>) {
-        let Some(open) = self.conns.get_mut(conn) else {
-            return out.extend(self.conns.farewells.remove(&conn).unwrap_or_default());
-        };
-        if open.is_overflowing() {
+        if self.out.is_overflowing(conn) {
             return self.close(conn, false);
         }
-        let was_paused = !open.wants_input();
-        out.extend(std::mem::take(&mut open.control));
-        if was_paused && open.wants_input() {
+        let was_paused = !self.wants_input(conn);
+        out.extend(self.out.take_queue(conn));
+        if was_paused && self.wants_input(conn) {
             self.wake(conn);
         }
-    }
-}
-
-impl Conn {
-    pub fn is_overflowing(&self) -> bool {
-        self.control.len() > BACKLOG_BYTES
     }
 }

@@ -66,7 +66,7 @@ impl Engine {
         };
         let dial = DialId(self.next_number());
         self.dialler.dials.insert(dial, (peer, self.now));
-        self.actions.push_back(Action::Dial { dial, peer, address });
+        self.out.act(Action::Dial { dial, peer, address });
     }
 
     /// Calls off the dials that this one makes needless, and says how long it took.
@@ -79,7 +79,7 @@ impl Engine {
 
     pub(crate) fn cancel_dials(&mut self, needless: impl Fn(MachineId, Now) -> bool) {
         let cancelled = self.dialler.dials.extract_if(.., |_, &mut (peer, began)| needless(peer, began));
-        self.actions.extend(cancelled.map(|(dial, _)| Action::CancelDial(dial)));
+        cancelled.for_each(|(dial, _)| self.out.act(Action::CancelDial(dial)));
     }
 
     pub(super) fn redial_later(&mut self, ended: &Conn) {

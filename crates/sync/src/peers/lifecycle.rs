@@ -26,7 +26,7 @@ impl Engine {
         let dial_time = dial.map(|dial| self.dial_succeeded(dial, peer));
         let conn = Conn::new(peer, self.role_of(peer), self.roster.heads().clone(), dial_time, now);
         if !self.make_room_for(&conn) {
-            self.actions.push_back(Action::Close { conn: id, flush: false });
+            self.out.act(Action::Close { conn: id, flush: false });
             return id;
         }
         let role = conn.role;
@@ -72,7 +72,7 @@ impl Engine {
 
     pub(crate) fn close(&mut self, conn: ConnId, flush: bool) {
         if self.conns.get(conn).is_some() {
-            self.actions.push_back(Action::Close { conn, flush });
+            self.out.act(Action::Close { conn, flush });
             self.forget(conn, flush);
         }
     }
@@ -93,7 +93,10 @@ impl Engine {
     }
 
     fn forget(&mut self, id: ConnId, flush: bool) {
-        let Some(conn) = self.conns.remove(id, flush) else { return };
+        if !flush {
+            self.out.take_queue(id);
+        }
+        let Some(conn) = self.conns.remove(id) else { return };
         if conn.role.is_some() {
             self.emit(Event::Disconnected(conn.peer));
         }
@@ -155,7 +158,9 @@ impl Engine {
     }
 
     pub(crate) fn expire_conns(&mut self) {
-        for conn in self.conns.select(|conn| self.has_expired(conn)) {
+        let expired =
+            self.conns.iter().filter(|&(id, conn)| self.out.is_overflowing(id) || self.has_expired(conn));
+        for conn in expired.map(|(id, _)| id).collect::<Vec<_>>() {
             let open = &self.conns[conn];
             if self.roster.member(open.peer).is_none() && !open.dialled {
                 self.count_refusal(open.peer, Refusal::Outsider);
@@ -167,14 +172,11 @@ impl Engine {
     /// An idle gateway's connection never expires: keeping it costs the radio nothing.
     fn has_expired(&self, conn: &Conn) -> bool {
         let silent_for = self.now.saturating_sub(conn.heard_at);
-        conn.is_overflowing()
-            || match conn.role {
-                None => {
-                    silent_for > OUTSIDER_SILENCE + 2 * conn.rtt || self.now > conn.opened_at + OUTSIDER_STAY
-                }
-                Some(Role::Archive) => conn.pulse.is_overdue(conn, self.now),
-                Some(Role::Analyst) => silent_for > 2 * LIVE_FOR,
-                Some(Role::Gateway) => conn.inbound.is_open() && silent_for > PARCEL_SILENCE,
-            }
+        match conn.role {
+            None => silent_for > OUTSIDER_SILENCE + 2 * conn.rtt || self.now > conn.opened_at + OUTSIDER_STAY,
+            Some(Role::Archive) => conn.pulse.is_overdue(conn, self.now),
+            Some(Role::Analyst) => silent_for > 2 * LIVE_FOR,
+            Some(Role::Gateway) => conn.inbound.is_open() && silent_for > PARCEL_SILENCE,
+        }
     }
 }

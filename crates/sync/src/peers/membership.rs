@@ -6,6 +6,7 @@ use blindmesh_roster::{Record, Roster, Standing};
 use blindmesh_seal::{Heads, MeshId, RecordId, planted};
 use bytes::Bytes;
 
+use crate::cx::cx;
 use crate::limits::{ALL_PENDING_RECORD_BYTES, FRAME_BYTES, PENDING_RECORD_BYTES};
 use crate::refusal::Handled;
 use crate::wire::{self, Message};
@@ -134,7 +135,7 @@ impl Engine {
             // The end that was dialled asks first. The dialler is usually just behind, and on a radio.
             self.send_known_records(conn);
         }
-        self.sight(peer, heads.clone());
+        self.sightings.sight(cx!(self), peer, heads.clone());
         self.count_towards_quorum(peer, heads);
     }
 

@@ -8,9 +8,10 @@ use std::time::Duration;
 use blindmesh_roster::Role;
 use blindmesh_seal::{Heads, MachineId};
 
+use crate::cx::Cx;
 use crate::refusal::Handled;
 use crate::wire::{self, Message};
-use crate::{ConnId, Engine, Now};
+use crate::{ConnId, Now};
 
 /// A publisher whose roster has not changed is reported no more often than this.
 const REPORT_AGAIN: Duration = Duration::from_secs(300);
@@ -45,61 +46,81 @@ impl Sightings {
     pub fn of(&self, machine: MachineId, now: Now) -> Option<(Duration, &Heads)> {
         self.seen.get(&machine).map(|sighting| (sighting.age(now), &sighting.heads))
     }
-}
 
-impl Engine {
-    pub(crate) fn sight(&mut self, machine: MachineId, heads: Heads) {
-        let Some(member) = self.roster.member(machine).filter(|_| heads.len() <= HEADS) else { return };
-        let known = self.sightings.seen.get(&machine).filter(|old| old.heads == heads);
-        let mut reported_at =
-            known.and_then(|old| old.reported_at).filter(|&at| self.now < at + REPORT_AGAIN);
+    pub fn sight(&mut self, cx: &Cx, machine: MachineId, heads: Heads) {
+        let Some(member) = cx.roster.member(machine).filter(|_| heads.len() <= HEADS) else { return };
+        let known = self.seen.get(&machine).filter(|old| old.heads == heads);
+        let mut reported_at = known.and_then(|old| old.reported_at).filter(|&at| cx.now < at + REPORT_AGAIN);
         if reported_at.is_none() && member.role != Role::Archive {
-            self.sightings.unreported.insert(machine);
-            reported_at = Some(self.now);
+            self.unreported.insert(machine);
+            reported_at = Some(cx.now);
         }
-        let sighting = Sighting { learned_at: self.now, age_then: Duration::ZERO, heads, reported_at };
-        self.sightings.seen.insert(machine, sighting);
+        let sighting = Sighting { learned_at: cx.now, age_then: Duration::ZERO, heads, reported_at };
+        self.seen.insert(machine, sighting);
     }
 
-    pub(crate) fn on_sightings(&mut self, sightings: Vec<wire::Sighting>) -> Handled {
+    pub fn on_sightings(&mut self, cx: &Cx, sightings: Vec<wire::Sighting>) -> Handled {
         for wire::Sighting { machine, age_s, heads } in sightings {
             let age_then = Duration::from_secs(age_s.into());
-            let is_news = self.sightings.of(machine, self.now).is_none_or(|(age, old)| {
-                age_then < age || !self.roster.is_up_to_date(old) && self.roster.is_up_to_date(&heads)
+            let is_news = self.of(machine, cx.now).is_none_or(|(age, old)| {
+                age_then < age || !cx.roster.is_up_to_date(old) && cx.roster.is_up_to_date(&heads)
             });
-            if is_news && heads.len() <= HEADS && self.roster.member(machine).is_some() {
-                self.sightings
-                    .seen
-                    .insert(machine, Sighting { learned_at: self.now, age_then, heads, reported_at: None });
+            if is_news && heads.len() <= HEADS && cx.roster.member(machine).is_some() {
+                self.seen
+                    .insert(machine, Sighting { learned_at: cx.now, age_then, heads, reported_at: None });
             }
         }
         Ok(())
     }
 
-    pub(crate) fn tick_sightings(&mut self) {
-        if self.role == Role::Archive
-            && !self.sightings.unreported.is_empty()
-            && self.now >= self.sightings.next_report
-        {
-            self.sightings.next_report = self.now + REPORT_EVERY;
-            let machines: Vec<_> = std::mem::take(&mut self.sightings.unreported).into_iter().collect();
-            self.send_sightings(&self.census_takers(), &machines);
+    pub fn tick(&mut self, cx: &mut Cx, followers: &[ConnId]) {
+        if cx.role == Role::Archive && !self.unreported.is_empty() && cx.now >= self.next_report {
+            self.next_report = cx.now + REPORT_EVERY;
+            let machines: Vec<_> = std::mem::take(&mut self.unreported).into_iter().collect();
+            self.send(cx, followers, &machines);
         }
     }
 
     /// Tells a new follower of all that we saw ourselves.
-    pub(crate) fn share_sightings(&mut self, conn: ConnId) {
-        let ours = self.sightings.seen.iter().filter(|(_, sighting)| sighting.reported_at.is_some());
-        self.send_sightings(&[conn], &ours.map(|(&machine, _)| machine).collect::<Vec<_>>());
+    pub fn share(&self, cx: &mut Cx, conn: ConnId) {
+        let ours = self.seen.iter().filter(|(_, sighting)| sighting.reported_at.is_some());
+        self.send(cx, &[conn], &ours.map(|(&machine, _)| machine).collect::<Vec<_>>());
     }
 
-    fn send_sightings(&mut self, conns: &[ConnId], machines: &[MachineId]) {
+    fn send(&self, cx: &mut Cx, conns: &[ConnId], machines: &[MachineId]) {
         for lot in machines.chunks(PER_MESSAGE) {
             let sightings = lot.iter().filter_map(|&machine| {
-                let (age, heads) = self.sightings.of(machine, self.now)?;
+                let (age, heads) = self.of(machine, cx.now)?;
                 Some(wire::Sighting { machine, age_s: age.as_secs() as u32, heads: heads.clone() })
             });
-            self.send_all(conns, &Message::Sightings(sightings.collect()));
+            cx.send_all(conns, &Message::Sightings(sightings.collect()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, id};
+
+    #[test]
+    fn a_gateway_that_visits_again_with_the_same_roster_is_reported_once() {
+        let (mut kit, mut sightings) = (Kit::new(ARCHIVES[0]), Sightings::default());
+        let (follower, heads) = (kit.connect(ADMIN), kit.roster.heads().clone());
+        for reports in [1, 0] {
+            sightings.sight(&kit.cx(), id(GATEWAYS[0]), heads.clone());
+            sightings.tick(&mut kit.cx(), &[follower]);
+            assert_eq!(kit.sent(follower).len(), reports);
+            kit.advance(REPORT_EVERY);
+        }
+    }
+
+    #[test]
+    fn an_older_sighting_does_not_replace_a_newer_one() {
+        let (mut kit, mut sightings) = (Kit::new(ADMIN), Sightings::default());
+        let (machine, heads) = (id(GATEWAYS[0]), kit.roster.heads().clone());
+        let told = [5, 60].map(|age_s| wire::Sighting { machine, age_s, heads: heads.clone() });
+        sightings.on_sightings(&kit.cx(), told.into()).unwrap();
+        assert_eq!(sightings.of(machine, kit.now), Some((Duration::from_secs(5), &heads)));
     }
 }

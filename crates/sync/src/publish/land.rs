@@ -4,11 +4,11 @@ use blindmesh_seal::{BatchId, CapsuleId, planted};
 use blindmesh_store::{Bodies, CutBodies, Mark, OutboxCursor};
 
 use super::flight::{Flight, Stage};
-use crate::job::{Job, Work};
+use crate::job::Work;
 use crate::limits::COPIES;
 use crate::refusal::Handled;
 use crate::statement::prefix;
-use crate::{Action, ConnId, Engine, Event, Receipt, Refusal};
+use crate::{ConnId, Engine, Event, Receipt, Refusal};
 
 /// The replicated front of the log.
 #[derive(Default)]
@@ -141,7 +141,8 @@ impl Engine {
             && landed.stored_at.take_if(is_stored).is_some()
         {
             landed.is_releasing = true;
-            self.actions.push_back(Action::Run(Job(Work::Release(outbox.clone(), landed.cursor))));
+            let release = Work::Release(outbox.clone(), landed.cursor);
+            self.run(release);
         }
     }
 

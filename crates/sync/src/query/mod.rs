@@ -54,7 +54,7 @@ impl Engine {
         self.now = now;
         let Some(conn) = self.conns.to_archive(archive) else {
             let query = QueryId(self.next_number());
-            self.actions.push_back(Action::Reply { query, reply: None });
+            self.out.act(Action::Reply { query, reply: None });
             return query;
         };
         self.put_query(conn, Asker::Driver, query)
@@ -101,7 +101,7 @@ impl Engine {
 
     fn end_query(&mut self, number: u64, reply: Option<Reply>) {
         match self.queries.0.remove(&number).map(|open| open.asker) {
-            Some(Asker::Driver) => self.actions.push_back(Action::Reply { query: QueryId(number), reply }),
+            Some(Asker::Driver) => self.out.act(Action::Reply { query: QueryId(number), reply }),
             Some(Asker::Adoption) => self.on_adoption_reply(reply),
             Some(Asker::Audit(archive)) => self.on_audit_reply(archive, reply),
             Some(Asker::Salvage) => self.on_salvage_reply(reply),

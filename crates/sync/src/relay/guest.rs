@@ -6,6 +6,7 @@ use std::time::Duration;
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 
+use crate::cx::cx;
 use crate::limits::{COPIES, PROGRESS, QUEUE_WAIT, RUNS_PER_PRODUCER};
 use crate::peers::{Conn, affinity, quorum_of};
 use crate::refusal::Handled;
@@ -85,7 +86,7 @@ impl Engine {
             open.guest.challenge = Some(Gathering { nonce, since: now, asked_at: None, asked, answered });
         }
         let (publisher, heads) = (open.peer, open.their_heads.clone().unwrap_or_default());
-        self.sight(publisher, heads);
+        self.sightings.sight(cx!(self), publisher, heads);
         self.consider_offer(publisher);
         self.relays.lobby.waiting.insert(conn);
         if self.quorum.is_reached() {

@@ -9,10 +9,10 @@ use blindmesh_seal::{BatchId, BatchRef};
 use blindmesh_store::{LargeFile, Shelf};
 
 use crate::aside::Sequel;
-use crate::job::{Job, Work};
+use crate::job::Work;
 use crate::limits::REREADS;
 use crate::wire::Message;
-use crate::{Action, ConnId, Engine};
+use crate::{ConnId, Engine};
 
 const STEP_BYTES: usize = 16 * GROUP_BYTES as usize;
 
@@ -63,9 +63,12 @@ impl Engine {
     fn start_reread(&mut self, file: Option<LargeFile>) {
         let work = move || -> Sequel {
             let failed_at = file.as_ref().map_or(Some(0), first_failure);
-            Box::new(move |engine| engine.on_reread(failed_at))
+            Box::new(move |engine| {
+                engine.on_reread(failed_at);
+                Ok(())
+            })
         };
-        self.actions.push_back(Action::Run(Job(Work::Lengthy(Box::new(work)))));
+        self.run(Work::Lengthy(Box::new(work)));
     }
 
     fn on_reread(&mut self, failed_at: Option<u64>) {

@@ -1,0 +1,179 @@
+//! What the engine lends a part for the length of one call.
+//!
+//! A part keeps its state private, and changes nothing else directly. It reads the world through the
+//! fields of [`Cx`], and acts through its methods. Whatever concerns another part is [`News`], which the
+//! engine routes once the handler has returned. So no handler is re-entered, and the connections and
+//! the roster do not change while one runs.
+
+use blindmesh_roster::{Role, Roster};
+use blindmesh_seal::{Entropy, MachineId, Signer};
+use blindmesh_store::Store;
+use minicbor::{Decode, Encode};
+
+use crate::job::{Job, Work};
+use crate::limits::SHUN;
+use crate::news::News;
+use crate::outputs::Outputs;
+use crate::peers::Conns;
+use crate::wire::{self, Message};
+use crate::{Action, Config, ConnId, Counters, Event, Nonce, Now, Refusal};
+
+/// A handler's context. The shared references outlive any borrow of it, so a handler can send while it
+/// walks the connections or the roster.
+pub(crate) struct Cx<'a> {
+    pub now: Now,
+    pub started_at: Now,
+    pub role: Role,
+    /// Whether enough archives have answered since the start for the roster to count as fresh.
+    pub has_quorum: bool,
+    /// The link's budget is spent: only the roster moves.
+    pub frugal: bool,
+    pub config: &'a Config,
+    pub signer: &'a Signer,
+    pub roster: &'a Roster,
+    pub conns: &'a Conns,
+    pub store: &'a mut Store,
+    pub entropy: &'a mut dyn Entropy,
+    pub counters: &'a mut Counters,
+    pub out: &'a mut Outputs,
+}
+
+/// Borrows a [`Cx`] from an engine, and leaves its parts free to be borrowed too.
+macro_rules! cx {
+    ($engine:ident) => {
+        std::convert::identity(&mut $crate::cx::Cx {
+            now: $engine.now,
+            started_at: $engine.started_at,
+            role: $engine.role,
+            has_quorum: $engine.quorum.is_reached(),
+            frugal: $engine.frugal,
+            config: &$engine.config,
+            signer: &$engine.signer,
+            roster: &$engine.roster,
+            conns: &$engine.conns,
+            store: &mut $engine.store,
+            entropy: &mut *$engine.entropy,
+            counters: &mut $engine.counters,
+            out: &mut $engine.out,
+        })
+    };
+}
+pub(crate) use cx;
+
+impl Cx<'_> {
+    pub fn me(&self) -> MachineId {
+        self.signer.id()
+    }
+
+    /// Queues a control message. Nothing happens if the connection has closed.
+    pub fn send(&mut self, conn: ConnId, message: &Message) {
+        self.send_all(&[conn], message);
+    }
+
+    pub fn send_all(&mut self, conns: &[ConnId], message: &Message) {
+        let mut frame = Vec::new();
+        wire::put_message(&mut frame, message);
+        for &conn in conns.iter().filter(|&&conn| self.conns.get(conn).is_some()) {
+            self.out.queue(conn, &frame);
+        }
+    }
+
+    /// Has the driver call `transmit` for a connection.
+    pub fn wake(&mut self, conn: ConnId) {
+        self.out.wake(conn);
+    }
+
+    /// Ends a connection once the handler has returned. With `flush`, its queued messages still go.
+    pub fn close(&mut self, conn: ConnId, flush: bool) {
+        self.tell(News::Close { conn, flush });
+    }
+
+    /// Counts a peer's fault, and ends its connection once the handler has returned.
+    pub fn refuse(&mut self, conn: ConnId, reason: Refusal) {
+        if let Some(open) = self.conns.get(conn) {
+            self.count_refusal(open.peer, reason);
+            self.close(conn, false);
+        }
+    }
+
+    /// Counts a peer's fault, and leaves its connection open.
+    pub fn count_refusal(&mut self, peer: MachineId, reason: Refusal) {
+        *self.counters.refused.entry(reason).or_default() += 1;
+        self.emit(Event::Refused { peer, reason });
+    }
+
+    /// Makes a peer that let us down the last choice for a while.
+    pub fn shun(&mut self, conn: ConnId) {
+        self.tell(News::Shun { conn, until: self.now + SHUN });
+    }
+
+    /// Tells the other parts, once the handler has returned.
+    pub fn tell(&mut self, news: News) {
+        self.out.tell(news);
+    }
+
+    /// Tells whoever drives the engine.
+    pub fn emit(&mut self, event: Event) {
+        self.act(Action::Event(event));
+    }
+
+    pub fn act(&mut self, action: Action) {
+        self.out.act(action);
+    }
+
+    /// Has work done outside the engine. Anything may happen before its outcome is routed back, so the
+    /// handler of that must look afresh at all that it relies on.
+    pub fn run(&mut self, work: Work) {
+        self.act(Action::Run(Job { work, holds: None }));
+    }
+
+    /// The same for the frame in hand. The connection's later frames wait for the outcome, which is
+    /// dropped with them if the connection closes first.
+    pub fn check(&mut self, conn: ConnId, work: Work) {
+        self.tell(News::Hold(conn));
+        self.act(Action::Run(Job { work, holds: Some(conn) }));
+    }
+
+    /// Asks for a tick no later than `at`.
+    pub fn wake_by(&mut self, at: Now) {
+        self.out.wake_by(at);
+    }
+
+    /// Whether a deadline has passed. If not, a tick is asked for when it does.
+    pub fn is_due(&mut self, at: Now) -> bool {
+        if at > self.now {
+            self.wake_by(at);
+        }
+        at <= self.now
+    }
+
+    /// A number that this engine has not used before.
+    pub fn next_number(&mut self) -> u64 {
+        self.out.next_number()
+    }
+
+    pub fn nonce(&mut self) -> Nonce {
+        let mut bytes = [0; 16];
+        self.entropy.fill(&mut bytes);
+        Nonce(bytes)
+    }
+
+    /// A random number below `bound`, or zero if that is zero.
+    pub fn random_below(&mut self, bound: u64) -> u64 {
+        (u128::from_le_bytes(self.nonce().0) % u128::from(bound.max(1))) as u64
+    }
+
+    /// What a part saved before the last restart. The default, if the file is missing or damaged.
+    pub fn load_state<T: Default + for<'b> Decode<'b, ()>>(&self, file: &str) -> T {
+        let saved = self.store.load_file(file).ok().flatten();
+        saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default()
+    }
+
+    /// Remembers something across a restart. No promise may rest on it, since a crash can undo it.
+    pub fn save_state(&mut self, file: &'static str, state: &impl Encode<()>) {
+        let bytes = minicbor::to_vec(state).expect("a Vec takes any write");
+        if let Err(error) = self.store.save_file(file, &bytes) {
+            tracing::warn!(%error, file, "a file could not be saved");
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Lends a [`Cx`] to a test, so that one part can be tried with no other.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use blindmesh_roster::{Request, Role, Roster};
+use blindmesh_seal::{MachineId, MachineKey, MeshId, SealingKey, SeededEntropy, Signer};
+use blindmesh_store::{MemDisk, Options, Store};
+use bytes::BytesMut;
+
+use crate::cx::Cx;
+use crate::job::Outcome;
+use crate::news::News;
+use crate::outputs::Outputs;
+use crate::peers::{Conn, Conns};
+use crate::wire::{self, Frame, Message};
+use crate::{Action, Config, ConnId, Counters, Event, Now};
+
+/// The analyst who founded the mesh.
+pub const ADMIN: &str = "admin";
+pub const ARCHIVES: [&str; 5] = ["archive-0", "archive-1", "archive-2", "archive-3", "archive-4"];
+pub const GATEWAYS: [&str; 2] = ["gateway-0", "gateway-1"];
+const RECOVERY: &str = "recovery";
+
+/// Any name has a key. Only those above are members.
+pub fn id(name: &str) -> MachineId {
+    key(name).id()
+}
+
+pub fn signer(name: &str) -> Signer {
+    Signer::new(key(name), MeshId::of(id(RECOVERY), &sealing_key(RECOVERY)))
+}
+
+fn key(name: &str) -> MachineKey {
+    MachineKey::from_seed(blake3::hash(name.as_bytes()).into())
+}
+
+pub fn sealing_key(name: &str) -> SealingKey {
+    SealingKey::from_seed(blake3::hash(name.as_bytes()).as_bytes())
+}
+
+pub fn request(name: &str, role: Role) -> Request {
+    let address = (role == Role::Archive).then(|| format!("{name}:1"));
+    let sealing_key = (role == Role::Analyst).then(|| sealing_key(name));
+    Request::new(&key(name), role, name, address.as_deref(), None, sealing_key).unwrap()
+}
+
+static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
+    let founder = request(ADMIN, Role::Analyst);
+    let mut roster = Roster::found(&signer(RECOVERY), sealing_key(RECOVERY), &founder).unwrap();
+    roster.admit(&signer(ADMIN), &ARCHIVES.map(|name| request(name, Role::Archive)), false).unwrap();
+    roster.admit(&signer(ADMIN), &GATEWAYS.map(|name| request(name, Role::Gateway)), false).unwrap();
+    roster.mint(&signer(ADMIN), sealing_key("first generation")).unwrap();
+    roster
+});
+
+/// One machine's surroundings. A test may change any of the public fields between calls.
+pub struct Kit {
+    pub now: Now,
+    pub has_quorum: bool,
+    pub frugal: bool,
+    pub config: Config,
+    pub roster: Roster,
+    pub conns: Conns,
+    pub disk: MemDisk,
+    pub store: Store,
+    pub counters: Counters,
+    role: Role,
+    signer: Signer,
+    entropy: SeededEntropy,
+    out: Outputs,
+    /// Actions that were passed over in the search for others.
+    actions: Vec<Action>,
+}
+
+impl Kit {
+    /// The named member, with an empty disk, a quorum and no connections.
+    pub fn new(me: &str) -> Self {
+        let role = ROSTER.member(id(me)).expect("a member's name").role;
+        let (config, disk) = (Config::for_role(role), MemDisk::new());
+        let options = Options { keep_reader_seals: config.keeps_reader_seals(role), ..Options::default() };
+        let mut out = Outputs::default();
+        out.sleep_until(Now::MAX);
+        Self {
+            now: Now::ZERO,
+            has_quorum: true,
+            frugal: false,
+            config,
+            roster: ROSTER.clone(),
+            conns: Conns::default(),
+            store: Store::open(Arc::new(disk.clone()), ROSTER.mesh(), options).unwrap(),
+            disk,
+            counters: Counters::default(),
+            role,
+            signer: signer(me),
+            entropy: SeededEntropy::new([1; 32]),
+            out,
+            actions: Vec::new(),
+        }
+    }
+
+    pub fn cx(&mut self) -> Cx<'_> {
+        Cx {
+            now: self.now,
+            started_at: Now::ZERO,
+            role: self.role,
+            has_quorum: self.has_quorum,
+            frugal: self.frugal,
+            config: &self.config,
+            signer: &self.signer,
+            roster: &self.roster,
+            conns: &self.conns,
+            store: &mut self.store,
+            entropy: &mut self.entropy,
+            counters: &mut self.counters,
+            out: &mut self.out,
+        }
+    }
+
+    /// Opens a connection, on which both ends have declared our heads.
+    pub fn connect(&mut self, peer: &str) -> ConnId {
+        let (conn, heads) = (ConnId(self.out.next_number()), self.roster.heads());
+        let role = self.roster.member(id(peer)).map(|member| member.role);
+        let mut open = Conn::new(id(peer), role, heads.clone(), None, self.now);
+        open.their_heads = Some(heads.clone());
+        self.conns.insert(conn, open);
+        conn
+    }
+
+    pub fn disconnect(&mut self, conn: ConnId) {
+        self.conns.remove(conn);
+    }
+
+    /// Lets time pass, as before a tick: the deadlines asked for so far are forgotten.
+    pub fn advance(&mut self, time: Duration) {
+        self.now += time;
+        self.out.sleep_until(Now::MAX);
+    }
+
+    /// The earliest tick that has been asked for since time last passed.
+    pub fn next_tick(&self) -> Option<Now> {
+        Some(self.out.next_tick()).filter(|&at| at != Now::MAX)
+    }
+
+    /// Takes the messages queued on a connection.
+    pub fn sent(&mut self, conn: ConnId) -> Vec<Message> {
+        let message = |frame| if let Frame::Message(message) = frame { Some(message) } else { None };
+        frames(&self.out.take_queue(conn)).into_iter().filter_map(message).collect()
+    }
+
+    /// Takes the news. None of it has had any effect.
+    pub fn news(&mut self) -> Vec<News> {
+        std::iter::from_fn(|| self.out.next_news()).collect()
+    }
+
+    /// Takes the events.
+    pub fn events(&mut self) -> Vec<Event> {
+        let events = self.take_actions(|action| matches!(action, Action::Event(_))).into_iter();
+        events
+            .filter_map(|action| if let Action::Event(event) = action { Some(event) } else { None })
+            .collect()
+    }
+
+    /// Runs the jobs that are waiting. The test hands their outcomes back to its part.
+    pub fn run_jobs(&mut self) -> Vec<Outcome> {
+        let jobs = self.take_actions(|action| matches!(action, Action::Run(_))).into_iter();
+        jobs.filter_map(|action| if let Action::Run(job) = action { Some(job.run().outcome) } else { None })
+            .collect()
+    }
+
+    pub fn take_actions(&mut self, wanted: impl Fn(&Action) -> bool) -> Vec<Action> {
+        self.actions.extend(std::iter::from_fn(|| self.out.next_action()));
+        self.actions.extract_if(.., |action| wanted(action)).collect()
+    }
+}
+
+/// The frames in what was transmitted.
+pub fn frames(bytes: &[u8]) -> Vec<Frame> {
+    let mut buffer = BytesMut::from(bytes);
+    let frames = std::iter::from_fn(|| wire::split_frame(&mut buffer).unwrap());
+    frames.map(|frame| Frame::decode(frame).unwrap()).collect()
+}

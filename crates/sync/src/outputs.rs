@@ -1,0 +1,89 @@
+//! What handlers have asked for, until the engine or its driver takes it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use crate::limits::BACKLOG_BYTES;
+use crate::news::News;
+use crate::{Action, ConnId, Now};
+
+#[derive(Default)]
+pub(crate) struct Outputs {
+    actions: VecDeque<Action>,
+    news: VecDeque<News>,
+    /// Each connection's unsent control messages.
+    queues: BTreeMap<ConnId, Vec<u8>>,
+    /// The connections that have an [`Action::Wake`] waiting.
+    waking: BTreeSet<ConnId>,
+    next_tick: Now,
+    last_number: u64,
+}
+
+impl Outputs {
+    pub fn act(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
+    pub fn has_actions(&self) -> bool {
+        !self.actions.is_empty()
+    }
+
+    pub fn next_action(&mut self) -> Option<Action> {
+        let action = self.actions.pop_front()?;
+        if let Action::Wake(conn) = action {
+            self.waking.remove(&conn);
+        }
+        Some(action)
+    }
+
+    pub fn tell(&mut self, news: News) {
+        self.news.push_back(news);
+    }
+
+    pub fn next_news(&mut self) -> Option<News> {
+        self.news.pop_front()
+    }
+
+    pub fn wake(&mut self, conn: ConnId) {
+        if self.waking.insert(conn) {
+            self.act(Action::Wake(conn));
+        }
+    }
+
+    /// A queue that is over its limit takes nothing more, and stays over until its connection is dropped.
+    pub fn queue(&mut self, conn: ConnId, frame: &[u8]) {
+        if !self.is_overflowing(conn) {
+            self.queues.entry(conn).or_default().extend_from_slice(frame);
+            self.wake(conn);
+        }
+    }
+
+    pub fn queued_bytes(&self, conn: ConnId) -> usize {
+        self.queues.get(&conn).map_or(0, Vec::len)
+    }
+
+    pub fn is_overflowing(&self, conn: ConnId) -> bool {
+        self.queued_bytes(conn) > BACKLOG_BYTES
+    }
+
+    pub fn take_queue(&mut self, conn: ConnId) -> Vec<u8> {
+        self.queues.remove(&conn).unwrap_or_default()
+    }
+
+    pub fn wake_by(&mut self, at: Now) {
+        self.next_tick = self.next_tick.min(at);
+    }
+
+    pub fn next_tick(&self) -> Now {
+        self.next_tick
+    }
+
+    /// Forgets the deadlines asked for so far. A tick does so, and each part then asks again.
+    pub fn sleep_until(&mut self, at: Now) {
+        self.next_tick = at;
+    }
+
+    pub fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+}
