@@ -17,15 +17,25 @@ pub fn entropy(dice: &mut Rng) -> SeededEntropy {
     SeededEntropy::new(std::array::from_fn(|_| dice.u8(..)))
 }
 
+/// How many machines a mesh has of each role.
+pub struct Cast {
+    pub analysts: usize,
+    pub archives: usize,
+    pub gateways: usize,
+}
+
+impl Cast {
+    pub fn draw(dice: &mut Rng) -> Self {
+        Self { analysts: dice.usize(1..=4), archives: dice.usize(3..=6), gateways: dice.usize(1..=3) }
+    }
+}
+
 /// The recovery key, and the machines: analysts first, all stopped.
-pub fn found(dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
+pub fn found(cast: Cast, dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
     let mut entropy = entropy(dice);
     let recovery = RecoveryKey::generate(&mut entropy);
-    let counts = [
-        (Role::Analyst, dice.usize(1..=4)),
-        (Role::Archive, dice.usize(3..=6)),
-        (Role::Gateway, dice.usize(1..=3)),
-    ];
+    let counts =
+        [(Role::Analyst, cast.analysts), (Role::Archive, cast.archives), (Role::Gateway, cast.gateways)];
     let (mut requests, mut signers) = (Vec::new(), Vec::new());
     for (role, n) in counts.into_iter().flat_map(|(role, count)| (0..count).map(move |n| (role, n))) {
         let (key, name) = (MachineKey::generate(&mut entropy), format!("{role}-{n}"));

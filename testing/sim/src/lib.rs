@@ -8,6 +8,7 @@ mod erasure;
 mod faults;
 mod ledger;
 mod liar;
+mod line;
 mod machine;
 mod network;
 #[cfg(test)]

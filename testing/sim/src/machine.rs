@@ -11,6 +11,7 @@ use blindmesh_sync::{Config, Engine, Now};
 use fastrand::Rng;
 
 use crate::cast::entropy;
+use crate::line::Line;
 
 pub struct Machine {
     pub name: String,
@@ -29,8 +30,7 @@ pub struct Machine {
     pub side: u8,
     /// How fast its clock runs, in thousandths.
     clock_rate: u32,
-    pub delay: Duration,
-    pub bytes_per_s: u64,
+    pub line: Line,
 }
 
 pub struct Node {
@@ -51,7 +51,6 @@ impl Machine {
         roster: Roster,
         dice: &mut Rng,
     ) -> Self {
-        let is_radio = role == Role::Gateway;
         Self {
             name,
             role,
@@ -65,8 +64,7 @@ impl Machine {
             paused_until: Now::ZERO,
             side: 0,
             clock_rate: dice.u32(800..1250),
-            delay: Duration::from_millis(dice.u64(1..if is_radio { 500 } else { 60 })),
-            bytes_per_s: if is_radio { dice.u64(20_000..500_000) } else { dice.u64(500_000..50_000_000) },
+            line: Line::draw(role, dice),
         }
     }
 

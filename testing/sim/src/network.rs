@@ -1,6 +1,6 @@
-//! Connections: ordered, with delay and a rate. One that is cut goes silent, and never revives.
+//! Connections: ordered, over the lines of their two machines. One that is cut goes silent, and never revives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use blindmesh_seal::MachineId;
@@ -8,7 +8,12 @@ use blindmesh_sync::{ConnId, DialId, Now, wire};
 use bytes::{Bytes, BytesMut};
 
 use crate::Violation;
+use crate::line::{Flow, Path};
+use crate::machine::Machine;
 use crate::world::{Happening, World};
+
+/// How often an engine is told that a frame is still arriving, as its real driver would.
+const HEARD_EVERY: Duration = Duration::from_secs(1);
 
 /// A process: a machine, in one of its lives.
 pub type Process = (usize, u32);
@@ -23,14 +28,30 @@ pub struct Network {
 pub struct End {
     pub peer: (Process, ConnId),
     pub is_cut: bool,
-    /// When what it has been given to send will have left.
-    pub free_at: Now,
-    pub is_scheduled: bool,
+    flow: Flow,
+    /// Frames that have yet to leave, and how much is left of each. A liar may have dropped one.
+    unsent: VecDeque<(usize, Option<Bytes>)>,
+    unsent_bytes: usize,
+    /// When its peer's engine last hears of it.
+    heard_at: Now,
+    is_scheduled: bool,
+}
+
+impl End {
+    fn new(peer: (Process, ConnId), now: Now) -> Self {
+        let (flow, unsent) = (Flow::new(now), VecDeque::new());
+        Self { peer, is_cut: false, flow, unsent, unsent_bytes: 0, heard_at: now, is_scheduled: false }
+    }
+}
+
+fn path(machines: &mut [Machine], from: usize, to: usize) -> Path<'_> {
+    let [from, to] = machines.get_disjoint_mut([from, to]).expect("no machine dials itself");
+    Path { from: &mut from.line, to: &mut to.line }
 }
 
 impl World {
     fn one_way(&self, from: usize, to: usize) -> Duration {
-        self.machines[from].delay + self.machines[to].delay
+        self.machines[from].line.delay + self.machines[to].line.delay
     }
 
     pub fn dial(&mut self, from: Process, dial: DialId, peer: MachineId) {
@@ -53,9 +74,7 @@ impl World {
         let near = self.call(from, |engine, now| engine.opened(now, accepter_id, Some(dial)));
         let far = self.call(accepter, |engine, now| engine.opened(now, dialler_id, None));
         for (here, there) in [((from, near), (accepter, far)), ((accepter, far), (from, near))] {
-            self.network
-                .ends
-                .insert(here, End { peer: there, is_cut: false, free_at: self.now, is_scheduled: false });
+            self.network.ends.insert(here, End::new(there, self.now));
         }
         self.carry_out(from)?;
         self.carry_out(accepter)
@@ -64,37 +83,82 @@ impl World {
     pub fn wake(&mut self, process: Process, conn: ConnId) {
         if let Some(end) = self.network.ends.get_mut(&(process, conn)).filter(|end| !end.is_scheduled) {
             end.is_scheduled = true;
-            let wait = end.free_at.saturating_sub(self.now);
+            let wait = end.flow.free_at.saturating_sub(self.now);
             self.schedule(wait, process, Happening::Transmit(conn));
         }
     }
 
-    /// Sends one lot. Says whether there was one.
-    pub fn transmit(&mut self, process: Process, conn: ConnId) -> Result<bool, Violation> {
-        let Some(end) = self.network.ends.get_mut(&(process, conn)) else { return Ok(false) };
+    /// Sends a connection's next packets. Like a socket, it takes more only once it has sent what it had.
+    pub fn transmit(&mut self, process: Process, conn: ConnId) -> Result<(), Violation> {
+        let Some(end) = self.network.ends.get_mut(&(process, conn)) else { return Ok(()) };
         end.is_scheduled = false;
-        let (peer, is_cut, mut free_at) = (end.peer, end.is_cut, end.free_at.max(self.now));
+        if end.unsent_bytes == 0 && !self.take_lot(process, conn)? {
+            return Ok(());
+        }
+        let Some(end) = self.network.ends.get_mut(&(process, conn)) else { return Ok(()) };
+        let mut path = path(&mut self.machines, process.0, end.peer.0.0);
+        let bytes = end.unsent_bytes.min(path.burst_bytes());
+        if let Some(arrives_at) = end.flow.send(&mut path, bytes, self.now) {
+            self.depart(process, conn, bytes, arrives_at);
+        }
+        self.wake(process, conn);
+        Ok(())
+    }
+
+    /// Takes the engine's next frames for a connection. Says whether it had any.
+    fn take_lot(&mut self, process: Process, conn: ConnId) -> Result<bool, Violation> {
+        let Some(peer) = self.network.ends.get(&(process, conn)).map(|end| end.peer) else {
+            return Ok(false);
+        };
         let mut lot = Vec::new();
         self.call(process, |engine, now| engine.transmit(now, conn, &mut lot));
-        let (has_sent, mut lot) = (!lot.is_empty(), BytesMut::from(Bytes::from(lot)));
-        let rate = self.machines[process.0].bytes_per_s.min(self.machines[peer.0.0].bytes_per_s);
+        let (has_frames, mut lot) = (!lot.is_empty(), BytesMut::from(Bytes::from(lot)));
         while let Some(frame) = wire::split_frame(&mut lot).expect("the engine frames what it sends") {
             self.witness(process.0, peer.0.0, &frame)?;
-            free_at += Duration::from_secs_f64(frame.len() as f64 / rate as f64);
-            if let Some(frame) = self.tamper(process.0, frame).filter(|_| !is_cut) {
-                let wait = free_at - self.now + self.one_way(process.0, peer.0.0);
-                self.schedule(wait, peer.0, Happening::Frame(peer.1, frame));
-            }
+            let (bytes, frame) = (frame.len(), self.tamper(process.0, frame));
+            self.network.ends.entry((process, conn)).and_modify(|end| {
+                end.unsent_bytes += bytes;
+                end.unsent.push_back((bytes, frame));
+            });
         }
-        self.network.ends.entry((process, conn)).and_modify(|end| end.free_at = free_at);
-        if has_sent {
-            self.wake(process, conn);
+        Ok(has_frames)
+    }
+
+    /// A connection's next bytes are on their way. The frames that they complete arrive with them.
+    fn depart(&mut self, process: Process, conn: ConnId, mut bytes: usize, arrives_at: Now) {
+        let Some(end) = self.network.ends.get_mut(&(process, conn)) else { return };
+        let (peer, mut arrivals) = (end.peer, Vec::new());
+        end.unsent_bytes -= bytes;
+        while let Some((left, frame)) = end.unsent.pop_front_if(|(left, _)| *left <= bytes) {
+            bytes -= left;
+            arrivals.extend(frame.map(|frame| Happening::Frame(peer.1, frame)));
         }
-        Ok(has_sent)
+        if let Some((left, _)) = end.unsent.front_mut() {
+            *left -= bytes;
+        }
+        if arrivals.is_empty() && arrives_at >= end.heard_at + HEARD_EVERY {
+            arrivals.push(Happening::Heard(peer.1));
+        }
+        if !arrivals.is_empty() && !end.is_cut {
+            end.heard_at = arrives_at.max(end.heard_at);
+            let wait = end.heard_at - self.now;
+            arrivals.into_iter().for_each(|arrival| self.schedule(wait, peer.0, arrival));
+        }
+    }
+
+    fn is_open(&self, process: Process, conn: ConnId) -> bool {
+        self.network.ends.get(&(process, conn)).is_some_and(|end| !end.is_cut)
+    }
+
+    /// Part of a frame arrives.
+    pub fn trickle(&mut self, process: Process, conn: ConnId) {
+        if self.is_open(process, conn) {
+            self.call(process, |engine, now| engine.heard(now, conn));
+        }
     }
 
     pub fn deliver(&mut self, process: Process, conn: ConnId, frame: Bytes) -> Result<(), Violation> {
-        if self.network.ends.get(&(process, conn)).is_none_or(|end| end.is_cut) {
+        if !self.is_open(process, conn) {
             return Ok(());
         }
         self.tally.frames += 1;
@@ -105,10 +169,17 @@ impl World {
 
     /// Without `flush`, the news overtakes what is still queued, as a reset does.
     pub fn hang_up(&mut self, process: Process, conn: ConnId, flush: bool) -> Result<(), Violation> {
-        while flush && self.transmit(process, conn)? {}
-        if let Some(End { peer, is_cut: false, free_at, .. }) = self.network.ends.remove(&(process, conn)) {
-            let queued = if flush { free_at.saturating_sub(self.now) } else { Duration::ZERO };
-            self.schedule(queued + self.one_way(process.0, peer.0.0), peer.0, Happening::Closed(peer.1));
+        while flush && self.take_lot(process, conn)? {}
+        let Some(end) = self.network.ends.get(&(process, conn)) else { return Ok(()) };
+        let (peer, bytes) = (end.peer, end.unsent_bytes);
+        let mut closed_at = self.now + self.one_way(process.0, peer.0.0);
+        if flush {
+            closed_at =
+                path(&mut self.machines, process.0, peer.0.0).carry(bytes, self.now).max(end.heard_at);
+            self.depart(process, conn, bytes, closed_at);
+        }
+        if self.network.ends.remove(&(process, conn)).is_some_and(|end| !end.is_cut) {
+            self.schedule(closed_at - self.now, peer.0, Happening::Closed(peer.1));
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ use blindmesh_store::MemDisk;
 use blindmesh_sync::Engine;
 
 use crate::Violation;
+use crate::line::Line;
 use crate::world::World;
 
 const ANALYST: usize = 0;
@@ -15,7 +16,7 @@ const SIZE: usize = 16 << 20;
 /// A mesh on short links with an archive that can only dial out, and which machine that is.
 fn with_home_server() -> (World, usize) {
     let find = |mut world: World| {
-        world.machines.iter_mut().for_each(|machine| machine.delay = Duration::from_millis(1));
+        world.machines.iter_mut().for_each(|machine| machine.line = Line::new(2, 50_000_000, 50_000_000));
         let roster = &world.machines[ANALYST].roster;
         let id = roster.archives().find(|archive| archive.address.is_none())?.id;
         let machine = world.machines.iter().position(|machine| machine.id() == id)?;
@@ -48,7 +49,6 @@ fn an_analysts_sync_does_not_wait_out_an_archive_that_it_cannot_dial() -> Result
 /// A large object whose only copies are on the archives, and have each rotted at `place`, and their disks.
 fn with_rot_everywhere(place: fn(usize) -> usize) -> Result<(World, Vec<MemDisk>), Violation> {
     let (mut world, _) = with_home_server();
-    world.machines.iter_mut().for_each(|machine| machine.bytes_per_s = 50_000_000);
     let gateway = world.pick(|machine| machine.role == Role::Gateway).unwrap();
     world.machines[gateway].save(&[vec![0; SIZE]], &mut world.dice).unwrap();
     world.nudge(gateway)?;

@@ -9,6 +9,7 @@ use blindmesh_unseal::RecoveryKey;
 use bytes::Bytes;
 use fastrand::Rng;
 
+use crate::cast::Cast;
 use crate::erasure::Erasure;
 use crate::ledger::Ledger;
 use crate::liar::Liar;
@@ -41,6 +42,7 @@ pub enum Happening {
     Answer(DialId, usize),
     Transmit(ConnId),
     Frame(ConnId, Bytes),
+    Heard(ConnId),
     Closed(ConnId),
     /// A job takes effect on the disk at one moment, and the engine hears of it at a later one.
     Run(Job),
@@ -50,7 +52,12 @@ pub enum Happening {
 impl World {
     pub fn found(seed: u64, verbose: bool) -> Self {
         let mut dice = Rng::with_seed(seed);
-        let (recovery, machines) = cast::found(&mut dice);
+        let cast = Cast::draw(&mut dice);
+        Self::of(cast, dice, verbose)
+    }
+
+    pub fn of(cast: Cast, mut dice: Rng, verbose: bool) -> Self {
+        let (recovery, machines) = cast::found(cast, &mut dice);
         let ledger = Ledger::new(&machines[0].roster);
         let (network, erasure, tally, agenda) = Default::default();
         let mut world = Self {
@@ -154,8 +161,12 @@ impl World {
                 self.drive(process, |engine, now| _ = (now >= engine.next_tick()).then(|| engine.tick(now)))
             }
             Happening::Answer(dial, to) => self.answer_dial(process, dial, to),
-            Happening::Transmit(conn) => self.transmit(process, conn).and_then(|_| self.carry_out(process)),
+            Happening::Transmit(conn) => self.transmit(process, conn).and_then(|()| self.carry_out(process)),
             Happening::Frame(conn, frame) => self.deliver(process, conn, frame),
+            Happening::Heard(conn) => {
+                self.trickle(process, conn);
+                Ok(())
+            }
             Happening::Closed(conn) => match self.network.ends.remove(&(process, conn)) {
                 Some(_) => self.drive(process, |engine, now| engine.closed(now, conn)),
                 None => Ok(()),
