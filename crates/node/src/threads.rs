@@ -14,8 +14,10 @@ const BLOCKING_THREADS: usize = 32;
 /// Workers share one engine, so beyond a few they would only queue for its lock.
 const MAX_WORKERS: usize = 3;
 
-/// The runtime on which a node of this role should run.
+/// The runtime on which a node of this role should run. Unless that is an archive, this also turns
+/// off the process's core dumps.
 pub fn runtime(role: Role) -> io::Result<Runtime> {
+    crate::memory::protect(role);
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     match role {
         Role::Gateway => {

@@ -2,10 +2,10 @@
 //!
 //! A producer keeps only the next link, so even its memory opens nothing that it has already saved.
 
-use crate::{
-    Audience, Capsule, CapsuleId, Entropy, MachineId, MeshId, ObjectId, ObjectKey, entropy::random_secret,
-    planted, secret::Secret,
-};
+use crate::entropy::random_secret;
+use crate::locked::LockedSecret;
+use crate::secret::{CIPHER_STACK_BYTES, SEALING_STACK_BYTES, Secret, leaving_no_trace};
+use crate::{Audience, Capsule, CapsuleId, Entropy, MachineId, MeshId, ObjectId, ObjectKey, planted};
 
 /// A chain is spent after this many links, which bounds what one leaked seed opens.
 pub const CHAIN_LINKS: u32 = 4096;
@@ -96,17 +96,19 @@ impl Link {
 #[derive(Debug)]
 pub struct Chain {
     capsule: Capsule,
-    link: Link,
+    link: LockedSecret,
     next_link: u32,
 }
 
 impl Chain {
     /// Seals a new seed to `audience`, and forgets it.
     pub fn start(mesh: MeshId, producer: MachineId, audience: &Audience, entropy: &mut dyn Entropy) -> Self {
-        let seed = ChainSeed(Secret(random_secret(entropy)));
-        planted::log_secret("seed-on-disk", seed.as_bytes());
-        let capsule = Capsule::seal(mesh, producer, audience, &seed, entropy);
-        Self { link: seed.first_link(&capsule.id()), capsule, next_link: 0 }
+        leaving_no_trace::<SEALING_STACK_BYTES, _>(|| {
+            let seed = ChainSeed(Secret(random_secret(entropy)));
+            planted::log_secret("seed-on-disk", seed.as_bytes());
+            let capsule = Capsule::seal(mesh, producer, audience, &seed, entropy);
+            Self { link: LockedSecret::new(seed.first_link(&capsule.id()).as_bytes()), capsule, next_link: 0 }
+        })
     }
 
     /// What a reader needs in order to rebuild this chain.
@@ -129,14 +131,18 @@ impl Chain {
     /// # Panics
     /// After [`MAX_LINKS`], long past [`Chain::is_spent`]: no batch could carry the record.
     pub fn wrap(&mut self, key: &ObjectKey, id: &ObjectId) -> (u32, AccessRecord) {
-        let (number, link) = self.take_link();
-        (number, AccessRecord(link.mask_key(id, key.as_bytes())))
+        self.use_link(|link| AccessRecord(link.mask_key(id, key.as_bytes())))
     }
 
-    pub(crate) fn take_link(&mut self) -> (u32, Link) {
+    /// Lends the next link to `work`, and then forgets it. Returns that link's number too.
+    pub(crate) fn use_link<T>(&mut self, work: impl FnOnce(&Link) -> T) -> (u32, T) {
         assert!(self.next_link < MAX_LINKS, "a spent chain must be replaced");
-        let next = self.link.next();
+        let result = leaving_no_trace::<CIPHER_STACK_BYTES, _>(|| {
+            let link = Link(self.link.load());
+            self.link.set(link.next().as_bytes());
+            work(&link)
+        });
         self.next_link += 1;
-        (self.next_link - 1, std::mem::replace(&mut self.link, next))
+        (self.next_link - 1, result)
     }
 }

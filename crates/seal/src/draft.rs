@@ -68,15 +68,17 @@ impl Draft {
         out.extend_from_slice(self.capsule.as_bytes());
         put_u16(&mut out, self.first_link);
         out.extend(prev.iter().flat_map(BatchId::as_bytes));
-        let cover = cover.map(|chain| {
-            let (number, link) = chain.take_link();
+        let covered = cover.map(|chain| {
+            let (number, covered) = chain.use_link(|link| {
+                let entries = self.items.iter().zip(&self.records);
+                Vec::from_iter(entries.map(|(item, record)| link.mask_record(&item.id, record)))
+            });
             out.extend_from_slice(chain.capsule().id().as_bytes());
             put_u16(&mut out, number);
-            link
+            covered
         });
-        for (item, record) in self.items.iter().zip(&self.records) {
-            let record = cover.as_ref().map_or(*record, |link| link.mask_record(&item.id, record));
-            put_entry(&mut out, item, &record);
+        for (item, record) in self.items.iter().zip(covered.as_ref().unwrap_or(&self.records)) {
+            put_entry(&mut out, item, record);
         }
 
         let digest = Domain::Batch.digest(signer.mesh(), &out);

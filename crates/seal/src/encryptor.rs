@@ -1,8 +1,9 @@
-use ring::aead::{Aad, LessSafeKey};
+use ring::aead::Aad;
 
 use crate::{
     Cipher, Entropy, Error, Label, MAX_OBJECT_BYTES, MachineId, MeshId, ObjectId, ObjectKey, OwnedItem,
-    object::{CHUNK_BYTES, HEADER_BYTES, chunk_nonce, label_nonce},
+    object::{CHUNK_BYTES, chunk_nonce, label_nonce},
+    secret::{CIPHER_STACK_BYTES, leaving_no_trace},
 };
 
 /// Encrypts one object under a new key, as a stream. It holds at most one chunk.
@@ -10,8 +11,8 @@ pub struct Encryptor {
     mesh: MeshId,
     producer: MachineId,
     key: ObjectKey,
-    header: [u8; HEADER_BYTES],
-    cipher: LessSafeKey,
+    /// Its key is derived afresh for each chunk, so that no copy of it moves about with this.
+    cipher: Cipher,
     /// A chunk waits here until more plaintext, or the end, shows whether it is the last.
     pending: Vec<u8>,
     chunks: u64,
@@ -35,18 +36,8 @@ impl Encryptor {
 
     /// Starts an object with a chosen cipher.
     pub fn with_cipher(cipher: Cipher, mesh: MeshId, producer: MachineId, entropy: &mut dyn Entropy) -> Self {
-        let key = ObjectKey::generate(entropy);
-        let (header, cipher) = key.body(mesh, producer, cipher);
-        Self {
-            mesh,
-            producer,
-            key,
-            header,
-            cipher,
-            pending: Vec::new(),
-            chunks: 0,
-            hasher: blake3::Hasher::new(),
-        }
+        let key = leaving_no_trace::<CIPHER_STACK_BYTES, _>(|| ObjectKey::generate(entropy));
+        Self { mesh, producer, key, cipher, pending: Vec::new(), chunks: 0, hasher: blake3::Hasher::new() }
     }
 
     /// Takes more plaintext, and appends to `out` whatever ciphertext is now settled.
@@ -71,26 +62,33 @@ impl Encryptor {
         if size > MAX_OBJECT_BYTES {
             return Err(Error::OutOfBounds("object size"));
         }
-        self.key
-            .label(self.mesh, self.producer, &id)
-            .seal_in_place_append_tag(label_nonce(), Aad::empty(), &mut label)
-            .expect("a label is far below the cipher's limit");
+        let seal = || {
+            let key = self.key.label(self.mesh, self.producer, &id);
+            key.seal_in_place_append_tag(label_nonce(), Aad::empty(), &mut label)
+        };
+        leaving_no_trace::<CIPHER_STACK_BYTES, _>(seal).expect("a label is far below the cipher's limit");
         Ok(Sealed { key: self.key, item: OwnedItem { id, size, label } })
     }
 
     /// Seals what is pending, and `more`, as the next chunk.
     fn seal_chunk(&mut self, more: &[u8], is_last: bool, out: &mut Vec<u8>) {
-        if self.chunks == 0 {
-            out.extend_from_slice(&self.header);
-        }
-        let start = out.len();
-        out.append(&mut self.pending);
-        out.extend_from_slice(more);
-        let tag = self
-            .cipher
-            .seal_in_place_separate_tag(chunk_nonce(self.chunks, is_last), Aad::empty(), &mut out[start..])
-            .expect("a chunk is far below the cipher's limit");
-        out.extend_from_slice(tag.as_ref());
+        leaving_no_trace::<CIPHER_STACK_BYTES, _>(|| {
+            let (header, key) = self.key.body(self.mesh, self.producer, self.cipher);
+            if self.chunks == 0 {
+                out.extend_from_slice(&header);
+            }
+            let start = out.len();
+            out.append(&mut self.pending);
+            out.extend_from_slice(more);
+            let tag = key
+                .seal_in_place_separate_tag(
+                    chunk_nonce(self.chunks, is_last),
+                    Aad::empty(),
+                    &mut out[start..],
+                )
+                .expect("a chunk is far below the cipher's limit");
+            out.extend_from_slice(tag.as_ref());
+        });
         self.chunks += 1;
     }
 }

@@ -6,7 +6,10 @@
 
 use ring::aead::{self, LessSafeKey, Nonce, UnboundKey};
 
-use crate::{Entropy, Error, MachineId, MeshId, ObjectId, VERSION, entropy::random_secret, secret::Secret};
+use crate::entropy::random_secret;
+use crate::locked::LockedSecret;
+use crate::secret::Secret;
+use crate::{Entropy, Error, MachineId, MeshId, ObjectId, VERSION};
 
 /// The version, the cipher and the commitment.
 pub const HEADER_BYTES: usize = 34;
@@ -63,21 +66,21 @@ fn has_aes_instructions() -> bool {
 
 /// The random key of one object. Wiped on drop.
 #[derive(Clone, Debug)]
-pub struct ObjectKey(pub(crate) Secret);
+pub struct ObjectKey(LockedSecret);
 
 impl ObjectKey {
     pub(crate) fn generate(entropy: &mut dyn Entropy) -> Self {
-        Self(Secret(random_secret(entropy)))
+        Self(LockedSecret::new(&random_secret(entropy)))
     }
 
     /// The key with these bytes.
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
-        Self(Secret::new(bytes))
+        Self(LockedSecret::new(&bytes))
     }
 
     /// Its bytes.
     pub fn as_bytes(&self) -> &[u8; 32] {
-        &self.0.0
+        self.0.as_bytes()
     }
 
     /// The header that the object must have, and the key of its chunks.
@@ -102,7 +105,7 @@ impl ObjectKey {
 
     /// Everything hangs from this, so that no one can pass off another's ciphertext as their own.
     fn bound(&self, mesh: MeshId, producer: MachineId) -> Secret {
-        self.0.derive(&[b"object", mesh.as_bytes(), producer.as_bytes()])
+        self.0.load().derive(&[b"object", mesh.as_bytes(), producer.as_bytes()])
     }
 }
 

@@ -1,4 +1,25 @@
-use zeroize::Zeroizing;
+//! Secrets on the stack, and how they leave it.
+
+use zeroize::{Zeroizing, zeroize_stack};
+
+/// More stack than hashing or encrypting with a key takes.
+pub(crate) const CIPHER_STACK_BYTES: usize = 16 << 10;
+/// More stack than sealing to a public key takes.
+pub(crate) const SEALING_STACK_BYTES: usize = 128 << 10;
+
+/// Does `work`, and then overwrites the stack that it used.
+///
+/// Hashes and ciphers leave copies of their keys there, which wiping on drop does not reach. `work` must
+/// return no secret by value.
+pub(crate) fn leaving_no_trace<const STACK_BYTES: usize, T>(work: impl FnOnce() -> T) -> T {
+    #[inline(never)]
+    fn in_a_deeper_frame<T>(work: impl FnOnce() -> T) -> T {
+        work()
+    }
+    let result = in_a_deeper_frame(work);
+    zeroize_stack::<STACK_BYTES>();
+    result
+}
 
 /// Thirty-two secret bytes, from which others are derived. Wiped on drop, and never printed.
 #[derive(Clone)]
@@ -25,5 +46,19 @@ impl Secret {
 impl std::fmt::Debug for Secret {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("..")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{OsEntropy, SealingKey};
+
+    /// If it took more, the thread would overflow its stack.
+    #[test]
+    fn sealing_takes_less_stack_than_is_overwritten() {
+        let key = SealingKey::from_seed(&[1; 32]);
+        let thread = std::thread::Builder::new().stack_size(SEALING_STACK_BYTES);
+        thread.spawn(move || key.seal(&[2; 32], &[3; 32], &mut OsEntropy)).unwrap().join().unwrap();
     }
 }

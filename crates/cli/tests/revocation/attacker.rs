@@ -120,6 +120,16 @@ impl Attacker {
         })
     }
 
+    /// What opens the object, and so must not be found on its gateway: its chain's seed, its link and its key.
+    /// Then the link that follows.
+    pub fn secrets_of(&self, object: &Written) -> ([[u8; 32]; 3], [u8; 32]) {
+        let (batch, index) = self.places(object).next().expect("its batch was seen");
+        let seed = *self.seeds()[&batch.capsule()].as_bytes();
+        let first_link = ChainSeed::from_bytes(seed).first_link(&batch.capsule());
+        let link = (0..batch.first_link() + index).fold(first_link.clone(), |link, _| link.next());
+        ([seed, *link.as_bytes(), *unmask(first_link, batch, index).as_bytes()], *link.next().as_bytes())
+    }
+
     fn places(&self, object: &Written) -> impl Iterator<Item = (&Batch, u32)> {
         let id = ObjectId::from_bytes(object.saved.id.0);
         self.batches

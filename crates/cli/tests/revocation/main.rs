@@ -3,6 +3,7 @@
 mod attacker;
 mod commands;
 mod couriers;
+mod memory;
 mod mesh;
 mod partitions;
 mod publishing;

@@ -1,0 +1,92 @@
+//! A gateway that is stolen while it runs. The thief reads all of its memory.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use blindmesh_lab::harness::{Node, Result, wait_until};
+use memchr::memmem;
+
+use crate::attacker::Attacker;
+use crate::mesh::*;
+
+/// One writable mapping of a process.
+struct Mapping {
+    bytes: Vec<u8>,
+    is_locked: bool,
+}
+
+fn memory_of(node: &Node) -> Result<Vec<Mapping>> {
+    let process = format!("/proc/{}", node.pid().expect("it runs"));
+    let (memory, mut mappings, mut range) = (File::open(format!("{process}/mem"))?, Vec::new(), 0..0);
+    let address = |hex| u64::from_str_radix(hex, 16).unwrap();
+    for line in fs::read_to_string(format!("{process}/smaps"))?.lines() {
+        let words: Vec<_> = line.split_whitespace().collect();
+        if let Some((start, end)) = words[0].split_once('-') {
+            range = address(start)..address(end);
+        } else if words[0] == "VmFlags:" && words.contains(&"wr") {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            // A thread may have ended, and its stack gone, since the list was read.
+            if memory.read_exact_at(&mut bytes, range.start).is_ok() {
+                mappings.push(Mapping { bytes, is_locked: words.contains(&"lo") });
+            }
+        }
+    }
+    Ok(mappings)
+}
+
+fn holding<'a>(memory: &'a [Mapping], needle: &'a [u8]) -> impl Iterator<Item = &'a Mapping> {
+    memory.iter().filter(move |mapping| memmem::find(&mapping.bytes, needle).is_some())
+}
+
+/// Publishes objects of every size, and returns them with the gateway's memory once it is idle.
+fn past_and_memory(mesh: &Mesh) -> Result<(Vec<Written>, Vec<Mapping>)> {
+    let gateway = &mesh["gateway-0"];
+    let sizes = [300, 5_000, 70_000, 900_000].into_iter().cycle().take(14).enumerate();
+    let past = sizes.map(|(number, size)| write(gateway, &format!("past/{number}"), size));
+    let past = past.collect::<Result<_>>()?;
+    wait_until("all to be replicated", || Ok(gateway.status()?.objects.unreplicated == 0))?;
+    Ok((past, memory_of(gateway)?))
+}
+
+fn has_plaintext(memory: &[Mapping], object: &Written) -> bool {
+    let ends = [&object.plaintext[100..132], &object.plaintext[object.plaintext.len() - 32..]];
+    ends.iter().any(|part| holding(memory, part).next().is_some())
+}
+
+#[test]
+fn a_running_gateways_memory_opens_nothing_that_it_has_saved() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 1)?;
+    let (past, memory) = past_and_memory(&mesh)?;
+    let mut oracle = Attacker::stealing(&[&mesh["analyst-0"]]);
+    oracle.read_disk(&mesh["archive-0"]);
+    for object in &past {
+        for (secret, what) in oracle.secrets_of(object).0.iter().zip(["seed", "link", "key"]) {
+            // By halves, since a hash keeps its key in rows of sixteen bytes.
+            let is_found = secret.chunks(16).any(|half| holding(&memory, half).next().is_some());
+            assert!(!is_found, "the {what} of {} is in memory", object.saved.name);
+        }
+        assert!(!has_plaintext(&memory, object), "{} is in memory", object.saved.name);
+    }
+
+    // The scan does find the one link that must be there, and only where it cannot be swapped out.
+    let (_, next_link) = oracle.secrets_of(past.last().unwrap());
+    assert_eq!(Vec::from_iter(holding(&memory, &next_link).map(|mapping| mapping.is_locked)), [true]);
+
+    let process = format!("/proc/{}", mesh["gateway-0"].pid().unwrap());
+    assert_eq!(fs::read_to_string(format!("{process}/coredump_filter"))?.trim(), "00000000");
+    let limits = fs::read_to_string(format!("{process}/limits"))?;
+    let core_limit = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
+    assert_eq!(Vec::from_iter(core_limit.split_whitespace()), ["0", "0", "bytes"]);
+    Ok(())
+}
+
+/// Shows that the test above can fail.
+#[test]
+fn the_scan_finds_plaintext_on_a_gateway_that_does_not_wipe_what_it_frees() -> Result<()> {
+    let mesh = Mesh::enrolled(1, 3, 1)?;
+    mesh["gateway-0"].set_env("BLINDMESH_PLANT", "keep-freed-memory");
+    mesh.start_all()?;
+    let (past, memory) = past_and_memory(&mesh)?;
+    assert!(past.iter().any(|object| has_plaintext(&memory, object)));
+    Ok(())
+}
