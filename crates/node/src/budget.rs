@@ -5,16 +5,21 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
+use blindmesh_sync::LinkCosts;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
 
 use crate::folder::replace_file;
-use crate::{Folder, Node};
+use crate::{Fault, Folder, Node};
 
-/// The count is saved this often, and the calendar looked at.
-const SAVE_EVERY: Duration = Duration::from_secs(60);
+/// How often the calendar is looked at.
+const CHECK_EVERY: Duration = Duration::from_secs(60);
+/// The count is saved this often. Each save costs the card two fsyncs.
+const SAVE_EVERY: Duration = Duration::from_secs(3600);
 /// It is also saved this many times in the course of a budget, so a crash forgets 1% of it at most.
 const SAVES_PER_BUDGET: u64 = 100;
+const FILE: &str = "spending.json";
 /// A clock before this has not been set. A board that boots into 1970 has not been given a new budget.
 const FIRST_MONTH: &str = "2025-01";
 
@@ -27,6 +32,9 @@ pub struct Spending {
     pub spent: u64,
     /// The most that may be spent on anything but roster news.
     pub budget: Option<u64>,
+    /// How many bytes smaller compression made what was saved.
+    #[serde(default)]
+    pub spared: u64,
 }
 
 impl Spending {
@@ -38,7 +46,7 @@ impl Spending {
     /// An earlier month starts afresh too, or one wrong reading of 2099 would silence a gateway for good.
     fn add(&mut self, month: String, bytes: u64) {
         if month != self.month && month.as_str() >= FIRST_MONTH {
-            (self.month, self.spent) = (month, 0);
+            (self.month, self.spent, self.spared) = (month, 0, 0);
         }
         self.spent = self.spent.saturating_add(bytes);
     }
@@ -59,7 +67,7 @@ struct Account {
 
 impl Budget {
     pub fn load(folder: &Folder) -> Self {
-        let path = folder.data_dir().join("spending.json");
+        let path = folder.data_dir().join(FILE);
         let saved = std::fs::read(&path).ok().and_then(|json| serde_json::from_slice(&json).ok());
         let spending: Spending = saved.unwrap_or_default();
         let account = Mutex::new(Account { spending: spending.clone(), counted_bytes: 0 });
@@ -95,26 +103,41 @@ impl Node {
             };
             let node = self.clone();
             self.spawn_blocking(move || node.save_spending());
-            tokio::time::timeout(SAVE_EVERY, meter.reaches(total.saturating_add(step))).await.ok();
+            let save_at = Instant::now() + SAVE_EVERY;
+            while Instant::now() < save_at
+                && timeout(CHECK_EVERY, meter.reaches(total.saturating_add(step))).await.is_err()
+            {
+                self.enforce_budget();
+            }
         }
+    }
+
+    /// Counts what compression has spared the link on one object.
+    pub(crate) fn note_spared(&self, bytes: u64) {
+        let spending = &mut self.0.budget.account.lock().spending;
+        spending.spared = spending.spared.saturating_add(bytes);
     }
 
     pub(crate) fn save_spending(&self) {
         let mut saved = self.0.budget.saved.lock();
         let spending = self.spending();
-        if (spending.spent, spending.budget) == (saved.spent, saved.budget) {
+        if (spending.spent, spending.budget, spending.spared) == (saved.spent, saved.budget, saved.spared) {
             return;
         }
         let json = serde_json::to_vec(&spending).map_err(std::io::Error::from);
-        match json.and_then(|json| replace_file(&self.0.budget.path, &json)) {
-            Ok(()) => *saved = spending,
-            Err(error) => tracing::warn!(%error, "could not save what the link has cost"),
+        let written = json.and_then(|json| replace_file(&self.0.budget.path, &json));
+        if self.alerts().track_about(Fault::DiskErrors, FILE, written).is_some() {
+            *saved = spending;
         }
     }
 
     fn enforce_budget(&self) -> Spending {
         let spending = self.spending();
-        self.with_engine(|engine, now| engine.set_frugal(now, spending.is_exhausted()));
+        let Spending { spent, budget, spared, .. } = spending;
+        self.with_engine(|engine, now| {
+            engine.set_link_costs(LinkCosts { spent, budget, spared });
+            engine.set_frugal(now, spending.is_exhausted());
+        });
         spending
     }
 }
@@ -136,6 +159,6 @@ mod tests {
         spending.add(month("1970-01-01T00:00:00Z"), 0);
         assert!(spending.is_exhausted());
         spending.add(month("2028-01-01T00:00:00Z"), 1);
-        assert_eq!(spending, Spending { month: "2028-01".into(), spent: 1, budget: Some(10) });
+        assert_eq!(spending, Spending { month: "2028-01".into(), spent: 1, budget: Some(10), spared: 0 });
     }
 }

@@ -35,7 +35,7 @@ pub use blindmesh_reader::{
 };
 pub use blindmesh_roster::Role;
 pub use blindmesh_seal::{MachineId, MeshId, ObjectId, Part};
-pub use blindmesh_sync::{Alert, Alerts, ArchiveStatus, Contact, Fault, Keep, State};
+pub use blindmesh_sync::{Alert, Alerts, ArchiveStatus, Contact, Fault, GatewayReport, Keep, State};
 pub use blindmesh_tier::Location as BucketLocation;
 pub use budget::Spending;
 pub use cold::ColdStore;

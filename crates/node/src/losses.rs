@@ -1,9 +1,6 @@
 //! This machine's own objects that rotted in its outbox, and the operator's word that they are known of.
 
-use std::fs;
-use std::path::PathBuf;
-
-use crate::{Node, Result, blocking, replace_file};
+use crate::{Node, Result, blocking};
 
 /// How far the outbox has come, and what it has lost on the way.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,21 +25,7 @@ impl Node {
 
     /// Ends the `saved_lost` alert, until the next loss. Returns how many objects that writes off.
     pub async fn write_off_saved(&self) -> Result<u64> {
-        let (lost, path) = (self.outbox_marks().lost, self.written_off_path());
-        let fresh = self.not_written_off(lost);
-        if fresh > 0 {
-            blocking(move || replace_file(&path, lost.to_string().as_bytes())).await?;
-        }
-        Ok(fresh)
-    }
-
-    /// Of `lost` objects. A file that cannot be read only brings the alert back.
-    pub(crate) fn not_written_off(&self, lost: u64) -> u64 {
-        let written_off = || fs::read_to_string(self.written_off_path()).ok()?.parse().ok();
-        if lost == 0 { 0 } else { lost.saturating_sub(written_off().unwrap_or(0)) }
-    }
-
-    fn written_off_path(&self) -> PathBuf {
-        self.folder().data_dir().join("saved-written-off")
+        let Some(outbox) = self.0.saver.as_ref().map(|saver| saver.outbox.clone()) else { return Ok(0) };
+        Ok(blocking(move || outbox.write_off()).await?)
     }
 }

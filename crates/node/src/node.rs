@@ -10,7 +10,7 @@ use blindmesh_reader::Reader;
 use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::{MachineId, MeshId, OsEntropy, Signer};
 use blindmesh_store::{Outbox, Store};
-use blindmesh_sync::{Alerts, Engine, Now, SyncId};
+use blindmesh_sync::{Alerts, Config, Engine, Now, SyncId};
 use blindmesh_tier::TieredDisk;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -235,13 +235,14 @@ impl Shared {
         let signer = Signer::new(folder.machine_key()?, mesh);
         let roster = RosterCopy::load(&folder, mesh)?;
 
+        let alerts = Alerts::default();
         let Data { disk, tier } = Data::open(&folder, role, signer.id(), options.cold_store.as_ref())?;
         let store = Store::open(disk.clone(), mesh, options.store(role, &folder)?)?;
         let mut entropy = OsEntropy;
         let outbox = (role != Role::Archive).then(|| Outbox::open(disk, mesh, &mut entropy)).transpose()?;
         let outbox = outbox.map(Arc::new);
         let engine = Engine::new(
-            options.config(role),
+            Config { alerts: alerts.clone(), ..options.config(role) },
             signer.clone(),
             Roster::clone(&roster.get()),
             store,
@@ -253,7 +254,7 @@ impl Shared {
             driver: Driver::new(engine, threads::long_jobs(role)),
             saver: outbox.map(|outbox| Arc::new(Saver::new(outbox))),
             budget: Budget::load(&folder),
-            alerts: Alerts::default(),
+            alerts,
             reader: Mutex::default(),
             network: SetOnce::new(),
             refused: AtomicU64::new(0),

@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::atomic::Ordering::Relaxed;
 
-use blindmesh_sync::{self as sync, Alert, Alerts, Fault, State};
+use blindmesh_sync::{self as sync, Alerts, Fault, State};
 use serde::{Deserialize, Serialize};
 
 use crate::{Node, Spending};
@@ -44,10 +44,9 @@ impl Deref for Status {
 }
 
 impl Status {
-    /// Whether any of its own objects, other than those written off, was found to have rotted since `before`.
-    pub fn has_lost_since(&self, before: &Self) -> bool {
-        self.saved_lost > before.saved_lost
-            && self.alerts.iter().any(|alert| alert.code == Fault::SavedLost.code())
+    /// Whether this node has an alert of its own for a fault.
+    pub fn has_alert(&self, fault: Fault) -> bool {
+        self.alerts.iter().any(|alert| alert.code == fault.code())
     }
 }
 
@@ -79,17 +78,8 @@ impl Node {
         let (sent, received) = meter.map_or((0, 0), |meter| (meter.sent(), meter.received()));
         let link =
             LinkStatus { sent, received, refused: self.0.refused.load(Relaxed), spending: self.spending() };
-        if link.spending.is_exhausted() {
-            let message =
-                "this month's byte budget is spent: until next month, only roster news is exchanged";
-            engine.alerts.push(Alert::new(Fault::BudgetSpent, message));
-        }
-        engine.alerts.extend(self.alerts().standing());
         engine.alerts.extend(self.bucket_alert());
         let saved_lost = self.outbox_marks().lost;
-        if self.not_written_off(saved_lost) == 0 {
-            engine.alerts.retain(|alert| alert.code != Fault::SavedLost.code());
-        }
         Status { engine, link, saved_lost }
     }
 }

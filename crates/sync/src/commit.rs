@@ -42,6 +42,7 @@ impl Engine {
         }
         self.release_blocking();
         self.save_scrub();
+        self.reports.save(crate::cx::cx!(self));
         self.save_suspect_bytes();
     }
 

@@ -5,6 +5,8 @@ use std::time::Duration;
 use blindmesh_roster::Role;
 use serde::{Deserialize, Serialize};
 
+use crate::Alerts;
+
 /// How much of the dataset a node keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -32,6 +34,8 @@ pub struct Config {
     pub audit_interval: Duration,
     /// The most new suspect bytes that an archive takes from one producer.
     pub suspect_cap_bytes: u64,
+    /// Where the node raises its alerts. The engine lists them with its own, and a gateway reports them.
+    pub alerts: Alerts,
 }
 
 impl Config {
@@ -55,6 +59,7 @@ impl Config {
             retire_after: 7 * DAY,
             audit_interval: Duration::from_secs(300),
             suspect_cap_bytes: 1 << 30,
+            alerts: Alerts::default(),
         }
     }
 }

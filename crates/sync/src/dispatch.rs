@@ -77,7 +77,8 @@ impl Engine {
                 self.on_challenge(conn, nonce, with_list)
             }
 
-            Visit { challenge, runs, progress_ms } if to_archive && !from_archive => {
+            Visit { challenge, runs, progress_ms, report } if to_archive && !from_archive => {
+                self.reports.on_visit(cx!(self), conn, report);
                 self.on_visit(conn, challenge, runs, progress_ms)
             }
             Knock if to_archive && !from_archive => self.on_knock(conn),
@@ -90,13 +91,14 @@ impl Engine {
             Receipts { batch, receipts } if from_archive => self.on_receipts(conn, batch, receipts),
             Lack(batch) if from_archive => self.on_lack(conn, batch),
             Lack(_) => self.on_follower_lack(conn),
-            Decline { .. } if from_archive => self.on_decline(conn),
+            Decline { takes_others, .. } if from_archive => self.on_decline(conn, takes_others),
 
             Ping(number) if to_archive => self.on_ping(conn, number),
             Pong(number) if from_archive => self.on_pong(conn, number),
             Probe { nonce, archive } if to_archive && no_gateway => self.on_probe(conn, nonce, archive),
             Answer(answer) if from_archive => self.on_answer(conn, answer),
             Deaf(archives) if from_archive => self.on_deaf(conn, archives),
+            Reports(reports) if from_archive && no_gateway => self.reports.on_relayed(cx!(self), reports),
             Sightings(sightings) if from_archive => self.sightings.on_sightings(cx!(self), sightings),
 
             Follow(digest) if to_archive => self.on_follow(conn, digest),

@@ -7,6 +7,7 @@ use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Entropy, MachineId, Signer};
 use blindmesh_store::{Outbox, Store};
 
+use crate::alerts::{Reporter, Reports};
 use crate::commit::Commits;
 use crate::copies::{
     Alarm, Announcer, Audits, Claims, Fetcher, Goals, Load, Lost, Overgrown, Salvager, Scrubber, SuspectBytes,
@@ -49,6 +50,8 @@ pub struct Engine {
     pub(crate) quorum: Quorum,
     pub(crate) challenges: Challenges,
     pub(crate) sightings: Sightings,
+    pub(crate) reporter: Reporter,
+    pub(crate) reports: Reports,
 
     pub(crate) publisher: Publisher,
     pub(crate) staging: Staging,
@@ -105,6 +108,8 @@ impl Engine {
             quorum: Quorum::default(),
             challenges: Challenges::default(),
             sightings: Sightings::default(),
+            reporter: Reporter::default(),
+            reports: Reports::default(),
             staging: Staging::default(),
             precedence: Precedence::default(),
             relays: Relays::default(),
@@ -133,6 +138,7 @@ impl Engine {
         engine.load_lost();
         engine.load_scrub();
         engine.load_suspect_bytes();
+        engine.reports.start(cx!(engine));
         engine.set_goal(None);
         engine
     }
@@ -259,6 +265,7 @@ impl Engine {
         self.tick_scrub();
         self.tick_salvage();
         self.save_suspect_bytes();
+        self.tick_reporter();
         // Reads by the driver may have found rot, which only a commit reports.
         self.commit_soon();
         if self.role != Role::Gateway {
@@ -267,6 +274,7 @@ impl Engine {
             self.tick_relays();
             let followers = self.census_takers();
             self.sightings.tick(cx!(self), &followers);
+            self.reports.tick(cx!(self), &followers);
             self.tick_alarm();
             self.tick_audits();
             self.tick_notes();

@@ -46,7 +46,7 @@ mod status;
 pub mod wire;
 
 pub use action::{Action, ConnId, DialId, Event, QueryId, SyncId};
-pub use alerts::{Alert, Alerts, Fault};
+pub use alerts::{Alert, Alerts, Fault, Faults, GatewayReport, LinkCosts};
 pub use config::{Config, Keep};
 pub use engine::Engine;
 pub use job::{Done, Job};

@@ -132,7 +132,10 @@ fn answers_that_a_busy_partner_gives_late_still_reach_the_gateway() {
         _ => vec![sent],
     });
     let guest = ring.break_in(GATEWAY, host);
-    ring.say(guest, &Message::Visit { challenge: Some(Nonce([7; 16])), runs: Vec::new(), progress_ms: 0 });
+    ring.say(
+        guest,
+        &Message::Visit { challenge: Some(Nonce([7; 16])), runs: Vec::new(), progress_ms: 0, report: None },
+    );
     ring.run_for(2 * LIVE_FOR);
 
     for (partner, answer) in late.take() {

@@ -1,7 +1,9 @@
 //! `members`: every machine that the roster has ever named.
 
+use std::collections::HashMap;
+
 use anyhow::Result;
-use blindmesh_node::{Machine, Node};
+use blindmesh_node::{GatewayReport, Machine, Node};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
@@ -11,15 +13,23 @@ use crate::output::{self, BAD, DIM, WARN, paint, printable, say_json, short};
 #[derive(Serialize, Deserialize)]
 pub struct Members;
 
+#[derive(Serialize, Deserialize)]
+pub struct Line {
+    #[serde(flatten)]
+    machine: Machine,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    report: Option<GatewayReport>,
+}
+
 pub fn run(context: &Context) -> Result<()> {
     let mut machines = context.client()?.ask(&Members)?;
-    machines.sort_by_cached_key(|machine| {
+    machines.sort_by_cached_key(|Line { machine, .. }| {
         (machine.removed, machine.role.to_string(), machine.name.len(), machine.name.clone())
     });
     if context.json {
         return Ok(machines.iter().try_for_each(say_json)?);
     }
-    let rows: Vec<_> = machines.iter().map(row).collect();
+    let rows: Vec<_> = machines.iter().map(|line| row(&line.machine)).collect();
     Ok(output::table(["NAME", "ROLE", "STANDING", "ID", "ADDRESS", "SITE"], &rows)?)
 }
 
@@ -44,9 +54,11 @@ fn row(machine: &Machine) -> [String; 6] {
 
 impl Call for Members {
     const NAME: &str = "members";
-    type Reply = Vec<Machine>;
+    type Reply = Vec<Line>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        caller.output.message(&node.members()).await
+        let mut reports: HashMap<_, _> = node.contacts().into_iter().map(|it| (it.id, it.report)).collect();
+        let line = |machine: Machine| Line { report: reports.remove(&machine.id).flatten(), machine };
+        caller.output.message(&node.members().into_iter().map(line).collect::<Vec<_>>()).await
     }
 }

@@ -55,7 +55,8 @@ pub fn print(status: &Status, json: bool) -> Result<()> {
         )?;
         say!("  {}", printable(&alert.cure))?;
     }
-    let warnings: Vec<_> = too_few_archives(status).into_iter().chain(not_ready(status.state)).collect();
+    let too_few = too_few_archives(status).filter(|_| !status.has_alert(Fault::TooFewArchives));
+    let warnings: Vec<_> = too_few.into_iter().chain(not_ready(status.state)).collect();
     for warning in &warnings {
         say!("{} {warning}", paint(WARN, "!"))?;
     }

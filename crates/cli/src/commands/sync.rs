@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use blindmesh_node::{Node, Role, State, Status};
+use blindmesh_node::{Fault, Node, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, status};
@@ -25,9 +25,8 @@ pub struct Args {
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
-        let before = client.ask_within(&status::Report, self.patience())?;
         if !context.json {
-            warn_of_endless_wait(&before)?;
+            warn_of_endless_wait(&client.ask_within(&status::Report, self.patience())?)?;
         }
         let spinner = output::spinner("Syncing");
         let status = self.wait(&client)?;
@@ -35,8 +34,9 @@ impl Args {
         status::print(&status, context.json)?;
         // A sync does not wait for what can no longer be sent.
         ensure!(
-            !status.has_lost_since(&before),
-            "an object rotted on this disk before it was sent, and the rest are replicated: check the disk"
+            !status.has_alert(Fault::SavedLost),
+            "an object rotted on this disk before it was sent, and the rest are replicated: check the disk, \
+             and then run `blindmesh write-off`"
         );
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! Whatever keeps data from being saved or replicated is an alert, with its cause and its cure.
 
+use serde_json::Value;
+
 use crate::field::*;
 
 #[test]
@@ -9,4 +11,106 @@ fn an_alert_says_what_to_do() -> Result<()> {
     assert_eq!(said.status.code(), Some(UNHEALTHY));
     assert!(String::from_utf8_lossy(&said.stdout).contains("[stopped]\n  Start it: blindmesh run"));
     Ok(())
+}
+
+#[test]
+fn a_gateways_alert_reaches_everyone_outlives_their_restarts_and_ends_with_its_cure() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    let watchers = || mesh.nodes().iter().filter(|node| node.role() != Role::Gateway);
+    gateway.put("secret-name", &noise_bytes(0, 10_000))?;
+    spoil(&outbox_log(gateway), outbox_log(gateway).metadata()?.len() - 5_000, 1)?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+
+    analyst.start()?;
+    for node in watchers() {
+        let message = wait_for_alert(node, "gateway_saved_lost")?;
+        assert!(message.contains("gateway-0") && !message.contains("secret-name"), "{message}");
+    }
+    watchers().for_each(|node| _ = node.stop());
+    for node in watchers() {
+        assert!(node.status()?.has_alert("gateway_saved_lost"), "{} forgot", node.name());
+    }
+    watchers().try_for_each(|node| node.start())?;
+
+    gateway.start()?;
+    gateway.wait_for("its visit", |status| status.is_settled())?;
+    assert_eq!(exit_code(gateway, &["write-off"])?, 0);
+    watchers().try_for_each(|node| wait_for_no_alert(node, "gateway_saved_lost"))
+}
+
+#[test]
+fn a_gateway_over_its_budget_still_tells_what_waits() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("first", b"1.42")?;
+    for name in ["second", "third"] {
+        gateway.put(name, &noise_bytes(0, 100_000))?;
+    }
+    gateway.set_flags(["--monthly-budget", "1kB"]);
+    gateway.start()?;
+    analyst.start()?;
+    wait_for_alert(analyst, "gateway_budget_spent")?;
+    let report = report_of_gateway(analyst)?;
+    assert_eq!((&report["waiting_objects"], &report["budget"]), (&2.into(), &1_000.into()));
+    assert!((200_000..220_000).contains(&report["waiting_bytes"].as_u64().unwrap()), "{report}");
+    assert!(report["spent"].as_u64() > Some(1_000) && report["saved_ago_s"].is_u64(), "{report}");
+
+    gateway.stop();
+    gateway.set_flags(["--monthly-budget", "1GB"]);
+    gateway.start()?;
+    wait_for_no_alert(analyst, "gateway_budget_spent")?;
+    wait_until("the backlog to arrive", || Ok(report_of_gateway(analyst)?["waiting_objects"] == 0))
+}
+
+#[test]
+fn a_gateway_that_boots_from_one_image_until_it_is_refused_is_noticed_and_can_be_cured() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("first", b"0")?;
+    let image = Image::of(gateway)?;
+    for boot in 1..=33 {
+        image.restore(gateway)?;
+        gateway.put(&format!("day-{boot}"), b"1.42")?;
+        if boot < 33 {
+            gateway.sync()?;
+        }
+    }
+    gateway.start()?;
+    analyst.start()?;
+    wait_for_alert(gateway, "batch_refused")?;
+    wait_for_alert(analyst, "gateway_batch_refused")?;
+    assert!(wait_for_alert(&mesh["archive-0"], "fork_refused")?.contains("gateway-0"));
+
+    gateway.wipe()?;
+    gateway.put_replicated("day-33", b"1.42")?;
+    wait_for_no_alert(analyst, "gateway_batch_refused")?;
+    wait_for_no_alert(&mesh["archive-0"], "fork_refused")
+}
+
+#[test]
+fn too_few_archives_and_then_three_at_one_site_are_alerts() -> Result<()> {
+    let mut mesh = Fleet::found(BINARY)?;
+    mesh["analyst-0"].put("level", b"1.42")?;
+    assert!(mesh["analyst-0"].status()?.has_alert("too_few_archives"));
+
+    for site in ["oslo", "oslo", "oslo", "rome"] {
+        let archive = mesh.add(Role::Archive);
+        archive.set_site(site);
+        mesh.admit(&mesh["analyst-0"], &[archive], false)?;
+    }
+    ["archive-0", "archive-1", "archive-2", "analyst-0"].iter().try_for_each(|name| mesh[name].start())?;
+    assert!(wait_for_alert(&mesh["analyst-0"], "one_site")?.contains("oslo"));
+    mesh["archive-3"].start()?;
+    mesh["analyst-0"].wait_for("no alerts", |status| status.alerts.is_empty()).map(drop)
+}
+
+fn report_of_gateway(node: &Node) -> Result<Value> {
+    let mut report = Value::Null;
+    node.each_line(&["members"], |mut line: Value| {
+        if line["name"] == "gateway-0" {
+            report = line["report"].take();
+        }
+    })?;
+    Ok(report)
 }

@@ -42,8 +42,12 @@ fn a_stolen_gateways_floods_take_bounded_memory_while_honest_objects_are_replica
     let fleet = Fleet::running(BINARY, 2, 3, 1).unwrap();
     fleet["gateway-1"].stop();
     let (key, victim) = (key_of(&fleet["gateway-1"]), &fleet["archive-0"]);
-    let visit =
-        |n: u128| Message::Visit { challenge: Some(Nonce(n.to_le_bytes())), runs: vec![], progress_ms: 0 };
+    let visit = |n: u128| Message::Visit {
+        challenge: Some(Nonce(n.to_le_bytes())),
+        runs: vec![],
+        progress_ms: 0,
+        report: None,
+    };
     let offer = |n: u128| {
         let contents = Contents::Large { id: ObjectId::of(&n.to_le_bytes()), size: 1 << 20 };
         Message::Offer { lane: Lane::UrgentLarge, contents, offset: 0, producer: None }

@@ -106,8 +106,7 @@ fn a_put_that_waits_prints_no_line_for_an_object_that_rots_before_it_is_sent() -
     rot_largest_file(gateway)?;
 
     fleet.start_all()?;
-    // This only spares the gateway its pause. It fails too, if it is the first to meet the rot.
-    assert!(gateway.sync().err().is_none_or(|error| says_clearly(error, "rotted")));
+    assert!(says_clearly(gateway.sync().unwrap_err(), "rotted"));
     let put = put.wait_with_output()?;
     assert_eq!((put.status.code(), &put.stdout[..]), (Some(1), &b""[..]));
     assert!(String::from_utf8_lossy(&put.stderr).contains("rotted"), "{put:?}");
@@ -126,7 +125,7 @@ fn a_sync_that_meets_rot_fails_and_the_alert_lasts_until_it_is_written_off() -> 
         let intact = gateway.put("level.csv", b"1.42")?.id;
         assert!(says_clearly(gateway.sync().unwrap_err(), "rotted"));
         assert!(held(&fleet["archive-0"])?.contains(&intact));
-        gateway.sync()?;
+        assert!(says_clearly(gateway.sync().unwrap_err(), "rotted"));
         assert!(has_alert()?);
 
         assert_eq!(gateway.json::<serde_json::Value>(&["write-off"])?["objects"], 1);

@@ -62,6 +62,7 @@ impl Upload {
         let sealed = encryptor.finish(&label, &mut ciphertext)?;
         planted::scribble(&node, "name-on-disk", label.name.as_bytes());
         planted::scribble(&node, "key-on-disk", sealed.key.as_bytes());
+        node.note_spared(size.saturating_sub(sealed.item.size));
         let body = if sealed.item.size > LARGE_OBJECT_BYTES {
             file.append(&saver, ciphertext).await?;
             let writer = file.take().await?.ok_or(Error::Unfinished)?;

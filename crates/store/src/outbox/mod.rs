@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! outbox/cursor            the first position that is not yet released, and how far the logs reach
+//! outbox/written-off       how many losses the operator knows of
 //! outbox/NUMBER-MARKER     a log of objects, named for its first position
 //! outbox/large-POSITION    the body of a large object
 //! outbox/staged-NONCE      one that is still being written
@@ -20,9 +21,10 @@ mod tail;
 #[cfg(test)]
 mod tests;
 mod view;
+mod written_off;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use blindmesh_seal::{AccessRecord, BatchId, Capsule, Entropy, MAX_POSITION, MeshId, OwnedItem};
 use bytes::Bytes;
@@ -55,6 +57,9 @@ pub struct Outbox {
     /// Where recent cuts ended, so that the next need not search.
     bookmarks: Mutex<Vec<Scan>>,
     latest_time_ns: AtomicU64,
+    written_off: AtomicU64,
+    /// After a failed fsync, a later one can succeed without the bytes being there.
+    has_failed: AtomicBool,
 }
 
 /// How far publishing has come.
@@ -109,6 +114,8 @@ impl Outbox {
         let (tail, recovered) = Tail::recover(&*disk, logs.last().copied(), noted)?;
         let view = View::load(&*disk, &logs, &checkpoint, recovered.end)?;
         let outbox = Self {
+            written_off: written_off::load(&*disk).into(),
+            has_failed: false.into(),
             disk,
             mesh,
             cursor_file: Mutex::new(cursor_file),
@@ -134,8 +141,12 @@ impl Outbox {
         if objects.len() as u64 > MAX_POSITION - first {
             return Err(Error::Invalid("the outbox has no positions left"));
         }
-        let written = tail.write(&*self.disk, capsule, first, objects, self.latest_time_ns())?;
-        self.view.lock().extend(written, objects);
+        if self.is_failed() {
+            return Err(Error::Failed);
+        }
+        let written = tail.write(&*self.disk, capsule, first, objects, self.latest_time_ns());
+        self.has_failed.store(matches!(written, Err(Error::Failed)), Relaxed);
+        self.view.lock().extend(written?, objects);
         Ok(())
     }
 
@@ -172,12 +183,38 @@ impl Outbox {
         self.view.lock().pending()
     }
 
+    /// About how much of the disk those take.
+    pub fn pending_bytes(&self) -> u64 {
+        self.view.lock().pending_bytes()
+    }
+
+    /// Whether an fsync has failed. If so, every save is refused until the outbox is opened again.
+    pub fn is_failed(&self) -> bool {
+        self.has_failed.load(Relaxed)
+    }
+
     /// How many objects have rotted here before they were replicated.
     pub fn lost(&self) -> u64 {
         self.view.lock().lost()
     }
 
-    /// How many of those are not yet released.
+    /// How many of those the operator has yet to [`write_off`](Self::write_off).
+    pub fn lost_not_written_off(&self) -> u64 {
+        self.lost().saturating_sub(self.written_off.load(Relaxed))
+    }
+
+    /// Records, durably, that the operator knows of all losses so far. Returns how many that adds.
+    pub fn write_off(&self) -> Result<u64> {
+        let _one_at_a_time = self.cursor_file.lock();
+        let (lost, before) = (self.lost(), self.written_off.load(Relaxed));
+        if lost > before {
+            written_off::save(&*self.disk, lost)?;
+            self.written_off.store(lost, Relaxed);
+        }
+        Ok(lost.saturating_sub(before))
+    }
+
+    /// How many of the lost are not yet released.
     pub fn lost_unreleased(&self) -> u64 {
         self.view.lock().lost_unreleased()
     }

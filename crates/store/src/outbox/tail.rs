@@ -15,8 +15,6 @@ const WRITE_BYTES: usize = 128 << 10;
 #[derive(Default)]
 pub struct Tail {
     open: Option<OpenLog>,
-    /// After a failed fsync, a later one can succeed without the bytes being there.
-    has_failed: bool,
 }
 
 struct OpenLog {
@@ -65,24 +63,7 @@ impl Tail {
         }
         log.file().sync()?;
         let open = (!is_damaged).then_some(OpenLog { log, len, capsule: None });
-        Ok((Self { open, has_failed: false }, reached))
-    }
-
-    /// Writes a group of objects at the positions from `first` on, durably.
-    pub fn write(
-        &mut self,
-        disk: &dyn Disk,
-        capsule: &Capsule,
-        first: u64,
-        objects: &[Saved],
-        time_ns: u64,
-    ) -> Result<Written> {
-        if self.has_failed {
-            return Err(Error::Failed);
-        }
-        let written = self.try_write(disk, capsule, first, objects, time_ns);
-        self.has_failed = matches!(written, Err(Error::Failed));
-        written
+        Ok((Self { open }, reached))
     }
 
     /// Lets go of a log that is about to be removed. One that a refused save began after it stays open,
@@ -91,7 +72,8 @@ impl Tail {
         self.open.take_if(|open| open.log.name() == log);
     }
 
-    fn try_write(
+    /// Writes a group of objects at the positions from `first` on, durably.
+    pub fn write(
         &mut self,
         disk: &dyn Disk,
         capsule: &Capsule,

@@ -1,6 +1,6 @@
 //! What of the outbox is durable, and so readable. It has an entry for each file, not for each object.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rangemap::RangeSet;
@@ -17,7 +17,8 @@ pub struct View {
     pub end: u64,
     /// Each log's durable length.
     logs: BTreeMap<LogName, u64>,
-    large: BTreeSet<u64>,
+    /// The size of each large body, by position.
+    large: BTreeMap<u64, u64>,
     /// Unreleased positions that were found damaged.
     lost: RangeSet<u64>,
     lost_before_cursor: u64,
@@ -32,16 +33,13 @@ impl View {
     ) -> Result<Self> {
         let end = written_end.max(checkpoint.cursor.position);
         let logs = logs.iter().map(|&name| Ok((name, disk.open(&name.path(DIR))?.size()?)));
-        let names = disk.list(DIR)?;
+        let large = disk.list(DIR)?.into_iter().filter_map(|name| staged::large_position(&name));
+        let size_of = |at| disk.open(&staged::large_path(at)).and_then(|file| file.size()).unwrap_or(0);
         Ok(Self {
             cursor: checkpoint.cursor,
             end,
             logs: logs.collect::<Result<_>>()?,
-            large: names
-                .iter()
-                .filter_map(|name| staged::large_position(name))
-                .filter(|&at| at < end)
-                .collect(),
+            large: large.filter(|&at| at < end).map(|at| (at, size_of(at))).collect(),
             lost: RangeSet::new(),
             lost_before_cursor: checkpoint.lost,
         })
@@ -51,7 +49,7 @@ impl View {
         self.logs.insert(written.log, written.len);
         let large =
             (self.end..).zip(objects).filter(|(_, object)| matches!(object.body, SavedBody::Large(_)));
-        self.large.extend(large.map(|(position, _)| position));
+        self.large.extend(large.map(|(position, object)| (position, object.item.size)));
         self.end += objects.len() as u64;
     }
 
@@ -73,6 +71,17 @@ impl View {
 
     pub fn pending(&self) -> u64 {
         self.end - self.cursor.position - self.lost_unreleased()
+    }
+
+    /// A log that is partly released counts in proportion to its positions.
+    pub fn pending_bytes(&self) -> u64 {
+        let ends = self.logs.keys().skip(1).map(|next| next.number).chain([self.end]);
+        let share = |((log, &len), end): ((&LogName, &u64), u64)| {
+            let (all, left) = (end.saturating_sub(log.number), end.saturating_sub(self.cursor.position));
+            if left >= all { len } else { len / all * left }
+        };
+        let in_logs: u64 = self.logs.iter().zip(ends).map(share).sum();
+        in_logs + self.large.range(self.cursor.position..).map(|(_, size)| size).sum::<u64>()
     }
 
     pub fn is_drained(&self) -> bool {
@@ -116,8 +125,8 @@ impl View {
 
     /// Forgets the files that are wholly released, but for the newest log, and returns their paths.
     pub fn take_released(&mut self) -> Vec<String> {
-        let released = self.large.extract_if(..self.cursor.position, |_| true);
-        let mut paths: Vec<_> = released.map(staged::large_path).collect();
+        let released = self.large.extract_if(..self.cursor.position, |_, _| true);
+        let mut paths: Vec<_> = released.map(|(position, _)| staged::large_path(position)).collect();
         while self.logs.keys().nth(1).is_some_and(|second| second.number <= self.cursor.position) {
             paths.extend(self.logs.pop_first().map(|(name, _)| name.path(DIR)));
         }

@@ -1,5 +1,7 @@
 //! Every fault that an operator is told of, with its cause and its cure.
 
+use minicbor::{Decode, Encode};
+
 /// Each row is `Name = number, "code", "cause", "cure";`.
 macro_rules! faults {
     ($($name:ident = $number:literal, $code:literal, $cause:literal, $cure:literal;)*) => {
@@ -36,9 +38,24 @@ faults! {
     Removed = 16, "removed",
         "this machine is out of the mesh",
         "Ask an admin.";
+    FolderGone = 7, "folder_gone",
+        "the data folder was deleted, moved or replaced while the node ran, so nothing more is saved",
+        "Stop the node, and start it again where its folder now is.";
     DiskFailed = 0, "disk_failed",
         "a write to the disk failed",
         "Check the disk, and restart the node.";
+    DiskErrors = 8, "disk_errors",
+        "the disk gives errors",
+        "Check the disk, and who may write to the folder. This ends when the same work succeeds, or at a restart.";
+    BatchRefused = 9, "batch_refused",
+        "archives refuse this machine's objects, as they do once its folder has been put back to one image 32 times",
+        "Keep its folder on a disk that outlives a boot. Then stop it, move `data` aside, and save again what was waiting.";
+    NotReplicating = 10, "not_replicating",
+        "archives answer, but one after another fails to replicate this machine's objects",
+        "Run `blindmesh status` on an archive. Three must be live, have room, and reach each other.";
+    TooFewArchives = 11, "too_few_archives",
+        "objects are waiting, and the mesh has fewer than three archives",
+        "Admit more: blindmesh admit --help";
     BelowThree = 17, "below_three",
         "objects have fewer than three live copies",
         "Bring dark archives back. For what is gone for good: blindmesh write-off";
@@ -57,8 +74,14 @@ faults! {
     AuditFailed = 19, "audit_failed",
         "archives claim what they cannot produce",
         "Run `blindmesh verify` on each. If one is not yours to look at, remove it.";
+    OneSite = 25, "one_site",
+        "every live archive is at one site, so one fire could take every copy",
+        "Bring back, or admit, an archive somewhere else.";
+    ForkRefused = 26, "fork_refused",
+        "a machine has written too many rival histories, and its latest is refused",
+        "Look for a folder that is put back at each boot. If the machine was stolen, remove it.";
     DiskFull = 4, "disk_full",
-        "the disk is full",
+        "the disk is full, so this node takes and signs nothing more",
         "Make room. The node resumes by itself.";
     Damaged = 5, "damaged",
         "batches on the disk are damaged",
@@ -73,7 +96,7 @@ faults! {
         "machines are out, because their admin was being removed as it admitted them",
         "Check that each is yours. Then: blindmesh readmit NAME";
     BudgetSpent = 6, "budget_spent",
-        "this month's byte budget is spent",
+        "this month's byte budget is spent, so until next month only roster news and alerts are exchanged",
         "Raise `monthly-budget`, or wait for the next month. Saving goes on.";
     ColdStoreDown = 23, "cold_store_down",
         "the bucket is out of reach, so old objects cannot be served or new ones moved",
@@ -81,4 +104,47 @@ faults! {
     Stopped = 24, "stopped",
         "this node is not running, so it cannot tell whether all is well",
         "Start it: blindmesh run";
+}
+
+/// A set of faults. It takes a byte on the wire for the commonest, and a fault that only a later version
+/// knows is passed on unread.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Faults(u64);
+
+impl Faults {
+    /// Whether it has none.
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    /// Whether it has this one.
+    pub fn contains(self, fault: Fault) -> bool {
+        self.0 & (1 << fault as u8) != 0
+    }
+
+    /// The worst first.
+    pub fn iter(self) -> impl Iterator<Item = Fault> {
+        Fault::ALL.iter().copied().filter(move |&fault| self.contains(fault))
+    }
+}
+
+impl FromIterator<Fault> for Faults {
+    fn from_iter<I: IntoIterator<Item = Fault>>(faults: I) -> Self {
+        Self(faults.into_iter().fold(0, |bits, fault| bits | (1 << fault as u8)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_fault_fits_in_a_report_and_is_in_the_handbook() {
+        let handbook = include_str!("../../../../docs/OPERATIONS.md");
+        assert!(Fault::ALL.iter().copied().collect::<Faults>().iter().eq(Fault::ALL.iter().copied()));
+        for code in Fault::ALL.iter().map(|fault| fault.code()) {
+            assert!(handbook.contains(&format!("| `{code}` |")), "docs/OPERATIONS.md lacks {code}");
+        }
+    }
 }

@@ -3,15 +3,26 @@
 //! [`Fault`] lists the kinds. Those that follow from the engine's state are worked out when it is asked for
 //! its status. For all others, whoever meets the fault raises it on the node's [`Alerts`], and clears it
 //! when the same work next succeeds.
+//!
+//! Nobody logs in to a gateway, so its `reporter` tells the archive that it visits which kinds stand, and
+//! archives and analysts keep those `reports`.
 
 mod fault;
+mod reporter;
+mod reports;
+mod setbacks;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-pub use fault::Fault;
+pub use fault::{Fault, Faults};
+pub use reporter::LinkCosts;
+pub(crate) use reporter::Reporter;
+pub use reports::GatewayReport;
+pub(crate) use reports::Reports;
 use serde::{Deserialize, Serialize};
+pub(crate) use setbacks::Setbacks;
 
 /// One entry of `alerts` in `status`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,12 +34,16 @@ pub struct Alert {
     /// What to do about it.
     #[serde(default)]
     pub cure: String,
+    /// The gateways that reported it, unless it is this node's own.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gateways: Vec<String>,
 }
 
 impl Alert {
     /// An alert that says `message` in place of the fault's general cause.
     pub fn new(fault: Fault, message: impl Into<String>) -> Self {
-        Self { code: fault.code().to_owned(), message: message.into(), cure: fault.cure().to_owned() }
+        let (code, cure) = (fault.code().to_owned(), fault.cure().to_owned());
+        Self { code, message: message.into(), cure, gateways: Vec::new() }
     }
 }
 
@@ -45,28 +60,42 @@ impl From<Fault> for Alert {
 ///
 /// let alerts = Alerts::default();
 /// alerts.raise(Fault::WatchGone, "/media/logger is missing");
-/// assert_eq!(alerts.standing()[0].message, "the watched folder cannot be read: /media/logger is missing");
+/// assert_eq!(alerts.standing()[&Fault::WatchGone], "the watched folder cannot be read: /media/logger is missing");
 /// alerts.clear(Fault::WatchGone);
 /// assert!(alerts.standing().is_empty());
 /// ```
 #[derive(Clone, Debug, Default)]
-pub struct Alerts(Arc<Mutex<BTreeMap<Fault, String>>>);
+pub struct Alerts(Arc<Mutex<Standing>>);
+
+/// The detail of each fault, by its subject. Most faults have one subject, which is empty.
+type Standing = BTreeMap<(Fault, String), String>;
 
 impl Alerts {
     /// Raises an alert, or replaces its detail. It is logged when it begins.
     ///
     /// The detail may name files, because it never leaves this machine.
     pub fn raise(&self, fault: Fault, detail: impl Display) {
-        let message = format!("{}: {detail}", fault.cause());
-        if self.lock().insert(fault, message.clone()).is_none() {
-            tracing::warn!(alert = fault.code(), "{message}");
-        }
+        self.raise_about(fault, "", detail);
     }
 
     /// Ends an alert, if it stands.
     pub fn clear(&self, fault: Fault) {
-        if self.lock().remove(&fault).is_some() {
-            tracing::info!(alert = fault.code(), "the alert has ended");
+        self.clear_about(fault, "");
+    }
+
+    /// For a fault that several things can have at once, such as folders. It stands while any has it.
+    pub fn raise_about(&self, fault: Fault, subject: &str, detail: impl Display) {
+        let detail = detail.to_string();
+        if self.lock().insert((fault, subject.to_owned()), detail.clone()).is_none() {
+            tracing::warn!(alert = fault.code(), "{}: {detail}", fault.cause());
+        }
+    }
+
+    /// Undoes [`raise_about`](Self::raise_about).
+    pub fn clear_about(&self, fault: Fault, subject: &str) {
+        let ended = self.lock().extract_if(.., |key, _| key.0 == fault && key.1 == subject).count();
+        if ended > 0 {
+            tracing::info!(alert = fault.code(), subject, "the alert has ended");
         }
     }
 
@@ -75,13 +104,26 @@ impl Alerts {
         outcome.inspect(|_| self.clear(fault)).map_err(|error| self.raise(fault, error)).ok()
     }
 
-    /// Those that stand now, the worst first.
-    pub fn standing(&self) -> Vec<Alert> {
-        let standing = self.lock();
-        Fault::ALL.iter().filter_map(|fault| Some(Alert::new(*fault, standing.get(fault)?))).collect()
+    /// The same for one subject, which the message then names.
+    pub fn track_about<T>(&self, fault: Fault, subject: &str, outcome: Result<T, impl Display>) -> Option<T> {
+        let raise = |error| self.raise_about(fault, subject, format_args!("{subject}: {error}"));
+        outcome.inspect(|_| self.clear_about(fault, subject)).map_err(raise).ok()
     }
 
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<Fault, String>> {
+    /// Those that stand now, each with its message.
+    pub fn standing(&self) -> BTreeMap<Fault, String> {
+        let mut messages = BTreeMap::<_, String>::new();
+        for ((fault, _), detail) in self.lock().iter() {
+            let first = || format!("{}: {detail}", fault.cause());
+            messages
+                .entry(*fault)
+                .and_modify(|message| *message += &format!("; {detail}"))
+                .or_insert_with(first);
+        }
+        messages
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Standing> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

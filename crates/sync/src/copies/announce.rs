@@ -98,6 +98,7 @@ impl Engine {
         if self.conns[conn].role != Some(Role::Gateway) {
             self.share_darkness(conn);
             self.sightings.share(crate::cx::cx!(self), conn);
+            self.reports.share(crate::cx::cx!(self), conn);
         }
         Ok(())
     }

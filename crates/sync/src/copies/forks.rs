@@ -3,7 +3,7 @@
 //! Beyond two bounds its further forks are declined. Archives then differ in which of them they have,
 //! and nobody waits for that to end.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use blindmesh_seal::{Batch, MachineId};
 use blindmesh_store::{Run, Shelf};
@@ -11,8 +11,8 @@ use blindmesh_store::{Run, Shelf};
 use crate::Engine;
 use crate::limits::{RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
 
-/// The producers of which we have declined a fork since we started.
-pub(crate) type Overgrown = BTreeSet<MachineId>;
+/// The producers of which we have declined a fork since we started, and whether it was their latest batch.
+pub(crate) type Overgrown = BTreeMap<MachineId, bool>;
 
 impl Engine {
     pub(crate) fn forks_endlessly(&mut self, batch: &Batch) -> bool {
@@ -24,8 +24,8 @@ impl Engine {
         let is_one_too_many = runs.len() >= RUNS_PER_PRODUCER && !runs.iter().any(joins);
         let is_endless = (is_one_too_many || is_crowded(runs, batch))
             && !self.store.contains(Shelf::Listed, &batch.reference());
-        if is_endless && self.overgrown.insert(batch.producer()) {
-            tracing::warn!(producer = %batch.producer(), "a machine's log forks without end: was its key stolen?");
+        if is_endless || self.overgrown.contains_key(&batch.producer()) {
+            self.overgrown.insert(batch.producer(), is_endless);
         }
         is_endless
     }

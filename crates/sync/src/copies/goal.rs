@@ -114,7 +114,7 @@ impl Engine {
         while let Some((archive, producer, runs)) = targets.last() {
             let is_moot = !self.claims.counts(*archive)
                 || self.is_capped(*producer)
-                || self.overgrown.contains(producer)
+                || self.overgrown.contains_key(producer)
                 || !self.fetcher.is_unsettled(*archive, *producer);
             if !is_moot && !self.has_all(*producer, runs) {
                 self.wake_by(self.now + CHECK_EVERY);

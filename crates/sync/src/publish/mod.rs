@@ -31,6 +31,7 @@ use self::land::Landed;
 use self::pace::Pace;
 use self::route::Route;
 use self::session::Session;
+use crate::alerts::Setbacks;
 use crate::wire::Summary;
 use crate::{ConnId, Engine, Now};
 
@@ -52,6 +53,7 @@ pub(crate) struct Publisher {
     unconvincing: BTreeSet<MachineId>,
     /// What an archive last told us of the whole set.
     pub summary: Summary,
+    pub setbacks: Setbacks,
 }
 
 impl Publisher {
@@ -82,9 +84,13 @@ impl Publisher {
         self.saved_end().saturating_sub(self.next_cut) + in_flight.sum::<u64>()
     }
 
-    /// How many saved objects had rotted in the outbox by the time they were to be sent.
-    pub fn lost(&self) -> u64 {
-        self.outbox.as_ref().map_or(0, |outbox| outbox.lost())
+    pub fn outbox(&self) -> Option<&Outbox> {
+        self.outbox.as_deref()
+    }
+
+    /// Whether there is a session, with no visit under way.
+    pub fn can_visit(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| !session.is_visiting())
     }
 
     /// The connection of the session, if there is one.

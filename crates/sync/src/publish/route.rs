@@ -151,6 +151,7 @@ impl Engine {
         tracing::info!(archive, why, "leaving an archive for another");
         self.shun(self.conns[conn].peer);
         self.counters.archives_left += 1;
+        self.publisher.setbacks.note(why);
         self.close(conn, false);
     }
 

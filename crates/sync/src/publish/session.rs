@@ -8,6 +8,7 @@ use blindmesh_store::Shelf;
 
 use super::flight::Stage;
 use super::watch::{Watch, progress_interval};
+use crate::alerts::Setbacks;
 use crate::limits::RUNS_PER_PRODUCER;
 use crate::peers::Quorum;
 use crate::refusal::Handled;
@@ -107,7 +108,8 @@ impl Engine {
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
         self.publisher.route.note_visit(self.now + self.config.sync_interval);
         let progress_ms = progress_interval(self.conns[conn].rtt).as_millis() as u16;
-        self.send(conn, &Message::Visit { challenge, runs, progress_ms });
+        let report = self.report_for_visit();
+        self.send(conn, &Message::Visit { challenge, runs, progress_ms, report });
     }
 
     /// Whether an archive has welcomed a visit that was made after `number`. If not, sees that one is.
@@ -123,7 +125,7 @@ impl Engine {
     }
 
     pub(crate) fn refresh_summary(&mut self) {
-        if self.publisher.session.as_ref().is_some_and(|session| !session.is_visiting()) {
+        if self.publisher.can_visit() {
             self.visit(None);
         }
     }
@@ -186,6 +188,7 @@ impl Engine {
     /// A flight that was at `stage` is replicated.
     pub(super) fn note_delivery(&mut self, stage: Stage) {
         self.publisher.route.note_success();
+        self.publisher.setbacks = Setbacks::default();
         let Some(session) = &mut self.publisher.session else { return };
         session.resent.clear();
         if let Stage::Sent(at) = stage {
@@ -193,9 +196,9 @@ impl Engine {
         }
     }
 
-    pub(crate) fn on_decline(&mut self, conn: ConnId) -> Handled {
+    pub(crate) fn on_decline(&mut self, conn: ConnId, takes_others: bool) -> Handled {
         if self.publisher.conn() == Some(conn) {
-            self.leave_archive("it declined a batch");
+            self.leave_archive(if takes_others { Setbacks::REFUSED } else { "it could not store a batch" });
         }
         Ok(())
     }

@@ -1,40 +1,81 @@
 //! What an operator should act on. docs/OPERATIONS.md says what to do about each.
 
+use std::collections::BTreeMap;
+
 use blindmesh_roster::Standing;
-use blindmesh_seal::{BatchRef, planted};
+use blindmesh_seal::{BatchRef, MachineId, planted};
 use blindmesh_store::Shelf;
 
 use super::{ArchiveStatus, State, Status};
+use crate::limits::COPIES;
 use crate::{Alert, Engine, Fault, Keep};
 
 /// How many names an alert spells out.
 const NAMED: usize = 12;
 
+/// The message of each fault that stands.
+type Messages = BTreeMap<Fault, String>;
+
 impl Engine {
-    /// The worst first.
-    pub(super) fn alerts(&mut self, status: &Status, is_alarming: bool) -> Vec<Alert> {
-        let when = |is_so: bool, message: &str| is_so.then(|| message.to_owned());
-        let alerts = [
-            (Fault::Removed, when(status.state == State::Removed, Fault::Removed.cause())),
-            (Fault::DiskFailed, when(self.store.is_failed(), Fault::DiskFailed.cause())),
+    /// This node's own, the worst first, and then those of gateways.
+    pub(super) fn list_alerts(&mut self, status: &Status, is_alarming: bool) -> Vec<Alert> {
+        let mut messages = self.own_alerts();
+        messages.extend(standing([
+            when(status.state == State::Removed, Fault::Removed),
             (Fault::BelowThree, below_three(status).filter(|_| is_alarming)),
-            (Fault::SavedLost, self.saved_lost()),
             (Fault::HoldersDark, self.holders_dark(&status.archives)),
             (Fault::AuditFailed, audit_failed(&status.archives)),
-            (
-                Fault::DiskFull,
-                when(self.store.is_full(), "the disk is full; this node takes and signs nothing more"),
-            ),
+            (Fault::OneSite, self.one_site(&status.archives)),
+            (Fault::ForkRefused, self.fork_refused()),
             (Fault::Damaged, self.damaged()),
             (Fault::SuspectCap, self.suspect_cap()),
             (Fault::VoidMembers, self.void_members()),
-        ];
-        alerts.into_iter().filter_map(|(fault, message)| Some(Alert::new(fault, message?))).collect()
+        ]));
+        let own = Fault::ALL.iter().filter_map(|fault| Some(Alert::new(*fault, messages.remove(fault)?)));
+        own.chain(Fault::ALL.iter().filter_map(|&fault| self.reported(fault))).collect()
     }
 
-    fn saved_lost(&self) -> Option<String> {
-        let lost = self.publisher.lost();
-        (lost > 0).then(|| format!("{lost} saved objects rotted on this disk before they were sent"))
+    /// What is wrong with this machine itself. It takes no census, so a gateway can ask often.
+    pub(super) fn own_alerts(&self) -> Messages {
+        let (outbox, is_waiting) = (self.publisher.outbox(), self.publisher.unreplicated() > 0);
+        let mut messages = self.config.alerts.standing();
+        messages.extend(self.publisher.setbacks.alert().filter(|_| is_waiting));
+        messages.extend(standing([
+            when(self.store.is_failed() || outbox.is_some_and(|it| it.is_failed()), Fault::DiskFailed),
+            when(self.store.is_full(), Fault::DiskFull),
+            when(self.frugal, Fault::BudgetSpent),
+            when(is_waiting && self.roster.archives().len() < COPIES, Fault::TooFewArchives),
+            (Fault::SavedLost, outbox.and_then(|outbox| saved_lost(outbox.lost_not_written_off()))),
+        ]));
+        messages
+    }
+
+    /// One alert for all the gateways that have reported a fault.
+    fn reported(&self, fault: Fault) -> Option<Alert> {
+        let gateways: Vec<_> = self.names_of_members(self.reports.with_fault(fault)).collect();
+        Some(Alert {
+            code: format!("gateway_{}", fault.code()),
+            message: format!("on {}: {}", list(gateways.iter().cloned())?, fault.cause()),
+            cure: format!("On the gateway: {}", fault.cure()),
+            gateways,
+        })
+    }
+
+    /// Archives that name no site are taken to be apart.
+    fn one_site(&self, archives: &[ArchiveStatus]) -> Option<String> {
+        let live = archives.iter().filter(|archive| archive.live && !archive.discounted);
+        let sites: Vec<_> = live.map(|archive| self.roster.machine(archive.id)?.site.as_deref()).collect();
+        let site = sites.first()?.filter(|_| sites.len() >= COPIES)?;
+        sites.iter().all(|other| *other == Some(site)).then(|| format!("{}: {site}", Fault::OneSite.cause()))
+    }
+
+    fn fork_refused(&self) -> Option<String> {
+        let refused = self.overgrown.iter().filter(|(_, is_latest)| **is_latest).map(|(&id, _)| id);
+        Some(format!("{}: {}", Fault::ForkRefused.cause(), list(self.names_of_members(refused))?))
+    }
+
+    fn names_of_members(&self, ids: impl Iterator<Item = MachineId>) -> impl Iterator<Item = String> {
+        ids.filter_map(|id| self.roster.member(id)).map(|member| member.name.clone())
     }
 
     fn holders_dark(&self, archives: &[ArchiveStatus]) -> Option<String> {
@@ -68,6 +109,18 @@ impl Engine {
         let is_ours_to_mend = self.roster.is_admin(self.me());
         is_ours_to_mend.then(|| format!("admitted by an admin who was being removed, and so out: {names}"))
     }
+}
+
+fn when(is_so: bool, fault: Fault) -> (Fault, Option<String>) {
+    (fault, is_so.then(|| fault.cause().to_owned()))
+}
+
+fn standing(alerts: impl IntoIterator<Item = (Fault, Option<String>)>) -> Messages {
+    alerts.into_iter().filter_map(|(fault, message)| Some((fault, message?))).collect()
+}
+
+fn saved_lost(objects: u64) -> Option<String> {
+    (objects > 0).then(|| format!("up to {objects} saved objects rotted on this disk before they were sent"))
 }
 
 fn below_three(status: &Status) -> Option<String> {

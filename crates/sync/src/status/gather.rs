@@ -17,7 +17,7 @@ impl Engine {
         self.refresh_liveness();
         let mut status = self.status_without_census();
         let is_alarming = self.role != Role::Gateway && self.add_census(&mut status);
-        status.alerts = self.alerts(&status, is_alarming);
+        status.alerts = self.list_alerts(&status, is_alarming);
         status
     }
 
@@ -40,6 +40,7 @@ impl Engine {
             has_seen_removals: heads
                 .map(|heads| !self.roster.knows(heads) || self.roster.is_up_to_date(heads)),
             objects: self.store.objects(Shelf::Listed, id),
+            report: self.reports.of(id, &self.store, now),
         }
     }
 

@@ -4,6 +4,7 @@
 
 mod alerts;
 mod gather;
+mod report;
 
 use std::collections::BTreeMap;
 
@@ -11,7 +12,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, Refusal};
+use crate::{Alert, GatewayReport, Refusal};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -97,6 +98,8 @@ pub struct Contact {
     pub has_seen_removals: Option<bool>,
     /// How many of its objects this node lists.
     pub objects: u64,
+    /// Only a gateway has one.
+    pub report: Option<GatewayReport>,
 }
 
 /// Totals since this process started.

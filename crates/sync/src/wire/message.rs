@@ -9,7 +9,7 @@ use blindmesh_store::Run;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use super::{Keyed, NoteMessage, Query, Reply, blob};
+use super::{Keyed, NoteMessage, Query, RelayedReport, Reply, Report, blob};
 use crate::{Answer, Nonce, Receipt};
 
 /// Every control message. A later version may add fields at the end of any of them.
@@ -57,8 +57,11 @@ pub enum Message {
     // A publisher and its archive.
 
     /// Checks in. The archive gathers answers to the `challenge`. `runs` is what the publisher could send again.
-    /// While it is busy, it wants word every `progress_ms`.
-    #[n(11)] Visit { #[n(0)] challenge: Option<Nonce>, #[n(1)] runs: Vec<Run>, #[n(2)] progress_ms: u16 },
+    /// While it is busy, it wants word every `progress_ms`. A gateway with no `report` is well.
+    #[n(11)] Visit {
+        #[n(0)] challenge: Option<Nonce>, #[n(1)] runs: Vec<Run>, #[n(2)] progress_ms: u16,
+        #[n(3)] report: Option<Report>,
+    },
     /// Answers a `Visit`, after any `Resume`.
     #[n(12)] Welcome { #[n(0)] summary: Summary, #[n(1)] has_room: bool },
     /// Asks for `Progress` at once, to learn whether a connection that was idle is still alive.
@@ -86,6 +89,8 @@ pub enum Message {
     #[n(19)] Deaf(#[n(0)] Vec<MachineId>),
     /// When the sender last heard from publishers.
     #[n(20)] Sightings(#[n(0)] Vec<Sighting>),
+    /// What gateways have said of themselves.
+    #[n(50)] Reports(#[n(0)] Vec<RelayedReport>),
 
     // Copies.
 

@@ -7,11 +7,13 @@ mod bounded;
 mod message;
 mod notes;
 mod query;
+mod report;
 
 use bytes::{Buf, Bytes, BytesMut};
 pub use message::{Contents, Lane, Message, ProducerRuns, Sighting, Summary, Want};
 pub use notes::{Branch, Digest, KeyReport, NoteMessage, RewrapReport, Serial, Topic, Twig};
 pub use query::{Keyed, Query, Reply};
+pub use report::{Backlog, RelayedReport, Report};
 
 use crate::Refusal;
 use crate::limits::FRAME_BYTES;

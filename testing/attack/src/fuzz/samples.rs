@@ -68,7 +68,7 @@ fn rare_messages() -> Vec<Message> {
         Message::Attest(batch),
         Message::Lack(batch.id),
         Message::Decline { batch: batch.id, takes_others: true },
-        Message::Visit { challenge: Some(nonce), runs: vec![run], progress_ms: 0 },
+        Message::Visit { challenge: Some(nonce), runs: vec![run], progress_ms: 0, report: None },
         Message::Progress(1),
         Message::Queue(1),
         Message::Crowded,

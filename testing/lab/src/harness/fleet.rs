@@ -197,8 +197,10 @@ impl Drop for Fleet {
 
 fn request(node: &Node) -> Result<String> {
     let address = node.address().map(|address| address.to_string());
+    let site = node.site();
     let mut args = vec!["request", "--role", node.role().as_str(), "--name", node.name()];
     args.extend(address.iter().flat_map(|address| ["--address", address]));
+    args.extend(site.iter().flat_map(|site| ["--site", site]));
     Ok(node.json::<Requested>(&args)?.request + "\n")
 }
 

@@ -24,6 +24,7 @@ pub struct Node {
     log: PathBuf,
     address: Option<SocketAddr>,
     launcher: Arc<Launcher>,
+    site: Mutex<Option<String>>,
     flags: Mutex<Vec<String>>,
     env: Mutex<Vec<(String, String)>>,
     process: Mutex<Option<Child>>,
@@ -38,8 +39,8 @@ impl Node {
         address: Option<SocketAddr>,
     ) -> Self {
         let (dir, log) = (root.join(&name), root.join(format!("{name}.log")));
-        let (flags, env, process) = Default::default();
-        Self { name, role, dir, log, address, launcher, flags, env, process }
+        let (site, flags, env, process) = Default::default();
+        Self { name, role, dir, log, address, launcher, site, flags, env, process }
     }
 
     /// Its name in the roster.
@@ -65,6 +66,16 @@ impl Node {
     /// Where it listens, if it does.
     pub fn address(&self) -> Option<SocketAddr> {
         self.address
+    }
+
+    /// The site that it names when it asks to join.
+    pub fn site(&self) -> Option<String> {
+        self.site.lock().clone()
+    }
+
+    /// Gives it a site, before it is admitted.
+    pub fn set_site(&self, site: &str) {
+        *self.site.lock() = Some(site.to_owned());
     }
 
     /// Adds flags to every later `run`.

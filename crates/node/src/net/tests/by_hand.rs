@@ -204,7 +204,10 @@ async fn a_gateway_that_is_back_before_its_old_connection_has_ended_is_told_wher
     let Parcel { contents, body, .. } = scene.parcel(&scene.gateway, 1 << 20);
     let hello = scene.hello(wire::VERSION, scene.archive.mesh());
     let mut visit = Vec::new();
-    wire::put_message(&mut visit, &Message::Visit { challenge: None, runs: Vec::new(), progress_ms: 0 });
+    wire::put_message(
+        &mut visit,
+        &Message::Visit { challenge: None, runs: Vec::new(), progress_ms: 0, report: None },
+    );
     let (mut upload, lane) = (hello.clone(), Lane::UrgentLarge);
     wire::put_message(&mut upload, &Message::Offer { lane, contents, offset: 0, producer: None });
     wire::put_data(&mut upload, lane, &body[..SENT as usize]);

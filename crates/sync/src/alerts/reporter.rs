@@ -1,0 +1,138 @@
+//! A gateway's side of its reports: what to tell, and when.
+//!
+//! A visit with no report means that nothing is wrong, nothing waits, and the figures are as they were.
+//! So a gateway with nothing to say spends no bytes on saying it.
+
+use std::time::Duration;
+
+use blindmesh_store::Outbox;
+
+use super::Faults;
+use crate::Now;
+use crate::wire::{Backlog, Report};
+
+/// An alert that comes and goes causes a visit no more often than this, for each costs radio bytes.
+const UNASKED_VISIT_EVERY: Duration = Duration::from_secs(600);
+/// That many may come close together: a fault, its cure, and one more of each.
+const UNASKED_VISITS_AT_ONCE: u32 = 4;
+/// Spending is worth a report of its own once it has changed by this much.
+const NOTABLE_SPENDING_KB: u32 = 1_000;
+
+/// What a node's link has cost this month, in bytes. The engine cannot measure it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkCosts {
+    /// Both ways.
+    pub spent: u64,
+    /// The most that may be spent.
+    pub budget: Option<u64>,
+    /// How much smaller compression made what was saved.
+    pub spared: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Reporter {
+    costs: LinkCosts,
+    /// The outbox's end when it was last seen to grow, and when that was.
+    last_save: Option<(u64, Now)>,
+    has_saved_since_report: bool,
+    /// The last report that was made.
+    told: Option<Report>,
+    /// When the visits that were made unasked will have been paid for.
+    quiet_at: Now,
+}
+
+impl Reporter {
+    pub fn set_costs(&mut self, costs: LinkCosts) {
+        self.costs = costs;
+    }
+
+    /// Looks for new saves. A backlog from before the start counts as saved at the start.
+    pub fn watch(&mut self, now: Now, outbox: &Outbox) {
+        let end = outbox.end();
+        if self.last_save.map_or(outbox.pending() > 0, |(last, _)| last != end) {
+            (self.last_save, self.has_saved_since_report) = (Some((end, now)), true);
+        }
+    }
+
+    /// Whether the alerts have changed since the last visit, and another visit can be afforded now.
+    pub fn wants_visit(&mut self, now: Now, faults: Faults) -> bool {
+        let is_affordable = self.quiet_at <= now + UNASKED_VISIT_EVERY * (UNASKED_VISITS_AT_ONCE - 1);
+        let is_wanted = is_affordable && self.told.is_some_and(|told| told.faults != faults);
+        if is_wanted {
+            self.quiet_at = self.quiet_at.max(now) + UNASKED_VISIT_EVERY;
+        }
+        is_wanted
+    }
+
+    /// The report for a visit, unless there is nothing to say. `unreplicated` counts the waiting objects.
+    pub fn report(&mut self, now: Now, faults: Faults, outbox: &Outbox, unreplicated: u64) -> Option<Report> {
+        self.watch(now, outbox);
+        let first = outbox.cursor().position;
+        let backlog = (unreplicated > 0).then(|| Backlog {
+            first,
+            objects: saturated(outbox.end() - first),
+            size_kb: kb(outbox.pending_bytes()),
+        });
+        let report = Report {
+            faults,
+            saved_ago_s: self.last_save.map(|(_, at)| saturated((now - at).as_secs())),
+            spent_kb: kb(self.costs.spent),
+            spared_kb: kb(self.costs.spared),
+            backlog,
+            budget_kb: self.costs.budget.map(kb),
+        };
+        let told = self.told.get_or_insert(report);
+        let is_news = std::mem::take(&mut self.has_saved_since_report)
+            || report.spent_kb.abs_diff(told.spent_kb) >= NOTABLE_SPENDING_KB;
+        told.faults = faults;
+        (is_news || !faults.is_empty() || backlog.is_some()).then(|| *self.told.insert(report))
+    }
+}
+
+fn kb(bytes: u64) -> u32 {
+    saturated(bytes.div_ceil(1_000))
+}
+
+fn saturated(number: u64) -> u32 {
+    number.try_into().unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use blindmesh_seal::{MeshId, SeededEntropy};
+    use blindmesh_store::MemDisk;
+
+    use super::*;
+    use crate::Fault;
+
+    fn empty_outbox() -> Outbox {
+        let mesh = MeshId::from_bytes([1; 32]);
+        Outbox::open(Arc::new(MemDisk::new()), mesh, &mut SeededEntropy::new([1; 32])).unwrap()
+    }
+
+    #[test]
+    fn a_fault_is_told_at_every_visit_and_good_health_at_none() {
+        let (mut reporter, outbox) = (Reporter::default(), empty_outbox());
+        let (well, ill) = (Faults::default(), Faults::from_iter([Fault::WatchGone]));
+        let told = [well, ill, ill, well].map(|faults| reporter.report(Now::ZERO, faults, &outbox, 0));
+        assert_eq!(told.map(|report| report.map(|report| report.faults)), [None, Some(ill), Some(ill), None]);
+        assert!(!reporter.wants_visit(Now::ZERO, well));
+    }
+
+    #[test]
+    fn an_alert_that_flaps_causes_few_visits() {
+        let (mut reporter, outbox) = (Reporter::default(), empty_outbox());
+        reporter.report(Now::ZERO, Faults::default(), &outbox, 0);
+        let mut visits = 0;
+        for second in 0..3_600 {
+            let (now, faults) = (Now::from_secs(second), (second % 2 == 0).then_some(Fault::WatchGone));
+            if reporter.wants_visit(now, faults.into_iter().collect()) {
+                reporter.report(now, faults.into_iter().collect(), &outbox, 0);
+                visits += 1;
+            }
+        }
+        assert_eq!(visits, UNASKED_VISITS_AT_ONCE + 5);
+    }
+}
