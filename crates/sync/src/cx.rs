@@ -6,12 +6,12 @@
 //! the roster do not change while one runs.
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{Entropy, MachineId, Signer};
-use blindmesh_store::Store;
+use blindmesh_seal::{BatchRef, Entropy, LARGE_OBJECT_BYTES, MachineId, Signer};
+use blindmesh_store::{Shelf, Store};
 use minicbor::{Decode, Encode};
 
 use crate::job::{Job, Work};
-use crate::limits::SHUN;
+use crate::limits::{LAZY_COMMIT, SHUN, UNSYNCED_BYTES};
 use crate::news::News;
 use crate::outputs::Outputs;
 use crate::peers::Conns;
@@ -161,6 +161,35 @@ impl Cx<'_> {
     /// A random number below `bound`, or zero if that is zero.
     pub fn random_below(&mut self, bound: u64) -> u64 {
         (u128::from_le_bytes(self.nonce().0) % u128::from(bound.max(1))) as u64
+    }
+
+    /// Has what was written made durable. For writes that someone is waiting for.
+    pub fn commit_now(&mut self) {
+        self.out.commit_by(self.now);
+    }
+
+    /// For the rest. Every fsync saved on a shared disk is time saved for a receipt.
+    pub fn commit_soon(&mut self) {
+        let is_piling_up = self.store.unsynced_bytes() > UNSYNCED_BYTES / 2;
+        self.out.commit_by(if is_piling_up { self.now } else { self.now + LAZY_COMMIT });
+    }
+
+    /// Whether the store takes batches.
+    pub fn has_room(&self) -> bool {
+        !self.store.is_full() && !self.store.is_failed()
+    }
+
+    /// Whether we hold a batch. Small bodies are read back, but of a large object only the start.
+    pub fn holds_intact(&mut self, batch: &BatchRef) -> bool {
+        let store = &mut *self.store;
+        store.contains(Shelf::Held, batch)
+            && store.batch(batch).is_ok_and(|signed| signed.capsules().all(|id| store.has_capsule(&id)))
+            && store.bodies(batch, 0, LARGE_OBJECT_BYTES as usize).is_ok()
+    }
+
+    /// Whether a machine may have batches, as a member or not. An archive has none.
+    pub fn is_writer(&self, machine: MachineId) -> bool {
+        self.roster.machine(machine).is_some_and(|machine| machine.role != Role::Archive)
     }
 
     /// What a part saved before the last restart. The default, if the file is missing or damaged.

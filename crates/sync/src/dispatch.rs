@@ -4,8 +4,10 @@ use blindmesh_roster::Role;
 use bytes::Bytes;
 
 use crate::cx::cx;
-use crate::parcel::ResumePoint;
+use crate::parcels::holder_view;
+use crate::peers::Peer;
 use crate::refusal::Handled;
+use crate::transfer::ResumePoint;
 use crate::wire::{Frame, Message};
 use crate::{ConnId, Engine, Now, Refusal};
 
@@ -29,8 +31,8 @@ impl Engine {
 
     fn on_frame(&mut self, conn: ConnId, frame: Frame) -> Handled {
         let Some(open) = self.conns.get(conn) else { return Ok(()) };
-        let (greeted, role) = (open.their_heads.is_some(), open.role);
-        match (frame, role) {
+        let (greeted, peer) = (open.their_heads.is_some(), self.conns.peer(conn));
+        match (frame, peer) {
             (Frame::Message(Message::Hello { version, mesh, heads }), _) if !greeted => {
                 self.on_hello(conn, version, mesh, heads)
             }
@@ -39,39 +41,50 @@ impl Engine {
             (Frame::Message(Message::KnownRecords(ids)), _) => self.on_known_records(conn, ids),
             // It may have been admitted by a record that is still on its way, and be speaking in good faith.
             (_, None) => Ok(()),
-            (Frame::Data(lane, bytes), _) => self.on_data(conn, lane, &bytes),
-            (Frame::Batch(lane, bytes), _) => self.on_batch(conn, lane, bytes),
-            (Frame::Message(message), Some(role)) => self.on_message(conn, role, message),
+            (Frame::Data(lane, bytes), Some(peer)) => self.transfer.on_data(cx!(self), peer, lane, &bytes),
+            (Frame::Batch(lane, bytes), Some(peer)) => self.transfer.on_batch(cx!(self), peer, lane, bytes),
+            (Frame::Message(message), Some(peer)) => self.on_message(peer, message),
         }
     }
 
     /// One table, so that no message is heard from a role that may not send it.
-    fn on_message(&mut self, conn: ConnId, sender: Role, message: Message) -> Handled {
+    fn on_message(&mut self, peer: Peer, message: Message) -> Handled {
         use Message::*;
+        let Peer { conn, role: sender, .. } = peer;
         let (from_archive, to_archive) = (sender == Role::Archive, self.role == Role::Archive);
         let no_gateway = sender != Role::Gateway && self.role != Role::Gateway;
         match message {
-            Offer { lane, contents, offset, producer } => {
-                self.on_offer(conn, lane, contents, offset, producer)
-            }
-            Abort(lane) => self.on_abort(conn, lane),
-            Capsule(keyed) => self.on_capsule(conn, keyed),
+            Offer { lane, contents, offset, producer } => self.transfer.on_offer(
+                cx!(self),
+                peer,
+                lane,
+                contents,
+                ResumePoint { offset, owner: producer },
+            ),
+            Abort(lane) => self.transfer.on_abort(conn, lane),
+            Capsule(keyed) => self.transfer.on_capsule(cx!(self), conn, keyed),
             Resume { contents, offset, owner } => {
-                self.on_resume(conn, contents, ResumePoint { offset, owner })
+                self.transfer.on_resume(cx!(self), peer, contents, ResumePoint { offset, owner })
             }
-            Want(want) => self.on_want(conn, want),
+            Want(want) => self.transfer.on_want(cx!(self), conn, want),
             Served(number) => self.on_served(conn, number),
 
             Forward { producer, id, size, offset, bytes } if to_archive && from_archive => {
-                self.on_forward(conn, producer, (id, size), offset, &bytes)
+                self.transfer.on_forward(cx!(self), conn, producer, (id, size), offset, &bytes)
             }
-            Attest(batch) if to_archive && from_archive => self.on_partner_attest(conn, batch),
+            Attest(batch) if to_archive && from_archive => {
+                self.holder.on_partner_attest(cx!(self), conn, batch)
+            }
             Receipts { batch, receipts } if to_archive && from_archive => {
-                self.on_partner_receipts(conn, batch, receipts)
+                self.holder.on_partner_receipts(cx!(self), peer, batch, receipts)
             }
-            Lack(batch) if to_archive && from_archive => self.on_partner_lack(conn, batch),
+            Lack(batch) if to_archive && from_archive => {
+                self.transfer.forget_capsules(conn);
+                self.holder.on_partner_lack(cx!(self), holder_view!(self), conn, batch)
+            }
             Decline { batch, takes_others } if to_archive && from_archive => {
-                self.on_partner_decline(conn, batch, takes_others)
+                self.transfer.forget_capsules(conn);
+                self.holder.on_partner_decline(cx!(self), holder_view!(self), conn, batch, takes_others)
             }
             Challenge { nonce, with_list } if to_archive && from_archive => {
                 self.on_challenge(conn, nonce, with_list)
@@ -79,10 +92,15 @@ impl Engine {
 
             Visit { challenge, runs, progress_ms, report } if to_archive && !from_archive => {
                 self.reports.on_visit(cx!(self), conn, report);
-                self.on_visit(conn, challenge, runs, progress_ms)
+                self.on_visit(peer, challenge, runs, progress_ms)
             }
-            Knock if to_archive && !from_archive => self.on_knock(conn),
-            Attest(batch) if to_archive => self.on_publisher_attest(conn, batch),
+            Knock if to_archive && !from_archive => {
+                self.send(conn, &Progress(self.transfer.received_bytes(conn)));
+                Ok(())
+            }
+            Attest(batch) if to_archive => {
+                self.holder.on_publisher_attest(cx!(self), holder_view!(self), conn, batch)
+            }
             Welcome { summary, has_room } if from_archive => self.on_welcome(conn, summary, has_room),
             Crowded if from_archive => self.on_crowded(conn),
             Queue(length) if from_archive => self.on_queue(conn, length),
@@ -90,7 +108,10 @@ impl Engine {
             Progress(bytes) if from_archive => self.on_progress(conn, bytes),
             Receipts { batch, receipts } if from_archive => self.on_receipts(conn, batch, receipts),
             Lack(batch) if from_archive => self.on_lack(conn, batch),
-            Lack(_) => self.on_follower_lack(conn),
+            Lack(_) => {
+                self.transfer.forget_capsules(conn);
+                Ok(())
+            }
             Decline { takes_others, .. } if from_archive => self.on_decline(conn, takes_others),
 
             Ping(number) if to_archive => self.on_ping(conn, number),

@@ -14,16 +14,17 @@ use crate::copies::{
 };
 use crate::courier::Deliveries;
 use crate::cx::cx;
+use crate::holder::Holder;
 use crate::job::{Outcome, Work};
 use crate::limits::{HOUSEKEEPING, TRANSMIT_BYTES};
 use crate::notes::NoteState;
 use crate::outputs::Outputs;
-use crate::parcel::{Precedence, Staging};
+use crate::parcels::holder_view;
 use crate::peers::{Challenges, Conns, Dialler, Quorum, Sightings};
 use crate::publish::Publisher;
 use crate::query::Queries;
 use crate::refusal::Handled;
-use crate::relay::Relays;
+use crate::transfer::Transfer;
 use crate::{Action, Config, ConnId, Counters, Done, Event, Nonce, Now, SyncId};
 
 /// One machine's side of the protocol.
@@ -54,9 +55,8 @@ pub struct Engine {
     pub(crate) reports: Reports,
 
     pub(crate) publisher: Publisher,
-    pub(crate) staging: Staging,
-    pub(crate) precedence: Precedence,
-    pub(crate) relays: Relays,
+    pub(crate) transfer: Transfer,
+    pub(crate) holder: Holder,
     pub(crate) commits: Commits,
     pub(crate) deliveries: Deliveries,
 
@@ -90,7 +90,8 @@ impl Engine {
         let role = roster.machine(signer.id()).map_or(Role::Gateway, |me| me.role);
         let mut engine = Self {
             publisher: Publisher::new(outbox),
-            commits: Commits::new(store.mark()),
+            commits: Commits::default(),
+            transfer: Transfer::new(&store),
             config,
             signer,
             role,
@@ -110,9 +111,7 @@ impl Engine {
             sightings: Sightings::default(),
             reporter: Reporter::default(),
             reports: Reports::default(),
-            staging: Staging::default(),
-            precedence: Precedence::default(),
-            relays: Relays::default(),
+            holder: Holder::default(),
             deliveries: Deliveries::default(),
             claims: Claims::default(),
             announcer: Announcer::default(),
@@ -131,7 +130,6 @@ impl Engine {
         };
         engine.out.sleep_until(now);
         engine.load_roster();
-        engine.load_spools();
         engine.load_home();
         engine.load_claims();
         engine.load_notes();
@@ -190,7 +188,9 @@ impl Engine {
         if out.len() == start {
             self.transmit_flights(conn, out);
         }
-        self.transmit_parcels(conn, out, start + TRANSMIT_BYTES);
+        if let Some(peer) = self.conns.peer(conn) {
+            self.transfer.transmit(cx!(self), peer, out, start + TRANSMIT_BYTES);
+        }
         if let Some(open) = self.conns.get_mut(conn).filter(|_| out.len() > start) {
             open.sent_at = now;
         }
@@ -210,8 +210,14 @@ impl Engine {
     pub(crate) fn route_outcome(&mut self, outcome: Outcome) -> Handled {
         match outcome {
             Outcome::Aside(sequel) => return sequel(self),
-            Outcome::Committed(committed) => self.on_committed(committed),
-            Outcome::Hashed(arrival, file) => self.on_hashed(*arrival, file),
+            Outcome::Committed(committed) => self.commits.on_committed(cx!(self), committed),
+            Outcome::VerifiedParcel(parcel) => self.on_verified_parcel(parcel?)?,
+            Outcome::Hashed(hashed) => self.transfer.on_hashed(cx!(self), hashed),
+            Outcome::PartnerReceipt(receipt) => {
+                self.holder.on_partner_receipt(cx!(self), holder_view!(self), receipt?)
+            }
+            Outcome::Signed(signed) => self.holder.on_signed(cx!(self), signed),
+            Outcome::Reread(failed_at) => self.holder.on_reread(cx!(self), holder_view!(self), failed_at),
             Outcome::Released(cursor, result) => self.on_released(cursor, result),
         }
         Ok(())
@@ -222,9 +228,22 @@ impl Engine {
         self.now = now;
         self.route_news();
         if !self.out.has_actions() {
-            self.start_commit_if_due();
+            self.commits.start_if_due(cx!(self));
         }
         self.out.next_action()
+    }
+
+    /// Makes everything durable, and blocks until it is. For a clean shutdown.
+    pub fn flush(&mut self) {
+        self.store.checkpoint_next();
+        if let Some(commit) = self.store.begin_commit() {
+            self.commits.on_committed(cx!(self), commit.run());
+            self.route_news();
+        }
+        self.release_blocking();
+        self.save_scrub();
+        self.reports.save(cx!(self));
+        self.save_suspect_bytes();
     }
 
     /// When to call [`tick`](Self::tick). Any other call may bring it forward.
@@ -242,13 +261,12 @@ impl Engine {
         self.out.sleep_until(self.next_housekeeping);
         self.tick_dialler();
         self.tick_publisher();
-        self.tick_lobby();
+        self.welcome_visitors();
         self.tick_announcer();
         self.tick_fetcher();
         self.tick_survey();
         self.tick_inbox();
         self.tick_goals();
-        self.tick_commits();
         self.route_news();
     }
 
@@ -260,7 +278,7 @@ impl Engine {
     fn housekeeping(&mut self) {
         self.expire_conns();
         self.expire_queries();
-        self.retry_errands();
+        self.transfer.retry(cx!(self));
         self.refresh_liveness();
         self.tick_scrub();
         self.tick_salvage();
@@ -271,7 +289,7 @@ impl Engine {
         if self.role != Role::Gateway {
             self.tick_heartbeats();
             self.tick_load();
-            self.tick_relays();
+            self.holder.housekeeping(cx!(self), holder_view!(self));
             let followers = self.census_takers();
             self.sightings.tick(cx!(self), &followers);
             self.reports.tick(cx!(self), &followers);
@@ -291,6 +309,18 @@ impl Engine {
 
     pub(crate) fn run(&mut self, work: Work) {
         cx!(self).run(work);
+    }
+
+    pub(crate) fn commit_now(&mut self) {
+        cx!(self).commit_now();
+    }
+
+    pub(crate) fn commit_soon(&mut self) {
+        cx!(self).commit_soon();
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        !self.store.is_full() && !self.store.is_failed()
     }
 
     pub(crate) fn wake_by(&mut self, at: Now) {

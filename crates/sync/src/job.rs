@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use blindmesh_store::{Commit, Committed, Outbox, OutboxCursor, Spool, VerifiedFile};
+use blindmesh_store::{Commit, Committed, Outbox, OutboxCursor};
 
-use crate::ConnId;
 use crate::aside::Sequel;
-use crate::parcel::Arrival;
+use crate::holder::{PartnerReceipt, Reread, SignReceipts, Signed, VerifyReceipt};
+use crate::transfer::{HashLarge, Hashed, VerifiedParcel, VerifyParcel};
+use crate::{ConnId, Refusal};
 
 /// Work to be done without the engine. [`run`](Self::run) it on any thread.
 pub struct Job {
@@ -23,17 +24,23 @@ pub struct Done {
 
 pub(crate) enum Work {
     Aside(Box<dyn FnOnce() -> Sequel + Send>),
-    /// The same, but it may wait for the disk, and for long.
-    Lengthy(Box<dyn FnOnce() -> Sequel + Send>),
     Commit(Commit),
-    Hash(Box<Arrival>, Spool),
+    VerifyParcel(VerifyParcel),
+    HashLarge(HashLarge),
+    VerifyReceipt(VerifyReceipt),
+    SignReceipts(SignReceipts),
+    Reread(Reread),
     Release(Arc<Outbox>, OutboxCursor),
 }
 
 pub(crate) enum Outcome {
     Aside(Sequel),
     Committed(Committed),
-    Hashed(Box<Arrival>, blindmesh_store::Result<VerifiedFile>),
+    VerifiedParcel(Result<VerifiedParcel, Refusal>),
+    Hashed(Hashed),
+    PartnerReceipt(Result<PartnerReceipt, Refusal>),
+    Signed(Signed),
+    Reread(Option<u64>),
     Released(OutboxCursor, blindmesh_store::Result<()>),
 }
 
@@ -41,9 +48,13 @@ impl Job {
     /// Does the work.
     pub fn run(self) -> Done {
         let outcome = match self.work {
-            Work::Aside(work) | Work::Lengthy(work) => Outcome::Aside(work()),
+            Work::Aside(work) => Outcome::Aside(work()),
             Work::Commit(commit) => Outcome::Committed(commit.run()),
-            Work::Hash(arrival, spool) => Outcome::Hashed(arrival, spool.finish()),
+            Work::VerifyParcel(job) => Outcome::VerifiedParcel(job.run()),
+            Work::HashLarge(job) => Outcome::Hashed(job.run()),
+            Work::VerifyReceipt(job) => Outcome::PartnerReceipt(job.run()),
+            Work::SignReceipts(job) => Outcome::Signed(job.run()),
+            Work::Reread(job) => Outcome::Reread(job.run()),
             Work::Release(outbox, cursor) => Outcome::Released(cursor, outbox.release(cursor)),
         };
         Done { outcome, holds: self.holds }
@@ -52,11 +63,14 @@ impl Job {
     /// Whether it only computes, and not for long. Frames may be waiting for it in memory, so finish it
     /// before reading any more from the connection whose frames led to it.
     pub fn is_brief(&self) -> bool {
-        matches!(self.work, Work::Aside(_))
+        matches!(
+            self.work,
+            Work::Aside(_) | Work::VerifyParcel(_) | Work::VerifyReceipt(_) | Work::SignReceipts(_)
+        )
     }
 
     /// Whether receipts should not have to queue behind it.
     pub fn is_long(&self) -> bool {
-        matches!(self.work, Work::Lengthy(_) | Work::Hash(..) | Work::Release(..))
+        matches!(self.work, Work::Reread(_) | Work::HashLarge(_) | Work::Release(..))
     }
 }

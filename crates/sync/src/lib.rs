@@ -6,8 +6,8 @@
 //! One object's way to its third receipt:
 //!
 //! 1. `publish` cuts a batch from the outbox, sends its bodies, and signs it as it leaves.
-//! 2. On the first archive, `parcel::receive` stages it, and `parcel::accept` checks and stores it.
-//! 3. `relay` sends it to two more, and `commit`, on each of the three, signs a receipt after fsync.
+//! 2. On the first archive, `transfer::receive` stages it, and `transfer::accept` checks and stores it.
+//! 3. `holder` sends it to two more and, on each of the three, signs a receipt after fsync.
 //! 4. `publish` checks the receipts.
 //!
 //! From there `copies` takes over: it spreads the batch to every archive, and keeps count.
@@ -25,6 +25,7 @@ pub mod courier;
 mod cx;
 mod dispatch;
 mod engine;
+mod holder;
 mod job;
 #[cfg(test)]
 #[allow(dead_code, reason = "parts are still being moved onto it")]
@@ -34,15 +35,15 @@ pub mod limits;
 mod news;
 mod notes;
 mod outputs;
-mod parcel;
+mod parcels;
 mod peers;
 mod publish;
 mod query;
 mod refusal;
-mod relay;
 mod state;
 mod statement;
 mod status;
+mod transfer;
 pub mod wire;
 
 pub use action::{Action, ConnId, DialId, Event, QueryId, SyncId};

@@ -1,6 +1,6 @@
 //! The lies that an archive tells when a test plants them. In a release, each of these changes nothing.
 
-use blindmesh_seal::{BatchId, Capsule, MachineId, planted};
+use blindmesh_seal::{BatchId, Capsule, MachineId, MeshId, planted};
 use blindmesh_store::{Run, Shelf};
 use bytes::Bytes;
 
@@ -28,17 +28,17 @@ impl Engine {
             slander.collect::<Vec<_>>().iter().for_each(|message| self.send_all(&followers, message));
         }
     }
+}
 
-    pub(crate) fn lie_about_capsule(&self, mut keyed: Keyed) -> Keyed {
-        if planted::active("forward-wrong-seal") {
-            keyed.capsule = flipped(&keyed.capsule);
-        } else if planted::active("forward-no-seal")
-            && let Ok(capsule) = Capsule::parse(self.roster.mesh(), keyed.capsule.clone())
-        {
-            keyed.capsule = capsule.without_reader_seal().to_bytes();
-        }
-        keyed
+pub(crate) fn about_capsule(mesh: MeshId, mut keyed: Keyed) -> Keyed {
+    if planted::active("forward-wrong-seal") {
+        keyed.capsule = flipped(&keyed.capsule);
+    } else if planted::active("forward-no-seal")
+        && let Ok(capsule) = Capsule::parse(mesh, keyed.capsule.clone())
+    {
+        keyed.capsule = capsule.without_reader_seal().to_bytes();
     }
+    keyed
 }
 
 /// Adds to a have-list: our own, or that of the archive whose heartbeat we relay.

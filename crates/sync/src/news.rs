@@ -1,9 +1,15 @@
 //! What one part has to tell the others, and who hears it.
 
-use crate::{ConnId, Engine, Now};
+use blindmesh_seal::{BatchId, BatchRef, MachineId};
+use blindmesh_store::Run;
+
+use crate::cx::cx;
+use crate::parcels::holder_view;
+use crate::statement::VerifiedReceipt;
+use crate::transfer::Stored;
+use crate::{ConnId, Engine, Nonce, Now};
 
 /// One part's output, and other parts' input. Grouped by the part that tells it.
-#[derive(Debug)]
 pub(crate) enum News {
     // From any part, through `Cx`.
     Close {
@@ -21,7 +27,26 @@ pub(crate) enum News {
     // From the publisher.
 
     // From transfer and the holder.
-
+    Stored(Stored),
+    /// A large object's hash has been checked, whatever came of it.
+    Hashed(BatchId),
+    /// A partner is to be sent a batch.
+    Push {
+        conn: ConnId,
+        batch: BatchRef,
+        size: u64,
+    },
+    /// A visitor's challenge is to be put to another archive.
+    Challenge {
+        asker: ConnId,
+        to: ConnId,
+        nonce: Nonce,
+    },
+    /// The relay of a courier's batch has ended, with these receipts.
+    Relayed(BatchId, Vec<VerifiedReceipt>),
+    /// A commit has ended, and these producers' durable runs have changed.
+    Committed(Vec<(MachineId, Vec<Run>)>),
+    CommitFailed,
     // From the follower.
 
     // From keys.
@@ -35,6 +60,13 @@ impl Engine {
         }
     }
 
+    fn after_commit(&mut self) {
+        self.holder.on_committed(cx!(self));
+        self.release_if_stored();
+        self.notes_on_committed();
+        self.fetch_soon();
+    }
+
     fn route(&mut self, news: News) {
         match news {
             News::Close { conn, flush } => self.close(conn, flush),
@@ -45,10 +77,24 @@ impl Engine {
             // From the publisher.
 
             // From transfer and the holder.
+            News::Stored(stored) => self.on_stored(stored),
+            News::Hashed(batch) => {
+                self.holder.advance(cx!(self), holder_view!(self), batch);
+                self.fetch_soon();
+            }
+            News::Push { conn, batch, size } => self.transfer.push(cx!(self), conn, batch, size),
+            News::Challenge { asker, to, nonce } => self.pass_on_challenge(asker, to, nonce, false),
+            News::Relayed(batch, receipts) => self.on_delivered(batch, &receipts),
+            News::Committed(held) => {
+                self.claim(held);
+                self.after_commit();
+            }
+            News::CommitFailed => {
+                self.holder.on_commit_failed(cx!(self));
+                self.after_commit();
+            } // From the follower.
 
-            // From the follower.
-
-            // From keys.
+              // From keys.
         }
     }
 }

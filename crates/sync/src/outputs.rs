@@ -15,6 +15,7 @@ pub(crate) struct Outputs {
     /// The connections that have an [`Action::Wake`] waiting.
     waking: BTreeSet<ConnId>,
     next_tick: Now,
+    commit_due: Option<Now>,
     last_number: u64,
 }
 
@@ -80,6 +81,17 @@ impl Outputs {
     /// Forgets the deadlines asked for so far. A tick does so, and each part then asks again.
     pub fn sleep_until(&mut self, at: Now) {
         self.next_tick = at;
+    }
+
+    pub fn commit_by(&mut self, at: Now) {
+        self.commit_due = Some(self.commit_due.map_or(at, |earlier| earlier.min(at)));
+    }
+
+    /// Whether to begin a commit. If one is wanted later, a tick is asked for then.
+    pub fn take_due_commit(&mut self, now: Now) -> bool {
+        let is_due = self.commit_due.take_if(|due| *due <= now).is_some();
+        self.commit_due.into_iter().for_each(|due| self.wake_by(due));
+        is_due
     }
 
     pub fn next_number(&mut self) -> u64 {

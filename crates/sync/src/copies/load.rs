@@ -96,7 +96,7 @@ impl Engine {
             load.others.clear();
         }
         // In a drain we fetch gently on purpose, so being behind is not enough: relays must be slow too.
-        let is_held_up = self.relays.usual_wait() > SLOW_RELAY || !self.is_caught_up();
+        let is_held_up = self.holder.usual_wait() > SLOW_RELAY || !self.is_caught_up();
         self.load.is_lagging = self.measure_lag() && is_held_up;
     }
 

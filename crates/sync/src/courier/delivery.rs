@@ -10,7 +10,9 @@ use blindmesh_seal::{Batch, BatchId, BatchRef};
 use blindmesh_store::{Bodies, CutBodies};
 
 use super::{Cargo, Proof};
+use crate::cx::cx;
 use crate::limits::{COPIES, DELIVERIES, DELIVERY_BYTES};
+use crate::parcels::holder_view;
 use crate::statement::VerifiedReceipt;
 use crate::{Engine, Event, Now};
 
@@ -43,7 +45,13 @@ impl Engine {
         if self.role != Role::Archive {
             self.fly_cargo(cargo);
         } else if self.store_cargo(cargo).is_some() {
-            self.start_relay(None, batch.reference(), batch.body_bytes());
+            self.holder.start_relay(
+                cx!(self),
+                holder_view!(self),
+                None,
+                batch.reference(),
+                batch.body_bytes(),
+            );
         } else {
             self.on_delivered(batch.id(), &[]);
         }
@@ -67,7 +75,7 @@ impl Engine {
         self.now = now;
         let abandoned = std::mem::take(&mut self.deliveries);
         if !abandoned.open.is_empty() {
-            abandoned.open.into_keys().for_each(|id| self.end_relay(id, None));
+            abandoned.open.into_keys().for_each(|id| self.holder.end_relay(cx!(self), id, None));
             self.drop_cargo_flights();
         }
     }
@@ -91,7 +99,7 @@ impl Engine {
             CutBodies::Large(file) => Bodies::Large(file.into_verified()),
         };
         // If we have it already, and it has rotted, this takes it off the shelf so that the put mends it.
-        self.holds_intact(&batch.reference());
+        cx!(self).holds_intact(&batch.reference());
         self.store
             .put(&batch, bodies)
             .inspect_err(|error| tracing::warn!(%error, "a batch could not be stored"))

@@ -26,6 +26,8 @@ use self::pull::Pull;
 use self::report::Reports;
 use self::retire::Retirement;
 use self::tree::Tree;
+pub(crate) use take::keyed;
+
 use crate::refusal::Handled;
 use crate::wire::{NoteMessage, Topic};
 use crate::{ConnId, Engine, Refusal};
@@ -126,7 +128,7 @@ impl Engine {
     }
 
     pub(crate) fn notes_on_committed(&mut self) {
-        if self.notes.written.take_if(|written| *written <= self.commits.durable).is_some() {
+        if self.notes.written.take_if(|written| *written <= self.store.durable()).is_some() {
             self.send_reports();
             self.wake_by(self.now);
         }

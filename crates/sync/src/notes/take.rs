@@ -8,6 +8,7 @@ use bytes::Bytes;
 
 use super::report::Reports;
 use super::{is_live, slot};
+use crate::cx::Cx;
 use crate::limits::{NOTES_PER_MESSAGE, REWRAPS_PER_CAPSULE};
 use crate::refusal::Handled;
 use crate::wire::{Keyed, Message, NoteMessage};
@@ -184,17 +185,17 @@ impl Engine {
         }
         Ok(())
     }
+}
 
-    /// A capsule as it is sent: bare, or with what opens it. Live rewraps come first.
-    pub(crate) fn keyed(&mut self, id: CapsuleId, with_keys: bool) -> Stored<Option<Keyed>> {
-        let Some(capsule) = self.store.capsule(&id)? else { return Ok(None) };
-        let (capsule, mut rewraps) = if with_keys {
-            (capsule, self.store.rewraps(&id)?)
-        } else {
-            (capsule.without_reader_seal(), Vec::new())
-        };
-        rewraps.sort_by_key(|note| !is_live(&self.roster, note));
-        let rewraps = rewraps.iter().take(REWRAPS_PER_CAPSULE).map(|note| note.bytes().clone()).collect();
-        Ok(Some(Keyed { capsule: capsule.to_bytes(), rewraps }))
-    }
+/// A capsule as it is sent: bare, or with what opens it. Live rewraps come first.
+pub(crate) fn keyed(cx: &mut Cx, id: CapsuleId, with_keys: bool) -> Stored<Option<Keyed>> {
+    let Some(capsule) = cx.store.capsule(&id)? else { return Ok(None) };
+    let (capsule, mut rewraps) = if with_keys {
+        (capsule, cx.store.rewraps(&id)?)
+    } else {
+        (capsule.without_reader_seal(), Vec::new())
+    };
+    rewraps.sort_by_key(|note| !is_live(cx.roster, note));
+    let rewraps = rewraps.iter().take(REWRAPS_PER_CAPSULE).map(|note| note.bytes().clone()).collect();
+    Ok(Some(Keyed { capsule: capsule.to_bytes(), rewraps }))
 }

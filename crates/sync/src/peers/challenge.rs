@@ -52,7 +52,8 @@ impl Engine {
     pub(crate) fn pass_on_challenge(&mut self, asker: ConnId, to: ConnId, nonce: Nonce, with_list: bool) {
         // Each machine has a share, or one could use up the table and leave every gateway unanswered.
         let share = CHALLENGES_PER_ARCHIVE * self.roster.archives().len();
-        let (spent, _) = self.challenges.spent.entry(self.conns[asker].peer).or_insert((0, self.now));
+        let Some(open) = self.conns.get(asker) else { return };
+        let (spent, _) = self.challenges.spent.entry(open.peer).or_insert((0, self.now));
         if *spent < share && self.challenges.relayed.len() < RELAYED_CHALLENGES {
             *spent += 1;
             self.challenges.relayed.entry(nonce).or_insert((asker, self.now));
@@ -87,7 +88,7 @@ impl Engine {
 
     fn pass_back_answer(&mut self, asker: ConnId, answer: Answer) {
         if answer.list.is_none() {
-            return self.answer_guest(asker, answer);
+            return self.holder.on_answer(crate::cx::cx!(self), asker, answer);
         }
         let Some(list) = self.claims.list_of(answer.signer).cloned() else { return };
         let before = self.conns[asker].mirrors.sent.insert(answer.signer, list.clone());
@@ -132,8 +133,7 @@ impl Engine {
 
     pub(super) fn probe_unheard_archives(&mut self) {
         let now = self.now;
-        let conns = &self.conns;
-        let is_awaited = |nonce, asker| conns.get(asker).is_some_and(|open| open.guest.awaits(nonce));
+        let is_awaited = |nonce, asker| self.holder.awaits_answers(asker, nonce);
         let relayed = &mut self.challenges.relayed;
         relayed.retain(|&nonce, &mut (asker, since)| now < since + LIVE_FOR || is_awaited(nonce, asker));
         self.challenges.spent.retain(|_, (_, since)| now < *since + LIVE_FOR);

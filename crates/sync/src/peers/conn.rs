@@ -5,16 +5,29 @@ use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{Heads, MachineId};
+use blindmesh_store::Run;
 use bytes::Bytes;
 
 use super::{Mirrors, Pulse};
 use crate::aside::Turnstile;
 use crate::cx::cx;
-use crate::limits::{BACKLOG_PAUSE_BYTES, FINISHING_PER_CONN, SILENCE};
-use crate::parcel::{Inbound, Outbound};
-use crate::relay::Guest;
+use crate::limits::{BACKLOG_PAUSE_BYTES, SILENCE};
 use crate::wire::Message;
 use crate::{ConnId, Engine, Now};
+
+/// The member at the far end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Peer {
+    pub conn: ConnId,
+    pub id: MachineId,
+    pub role: Role,
+}
+
+impl Peer {
+    pub fn is_archive(self) -> bool {
+        self.role == Role::Archive
+    }
+}
 
 /// One connection, after TLS.
 pub(crate) struct Conn {
@@ -47,10 +60,10 @@ pub(crate) struct Conn {
     pub follows: bool,
     pub pulse: Pulse,
     pub mirrors: Mirrors,
-    pub guest: Guest,
+    /// What a publisher could send again, and when it said so.
+    pub offered: Vec<Run>,
+    pub visited_at: Now,
     pub turnstile: Turnstile,
-    pub inbound: Inbound,
-    pub outbound: Outbound,
 }
 
 impl Conn {
@@ -80,10 +93,9 @@ impl Conn {
             follows: false,
             pulse: Pulse::default(),
             mirrors: Mirrors::default(),
-            guest: Guest::default(),
+            offered: Vec::new(),
+            visited_at: now,
             turnstile: Turnstile::default(),
-            inbound: Inbound::default(),
-            outbound: Outbound::default(),
         }
     }
 
@@ -109,6 +121,11 @@ pub(crate) struct Conns {
 impl Conns {
     pub fn get(&self, id: ConnId) -> Option<&Conn> {
         self.open.get(&id)
+    }
+
+    /// `None` if the connection has closed, or either end is not a member.
+    pub fn peer(&self, conn: ConnId) -> Option<Peer> {
+        self.get(conn).and_then(|open| Some(Peer { conn, id: open.peer, role: open.role? }))
     }
 
     pub fn get_mut(&mut self, id: ConnId) -> Option<&mut Conn> {
@@ -196,7 +213,7 @@ impl Engine {
         // Two archives never stop reading for a backlog, since each could then wait for the other.
         self.conns.get(conn).is_none_or(|open| {
             (open.is_archive() || self.out.queued_bytes(conn) < BACKLOG_PAUSE_BYTES)
-                && open.inbound.finishing < FINISHING_PER_CONN
+                && self.transfer.wants_input(conn)
         })
     }
 

@@ -6,9 +6,11 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
 use super::Conn;
+use crate::cx::cx;
 use crate::limits::{
     CONNS_PER_PEER, LIVE_FOR, OUTSIDER_CONNS, OUTSIDER_SILENCE, OUTSIDER_STAY, PARCEL_SILENCE,
 };
+use crate::parcels::holder_view;
 use crate::wire::{self, Message};
 use crate::{Action, ConnId, DialId, Engine, Event, Now, Refusal};
 
@@ -86,7 +88,7 @@ impl Engine {
         self.follow(conn);
         self.reconsider_claims_by(self.conns[conn].peer);
         if self.role == Role::Archive {
-            self.hint_spools(conn, None);
+            self.transfer.hint_spools(cx!(self), conn, None);
         } else {
             self.begin_session();
         }
@@ -104,9 +106,9 @@ impl Engine {
             self.claims.lose_contact(conn.peer, self.now);
         }
         self.redial_later(&conn);
-        self.keep_unfinished(conn.inbound);
+        self.transfer.on_closed(cx!(self), id);
         self.end_session_on(id);
-        self.drop_relays_of(id);
+        self.holder.on_closed(cx!(self), holder_view!(self), id);
         self.drop_wants_on(id);
         self.fail_queries_on(id);
         self.notes_on_close(id);
@@ -150,8 +152,9 @@ impl Engine {
         let excess = (self.conns.of_peer(new.peer).count() + 1).saturating_sub(CONNS_PER_PEER);
         let older = self.conns.of_peer(new.peer).enumerate();
         older
-            .filter(|(n, (_, old))| {
-                *n < excess || !old.follows && !old.guest.is_waiting() && self.now > old.heard_at + SUPERSEDED
+            .filter(|(n, (id, old))| {
+                *n < excess
+                    || !old.follows && !self.holder.owes_receipts(*id) && self.now > old.heard_at + SUPERSEDED
             })
             .map(|(_, (id, _))| id)
             .collect()
@@ -159,7 +162,7 @@ impl Engine {
 
     pub(crate) fn expire_conns(&mut self) {
         let expired =
-            self.conns.iter().filter(|&(id, conn)| self.out.is_overflowing(id) || self.has_expired(conn));
+            self.conns.iter().filter(|&(id, conn)| self.out.is_overflowing(id) || self.has_expired(id, conn));
         for conn in expired.map(|(id, _)| id).collect::<Vec<_>>() {
             let open = &self.conns[conn];
             if self.roster.member(open.peer).is_none() && !open.dialled {
@@ -170,13 +173,13 @@ impl Engine {
     }
 
     /// An idle gateway's connection never expires: keeping it costs the radio nothing.
-    fn has_expired(&self, conn: &Conn) -> bool {
+    fn has_expired(&self, id: ConnId, conn: &Conn) -> bool {
         let silent_for = self.now.saturating_sub(conn.heard_at);
         match conn.role {
             None => silent_for > OUTSIDER_SILENCE + 2 * conn.rtt || self.now > conn.opened_at + OUTSIDER_STAY,
             Some(Role::Archive) => conn.pulse.is_overdue(conn, self.now),
             Some(Role::Analyst) => silent_for > 2 * LIVE_FOR,
-            Some(Role::Gateway) => conn.inbound.is_open() && silent_for > PARCEL_SILENCE,
+            Some(Role::Gateway) => self.transfer.is_receiving(id) && silent_for > PARCEL_SILENCE,
         }
     }
 }

@@ -12,7 +12,7 @@ mod sightings;
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 pub(crate) use challenge::{Challenges, Mirrors};
-pub(crate) use conn::{Conn, Conns};
+pub(crate) use conn::{Conn, Conns, Peer};
 pub(crate) use dial::Dialler;
 pub(crate) use heartbeat::Pulse;
 pub(crate) use quorum::{Quorum, quorum_of};

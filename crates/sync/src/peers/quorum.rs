@@ -70,7 +70,7 @@ impl Engine {
         }
         self.quorum.add(self.me(), self.roster.heads().clone());
         if self.quorum.recount(&self.roster) {
-            self.welcome_waiting_guests();
+            self.welcome_visitors();
             self.wake_by(self.now);
         }
     }

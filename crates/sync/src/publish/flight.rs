@@ -212,7 +212,7 @@ impl Engine {
             Stage::Sending(offset) => offset,
             // Bodies give nothing away, so new ones fill the round trip that the roster check takes.
             _ if flight.is_fresh || session.is_welcomed() => {
-                let offset = self.conns[conn].outbound.resume_at(contents).offset;
+                let offset = self.transfer.resume_at(conn, contents).offset;
                 wire::put_message(out, &Message::Offer { lane, contents, offset, producer: None });
                 flight.departure = (offset == 0).then(|| self.publisher.pace.depart(self.now));
                 flight.is_fresh = false;
@@ -263,7 +263,7 @@ impl Engine {
         let flight = &mut self.publisher.flights[index];
         let (Some(signed), Some(session)) = (&flight.signed, &mut self.publisher.session) else { return };
         for capsule in std::iter::once(&flight.cut.capsule).chain(&signed.cover) {
-            if self.conns[conn].outbound.needs_capsule(capsule.id()) {
+            if self.transfer.needs_capsule(conn, capsule.id()) {
                 wire::put_message(
                     out,
                     &Message::Capsule(Keyed { capsule: capsule.to_bytes(), rewraps: Vec::new() }),
@@ -283,7 +283,7 @@ impl Engine {
             .iter_mut()
             .find(is_it)
             .filter(|flight| matches!(flight.stage, Stage::Sent(_)));
-        self.conns[conn].outbound.forget_capsules();
+        self.transfer.forget_capsules(conn);
         if let (Some(flight), Some(session)) =
             (lacking, self.publisher.session.as_mut().filter(|s| s.conn == conn))
         {

@@ -135,7 +135,7 @@ impl Engine {
     pub(crate) fn release_if_stored(&mut self) {
         let landed = &mut self.publisher.landed;
         let is_stored =
-            |mark: &mut Mark| *mark <= self.commits.durable || self.store.is_failed() || self.store.is_full();
+            |mark: &mut Mark| *mark <= self.store.durable() || self.store.is_failed() || self.store.is_full();
         if let Some(outbox) = &self.publisher.outbox
             && !landed.is_releasing
             && landed.stored_at.take_if(is_stored).is_some()

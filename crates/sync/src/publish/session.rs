@@ -77,7 +77,7 @@ impl Engine {
             resent: BTreeMap::new(),
         });
         for capsule in self.publisher.landed.capsules.clone() {
-            self.conns[conn].outbound.needs_capsule(capsule);
+            self.transfer.needs_capsule(conn, capsule);
         }
         self.reopen_flights(conn);
         self.visit(Some(nonce));

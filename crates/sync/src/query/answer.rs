@@ -45,7 +45,11 @@ impl Engine {
     fn answer_capsules(&mut self, ids: &[CapsuleId]) -> Result<Reply, Error> {
         let (mut found, mut bytes) = (Vec::new(), 0);
         for &id in ids {
-            if let Some(keyed) = self.keyed(id, true).ok().flatten().filter(|_| bytes < REPLY_BYTES) {
+            if let Some(keyed) = crate::notes::keyed(crate::cx::cx!(self), id, true)
+                .ok()
+                .flatten()
+                .filter(|_| bytes < REPLY_BYTES)
+            {
                 bytes += keyed.capsule.len() + keyed.rewraps.iter().map(Bytes::len).sum::<usize>();
                 found.push(keyed);
             }

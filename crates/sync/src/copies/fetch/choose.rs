@@ -20,7 +20,7 @@ const ANSWERS_WORTH_STRIPES: u64 = 4;
 
 impl Engine {
     pub(super) fn choose(&mut self, producer: MachineId) -> Option<Choice> {
-        if self.staging.is_finishing_for(producer) || self.fetcher.spare_requests(producer) == 0 {
+        if self.transfer.is_finishing_for(producer) || self.fetcher.spare_requests(producer) == 0 {
             return None;
         }
         let claims = self.claims_to_follow(producer);
@@ -106,7 +106,11 @@ impl Engine {
     /// wait long, and fetching it as well would only halve our line.
     fn grace_for_relays(&self) -> Duration {
         match self.role {
-            Role::Archive if self.conns.archives().any(|(_, conn)| conn.inbound.is_relaying_large()) => {
+            Role::Archive
+                if self.conns.archives().any(|(conn, _)| {
+                    self.transfer.is_receiving_large(conn, crate::wire::Lane::UrgentLarge)
+                }) =>
+            {
                 ALARM_GRACE
             }
             Role::Archive => RELAY_GRACE,
@@ -138,13 +142,13 @@ impl Engine {
         };
         let has_heard_all = self.claims.iter().all(|(_, holder)| holder.is_live || holder.is_dark(self.now));
         let is_rested = self.fetcher.pending.get(&producer)?.fruitless.is_empty();
-        let is_due = has_heard_all && is_rested && self.now > self.conns[conn].guest.visited_at + OFFER_GRACE;
+        let is_due = has_heard_all && is_rested && self.now > self.conns[conn].visited_at + OFFER_GRACE;
         is_due.then(|| Choice { copies: 0, need: Need::Gap(positions), sources: vec![(conn, run)] })
     }
 
     pub(super) fn offer_of(&self, producer: MachineId) -> Option<(ConnId, Run, Range<u64>)> {
         let (conn, open) = self.conns.of_peer(producer).last()?;
-        let mut gaps = self.gaps(self.shelf(), producer, &open.guest.offered);
+        let mut gaps = self.gaps(self.shelf(), producer, &open.offered);
         if !gaps.is_empty() {
             self.claims
                 .live_runs(producer)
@@ -152,7 +156,7 @@ impl Engine {
                 .for_each(|run| gaps.remove(run.positions()));
         }
         let gap = gaps.first()?;
-        let run = open.guest.offered.iter().find(|run| run.positions().contains(&gap.start))?;
+        let run = open.offered.iter().find(|run| run.positions().contains(&gap.start))?;
         Some((conn, *run, gap.clone()))
     }
 }

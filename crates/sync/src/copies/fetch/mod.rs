@@ -156,13 +156,13 @@ impl Engine {
     }
 
     pub(crate) fn on_served(&mut self, conn: ConnId, number: u64) -> Handled {
-        self.conns[conn].inbound.bulk_at = self.now;
-        let declined = self.conns[conn].inbound.declined.take();
+        self.transfer.note_served(conn, self.now);
+        let declined = self.transfer.take_declined(conn);
         let served =
             self.fetcher.open.extract_if(.., |&(_, of), request| request.conn == conn && of == number).next();
         let Some(((producer, _), Request { at, positions, before, .. })) = served else { return Ok(()) };
         let gained = self.shelved_within(producer, &positions).saturating_sub(before);
-        let has_gained = gained > 0 || self.staging.is_finishing_for(producer);
+        let has_gained = gained > 0 || self.transfer.is_finishing_for(producer);
         let is_radio = self.role == Role::Gateway || !self.conns[conn].is_archive();
         let (now, peer) = (self.now, self.conns[conn].peer);
         let allowance = Window::allowance(self.conns[conn].rtt, self.load.is_draining(now));
@@ -193,10 +193,11 @@ impl Engine {
         let now = self.now;
         let late = self.fetcher.open.extract_if(.., |_, request| {
             let open = &self.conns[request.conn];
-            let is_stuck = now > request.at.max(open.inbound.bulk_at) + open.patience();
+            let is_stuck = now > request.at.max(self.transfer.bulk_at(request.conn)) + open.patience();
             // A radio is slow and has no rival, so there only silence counts.
             let is_radio = self.role == Role::Gateway || !open.is_archive();
-            let is_slow = now > request.at + WANT_TIMEOUT && !open.inbound.is_fetching_large();
+            let is_slow = now > request.at + WANT_TIMEOUT
+                && !self.transfer.is_receiving_large(request.conn, crate::wire::Lane::Bulk);
             if is_radio { now > request.at.max(open.heard_at) + WANT_TIMEOUT } else { is_stuck || is_slow }
         });
         for ((producer, _), request) in late.collect::<Vec<_>>() {

@@ -108,7 +108,7 @@ impl Engine {
         self.fetcher.open.insert((producer, number), request);
         self.note_fetching();
         if bodies {
-            self.hint_spools(conn, Some(producer));
+            self.transfer.hint_spools(crate::cx::cx!(self), conn, Some(producer));
         }
         let newest_first = matches!(need, Need::Fork(_));
         let max_bytes = self.fetcher.window.request_bytes();

@@ -147,7 +147,7 @@ impl Engine {
         self.finish_survey_if_alone();
         let lists = &self.notes.retirement;
         let is_unsure = self.is_surveying() && self.has_stale_generation();
-        let is_erasing = lists.grace.erasing.is_some_and(|mark| mark > self.commits.durable);
+        let is_erasing = lists.grace.erasing.is_some_and(|mark| mark > self.store.durable());
         Access {
             to_rewrap: lists.due.len().max(is_unsure.into()) as u64,
             to_erase: lists.rewrapped.len().max(is_erasing.into()) as u64,

@@ -8,10 +8,11 @@ use blindmesh_seal::{BatchId, MachineId, ObjectId, VerifiedBodies};
 use blindmesh_store::Spool;
 use bytes::Bytes;
 
-use super::Inbound;
+use super::Transfer;
+use crate::ConnId;
+use crate::cx::Cx;
 use crate::limits::{CUT_SHORT_BYTES, RESUME_HINTS, STAGED_BYTES};
 use crate::wire::{Contents, Message};
-use crate::{ConnId, Engine};
 
 /// What a parcel that was cut short counts for at least, so that there are never many.
 const LEAST_WEIGHT_BYTES: usize = 16 << 10;
@@ -30,6 +31,21 @@ pub(super) struct Staged {
 }
 
 impl Staged {
+    /// Takes the next bytes. A spool that was inherited may have some of them already.
+    pub fn append(&mut self, bytes: &[u8]) -> blindmesh_store::Result<()> {
+        let offset = self.offset;
+        self.offset += bytes.len() as u64;
+        match &mut self.place {
+            Place::Memory(buffer) => buffer.bytes.extend_from_slice(bytes),
+            Place::Spool(spool) => {
+                let already = spool.len().saturating_sub(offset).min(bytes.len() as u64);
+                spool.append(&bytes[already as usize..])?;
+            }
+            Place::Nowhere => {}
+        }
+        Ok(())
+    }
+
     /// Takes the bytes to be checked. Their memory stays reserved.
     pub fn take_small_bodies(&mut self) -> Option<Bytes> {
         let Place::Memory(buffer) = &mut self.place else { return None };
@@ -65,20 +81,28 @@ impl Drop for Buffer {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct Staging {
+pub(super) struct Staging {
     reserved: Arc<AtomicUsize>,
     /// The last small parcel of each producer that was cut short.
     cut_short: BTreeMap<MachineId, (Contents, Buffer)>,
     /// The length of each spool that nobody is writing to.
     idle_spools: BTreeMap<(MachineId, ObjectId), u64>,
     /// The large objects that are being hashed.
-    pub(super) finishing: BTreeMap<BatchId, (MachineId, ObjectId)>,
+    pub finishing: BTreeMap<BatchId, (MachineId, ObjectId)>,
 }
 
+/// Spools as the store lists them: whose, of what, and how long.
+type Spools = Vec<(MachineId, ObjectId, u64)>;
+
 impl Staging {
+    pub fn new(spools: Spools) -> Self {
+        let (reserved, cut_short, finishing) = Default::default();
+        let idle_spools = spools.into_iter().map(|(producer, id, len)| ((producer, id), len)).collect();
+        Self { reserved, cut_short, idle_spools, finishing }
+    }
+
     /// A buffer that has the first `offset` bytes of a parcel already, if there is one and room for it.
-    pub(super) fn buffer(&mut self, producer: MachineId, contents: Contents, offset: u64) -> Option<Buffer> {
+    pub fn buffer(&mut self, producer: MachineId, contents: Contents, offset: u64) -> Option<Buffer> {
         if offset > 0 {
             let (cut, mut buffer) = self.cut_short.remove(&producer)?;
             buffer.bytes.truncate(offset as usize);
@@ -93,12 +117,12 @@ impl Staging {
     }
 
     /// One spool for this object is being written, so no other is worth a `Resume`.
-    pub(super) fn take_spool(&mut self, id: ObjectId) {
+    pub fn take_spool(&mut self, id: ObjectId) {
         self.idle_spools.retain(|&(_, idle), _| idle != id);
     }
 
     /// Keeps what arrived, for the sender to resume from.
-    pub(super) fn keep(&mut self, staged: Staged) {
+    pub fn keep(&mut self, staged: Staged) {
         match (staged.place, staged.contents) {
             (Place::Memory(buffer), contents) if !buffer.bytes.is_empty() => {
                 self.cut_short.insert(staged.producer, (contents, buffer));
@@ -119,25 +143,34 @@ impl Staging {
         }
     }
 
+    /// Keeps the spools that have all of an object which could not be stored.
+    pub fn keep_whole(&mut self, spools: Spools, id: ObjectId, size: u64) {
+        for (owner, ..) in spools.into_iter().filter(|spool| (spool.1, spool.2) == (id, size)) {
+            if self.spools_of(owner).count() < RESUME_HINTS {
+                self.idle_spools.insert((owner, id), size);
+            }
+        }
+    }
+
     fn spools_of(&self, producer: MachineId) -> impl Iterator<Item = (&(MachineId, ObjectId), &u64)> {
         let (first, last) = (ObjectId::from_bytes([0; 32]), ObjectId::from_bytes([0xff; 32]));
         self.idle_spools.range((producer, first)..=(producer, last))
     }
+}
 
+impl Transfer {
+    /// Whether a large object has all arrived, and is being hashed.
     pub fn is_finishing(&self, batch: BatchId) -> bool {
-        self.finishing.contains_key(&batch)
+        self.staging.finishing.contains_key(&batch)
     }
 
     pub fn is_finishing_for(&self, producer: MachineId) -> bool {
-        self.finishing.values().any(|&(of, _)| of == producer)
+        self.staging.finishing.values().any(|&(of, _)| of == producer)
     }
-}
 
-impl Engine {
     /// The memory that a connection's unfinished parcels take.
     pub fn staged_bytes(&self, conn: ConnId) -> usize {
-        let lanes = self.conns.get(conn).into_iter().flat_map(|open| open.inbound.lanes.iter().flatten());
-        let bytes = lanes.map(|staged| match &staged.place {
+        let bytes = self.arriving(conn).map(|staged| match &staged.place {
             Place::Memory(buffer) => buffer.reserved,
             Place::Spool(_) => SPOOL_BYTES,
             Place::Nowhere => 0,
@@ -145,52 +178,32 @@ impl Engine {
         bytes.sum()
     }
 
-    pub(crate) fn load_spools(&mut self) {
-        let spools = self.store.spools().into_iter();
-        self.staging.idle_spools = spools.map(|(producer, id, len)| ((producer, id), len)).collect();
-    }
-
-    pub(super) fn keep_whole_spool(&mut self, id: ObjectId, size: u64) {
-        for (owner, ..) in self.store.spools().into_iter().filter(|spool| (spool.1, spool.2) == (id, size)) {
-            if self.staging.spools_of(owner).count() < RESUME_HINTS {
-                self.staging.idle_spools.insert((owner, id), size);
-            }
-        }
-    }
-
-    pub(crate) fn keep_unfinished(&mut self, inbound: Inbound) {
-        inbound.lanes.into_iter().flatten().for_each(|staged| self.staging.keep(staged));
-    }
-
     /// Tells a peer where to resume large objects: one producer's, or anyone's.
-    pub(crate) fn hint_spools(&mut self, conn: ConnId, producer: Option<MachineId>) {
-        let hint = |(&(owner, id), &offset)| Message::Resume {
-            contents: Contents::Large { id, size: 0 },
-            offset,
-            owner: Some(owner),
+    pub fn hint_spools(&self, cx: &mut Cx, conn: ConnId, producer: Option<MachineId>) {
+        let hint = |(&(owner, id), &offset)| {
+            let contents = Contents::Large { id, size: 0 };
+            cx.send(conn, &Message::Resume { contents, offset, owner: Some(owner) });
         };
-        let hints: Vec<_> = match producer {
-            Some(producer) => self.staging.spools_of(producer).map(hint).collect(),
-            None => self.staging.idle_spools.iter().take(RESUME_HINTS).map(hint).collect(),
-        };
-        hints.iter().for_each(|hint| self.send(conn, hint));
+        match producer {
+            Some(producer) => self.staging.spools_of(producer).for_each(hint),
+            None => self.staging.idle_spools.iter().take(RESUME_HINTS).for_each(hint),
+        }
     }
 
     /// Tells a publisher where to resume whatever it was sending.
-    pub(crate) fn hint_publisher(&mut self, conn: ConnId) {
-        let producer = self.conns[conn].peer;
-        self.hint_spools(conn, Some(producer));
+    pub fn hint_publisher(&self, cx: &mut Cx, conn: ConnId) {
+        let Some(producer) = cx.conns.get(conn).map(|open| open.peer) else { return };
+        self.hint_spools(cx, conn, Some(producer));
         // It may be back before we have seen its last connection end.
-        let others = self.conns.of_peer(producer).filter(|&(other, _)| other != conn);
-        let hints: Vec<_> = others.flat_map(|(_, other)| other.inbound.spooled()).collect();
-        for (contents, offset) in hints {
-            self.send(conn, &Message::Resume { contents, offset, owner: None });
-        }
-        if let Some((contents, buffer)) = self.staging.cut_short.get(&producer) {
-            self.send(
-                conn,
-                &Message::Resume { contents: *contents, offset: buffer.bytes.len() as u64, owner: None },
-            );
+        let others = cx.conns.of_peer(producer).filter(|&(other, _)| other != conn);
+        let spooled = others.flat_map(|(other, _)| self.arriving(other)).filter_map(|it| match &it.place {
+            Place::Spool(spool) => Some((it.contents, spool.len())),
+            _ => None,
+        });
+        let cut_short =
+            self.staging.cut_short.get(&producer).map(|(it, kept)| (*it, kept.bytes.len() as u64));
+        for (contents, offset) in spooled.chain(cut_short) {
+            cx.send(conn, &Message::Resume { contents, offset, owner: None });
         }
     }
 }

@@ -1,0 +1,85 @@
+//! An archive as the holder of first copies: getting a batch three receipts, and signing its own.
+//!
+//! - `visits` faces the publisher: it welcomes it, and lets it know that we are still here.
+//! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives.
+//! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
+
+mod partners;
+mod receipts;
+mod relay;
+mod reread;
+#[cfg(test)]
+mod tests;
+mod visits;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindmesh_seal::BatchId;
+pub(crate) use partners::{PartnerReceipt, VerifyReceipt};
+use receipts::Unsigned;
+pub(crate) use receipts::{SignReceipts, Signed};
+use relay::Relay;
+pub(crate) use reread::Reread;
+use reread::Rereads;
+use visits::Visits;
+
+use crate::ConnId;
+use crate::copies::Claims;
+use crate::cx::Cx;
+use crate::transfer::{Stored, Transfer};
+
+#[derive(Default)]
+pub(crate) struct Holder {
+    relays: BTreeMap<BatchId, Relay>,
+    /// How long the quicker partner usually takes. Under load everyone is slow, and nobody is late.
+    usual_wait: Duration,
+    visits: Visits,
+    unsigned: Unsigned,
+    rereads: Rereads,
+}
+
+/// What the holder reads of the other parts.
+#[derive(Clone, Copy)]
+pub(crate) struct View<'a> {
+    pub claims: &'a Claims,
+    pub transfer: &'a Transfer,
+    /// For how long the disk has been at the present commit.
+    pub committing_for: Duration,
+    /// Whether we have fallen behind the other archives.
+    pub is_lagging: bool,
+}
+
+/// Who wants our receipt for a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Asker {
+    OurRelay,
+    Partner(ConnId),
+}
+
+impl Holder {
+    pub fn usual_wait(&self) -> Duration {
+        self.usual_wait
+    }
+
+    /// A first copy has been written: a publisher's is relayed, and a partner's is signed for.
+    pub fn on_stored(&mut self, cx: &mut Cx, view: View, Stored { sender, batch, size, .. }: Stored) {
+        if sender.is_archive() {
+            self.sign_when_durable(cx, batch, Asker::Partner(sender.conn));
+        } else {
+            self.start_relay(cx, view, Some(sender.conn), batch, size);
+        }
+    }
+
+    pub fn on_closed(&mut self, cx: &mut Cx, view: View, conn: ConnId) {
+        self.visits.forget(conn);
+        self.relays.retain(|_, relay| relay.publisher != Some(conn));
+        let waiting = self.relays.iter_mut().filter_map(|(&id, it)| it.awaited.remove(&conn).map(|_| id));
+        waiting.collect::<Vec<_>>().into_iter().for_each(|id| self.advance(cx, view, id));
+    }
+
+    pub fn housekeeping(&mut self, cx: &mut Cx, view: View) {
+        self.tend_relays(cx, view);
+        self.tend_visitors(cx, view);
+    }
+}

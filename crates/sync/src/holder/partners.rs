@@ -1,0 +1,189 @@
+//! The second and third archives: choosing them, hearing from them, and giving up on them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use blindmesh_seal::{BatchId, BatchRef, Heads, MachineId, MeshId};
+
+use super::relay::Relay;
+use super::{Asker, Holder, View};
+use crate::cx::Cx;
+use crate::job::Work;
+use crate::limits::{COPIES, HEDGE, PROGRESS, SHUN};
+use crate::news::News;
+use crate::peers::{Peer, affinity};
+use crate::refusal::Handled;
+use crate::statement::{VerifiedReceipt, prefix};
+use crate::wire::Message;
+use crate::{ConnId, Receipt, Refusal};
+
+/// The rate below which a partner that is taking a large batch counts as late.
+const PARTNER_BYTES_PER_S: u64 = 2 << 20;
+
+/// A job: checking the signature of a partner's receipt.
+pub(crate) struct VerifyReceipt {
+    partner: Peer,
+    /// The heads that the partner had declared, which the receipt may leave out.
+    declared: Heads,
+    mesh: MeshId,
+    batch: BatchId,
+    receipt: Receipt,
+}
+
+pub(crate) struct PartnerReceipt(ConnId, BatchId, VerifiedReceipt);
+
+impl VerifyReceipt {
+    pub fn run(self) -> Result<PartnerReceipt, Refusal> {
+        let receipt = self.receipt.verify_by(self.partner.id, self.mesh, self.batch, &self.declared);
+        Ok(PartnerReceipt(self.partner.conn, self.batch, receipt.ok_or(Refusal::BadStatement)?))
+    }
+}
+
+impl Relay {
+    /// Prefers one that is prompt, then one that has it already, then one at another site.
+    fn next_partner(&self, cx: &Cx, view: View, will_sign: bool) -> Option<(ConnId, bool)> {
+        let signed = self.receipts.iter().map(VerifiedReceipt::signer);
+        let awaited = self.awaited.keys().filter_map(|&conn| Some(cx.conns.get(conn)?.peer));
+        let holders: BTreeSet<_> = signed.chain(awaited).chain(will_sign.then(|| cx.me())).collect();
+        if holders.len() >= COPIES {
+            return None;
+        }
+        let site = |archive: MachineId| cx.roster.member(archive).and_then(|member| member.site.as_deref());
+        let shares_site =
+            |archive| site(archive).is_some() && holders.iter().any(|&h| site(h) == site(archive));
+        let fresh = cx.conns.archives().filter(|(id, conn)| {
+            !self.asked.contains(id) && !holders.contains(&conn.peer) && !view.claims.is_discounted(conn.peer)
+        });
+        let ranked = fresh.filter_map(|(id, conn)| {
+            let has_it = view.claims.covers(conn.peer, &self.batch);
+            let is_last_choice = cx.now < conn.shunned_until || !view.claims.counts(conn.peer);
+            let affinity = affinity(self.batch.producer, conn.peer);
+            (has_it || self.held).then_some((
+                (is_last_choice, !has_it, shares_site(conn.peer), affinity),
+                id,
+                has_it,
+            ))
+        });
+        ranked.min().map(|(_, id, has_it)| (id, has_it))
+    }
+
+    /// Sends a partner the batch, once. If that cannot be done, we stop counting on it.
+    fn push_to(&mut self, cx: &mut Cx, view: View, partner: ConnId) {
+        if self.held && self.pushed.insert(partner) && view.transfer.can_push(partner) {
+            cx.tell(News::Push { conn: partner, batch: self.batch, size: self.size });
+        } else {
+            self.awaited.remove(&partner);
+        }
+    }
+}
+
+impl Holder {
+    /// How long a receipt may take before another archive is asked for one.
+    fn patience(&self) -> Duration {
+        HEDGE.max(3 * self.usual_wait)
+    }
+
+    pub(super) fn ask_partners(&mut self, cx: &mut Cx, view: View, id: BatchId) {
+        // Our own disk gets no more patience than a partner's.
+        let is_disk_prompt = view.committing_for <= self.patience();
+        let Some(relay) = self.relays.get_mut(&id) else { return };
+        while let Some((partner, has_it)) = relay.next_partner(cx, view, relay.held && is_disk_prompt) {
+            relay.asked.insert(partner);
+            relay.awaited.insert(partner, cx.now);
+            if has_it {
+                cx.send(partner, &Message::Attest(relay.batch));
+            } else {
+                relay.push_to(cx, view, partner);
+            }
+        }
+    }
+
+    pub fn on_partner_attest(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef) -> Handled {
+        if !self.attest(cx, batch, Asker::Partner(conn)) {
+            cx.send(conn, &Message::Lack(batch.id));
+        }
+        Ok(())
+    }
+
+    pub fn on_partner_lack(&mut self, cx: &mut Cx, view: View, conn: ConnId, id: BatchId) -> Handled {
+        if let Some(relay) = self.relays.get_mut(&id) {
+            relay.push_to(cx, view, conn);
+        }
+        self.advance(cx, view, id);
+        Ok(())
+    }
+
+    pub fn on_partner_decline(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        conn: ConnId,
+        id: BatchId,
+        takes_others: bool,
+    ) -> Handled {
+        // Any member can make a batch that an honest partner has to decline.
+        if !takes_others {
+            cx.shun(conn);
+        }
+        if let Some(relay) = self.relays.get_mut(&id) {
+            relay.awaited.remove(&conn);
+        }
+        self.advance(cx, view, id);
+        Ok(())
+    }
+
+    /// Receipts name their batch by the `start` of its id.
+    pub fn on_partner_receipts(
+        &self,
+        cx: &mut Cx,
+        partner: Peer,
+        start: u64,
+        receipts: Vec<Receipt>,
+    ) -> Handled {
+        let mut lowest = [0; 32];
+        lowest[..8].copy_from_slice(&start.to_be_bytes());
+        let first = self.relays.range(BatchId::from_bytes(lowest)..).next();
+        let Some((&batch, _)) = first.filter(|(id, _)| prefix(id.as_bytes()) == start) else { return Ok(()) };
+        let declared = cx.conns.get(partner.conn).and_then(|open| open.their_heads.clone());
+        let (declared, receipt) = declared.zip(receipts.into_iter().next()).ok_or(Refusal::BadStatement)?;
+        let job = VerifyReceipt { partner, declared, mesh: cx.roster.mesh(), batch, receipt };
+        cx.check(partner.conn, Work::VerifyReceipt(job));
+        Ok(())
+    }
+
+    pub fn on_partner_receipt(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        PartnerReceipt(conn, id, receipt): PartnerReceipt,
+    ) {
+        let Some(relay) = self.relays.get_mut(&id) else { return };
+        let is_first = relay.receipts.iter().all(|earlier| earlier.signer() == cx.me());
+        if let Some(asked_at) =
+            relay.awaited.remove(&conn).filter(|_| is_first && relay.size < PARTNER_BYTES_PER_S)
+        {
+            self.usual_wait = (7 * self.usual_wait + (cx.now - asked_at)) / 8;
+        }
+        // Heads that we cannot supply would make the publisher take us for the one who withholds them.
+        if cx.roster.knows(receipt.heads()) {
+            self.add_receipt(cx, id, receipt);
+        }
+        self.advance(cx, view, id);
+    }
+
+    pub(super) fn give_up_on_late_partners(&mut self, cx: &mut Cx, view: View, id: BatchId) {
+        let (now, patience) = (cx.now, self.patience());
+        let Some(relay) = self.relays.get_mut(&id) else { return };
+        let patience = patience + Duration::from_millis(relay.size / (PARTNER_BYTES_PER_S / 1000));
+        for (conn, _) in relay.awaited.extract_if(.., |_, &mut asked_at| now > asked_at + patience) {
+            cx.counters.hedges += 1;
+            cx.shun(conn);
+        }
+        if relay.awaited.is_empty() && now > relay.since + SHUN {
+            // Those that declined may be ready by now.
+            relay.since = now - 2 * PROGRESS;
+            relay.asked.retain(|&conn| view.transfer.is_sending(conn));
+            relay.pushed.retain(|conn| relay.asked.contains(conn));
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Our own receipts, which wait for the commit that covers their batch. This is the only place where
+//! one is signed.
+
+use std::collections::VecDeque;
+
+use blindmesh_seal::{BatchRef, Heads, Signer, planted};
+use blindmesh_store::Mark;
+
+use super::{Asker, Holder};
+use crate::ConnId;
+use crate::cx::Cx;
+use crate::job::Work;
+use crate::statement::{VerifiedReceipt, prefix};
+use crate::wire::Message;
+
+/// Batches to sign for once a mark is durable, oldest first.
+pub(super) type Unsigned = VecDeque<(Mark, BatchRef, Asker)>;
+
+/// A job: signing for batches that are durable.
+pub(crate) struct SignReceipts {
+    signer: Signer,
+    heads: Heads,
+    batches: Vec<(BatchRef, Asker)>,
+}
+
+pub(crate) struct Signed(Vec<(BatchRef, Asker, VerifiedReceipt)>);
+
+impl SignReceipts {
+    pub fn run(self) -> Signed {
+        let sign = |batch: BatchRef| VerifiedReceipt::sign(&self.signer, batch.id, &self.heads);
+        Signed(self.batches.iter().map(|&(batch, asker)| (batch, asker, sign(batch))).collect())
+    }
+}
+
+impl Holder {
+    pub(super) fn sign_when_durable(&mut self, cx: &mut Cx, batch: BatchRef, asker: Asker) {
+        let mark = if planted::active("receipt-before-fsync") { cx.store.durable() } else { cx.store.mark() };
+        self.unsigned.push_back((mark, batch, asker));
+        cx.commit_now();
+        self.on_committed(cx);
+    }
+
+    /// Signs for all that is durable by now.
+    pub fn on_committed(&mut self, cx: &mut Cx) {
+        let (durable, mut batches) = (cx.store.durable(), Vec::new());
+        while let Some((_, batch, asker)) = self.unsigned.pop_front_if(|(mark, ..)| *mark <= durable) {
+            if cx.has_quorum && !cx.store.is_failed() {
+                batches.push((batch, asker));
+            } else {
+                self.decline(cx, batch, asker);
+            }
+        }
+        if !batches.is_empty() {
+            let (signer, heads) = (cx.signer.clone(), cx.roster.heads().clone());
+            cx.run(Work::SignReceipts(SignReceipts { signer, heads, batches }));
+        }
+    }
+
+    /// Declines all that was waiting, so that its senders can go elsewhere.
+    pub fn on_commit_failed(&mut self, cx: &mut Cx) {
+        for (_, batch, asker) in std::mem::take(&mut self.unsigned) {
+            self.decline(cx, batch, asker);
+        }
+    }
+
+    pub fn on_signed(&mut self, cx: &mut Cx, Signed(signed): Signed) {
+        for (batch, asker, receipt) in signed {
+            cx.counters.receipts_signed += 1;
+            match asker {
+                Asker::Partner(conn) => send_receipts(cx, conn, batch, &[receipt]),
+                Asker::OurRelay => self.add_receipt(cx, batch.id, receipt),
+            }
+        }
+    }
+
+    fn decline(&mut self, cx: &mut Cx, batch: BatchRef, asker: Asker) {
+        let decline = Message::Decline { batch: batch.id, takes_others: false };
+        match asker {
+            Asker::Partner(conn) => cx.send(conn, &decline),
+            Asker::OurRelay => self.end_relay(cx, batch.id, Some(decline)),
+        }
+    }
+}
+
+pub(super) fn send_receipts(cx: &mut Cx, conn: ConnId, batch: BatchRef, receipts: &[VerifiedReceipt]) {
+    if let Some(open) = cx.conns.get(conn) {
+        let receipts = receipts.iter().map(|receipt| receipt.to_wire(&open.our_heads)).collect();
+        cx.send(conn, &Message::Receipts { batch: prefix(batch.id.as_bytes()), receipts });
+    }
+}

@@ -1,0 +1,189 @@
+//! An archive as host to a publisher: answering its visits, and letting it know that we are still here.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+
+use super::{Holder, View};
+use crate::cx::Cx;
+use crate::limits::{COPIES, PROGRESS, QUEUE_WAIT};
+use crate::news::News;
+use crate::peers::{Conn, affinity, quorum_of};
+use crate::wire::{Message, Summary};
+use crate::{Answer, ConnId, Nonce, Now};
+
+/// How long archives get to answer a publisher's challenge before more are asked.
+const ASK_MORE_AFTER: Duration = Duration::from_millis(500);
+/// The least time between two summaries, for each machine of the roster.
+const WELCOME_PER_MACHINE: Duration = Duration::from_micros(15);
+/// A shorter queue is not worth radio bytes to speak of: the usual deadlines leave room for it.
+const SHORT_QUEUE: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Visits {
+    visitors: BTreeMap<ConnId, Visitor>,
+    /// Visits that wait for us to have a quorum, and then those that wait for their `Welcome`.
+    ungreeted: BTreeMap<ConnId, usize>,
+    unwelcomed: BTreeMap<ConnId, usize>,
+    next_welcome: Now,
+}
+
+impl Visits {
+    /// `None` if the connection has closed.
+    pub fn visitor(&mut self, cx: &Cx, conn: ConnId) -> Option<&mut Visitor> {
+        cx.conns.get(conn).map(|_| self.visitors.entry(conn).or_default())
+    }
+
+    pub fn forget(&mut self, conn: ConnId) {
+        self.visitors.remove(&conn);
+        self.ungreeted.remove(&conn);
+        self.unwelcomed.remove(&conn);
+    }
+}
+
+/// What an archive keeps for a publisher's connection.
+#[derive(Default)]
+pub(super) struct Visitor {
+    /// Its batches that we are relaying.
+    pub relays: usize,
+    challenge: Option<Gathering>,
+    /// We have told it that it would do better elsewhere.
+    is_warned: bool,
+    /// How long we last told it that our queue is.
+    told_queue: usize,
+    told_at: Now,
+    progress_every: Duration,
+}
+
+/// A publisher's challenge, while we gather answers to it.
+struct Gathering {
+    nonce: Nonce,
+    since: Now,
+    asked_at: Option<Now>,
+    asked: BTreeSet<ConnId>,
+    answered: BTreeSet<MachineId>,
+}
+
+impl Holder {
+    /// Whether we owe a publisher receipts.
+    pub fn owes_receipts(&self, conn: ConnId) -> bool {
+        self.visits.visitors.get(&conn).is_some_and(|visitor| visitor.relays > 0)
+    }
+
+    /// Whether we are still gathering answers to this challenge of a publisher's.
+    pub fn awaits_answers(&self, conn: ConnId, nonce: Nonce) -> bool {
+        let gathering = self.visits.visitors.get(&conn).and_then(|visitor| visitor.challenge.as_ref());
+        gathering.is_some_and(|gathering| gathering.nonce == nonce)
+    }
+
+    pub fn on_visit(&mut self, cx: &Cx, conn: ConnId, challenge: Option<Nonce>, progress_ms: u16) {
+        let Some(visitor) = self.visits.visitor(cx, conn) else { return };
+        visitor.progress_every = Duration::from_millis(progress_ms.into());
+        if let Some(nonce) = challenge {
+            let (asked_at, asked, answered) = Default::default();
+            visitor.challenge = Some(Gathering { nonce, since: cx.now, asked_at, asked, answered });
+        }
+        *self.visits.ungreeted.entry(conn).or_default() += 1;
+    }
+
+    /// Begins to answer the visits that are waiting, and says whether a [`welcome`](Self::welcome) is due.
+    pub fn greet(&mut self, cx: &mut Cx, view: View) -> bool {
+        while cx.has_quorum
+            && let Some((conn, visits)) = self.visits.ungreeted.pop_first()
+        {
+            *self.visits.unwelcomed.entry(conn).or_default() += visits;
+            self.gather_answers(cx, conn);
+            view.transfer.hint_publisher(cx, conn);
+        }
+        !self.visits.unwelcomed.is_empty() && cx.is_due(self.visits.next_welcome)
+    }
+
+    /// A summary takes time in proportion to the producers, so in a crowd one serves all who are waiting.
+    pub fn welcome(&mut self, cx: &mut Cx, summary: Summary) {
+        let welcome = Message::Welcome { summary, has_room: cx.has_room() };
+        self.visits.next_welcome = cx.now + WELCOME_PER_MACHINE * cx.roster.machines().count() as u32;
+        for (conn, visits) in std::mem::take(&mut self.visits.unwelcomed) {
+            (0..visits).for_each(|_| cx.send(conn, &welcome));
+        }
+    }
+
+    /// Answers a visitor's challenge, and puts it to as many other archives as it still needs.
+    fn gather_answers(&mut self, cx: &mut Cx, conn: ConnId) {
+        let (Some(open), Some(visitor)) = (cx.conns.get(conn), self.visits.visitors.get_mut(&conn)) else {
+            return;
+        };
+        let Some(gathering) = &mut visitor.challenge else { return };
+        let (now, nonce, is_first) = (cx.now, gathering.nonce, gathering.asked_at.is_none());
+        if gathering.asked_at.is_none_or(|at| now > at + ASK_MORE_AFTER) {
+            gathering.asked_at = Some(now);
+            let missing = quorum_of(cx.roster).saturating_sub(gathering.answered.len().max(1));
+            let fresh = cx.conns.archives().filter(|(id, _)| !gathering.asked.contains(id));
+            let mut ranked: Vec<_> =
+                fresh.map(|(id, c)| (now < c.shunned_until, affinity(open.peer, c.peer), id)).collect();
+            ranked.sort_unstable();
+            // The first ones were not enough, so this time there is a spare for each.
+            for (.., archive) in ranked.into_iter().take(if is_first { missing } else { 2 * missing }) {
+                gathering.asked.insert(archive);
+                cx.tell(News::Challenge { asker: conn, to: archive, nonce });
+            }
+        }
+        visitor.challenge.take_if(|gathering| now >= gathering.since + QUEUE_WAIT);
+        if is_first {
+            self.on_answer(cx, conn, Answer::sign(cx.signer, nonce, cx.roster.heads(), None));
+        }
+    }
+
+    /// Passes on no more answers than the visitor needs: each costs it radio bytes.
+    pub fn on_answer(&mut self, cx: &mut Cx, conn: ConnId, answer: Answer) {
+        let Some(Visitor { challenge, .. }) = self.visits.visitors.get_mut(&conn) else { return };
+        if let Some(gathering) = challenge.as_mut().filter(|gathering| gathering.nonce == answer.nonce)
+            && cx.roster.knows(&answer.heads)
+            && gathering.answered.insert(answer.signer)
+        {
+            challenge.take_if(|gathering| gathering.answered.len() >= quorum_of(cx.roster));
+            cx.send(conn, &Message::Answer(answer));
+        }
+    }
+
+    pub(super) fn tend_visitors(&mut self, cx: &mut Cx, view: View) {
+        if !cx.has_quorum {
+            return;
+        }
+        let challengers = self.visits.visitors.iter().filter(|(_, visitor)| visitor.challenge.is_some());
+        let challengers: Vec<_> = challengers.map(|(&conn, _)| conn).collect();
+        // A queue is an excuse only if it can move, and would be as long elsewhere.
+        let is_excuse = cx.conns.archives().count() >= COPIES - 1 && !view.is_lagging;
+        let queue = if is_excuse { self.relays.len() + challengers.len() } else { 0 };
+        challengers.into_iter().for_each(|conn| self.gather_answers(cx, conn));
+        for (conn, open) in cx.conns.iter().filter(|(_, open)| open.role.is_some() && !open.is_archive()) {
+            let visitor = self.visits.visitors.entry(conn).or_default();
+            if let Some(word) = visitor.word(cx.now, view, (conn, open), queue) {
+                visitor.told_at = cx.now;
+                cx.send(conn, &word);
+            }
+        }
+    }
+}
+
+impl Visitor {
+    /// What it is due to hear, if it is waiting for us or sending to us.
+    fn word(&mut self, now: Now, view: View, (conn, open): (ConnId, &Conn), queue: usize) -> Option<Message> {
+        let told_at = self.told_at.max(open.sent_at);
+        let is_queued = self.relays > 0 || self.challenge.is_some();
+        let is_arriving = || open.heard_at > open.framed_at || view.transfer.is_receiving(conn);
+        if !(is_queued || open.heard_at > told_at && is_arriving()) {
+            return None;
+        }
+        if view.is_lagging && !std::mem::replace(&mut self.is_warned, true) {
+            return Some(Message::Crowded);
+        }
+        // Its wait began when the queue was longest, so a shorter one is no news.
+        if queue > SHORT_QUEUE.max(2 * self.told_queue) || queue == 0 && self.told_queue > 0 {
+            self.told_queue = queue;
+            return Some(Message::Queue(queue.try_into().unwrap_or(u32::MAX)));
+        }
+        let is_due = now >= told_at + self.progress_every.max(PROGRESS);
+        is_due.then(|| Message::Progress(view.transfer.received_bytes(conn)))
+    }
+}

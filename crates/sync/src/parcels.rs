@@ -1,0 +1,94 @@
+//! The engine's routes for a parcel: from `transfer`, past the parts that have a say, to the holder.
+
+use blindmesh_seal::Batch;
+use blindmesh_store::Run;
+
+use crate::cx::cx;
+use crate::limits::RUNS_PER_PRODUCER;
+use crate::peers::Peer;
+use crate::refusal::Handled;
+use crate::transfer::{Stored, VerifiedParcel};
+use crate::wire::Lane;
+use crate::{ConnId, Engine, Nonce, Now};
+
+/// Borrows what the holder reads of the other parts.
+macro_rules! holder_view {
+    ($engine:ident) => {
+        $crate::holder::View {
+            claims: &$engine.claims,
+            transfer: &$engine.transfer,
+            committing_for: $engine.commits.running_for($engine.now),
+            is_lagging: $engine.load.is_lagging(),
+        }
+    };
+}
+pub(crate) use holder_view;
+
+impl Engine {
+    /// The memory that a connection's unfinished parcels take.
+    pub fn staged_bytes(&self, conn: ConnId) -> usize {
+        self.transfer.staged_bytes(conn)
+    }
+
+    /// Bytes that were cold have been fetched, so what waited for them need not wait for housekeeping.
+    pub fn warmed(&mut self, now: Now) {
+        self.now = now;
+        self.transfer.retry(cx!(self));
+        self.commit_soon();
+    }
+
+    pub(crate) fn on_verified_parcel(&mut self, verified: VerifiedParcel) -> Handled {
+        let mut parcel = self.transfer.on_verified(cx!(self), verified)?;
+        if !self.will_take(parcel.batch()) {
+            self.transfer.decline(cx!(self), parcel);
+            return Ok(());
+        }
+        for (capsule, rewraps) in parcel.take_capsules() {
+            self.take_capsule(&capsule, rewraps)?;
+        }
+        self.transfer.accept(cx!(self), parcel);
+        Ok(())
+    }
+
+    pub(crate) fn will_take(&mut self, batch: &Batch) -> bool {
+        self.is_writer(batch.producer())
+            && self.has_room()
+            && !self.forks_endlessly(batch)
+            && self.is_within_suspect_cap(batch)
+    }
+
+    pub(crate) fn on_stored(&mut self, stored: Stored) {
+        if stored.lane == Lane::Bulk {
+            self.note_fetching();
+        } else {
+            self.note_first_copy(stored.size);
+            self.holder.on_stored(cx!(self), holder_view!(self), stored);
+        }
+    }
+
+    pub(crate) fn on_visit(
+        &mut self,
+        visitor: Peer,
+        challenge: Option<Nonce>,
+        mut runs: Vec<Run>,
+        progress_ms: u16,
+    ) -> Handled {
+        runs.retain(|run| run.start < run.end);
+        runs.truncate(RUNS_PER_PRODUCER);
+        let Some(open) = self.conns.get_mut(visitor.conn) else { return Ok(()) };
+        (open.offered, open.visited_at) = (runs, self.now);
+        let heads = open.their_heads.clone().unwrap_or_default();
+        self.sightings.sight(cx!(self), visitor.id, heads);
+        self.consider_offer(visitor.id);
+        self.holder.on_visit(cx!(self), visitor.conn, challenge, progress_ms);
+        self.welcome_visitors();
+        Ok(())
+    }
+
+    pub(crate) fn welcome_visitors(&mut self) {
+        if self.holder.greet(cx!(self), holder_view!(self)) {
+            let summary = self.summary();
+            self.holder.welcome(cx!(self), summary);
+        }
+    }
+}

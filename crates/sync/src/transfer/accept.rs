@@ -1,0 +1,236 @@
+//! Checking a parcel against its batch, and storing it.
+//!
+//! The engine takes a parcel through these steps, since other parts have a say in between:
+//! [`Transfer::on_batch`], [`Transfer::on_verified`], and then [`Transfer::accept`] or [`Transfer::decline`].
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{Batch, BatchRef, CapsuleId, MachineId, MeshId, VerifiedBodies, planted};
+use blindmesh_store::{Bodies, Error, Spool, VerifiedFile};
+use bytes::Bytes;
+
+use super::Transfer;
+use super::receive::{Capsules, check_sender};
+use super::staging::{Place, Staged};
+use crate::cx::Cx;
+use crate::job::Work;
+use crate::news::News;
+use crate::peers::Peer;
+use crate::refusal::Handled;
+use crate::wire::{Contents, Lane, Message};
+use crate::{ConnId, Keep, Refusal};
+
+/// A job: checking a batch's signature and, if its bodies are in memory, their hashes.
+pub(crate) struct VerifyParcel {
+    sender: Peer,
+    lane: Lane,
+    mesh: MeshId,
+    batch: Bytes,
+    bodies: Option<Bytes>,
+}
+
+pub(crate) struct VerifiedParcel {
+    sender: Peer,
+    lane: Lane,
+    batch: Batch,
+    small: Option<Result<VerifiedBodies, Refusal>>,
+}
+
+impl VerifyParcel {
+    pub fn run(self) -> Result<VerifiedParcel, Refusal> {
+        let batch = Batch::verify(self.mesh, self.batch).or(Err(Refusal::BadBatch))?;
+        let small = self.bodies.map(|bodies| batch.check_bodies(bodies).or(Err(Refusal::BadHash)));
+        Ok(VerifiedParcel { sender: self.sender, lane: self.lane, batch, small })
+    }
+}
+
+/// A whole parcel with a good signature, which has yet to be accepted or declined.
+pub(crate) struct Parcel {
+    arrival: Arrival,
+    capsules: Capsules,
+    staged: Option<Staged>,
+    small: Option<VerifiedBodies>,
+}
+
+impl Parcel {
+    pub fn batch(&self) -> &Batch {
+        &self.arrival.batch
+    }
+
+    /// The capsules that came with it, each with its rewraps. They are to be stored before it is accepted.
+    pub fn take_capsules(&mut self) -> Capsules {
+        std::mem::take(&mut self.capsules)
+    }
+}
+
+/// A batch with a good signature, and where it came from.
+struct Arrival {
+    batch: Batch,
+    sender: Peer,
+    lane: Lane,
+    /// Whether the bodies are all as this sender sent them, so that it is to blame if they are wrong.
+    is_all_its_own: bool,
+}
+
+/// A job: hashing a large object in its spool, and making it durable.
+pub(crate) struct HashLarge(Box<Arrival>, Spool);
+
+pub(crate) struct Hashed(Box<Arrival>, Result<VerifiedFile, Error>);
+
+impl HashLarge {
+    pub fn run(self) -> Hashed {
+        Hashed(self.0, self.1.finish())
+    }
+}
+
+/// A parcel that has been written to the store. It is not durable yet.
+#[derive(Debug)]
+pub(crate) struct Stored {
+    pub sender: Peer,
+    pub lane: Lane,
+    pub batch: BatchRef,
+    /// The length of the batch and its bodies.
+    pub size: u64,
+}
+
+impl Transfer {
+    pub fn on_batch(&mut self, cx: &mut Cx, sender: Peer, lane: Lane, batch: Bytes) -> Handled {
+        let inbound = self.inbound.entry(sender.conn).or_default();
+        inbound.count(lane, batch.len(), cx.now);
+        let bodies = inbound.lanes[lane as usize].as_mut().and_then(Staged::take_small_bodies);
+        let job = VerifyParcel { sender, lane, mesh: cx.roster.mesh(), batch, bodies };
+        cx.check(sender.conn, Work::VerifyParcel(job));
+        Ok(())
+    }
+
+    /// Puts a batch together with the bodies and the capsules that came before it.
+    pub fn on_verified(&mut self, cx: &Cx, verified: VerifiedParcel) -> Result<Parcel, Refusal> {
+        let VerifiedParcel { sender, lane, batch, small } = verified;
+        let inbound = self.inbound.entry(sender.conn).or_default();
+        let staged = inbound.lanes[lane as usize].take();
+        let mut capsules = std::mem::take(&mut inbound.capsules);
+        // Any member may bring what a courier gave it. Until now the bytes were staged under its own name.
+        check_sender(cx, sender, lane, if lane == Lane::Bulk { batch.producer() } else { sender.id })?;
+        let is_whole =
+            |staged: &Staged| staged.contents == Contents::of(&batch) && staged.offset == batch.body_bytes();
+        if !staged.as_ref().map_or(cx.config.keep == Keep::Catalog, is_whole) {
+            return Err(Refusal::Unexpected);
+        }
+        let small = small.transpose()?;
+        let is_named = |id| batch.capsules().any(|named| named == id);
+        if !capsules.iter().all(|(it, _)| it.producer() == batch.producer() && is_named(it.id())) {
+            return Err(Refusal::BadCapsule);
+        }
+        capsules.retain(|(capsule, _)| cx.roster.knows(capsule.heads()));
+        let is_all_its_own = staged.as_ref().is_none_or(|staged| !staged.is_inherited);
+        Ok(Parcel { arrival: Arrival { batch, sender, lane, is_all_its_own }, capsules, staged, small })
+    }
+
+    /// Turns a parcel down. A large object's spool is kept, in case it is wanted later.
+    pub fn decline(&mut self, cx: &mut Cx, parcel: Parcel) {
+        if let Some(spooled @ Staged { place: Place::Spool(_), .. }) = parcel.staged {
+            self.staging.keep(spooled);
+        }
+        self.tell_declined(cx, &parcel.arrival);
+    }
+
+    /// Stores a parcel, or asks for the capsules that it lacks.
+    pub fn accept(&mut self, cx: &mut Cx, Parcel { arrival, staged, small, .. }: Parcel) {
+        if !arrival.batch.capsules().all(|id| has_capsule(cx, id)) {
+            return self.ask_for_capsules(cx, &arrival, staged.map(|it| it.with_small_bodies(small)));
+        }
+        match (small, staged.map(|staged| (staged.place, staged.contents))) {
+            (Some(small), _) => self.store(cx, &arrival, Bodies::Small(small)),
+            (None, None) => self.store(cx, &arrival, Bodies::Absent),
+            (None, Some((Place::Spool(spool), Contents::Large { id, .. }))) => {
+                self.staging.finishing.insert(arrival.batch.id(), (arrival.batch.producer(), id));
+                self.inbound.entry(arrival.sender.conn).or_default().finishing += 1;
+                cx.run(Work::HashLarge(HashLarge(Box::new(arrival), spool)));
+            }
+            (None, Some(_)) => self.tell_declined(cx, &arrival),
+        }
+    }
+
+    /// The bodies are kept, so that only the capsules and the batch are sent again.
+    fn ask_for_capsules(&mut self, cx: &mut Cx, arrival: &Arrival, staged: Option<Staged>) {
+        let conn = arrival.sender.conn;
+        if let Some(staged) = staged.filter(|staged| !matches!(staged.place, Place::Nowhere)) {
+            let Staged { producer, contents, offset, .. } = staged;
+            if arrival.lane != Lane::Bulk && arrival.sender.id == producer {
+                cx.send(conn, &Message::Resume { contents, offset, owner: Some(producer) });
+            }
+            self.staging.keep(staged);
+        }
+        cx.send(conn, &Message::Lack(arrival.batch.id()));
+    }
+
+    pub fn on_hashed(&mut self, cx: &mut Cx, Hashed(arrival, file): Hashed) {
+        let (id, sender) = (arrival.batch.id(), arrival.sender);
+        self.staging.finishing.remove(&id);
+        if let Some(inbound) = self.inbound.get_mut(&sender.conn) {
+            inbound.finishing -= 1;
+            cx.wake(sender.conn);
+        }
+        match file {
+            Ok(file) => self.store(cx, &arrival, Bodies::Large(file)),
+            Err(Error::Damaged) => {
+                // An earlier sender may have written the bad part, so this one gets to start again.
+                if arrival.is_all_its_own {
+                    cx.count_refusal(sender.id, Refusal::BadHash);
+                } else {
+                    tracing::warn!("a large object that was resumed came out wrong, and will be sent again");
+                }
+                if arrival.lane != Lane::Bulk {
+                    cx.send(sender.conn, &Message::Lack(id));
+                }
+            }
+            Err(_) => self.decline_unstored(cx, &arrival),
+        }
+        cx.tell(News::Hashed(id));
+    }
+
+    fn store(&mut self, cx: &mut Cx, arrival: &Arrival, bodies: Bodies) {
+        let (&Arrival { sender, lane, .. }, batch) = (arrival, arrival.batch.reference());
+        if lane != Lane::Bulk {
+            // If we have it already, and it has rotted, this takes it off the shelf so that the put mends it.
+            cx.holds_intact(&batch);
+        }
+        let bodies = if planted::active("drop-bodies") { Bodies::Absent } else { bodies };
+        if let Err(error) = cx.store.put(&arrival.batch, bodies) {
+            tracing::warn!(%error, "a batch could not be stored");
+            return self.decline_unstored(cx, arrival);
+        }
+        cx.counters.batches_received += 1;
+        cx.counters.objects_received += u64::from(batch.count);
+        cx.commit_soon();
+        let size = arrival.batch.body_bytes() + arrival.batch.bytes().len() as u64;
+        cx.tell(News::Stored(Stored { sender, lane, batch, size }));
+    }
+
+    /// The disk has let us down. If a large object is still in its spool, it need not be sent again.
+    fn decline_unstored(&mut self, cx: &mut Cx, arrival: &Arrival) {
+        if let Contents::Large { id, size } = Contents::of(&arrival.batch) {
+            self.staging.keep_whole(cx.store.spools(), id, size);
+        }
+        self.tell_declined(cx, arrival);
+    }
+
+    /// Whoever sent an urgent parcel is waiting to hear. For the rest, the fetcher asks.
+    fn tell_declined(&mut self, cx: &mut Cx, Arrival { batch, sender, lane, .. }: &Arrival) {
+        if *lane != Lane::Bulk {
+            cx.send(sender.conn, &Message::Decline { batch: batch.id(), takes_others: cx.has_room() });
+        } else if let Some(inbound) = self.inbound.get_mut(&sender.conn) {
+            inbound.declined = Some(batch.producer());
+        }
+    }
+
+    /// Whose batch we chose not to take from the answer that has just ended. That is not its sender's fault.
+    pub fn take_declined(&mut self, conn: ConnId) -> Option<MachineId> {
+        self.inbound.get_mut(&conn)?.declined.take()
+    }
+}
+
+/// Only an archive needs what opens a capsule.
+fn has_capsule(cx: &Cx, id: CapsuleId) -> bool {
+    cx.store.has_capsule(&id)
+        || cx.role != Role::Archive && matches!(cx.store.capsule_summary(&id), Ok(Some(_)))
+}

@@ -1,0 +1,84 @@
+//! Moving a batch and its bodies over a connection, as a *parcel*: `Offer`, `Data`..., `Capsule`, `Batch`.
+//!
+//! The batch comes last, because it holds the page, and a page must follow its bodies. Until then the
+//! bytes are unverified, and wait in memory or in a spool file.
+//!
+//! `receive` and `staging` take the bytes in, and `accept` checks and stores them. `send` reads parcels
+//! out of the store, in the order that `precedence` sets. `forward` passes on what is still arriving.
+
+mod accept;
+mod forward;
+mod precedence;
+mod receive;
+mod send;
+mod staging;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+pub(crate) use accept::{HashLarge, Hashed, Stored, VerifiedParcel, VerifyParcel};
+use blindmesh_seal::Batch;
+use precedence::Precedence;
+use receive::Inbound;
+use send::Outbound;
+pub(crate) use send::ResumePoint;
+use staging::Staging;
+
+use crate::ConnId;
+use crate::cx::Cx;
+use crate::wire::{Contents, Lane};
+
+/// The parcels that are arriving and leaving. A connection has an entry once it has carried one.
+pub(crate) struct Transfer {
+    inbound: BTreeMap<ConnId, Inbound>,
+    outbound: BTreeMap<ConnId, Outbound>,
+    staging: Staging,
+    precedence: Precedence,
+}
+
+impl Transfer {
+    /// `store` is asked which large objects had begun to arrive before the restart.
+    pub fn new(store: &blindmesh_store::Store) -> Self {
+        let (inbound, outbound, precedence) = Default::default();
+        Self { inbound, outbound, staging: Staging::new(store.spools()), precedence }
+    }
+
+    /// Keeps what had arrived of the connection's parcels, for their senders to resume from.
+    pub fn on_closed(&mut self, cx: &mut Cx, conn: ConnId) {
+        let lanes = self.inbound.remove(&conn).into_iter().flat_map(|inbound| inbound.lanes);
+        lanes.flatten().for_each(|staged| self.staging.keep(staged));
+        self.outbound.remove(&conn);
+        self.precedence.on_closed(cx, conn);
+    }
+}
+
+impl Contents {
+    pub(crate) fn of(batch: &Batch) -> Self {
+        match batch.items().next().filter(|_| batch.is_large()) {
+            Some(item) => Self::Large { id: item.id, size: item.size },
+            None => Self::Small { first: batch.first(), size: batch.body_bytes() },
+        }
+    }
+
+    pub(crate) fn size(self) -> u64 {
+        let (Self::Small { size, .. } | Self::Large { size, .. }) = self;
+        size
+    }
+
+    /// The lane in which it goes to its first three archives.
+    pub(crate) fn urgent_lane(self) -> Lane {
+        match self {
+            Self::Small { .. } => Lane::Urgent,
+            Self::Large { .. } => Lane::UrgentLarge,
+        }
+    }
+
+    /// What a `Resume` calls it.
+    fn resume_key(self) -> Self {
+        match self {
+            Self::Large { id, .. } => Self::Large { id, size: 0 },
+            small => small,
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Receiving a parcel's bodies and capsules. Nothing is believed yet.
+
+use std::collections::VecDeque;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{Capsule, LARGE_OBJECT_BYTES, MachineId, ObjectId};
+use bytes::Bytes;
+
+use super::staging::{Place, Staged};
+use super::{ResumePoint, Transfer};
+use crate::cx::Cx;
+use crate::limits::FINISHING_PER_CONN;
+use crate::peers::Peer;
+use crate::refusal::Handled;
+use crate::wire::{Contents, Keyed, Lane};
+use crate::{ConnId, Keep, Now, Refusal};
+
+/// A batch needs at most its capsule and a cover, and they come just before it.
+const WAITING_CAPSULES: usize = 2;
+
+/// Capsules, each with its rewraps.
+pub(crate) type Capsules = VecDeque<(Capsule, Vec<Bytes>)>;
+
+/// The receiving side of a connection.
+#[derive(Default)]
+pub(super) struct Inbound {
+    pub lanes: [Option<Staged>; 3],
+    /// Capsules are not signed, so none is stored until a signed batch names it.
+    pub capsules: Capsules,
+    /// Whose batch we chose not to take from the answer that is arriving.
+    pub declined: Option<MachineId>,
+    /// Large objects that are being hashed.
+    pub finishing: usize,
+    received: u64,
+    bulk_at: Now,
+}
+
+impl Inbound {
+    pub fn count(&mut self, lane: Lane, bytes: usize, now: Now) {
+        self.received += bytes as u64;
+        if lane == Lane::Bulk {
+            self.bulk_at = now;
+        }
+    }
+
+    fn spooling(&mut self, wanted: ObjectId) -> Option<&mut Staged> {
+        self.lanes.iter_mut().flatten().find(|staged| {
+            matches!((staged.contents, &staged.place), (Contents::Large { id, .. }, Place::Spool(_)) if id == wanted)
+        })
+    }
+}
+
+/// Only an archive takes what it did not ask for, and only an archive speaks for another producer.
+pub(super) fn check_sender(cx: &Cx, sender: Peer, lane: Lane, producer: MachineId) -> Handled {
+    let is_wanted = cx.role == Role::Archive || (lane == Lane::Bulk && cx.config.keep != Keep::Own);
+    if is_wanted && (sender.is_archive() || sender.id == producer) {
+        Ok(())
+    } else {
+        Err(Refusal::Unexpected)
+    }
+}
+
+impl Transfer {
+    /// The parcels that are arriving on a connection.
+    pub(super) fn arriving(&self, conn: ConnId) -> impl Iterator<Item = &Staged> {
+        self.inbound.get(&conn).into_iter().flat_map(|inbound| inbound.lanes.iter().flatten())
+    }
+
+    pub fn is_receiving(&self, conn: ConnId) -> bool {
+        self.arriving(conn).next().is_some()
+    }
+
+    pub fn is_receiving_large(&self, conn: ConnId, lane: Lane) -> bool {
+        let staged = self.inbound.get(&conn).and_then(|inbound| inbound.lanes[lane as usize].as_ref());
+        matches!(staged, Some(Staged { contents: Contents::Large { .. }, .. }))
+    }
+
+    /// All the bytes of bodies and batches that a connection has brought.
+    pub fn received_bytes(&self, conn: ConnId) -> u64 {
+        self.inbound.get(&conn).map_or(0, |inbound| inbound.received)
+    }
+
+    /// When a connection's bulk lane last moved.
+    pub fn bulk_at(&self, conn: ConnId) -> Now {
+        self.inbound.get(&conn).map_or(Now::ZERO, |inbound| inbound.bulk_at)
+    }
+
+    pub fn note_served(&mut self, conn: ConnId, now: Now) {
+        self.inbound.entry(conn).or_default().bulk_at = now;
+    }
+
+    pub fn wants_input(&self, conn: ConnId) -> bool {
+        self.inbound.get(&conn).is_none_or(|inbound| inbound.finishing < FINISHING_PER_CONN)
+    }
+
+    pub fn on_offer(
+        &mut self,
+        cx: &mut Cx,
+        sender: Peer,
+        lane: Lane,
+        contents: Contents,
+        ResumePoint { offset, owner }: ResumePoint,
+    ) -> Handled {
+        check_sender(cx, sender, lane, owner.unwrap_or(sender.id))?;
+        if cx.role != Role::Archive && cx.config.keep != Keep::All {
+            // We never ask for bodies, so these could only be meant to fill our disk.
+            return Err(Refusal::Unexpected);
+        }
+        if offset > contents.size()
+            || matches!(contents, Contents::Large { .. }) != (contents.size() > LARGE_OBJECT_BYTES)
+        {
+            return Err(Refusal::Malformed);
+        }
+        self.on_abort(sender.conn, lane)?;
+        // What a cut leaves is kept by name, so made-up names must not each get a place.
+        let mut producer = owner.filter(|&owner| cx.roster.machine(owner).is_some()).unwrap_or(sender.id);
+        let place = match contents {
+            Contents::Small { .. } => self.staging.buffer(producer, contents, offset).map(Place::Memory),
+            Contents::Large { id, size } => {
+                // If someone else is writing the producer's spool, the sender gets one under its own name.
+                // That one may never finish. An offer that resumes names the owner that our `Resume` did.
+                if offset == 0 && !(cx.is_writer(producer) && self.claim_spool(cx, sender, producer, id)) {
+                    producer = sender.id;
+                }
+                self.place_large(cx, sender, producer, (id, size), offset)
+            }
+        };
+        match place {
+            Some(place) => {
+                let is_inherited = matches!(&place, Place::Spool(spool) if !spool.is_empty());
+                self.inbound.entry(sender.conn).or_default().lanes[lane as usize] =
+                    Some(Staged { producer, contents, offset, place, is_inherited })
+            }
+            // We are out of memory, or have lost what it would resume from. Hanging up wastes the fewest bytes.
+            None => cx.close(sender.conn, true),
+        }
+        Ok(())
+    }
+
+    fn place_large(
+        &mut self,
+        cx: &mut Cx,
+        sender: Peer,
+        producer: MachineId,
+        (id, size): (ObjectId, u64),
+        offset: u64,
+    ) -> Option<Place> {
+        let is_hashing = self.staging.finishing.values().any(|&(_, hashing)| hashing == id);
+        if is_hashing || !self.claim_spool(cx, sender, producer, id) {
+            return Some(Place::Nowhere);
+        }
+        self.staging.take_spool(id);
+        // Any archive may have forwarded what is there, and could spoil every new attempt in the same way.
+        let cleared = if offset == 0 { cx.store.discard_spool(producer, id) } else { Ok(()) };
+        match cleared.and_then(|()| cx.store.spool(producer, id, size)) {
+            Ok(spool) => (offset <= spool.len()).then_some(Place::Spool(spool)),
+            Err(error) => {
+                tracing::warn!(%error, "a large object could not be spooled");
+                sender.is_archive().then_some(Place::Nowhere)
+            }
+        }
+    }
+
+    /// A spool has one writer. Its producer can take it from anyone; an archive, from one that has stalled.
+    fn claim_spool(&mut self, cx: &Cx, sender: Peer, producer: MachineId, id: ObjectId) -> bool {
+        for (rival, open) in cx.conns.archives().chain(cx.conns.of_peer(producer)) {
+            let has_stalled = cx.now < open.shunned_until || cx.now > open.heard_at + open.patience();
+            let staged = self.inbound.get_mut(&rival).and_then(|inbound| inbound.spooling(id));
+            match staged.filter(|staged| staged.producer == producer) {
+                Some(staged) if sender.id == producer || has_stalled => staged.place = Place::Nowhere,
+                Some(_) => return false,
+                None => {}
+            }
+        }
+        true
+    }
+
+    pub fn on_data(&mut self, cx: &mut Cx, sender: Peer, lane: Lane, bytes: &[u8]) -> Handled {
+        let inbound = self.inbound.entry(sender.conn).or_default();
+        inbound.count(lane, bytes.len(), cx.now);
+        let staged = inbound.lanes[lane as usize].as_mut().ok_or(Refusal::Unexpected)?;
+        let before = staged.offset;
+        if bytes.len() as u64 > staged.contents.size() - before {
+            return Err(Refusal::TooMuch);
+        }
+        if let Err(error) = staged.append(bytes) {
+            tracing::warn!(%error, "a large object could not be spooled");
+            staged.place = Place::Nowhere;
+            if !sender.is_archive() {
+                cx.close(sender.conn, true);
+            }
+        } else if lane == Lane::UrgentLarge && !sender.is_archive() {
+            self.forward_soon(cx, sender, before, before + bytes.len() as u64);
+        }
+        Ok(())
+    }
+
+    pub fn on_abort(&mut self, conn: ConnId, lane: Lane) -> Handled {
+        if let Some(staged) = self.inbound.get_mut(&conn).and_then(|it| it.lanes[lane as usize].take()) {
+            self.staging.keep(staged);
+        }
+        Ok(())
+    }
+
+    pub fn on_capsule(&mut self, cx: &Cx, conn: ConnId, keyed: Keyed) -> Handled {
+        let capsule = Capsule::parse(cx.roster.mesh(), keyed.capsule).or(Err(Refusal::BadCapsule))?;
+        let waiting = &mut self.inbound.entry(conn).or_default().capsules;
+        if waiting.len() == WAITING_CAPSULES {
+            waiting.pop_front();
+        }
+        waiting.push_back((capsule, keyed.rewraps));
+        Ok(())
+    }
+}
