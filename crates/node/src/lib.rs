@@ -34,7 +34,7 @@ pub use blindmesh_reader::{
     Browse, Contents, Doubt, Error as ReadError, File, Listed, Listing, Page, Reader, Stat, Target,
 };
 pub use blindmesh_roster::Role;
-pub use blindmesh_seal::{MachineId, MeshId, ObjectId, Part};
+pub use blindmesh_seal::{MachineId, Marks, MeshId, ObjectId, Part};
 pub use blindmesh_sync::{Alert, Alerts, ArchiveStatus, Contact, Fault, GatewayReport, Keep, State};
 pub use blindmesh_tier::Location as BucketLocation;
 pub use budget::Spending;

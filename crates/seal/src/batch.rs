@@ -5,8 +5,8 @@ use std::{fmt, sync::Arc};
 use bytes::Bytes;
 
 use crate::{
-    AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Error, MAX_LINKS, MAX_SEALED_LABEL_BYTES, MachineId,
-    MeshId, ObjectId, OwnedItem, Signature, layout::Fields, plaintext_len, planted,
+    AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Era, Error, LabelVersion, MAX_LINKS, MachineId,
+    MeshId, ObjectId, OwnedItem, SUITE, Signature, era::ERA_FLAGS, layout::Fields, plaintext_len, planted,
 };
 
 /// An object with more ciphertext than this is alone in its batch. Any other batch's objects total no more.
@@ -18,8 +18,12 @@ pub const MAX_BATCH_BYTES: usize = 256 * 1024;
 /// No batch ends beyond this position, so sums of positions cannot overflow.
 pub const MAX_POSITION: u64 = 1 << 62;
 
-pub(crate) const HAS_PREV: u8 = 1;
-pub(crate) const HAS_COVER: u8 = 2;
+/// The version that is written. Version 1 has no era, and is still read.
+pub(crate) const BATCH_VERSION: u8 = 2;
+
+pub(crate) const HAS_PREV: u64 = 1;
+pub(crate) const HAS_COVER: u64 = 2;
+pub(crate) const HAS_OLD_LABELS: u64 = 4;
 
 /// What a batch says of one object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,12 +34,19 @@ pub struct Item<'a> {
     pub size: u64,
     /// Its sealed label.
     pub label: &'a [u8],
+    /// How that was sealed.
+    pub label_version: LabelVersion,
 }
 
 impl Item<'_> {
     /// A copy that outlives the batch.
     pub fn to_owned(&self) -> OwnedItem {
-        OwnedItem { id: self.id, size: self.size, label: self.label.to_vec() }
+        OwnedItem {
+            id: self.id,
+            size: self.size,
+            label: self.label.to_vec(),
+            label_version: self.label_version,
+        }
     }
 }
 
@@ -59,6 +70,8 @@ struct Header {
     first_link: u16,
     prev: Option<BatchId>,
     cover: Option<(CapsuleId, u16)>,
+    era: Option<Era>,
+    label_version: LabelVersion,
 }
 
 /// The joined ciphertexts of a batch of small objects, each of which has matched its id.
@@ -106,7 +119,7 @@ impl Batch {
         let mut fields = Fields(&bytes);
         let header = Header::read(&mut fields)?;
         let items_at = bytes.len() - fields.0.len();
-        let body_bytes = check_items(&mut fields, header.count)?;
+        let body_bytes = check_items(&mut fields, &header)?;
         fields.take(Signature::BYTES)?;
         fields.finish()?;
         Ok(Self(Arc::new(Parsed { bytes, id, header, items_at, body_bytes })))
@@ -172,6 +185,11 @@ impl Batch {
         self.0.header.cover.map(|(_, link)| link.into())
     }
 
+    /// The era in which it was signed. A batch of version 1 has none.
+    pub fn era(&self) -> Option<Era> {
+        self.0.header.era
+    }
+
     /// Every capsule that a reader needs.
     pub fn capsules(&self) -> impl Iterator<Item = CapsuleId> + use<> {
         std::iter::once(self.capsule()).chain(self.cover())
@@ -185,7 +203,7 @@ impl Batch {
     /// Its objects, each with its access record.
     pub fn entries(&self) -> impl Iterator<Item = (Item<'_>, AccessRecord)> {
         let mut fields = Fields(&self.0.bytes[self.0.items_at..]);
-        (0..self.count()).map_while(move |_| read_entry(&mut fields).ok())
+        (0..self.count()).map_while(move |_| read_entry(&mut fields, self.0.header.label_version).ok())
     }
 
     /// The total length of its objects' ciphertexts.
@@ -216,11 +234,7 @@ impl Batch {
 
 impl Header {
     fn read(fields: &mut Fields) -> Result<Self, Error> {
-        fields.preamble()?;
-        let flags = fields.u8()?;
-        if flags & !(HAS_PREV | HAS_COVER) != 0 {
-            return Err(Error::Malformed("batch flags"));
-        }
+        let (has_era, flags) = read_flags(fields)?;
         let header = Self {
             producer: MachineId::from_bytes(fields.array()?),
             first: fields.u64()?,
@@ -231,6 +245,8 @@ impl Header {
             cover: fields.optional(flags & HAS_COVER != 0, |fields| {
                 Ok((CapsuleId::from_bytes(fields.array()?), fields.u16()?))
             })?,
+            era: fields.optional(has_era, |fields| Era::read(fields, flags))?,
+            label_version: if flags & HAS_OLD_LABELS != 0 { LabelVersion::One } else { LabelVersion::Two },
         };
         header.check_bounds()?;
         Ok(header)
@@ -250,11 +266,25 @@ impl Header {
     }
 }
 
+/// Whether the batch is of the present version, and its flags as that version has them.
+fn read_flags(fields: &mut Fields) -> Result<(bool, u64), Error> {
+    let (flags, known, implied) = match fields.array()? {
+        [1, SUITE] => (fields.u8()?.into(), HAS_PREV | HAS_COVER, HAS_OLD_LABELS),
+        [BATCH_VERSION, SUITE] => (fields.varint()?, HAS_PREV | HAS_COVER | HAS_OLD_LABELS | ERA_FLAGS, 0),
+        [1 | BATCH_VERSION, suite] => return Err(Error::UnknownSuite(suite)),
+        [version, _] => return Err(Error::UnknownVersion(version)),
+    };
+    if flags & !known != 0 {
+        return Err(Error::Malformed("batch flags"));
+    }
+    Ok((implied == 0, flags | implied))
+}
+
 /// Checks every item, and returns their total size.
-fn check_items(fields: &mut Fields, count: u16) -> Result<u64, Error> {
+fn check_items(fields: &mut Fields, &Header { count, label_version, .. }: &Header) -> Result<u64, Error> {
     let mut body_bytes = 0;
     for _ in 0..count {
-        let (item, _) = read_entry(fields)?;
+        let (item, _) = read_entry(fields, label_version)?;
         plaintext_len(item.size).ok_or(Error::OutOfBounds("object size"))?;
         body_bytes += item.size;
     }
@@ -264,15 +294,18 @@ fn check_items(fields: &mut Fields, count: u16) -> Result<u64, Error> {
     Ok(body_bytes)
 }
 
-fn read_entry<'a>(fields: &mut Fields<'a>) -> Result<(Item<'a>, AccessRecord), Error> {
+fn read_entry<'a>(
+    fields: &mut Fields<'a>,
+    label_version: LabelVersion,
+) -> Result<(Item<'a>, AccessRecord), Error> {
     let id = ObjectId::from_bytes(fields.array()?);
     let record = AccessRecord::from_bytes(fields.array()?);
     let size = fields.varint()?;
     let label_len = fields.varint()?;
-    if label_len > MAX_SEALED_LABEL_BYTES as u64 {
+    if label_len > label_version.max_sealed_bytes() as u64 {
         return Err(Error::OutOfBounds("label length"));
     }
-    Ok((Item { id, size, label: fields.take(label_len as usize)? }, record))
+    Ok((Item { id, size, label: fields.take(label_len as usize)?, label_version }, record))
 }
 
 /// Two signatures of the same bytes make the same batch.

@@ -1,6 +1,6 @@
 use crate::MeshId;
 
-/// The version of every format in this crate.
+/// The version of every format in this crate but batches and labels, which have their own.
 pub const VERSION: u8 = 1;
 
 /// The suite of every signed or sealed format: Ed25519, BLAKE3 and X-Wing. Objects name their own.

@@ -1,14 +1,16 @@
 //! A batch before it is signed, which happens only at the moment that it leaves.
 
 use crate::{
-    AccessRecord, Batch, BatchId, CapsuleId, Chain, Domain, Item, ObjectId, Signature, Signer,
-    batch::{HAS_COVER, HAS_PREV},
-    layout::{PREAMBLE, flag, put_u16, put_varint, varint_len},
+    AccessRecord, Batch, BatchId, CapsuleId, Chain, Domain, Era, Item, LabelVersion, ObjectId, SUITE,
+    Signature, Signer,
+    batch::{BATCH_VERSION, HAS_COVER, HAS_OLD_LABELS, HAS_PREV},
+    era::MAX_ERA_BYTES,
+    layout::{flag, put_u16, put_varint, varint_len},
     planted,
 };
 
-/// The most that a batch has besides its items: the header with `prev` and a cover, and the signature.
-pub const BATCH_OVERHEAD_BYTES: usize = 79 + 32 + 34 + Signature::BYTES;
+/// The most that a batch has besides its items: the longest header, and the signature.
+pub const BATCH_OVERHEAD_BYTES: usize = 79 + 32 + 34 + MAX_ERA_BYTES + Signature::BYTES;
 
 /// An [`Item`] that is not in a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,12 +21,14 @@ pub struct OwnedItem {
     pub size: u64,
     /// Its sealed label.
     pub label: Vec<u8>,
+    /// How that was sealed.
+    pub label_version: LabelVersion,
 }
 
 impl OwnedItem {
     /// The same item, borrowed.
     pub fn as_item(&self) -> Item<'_> {
-        Item { id: self.id, size: self.size, label: &self.label }
+        Item { id: self.id, size: self.size, label: &self.label, label_version: self.label_version }
     }
 
     /// What it adds to a batch's length, access record included.
@@ -45,13 +49,20 @@ pub struct Draft {
     pub capsule: CapsuleId,
     /// The link that wrapped the first object's key.
     pub first_link: u32,
-    /// The objects.
+    /// The objects. One process saved them all, so their labels are of one version.
     pub items: Vec<OwnedItem>,
     /// An access record for each.
     pub records: Vec<AccessRecord>,
+    /// Their era, which the publisher settles just before it signs.
+    pub era: Era,
 }
 
 impl Draft {
+    /// A draft with no objects yet.
+    pub fn new(first: u64, capsule: CapsuleId, first_link: u32) -> Self {
+        Self { first, capsule, first_link, items: Vec::new(), records: Vec::new(), era: Era::default() }
+    }
+
     /// Signs the batch. A `cover` seals the records a second time, under its next link, so that a
     /// reader needs both capsules' seeds.
     ///
@@ -60,8 +71,10 @@ impl Draft {
     pub fn sign(&self, signer: &Signer, prev: Option<BatchId>, cover: Option<&mut Chain>) -> Batch {
         let items_len: usize = self.items.iter().map(OwnedItem::batch_bytes).sum();
         let mut out = Vec::with_capacity(BATCH_OVERHEAD_BYTES + items_len);
-        out.extend_from_slice(&PREAMBLE);
-        out.push(flag(HAS_PREV, prev.is_some()) | flag(HAS_COVER, cover.is_some()));
+        out.extend_from_slice(&[BATCH_VERSION, SUITE]);
+        let has_old_labels = self.items.iter().any(|item| item.label_version == LabelVersion::One);
+        let flags = flag(HAS_PREV, prev.is_some()) | flag(HAS_COVER, cover.is_some());
+        put_varint(&mut out, flags | flag(HAS_OLD_LABELS, has_old_labels) | self.era.flags());
         out.extend_from_slice(signer.id().as_bytes());
         out.extend_from_slice(&self.first.to_le_bytes());
         put_u16(&mut out, self.items.len());
@@ -77,6 +90,7 @@ impl Draft {
             put_u16(&mut out, number);
             covered
         });
+        self.era.put(&mut out);
         for (item, record) in self.items.iter().zip(covered.as_ref().unwrap_or(&self.records)) {
             put_entry(&mut out, item, record);
         }

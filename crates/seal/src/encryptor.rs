@@ -1,8 +1,9 @@
 use ring::aead::Aad;
 
 use crate::{
-    Cipher, Entropy, Error, Label, MAX_OBJECT_BYTES, MachineId, MeshId, ObjectId, ObjectKey, OwnedItem,
-    object::{CHUNK_BYTES, chunk_nonce, label_nonce},
+    Cipher, Entropy, Error, Label, LabelCipher, LabelVersion, MAX_OBJECT_BYTES, MachineId, MeshId, ObjectId,
+    ObjectKey, OwnedItem,
+    object::{CHUNK_BYTES, chunk_nonce},
     secret::{CIPHER_STACK_BYTES, leaving_no_trace},
 };
 
@@ -54,7 +55,6 @@ impl Encryptor {
 
     /// Appends the last of the ciphertext to `out`, and seals the label.
     pub fn finish(mut self, label: &Label, out: &mut Vec<u8>) -> Result<Sealed, Error> {
-        let mut label = label.to_bytes()?;
         let start = out.len();
         self.seal_chunk(&[], true, out);
         let id = ObjectId::from_bytes(self.hasher.update(&out[start..]).finalize().into());
@@ -62,12 +62,9 @@ impl Encryptor {
         if size > MAX_OBJECT_BYTES {
             return Err(Error::OutOfBounds("object size"));
         }
-        let seal = || {
-            let key = self.key.label(self.mesh, self.producer, &id);
-            key.seal_in_place_append_tag(label_nonce(), Aad::empty(), &mut label)
-        };
-        leaving_no_trace::<CIPHER_STACK_BYTES, _>(seal).expect("a label is far below the cipher's limit");
-        Ok(Sealed { key: self.key, item: OwnedItem { id, size, label } })
+        let seal = || LabelCipher::new(&self.key, self.mesh, self.producer, &id).seal(label);
+        let label = leaving_no_trace::<CIPHER_STACK_BYTES, _>(seal)?;
+        Ok(Sealed { key: self.key, item: OwnedItem { id, size, label, label_version: LabelVersion::Two } })
     }
 
     /// Seals what is pending, and `more`, as the next chunk.

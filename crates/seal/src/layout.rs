@@ -2,7 +2,7 @@
 
 use crate::{Error, Heads, MAX_HEADS, RecordId, SUITE, VERSION};
 
-/// The first two bytes of a batch, capsule or note.
+/// The first two bytes of a capsule or a note.
 pub(crate) const PREAMBLE: [u8; 2] = [VERSION, SUITE];
 
 /// Reads fields from the front of untrusted bytes.
@@ -110,6 +110,6 @@ pub(crate) fn put_heads(out: &mut Vec<u8>, heads: &Heads) {
 }
 
 /// `flag` if `present`, and otherwise no bits.
-pub(crate) fn flag(flag: u8, present: bool) -> u8 {
+pub(crate) fn flag(flag: u64, present: bool) -> u64 {
     if present { flag } else { 0 }
 }

@@ -16,6 +16,7 @@ mod domain;
 mod draft;
 mod encryptor;
 mod entropy;
+mod era;
 mod error;
 mod heads;
 mod ids;
@@ -41,10 +42,14 @@ pub use domain::{Domain, SUITE, VERSION};
 pub use draft::{BATCH_OVERHEAD_BYTES, Draft, OwnedItem};
 pub use encryptor::{Encryptor, Sealed};
 pub use entropy::{Entropy, OsEntropy, SeededEntropy};
+pub use era::{Era, EraId, Heard, Point};
 pub use error::Error;
 pub use heads::{Heads, MAX_HEADS};
 pub use ids::{BatchId, CapsuleId, GenerationId, MachineId, MeshId, NoteId, ObjectId, RecordId};
-pub use label::{Label, MAX_NAME_BYTES, MAX_SEALED_LABEL_BYTES, Part};
+pub use label::{
+    Checksum, Label, LabelCipher, LabelVersion, MAX_HEADER_BYTES, MAX_HEADERS, MAX_NAME_BYTES,
+    MAX_SEALED_LABEL_BYTES, Mark, Marks, Part, escape_name, unescape_name,
+};
 pub use locked::keys_are_locked_in_ram;
 pub use note::{Note, Subject};
 pub use object::{Cipher, MAX_OBJECT_BYTES, ObjectKey, ciphertext_len, plaintext_len};

@@ -15,7 +15,7 @@ use crate::{Entropy, Error, MachineId, MeshId, ObjectId, VERSION};
 pub const HEADER_BYTES: usize = 34;
 /// The plaintext in each chunk but the last.
 pub const CHUNK_BYTES: usize = 64 * 1024;
-/// What sealing adds to a chunk or a label.
+/// What sealing adds to a chunk.
 pub const TAG_BYTES: usize = 16;
 /// The length of each sealed chunk but the last.
 pub const SEALED_CHUNK_BYTES: usize = CHUNK_BYTES + TAG_BYTES;
@@ -98,13 +98,13 @@ impl ObjectKey {
         (header, cipher.key(&bound.derive(&[b"body", &preamble])))
     }
 
-    /// The key of the object's label. Labels travel without the header, so their cipher is fixed.
-    pub fn label(&self, mesh: MeshId, producer: MachineId, id: &ObjectId) -> LessSafeKey {
+    /// The key of the object's label, if that is of version 1.
+    pub fn first_version_label(&self, mesh: MeshId, producer: MachineId, id: &ObjectId) -> LessSafeKey {
         Cipher::ChaCha20Poly1305.key(&self.bound(mesh, producer).derive(&[b"label", id.as_bytes()]))
     }
 
     /// Everything hangs from this, so that no one can pass off another's ciphertext as their own.
-    fn bound(&self, mesh: MeshId, producer: MachineId) -> Secret {
+    pub(crate) fn bound(&self, mesh: MeshId, producer: MachineId) -> Secret {
         self.0.load().derive(&[b"object", mesh.as_bytes(), producer.as_bytes()])
     }
 }
@@ -117,7 +117,7 @@ pub fn chunk_nonce(index: u64, is_last: bool) -> Nonce {
     Nonce::assume_unique_for_key(nonce)
 }
 
-/// The nonce of a label, whose key seals nothing else.
+/// The nonce of a label of version 1, whose key seals nothing else.
 pub fn label_nonce() -> Nonce {
     Nonce::assume_unique_for_key([0; 12])
 }

@@ -72,7 +72,7 @@ fn save(
 ) -> Result<Draft> {
     let label = Label::new("2027/01/04/120000.csv", 0);
     let (capsule, first_link) = (chain.capsule().id(), chain.next_link());
-    let mut draft = Draft { first: 0, capsule, first_link, items: vec![], records: vec![] };
+    let mut draft = Draft::new(0, capsule, first_link);
     bodies.clear();
     for _ in 0..count {
         let mut encryptor = Encryptor::with_cipher(cipher, signer.mesh(), signer.id(), &mut OsEntropy);

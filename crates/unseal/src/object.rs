@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use blindmesh_seal::{
-    Cipher, Error as FormatError, Item, Label, MachineId, MeshId, ObjectKey,
+    Cipher, Error as FormatError, Item, Label, LabelCipher, LabelVersion, MachineId, MeshId, ObjectKey,
     object::{CHUNK_BYTES, HEADER_BYTES, SEALED_CHUNK_BYTES, chunk_count, chunk_nonce, label_nonce},
     plaintext_len,
 };
@@ -19,9 +19,17 @@ pub const HEADER_RANGE: Range<u64> = 0..HEADER_BYTES as u64;
 
 /// Opens the label of a batch's item.
 pub fn open_label(mesh: MeshId, producer: MachineId, key: &ObjectKey, item: &Item) -> Result<Label, Error> {
-    let mut sealed = item.label.to_vec();
-    let opened = key.label(mesh, producer, &item.id).open_in_place(label_nonce(), Aad::empty(), &mut sealed);
-    Ok(Label::parse(opened.map_err(|_| Error::BadLabel)?)?)
+    let plaintext = match item.label_version {
+        LabelVersion::One => {
+            open_first_version(&key.first_version_label(mesh, producer, &item.id), item.label)
+        }
+        LabelVersion::Two => LabelCipher::new(key, mesh, producer, &item.id).open(item.label),
+    };
+    Ok(Label::parse(item.label_version, &plaintext.ok_or(Error::BadLabel)?)?)
+}
+
+fn open_first_version(key: &LessSafeKey, sealed: &[u8]) -> Option<Vec<u8>> {
+    Some(key.open_in_place(label_nonce(), Aad::empty(), &mut sealed.to_vec()).ok()?.to_vec())
 }
 
 /// Decrypts an object that is all in memory.

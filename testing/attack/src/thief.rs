@@ -43,7 +43,7 @@ impl Thief {
         let (capsule, record) =
             (self.chain.capsule().clone(), blindmesh_seal::AccessRecord::from_bytes([0; _]));
         let (items, records) = (vec![sealed.item], vec![record]);
-        let draft = Draft { first, capsule: capsule.id(), first_link: 0, items, records };
+        let draft = Draft { items, records, ..Draft::new(first, capsule.id(), 0) };
         Forged { batch: draft.sign(&self.stolen, prev, None), capsule, body }
     }
 }
@@ -53,7 +53,7 @@ impl Forged {
     pub fn after(&self, prev: BatchId) -> Self {
         let (batch, signer) = (&self.batch, CAST.signers.iter().find(|it| it.id() == self.batch.producer()));
         let (items, records) = batch.entries().map(|(item, record)| (item.to_owned(), record)).unzip();
-        let draft = Draft { first: batch.first(), capsule: batch.capsule(), first_link: 0, items, records };
+        let draft = Draft { items, records, ..Draft::new(batch.first(), batch.capsule(), 0) };
         let batch = draft.sign(signer.expect("its producer is in the cast"), Some(prev), None);
         Self { batch, capsule: self.capsule.clone(), body: self.body.clone() }
     }

@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, fs};
 
 use blindmesh_roster::{Request, Roster, Ticket};
 use blindmesh_seal::{
-    Batch, Capsule, Item, MachineId, MeshId, Note, ObjectId, ObjectKey, SealingKey, Subject,
+    Batch, Capsule, Era, Item, Label, LabelVersion, MachineId, MeshId, Note, ObjectId, ObjectKey, Point,
+    SealingKey, Subject,
 };
 use blindmesh_unseal::{OpeningKey, RecoveryKey, decrypt, object_keys, open_label};
 use bytes::Bytes;
@@ -20,16 +21,18 @@ type Outcome = Result<Value, Reason>;
 pub struct Judge(fn(Given) -> Outcome);
 
 /// Each kind of case, which is also the name of its file.
-pub const KINDS: [(&str, Judge); 9] = [
+pub const KINDS: [(&str, Judge); 11] = [
     ("phrases", Judge(phrase)),
     ("objects", Judge(object)),
-    ("labels", Judge(label)),
+    ("labels", Judge(first_version_label)),
     ("capsules", Judge(capsule)),
     ("batches", Judge(batch)),
     ("reads", Judge(read)),
     ("notes", Judge(note)),
     ("rosters", Judge(roster)),
     ("lines", Judge(line)),
+    ("labels-2", Judge(label)),
+    ("batches-2", Judge(batch)),
 ];
 
 impl Judge {
@@ -64,10 +67,42 @@ fn object(given: Given) -> Outcome {
     Ok(json!({ "id": ObjectId::of(&ciphertext), "plaintext_len": plaintext.len(), "plaintext_blake3": hash }))
 }
 
+fn open_given_label(given: &Given, label_version: LabelVersion) -> Result<Label, Reason> {
+    let item = Item { id: given.get("id"), size: 0, label: &given.bytes("sealed"), label_version };
+    Ok(open_label(given.mesh(), given.get("producer"), &ObjectKey::from_bytes(given.secret("key")), &item)?)
+}
+
 fn label(given: Given) -> Outcome {
-    let item = Item { id: given.get("id"), size: 0, label: &given.bytes("sealed") };
-    let key = ObjectKey::from_bytes(given.secret("key"));
-    let label = open_label(given.mesh(), given.get("producer"), &key, &item)?;
+    let label = open_given_label(&given, LabelVersion::Two)?;
+    let part = label.part.and_then(|part| Some((part, part.marks?))).map(|(part, marks)| {
+        json!({
+            "file": part.file,
+            "offset": part.offset,
+            "before": marks.before,
+            "after": marks.after,
+            "follows_unmarked": marks.follows_unmarked,
+        })
+    });
+    let checksum = label.checksum.map(|checksum| {
+        let mut bytes = Vec::new();
+        checksum.put(&mut bytes);
+        hex::encode(bytes)
+    });
+    Ok(json!({
+        "name": label.name,
+        "time_ns": label.time_ns,
+        "media_type": label.media_type,
+        "part": part,
+        "md5": label.md5.map(hex::encode),
+        "packed": label.packed,
+        "is_small": label.is_small,
+        "checksum": checksum,
+        "headers": label.headers,
+    }))
+}
+
+fn first_version_label(given: Given) -> Outcome {
+    let label = open_given_label(&given, LabelVersion::One)?;
     Ok(json!({
         "name": label.name,
         "time_ns": label.time_ns,
@@ -97,7 +132,7 @@ fn capsule(given: Given) -> Outcome {
 
 fn batch(given: Given) -> Outcome {
     let batch = Batch::verify(given.mesh(), given.bytes("batch"))?;
-    Ok(json!({
+    let mut gives = json!({
         "id": batch.id(),
         "producer": batch.producer(),
         "first": batch.first(),
@@ -107,7 +142,19 @@ fn batch(given: Given) -> Outcome {
         "cover": batch.cover(),
         "cover_link": batch.cover_link(),
         "objects": batch.items().map(|item| json!({ "id": item.id, "size": item.size })).collect::<Value>(),
-    }))
+    });
+    if let Some(Era { id, parent, heard, is_shared }) = batch.era() {
+        let point = |Point { era, end }| json!([[era.number, era.tag], end]);
+        gives["has_old_labels"] = batch.items().any(|item| item.label_version == LabelVersion::One).into();
+        gives["era"] = json!({
+            "id": [id.number, id.tag],
+            "parent": parent.map(point),
+            "frontier": heard.map(|heard| point(heard.frontier)),
+            "heard_at": heard.map(|heard| heard.at),
+            "is_shared": is_shared,
+        });
+    }
+    Ok(gives)
 }
 
 /// The whole way, from the phrase to the plaintext.

@@ -13,15 +13,29 @@ class Item(NamedTuple):
     access_record: bytes
     size: int
     label: bytes
+    label_version: int
+
+
+class Era(NamedTuple):
+    """An id is `(number, tag)`, and a point is `(id, position)`."""
+
+    id: tuple
+    parent: tuple | None
+    frontier: tuple | None
+    heard_at: int | None
+    is_shared: bool
 
 
 class Batch:
     def __init__(self, mesh, data):
         require(len(data) <= MOST_BYTES, "out-of-bounds")
         fields = Fields(data)
-        fields.version_and_suite()
-        flags = fields.uint(8)
-        require(flags < 4, "malformed")
+        version = fields.uint(8)
+        require(version in (1, 2), "unknown-version")
+        require(fields.uint(8) == 1, "unknown-suite")
+        flags = fields.uint(8) if version == 1 else fields.varint()
+        require(flags < (4 if version == 1 else 64), "malformed")
+        self.has_old_labels = version == 1 or bool(flags & 4)
         self.producer = fields.take(32)
         self.first, count = fields.uint(64), fields.uint(16)
         self.end = self.first + count
@@ -30,7 +44,8 @@ class Batch:
         require(self.first_link + count <= 65536, "out-of-bounds")
         self.prev = fields.take(32) if flags & 1 else None
         self.cover, self.cover_link = (fields.take(32), fields.uint(16)) if flags & 2 else (None, None)
-        self.items = [_item(fields) for _ in range(count)]
+        self.era = _era(fields, flags) if version == 2 else None
+        self.items = [_item(fields, 1 if self.has_old_labels else 2) for _ in range(count)]
         self.is_large = sum(item.size for item in self.items) > MOST_BYTES
         require(count == 1 or not self.is_large, "out-of-bounds")
         body, signature = fields.taken(), fields.take(64)
@@ -60,12 +75,34 @@ class Batch:
         return chains[capsule]
 
 
-def _item(fields):
+def _era(fields, flags):
+    era_id, parent = _era_id(fields), _point(fields) if flags & 8 else None
+    frontier, heard_at = (_point(fields), _position(fields)) if flags & 16 else (None, None)
+    return Era(era_id, parent, frontier, heard_at, bool(flags & 32))
+
+
+def _era_id(fields):
+    number = fields.varint()
+    require(number < 2**32, "out-of-bounds")
+    return number, fields.uint(32)
+
+
+def _point(fields):
+    return _era_id(fields), _position(fields)
+
+
+def _position(fields):
+    position = fields.varint()
+    require(position <= 2**62, "out-of-bounds")
+    return position
+
+
+def _item(fields, label_version):
     object_id, access_record, size = fields.take(32), fields.take(32), fields.varint()
     plaintext_length(size)
     label_length = fields.varint()
-    require(label_length <= 1337, "out-of-bounds")
-    return Item(object_id, access_record, size, fields.take(label_length))
+    require(label_length <= (1337 if label_version == 1 else 6144), "out-of-bounds")
+    return Item(object_id, access_record, size, fields.take(label_length), label_version)
 
 
 def _xor(a, b):

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from blake3 import blake3
 
-from . import objects
+from . import labels, objects
 from .batches import Batch
 from .capsules import Capsule
 from .conventions import Refused
@@ -25,7 +25,7 @@ class Object:
     size: int
     producer: bytes
     bound: bytes
-    label: objects.Label
+    label: labels.Label
     position: int
     hidden: bool = True
     places: list = field(default_factory=list)
@@ -151,7 +151,7 @@ class Dataset:
         for index, (item, key) in enumerate(zip(batch.items, keys)):
             bound = objects.bind(key, self._key.mesh, batch.producer)
             try:
-                yield index, offset, item, bound, objects.open_label(bound, item.id, item.label)
+                yield index, offset, item, bound, labels.open_label(bound, item.id, item.label, item.label_version)
             except Refused as reason:
                 self._report(f"object {item.id.hex()}", f"cannot be opened: {reason}")
             offset += item.size

@@ -1,7 +1,4 @@
-"""FORMAT.md, "Objects" and "Labels"."""
-
-import re
-from typing import NamedTuple
+"""FORMAT.md, "Objects"."""
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM, ChaCha20Poly1305
@@ -13,20 +10,6 @@ CHUNK_BYTES = 65536
 TAG_BYTES = 16
 
 _CIPHERS = {1: AESGCM, 2: ChaCha20Poly1305}
-_CONTROL = re.compile("[\x00-\x1f\x7f-\x9f]")
-
-
-class Part(NamedTuple):
-    file: int
-    offset: int
-
-
-class Label(NamedTuple):
-    time_ns: int
-    media_type: str | None
-    part: Part | None
-    md5: bytes | None
-    name: str
 
 
 def bind(key, mesh, producer):
@@ -61,44 +44,8 @@ def decrypt(bound, ciphertext, size):
         yield _open(cipher, nonce, ciphertext.read(length + TAG_BYTES), "bad-chunk")
 
 
-def open_label(bound, object_id, sealed):
-    cipher = ChaCha20Poly1305(keyed(bound, b"label" + object_id))
-    fields = Fields(_open(cipher, bytes(12), sealed, "bad-label"))
-    flags = fields.uint(8)
-    require(flags < 8, "malformed")
-    return Label(
-        time_ns=fields.uint(64),
-        media_type=_media_type(fields) if flags & 1 else None,
-        part=_part(fields) if flags & 2 else None,
-        md5=fields.take(16) if flags & 4 else None,
-        name=_name(fields.rest()),
-    )
-
-
 def _open(cipher, nonce, sealed, reason):
     try:
         return cipher.decrypt(nonce, sealed, None)
     except InvalidTag:
         raise Refused(reason) from None
-
-
-def _media_type(fields):
-    text = fields.take(fields.uint(8))
-    require(re.fullmatch(b"[\x20-\x7e]+", text), "malformed")
-    return text.decode()
-
-
-def _part(fields):
-    part = Part(fields.uint(64), fields.uint(64))
-    require(part.offset <= 2**62, "out-of-bounds")
-    return part
-
-
-def _name(data):
-    try:
-        name = data.decode()
-    except UnicodeDecodeError:
-        raise Refused("bad-name") from None
-    require(len(data) <= 1024 and not _CONTROL.search(name), "bad-name")
-    require(not {"", ".", ".."} & set(name.split("/")), "bad-name")
-    return name

@@ -4,7 +4,7 @@ import unittest
 from dataclasses import dataclass
 
 from blindmesh_reader.dataset import _unbroken_line
-from blindmesh_reader.objects import Label, Part
+from blindmesh_reader.labels import Label, Part
 
 
 @dataclass

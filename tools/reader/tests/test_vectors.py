@@ -5,7 +5,7 @@ import json
 import unittest
 from pathlib import Path
 
-from blindmesh_reader import lines, objects
+from blindmesh_reader import labels, lines, objects
 from blindmesh_reader.batches import Batch
 from blindmesh_reader.capsules import Capsule, Note
 from blindmesh_reader.conventions import OpeningKey, Refused, hashed
@@ -45,7 +45,12 @@ def run_object(mesh, producer, key, ciphertext=b"", slices=()):
 
 
 def run_label(mesh, producer, key, id, sealed):
-    label = objects.open_label(objects.bind(key, mesh, producer), id, sealed)
+    label = labels.open_label(objects.bind(key, mesh, producer), id, sealed, 1)
+    return pick(label, "md5 media_type name time_ns") | {"part": label.part and pick(label.part, "file offset")}
+
+
+def run_label_2(mesh, producer, key, id, sealed):
+    label = labels.open_label(objects.bind(key, mesh, producer), id, sealed, 2)
     return label._asdict() | {"part": label.part and label.part._asdict()}
 
 
@@ -61,7 +66,8 @@ def run_capsule(mesh, capsule, phrase=None, opening_seed=None, analyst=None):
 def run_batch(mesh, batch):
     batch = Batch(mesh, batch)
     items = [pick(item, "id size") for item in batch.items]
-    return pick(batch, "capsule cover cover_link first first_link id prev producer") | {"objects": items}
+    era = {"era": batch.era._asdict(), "has_old_labels": batch.has_old_labels} if batch.era else {}
+    return pick(batch, "capsule cover cover_link first first_link id prev producer") | {"objects": items} | era
 
 
 def run_read(phrase, capsules, batch, bodies):
@@ -73,7 +79,7 @@ def run_read(phrase, capsules, batch, bodies):
     read = []
     for item, key, body in zip(batch.items, keys, bodies):
         bound = objects.bind(key, recovery.mesh, batch.producer)
-        name = objects.open_label(bound, item.id, item.label).name
+        name = labels.open_label(bound, item.id, item.label, item.label_version).name
         read.append({"key": key, "name": name, "plaintext": decrypt(bound, body)})
     return read
 
@@ -121,6 +127,8 @@ RUNNERS = {
     "notes": run_note,
     "rosters": run_roster,
     "lines": run_line,
+    "labels-2": run_label_2,
+    "batches-2": run_batch,
 }
 
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use blindmesh_lab::harness;
-use blindmesh_node::{Browse, Folder, Meta, NetOptions, Node, Options, Part, ReadError, Reader};
+use blindmesh_node::{Browse, Folder, Marks, Meta, NetOptions, Node, Options, Part, ReadError, Reader};
 
 use crate::{Result, mesh, noise_bytes};
 
@@ -101,8 +101,9 @@ async fn an_appended_file_reads_whole_through_repeats_and_rotation_but_never_acr
         ("torn", 3, 4, "ef"),
     ];
     for (name, file, offset, text) in parts {
-        let meta =
-            Meta { name: name.to_owned(), media_type: None, part: Some(Part { file, offset }), md5: None };
+        // Each file has one history here, so an offset can stand for the bytes before it.
+        let marks = Marks { before: offset, after: offset + text.len() as u64, follows_unmarked: false };
+        let meta = Meta { part: Some(Part { file, offset, marks: Some(marks) }), ..Meta::named(name) };
         gateway.save(meta, text.as_bytes()).await?;
     }
     gateway.sync().await?;

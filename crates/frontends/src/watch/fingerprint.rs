@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
+use blindmesh_seal::Mark;
 use minicbor::{Decode, Encode};
 
 const BLOCK_BYTES: u64 = 64 << 10;
@@ -43,6 +44,13 @@ impl Fingerprint {
             }
         }
         Ok(Some(walk.reached))
+    }
+
+    /// What a part's label says of these bytes, in the file with this number.
+    pub fn mark(&self, file: u64) -> Mark {
+        let input = [&file.to_le_bytes()[..], &self.at_end].concat();
+        let hash = blake3::derive_key("blindmesh/2 mark", &input);
+        Mark::from_le_bytes(std::array::from_fn(|index| hash[index]))
     }
 
     /// A block boundary that is at least a block before the end, where there is one.

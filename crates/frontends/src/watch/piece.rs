@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use blindmesh_node::Meta;
-use blindmesh_seal::Part;
+use blindmesh_seal::{Marks, Part};
 use flate2::{Compression, write::GzEncoder};
 
 use super::cursors::Cursor;
@@ -68,7 +68,9 @@ impl PieceReader {
     pub fn finish(self) -> (Meta, Sent) {
         let Piece { name, number, cursor, .. } = self.piece;
         let name = if cursor.is_compressed { name + ".gz" } else { name };
-        let part = Some(Part { file: number, offset: cursor.offset });
+        let (before, after) = (cursor.saved.mark(number), cursor.promised.mark(number));
+        let marks = Some(Marks { before, after, follows_unmarked: false });
+        let part = Some(Part { file: number, offset: cursor.offset, marks });
         (Meta { part, ..Meta::named(name) }, Sent { number, len: self.len })
     }
 

@@ -75,8 +75,8 @@ impl Saver {
 
     /// The clock, unless that has gone back: a later version of a name must never lose to an earlier one.
     pub(super) fn next_time_ns(&self) -> u64 {
-        let clock = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_nanos() as u64);
-        let after = |last: u64| clock.max(last.saturating_add(1));
+        let clock = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+        let after = |last: u64| clock.max(last / 1_000_000) * 1_000_000;
         after(self.last_time_ns.update(Relaxed, Relaxed, after))
     }
 

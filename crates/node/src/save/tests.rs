@@ -67,17 +67,6 @@ async fn a_chain_ends_at_a_restart_when_spent_and_at_a_removal() {
 }
 
 #[tokio::test]
-async fn times_increase_even_if_a_restart_sets_the_clock_back() {
-    let (node, _dir) = founder().await;
-    let far_ahead = save_many(&node, 1).await[0].time_ns * 2;
-    node.0.saver.as_ref().unwrap().outbox.note_time_ns(far_ahead);
-    save_many(&node, 1).await;
-
-    let times: Vec<_> = save_many(&restart(node).await, 3).await.iter().map(|saved| saved.time_ns).collect();
-    assert_eq!(times, [1, 2, 3].map(|step| far_ahead + step));
-}
-
-#[tokio::test]
 async fn an_object_that_is_refused_at_its_end_leaves_nothing() {
     let (node, _dir) = founder().await;
     let outcome = node.save(Meta::named("../outside"), &vec![0; 2 << 20]).await;

@@ -58,7 +58,7 @@ impl Upload {
     pub async fn finish(self, meta: Meta) -> Result<Saving> {
         let Self { node, saver, encryptor, size, mut ciphertext, mut file } = self;
         let Meta { name, media_type, part, md5 } = meta;
-        let label = Label { name, time_ns: saver.next_time_ns(), media_type, part, md5 };
+        let label = Label { name, time_ns: saver.next_time_ns(), media_type, part, md5, ..Label::default() };
         let sealed = encryptor.finish(&label, &mut ciphertext)?;
         planted::scribble(&node, "name-on-disk", label.name.as_bytes());
         planted::scribble(&node, "key-on-disk", sealed.key.as_bytes());

@@ -14,7 +14,7 @@ fn arrival(first: u64, cut: u8, labels: &[(&str, u64)]) -> Arrival {
     let count = labels.len() as u32;
     let batch = BatchRef { producer: PRODUCER, first, count, id: BatchId::from_bytes([cut; 32]) };
     let objects = batch.positions().zip(labels).map(|(position, &(name, time_ns))| {
-        let label = Label { name: name.to_owned(), time_ns, media_type: None, part: None, md5: None };
+        let label = Label::new(name, time_ns);
         Described { id: id(position), size: 5, label: Some(label) }
     });
     Arrival { batch, producer_name: "gauge".to_owned(), sealed: false, objects: objects.collect() }

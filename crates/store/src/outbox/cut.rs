@@ -112,10 +112,8 @@ struct Cutting {
 
 impl Cutting {
     fn new(first: Entry, capsule: &Capsule) -> Self {
-        let (items, records, bodies) = Default::default();
-        let draft =
-            Draft { first: first.position, capsule: capsule.id(), first_link: first.link, items, records };
-        let mut cutting = Self { draft, bodies, batch_bytes: BATCH_OVERHEAD_BYTES };
+        let draft = Draft::new(first.position, capsule.id(), first.link);
+        let mut cutting = Self { draft, bodies: Vec::new(), batch_bytes: BATCH_OVERHEAD_BYTES };
         cutting.push(first);
         cutting
     }

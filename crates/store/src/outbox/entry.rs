@@ -7,10 +7,12 @@
 //! commit   the position after a group of objects (8) | the latest label's time (8)
 //! ```
 //!
+//! The top bit of a label's length is set unless the label is of version 1.
+//!
 //! The commit record is how a restart tells a last object that rotted from one that was never written.
 
 use blindmesh_seal::{
-    AccessRecord, LARGE_OBJECT_BYTES, MAX_LINKS, MAX_POSITION, MAX_SEALED_LABEL_BYTES, ObjectId, OwnedItem,
+    AccessRecord, LARGE_OBJECT_BYTES, LabelVersion, MAX_LINKS, MAX_POSITION, ObjectId, OwnedItem,
     plaintext_len,
 };
 use bytes::{Buf, BufMut, Bytes};
@@ -22,6 +24,8 @@ use crate::{Error, Result};
 pub const CAPSULE: u8 = 1;
 pub const OBJECT: u8 = 2;
 pub const COMMIT: u8 = 3;
+
+const NEW_LABEL: u16 = 1 << 15;
 
 const OBJECT_FIELDS_BYTES: usize = 8 + 8 + 4 + 4 + 32 + 8 + AccessRecord::BYTES + 2;
 /// No object takes less of a log than this.
@@ -70,7 +74,9 @@ pub fn check(Saved { item, link, body, .. }: &Saved) -> Result<()> {
 }
 
 fn fits_a_batch(item: &OwnedItem, link: u32) -> bool {
-    plaintext_len(item.size).is_some() && item.label.len() <= MAX_SEALED_LABEL_BYTES && link < MAX_LINKS
+    plaintext_len(item.size).is_some()
+        && item.label.len() <= item.label_version.max_sealed_bytes()
+        && link < MAX_LINKS
 }
 
 pub fn encode(position: u64, capsule: CapsulePlace, Saved { item, link, record, body }: &Saved) -> Vec<u8> {
@@ -82,7 +88,8 @@ pub fn encode(position: u64, capsule: CapsulePlace, Saved { item, link, record, 
     out.put_slice(item.id.as_bytes());
     out.put_u64_le(item.size);
     out.put_slice(record.as_bytes());
-    out.put_u16_le(item.label.len() as u16);
+    let version = if item.label_version == LabelVersion::One { 0 } else { NEW_LABEL };
+    out.put_u16_le(item.label.len() as u16 | version);
     out.put_slice(&item.label);
     out.put_slice(body.inline());
     out
@@ -104,10 +111,12 @@ impl Entry {
         let link = fields.get_u32_le();
         let (id, size) = (ObjectId::from_bytes(array(&mut fields)), fields.get_u64_le());
         let record = AccessRecord::from_bytes(array(&mut fields));
-        let body_at = OBJECT_FIELDS_BYTES + usize::from(fields.get_u16_le());
+        let label_len = fields.get_u16_le();
+        let label_version = if label_len & NEW_LABEL == 0 { LabelVersion::One } else { LabelVersion::Two };
+        let body_at = OBJECT_FIELDS_BYTES + usize::from(label_len & !NEW_LABEL);
         let label = payload.get(OBJECT_FIELDS_BYTES..body_at)?.to_vec();
         payload.advance(body_at);
-        let item = OwnedItem { id, size, label };
+        let item = OwnedItem { id, size, label, label_version };
         Some(Self { position, capsule, link, record, item, body: payload }).filter(Self::is_sendable)
     }
 

@@ -56,16 +56,15 @@ impl Producer {
 
     pub fn parcel(&self, first: u64, prev: Option<&Parcel>, objects: Vec<Vec<u8>>) -> Parcel {
         let item = |object: &Vec<u8>| OwnedItem {
+            label_version: Default::default(),
             id: ObjectId::of(object),
             size: object.len() as u64,
             label: vec![0; 40],
         };
         let draft = Draft {
-            first,
-            capsule: self.capsule.id(),
-            first_link: 0,
             items: objects.iter().map(item).collect(),
             records: vec![AccessRecord::from_bytes([0; 32]); objects.len()],
+            ..Draft::new(first, self.capsule.id(), 0)
         };
         let batch = draft.sign(&self.signer, prev.map(|prev| prev.batch.id()), None);
         Parcel { batch, bodies: objects.concat().into(), objects }

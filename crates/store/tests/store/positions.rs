@@ -77,7 +77,12 @@ impl PlacesAtSaving {
 
 impl Gateway for PlacesAtSaving {
     fn save(&mut self, producer: &Producer, object: Vec<u8>) {
-        let item = OwnedItem { id: ObjectId::of(&object), size: object.len() as u64, label: Vec::new() };
+        let item = OwnedItem {
+            id: ObjectId::of(&object),
+            size: object.len() as u64,
+            label: Vec::new(),
+            label_version: Default::default(),
+        };
         let (record, body) = (AccessRecord::from_bytes([0; 32]), SavedBody::Small(object.into()));
         self.outbox().save(&producer.capsule, &[Saved { item, link: 0, record, body }]).unwrap();
     }

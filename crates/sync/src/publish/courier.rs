@@ -81,13 +81,7 @@ impl Engine {
     /// Another's batch goes as ours do. The file may have been imported before, so it is asked about first.
     pub(crate) fn fly_cargo(&mut self, Cargo { batch, capsule, cover, bodies }: Cargo) {
         let (items, records) = batch.entries().map(|(item, record)| (item.to_owned(), record)).unzip();
-        let draft = Draft {
-            first: batch.first(),
-            capsule: capsule.id(),
-            first_link: batch.first_link(),
-            items,
-            records,
-        };
+        let draft = Draft { items, records, ..Draft::new(batch.first(), capsule.id(), batch.first_link()) };
         if let Some(session) = &self.publisher.session {
             self.send(session.conn, &Message::Attest(batch.reference()));
         }

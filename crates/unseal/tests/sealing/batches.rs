@@ -93,7 +93,7 @@ fn no_byte_of_a_batch_or_its_bodies_can_change() {
     );
     assert!(batch.check_bodies(bodies.into()).is_ok());
     let items: usize = draft.items.iter().map(OwnedItem::batch_bytes).sum();
-    assert_eq!(batch.bytes().len(), BATCH_OVERHEAD_BYTES + items);
+    assert!(batch.bytes().len() <= BATCH_OVERHEAD_BYTES + items);
 }
 
 /// A signer can make many valid signatures of one message.
@@ -108,11 +108,11 @@ fn a_batchs_id_does_not_depend_on_its_signature() {
 }
 
 #[test]
-fn a_small_object_costs_the_radio_under_150_bytes_and_its_name() {
+fn a_small_object_costs_the_radio_under_140_bytes_and_its_name() {
     let mut mesh = Mesh::new();
     let generation = mesh.generation(1);
     let mut chain = mesh.chain(&generation);
     let name = "n".repeat(200);
     let (draft, body) = mesh.save(&mut chain, &[&name]);
-    assert!(body.len() + draft.items[0].batch_bytes() < 150 + 2 * name.len());
+    assert!(body.len() + draft.items[0].batch_bytes() < 140 + 2 * name.len());
 }

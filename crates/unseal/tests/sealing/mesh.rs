@@ -49,7 +49,7 @@ impl Mesh {
     /// Saves an object for each name, whose plaintext is that name. Returns their ciphertexts too.
     pub fn save(&mut self, chain: &mut Chain, names: &[&str]) -> (Draft, Vec<u8>) {
         let (capsule, first_link) = (chain.capsule().id(), chain.next_link());
-        let mut draft = Draft { first: 1000, capsule, first_link, items: vec![], records: vec![] };
+        let mut draft = Draft::new(1000, capsule, first_link);
         let mut bodies = Vec::new();
         for name in names {
             let mut encryptor = Encryptor::new(self.id, self.gateway.id(), &mut self.entropy);

@@ -1,6 +1,6 @@
 use blindmesh_seal::{
-    Cipher, Encryptor, Entropy, Error as FormatError, Label, MachineId, MeshId, ObjectId, Part, Sealed,
-    SeededEntropy, ciphertext_len, object::CHUNK_BYTES, plaintext_len,
+    Checksum, Cipher, Encryptor, Entropy, Error as FormatError, Label, MachineId, Marks, MeshId, ObjectId,
+    Part, Sealed, SeededEntropy, ciphertext_len, object::CHUNK_BYTES, plaintext_len,
 };
 use blindmesh_unseal::{Decryptor, Error, RangeDecryptor, decrypt, open_label};
 use proptest::{prelude::*, sample::Index};
@@ -51,11 +51,29 @@ fn piece() -> impl Strategy<Value = usize> {
     prop_oneof![7..100usize, 100..3 * CHUNK_BYTES, Just(CHUNK_BYTES)]
 }
 
-fn label() -> impl Strategy<Value = Label> {
-    let part = (any::<u64>(), 0..1u64 << 62).prop_map(|(file, offset)| Part { file, offset });
-    let optional = (prop::option::of("[ -~]{1,255}"), prop::option::of(part), any::<Option<[u8; 16]>>());
-    ("[a-zé ]{1,100}(/[a-z0-9]{1,100}){0,7}", any::<u64>(), optional)
-        .prop_map(|(name, time_ns, (media_type, part, md5))| Label { name, time_ns, media_type, part, md5 })
+fn part() -> impl Strategy<Value = Part> {
+    (any::<(u64, u64, u64, bool)>(), 1..1u64 << 62).prop_map(
+        |((file, before, after, follows_unmarked), offset)| Part {
+            file,
+            offset,
+            marks: Some(Marks { before, after, follows_unmarked }),
+        },
+    )
+}
+
+prop_compose! {
+    fn label()(
+        name in "[a-zé ]{1,100}(/[a-z0-9]{1,100}){0,7}",
+        time_ms in 0..1u64 << 44,
+        media_type in prop::option::of("[ -~]{1,255}"),
+        part in prop::option::of(part()),
+        (md5, is_small) in any::<(Option<[u8; 16]>, bool)>(),
+        packed in prop::option::of(0..1u64 << 44),
+        checksum in prop::option::of(any::<[u8; 20]>().prop_map(Checksum::Sha1)),
+        headers in prop::collection::vec(("[a-z-]{1,200}", "[ -~é]{0,200}"), 0..6),
+    ) -> Label {
+        Label { name, time_ns: time_ms * 1_000_000, media_type, part, md5, packed, is_small, checksum, headers }
+    }
 }
 
 proptest! {

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use blindmesh_seal::{Batch, Capsule, Label, Note, ObjectId, Sealed, SeededEntropy, range};
+use blindmesh_seal::{Batch, Capsule, Label, LabelVersion, Note, ObjectId, Sealed, SeededEntropy, range};
 use blindmesh_unseal::{Decryptor, RangeDecryptor, Seed, decrypt, object_keys, open_label};
 use bytes::Bytes;
 
@@ -52,7 +52,9 @@ pub fn keys(input: &[u8]) -> bool {
 
 /// A label; and a claimed size, a range and a ciphertext, opened in each way with the right key.
 pub fn object(input: &[u8]) -> bool {
-    let is_label = Label::parse(input).is_ok();
+    let is_label = [LabelVersion::One, LabelVersion::Two]
+        .map(|version| Label::parse(version, input).is_ok())
+        .contains(&true);
     let (mesh, producer, key) = (CAST.roster.mesh(), CAST.signers[GATEWAY].id(), &SEALED.0.key);
     let mut input = Input(input);
     let ([size, start, end], ciphertext) = ([(); 3].map(|()| input.number()), input.0);

@@ -7,7 +7,7 @@ use blindmesh_seal::{Batch, Chain, Cipher, Draft, LARGE_OBJECT_BYTES, Label, Par
 use blindmesh_store::{Bodies, Disk, FsDisk, LargeWriter, Options, Store};
 use serde_json::{Value, json};
 
-use super::{Mesh, flipped, rosters::Founded};
+use super::{Mesh, first_version, flipped, rosters::Founded};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -23,7 +23,7 @@ pub fn write_archive(data: &Path) -> Result<Value> {
     let whole = |name: &str, time_ns, text: &str| (Label::new(name, time_ns), text.as_bytes().to_vec());
     let part = |name, file, offset, text| {
         let (label, plaintext) = whole(name, 9, text);
-        (Label { part: Some(Part { file, offset }), ..label }, plaintext)
+        (Label { part: Some(Part { file, offset, marks: None }), ..label }, plaintext)
     };
     let photo: Vec<u8> = (0..LARGE_OBJECT_BYTES).map(|at| (at % 251) as u8).collect();
 
@@ -96,15 +96,19 @@ impl Archive {
     ) -> Result<(Batch, Vec<u8>)> {
         let first = self.last.as_ref().map_or(FIRST_POSITION, Batch::end);
         let (capsule, first_link) = (self.chain.capsule().id(), self.chain.next_link());
-        let (mut draft, mut bytes) =
-            (Draft { first, capsule, first_link, items: vec![], records: vec![] }, vec![]);
+        let (mut draft, mut bytes) = (Draft::new(first, capsule, first_link), vec![]);
         for (label, plaintext) in objects {
             let (ciphertext, sealed) = self.mesh.encrypt(Cipher::ChaCha20Poly1305, plaintext, label);
             draft.records.push(self.chain.wrap(&sealed.key, &sealed.item.id).1);
             draft.items.push(sealed.item);
             bytes.extend(ciphertext);
         }
-        let batch = draft.sign(&self.mesh.gateway, self.last.as_ref().map(Batch::id), cover.as_deref_mut());
+        let batch = first_version::sign(
+            &draft,
+            &self.mesh.gateway,
+            self.last.as_ref().map(Batch::id),
+            cover.as_deref_mut(),
+        );
         for chain in [Some(&self.chain), cover.as_deref()].into_iter().flatten() {
             self.store.put_capsule(chain.capsule())?;
         }

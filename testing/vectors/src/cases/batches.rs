@@ -1,10 +1,11 @@
 use blindmesh_seal::{
-    AccessRecord, BatchId, Chain, Cipher, Domain, Draft, LARGE_OBJECT_BYTES, Label, MAX_POSITION,
-    MAX_SEALED_LABEL_BYTES, Signer,
+    AccessRecord, BatchId, Chain, Cipher, Domain, Draft, Era, EraId, Heard, LARGE_OBJECT_BYTES, Label,
+    LabelVersion, MAX_POSITION, MAX_SEALED_LABEL_BYTES, Point, Signer,
 };
 use hex::encode as hex;
 use serde_json::json;
 
+use super::first_version::sign;
 use super::objects::ROW;
 use super::{Cases, Mesh, OTHER_MESH, flipped, lengthened, patched, resigned, shortened};
 
@@ -12,6 +13,8 @@ const PRODUCER_AT: usize = 3;
 const FIRST_AT: usize = 35;
 const COUNT_AT: usize = 43;
 const FIRST_LINK_AT: usize = 77;
+/// In a batch of version 2 with no `prev` and no cover.
+const ERA_AT: usize = 79;
 /// In a batch with no `prev` and no cover, where the first item's size is.
 const SIZE_AT: usize = 79 + 64;
 
@@ -21,7 +24,7 @@ const GROUP_ORDER: [u128; 2] = [0x14def9dea2f79cd65812631a5cf5d3ed, 1 << 124];
 impl Mesh {
     fn draft(&mut self, chain: &mut Chain, names: &[&str]) -> (Draft, Vec<u8>) {
         let (capsule, first_link) = (chain.capsule().id(), chain.next_link());
-        let mut draft = Draft { first: 1 << 40, capsule, first_link, items: vec![], records: vec![] };
+        let mut draft = Draft::new(1 << 40, capsule, first_link);
         let mut bodies = Vec::new();
         for (name, cipher) in names.iter().zip([Cipher::Aes256Gcm, Cipher::ChaCha20Poly1305].iter().cycle()) {
             let (ciphertext, sealed) = self.encrypt(*cipher, ROW, &Label::new(*name, 7));
@@ -37,8 +40,8 @@ pub(super) fn batches() -> Cases {
     let mut mesh = Mesh::new();
     let (mut chain, mut cover, gateway) = (mesh.chain(), mesh.chain(), mesh.gateway.clone());
     let (draft, _) = mesh.draft(&mut chain, &["a.csv", "b.csv"]);
-    let good = draft.sign(&gateway, None, None).bytes().to_vec();
-    let covered = draft.sign(&gateway, Some(BatchId::from_bytes([0x33; 32])), Some(&mut cover));
+    let good = sign(&draft, &gateway, None, None).bytes().to_vec();
+    let covered = sign(&draft, &gateway, Some(BatchId::from_bytes([0x33; 32])), Some(&mut cover));
     let mut large = mesh.draft(&mut chain, &["large"]).0;
     large.items[0].size = 12_000_000;
 
@@ -47,16 +50,15 @@ pub(super) fn batches() -> Cases {
     let resign = |bytes: &[u8]| with(&resigned(&gateway, Domain::Batch, bytes));
     let first = |position: u64| patched(&good, FIRST_AT, &position.to_le_bytes());
     let replaced = |at: usize, bytes: &[u8]| [&good[..at], bytes, &good[at + 1..]].concat();
-    let long_label =
-        [&varint(MAX_SEALED_LABEL_BYTES as u64 + 1)[..], &[0; MAX_SEALED_LABEL_BYTES + 1]].concat();
+    let long_label = too_long(LabelVersion::One.max_sealed_bytes());
     let label_end = SIZE_AT + 2 + draft.items[0].label.len();
 
     cases.accept("two objects", json!({}));
     cases.accept("with a batch before it, and a cover", with(covered.bytes()));
-    cases.accept("one large object", with(large.sign(&gateway, None, None).bytes()));
+    cases.accept("one large object", with(sign(&large, &gateway, None, None).bytes()));
     cases.accept("at the last positions", resign(&first(MAX_POSITION - 2)));
     for (reason, name, bytes) in [
-        ("unknown-version", "version 2", patched(&good, 0, &[2])),
+        ("unknown-version", "version 3", patched(&good, 0, &[3])),
         ("unknown-suite", "suite 2", patched(&good, 1, &[2])),
         ("malformed", "an unknown flag", patched(&good, 2, &[4])),
         ("malformed", "a size not in its shortest form", replaced(SIZE_AT, &[good[SIZE_AT] | 0x80, 0])),
@@ -82,6 +84,54 @@ pub(super) fn batches() -> Cases {
     cases
 }
 
+pub(super) fn batches_with_eras() -> Cases {
+    let mut mesh = Mesh::new();
+    let (mut chain, mut cover, gateway) = (mesh.chain(), mesh.chain(), mesh.gateway.clone());
+    let (old, _) = mesh.draft(&mut chain, &["a.csv"]);
+    let mut draft = old.clone();
+    draft.items[0].label_version = LabelVersion::Two;
+    let point = |number, tag, end| Point { era: EraId { number, tag }, end };
+    let heard = Heard { frontier: point(299, 0x2222_2222, 1 << 41), at: (1 << 40) + 7 };
+    let (id, parent) = (EraId { number: 300, tag: 0x3333_3333 }, point(1, 0x1111_1111, 1 << 40));
+    let era = Era { id, parent: Some(parent), heard: Some(heard), is_shared: true };
+    let full =
+        Draft { era, ..draft.clone() }.sign(&gateway, Some(BatchId::from_bytes([3; 32])), Some(&mut cover));
+    let good = draft.sign(&gateway, None, None).bytes().to_vec();
+
+    let mut cases = Cases::new(json!({ "mesh": mesh.id, "batch": hex(&good) }));
+    let with = |bytes: &[u8]| json!({ "batch": hex(bytes) });
+    let replaced = |at: usize, bytes: &[u8]| [&good[..at], bytes, &good[at + 1..]].concat();
+    let (era_end, label_at) = (ERA_AT + 5, SIZE_AT + 5 + 1);
+    let far_parent = [&[0; 5][..], &varint(MAX_POSITION + 1)].concat();
+    cases.accept("in a disk's first era", json!({}));
+    cases.accept("with every field", with(full.bytes()));
+    cases.accept("with labels of version 1", with(old.sign(&gateway, None, None).bytes()));
+    for (reason, name, bytes) in [
+        ("unknown-suite", "suite 2", patched(&good, 1, &[2])),
+        ("malformed", "an unknown flag", replaced(2, &varint(1 << 20))),
+        ("out-of-bounds", "an era's number of 33 bits", replaced(ERA_AT, &varint(1 << 32))),
+        (
+            "out-of-bounds",
+            "a parent beyond the last position",
+            [&patched(&good, 2, &[8])[..era_end], &far_parent, &good[era_end..]].concat(),
+        ),
+        (
+            "out-of-bounds",
+            "a label too long",
+            [&good[..label_at], &too_long(MAX_SEALED_LABEL_BYTES), &[0; 64]].concat(),
+        ),
+    ] {
+        cases.refuse(reason, name, with(&resigned(&gateway, Domain::Batch, &bytes)));
+    }
+    cases.refuse("bad-signature", "moved to a later era", with(&patched(&good, ERA_AT, &[9])));
+    cases
+}
+
+/// A label with its length, which is one more than `most`.
+fn too_long(most: usize) -> Vec<u8> {
+    [varint(most as u64 + 1), vec![0; most + 1]].concat()
+}
+
 fn forgeries(producer: &Signer, stranger: &Signer, good: &[u8]) -> [(&'static str, Vec<u8>); 5] {
     let (r_at, s_at) = (good.len() - 64, good.len() - 32);
     // With the identity as both key and R, and zero as S, Ed25519's equation holds for any message.
@@ -99,7 +149,7 @@ fn forgeries(producer: &Signer, stranger: &Signer, good: &[u8]) -> [(&'static st
     ]
 }
 
-fn varint(value: u64) -> Vec<u8> {
+pub(super) fn varint(value: u64) -> Vec<u8> {
     match value {
         0..0x80 => vec![value as u8],
         _ => [vec![value as u8 | 0x80], varint(value >> 7)].concat(),
@@ -115,8 +165,8 @@ pub(super) fn reads() -> Cases {
     let [capsule, cover_capsule] =
         [&chain, &cover].map(|chain| hex(chain.capsule().without_reader_seal().to_bytes()));
     let signed =
-        |draft: &Draft, signer: &Signer| json!({ "batch": hex(draft.sign(signer, None, None).bytes()) });
-    let covered = hex(draft.sign(&gateway, None, Some(&mut cover)).bytes());
+        |draft: &Draft, signer: &Signer| json!({ "batch": hex(sign(draft, signer, None, None).bytes()) });
+    let covered = hex(sign(&draft, &gateway, None, Some(&mut cover)).bytes());
     let mut cases = Cases::new(json!({
         "phrase": *mesh.recovery.phrase(),
         "capsules": [capsule],

@@ -2,7 +2,9 @@
 
 mod archive;
 mod batches;
+mod first_version;
 mod keys;
+mod labels;
 mod objects;
 mod rosters;
 
@@ -18,7 +20,7 @@ pub use objects::three_chunks;
 use crate::{Case, Judge, Verdict};
 
 /// What makes each kind of case, in the order of [`crate::KINDS`].
-pub const MAKERS: [fn() -> Cases; 9] = [
+pub const MAKERS: [fn() -> Cases; 11] = [
     keys::phrases,
     objects::objects,
     objects::labels,
@@ -28,6 +30,8 @@ pub const MAKERS: [fn() -> Cases; 9] = [
     keys::notes,
     rosters::rosters,
     rosters::lines,
+    labels::labels,
+    batches::batches_with_eras,
 ];
 
 const OTHER_MESH: MeshId = MeshId::from_bytes([0xaa; 32]);

@@ -1,9 +1,8 @@
 use blindmesh_seal::{
     Cipher, Encryptor, Label, ObjectKey, Part, Sealed,
-    object::{CHUNK_BYTES, HEADER_BYTES, SEALED_CHUNK_BYTES, label_nonce},
+    object::{CHUNK_BYTES, HEADER_BYTES, SEALED_CHUNK_BYTES},
 };
 use hex::encode as hex;
-use ring::aead::Aad;
 use serde_json::json;
 
 use super::{Cases, Mesh, OTHER_MESH, flipped, lengthened, patched, shortened};
@@ -11,11 +10,13 @@ use super::{Cases, Mesh, OTHER_MESH, flipped, lengthened, patched, shortened};
 pub(super) const ROW: &[u8] = b"2027-01-04 12:00:00,1.25\n";
 
 impl Mesh {
+    /// An object whose label is of version 1.
     pub(super) fn encrypt(&mut self, cipher: Cipher, plaintext: &[u8], label: &Label) -> (Vec<u8>, Sealed) {
         let mut encryptor = Encryptor::with_cipher(cipher, self.id, self.gateway.id(), &mut self.entropy);
         let mut ciphertext = Vec::new();
         encryptor.update(plaintext, &mut ciphertext);
-        let sealed = encryptor.finish(label, &mut ciphertext).expect("a valid label");
+        let mut sealed = encryptor.finish(&Label::new("a", 0), &mut ciphertext).expect("a valid label");
+        self.relabel(&mut sealed, label);
         (ciphertext, sealed)
     }
 }
@@ -91,7 +92,7 @@ pub(super) fn labels() -> Cases {
     let mut mesh = Mesh::new();
     let label = Label {
         media_type: Some("text/csv".into()),
-        part: Some(Part { file: 1_798_000_000_000_000_000, offset: 4096 }),
+        part: Some(Part { file: 1_798_000_000_000_000_000, offset: 4096, marks: None }),
         md5: Some([0x5d; 16]),
         ..Label::new("2027/01/Gießen.csv", 1_799_064_000_000_000_000)
     };
@@ -100,11 +101,7 @@ pub(super) fn labels() -> Cases {
     let mut cases = Cases::new(
         json!({ "mesh": id, "producer": producer, "key": hex(key.as_bytes()), "id": item.id, "sealed": hex(&item.label) }),
     );
-    let seal = |mut bytes: Vec<u8>| {
-        let cipher = key.label(id, producer, &item.id);
-        cipher.seal_in_place_append_tag(label_nonce(), Aad::empty(), &mut bytes).expect("a short label");
-        json!({ "sealed": hex(bytes) })
-    };
+    let seal = |bytes| json!({ "sealed": hex(mesh.seal_old_label(&key, &item.id, bytes)) });
     let plain = |flags: u8, rest: &[u8]| seal([&[flags][..], &7u64.to_le_bytes(), rest].concat());
 
     cases.accept("every field", json!({}));

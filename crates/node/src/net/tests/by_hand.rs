@@ -60,11 +60,9 @@ impl Scene {
         let (first_link, record) = chain.wrap(&sealed.key, &sealed.item.id);
         let (id, size, capsule) = (sealed.item.id, sealed.item.size, chain.capsule().clone());
         let draft = Draft {
-            first: 0,
-            capsule: capsule.id(),
-            first_link,
             items: vec![sealed.item],
             records: vec![record],
+            ..Draft::new(0, capsule.id(), first_link)
         };
         let batch: Batch = draft.sign(producer, None, None);
         let contents = if size > LARGE_OBJECT_BYTES {

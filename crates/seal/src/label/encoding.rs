@@ -1,0 +1,188 @@
+//! A label's plaintext.
+
+use super::{Checksum, Label, LabelVersion, Marks, Part};
+use crate::Error;
+use crate::layout::{Fields, flag, put_varint};
+
+const HAS_MEDIA_TYPE: u64 = 1;
+const HAS_PART: u64 = 2;
+const HAS_MD5: u64 = 4;
+const IS_PACKED: u64 = 8;
+const IS_SMALL: u64 = 16;
+const HAS_CHECKSUM: u64 = 32;
+const HAS_HEADERS: u64 = 64;
+const FOLLOWS_UNMARKED: u64 = 128;
+const ALL_FLAGS: u64 = 255;
+
+const TIME_BYTES: usize = 6;
+const NS_PER_MS: u64 = 1_000_000;
+
+impl Label {
+    /// Its plaintext, in the present version.
+    pub(super) fn to_bytes(&self) -> Result<Vec<u8>, Error> {
+        self.validate()?;
+        let mut out = Vec::with_capacity(48 + self.name.len());
+        put_varint(&mut out, self.flags());
+        out.extend_from_slice(&(self.time_ns / NS_PER_MS).to_le_bytes()[..TIME_BYTES]);
+        self.media_type.iter().for_each(|media_type| put_text(&mut out, media_type));
+        self.part.iter().try_for_each(|part| put_part(&mut out, part))?;
+        out.extend(self.md5.iter().flatten());
+        self.packed.iter().for_each(|&size| put_varint(&mut out, size));
+        self.checksum.iter().for_each(|checksum| checksum.put(&mut out));
+        if !self.headers.is_empty() {
+            put_varint(&mut out, self.headers.len() as u64);
+            let texts = self.headers.iter().flat_map(|(name, value)| [name, value]);
+            texts.for_each(|text| put_text(&mut out, text));
+        }
+        out.extend_from_slice(self.name.as_bytes());
+        Ok(out)
+    }
+
+    fn flags(&self) -> u64 {
+        let marks = self.part.and_then(|part| part.marks);
+        flag(HAS_MEDIA_TYPE, self.media_type.is_some())
+            | flag(HAS_PART, self.part.is_some())
+            | flag(HAS_MD5, self.md5.is_some())
+            | flag(IS_PACKED, self.packed.is_some())
+            | flag(IS_SMALL, self.is_small)
+            | flag(HAS_CHECKSUM, self.checksum.is_some())
+            | flag(HAS_HEADERS, !self.headers.is_empty())
+            | flag(FOLLOWS_UNMARKED, marks.is_some_and(|marks| marks.follows_unmarked))
+    }
+
+    /// Reads a label's plaintext. Its producer may have been stolen, so it is checked like any input.
+    pub fn parse(version: LabelVersion, bytes: &[u8]) -> Result<Self, Error> {
+        let label = match version {
+            LabelVersion::One => read_first_version(&mut Fields(bytes))?,
+            LabelVersion::Two => read(&mut Fields(bytes))?,
+        };
+        label.validate()?;
+        Ok(label)
+    }
+}
+
+fn read(fields: &mut Fields) -> Result<Label, Error> {
+    let flags = fields.varint()?;
+    let has = |flag| flags & flag != 0;
+    if has(!ALL_FLAGS) || has(FOLLOWS_UNMARKED) && !has(HAS_PART) {
+        return Err(Error::Malformed("label flags"));
+    }
+    let mut time_ms = [0; 8];
+    time_ms[..TIME_BYTES].copy_from_slice(fields.take(TIME_BYTES)?);
+    Ok(Label {
+        time_ns: u64::from_le_bytes(time_ms).saturating_mul(NS_PER_MS),
+        media_type: fields.optional(has(HAS_MEDIA_TYPE), |fields| read_text(fields, "media type"))?,
+        part: fields.optional(has(HAS_PART), |fields| read_part(fields, has(FOLLOWS_UNMARKED)))?,
+        md5: fields.optional(has(HAS_MD5), Fields::array)?,
+        packed: fields.optional(has(IS_PACKED), Fields::varint)?,
+        is_small: has(IS_SMALL),
+        checksum: fields.optional(has(HAS_CHECKSUM), Checksum::read)?,
+        headers: fields.optional(has(HAS_HEADERS), read_headers)?.unwrap_or_default(),
+        name: read_name(fields)?,
+    })
+}
+
+fn read_first_version(fields: &mut Fields) -> Result<Label, Error> {
+    let flags = u64::from(fields.u8()?);
+    let has = |flag| flags & flag != 0;
+    if has(!(HAS_MEDIA_TYPE | HAS_PART | HAS_MD5)) {
+        return Err(Error::Malformed("label flags"));
+    }
+    Ok(Label {
+        time_ns: fields.u64()?,
+        media_type: fields.optional(has(HAS_MEDIA_TYPE), |fields| {
+            let len = fields.u8()?;
+            utf8(fields.take(len.into())?, "media type")
+        })?,
+        part: fields.optional(has(HAS_PART), |fields| {
+            Ok(Part { file: fields.u64()?, offset: fields.u64()?, marks: None })
+        })?,
+        md5: fields.optional(has(HAS_MD5), Fields::array)?,
+        name: read_name(fields)?,
+        ..Label::default()
+    })
+}
+
+fn put_part(out: &mut Vec<u8>, part: &Part) -> Result<(), Error> {
+    let marks = part.marks.ok_or(Error::Malformed("part"))?;
+    out.extend_from_slice(&part.file.to_le_bytes());
+    put_varint(out, part.offset);
+    if part.offset > 0 {
+        out.extend_from_slice(&marks.before.to_le_bytes());
+    }
+    out.extend_from_slice(&marks.after.to_le_bytes());
+    Ok(())
+}
+
+fn read_part(fields: &mut Fields, follows_unmarked: bool) -> Result<Part, Error> {
+    let (file, offset) = (fields.u64()?, fields.varint()?);
+    let before = fields.optional(offset > 0, Fields::u64)?.unwrap_or(0);
+    Ok(Part { file, offset, marks: Some(Marks { before, after: fields.u64()?, follows_unmarked }) })
+}
+
+fn read_headers(fields: &mut Fields) -> Result<Vec<(String, String)>, Error> {
+    match fields.varint()? {
+        0 => Err(Error::Malformed("header")),
+        count => {
+            (0..count).map(|_| Ok((read_text(fields, "header")?, read_text(fields, "header")?))).collect()
+        }
+    }
+}
+
+fn put_text(out: &mut Vec<u8>, text: &str) {
+    put_varint(out, text.len() as u64);
+    out.extend_from_slice(text.as_bytes());
+}
+
+fn read_text(fields: &mut Fields, what: &'static str) -> Result<String, Error> {
+    let len = fields.varint()?.try_into().map_err(|_| Error::Truncated)?;
+    utf8(fields.take(len)?, what)
+}
+
+fn utf8(bytes: &[u8], what: &'static str) -> Result<String, Error> {
+    String::from_utf8(bytes.into()).map_err(|_| Error::Malformed(what))
+}
+
+fn read_name(fields: &Fields) -> Result<String, Error> {
+    String::from_utf8(fields.0.into()).map_err(|_| Error::BadName("must be UTF-8"))
+}
+
+impl Checksum {
+    /// Its bytes, in the order in which S3 gives them.
+    pub fn as_bytes(&self) -> &[u8] {
+        match self {
+            Self::Crc32(bytes) | Self::Crc32c(bytes) => bytes,
+            Self::Crc64Nvme(bytes) => bytes,
+            Self::Sha1(bytes) => bytes,
+            Self::Sha256(bytes) => bytes,
+        }
+    }
+
+    /// Appends its algorithm's number, and its bytes.
+    pub fn put(&self, out: &mut Vec<u8>) {
+        out.push(match self {
+            Self::Crc32(_) => 1,
+            Self::Crc32c(_) => 2,
+            Self::Crc64Nvme(_) => 3,
+            Self::Sha1(_) => 4,
+            Self::Sha256(_) => 5,
+        });
+        out.extend_from_slice(self.as_bytes());
+    }
+
+    /// Reads what [`Checksum::put`] wrote.
+    pub fn parse(bytes: &[u8]) -> Result<Self, Error> {
+        Self::read(&mut Fields(bytes))
+    }
+
+    fn read(fields: &mut Fields) -> Result<Self, Error> {
+        match fields.u8()? {
+            1 => fields.array().map(Self::Crc32),
+            2 => fields.array().map(Self::Crc32c),
+            3 => fields.array().map(Self::Crc64Nvme),
+            4 => fields.array().map(Self::Sha1),
+            5 => fields.array().map(Self::Sha256),
+            _ => Err(Error::Malformed("checksum")),
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! What an object is called, and what else its producer says of it. Only readers ever see it unsealed.
+
+mod cipher;
+mod encoding;
+mod name;
+
+pub use cipher::LabelCipher;
+pub use name::{MAX_NAME_BYTES, escape_name, unescape_name};
+
+use crate::{Error, MAX_OBJECT_BYTES};
+
+/// No sealed label is longer, of either version.
+pub const MAX_SEALED_LABEL_BYTES: usize = 6144;
+/// The most that the names and values of a label's headers total.
+pub const MAX_HEADER_BYTES: usize = 4096;
+/// The most headers in a label.
+pub const MAX_HEADERS: usize = 128;
+
+/// No part begins beyond this, so sums of offsets and sizes cannot overflow.
+const MAX_OFFSET: u64 = 1 << 62;
+
+/// How a label is laid out and sealed. A batch says which its labels have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LabelVersion {
+    /// Read, and no longer written.
+    One,
+    /// The present one.
+    #[default]
+    Two,
+}
+
+impl LabelVersion {
+    /// The longest sealed label of this version.
+    pub const fn max_sealed_bytes(self) -> usize {
+        match self {
+            Self::One => 1337,
+            Self::Two => MAX_SEALED_LABEL_BYTES,
+        }
+    }
+}
+
+/// An object's name, time and type.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Label {
+    /// A relative path, without the producer's name. See [`Label::check_name`].
+    pub name: String,
+    /// Nanoseconds since 1970, by the producer's clock, right or wrong. Only whole milliseconds are saved.
+    pub time_ns: u64,
+    /// Such as `text/csv`: 1 to 255 bytes of printable ASCII.
+    pub media_type: Option<String>,
+    /// Set if the object is a piece of a file that grows.
+    pub part: Option<Part>,
+    /// The plaintext's MD5, which S3 clients expect as an ETag. Nothing trusts it.
+    pub md5: Option<[u8; 16]>,
+    /// Set if the object's chunks hold packed blocks: the length of the plaintext that those unpack to.
+    pub packed: Option<u64>,
+    /// Whether the object is of the small suite, whose size gives its payload's in another way.
+    pub is_small: bool,
+    /// The checksum that an S3 client gave. Nothing trusts it.
+    pub checksum: Option<Checksum>,
+    /// HTTP headers to give back with the object: lower-case names, and their values.
+    pub headers: Vec<(String, String)>,
+}
+
+/// Where an object belongs in a file that grows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Part {
+    /// Which file: a random number, which stays when the file is renamed and changes when it is rewritten.
+    pub file: u64,
+    /// Where in the file the object's plaintext begins.
+    pub offset: u64,
+    /// What it follows, and what it makes. Only a label of version 1 has none.
+    pub marks: Option<Marks>,
+}
+
+/// Stands for all of a file's bytes up to some offset, however they were cut into parts.
+pub type Mark = u64;
+
+/// What ties a part to the bytes before it, so that two histories of one file can never be mixed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Marks {
+    /// Of the file up to the part's start. At offset 0 it is 0.
+    pub before: Mark,
+    /// Of the file up to the part's end.
+    pub after: Mark,
+    /// Whether the bytes before it were saved in parts without marks, under the same `file`.
+    pub follows_unmarked: bool,
+}
+
+/// One of the checksums that S3 keeps with an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each is named for its algorithm")]
+pub enum Checksum {
+    Crc32([u8; 4]),
+    Crc32c([u8; 4]),
+    Crc64Nvme([u8; 8]),
+    Sha1([u8; 20]),
+    Sha256([u8; 32]),
+}
+
+impl Label {
+    /// A label with nothing optional.
+    pub fn new(name: impl Into<String>, time_ns: u64) -> Self {
+        Self { name: name.into(), time_ns, ..Self::default() }
+    }
+
+    /// Checks all that a reader will check.
+    pub fn validate(&self) -> Result<(), Error> {
+        if !self.media_type.as_deref().is_none_or(is_media_type) {
+            return Err(Error::Malformed("media type"));
+        }
+        if self.part.is_some_and(|part| part.offset > MAX_OFFSET) {
+            return Err(Error::OutOfBounds("part offset"));
+        }
+        if self.packed.is_some_and(|size| size > MAX_OBJECT_BYTES) {
+            return Err(Error::OutOfBounds("packed size"));
+        }
+        check_headers(&self.headers)?;
+        Self::check_name(&self.name)
+    }
+}
+
+fn is_media_type(text: &str) -> bool {
+    (1..=255).contains(&text.len()) && text.bytes().all(|byte| matches!(byte, b' '..=b'~'))
+}
+
+/// Readers put headers into HTTP responses, so none may be able to end a line or begin another.
+fn check_headers(headers: &[(String, String)]) -> Result<(), Error> {
+    let bytes: usize = headers.iter().map(|(name, value)| name.len() + value.len()).sum();
+    if headers.len() > MAX_HEADERS || bytes > MAX_HEADER_BYTES {
+        return Err(Error::OutOfBounds("headers"));
+    }
+    let is_token = |byte: u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9') || b"!#$%&'*+-.^_`|~".contains(&byte);
+    let is_valid = |(name, value): &(String, String)| {
+        !name.is_empty() && name.bytes().all(is_token) && !value.chars().any(char::is_control)
+    };
+    headers.iter().all(is_valid).then_some(()).ok_or(Error::Malformed("header"))
+}

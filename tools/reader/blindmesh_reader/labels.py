@@ -1,0 +1,121 @@
+"""FORMAT.md, "Labels"."""
+
+import re
+from typing import NamedTuple
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
+
+from .conventions import Fields, Refused, keyed, require
+
+_CONTROL = re.compile("[\x00-\x1f\x7f-\x9f]")
+_TOKEN = re.compile("[a-z0-9!#$%&'*+.^_`|~-]+")
+_CHECKSUM_BYTES = {1: 4, 2: 4, 3: 8, 4: 20, 5: 32}
+
+
+class Part(NamedTuple):
+    """A part of version 1 has no marks."""
+
+    file: int
+    offset: int
+    before: int | None = None
+    after: int | None = None
+    follows_unmarked: bool = False
+
+
+class Label(NamedTuple):
+    time_ns: int
+    media_type: str | None
+    part: Part | None
+    md5: bytes | None
+    name: str
+    packed: int | None = None
+    is_small: bool = False
+    checksum: bytes | None = None
+    headers: tuple = ()
+
+
+def open_label(bound, object_id, sealed, version):
+    return (_version_1 if version == 1 else _version_2)(bound, object_id, sealed)
+
+
+def _version_2(bound, object_id, sealed):
+    ciphertext, check = sealed[:-4], sealed[-4:]
+    require(check == keyed(keyed(bound, b"label check" + object_id), ciphertext)[:4], "bad-label")
+    stream = algorithms.ChaCha20(keyed(bound, b"label stream" + object_id), bytes(16))
+    fields = Fields(Cipher(stream, mode=None).decryptor().update(ciphertext))
+    flags = fields.varint()
+    require(flags < 256 and (flags & 2 or not flags & 128), "malformed")
+    return Label(
+        time_ns=min(fields.uint(48) * 10**6, 2**64 - 1),
+        media_type=_media_type(fields.take(fields.varint())) if flags & 1 else None,
+        part=_marked_part(fields, bool(flags & 128)) if flags & 2 else None,
+        md5=fields.take(16) if flags & 4 else None,
+        packed=_at_most(fields.varint(), 2**44) if flags & 8 else None,
+        is_small=bool(flags & 16),
+        checksum=_checksum(fields) if flags & 32 else None,
+        headers=_headers(fields) if flags & 64 else (),
+        name=_name(fields.rest()),
+    )
+
+
+def _version_1(bound, object_id, sealed):
+    try:
+        fields = Fields(ChaCha20Poly1305(keyed(bound, b"label" + object_id)).decrypt(bytes(12), sealed, None))
+    except InvalidTag:
+        raise Refused("bad-label") from None
+    flags = fields.uint(8)
+    require(flags < 8, "malformed")
+    return Label(
+        time_ns=fields.uint(64),
+        media_type=_media_type(fields.take(fields.uint(8))) if flags & 1 else None,
+        part=Part(fields.uint(64), _at_most(fields.uint(64), 2**62)) if flags & 2 else None,
+        md5=fields.take(16) if flags & 4 else None,
+        name=_name(fields.rest()),
+    )
+
+
+def _at_most(number, most):
+    require(number <= most, "out-of-bounds")
+    return number
+
+
+def _media_type(text):
+    require(re.fullmatch(b"[\x20-\x7e]{1,255}", text), "malformed")
+    return text.decode()
+
+
+def _marked_part(fields, follows_unmarked):
+    file, offset = fields.uint(64), _at_most(fields.varint(), 2**62)
+    return Part(file, offset, fields.uint(64) if offset else 0, fields.uint(64), follows_unmarked)
+
+
+def _checksum(fields):
+    algorithm = fields.uint(8)
+    require(algorithm in _CHECKSUM_BYTES, "malformed")
+    return bytes([algorithm]) + fields.take(_CHECKSUM_BYTES[algorithm])
+
+
+def _headers(fields):
+    texts = [fields.take(fields.varint()) for _ in range(2 * fields.varint())]
+    require(texts, "malformed")
+    require(len(texts) <= 2 * 128 and sum(map(len, texts)) <= 4096, "out-of-bounds")
+    texts = [_utf8(text, "malformed") for text in texts]
+    headers = tuple(zip(texts[::2], texts[1::2]))
+    require(all(_TOKEN.fullmatch(name) and not _CONTROL.search(value) for name, value in headers), "malformed")
+    return headers
+
+
+def _utf8(data, reason):
+    try:
+        return data.decode()
+    except UnicodeDecodeError:
+        raise Refused(reason) from None
+
+
+def _name(data):
+    name = _utf8(data, "bad-name")
+    require(len(data) <= 1024 and not _CONTROL.search(name), "bad-name")
+    require(not {"", ".", ".."} & set(name.split("/")), "bad-name")
+    return name
