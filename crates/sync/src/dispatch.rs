@@ -104,7 +104,7 @@ impl Engine {
             Welcome { summary, has_room } if from_archive => self.on_welcome(conn, summary, has_room),
             Crowded if from_archive => self.on_crowded(conn),
             Queue(length) if from_archive => self.on_queue(conn, length),
-            Busy if from_archive => self.on_busy(),
+            Busy if from_archive => self.follower.on_busy(cx!(self)),
             Progress(bytes) if from_archive => self.on_progress(conn, bytes),
             Receipts { batch, receipts } if from_archive => self.on_receipts(conn, batch, receipts),
             Lack(batch) if from_archive => self.on_lack(conn, batch),
@@ -114,17 +114,21 @@ impl Engine {
             }
             Decline { takes_others, .. } if from_archive => self.on_decline(conn, takes_others),
 
-            Ping(number) if to_archive => self.on_ping(conn, number),
-            Pong(number) if from_archive => self.on_pong(conn, number),
+            Ping(number) if to_archive => self.follower.on_ping(cx!(self), conn, number),
+            Pong(number) if from_archive => self.follower.on_pong(cx!(self), conn, number),
             Probe { nonce, archive } if to_archive && no_gateway => self.on_probe(conn, nonce, archive),
             Answer(answer) if from_archive => self.on_answer(conn, answer),
-            Deaf(archives) if from_archive => self.on_deaf(conn, archives),
+            Deaf(archives) if from_archive => self.follower.on_deaf(cx!(self), conn, archives),
             Reports(reports) if from_archive && no_gateway => self.reports.on_relayed(cx!(self), reports),
             Sightings(sightings) if from_archive => self.sightings.on_sightings(cx!(self), sightings),
 
-            Follow(digest) if to_archive => self.on_follow(conn, digest),
-            Have { changes, fresh, of } if from_archive => self.on_have(conn, changes, fresh, of),
-            Stranded { archive, runs } if from_archive && no_gateway => self.on_stranded(archive, runs),
+            Follow(digest) if to_archive => self.follower.on_follow(cx!(self), conn, digest),
+            Have { changes, fresh, of } if from_archive => {
+                self.follower.on_have(cx!(self), conn, changes, fresh, of)
+            }
+            Stranded { archive, runs } if from_archive && no_gateway => {
+                self.follower.on_stranded(cx!(self), archive, runs)
+            }
 
             Query { number, query } if to_archive => self.on_query(conn, sender, number, query),
             Reply { number, reply } if from_archive => self.on_reply(conn, number, reply),

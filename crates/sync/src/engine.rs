@@ -9,11 +9,10 @@ use blindmesh_store::{Outbox, Store};
 
 use crate::alerts::{Reporter, Reports};
 use crate::commit::Commits;
-use crate::copies::{
-    Alarm, Announcer, Audits, Claims, Fetcher, Goals, Load, Lost, Overgrown, Salvager, Scrubber, SuspectBytes,
-};
 use crate::courier::Deliveries;
 use crate::cx::cx;
+use crate::follower::Follower;
+use crate::goal::Goals;
 use crate::holder::Holder;
 use crate::job::{Outcome, Work};
 use crate::limits::{HOUSEKEEPING, TRANSMIT_BYTES};
@@ -60,20 +59,10 @@ pub struct Engine {
     pub(crate) commits: Commits,
     pub(crate) deliveries: Deliveries,
 
-    pub(crate) claims: Claims,
-    pub(crate) announcer: Announcer,
-    pub(crate) fetcher: Fetcher,
-    pub(crate) load: Load,
+    pub(crate) follower: Follower,
     pub(crate) goals: Goals,
-    pub(crate) alarm: Alarm,
-    pub(crate) lost: Lost,
-    pub(crate) overgrown: Overgrown,
-    pub(crate) audits: Audits,
-    pub(crate) scrubber: Scrubber,
-    pub(crate) salvager: Salvager,
     pub(crate) queries: Queries,
     pub(crate) notes: NoteState,
-    pub(crate) suspect_bytes: SuspectBytes,
 }
 
 impl Engine {
@@ -113,29 +102,16 @@ impl Engine {
             reports: Reports::default(),
             holder: Holder::default(),
             deliveries: Deliveries::default(),
-            claims: Claims::default(),
-            announcer: Announcer::default(),
-            fetcher: Fetcher::default(),
-            load: Load::default(),
+            follower: Follower::default(),
             goals: Goals::default(),
-            alarm: Alarm::default(),
-            lost: Lost::new(),
-            overgrown: Overgrown::new(),
-            audits: Audits::default(),
-            scrubber: Scrubber::default(),
-            salvager: Salvager::default(),
             queries: Queries::default(),
             notes: NoteState::default(),
-            suspect_bytes: SuspectBytes::default(),
         };
         engine.out.sleep_until(now);
         engine.load_roster();
         engine.load_home();
-        engine.load_claims();
+        engine.follower.start(cx!(engine));
         engine.load_notes();
-        engine.load_lost();
-        engine.load_scrub();
-        engine.load_suspect_bytes();
         engine.reports.start(cx!(engine));
         engine.set_goal(None);
         engine
@@ -241,9 +217,8 @@ impl Engine {
             self.route_news();
         }
         self.release_blocking();
-        self.save_scrub();
+        self.follower.save(cx!(self));
         self.reports.save(cx!(self));
-        self.save_suspect_bytes();
     }
 
     /// When to call [`tick`](Self::tick). Any other call may bring it forward.
@@ -262,8 +237,7 @@ impl Engine {
         self.tick_dialler();
         self.tick_publisher();
         self.welcome_visitors();
-        self.tick_announcer();
-        self.tick_fetcher();
+        self.tick_follower();
         self.tick_survey();
         self.tick_inbox();
         self.tick_goals();
@@ -279,22 +253,17 @@ impl Engine {
         self.expire_conns();
         self.expire_queries();
         self.transfer.retry(cx!(self));
-        self.refresh_liveness();
-        self.tick_scrub();
-        self.tick_salvage();
-        self.save_suspect_bytes();
+        self.follower.keep_house(cx!(self), self.holder.usual_wait());
+        self.route_news();
         self.tick_reporter();
         // Reads by the driver may have found rot, which only a commit reports.
         self.commit_soon();
         if self.role != Role::Gateway {
-            self.tick_heartbeats();
-            self.tick_load();
+            self.expire_challenges();
             self.holder.housekeeping(cx!(self), holder_view!(self));
-            let followers = self.census_takers();
+            let followers = self.follower.census_takers(cx!(self));
             self.sightings.tick(cx!(self), &followers);
             self.reports.tick(cx!(self), &followers);
-            self.tick_alarm();
-            self.tick_audits();
             self.tick_notes();
         }
     }

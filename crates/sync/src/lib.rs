@@ -10,7 +10,7 @@
 //! 3. `holder` sends it to two more and, on each of the three, signs a receipt after fsync.
 //! 4. `publish` checks the receipts.
 //!
-//! From there `copies` takes over: it spreads the batch to every archive, and keeps count.
+//! From there `follower` takes over: it spreads the batch to every archive, and keeps count.
 //! `peers` is what all this stands on: who is connected, who is a member, and who is alive.
 //! `courier` goes the same way with a file in place of the first hop.
 
@@ -19,12 +19,13 @@ mod alerts;
 mod aside;
 mod commit;
 mod config;
-mod copies;
 pub mod courier;
 #[allow(dead_code, reason = "parts are still being moved onto it")]
 mod cx;
 mod dispatch;
 mod engine;
+mod follower;
+mod goal;
 mod holder;
 mod job;
 #[cfg(test)]

@@ -1,31 +1,29 @@
 //! The lies that an archive tells when a test plants them. In a release, each of these changes nothing.
 
 use blindmesh_seal::{BatchId, Capsule, MachineId, MeshId, planted};
-use blindmesh_store::{Run, Shelf};
+use blindmesh_store::{Run, Shelf, Store};
 use bytes::Bytes;
 
-use crate::Engine;
+use crate::ConnId;
+use crate::cx::Cx;
+use crate::follower::Claims;
 use crate::wire::{Keyed, Message, ProducerRuns, Reply};
 
-impl Engine {
-    /// Claims all that is listed, as if it were held.
-    pub(crate) fn lie_about_bodies(&self, held: Vec<(MachineId, Vec<Run>)>) -> Vec<(MachineId, Vec<Run>)> {
-        if !planted::active("claim-without-bodies") {
-            return held;
-        }
-        self.store.producers().map(|id| (id, self.store.runs(Shelf::Listed, id).to_vec())).collect()
+/// Claims all that is listed, as if it were held.
+pub(crate) fn about_holdings(store: &Store, held: Vec<(MachineId, Vec<Run>)>) -> Vec<(MachineId, Vec<Run>)> {
+    if !planted::active("claim-without-bodies") {
+        return held;
     }
+    store.producers().map(|id| (id, store.runs(Shelf::Listed, id).to_vec())).collect()
+}
 
-    /// Tells every follower that each other archive is out of reach, and claimed what it cannot produce.
-    pub(crate) fn lie_about_others(&mut self) {
-        if planted::active("slander") {
-            let (followers, me) = (self.census_takers(), self.me());
-            let others = self.claims.iter().filter(|&(archive, _)| archive != me);
-            let slander = others.map(|(archive, holder)| Message::Stranded {
-                archive,
-                runs: invented(holder.list.changes_since(&Default::default())),
-            });
-            slander.collect::<Vec<_>>().iter().for_each(|message| self.send_all(&followers, message));
+/// Tells every follower that each other archive is out of reach, and claimed what it cannot produce.
+pub(crate) fn about_others(cx: &mut Cx, claims: &Claims, followers: &[ConnId]) {
+    if planted::active("slander") {
+        let me = cx.me();
+        for (archive, holder) in claims.iter().filter(|&(archive, _)| archive != me) {
+            let runs = invented(holder.list.changes_since(&Default::default()));
+            cx.send_all(followers, &Message::Stranded { archive, runs });
         }
     }
 }

@@ -1,12 +1,16 @@
 //! What one part has to tell the others, and who hears it.
 
-use blindmesh_seal::{BatchId, BatchRef, MachineId};
+use std::time::Duration;
+
+use blindmesh_seal::{BatchId, BatchRef, Heads, MachineId};
 use blindmesh_store::Run;
 
 use crate::cx::cx;
 use crate::parcels::holder_view;
+use crate::query::Asker;
 use crate::statement::VerifiedReceipt;
 use crate::transfer::Stored;
+use crate::wire::Query;
 use crate::{ConnId, Engine, Nonce, Now};
 
 /// One part's output, and other parts' input. Grouped by the part that tells it.
@@ -47,8 +51,35 @@ pub(crate) enum News {
     /// A commit has ended, and these producers' durable runs have changed.
     Committed(Vec<(MachineId, Vec<Run>)>),
     CommitFailed,
+    /// A batch of this producer came in an answer, and we chose not to take it.
+    Declined {
+        conn: ConnId,
+        producer: MachineId,
+    },
     // From the follower.
-
+    /// A heartbeat has given a connection's round trip anew.
+    RoundTrip {
+        conn: ConnId,
+        rtt: Duration,
+    },
+    /// An archive or an analyst has begun to follow our have-list.
+    Followed(ConnId),
+    /// An archive that we cannot reach has signed a fresh answer.
+    Answered {
+        archive: MachineId,
+        heads: Heads,
+    },
+    Ask {
+        conn: ConnId,
+        asker: Asker,
+        query: Query,
+    },
+    /// An archive's copies no longer count.
+    Discounted,
+    /// We list an object that no archive has, so our own summary is not the mesh's.
+    ListsTheLost,
+    /// A scrub found damage.
+    Damaged,
     // From keys.
 }
 
@@ -64,7 +95,7 @@ impl Engine {
         self.holder.on_committed(cx!(self));
         self.release_if_stored();
         self.notes_on_committed();
-        self.fetch_soon();
+        self.follower.fetch_soon(cx!(self));
     }
 
     fn route(&mut self, news: News) {
@@ -80,21 +111,36 @@ impl Engine {
             News::Stored(stored) => self.on_stored(stored),
             News::Hashed(batch) => {
                 self.holder.advance(cx!(self), holder_view!(self), batch);
-                self.fetch_soon();
+                self.follower.fetch_soon(cx!(self));
             }
             News::Push { conn, batch, size } => self.transfer.push(cx!(self), conn, batch, size),
             News::Challenge { asker, to, nonce } => self.pass_on_challenge(asker, to, nonce, false),
             News::Relayed(batch, receipts) => self.on_delivered(batch, &receipts),
             News::Committed(held) => {
-                self.claim(held);
+                self.follower.on_committed(cx!(self), held);
                 self.after_commit();
             }
+            News::Declined { conn, producer } => self.follower.on_declined(conn, producer),
             News::CommitFailed => {
                 self.holder.on_commit_failed(cx!(self));
                 self.after_commit();
-            } // From the follower.
+            }
 
-              // From keys.
+            // From the follower.
+            News::RoundTrip { conn, rtt } => self.conns.set_rtt(conn, rtt),
+            News::Followed(conn) => {
+                self.sightings.share(cx!(self), conn);
+                self.reports.share(cx!(self), conn);
+            }
+            News::Answered { archive, heads } => self.count_towards_quorum(archive, heads),
+            News::Ask { conn, asker, query } => _ = self.put_query(conn, asker, query),
+            News::Discounted => self.follower.reconsider(cx!(self)),
+            News::ListsTheLost => self.refresh_summary(),
+            News::Damaged => {
+                cx!(self).commit_now();
+                self.recount_notes();
+                self.follower.reconsider(cx!(self));
+            } // From keys.
         }
     }
 }

@@ -15,10 +15,10 @@ use crate::{ConnId, Engine, Nonce, Now};
 macro_rules! holder_view {
     ($engine:ident) => {
         $crate::holder::View {
-            claims: &$engine.claims,
+            claims: $engine.follower.claims(),
             transfer: &$engine.transfer,
             committing_for: $engine.commits.running_for($engine.now),
-            is_lagging: $engine.load.is_lagging(),
+            is_lagging: $engine.follower.is_lagging(),
         }
     };
 }
@@ -51,17 +51,14 @@ impl Engine {
     }
 
     pub(crate) fn will_take(&mut self, batch: &Batch) -> bool {
-        self.is_writer(batch.producer())
-            && self.has_room()
-            && !self.forks_endlessly(batch)
-            && self.is_within_suspect_cap(batch)
+        self.is_writer(batch.producer()) && self.has_room() && self.follower.admits(cx!(self), batch)
     }
 
     pub(crate) fn on_stored(&mut self, stored: Stored) {
         if stored.lane == Lane::Bulk {
-            self.note_fetching();
+            self.follower.on_fetched(cx!(self));
         } else {
-            self.note_first_copy(stored.size);
+            self.follower.on_first_copy(cx!(self), stored.size);
             self.holder.on_stored(cx!(self), holder_view!(self), stored);
         }
     }
@@ -75,11 +72,10 @@ impl Engine {
     ) -> Handled {
         runs.retain(|run| run.start < run.end);
         runs.truncate(RUNS_PER_PRODUCER);
-        let Some(open) = self.conns.get_mut(visitor.conn) else { return Ok(()) };
-        (open.offered, open.visited_at) = (runs, self.now);
+        let Some(open) = self.conns.get(visitor.conn) else { return Ok(()) };
         let heads = open.their_heads.clone().unwrap_or_default();
         self.sightings.sight(cx!(self), visitor.id, heads);
-        self.consider_offer(visitor.id);
+        self.follower.on_offer(cx!(self), visitor.conn, runs);
         self.holder.on_visit(cx!(self), visitor.conn, challenge, progress_ms);
         self.welcome_visitors();
         Ok(())
@@ -87,7 +83,7 @@ impl Engine {
 
     pub(crate) fn welcome_visitors(&mut self) {
         if self.holder.greet(cx!(self), holder_view!(self)) {
-            let summary = self.summary();
+            let summary = self.snapshot().summary();
             self.holder.welcome(cx!(self), summary);
         }
     }

@@ -25,8 +25,8 @@ use reread::Rereads;
 use visits::Visits;
 
 use crate::ConnId;
-use crate::copies::Claims;
 use crate::cx::Cx;
+use crate::follower::Claims;
 use crate::transfer::{Stored, Transfer};
 
 #[derive(Default)]

@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{Heads, MachineId};
-use blindmesh_store::Run;
 use bytes::Bytes;
 
-use super::{Mirrors, Pulse};
 use crate::aside::Turnstile;
 use crate::cx::cx;
 use crate::limits::{BACKLOG_PAUSE_BYTES, SILENCE};
@@ -56,13 +54,6 @@ pub(crate) struct Conn {
     /// Records that await the rest of their lot, and the memory that they take.
     pub pending_records: (Vec<Bytes>, usize),
 
-    /// Whether the peer follows our have-list.
-    pub follows: bool,
-    pub pulse: Pulse,
-    pub mirrors: Mirrors,
-    /// What a publisher could send again, and when it said so.
-    pub offered: Vec<Run>,
-    pub visited_at: Now,
     pub turnstile: Turnstile,
 }
 
@@ -90,11 +81,6 @@ impl Conn {
             shared_heads: Heads::default(),
             has_listed_records: false,
             pending_records: Default::default(),
-            follows: false,
-            pulse: Pulse::default(),
-            mirrors: Mirrors::default(),
-            offered: Vec::new(),
-            visited_at: now,
             turnstile: Turnstile::default(),
         }
     }
@@ -177,6 +163,10 @@ impl Conns {
             self.archives.remove(&conn.peer);
         }
         Some(conn)
+    }
+
+    pub fn set_rtt(&mut self, id: ConnId, rtt: Duration) {
+        self.open.entry(id).and_modify(|conn| conn.rtt = rtt);
     }
 
     pub fn shun(&mut self, id: ConnId, until: Now) {

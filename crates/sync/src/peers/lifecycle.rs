@@ -85,8 +85,7 @@ impl Engine {
     }
 
     fn meet_archive(&mut self, conn: ConnId) {
-        self.follow(conn);
-        self.reconsider_claims_by(self.conns[conn].peer);
+        self.follower.on_opened(cx!(self), conn, self.conns[conn].peer);
         if self.role == Role::Archive {
             self.transfer.hint_spools(cx!(self), conn, None);
         } else {
@@ -102,14 +101,11 @@ impl Engine {
         if conn.role.is_some() {
             self.emit(Event::Disconnected(conn.peer));
         }
-        if conn.is_archive() {
-            self.claims.lose_contact(conn.peer, self.now);
-        }
+        self.follower.on_closed(cx!(self), id, conn.peer);
         self.redial_later(&conn);
         self.transfer.on_closed(cx!(self), id);
         self.end_session_on(id);
         self.holder.on_closed(cx!(self), holder_view!(self), id);
-        self.drop_wants_on(id);
         self.fail_queries_on(id);
         self.notes_on_close(id);
         self.wake_by(self.now);
@@ -154,7 +150,9 @@ impl Engine {
         older
             .filter(|(n, (id, old))| {
                 *n < excess
-                    || !old.follows && !self.holder.owes_receipts(*id) && self.now > old.heard_at + SUPERSEDED
+                    || !self.follower.is_followed_on(*id)
+                        && !self.holder.owes_receipts(*id)
+                        && self.now > old.heard_at + SUPERSEDED
             })
             .map(|(_, (id, _))| id)
             .collect()
@@ -177,7 +175,8 @@ impl Engine {
         let silent_for = self.now.saturating_sub(conn.heard_at);
         match conn.role {
             None => silent_for > OUTSIDER_SILENCE + 2 * conn.rtt || self.now > conn.opened_at + OUTSIDER_STAY,
-            Some(Role::Archive) => conn.pulse.is_overdue(conn, self.now),
+            // Heartbeats see to those.
+            Some(Role::Archive) => false,
             Some(Role::Analyst) => silent_for > 2 * LIVE_FOR,
             Some(Role::Gateway) => self.transfer.is_receiving(id) && silent_for > PARCEL_SILENCE,
         }

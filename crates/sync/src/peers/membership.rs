@@ -36,7 +36,6 @@ impl Engine {
         if saved.is_none_or(|saved| saved.heads() != self.roster.heads()) {
             self.save_roster();
         }
-        self.claims.set_archives(&self.roster, self.me(), self.now);
         self.list_dialable_archives();
     }
 
@@ -58,7 +57,7 @@ impl Engine {
         self.notes_on_connect(conn);
         if self.conns[conn].is_archive() {
             // Last, so that its answer shows that all the above has arrived.
-            self.ping(conn);
+            self.follower.ping(cx!(self), conn);
         }
         Ok(())
     }
@@ -201,7 +200,7 @@ impl Engine {
 
     fn on_roster_changed(&mut self) {
         self.save_roster();
-        self.claims.set_archives(&self.roster, self.me(), self.now);
+        self.follower.on_roster_changed(cx!(self));
         self.list_dialable_archives();
         self.redial_returned_archives();
         self.recall_stale_flights();
@@ -209,7 +208,6 @@ impl Engine {
             self.spread_roster_on(conn);
         }
         self.recount_quorum();
-        self.reconsider_all_claims();
         self.notes_on_roster_changed();
         self.emit(Event::RosterChanged);
         self.wake_by(self.now);
@@ -226,7 +224,7 @@ impl Engine {
             self.close(conn, true);
         } else if open.is_archive() {
             // News must not sit in a connection that died silently.
-            self.ping(conn);
+            self.follower.ping(cx!(self), conn);
         }
     }
 }

@@ -3,7 +3,6 @@
 mod challenge;
 mod conn;
 mod dial;
-mod heartbeat;
 mod lifecycle;
 mod membership;
 mod quorum;
@@ -11,10 +10,9 @@ mod sightings;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
-pub(crate) use challenge::{Challenges, Mirrors};
+pub(crate) use challenge::Challenges;
 pub(crate) use conn::{Conn, Conns, Peer};
 pub(crate) use dial::Dialler;
-pub(crate) use heartbeat::Pulse;
 pub(crate) use quorum::{Quorum, quorum_of};
 pub(crate) use sightings::Sightings;
 
@@ -29,7 +27,7 @@ impl Engine {
 
     /// Whether an archive has let us down lately, is dark, or has failed our audits.
     pub(crate) fn is_last_choice(&self, conn: &Conn) -> bool {
-        self.now < conn.shunned_until || !self.claims.counts(conn.peer)
+        self.follower.claims().is_last_choice(conn, self.now)
     }
 }
 

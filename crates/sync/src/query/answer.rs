@@ -77,9 +77,10 @@ impl Engine {
         if !chain.is_empty() {
             return Ok(Reply::Batches(chain));
         }
-        let is_elsewhere = self.fetcher.is_unsettled_at(&self.claims, producer, position);
+        let is_elsewhere = self.follower.is_unsettled_at(producer, position);
         // A refill can take days, so this does not wait for all of it.
-        let has_heard = self.quorum.is_reached() && (self.is_caught_up() || self.claims.live() > 1);
+        let has_heard =
+            self.quorum.is_reached() && (self.is_caught_up() || self.follower.claims().live() > 1);
         Ok(if is_elsewhere || !has_heard { Reply::Behind } else { Reply::Missing })
     }
 

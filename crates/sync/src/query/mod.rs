@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 
 use blindmesh_seal::{BatchRef, MachineId};
 
-use crate::limits::{QUERY_SILENCE, QUERY_TIMEOUT, SHUN};
+use crate::cx::cx;
+use crate::limits::{QUERY_SILENCE, QUERY_TIMEOUT};
 use crate::refusal::Handled;
 use crate::statement::prefix;
 use crate::wire::{Message, Query, Reply};
@@ -23,7 +24,7 @@ struct Open {
 }
 
 /// Who gets the reply.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Asker {
     Driver,
     Adoption,
@@ -39,7 +40,7 @@ impl Engine {
         let greeted = self.conns.archives().filter(|(_, conn)| conn.their_heads.is_some());
         let mut ranked: Vec<_> = greeted
             .map(|(id, conn)| {
-                let lacks = batch.is_some_and(|batch| !self.claims.covers(conn.peer, batch));
+                let lacks = batch.is_some_and(|batch| !self.follower.claims().covers(conn.peer, batch));
                 let load = self.queries.0.values().filter(|open| open.conn == id).count();
                 let shuffled = prefix(conn.peer.as_bytes()) ^ turn;
                 ((lacks, self.is_last_choice(conn), load, conn.rtt.as_millis() / 50, shuffled), conn.peer)
@@ -82,7 +83,7 @@ impl Engine {
 
     pub(crate) fn expire_queries(&mut self) {
         let is_late = |open: &Open| {
-            let conn = &self.conns[open.conn];
+            let Some(conn) = self.conns.get(open.conn) else { return true };
             let is_silent = self.now > open.at.max(conn.heard_at) + QUERY_SILENCE + 3 * conn.rtt;
             is_silent || self.now > open.at + QUERY_TIMEOUT
         };
@@ -94,7 +95,7 @@ impl Engine {
             .map(|(&n, open)| (n, open.conn))
             .collect();
         for (number, conn) in late {
-            self.conns[conn].shunned_until = self.now + SHUN;
+            cx!(self).shun(conn);
             self.end_query(number, None);
         }
     }
@@ -103,8 +104,8 @@ impl Engine {
         match self.queries.0.remove(&number).map(|open| open.asker) {
             Some(Asker::Driver) => self.out.act(Action::Reply { query: QueryId(number), reply }),
             Some(Asker::Adoption) => self.on_adoption_reply(reply),
-            Some(Asker::Audit(archive)) => self.on_audit_reply(archive, reply),
-            Some(Asker::Salvage) => self.on_salvage_reply(reply),
+            Some(Asker::Audit(archive)) => self.follower.on_audit_reply(cx!(self), archive, reply),
+            Some(Asker::Salvage) => self.follower.on_salvage_reply(cx!(self), reply),
             None => {}
         }
     }

@@ -7,6 +7,7 @@ use blindmesh_seal::{BatchRef, MachineId, planted};
 use blindmesh_store::Shelf;
 
 use super::{ArchiveStatus, State, Status};
+use crate::cx::cx;
 use crate::limits::COPIES;
 use crate::{Alert, Engine, Fault, Keep};
 
@@ -70,7 +71,7 @@ impl Engine {
     }
 
     fn fork_refused(&self) -> Option<String> {
-        let refused = self.overgrown.iter().filter(|(_, is_latest)| **is_latest).map(|(&id, _)| id);
+        let refused = self.follower.overgrown_producers();
         Some(format!("{}: {}", Fault::ForkRefused.cause(), list(self.names_of_members(refused))?))
     }
 
@@ -79,7 +80,7 @@ impl Engine {
     }
 
     fn holders_dark(&self, archives: &[ArchiveStatus]) -> Option<String> {
-        let is_dark = |id| self.claims.get(id).is_some_and(|holder| holder.is_dark(self.now));
+        let is_dark = |id| self.follower.claims().get(id).is_some_and(|holder| holder.is_dark(self.now));
         let dark = archives.iter().filter(|archive| is_dark(archive.id) && !planted::active("never-dark"));
         let names = list(dark.map(|archive| match archive.heard_ago_s {
             Some(seconds) => format!("{} (for {seconds} s)", archive.name),
@@ -94,13 +95,14 @@ impl Engine {
         }
         // Nothing is missing if twins in other batches have all its objects.
         let lacks_objects = |id| self.store.objects(Shelf::Held, id) < self.store.objects(Shelf::Listed, id);
-        let is_missed = |batch: &BatchRef| lacks_objects(batch.producer) && !self.is_written_off(batch);
+        let is_missed =
+            |batch: &BatchRef| lacks_objects(batch.producer) && !self.snapshot().is_written_off(batch);
         let damaged = self.store.damaged().into_iter().filter(is_missed).count();
         (damaged > 0).then(|| format!("{damaged} batches on this disk are damaged, and await a good copy"))
     }
 
-    fn suspect_cap(&self) -> Option<String> {
-        let names = list(self.capped_producers().map(|id| self.name_of(id)))?;
+    fn suspect_cap(&mut self) -> Option<String> {
+        let names = list(self.follower.capped_producers(cx!(self)).into_iter().map(|id| self.name_of(id)))?;
         Some(format!("no more suspect objects are taken from: {names}"))
     }
 

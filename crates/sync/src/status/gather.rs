@@ -7,6 +7,7 @@ use blindmesh_seal::{Heads, MachineId};
 use blindmesh_store::Shelf;
 
 use super::{ArchiveStatus, Contact, Holders, Objects, RosterStatus, State, Status};
+use crate::cx::cx;
 use crate::limits::COPIES;
 use crate::{Engine, Keep, Now};
 
@@ -14,7 +15,7 @@ impl Engine {
     /// Takes a census, and reports.
     pub fn status(&mut self, now: Now) -> Status {
         self.now = now;
-        self.refresh_liveness();
+        self.follower.refresh_liveness(cx!(self));
         let mut status = self.status_without_census();
         let is_alarming = self.role != Role::Gateway && self.add_census(&mut status);
         status.alerts = self.list_alerts(&status, is_alarming);
@@ -31,7 +32,8 @@ impl Engine {
             (Some(Now::ZERO), Some(self.roster.heads()))
         } else {
             let (sighted, heads) = self.sightings.of(id, now).unzip();
-            let heartbeat = self.claims.get(id).and_then(|holder| holder.heard_at).map(|at| now - at);
+            let heartbeat =
+                self.follower.claims().get(id).and_then(|holder| holder.heard_at).map(|at| now - at);
             (sighted.into_iter().chain(heartbeat).min(), heads)
         };
         Contact {
@@ -85,7 +87,8 @@ impl Engine {
 
     fn objects(&mut self) -> Objects {
         // A node that keeps only its own objects is told of the whole set by an archive.
-        let summary = if self.config.keep == Keep::Own { self.publisher.summary } else { self.summary() };
+        let summary =
+            if self.config.keep == Keep::Own { self.publisher.summary } else { self.snapshot().summary() };
         let producers: Vec<_> = self.store.producers().collect();
         let stored: u64 = producers.iter().map(|&id| self.store.objects(Shelf::Held, id)).sum();
         let unreplicated = self.publisher.unreplicated();
@@ -95,15 +98,15 @@ impl Engine {
             held: stored + unreplicated,
             unreplicated,
             below_three: 0,
-            lost: producers.iter().map(|&id| self.lost_objects(id)).sum(),
-            suspect: producers.iter().map(|&id| self.suspect_objects(id)).sum(),
+            lost: producers.iter().map(|&id| self.snapshot().lost_objects(id)).sum(),
+            suspect: producers.iter().map(|&id| self.snapshot().suspect_objects(id)).sum(),
         }
     }
 
     /// Whether so many archives are silent that all copies of a new object could be among them.
     pub fn is_cut_off(&mut self, now: Now) -> bool {
         self.now = now;
-        self.refresh_liveness();
+        self.follower.refresh_liveness(cx!(self));
         let Holders { live, total } = self.holders();
         total.saturating_sub(live) >= COPIES
     }
@@ -111,14 +114,14 @@ impl Engine {
     fn holders(&self) -> Holders {
         let live = match self.role {
             Role::Gateway => self.publisher.summary.live_archives as usize,
-            Role::Archive | Role::Analyst => self.claims.live(),
+            Role::Archive | Role::Analyst => self.follower.claims().live(),
         };
         Holders { live, total: self.roster.archives().count() }
     }
 
     /// Fills in what only an archive or an analyst knows, and says whether the census is alarming.
     fn add_census(&mut self, status: &mut Status) -> bool {
-        let census = self.census();
+        let (census, is_alarming) = self.follower.take_census(cx!(self));
         status.copies = vec![0; status.holders.total + 1];
         status.objects.known = 0;
         for (&producer, tally) in &census {
@@ -139,17 +142,18 @@ impl Engine {
                 status.below_three_by_producer.insert(self.name_of(producer), below);
             }
         }
-        if self.lists_the_lost(&census) {
-            let agreed = if self.role == Role::Archive { self.summary() } else { self.publisher.summary };
+        if self.snapshot().lists_the_lost(&census) {
+            let agreed =
+                if self.role == Role::Archive { self.snapshot().summary() } else { self.publisher.summary };
             (status.objects.known, status.objects.digest) = (agreed.objects, hex::encode(agreed.digest));
         }
         status.archives = self.archive_statuses();
         status.unaware_of_removal = self.unaware_of_removal();
-        self.observe(&census)
+        is_alarming
     }
 
     fn archive_statuses(&self) -> Vec<ArchiveStatus> {
-        let statuses = self.claims.iter().map(|(id, holder)| {
+        let statuses = self.follower.claims().iter().map(|(id, holder)| {
             let heard_at = if id == self.me() { Some(self.now) } else { holder.heard_at };
             ArchiveStatus {
                 id,

@@ -4,7 +4,7 @@
 //! [`Transfer::on_batch`], [`Transfer::on_verified`], and then [`Transfer::accept`] or [`Transfer::decline`].
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Batch, BatchRef, CapsuleId, MachineId, MeshId, VerifiedBodies, planted};
+use blindmesh_seal::{Batch, BatchRef, CapsuleId, MeshId, VerifiedBodies, planted};
 use blindmesh_store::{Bodies, Error, Spool, VerifiedFile};
 use bytes::Bytes;
 
@@ -17,7 +17,7 @@ use crate::news::News;
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::wire::{Contents, Lane, Message};
-use crate::{ConnId, Keep, Refusal};
+use crate::{Keep, Refusal};
 
 /// A job: checking a batch's signature and, if its bodies are in memory, their hashes.
 pub(crate) struct VerifyParcel {
@@ -214,18 +214,13 @@ impl Transfer {
         self.tell_declined(cx, arrival);
     }
 
-    /// Whoever sent an urgent parcel is waiting to hear. For the rest, the fetcher asks.
-    fn tell_declined(&mut self, cx: &mut Cx, Arrival { batch, sender, lane, .. }: &Arrival) {
+    /// Whoever sent an urgent parcel is waiting to hear. For the rest, the follower is.
+    fn tell_declined(&self, cx: &mut Cx, Arrival { batch, sender, lane, .. }: &Arrival) {
         if *lane != Lane::Bulk {
             cx.send(sender.conn, &Message::Decline { batch: batch.id(), takes_others: cx.has_room() });
-        } else if let Some(inbound) = self.inbound.get_mut(&sender.conn) {
-            inbound.declined = Some(batch.producer());
+        } else if cx.conns.get(sender.conn).is_some() {
+            cx.tell(News::Declined { conn: sender.conn, producer: batch.producer() });
         }
-    }
-
-    /// Whose batch we chose not to take from the answer that has just ended. That is not its sender's fault.
-    pub fn take_declined(&mut self, conn: ConnId) -> Option<MachineId> {
-        self.inbound.get_mut(&conn)?.declined.take()
     }
 }
 

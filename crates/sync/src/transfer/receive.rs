@@ -27,8 +27,6 @@ pub(super) struct Inbound {
     pub lanes: [Option<Staged>; 3],
     /// Capsules are not signed, so none is stored until a signed batch names it.
     pub capsules: Capsules,
-    /// Whose batch we chose not to take from the answer that is arriving.
-    pub declined: Option<MachineId>,
     /// Large objects that are being hashed.
     pub finishing: usize,
     received: u64,
@@ -83,10 +81,6 @@ impl Transfer {
     /// When a connection's bulk lane last moved.
     pub fn bulk_at(&self, conn: ConnId) -> Now {
         self.inbound.get(&conn).map_or(Now::ZERO, |inbound| inbound.bulk_at)
-    }
-
-    pub fn note_served(&mut self, conn: ConnId, now: Now) {
-        self.inbound.entry(conn).or_default().bulk_at = now;
     }
 
     pub fn wants_input(&self, conn: ConnId) -> bool {

@@ -10,10 +10,13 @@ use std::time::Duration;
 use blindmesh_seal::{Batch, BatchRef, MachineId, ObjectId, range};
 use blindmesh_store::{Bodies, Shelf, Spool};
 
+use super::Claims;
+use crate::cx::Cx;
 use crate::limits::QUERY_RANGE_BYTES;
+use crate::news::News;
 use crate::query::Asker;
 use crate::wire::{Query, Reply};
-use crate::{Engine, Keep, Now};
+use crate::{Keep, Now};
 
 const SALVAGE_EVERY: Duration = Duration::from_secs(2);
 /// The most of our own copy that is read in one round of housekeeping, since the engine is held meanwhile.
@@ -74,105 +77,106 @@ impl Salvage {
     }
 }
 
-impl Engine {
-    pub(crate) fn tick_salvage(&mut self) {
-        if self.salvager.salvage.as_mut().is_some_and(|salvage| std::mem::take(&mut salvage.is_paused)) {
-            self.continue_salvage(true);
-        } else if self.salvager.salvage.is_none()
-            && self.config.keep == Keep::All
-            && self.now >= self.salvager.next_salvage
-        {
-            self.salvager.next_salvage = self.now + SALVAGE_EVERY;
-            self.begin_salvage();
+impl Salvager {
+    pub fn tick(&mut self, cx: &mut Cx, claims: &Claims) {
+        if self.salvage.as_mut().is_some_and(|salvage| std::mem::take(&mut salvage.is_paused)) {
+            self.go_on(cx, true);
+        } else if self.salvage.is_none() && cx.config.keep == Keep::All && cx.now >= self.next_salvage {
+            self.next_salvage = cx.now + SALVAGE_EVERY;
+            self.begin(cx, claims);
         }
     }
 
-    fn begin_salvage(&mut self) {
-        self.salvager.resting.retain(|_, until| self.now < *until);
-        let mut damaged = self.store.damaged();
-        damaged.retain(|batch| !self.salvager.resting.contains_key(batch));
+    fn begin(&mut self, cx: &mut Cx, claims: &Claims) {
+        self.resting.retain(|_, until| cx.now < *until);
+        let mut damaged = cx.store.damaged();
+        damaged.retain(|batch| !self.resting.contains_key(batch));
         damaged.retain(|batch| {
-            self.claims.live_runs(batch.producer).all(|(archive, _)| !self.claims.covers(archive, batch))
+            claims.live_runs(batch.producer).all(|(archive, _)| !claims.covers(archive, batch))
         });
         damaged.sort_unstable();
-        let Some(&next) =
-            damaged.iter().find(|&&batch| Some(batch) > self.salvager.salvaged).or(damaged.first())
+        let Some(&next) = damaged.iter().find(|&&batch| Some(batch) > self.salvaged).or(damaged.first())
         else {
             return;
         };
-        self.salvager.salvaged = Some(next);
-        let Ok(batch) = self.store.batch(&next) else { return };
+        self.salvaged = Some(next);
+        let Ok(batch) = cx.store.batch(&next) else { return };
         let gathered = match batch.items().next().filter(|_| batch.is_large()) {
             None => Ok(Gathered::Small(Vec::new())),
-            Some(item) => self.fresh_spool(next.producer, item.id, item.size).map(Gathered::Large),
+            Some(item) => self.fresh_spool(cx, next.producer, item.id, item.size).map(Gathered::Large),
         };
         let Ok(gathered) = gathered else { return };
-        self.salvager.salvage =
+        self.salvage =
             Some(Salvage { batch, index: 0, offset: 0, gathered, unasked: Vec::new(), is_paused: false });
-        self.continue_salvage(true);
+        self.go_on(cx, true);
     }
 
-    fn continue_salvage(&mut self, mut is_new_piece: bool) {
-        let Some(mut salvage) = self.salvager.salvage.take() else { return };
+    fn go_on(&mut self, cx: &mut Cx, mut is_new_piece: bool) {
+        let Some(mut salvage) = self.salvage.take() else { return };
         let (batch, step_end) = (salvage.batch.reference(), salvage.offset + STEP_BYTES);
         while let Some((.., range)) = salvage.piece() {
-            if self.store.contains(Shelf::Held, &batch) {
+            if cx.store.contains(Shelf::Held, &batch) {
                 return;
             }
             if range.start >= step_end {
-                self.salvager.salvage = Some(Salvage { is_paused: true, ..salvage });
+                self.salvage = Some(Salvage { is_paused: true, ..salvage });
                 return;
             }
             if is_new_piece {
-                if self
+                if cx
                     .store
                     .prove(&batch, salvage.index, range.clone())
                     .is_ok_and(|proof| salvage.take(&proof))
                 {
                     continue;
                 }
-                salvage.unasked = self.conns.archives().map(|(_, conn)| conn.peer).collect();
+                salvage.unasked = cx.conns.archives().map(|(_, conn)| conn.peer).collect();
                 is_new_piece = false;
             }
             let Some(archive) = salvage.unasked.pop() else {
                 let rest = Duration::from_secs(salvage.offset / RETRY_BYTES_PER_S);
-                self.salvager.resting.insert(batch, self.now + rest);
+                self.resting.insert(batch, cx.now + rest);
                 return;
             };
-            if let Some(conn) = self.conns.to_archive(archive) {
-                self.put_query(conn, Asker::Salvage, Query::Range { batch, index: salvage.index, range });
-                self.salvager.salvage = Some(salvage);
+            if let Some(conn) = cx.conns.to_archive(archive) {
+                cx.tell(News::Ask {
+                    conn,
+                    asker: Asker::Salvage,
+                    query: Query::Range { batch, index: salvage.index, range },
+                });
+                self.salvage = Some(salvage);
                 return;
             }
         }
-        self.finish_salvage(salvage);
+        self.finish(cx, salvage);
     }
 
-    pub(crate) fn on_salvage_reply(&mut self, reply: Option<Reply>) {
-        let Some(salvage) = &mut self.salvager.salvage else { return };
+    pub fn on_reply(&mut self, cx: &mut Cx, reply: Option<Reply>) {
+        let Some(salvage) = &mut self.salvage else { return };
         let is_taken = matches!(reply, Some(Reply::Range(proof)) if salvage.take(&proof));
-        self.continue_salvage(is_taken);
+        self.go_on(cx, is_taken);
     }
 
-    fn finish_salvage(&mut self, Salvage { batch, gathered, .. }: Salvage) {
+    fn finish(&mut self, cx: &mut Cx, Salvage { batch, gathered, .. }: Salvage) {
         let bodies = match gathered {
             Gathered::Small(bytes) => batch.check_bodies(bytes.into()).ok().map(Bodies::Small),
             Gathered::Large(spool) => spool.finish().ok().map(Bodies::Large),
         };
-        if bodies.is_some_and(|bodies| self.store.put(&batch, bodies).is_ok()) {
-            self.counters.salvaged += 1;
-            self.salvager.next_salvage = self.now;
-            self.commit_now();
+        if bodies.is_some_and(|bodies| cx.store.put(&batch, bodies).is_ok()) {
+            cx.counters.salvaged += 1;
+            self.next_salvage = cx.now;
+            cx.commit_now();
         }
     }
 
     fn fresh_spool(
-        &mut self,
+        &self,
+        cx: &mut Cx,
         producer: MachineId,
         id: ObjectId,
         size: u64,
     ) -> blindmesh_store::Result<Spool> {
-        self.store.discard_spool(producer, id)?;
-        self.store.spool(producer, id, size)
+        cx.store.discard_spool(producer, id)?;
+        cx.store.spool(producer, id, size)
     }
 }

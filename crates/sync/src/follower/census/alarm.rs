@@ -5,19 +5,18 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use rangemap::RangeSet;
 
-use super::census::Tally;
+use super::{Census, Tally};
+use crate::Now;
+use crate::follower::Claims;
 use crate::limits::{ALARM_GRACE, CENSUS, COPIES};
-use crate::{Engine, Now};
 
 #[derive(Default)]
 pub(crate) struct Alarm {
     watched: BTreeMap<MachineId, Watch>,
     next_census: Now,
-    next_darkness: Now,
     /// The version of the claims at the last census, and whether that found anything below three.
     last: (u64, bool),
 }
@@ -58,47 +57,21 @@ impl Watch {
     }
 }
 
-impl Engine {
+impl Alarm {
+    /// Whether it is time for a census, and one could come out differently from the last.
+    pub fn wants_census(&self, claims: &Claims, now: Now) -> bool {
+        now >= self.next_census && self.last != (claims.version(), false)
+    }
+
     /// Takes in a census, and says whether it is alarming.
-    pub(crate) fn observe(&mut self, census: &BTreeMap<MachineId, Tally>) -> bool {
+    pub fn observe(&mut self, census: &Census, claims: &Claims, now: Now) -> bool {
         let mut is_alarming = false;
         for (&producer, tally) in census.iter().filter(|(_, tally)| !tally.stretches.is_empty()) {
-            is_alarming |= self.alarm.watched.entry(producer).or_default().observe(tally, self.now);
+            is_alarming |= self.watched.entry(producer).or_default().observe(tally, now);
         }
-        self.alarm.last =
-            (self.claims.version(), census.values().any(|tally| tally.below_three().next().is_some()));
-        self.alarm.next_census = self.now + CENSUS;
-        if is_alarming && self.role == Role::Archive {
-            // We may be the only witness, so the evidence is saved before anyone can see the alarm.
-            self.announce_darkness();
-        }
+        self.last = (claims.version(), census.values().any(|tally| tally.below_three().next().is_some()));
+        self.next_census = now + CENSUS;
         is_alarming
-    }
-
-    /// Whether every archive is live, and we list an object that none of them has.
-    ///
-    /// It lost all its copies, most likely before it was replicated. We go on reporting that, but it is
-    /// no longer in the set that all members agree on.
-    pub(crate) fn lists_the_lost(&self, census: &BTreeMap<MachineId, Tally>) -> bool {
-        let mut stretches = census.values().flat_map(|tally| &tally.stretches);
-        self.claims.iter().all(|(_, holder)| holder.counts())
-            && stretches.any(|stretch| stretch.is_listed && stretch.copies == 0)
-    }
-
-    pub(crate) fn tick_alarm(&mut self) {
-        if self.now >= self.alarm.next_darkness {
-            self.alarm.next_darkness = self.now + CENSUS / 2;
-            if self.role == Role::Archive {
-                self.announce_darkness();
-            }
-        }
-        if self.now >= self.alarm.next_census && self.alarm.last != (self.claims.version(), false) {
-            let census = self.census();
-            self.observe(&census);
-            if self.role == Role::Analyst && self.lists_the_lost(&census) {
-                self.refresh_summary();
-            }
-        }
     }
 }
 
@@ -106,7 +79,7 @@ impl Engine {
 mod tests {
     use std::time::Duration;
 
-    use super::super::census::Stretch;
+    use super::super::Stretch;
     use super::*;
 
     fn observe(watch: &mut Watch, at_s: u64, stretches: &[(std::ops::Range<u64>, usize)]) -> bool {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use blindmesh_seal::{Batch, BatchId, BatchRef, MachineId};
 use blindmesh_store::{Run, Shelf};
 
-use super::Claims;
-use crate::Engine;
+use super::{Claims, Snapshot};
+use crate::cx::Cx;
 use crate::limits::{COPIES, FLIGHTS};
 
 const SUSPECT_FILE: &str = "suspect";
@@ -43,9 +43,9 @@ impl Claims {
     }
 }
 
-impl Engine {
+impl Snapshot<'_> {
     /// Whether a batch's producer is out, and nobody has vouched for the batch.
-    pub fn is_suspect(&mut self, batch: &BatchRef) -> bool {
+    pub fn is_suspect(&self, batch: &BatchRef) -> bool {
         let Some(trusted) = self.trusted_parts(batch.producer) else { return false };
         let own = Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
         let found =
@@ -56,7 +56,7 @@ impl Engine {
     }
 
     /// How many of a producer's listed objects are suspect.
-    pub(crate) fn suspect_objects(&mut self, producer: MachineId) -> u64 {
+    pub fn suspect_objects(&self, producer: MachineId) -> u64 {
         let Some(mut trusted) = self.trusted_parts(producer) else { return 0 };
         trusted.sort_unstable_by_key(|(run, _)| *run);
         let by_run = trusted.chunk_by(|a, b| a.0 == b.0);
@@ -66,7 +66,7 @@ impl Engine {
     }
 
     /// The parts of our runs that lie behind a trusted tip. `None` if the producer is a member.
-    fn trusted_parts(&mut self, producer: MachineId) -> Option<Vec<(usize, std::ops::Range<u64>)>> {
+    fn trusted_parts(&self, producer: MachineId) -> Option<Vec<(usize, std::ops::Range<u64>)>> {
         let tips = self.roster.trusted(producer)?.into_iter().filter(|tip| tip.start < tip.end);
         let runs = tips.map(|tip| Run { start: tip.start, end: tip.end, base: None, tip: tip.id });
         Some(
@@ -74,49 +74,51 @@ impl Engine {
                 .collect(),
         )
     }
+}
 
-    pub(crate) fn load_suspect_bytes(&mut self) {
-        self.suspect_bytes.taken = self.load_state(SUSPECT_FILE);
+impl SuspectBytes {
+    pub fn start(&mut self, cx: &Cx) {
+        self.taken = cx.load_state(SUSPECT_FILE);
     }
 
-    pub(crate) fn save_suspect_bytes(&mut self) {
-        let SuspectBytes { taken, is_unsaved, .. } = &mut self.suspect_bytes;
-        let readmitted = taken.extract_if(.., |&producer, _| self.roster.member(producer).is_some()).count();
+    pub fn save(&mut self, cx: &mut Cx) {
+        let SuspectBytes { taken, is_unsaved, .. } = self;
+        let readmitted = taken.extract_if(.., |&producer, _| cx.roster.member(producer).is_some()).count();
         if std::mem::take(is_unsaved) || readmitted > 0 {
-            self.save_state(SUSPECT_FILE, &self.suspect_bytes.taken.clone());
+            cx.save_state(SUSPECT_FILE, &self.taken);
         }
     }
 
-    pub(crate) fn is_capped(&self, producer: MachineId) -> bool {
-        self.suspect_bytes.taken.get(&producer).is_some_and(|&taken| taken >= self.config.suspect_cap_bytes)
+    pub fn is_capped(&self, cx: &Cx, producer: MachineId) -> bool {
+        self.taken.get(&producer).is_some_and(|&taken| taken >= cx.config.suspect_cap_bytes)
     }
 
-    pub(crate) fn capped_producers(&self) -> impl Iterator<Item = MachineId> {
-        self.suspect_bytes.taken.keys().copied().filter(|&producer| self.is_capped(producer))
+    pub fn capped_producers(&self, cx: &Cx) -> impl Iterator<Item = MachineId> {
+        self.taken.keys().copied().filter(|&producer| self.is_capped(cx, producer))
     }
 
     /// Counts a batch against its producer's cap, if it is new and suspect. False if it is over.
-    pub(crate) fn is_within_suspect_cap(&mut self, batch: &Batch) -> bool {
+    pub fn admits(&mut self, cx: &Cx, claims: &Claims, batch: &Batch) -> bool {
         let (producer, reference) = (batch.producer(), batch.reference());
-        let Some(trusted) = self.roster.trusted(producer) else { return true };
+        let Some(trusted) = cx.roster.trusted(producer) else { return true };
         // Its trusted tip may not have arrived yet, so position has to do. A fork gets no such benefit.
-        let is_fork = self
+        let is_fork = cx
             .store
             .runs(Shelf::Listed, producer)
             .iter()
             .any(|run| run.start < batch.end() && batch.first() < run.end);
         let is_trusted =
             !is_fork && trusted.iter().any(|tip| tip.start <= batch.first() && batch.end() <= tip.end);
-        let is_counted = self.suspect_bytes.recent.contains(&batch.id());
-        if is_trusted || is_counted || self.store.contains(Shelf::Listed, &reference) {
+        let is_counted = self.recent.contains(&batch.id());
+        if is_trusted || is_counted || cx.store.contains(Shelf::Listed, &reference) {
             return true;
         }
-        if !is_fork && self.claims.is_attested(producer, batch.end() - 1) {
+        if !is_fork && claims.is_attested(producer, batch.end() - 1) {
             return true;
         }
-        let is_within = !self.is_capped(producer) || self.claims.has_three_tips(producer, &reference);
+        let is_within = !self.is_capped(cx, producer) || claims.has_three_tips(producer, &reference);
         if is_within {
-            self.suspect_bytes.count(batch);
+            self.count(batch);
         }
         is_within
     }

@@ -11,10 +11,12 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{BatchRef, MachineId, ObjectId, range};
 use blindmesh_store::{Run, Shelf};
 
-use super::HaveList;
+use super::{Claims, Fetcher, HaveList};
+use crate::Now;
+use crate::cx::Cx;
+use crate::news::News;
 use crate::query::Asker;
 use crate::wire::{Query, Reply};
-use crate::{Engine, Now};
 
 /// Failures in a row that discount an archive, and passes in a row that restore it.
 const STRIKES: u32 = 3;
@@ -64,156 +66,174 @@ struct Sample {
     range: Range<u64>,
 }
 
-impl Engine {
-    pub(crate) fn tick_audits(&mut self) {
-        let interval = self.config.audit_interval;
-        if self.audits.next.is_none_or(|next| self.now >= next) {
+impl Audits {
+    pub fn tick(&mut self, cx: &mut Cx, claims: &mut Claims, fetcher: &Fetcher) {
+        let interval = cx.config.audit_interval;
+        if self.next.is_none_or(|next| cx.now >= next) {
             // At random times, so that an archive cannot tell when to have the data at hand.
-            let wait = interval / 2 + Duration::from_millis(self.random_below(interval.as_millis() as u64));
-            let archives: Vec<_> = self.conns.archives().map(|(_, conn)| conn.peer).collect();
-            let pick = self.random_below(archives.len() as u64) as usize;
-            let is_starting = self.audits.next.replace(self.now + wait).is_none();
+            let wait = interval / 2 + Duration::from_millis(cx.random_below(interval.as_millis() as u64));
+            let archives: Vec<_> = cx.conns.archives().map(|(_, conn)| conn.peer).collect();
+            let pick = cx.random_below(archives.len() as u64) as usize;
+            let is_starting = self.next.replace(cx.now + wait).is_none();
             if !is_starting && let Some(&archive) = archives.get(pick) {
-                self.audit(archive);
+                self.audit(cx, claims, fetcher, archive);
             }
         }
-        let now = self.now;
-        let due = self
-            .audits
-            .records
-            .iter_mut()
-            .filter_map(|(&id, r)| r.recheck_at.take_if(|at| now >= *at).map(|_| id));
-        due.collect::<Vec<_>>().into_iter().for_each(|archive| self.audit(archive));
+        let now = cx.now;
+        let due =
+            self.records.iter_mut().filter_map(|(&id, r)| r.recheck_at.take_if(|at| now >= *at).map(|_| id));
+        due.collect::<Vec<_>>().into_iter().for_each(|archive| self.audit(cx, claims, fetcher, archive));
     }
 
-    fn audit(&mut self, archive: MachineId) {
-        let record = self.audits.records.entry(archive).or_default();
+    fn audit(&mut self, cx: &mut Cx, claims: &mut Claims, fetcher: &Fetcher, archive: MachineId) {
+        let record = self.records.entry(archive).or_default();
         if record.open.is_some() {
             return;
         }
-        let failed = record.failed.take().filter(|sample| self.still_claims(archive, &sample.batch));
+        let failed =
+            record.failed.take().filter(|sample| self.still_claims(cx, claims, archive, &sample.batch));
         let has_withdrawn = failed.is_none();
-        let sample = failed.or_else(|| self.sample(archive));
-        let is_discounted = self.claims.is_discounted(archive);
-        let record = self.audits.records.entry(archive).or_default();
+        let sample = failed.or_else(|| self.sample(cx, claims, archive));
+        let is_discounted = claims.is_discounted(archive);
+        let record = self.records.entry(archive).or_default();
         if has_withdrawn {
             record.strikes = 0;
         }
-        match sample.zip(self.conns.to_archive(archive)) {
+        match sample.zip(cx.conns.to_archive(archive)) {
             Some((sample, conn)) => {
                 let query =
                     Query::Range { batch: sample.batch, index: sample.index, range: sample.range.clone() };
                 record.open = Some(sample);
-                self.put_query(conn, Asker::Audit(archive), query);
+                cx.tell(News::Ask { conn, asker: Asker::Audit(archive), query });
             }
-            None if is_discounted => self.pass(archive),
+            None if is_discounted => self.pass(cx, claims, fetcher, archive),
             None => {}
         }
     }
 
     /// By fingerprint where we can check it, so that the other side of a fork is not held against it.
-    fn still_claims(&mut self, archive: MachineId, batch: &BatchRef) -> bool {
-        let runs = self.claims.runs(archive, batch.producer).to_vec();
+    fn still_claims(&self, cx: &mut Cx, claims: &Claims, archive: MachineId, batch: &BatchRef) -> bool {
+        let runs = claims.runs(archive, batch.producer).to_vec();
         let mut covering = runs.iter().filter(|run| run.positions().contains(&batch.first));
-        covering
-            .any(|run| self.batch_in(batch.producer, run, batch.first).is_some_and(|found| found == *batch))
+        covering.any(|run| {
+            self.batch_in(cx, batch.producer, run, batch.first).is_some_and(|found| found == *batch)
+        })
     }
 
-    fn batch_in(&mut self, producer: MachineId, run: &Run, position: u64) -> Option<BatchRef> {
-        let parts = self.store.cover(Shelf::Listed, producer, run)?;
+    fn batch_in(&self, cx: &mut Cx, producer: MachineId, run: &Run, position: u64) -> Option<BatchRef> {
+        let parts = cx.store.cover(Shelf::Listed, producer, run)?;
         parts.iter().find(|(_, positions)| positions.contains(&position))?;
-        let found = self.store.chain(Shelf::Listed, producer, run, position..position + 1, false, 1).ok()?;
+        let found = cx.store.chain(Shelf::Listed, producer, run, position..position + 1, false, 1).ok()?;
         found.first().map(|&(batch, _)| batch)
     }
 
     /// Every claimed object is as likely as any other.
-    fn sample(&mut self, archive: MachineId) -> Option<Sample> {
-        let nth = self.random_below(self.claims.list_of(archive)?.objects());
-        let (producer, run, position) = nth_object(self.claims.list_of(archive)?, nth)?;
-        let batch = self.batch_in(producer, &run, position)?;
+    fn sample(&self, cx: &mut Cx, claims: &Claims, archive: MachineId) -> Option<Sample> {
+        let nth = cx.random_below(claims.list_of(archive)?.objects());
+        let (producer, run, position) = nth_object(claims.list_of(archive)?, nth)?;
+        let batch = self.batch_in(cx, producer, &run, position)?;
         let index = (position - batch.first) as u32;
         let (id, size) =
-            self.store.batch(&batch).ok()?.items().nth(index as usize).map(|item| (item.id, item.size))?;
-        let start = self.random_below(size);
+            cx.store.batch(&batch).ok()?.items().nth(index as usize).map(|item| (item.id, item.size))?;
+        let start = cx.random_below(size);
         Some(Sample { batch, index, id, size, range: start..start + 1 })
     }
 
-    pub(crate) fn on_audit_reply(&mut self, archive: MachineId, reply: Option<Reply>) {
-        let record = self.audits.records.entry(archive).or_default();
+    pub fn on_reply(
+        &mut self,
+        cx: &mut Cx,
+        claims: &mut Claims,
+        fetcher: &Fetcher,
+        archive: MachineId,
+        reply: Option<Reply>,
+    ) {
+        let record = self.records.entry(archive).or_default();
         let Some(sample) = record.open.take() else { return };
-        self.counters.audits += 1;
+        cx.counters.audits += 1;
         let weight = match reply {
             Some(Reply::Range(proof))
                 if range::check(sample.id, sample.size, sample.range.clone(), &proof).is_ok() =>
             {
-                return self.pass(archive);
+                return self.pass(cx, claims, fetcher, archive);
             }
             None | Some(Reply::Behind) => 1,
             Some(_) => SILENCES_PER_STRIKE,
         };
-        (record.failed, record.passes, record.recheck_at) = (Some(sample), 0, Some(self.now + RECHECK));
+        (record.failed, record.passes, record.recheck_at) = (Some(sample), 0, Some(cx.now + RECHECK));
         record.strikes = record.strikes.saturating_add(weight);
         if record.strikes >= SILENCES_PER_STRIKE * STRIKES {
-            self.discount(archive);
+            self.discount(cx, claims, archive);
         }
     }
 
-    fn pass(&mut self, archive: MachineId) {
-        let is_discounted = self.claims.is_discounted(archive);
+    fn pass(&mut self, cx: &mut Cx, claims: &mut Claims, fetcher: &Fetcher, archive: MachineId) {
+        let is_discounted = claims.is_discounted(archive);
         // It is not restored while it goes on claiming what it would not serve.
-        let is_unrepentant = self.unserved(archive).is_some_and(|unserved| unserved.times >= EMPTY_ANSWERS);
-        let record = self.audits.records.entry(archive).or_default();
+        let is_unrepentant = self
+            .unserved(cx, claims, fetcher, archive)
+            .is_some_and(|unserved| unserved.times >= EMPTY_ANSWERS);
+        let record = self.records.entry(archive).or_default();
         record.strikes = 0;
         record.passes = if is_unrepentant { 0 } else { record.passes.saturating_add(1) };
         if is_discounted && record.passes >= PASSES {
-            self.claims.set_discounted(archive, false);
+            claims.set_discounted(archive, false);
         } else if is_discounted {
-            record.recheck_at = Some(self.now + RECHECK);
+            record.recheck_at = Some(cx.now + RECHECK);
         }
     }
 
-    fn discount(&mut self, archive: MachineId) {
-        if !self.claims.is_discounted(archive) {
+    fn discount(&self, cx: &mut Cx, claims: &mut Claims, archive: MachineId) {
+        if !claims.is_discounted(archive) {
             tracing::warn!(%archive, "an archive failed its audits, and its copies no longer count");
-            self.claims.set_discounted(archive, true);
-            self.reconsider_all_claims();
+            claims.set_discounted(archive, true);
+            cx.tell(News::Discounted);
         }
     }
 
     /// What it did not serve, if it still claims that and we still want it. The rest of its list may
     /// change all it likes, or a liar would need only to keep changing it.
-    fn unserved(&self, archive: MachineId) -> Option<&Unserved> {
-        self.audits.records.get(&archive)?.unserved.as_ref().filter(|it| {
-            self.now < it.last_asked + UNSERVED_FOR
-                && self.fetcher.is_unsettled(archive, it.producer)
-                && self
-                    .claims
-                    .runs(archive, it.producer)
-                    .iter()
-                    .any(|run| run.positions().contains(&it.position))
+    fn unserved(
+        &self,
+        cx: &mut Cx,
+        claims: &Claims,
+        fetcher: &Fetcher,
+        archive: MachineId,
+    ) -> Option<&Unserved> {
+        self.records.get(&archive)?.unserved.as_ref().filter(|it| {
+            cx.now < it.last_asked + UNSERVED_FOR
+                && fetcher.is_unsettled(archive, it.producer)
+                && claims.runs(archive, it.producer).iter().any(|run| run.positions().contains(&it.position))
         })
     }
 
     /// An archive was asked for what it claims from a position on, and nothing came of it.
-    pub(super) fn doubt(&mut self, archive: MachineId, producer: MachineId, position: u64) {
-        let is_our_doing = !self.has_room() || self.is_capped(producer);
+    pub fn doubt(
+        &mut self,
+        cx: &mut Cx,
+        claims: &mut Claims,
+        fetcher: &Fetcher,
+        archive: MachineId,
+        producer: MachineId,
+        position: u64,
+    ) {
+        let is_our_doing = !cx.has_room();
         // A gateway makes no audits, so it could never restore an archive that it had discounted.
-        if is_our_doing || self.role == Role::Gateway || self.claims.get(archive).is_none() {
+        if is_our_doing || cx.role == Role::Gateway || claims.get(archive).is_none() {
             return;
         }
         // One claim is followed at a time.
-        let (is_followed, now) = (self.unserved(archive).is_some(), self.now);
-        let record = self.audits.records.entry(archive).or_default();
+        let (is_followed, now) = (self.unserved(cx, claims, fetcher, archive).is_some(), cx.now);
+        let record = self.records.entry(archive).or_default();
         record.unserved.take_if(|_| !is_followed);
         let it = record.unserved.get_or_insert(Unserved { producer, position, times: 0, last_asked: now });
         if (it.producer, it.position) == (producer, position) {
             (it.times, it.last_asked) = (it.times.saturating_add(1), now);
         }
         let has_failed = it.times >= EMPTY_ANSWERS;
-        record.recheck_at.get_or_insert(self.now + RECHECK);
+        record.recheck_at.get_or_insert(cx.now + RECHECK);
         if has_failed {
             record.passes = 0;
-            self.discount(archive);
+            self.discount(cx, claims, archive);
         }
     }
 }

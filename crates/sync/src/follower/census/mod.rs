@@ -1,17 +1,28 @@
 //! Counting live copies, from fresh heartbeats alone. The work follows the runs, not the objects.
+//!
+//! `alarm` decides when too few is news, `lost` leaves out what an operator has written off, `twins`
+//! counts an object in two batches once, and `summary` digests the whole set.
+
+mod alarm;
+mod lost;
+mod summary;
+mod twins;
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use blindmesh_roster::Role;
+use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchRef, MachineId};
-use blindmesh_store::{Run, Shelf};
+use blindmesh_store::{Run, Shelf, Store};
 use rangemap::RangeSet;
 
-use super::need::depths;
+pub(super) use self::alarm::Alarm;
+pub(crate) use self::lost::Lost;
+use super::need::{Ours, depths, shelf};
+use super::{Claims, producers};
+use crate::cx::Cx;
 use crate::limits::COPIES;
-use crate::{Engine, Now};
 
 /// One producer's known objects, in stretches that have the same number of live copies.
 pub(crate) struct Tally {
@@ -44,18 +55,40 @@ impl Tally {
     }
 }
 
-impl Engine {
-    pub(crate) fn census(&mut self) -> BTreeMap<MachineId, Tally> {
-        self.known_producers().into_iter().map(|producer| (producer, self.tally(producer))).collect()
-    }
+/// All that a count of copies rests on.
+pub(crate) struct Snapshot<'a> {
+    pub role: Role,
+    /// The shelf that this node fills.
+    pub shelf: Shelf,
+    pub roster: &'a Roster,
+    pub store: &'a Store,
+    pub claims: &'a Claims,
+    pub lost: &'a Lost,
+}
 
-    pub(super) fn known_producers(&self) -> BTreeSet<MachineId> {
-        let writers = self.roster.machines().filter(|machine| machine.role != Role::Archive);
-        writers.map(|machine| machine.id).collect()
+/// Every producer's tally.
+pub(crate) type Census = BTreeMap<MachineId, Tally>;
+
+/// Takes a census.
+pub(super) fn take(cx: &mut Cx, claims: &Claims, lost: &Lost) -> Census {
+    let producers = producers(cx.roster);
+    let tally = |producer| {
+        let snapshot = Snapshot::of(cx, claims, lost);
+        let (mut listed, unlisted) = (snapshot.listed(producer), snapshot.unlisted(producer));
+        twins::mark(cx.store, producer, &mut listed);
+        let stretches = listed.into_iter().map(|(_, stretch)| stretch).chain(unlisted).collect();
+        (producer, Tally { stretches })
+    };
+    producers.into_iter().map(tally).collect()
+}
+
+impl<'a> Snapshot<'a> {
+    pub(super) fn of(cx: &'a Cx, claims: &'a Claims, lost: &'a Lost) -> Self {
+        Self { role: cx.role, shelf: shelf(cx.config), roster: cx.roster, store: cx.store, claims, lost }
     }
 
     /// For each of a producer's listed runs, the parts that live archives claim.
-    pub(super) fn covers(&self, producer: MachineId) -> Vec<Vec<Range<u64>>> {
+    fn covers(&self, producer: MachineId) -> Vec<Vec<Range<u64>>> {
         let mut covers = vec![Vec::new(); self.store.runs(Shelf::Listed, producer).len()];
         // Most archives say the same, and a census holds up every connection.
         let mut claimers = BTreeMap::<&[Run], usize>::new();
@@ -68,9 +101,9 @@ impl Engine {
         covers
     }
 
-    fn tally(&mut self, producer: MachineId) -> Tally {
+    /// The stretches whose batches we have, each with its run.
+    fn listed(&self, producer: MachineId) -> Vec<(Run, Stretch)> {
         let covers = self.covers(producer);
-        self.reinstate(producer, &covers);
         let ours = self.unlost_runs(producer);
         let mut listed = Vec::new();
         for (index, run) in ours {
@@ -81,12 +114,15 @@ impl Engine {
                 }),
             );
         }
-        self.mark_twins(producer, &mut listed);
-        let mut stretches: Vec<_> = listed.into_iter().map(|(_, stretch)| stretch).collect();
+        listed
+    }
 
+    /// The stretches that we know of only from archives' claims.
+    fn unlisted(&self, producer: MachineId) -> Vec<Stretch> {
+        let mut stretches = Vec::new();
         let believed = self.claims.iter().filter(|(_, holder)| !holder.is_discounted);
         let claimed: Vec<_> = believed.flat_map(|(_, holder)| holder.list.runs(producer)).copied().collect();
-        let gaps = self.unlisted(producer, &claimed);
+        let gaps = Ours::on(self.store, Shelf::Listed, producer).gaps(&claimed);
         let live = self.claims.live_runs(producer).filter(|_| !gaps.is_empty());
         let live: Vec<RangeSet<_>> =
             live.map(|(_, runs)| runs.iter().map(Run::positions).collect()).collect();
@@ -100,14 +136,14 @@ impl Engine {
                 twins: 0,
             }));
         }
-        Tally { stretches }
+        stretches
     }
 
     /// Where one archive's claims lie on our listed runs. One that repeats itself still counts once.
     ///
     /// A claim counts along the chain behind its tip. If we have another batch where its tip is, it
     /// counts for nothing. Where we have none, it cannot be checked yet, and position has to do.
-    pub(super) fn place_all(&self, producer: MachineId, claims: &[Run]) -> BTreeMap<usize, RangeSet<u64>> {
+    fn place_all(&self, producer: MachineId, claims: &[Run]) -> BTreeMap<usize, RangeSet<u64>> {
         let ours = self.store.runs(Shelf::Listed, producer);
         let listed = LazyCell::new(|| ours.iter().map(Run::positions).collect::<RangeSet<_>>());
         let (mut placed, mut unchecked) = (BTreeMap::<usize, RangeSet<u64>>::new(), RangeSet::new());
@@ -134,7 +170,7 @@ impl Engine {
     }
 
     /// The live archives that hold a batch which we list.
-    pub(crate) fn holders_of(&mut self, batch: &BatchRef) -> Vec<MachineId> {
+    pub fn holders_of(&self, batch: &BatchRef) -> Vec<MachineId> {
         let covering =
             self.claims.live_runs(batch.producer).filter(|(archive, _)| self.claims.covers(*archive, batch));
         let ours = self.store.runs(Shelf::Listed, batch.producer);
@@ -153,15 +189,13 @@ impl Engine {
         covering.filter(|(_, runs)| is_on_branch(runs)).map(|(archive, _)| archive).collect()
     }
 
-    /// How many live copies a batch has. A gateway takes no census, and knows only of its three receipts.
-    pub fn copies(&mut self, now: Now, batch: &BatchRef) -> usize {
-        self.now = now;
-        self.refresh_liveness();
-        let holders = self.holders_of(batch).len();
-        if self.role == Role::Gateway {
-            COPIES.min(self.publisher.summary.live_archives as usize)
-        } else {
-            holders
-        }
+    /// Whether every archive is live, and we list an object that none of them has.
+    ///
+    /// It lost all its copies, most likely before it was replicated. We go on reporting that, but it is
+    /// no longer in the set that all members agree on.
+    pub fn lists_the_lost(&self, census: &Census) -> bool {
+        let mut stretches = census.values().flat_map(|tally| &tally.stretches);
+        self.claims.iter().all(|(_, holder)| holder.counts())
+            && stretches.any(|stretch| stretch.is_listed && stretch.copies == 0)
     }
 }

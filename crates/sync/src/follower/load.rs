@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use blindmesh_roster::Role;
 
+use super::Claims;
+use crate::Now;
+use crate::cx::Cx;
 use crate::limits::{COPIES, HOUSEKEEPING};
-use crate::refusal::Handled;
 use crate::wire::Message;
-use crate::{Engine, Now};
 
 /// First copies at this rate make an archive busy. A fleet of radios comes nowhere near it.
 const BUSY_BYTES_PER_S: f64 = 13e6;
@@ -63,58 +64,57 @@ impl Load {
     }
 }
 
-impl Engine {
-    pub(crate) fn note_first_copy(&mut self, bytes: u64) {
-        let ((rate, at), now) = (self.load.rate, self.now);
+impl Load {
+    pub fn note_first_copy(&mut self, cx: &mut Cx, bytes: u64) {
+        let ((rate, at), now) = (self.rate, cx.now);
         let rate = rate * (-(now - at).div_duration_f64(RATE_MEMORY)).exp();
-        self.load.rate = (rate + bytes.min(1 << 19) as f64 / RATE_MEMORY.as_secs_f64(), now);
-        if self.load.rate.0 > DRAINING_BYTES_PER_S {
-            self.load.draining_until = now + 2 * BUSY_FOR;
+        self.rate = (rate + bytes.min(1 << 19) as f64 / RATE_MEMORY.as_secs_f64(), now);
+        if self.rate.0 > DRAINING_BYTES_PER_S {
+            self.draining_until = now + 2 * BUSY_FOR;
         }
-        if self.load.rate.0 > BUSY_BYTES_PER_S && now >= self.load.next_notice {
-            (self.load.next_notice, self.load.busy_until) = (now + BUSY_FOR / 3, now + BUSY_FOR);
-            self.send_all(&self.conns.archive_ids(), &Message::Busy);
+        if self.rate.0 > BUSY_BYTES_PER_S && now >= self.next_notice {
+            (self.next_notice, self.busy_until) = (now + BUSY_FOR / 3, now + BUSY_FOR);
+            cx.send_all(&cx.conns.archive_ids(), &Message::Busy);
         }
     }
 
-    pub(crate) fn on_busy(&mut self) -> Handled {
-        self.load.busy_until = self.now + BUSY_FOR;
-        Ok(())
+    pub fn on_busy(&mut self, cx: &mut Cx) {
+        self.busy_until = cx.now + BUSY_FOR;
     }
 
-    pub(crate) fn tick_load(&mut self) {
-        if self.role != Role::Archive {
+    pub fn tick(&mut self, cx: &mut Cx, claims: &Claims, relay_wait: Duration, is_caught_up: bool) {
+        if cx.role != Role::Archive {
             return;
         }
-        let (now, load) = (self.now, &mut self.load);
-        load.yielded = match load.is_yielding(now) {
-            true => load.yielded + HOUSEKEEPING,
-            false => load.yielded.saturating_sub(HOUSEKEEPING / 5),
+        let now = cx.now;
+        self.yielded = match self.is_yielding(now) {
+            true => self.yielded + HOUSEKEEPING,
+            false => self.yielded.saturating_sub(HOUSEKEEPING / 5),
         };
-        if load.is_yielding(now) {
+        if self.is_yielding(now) {
             // While nobody spreads, what each has says nothing of its speed.
-            load.others.clear();
+            self.others.clear();
         }
         // In a drain we fetch gently on purpose, so being behind is not enough: relays must be slow too.
-        let is_held_up = self.holder.usual_wait() > SLOW_RELAY || !self.is_caught_up();
-        self.load.is_lagging = self.measure_lag() && is_held_up;
+        let is_held_up = relay_wait > SLOW_RELAY || !is_caught_up;
+        self.is_lagging = self.measure_lag(cx, claims) && is_held_up;
     }
 
-    fn measure_lag(&mut self) -> bool {
-        let (now, me) = (self.now, self.me());
-        let others = self.claims.iter().filter(|&(id, holder)| id != me && holder.counts());
+    fn measure_lag(&mut self, cx: &mut Cx, claims: &Claims) -> bool {
+        let (now, me) = (cx.now, cx.me());
+        let others = claims.iter().filter(|&(id, holder)| id != me && holder.counts());
         let mut others: Vec<_> = others.map(|(_, holder)| holder.list.objects()).collect();
         others.sort_unstable();
         if others.len() < COPIES {
             // There is nowhere else for a gateway to go.
             return false;
         }
-        let history = &mut self.load.others;
+        let history = &mut self.others;
         history.push_back((now, others[others.len() / 3]));
         while history.get(1).is_some_and(|&(at, _)| at + LAG <= now) {
             history.pop_front();
         }
-        let ours = self.claims.list_of(me).map_or(0, |list| list.objects());
+        let ours = claims.list_of(me).map_or(0, |list| list.objects());
         history.front().is_some_and(|&(at, theirs)| at + LAG <= now && ours < theirs)
     }
 }

@@ -8,39 +8,42 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 
-use super::Choice;
-use crate::copies::need::{Need, depths};
+use super::{Choice, Fetcher, View};
+use crate::ConnId;
+use crate::cx::Cx;
+use crate::follower::Claims;
+use crate::follower::need::{Need, Ours, depths};
 use crate::limits::{ALARM_GRACE, COPIES, RELAY_GRACE};
-use crate::{ConnId, Engine};
+use crate::wire::Lane;
 
 /// How long an offer waits for the claims of the archives that have just signed for it.
 const OFFER_GRACE: Duration = Duration::from_secs(3);
 /// A gap is worth cutting if it would take this many answers.
 const ANSWERS_WORTH_STRIPES: u64 = 4;
 
-impl Engine {
-    pub(super) fn choose(&mut self, producer: MachineId) -> Option<Choice> {
-        if self.transfer.is_finishing_for(producer) || self.fetcher.spare_requests(producer) == 0 {
+impl Fetcher {
+    pub(super) fn choose(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Option<Choice> {
+        if view.arrivals.is_finishing_for(producer) || self.spare_requests(producer) == 0 {
             return None;
         }
-        let claims = self.claims_to_follow(producer);
+        let claims = self.claims_to_follow(cx, view, producer);
         let runs: Vec<_> = claims.iter().map(|&(_, run)| run).collect();
-        let mut gaps = self.gaps(self.shelf(), producer, &runs);
-        self.fetcher.open_for(producer).for_each(|request| gaps.remove(request.positions.clone()));
-        if gaps.is_empty() && self.fetcher.open_for(producer).next().is_none() {
-            return self.choose_fork(producer, claims).or_else(|| self.choose_offer(producer));
+        let mut gaps = Ours::of(cx, producer).gaps(&runs);
+        self.open_for(producer).for_each(|request| gaps.remove(request.positions.clone()));
+        if gaps.is_empty() && self.open_for(producer).next().is_none() {
+            return self.choose_fork(cx, producer, claims).or_else(|| self.choose_offer(cx, view, producer));
         }
         let is_only_gap = gaps.len() == 1;
-        let (mut positions, copies) = self.choose_gap(producer, gaps.into_iter())?;
-        let is_pressed = self.fetcher.pending.get(&producer)?.scarce.is_some()
-            || self.fetcher.open_for(producer).any(|request| request.copies < COPIES);
-        if copies >= COPIES && is_pressed && self.fetcher.open_for(producer).next().is_some() {
+        let (mut positions, copies) = self.choose_gap(cx, view, producer, gaps.into_iter())?;
+        let is_pressed = self.pending.get(&producer)?.scarce.is_some()
+            || self.open_for(producer).any(|request| request.copies < COPIES);
+        if copies >= COPIES && is_pressed && self.open_for(producer).next().is_some() {
             // More stripes would only take the line from what is in danger.
             return None;
         }
-        let (len, stride) = (positions.end - positions.start, self.fetcher.pending.get(&producer)?.stride);
+        let (len, stride) = (positions.end - positions.start, self.pending.get(&producer)?.stride);
         if is_only_gap && stride.is_some_and(|stride| len / stride >= ANSWERS_WORTH_STRIPES) {
-            positions.end = positions.start + len.div_ceil(self.fetcher.spare_requests(producer) as u64);
+            positions.end = positions.start + len.div_ceil(self.spare_requests(producer) as u64);
         }
         let sources = claims.into_iter().filter(|(_, run)| run.positions().contains(&positions.start));
         Some(Choice { copies, need: Need::Gap(positions.clone()), sources: sources.collect() })
@@ -48,13 +51,13 @@ impl Engine {
 
     /// A made-up claim has the fewest copies of all, and would always go first. So those of archives
     /// that have let us down wait while the others' leave anything to ask for.
-    fn claims_to_follow(&mut self, producer: MachineId) -> Vec<(ConnId, Run)> {
-        let mut claims = self.reachable_claims(producer);
-        let is_reliable = |(conn, _): &(ConnId, Run)| !self.is_last_choice(&self.conns[*conn]);
+    fn claims_to_follow(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Vec<(ConnId, Run)> {
+        let mut claims = self.reachable_claims(cx, view, producer);
+        let is_reliable = |(conn, _): &(ConnId, Run)| !view.is_last_choice(cx, *conn);
         if !claims.iter().all(is_reliable) {
             let runs: Vec<_> =
                 claims.iter().filter(|claim| is_reliable(claim)).map(|&(_, run)| run).collect();
-            if !self.gaps(self.shelf(), producer, &runs).is_empty() {
+            if !Ours::of(cx, producer).gaps(&runs).is_empty() {
                 claims.retain(is_reliable);
             }
         }
@@ -62,32 +65,34 @@ impl Engine {
     }
 
     /// The unsettled claims of archives that we can ask now.
-    fn reachable_claims(&mut self, producer: MachineId) -> Vec<(ConnId, Run)> {
-        let (now, is_capped) = (self.now, self.is_capped(producer));
-        let Some(pending) = self.fetcher.pending.get_mut(&producer) else { return Vec::new() };
+    fn reachable_claims(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Vec<(ConnId, Run)> {
+        let (now, is_capped) = (cx.now, view.suspects.is_capped(cx, producer));
+        let Some(pending) = self.pending.get_mut(&producer) else { return Vec::new() };
         pending.fruitless.retain(|_, until| now < *until);
-        pending.claimers.retain(|&archive| self.conns.to_archive(archive).is_some());
+        pending.claimers.retain(|&archive| cx.conns.to_archive(archive).is_some());
         let usable = pending.claimers.iter().filter(|archive| !pending.fruitless.contains_key(archive));
         let usable = usable.filter_map(|&archive| {
-            Some((self.conns.to_archive(archive)?, self.claims.runs(archive, producer)))
+            Some((cx.conns.to_archive(archive)?, view.claims.runs(archive, producer)))
         });
         let claims = usable.flat_map(|(conn, runs)| runs.iter().map(move |&run| (conn, run)));
-        claims.filter(|(_, run)| !is_capped || self.claims.is_attested(producer, run.end - 1)).collect()
+        claims.filter(|(_, run)| !is_capped || view.claims.is_attested(producer, run.end - 1)).collect()
     }
 
     /// The first part with the fewest copies. But a part that has only just appeared with fewer than
     /// three is being relayed, perhaps to us, and asking its first archive would only slow that down.
     fn choose_gap(
         &mut self,
+        cx: &mut Cx,
+        view: &View,
         producer: MachineId,
         gaps: impl Iterator<Item = Range<u64>>,
     ) -> Option<(Range<u64>, usize)> {
         let live: Vec<_> =
-            self.claims.live_runs(producer).flat_map(|(_, runs)| runs).map(Run::positions).collect();
+            view.claims.live_runs(producer).flat_map(|(_, runs)| runs).map(Run::positions).collect();
         let parts: Vec<_> = gaps.take(64).flat_map(|gap| depths(gap, live.iter().cloned())).collect();
         let scarce = || parts.iter().filter(|(_, copies)| *copies < COPIES);
-        let (now, grace) = (self.now, self.grace_for_relays());
-        let noticed = &mut self.fetcher.pending.get_mut(&producer)?.scarce;
+        let (now, grace) = (cx.now, self.grace_for_relays(cx, view));
+        let noticed = &mut self.pending.get_mut(&producer)?.scarce;
         noticed.take_if(|(end, _)| scarce().all(|(part, _)| part.start >= *end));
         *noticed = noticed.or(scarce().map(|(part, _)| (part.end, now)).next_back());
         let overdue_end = noticed.filter(|&(_, since)| now >= since + grace).map_or(0, |(end, _)| end);
@@ -104,12 +109,13 @@ impl Engine {
 
     /// How long a scarce batch is left to whoever may be relaying it to us. Behind a large object it may
     /// wait long, and fetching it as well would only halve our line.
-    fn grace_for_relays(&self) -> Duration {
-        match self.role {
+    fn grace_for_relays(&self, cx: &mut Cx, view: &View) -> Duration {
+        match cx.role {
             Role::Archive
-                if self.conns.archives().any(|(conn, _)| {
-                    self.transfer.is_receiving_large(conn, crate::wire::Lane::UrgentLarge)
-                }) =>
+                if cx
+                    .conns
+                    .archives()
+                    .any(|(conn, _)| view.arrivals.is_receiving_large(conn, Lane::UrgentLarge)) =>
             {
                 ALARM_GRACE
             }
@@ -119,44 +125,55 @@ impl Engine {
     }
 
     /// With no gaps left, the fingerprints are compared. A claim that matches is settled.
-    fn choose_fork(&mut self, producer: MachineId, claims: Vec<(ConnId, Run)>) -> Option<Choice> {
+    fn choose_fork(
+        &mut self,
+        cx: &mut Cx,
+        producer: MachineId,
+        claims: Vec<(ConnId, Run)>,
+    ) -> Option<Choice> {
         let mut compared = BTreeSet::new();
         for &(_, run) in &claims {
-            if let Some(need) = compared.insert(run).then(|| self.fork(producer, &run)).flatten() {
+            if let Some(need) = compared.insert(run).then(|| Ours::of(cx, producer).fork(&run)).flatten() {
                 let sources: Vec<_> = claims.iter().copied().filter(|&(_, other)| other == run).collect();
                 return Some(Choice { copies: sources.len(), need, sources });
             }
         }
-        let pending = self.fetcher.pending.get_mut(&producer)?;
+        let pending = self.pending.get_mut(&producer)?;
         pending.claimers.retain(|archive| pending.fruitless.contains_key(archive));
         None
     }
 
     /// The last resort: the producer's own radio, for what no live archive has.
-    fn choose_offer(&mut self, producer: MachineId) -> Option<Choice> {
-        let Some((conn, run, positions)) = self.offer_of(producer) else {
-            if self.fetcher.pending.get(&producer)?.claimers.is_empty() {
-                self.fetcher.pending.remove(&producer);
+    fn choose_offer(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Option<Choice> {
+        let Some((conn, run, positions)) = self.offer_of(cx, view.claims, producer) else {
+            if self.pending.get(&producer)?.claimers.is_empty() {
+                self.pending.remove(&producer);
             }
             return None;
         };
-        let has_heard_all = self.claims.iter().all(|(_, holder)| holder.is_live || holder.is_dark(self.now));
-        let is_rested = self.fetcher.pending.get(&producer)?.fruitless.is_empty();
-        let is_due = has_heard_all && is_rested && self.now > self.conns[conn].visited_at + OFFER_GRACE;
+        let has_heard_all = view.claims.iter().all(|(_, holder)| holder.is_live || holder.is_dark(cx.now));
+        let is_rested = self.pending.get(&producer)?.fruitless.is_empty();
+        let is_due = has_heard_all && is_rested && cx.now > self.offers.get(&conn)?.1 + OFFER_GRACE;
         is_due.then(|| Choice { copies: 0, need: Need::Gap(positions), sources: vec![(conn, run)] })
     }
 
-    pub(super) fn offer_of(&self, producer: MachineId) -> Option<(ConnId, Run, Range<u64>)> {
-        let (conn, open) = self.conns.of_peer(producer).last()?;
-        let mut gaps = self.gaps(self.shelf(), producer, &open.offered);
+    pub(super) fn offer_of(
+        &self,
+        cx: &mut Cx,
+        claims: &Claims,
+        producer: MachineId,
+    ) -> Option<(ConnId, Run, Range<u64>)> {
+        let (conn, _) = cx.conns.of_peer(producer).last()?;
+        let (offered, _) = self.offers.get(&conn)?;
+        let mut gaps = Ours::of(cx, producer).gaps(offered);
         if !gaps.is_empty() {
-            self.claims
+            claims
                 .live_runs(producer)
                 .flat_map(|(_, runs)| runs)
                 .for_each(|run| gaps.remove(run.positions()));
         }
         let gap = gaps.first()?;
-        let run = open.offered.iter().find(|run| run.positions().contains(&gap.start))?;
+        let run = offered.iter().find(|run| run.positions().contains(&gap.start))?;
         Some((conn, *run, gap.clone()))
     }
 }

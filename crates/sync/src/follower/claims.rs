@@ -9,6 +9,7 @@ use blindmesh_store::Run;
 use super::HaveList;
 use crate::Now;
 use crate::limits::{LIVE_AFTER_CLOSE, LIVE_FOR};
+use crate::peers::Conn;
 
 /// One entry for each current archive. An archive's own is among them, and states only what is durable.
 #[derive(Default)]
@@ -124,6 +125,11 @@ impl Claims {
 
     pub fn counts(&self, archive: MachineId) -> bool {
         self.get(archive).is_some_and(Holder::counts)
+    }
+
+    /// Whether an archive has let us down lately, is dark, or has failed our audits.
+    pub fn is_last_choice(&self, conn: &Conn, now: Now) -> bool {
+        now < conn.shunned_until || !self.counts(conn.peer)
     }
 
     pub fn live(&self) -> usize {

@@ -7,28 +7,30 @@ use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
-use super::claims::Holder;
-use crate::Engine;
+use super::Snapshot;
+use crate::follower::claims::Holder;
+use crate::follower::need::Ours;
+use crate::follower::producers;
 use crate::wire::Summary;
 
-impl Engine {
+impl Snapshot<'_> {
     /// The count and digest of the object set: what is on our shelf, and what only dark archives have.
     ///
     /// The digest names, for each producer, the count and the batch that ends each stretch of positions.
     /// It leaves out how twins were batched, since that is no part of the set.
-    pub(crate) fn summary(&self) -> Summary {
+    pub fn summary(&self) -> Summary {
         let (mut objects, mut bytes) = (0u64, Vec::new());
         // A gateway hears one archive at a time, and cannot tell that the others are dark.
         let is_dark =
             |holder: &Holder| !holder.is_live && !holder.is_discounted && self.role != Role::Gateway;
         let dark: Vec<_> = self.claims.iter().filter(|(_, holder)| is_dark(holder)).collect();
-        for producer in self.known_producers() {
+        for producer in producers(self.roster) {
             let mut runs: Vec<_> =
                 dark.iter().flat_map(|(_, holder)| holder.list.runs(producer)).copied().collect();
-            let stranded = self.gaps(self.shelf(), producer, &runs);
+            let stranded = Ours::on(self.store, self.shelf, producer).gaps(&runs);
             runs.retain(|run| stranded.contains(&(run.end - 1)));
-            let mut count = self.store.objects(self.shelf(), producer);
-            if self.shelf() == Shelf::Listed {
+            let mut count = self.store.objects(self.shelf, producer);
+            if self.shelf == Shelf::Listed {
                 runs.extend(self.unlost_runs(producer).into_iter().map(|(_, run)| run));
                 count -= self.lost_objects(producer);
             } else {

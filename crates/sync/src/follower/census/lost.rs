@@ -10,48 +10,58 @@ use blindmesh_seal::{BatchId, BatchRef, MachineId};
 use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
-use crate::{Engine, Now};
+use super::Snapshot;
+use crate::cx::Cx;
+use crate::follower::Claims;
 
 const LOST_FILE: &str = "lost";
 
 /// What has been written off, by producer.
-pub(crate) type Lost = BTreeMap<MachineId, Vec<Run>>;
+#[derive(Default)]
+pub(crate) struct Lost(BTreeMap<MachineId, Vec<Run>>);
 
-impl Engine {
-    pub(crate) fn load_lost(&mut self) {
-        self.lost = self.load_state(LOST_FILE);
+impl Lost {
+    pub fn load(cx: &Cx) -> Self {
+        Self(cx.load_state(LOST_FILE))
     }
 
-    /// Writes off every listed object that has no copy, here or on any archive. False, and nothing
-    /// changes, unless this node has caught up and hears every archive.
-    pub fn write_off(&mut self, now: Now) -> bool {
-        self.now = now;
-        self.refresh_liveness();
-        if !self.is_caught_up() || !self.claims.iter().all(|(_, holder)| holder.is_live) {
-            return false;
-        }
-        for producer in self.store.producers().collect::<Vec<_>>() {
-            let (listed, mut kept) =
-                (self.store.runs(Shelf::Listed, producer).to_vec(), self.covers(producer));
-            let mut ours = self.store.runs(Shelf::Held, producer).to_vec();
-            ours.extend(self.lost.get(&producer).into_iter().flatten());
-            self.place_all(producer, &ours)
-                .into_iter()
-                .for_each(|(run, positions)| kept[run].extend(positions));
-            for (run, kept) in listed.iter().zip(kept) {
-                for gone in RangeSet::from_iter(kept).gaps(&run.positions()) {
-                    let gone = self.part_of(producer, run, gone);
-                    self.lost.entry(producer).or_default().extend(gone);
-                }
+    fn of(&self, producer: MachineId) -> &[Run] {
+        self.0.get(&producer).map_or(&[], Vec::as_slice)
+    }
+
+    /// Writes off every listed object that has no copy, here or on any live archive.
+    pub fn write_off(&mut self, cx: &mut Cx, claims: &Claims) {
+        for producer in cx.store.producers().collect::<Vec<_>>() {
+            for gone in Snapshot::of(cx, claims, self).without_copies(producer) {
+                self.0.entry(producer).or_default().push(gone);
             }
         }
-        self.save_lost();
-        true
+        cx.save_state(LOST_FILE, &self.0);
     }
 
-    fn save_lost(&mut self) {
-        self.claims.touch();
-        self.save_state(LOST_FILE, &self.lost.clone());
+    /// Takes back what live archives have again.
+    pub fn reinstate(&mut self, cx: &mut Cx, claims: &Claims) {
+        let snapshot = Snapshot::of(cx, claims, self);
+        let left: BTreeMap<_, _> = self.0.keys().map(|&id| (id, snapshot.still_lost(id))).collect();
+        if left != self.0 {
+            self.0 = left;
+            cx.save_state(LOST_FILE, &self.0);
+        }
+    }
+}
+
+impl Snapshot<'_> {
+    /// The listed parts that nobody has, and that are not written off yet.
+    fn without_copies(&self, producer: MachineId) -> Vec<Run> {
+        let mut kept = self.covers(producer);
+        let ours = [self.store.runs(Shelf::Held, producer), self.lost.of(producer)].concat();
+        self.place_all(producer, &ours).into_iter().for_each(|(run, positions)| kept[run].extend(positions));
+        let mut gone = Vec::new();
+        for (run, kept) in self.store.runs(Shelf::Listed, producer).iter().zip(kept) {
+            let (kept, positions) = (RangeSet::from_iter(kept), run.positions());
+            gone.extend(kept.gaps(&positions).filter_map(|gap| self.part_of(producer, run, gap)));
+        }
+        gone
     }
 
     /// Some of a run's positions, as a run of their own.
@@ -64,18 +74,13 @@ impl Engine {
         Some(Run { start, end, base, tip: ending_at(end)? })
     }
 
-    /// Takes back what live archives have again. `covers` is what they claim of each listed run.
-    pub(super) fn reinstate(&mut self, producer: MachineId, covers: &[Vec<Range<u64>>]) {
-        let Some(lost) = self.lost.get(&producer) else { return };
+    fn still_lost(&self, producer: MachineId) -> Vec<Run> {
+        let covers = self.covers(producer);
         let is_back = |(run, at): (usize, Range<u64>)| {
             covers[run].iter().any(|cover| cover.start < at.end && at.start < cover.end)
         };
         let still_lost = |run: &&Run| !self.parts_of(producer, run).into_iter().any(is_back);
-        let left: Vec<_> = lost.iter().filter(still_lost).copied().collect();
-        if left.len() < lost.len() {
-            self.lost.insert(producer, left);
-            self.save_lost();
-        }
+        self.lost.of(producer).iter().filter(still_lost).copied().collect()
     }
 
     fn parts_of(&self, producer: MachineId, lost: &Run) -> Vec<(usize, Range<u64>)> {
@@ -85,7 +90,7 @@ impl Engine {
     /// What is left of each listed run, and which run that is, once the lost parts are cut out.
     pub(super) fn unlost_runs(&self, producer: MachineId) -> Vec<(usize, Run)> {
         let mut left: Vec<_> = self.store.runs(Shelf::Listed, producer).iter().copied().enumerate().collect();
-        for lost in self.lost.get(&producer).into_iter().flatten() {
+        for lost in self.lost.of(producer) {
             for (of, cut) in self.parts_of(producer, lost) {
                 let pieces = left.into_iter().flat_map(|(index, run)| {
                     let is_cut = index == of && run.start < cut.end && cut.start < run.end;
@@ -101,16 +106,16 @@ impl Engine {
     }
 
     /// How many listed objects are written off. One that has a twin in another batch is not lost.
-    pub(crate) fn lost_objects(&self, producer: MachineId) -> u64 {
-        if !self.lost.contains_key(&producer) {
+    pub fn lost_objects(&self, producer: MachineId) -> u64 {
+        if self.lost.of(producer).is_empty() {
             return 0;
         }
         let left = self.unlost_runs(producer).into_iter().map(|(_, run)| run.end - run.start);
         self.store.objects(Shelf::Listed, producer).saturating_sub(left.sum())
     }
 
-    pub(crate) fn is_written_off(&self, batch: &BatchRef) -> bool {
-        let mut lost = self.lost.get(&batch.producer).into_iter().flatten();
+    pub fn is_written_off(&self, batch: &BatchRef) -> bool {
+        let mut lost = self.lost.of(batch.producer).iter();
         lost.any(|run| run.positions().contains(&batch.first))
     }
 }

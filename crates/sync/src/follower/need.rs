@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use blindmesh_seal::{MachineId, planted};
-use blindmesh_store::{Run, Shelf};
+use blindmesh_store::{Run, Shelf, Store};
 use rangemap::RangeSet;
 
-use crate::{Engine, Keep};
+use crate::cx::Cx;
+use crate::{Config, Keep};
 
 /// Part of a claimed run that we lack.
 #[derive(Clone, Debug)]
@@ -17,16 +18,37 @@ pub(super) enum Need {
     Fork(Range<u64>),
 }
 
-impl Engine {
-    /// The shelf that this node fills.
-    pub(super) fn shelf(&self) -> Shelf {
-        let is_catalog = self.config.keep == Keep::Catalog || planted::active("claim-without-bodies");
-        if is_catalog { Shelf::Listed } else { Shelf::Held }
+/// The shelf that this node fills.
+pub(super) fn shelf(config: &Config) -> Shelf {
+    let is_catalog = config.keep == Keep::Catalog || planted::active("claim-without-bodies");
+    if is_catalog { Shelf::Listed } else { Shelf::Held }
+}
+
+/// What one of our shelves has of one producer.
+#[derive(Clone, Copy)]
+pub(super) struct Ours<'a> {
+    store: &'a Store,
+    shelf: Shelf,
+    producer: MachineId,
+}
+
+impl<'a> Ours<'a> {
+    pub fn on(store: &'a Store, shelf: Shelf, producer: MachineId) -> Self {
+        Self { store, shelf, producer }
     }
 
-    /// The parts of some runs at whose positions a shelf has nothing.
-    pub(super) fn gaps(&self, shelf: Shelf, producer: MachineId, runs: &[Run]) -> RangeSet<u64> {
-        let ours = self.store.runs(shelf, producer);
+    /// On the shelf that this node fills.
+    pub fn of(cx: &'a Cx, producer: MachineId) -> Self {
+        Self::on(cx.store, shelf(cx.config), producer)
+    }
+
+    pub fn runs(self) -> &'a [Run] {
+        self.store.runs(self.shelf, self.producer)
+    }
+
+    /// The parts of some runs at whose positions we have nothing.
+    pub fn gaps(self, runs: &[Run]) -> RangeSet<u64> {
+        let ours = self.runs();
         let is_inside = |run: &&Run| {
             ours.len() <= 8 && ours.iter().any(|our| our.start <= run.start && run.end <= our.end)
         };
@@ -37,31 +59,26 @@ impl Engine {
         gaps
     }
 
-    /// How many of these positions our shelf has. Each side of a fork counts.
-    pub(super) fn shelved_within(&self, producer: MachineId, positions: &Range<u64>) -> u64 {
+    /// How many of these positions we have. Each side of a fork counts.
+    pub fn count_within(self, positions: &Range<u64>) -> u64 {
         let overlap = |run: &Run| run.end.min(positions.end).saturating_sub(run.start.max(positions.start));
-        self.store.runs(self.shelf(), producer).iter().map(overlap).sum()
-    }
-
-    pub(super) fn unlisted(&self, producer: MachineId, runs: &[Run]) -> RangeSet<u64> {
-        self.gaps(Shelf::Listed, producer, runs)
+        self.runs().iter().map(overlap).sum()
     }
 
     /// The next thing to ask for from a run that has no gaps for us, if its fingerprint is not ours.
     ///
     /// Each step back is as long as the branch found so far. So a fork costs at most twice its own
     /// length, in a logarithmic number of round trips, however long the shared history is.
-    pub(super) fn fork(&mut self, producer: MachineId, run: &Run) -> Option<Need> {
-        let parts = self.store.cover(self.shelf(), producer, run).unwrap_or_default();
+    pub fn fork(self, run: &Run) -> Option<Need> {
+        let parts = self.store.cover(self.shelf, self.producer, run).unwrap_or_default();
         let reached = parts.last().map_or(run.end, |(_, positions)| positions.start);
         let step = (run.end - reached).max(1);
         (reached > run.start).then(|| Need::Fork(reached.saturating_sub(step).max(run.start)..reached))
     }
 
     /// Whether we have all of some runs.
-    pub(super) fn has_all(&mut self, producer: MachineId, runs: &[Run]) -> bool {
-        self.gaps(self.shelf(), producer, runs).is_empty()
-            && runs.iter().all(|run| self.fork(producer, run).is_none())
+    pub fn has_all(self, runs: &[Run]) -> bool {
+        self.gaps(runs).is_empty() && runs.iter().all(|run| self.fork(run).is_none())
     }
 }
 

@@ -8,24 +8,34 @@ use std::collections::BTreeMap;
 use blindmesh_seal::{Batch, MachineId};
 use blindmesh_store::{Run, Shelf};
 
-use crate::Engine;
+use crate::cx::Cx;
 use crate::limits::{RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
 
 /// The producers of which we have declined a fork since we started, and whether it was their latest batch.
-pub(crate) type Overgrown = BTreeMap<MachineId, bool>;
+#[derive(Default)]
+pub(super) struct Overgrown(BTreeMap<MachineId, bool>);
 
-impl Engine {
-    pub(crate) fn forks_endlessly(&mut self, batch: &Batch) -> bool {
-        let runs = self.store.runs(Shelf::Listed, batch.producer());
+impl Overgrown {
+    pub fn contains(&self, producer: MachineId) -> bool {
+        self.0.contains_key(&producer)
+    }
+
+    /// Those whose latest batch was declined.
+    pub fn refused(&self) -> impl Iterator<Item = MachineId> {
+        self.0.iter().filter(|(_, is_latest)| **is_latest).map(|(&producer, _)| producer)
+    }
+
+    pub fn forks_endlessly(&mut self, cx: &Cx, batch: &Batch) -> bool {
+        let runs = cx.store.runs(Shelf::Listed, batch.producer());
         let joins = |run: &Run| {
             (run.end, Some(run.tip)) == (batch.first(), batch.prev())
                 || (run.start, run.base) == (batch.end(), Some(batch.id()))
         };
         let is_one_too_many = runs.len() >= RUNS_PER_PRODUCER && !runs.iter().any(joins);
         let is_endless = (is_one_too_many || is_crowded(runs, batch))
-            && !self.store.contains(Shelf::Listed, &batch.reference());
-        if is_endless || self.overgrown.contains_key(&batch.producer()) {
-            self.overgrown.insert(batch.producer(), is_endless);
+            && !cx.store.contains(Shelf::Listed, &batch.reference());
+        if is_endless || self.contains(batch.producer()) {
+            self.0.insert(batch.producer(), is_endless);
         }
         is_endless
     }

@@ -1,0 +1,104 @@
+//! Whether this node has fetched all that the archives had at some moment.
+
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
+use blindmesh_store::Run;
+
+use super::need::Ours;
+use super::{Follower, can_meet, follows};
+use crate::Now;
+use crate::cx::Cx;
+use crate::limits::COPIES;
+use crate::peers::Dialler;
+
+/// Once some archives have answered, how long the rest are waited for.
+const STRAGGLERS: Duration = Duration::from_millis(1_500);
+const CHECK_EVERY: Duration = Duration::from_millis(20);
+
+/// One wait to catch up with a moment.
+pub(crate) struct CatchUp {
+    since: Now,
+    /// What archives claimed, once they had answered, and we still lack.
+    targets: Option<Vec<(MachineId, MachineId, Vec<Run>)>>,
+}
+
+impl Follower {
+    /// Asks every archive for a heartbeat, which comes behind all that it has to claim.
+    pub fn begin_catching_up(&mut self, cx: &mut Cx) -> CatchUp {
+        for (conn, _) in cx.conns.archives().filter(|(_, open)| open.their_heads.is_some()) {
+            self.ping(cx, conn);
+        }
+        CatchUp { since: cx.now, targets: None }
+    }
+
+    /// Whether the syncs since then may have missed a replicated object, all its holders being silent.
+    pub fn may_have_missed_objects(&self, since: Now) -> bool {
+        self.doubted_at.is_some_and(|at| at >= since)
+    }
+
+    pub fn has_fetched(&mut self, cx: &mut Cx, dialler: &Dialler, wait: &mut CatchUp) -> bool {
+        if !follows(cx) {
+            return true;
+        }
+        if wait.targets.is_none() && self.have_archives_answered(cx, dialler, wait.since) {
+            if self.may_all_holders_be_out_of_reach(cx, wait.since) {
+                self.doubted_at = Some(cx.now);
+            }
+            let target =
+                |(archive, producer)| (archive, producer, self.claims.runs(archive, producer).to_vec());
+            wait.targets = Some(self.fetcher.unsettled().map(target).collect());
+        }
+        let Some(targets) = &mut wait.targets else { return false };
+        while let Some(&(archive, producer, ref runs)) = targets.last() {
+            let is_moot = !self.claims.counts(archive)
+                || self.suspects.is_capped(cx, producer)
+                || self.overgrown.contains(producer)
+                || !self.fetcher.is_unsettled(archive, producer);
+            if !is_moot && !Ours::of(cx, producer).has_all(runs) {
+                cx.wake_by(cx.now + CHECK_EVERY);
+                return false;
+            }
+            targets.pop();
+        }
+        true
+    }
+
+    /// Whether the archives that have not answered since then could hold an object between them.
+    ///
+    /// We can fetch nothing from one that only dials. But a publisher gave its object to one that can be
+    /// dialled, so live ones that only dial are no cause for doubt until some other is silent.
+    fn may_all_holders_be_out_of_reach(&self, cx: &Cx, since: Now) -> bool {
+        let has_answered = |archive| match cx.conns.to_archive(archive) {
+            Some(conn) => self.heartbeats.has_answered(conn, since),
+            None => archive == cx.me(),
+        };
+        let unheard: Vec<_> = cx.roster.archives().filter(|archive| !has_answered(archive.id)).collect();
+        unheard.len() >= COPIES
+            && unheard.iter().any(|archive| can_meet(cx, archive.id) || !self.claims.counts(archive.id))
+    }
+
+    /// Every archive that can be reached has sent its have-list since `since`, and one has our roster.
+    fn have_archives_answered(&self, cx: &mut Cx, dialler: &Dialler, since: Now) -> bool {
+        let others: Vec<_> =
+            cx.roster.archives().map(|archive| archive.id).filter(|&id| id != cx.me()).collect();
+        let is_any_level = cx.conns.archives().any(|(conn, open)| {
+            self.heartbeats.has_answered(conn, since) && open.their_heads.as_ref() == Some(cx.roster.heads())
+        });
+        if !others.is_empty() && !is_any_level {
+            return false;
+        }
+        let is_settled = |archive| match cx.conns.to_archive(archive) {
+            Some(conn) => self.heartbeats.has_answered(conn, since),
+            None if cx.role == Role::Gateway => true,
+            None if can_meet(cx, archive) => dialler.has_failed(archive, since),
+            // We could fetch nothing from it, so it is enough to know whether it lives.
+            None => {
+                self.claims.get(archive).is_some_and(|it| it.is_live)
+                    || self.probes.hearers_of(cx, archive).is_empty()
+            }
+        };
+        others.into_iter().all(is_settled) || cx.is_due(since + STRAGGLERS)
+    }
+}

@@ -1,0 +1,277 @@
+//! Fetching what others claim and we lack. The same rules spread new batches, repair losses, refill an
+//! empty disk and keep an analyst's catalog.
+//!
+//! A producer has one request open, so that none starves another. Only while there are requests to spare
+//! is a long gap cut into stripes, for several archives at once. No two overlap: each byte comes once.
+//!
+//! `schedule` gives a producer its turn and a source, and `choose` says what to ask for. `throttle` sets a pace.
+
+mod choose;
+mod schedule;
+mod throttle;
+mod window;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
+use blindmesh_store::Run;
+
+use self::throttle::Throttle;
+use self::window::Window;
+use super::need::{Need, Ours};
+use super::{Arrivals, Claims, Load, SuspectBytes};
+use crate::cx::Cx;
+use crate::limits::{RELAY_GRACE, SHUN, STRIPES, WANT_TIMEOUT, WANTS};
+use crate::wire::Lane;
+use crate::{ConnId, Now};
+
+#[derive(Default)]
+pub(crate) struct Fetcher {
+    /// Producers of which somebody may have what we lack.
+    pending: BTreeMap<MachineId, Pending>,
+    /// Producers to ask for, the most pressing last.
+    ranked: Vec<MachineId>,
+    /// Those of them whose turn came while all their sources were busy, the most pressing first.
+    passed_over: VecDeque<MachineId>,
+    next_ranking: Now,
+    next_reconsidering: Now,
+    /// By producer and number.
+    open: BTreeMap<(MachineId, u64), Request>,
+    window: Window,
+    throttle: Throttle,
+    sources: BTreeMap<ConnId, Source>,
+    /// What each connected publisher could send again, and when it said so.
+    offers: BTreeMap<ConnId, (Vec<Run>, Now)>,
+    unserved: Vec<Unserved>,
+}
+
+/// What the fetcher reads of the rest of the node.
+pub(super) struct View<'a> {
+    pub claims: &'a Claims,
+    pub load: &'a Load,
+    pub suspects: &'a SuspectBytes,
+    pub arrivals: &'a dyn Arrivals,
+    pub is_caught_up: bool,
+}
+
+impl View<'_> {
+    fn is_last_choice(&self, cx: &Cx, conn: ConnId) -> bool {
+        cx.conns.get(conn).is_none_or(|open| self.claims.is_last_choice(open, cx.now))
+    }
+}
+
+/// An archive was asked for what it claims from this position on, and nothing came of it.
+pub(super) struct Unserved {
+    pub archive: MachineId,
+    pub producer: MachineId,
+    pub position: u64,
+}
+
+/// A peer that we have asked.
+#[derive(Default)]
+struct Source {
+    /// When it last ended an answer.
+    served_at: Now,
+    /// Whose batch we chose not to take from the answer that is arriving. That is not its fault.
+    declined: Option<MachineId>,
+}
+
+struct Pending {
+    /// Archives whose claims we have not found to be all ours.
+    claimers: BTreeSet<MachineId>,
+    since: Now,
+    /// Positions below this had too few copies at that time.
+    scarce: Option<(u64, Now)>,
+    /// Archives whose last answer brought nothing, and when to try them again.
+    fruitless: BTreeMap<MachineId, Now>,
+    /// How many objects the last answer brought, if it had no room for all that were asked for.
+    stride: Option<u64>,
+}
+
+struct Request {
+    conn: ConnId,
+    at: Now,
+    positions: Range<u64>,
+    /// How much the shelf had there when we asked.
+    before: u64,
+    copies: usize,
+}
+
+/// What to ask for next, and how many live copies it has.
+struct Choice {
+    copies: usize,
+    need: Need,
+    /// Who has it, and in which run.
+    sources: Vec<(ConnId, Run)>,
+}
+
+impl Fetcher {
+    /// The archives that may have something of a producer that we lack.
+    pub(super) fn unsettled(&self) -> impl Iterator<Item = (MachineId, MachineId)> {
+        self.pending
+            .iter()
+            .flat_map(|(&producer, pending)| pending.claimers.iter().map(move |&archive| (archive, producer)))
+    }
+
+    pub(super) fn is_unsettled(&self, archive: MachineId, producer: MachineId) -> bool {
+        self.pending.get(&producer).is_some_and(|pending| pending.claimers.contains(&archive))
+    }
+
+    /// Whether a live archive claims a position in a run that we have yet to fetch or compare.
+    pub fn is_unsettled_at(&self, claims: &Claims, producer: MachineId, position: u64) -> bool {
+        let mut unsettled =
+            claims.live_runs(producer).filter(|&(archive, _)| self.is_unsettled(archive, producer));
+        unsettled.any(|(_, runs)| runs.iter().any(|run| run.positions().contains(&position)))
+    }
+
+    fn open_for(&self, producer: MachineId) -> impl Iterator<Item = &Request> {
+        self.open.range((producer, 0)..=(producer, u64::MAX)).map(|(_, request)| request)
+    }
+
+    /// How many more requests a producer may have.
+    fn spare_requests(&self, producer: MachineId) -> usize {
+        let is_long = self.pending.get(&producer).is_some_and(|pending| pending.stride.is_some());
+        let allowed =
+            if is_long { (self.window.requests() / self.pending.len()).clamp(1, STRIPES) } else { 1 };
+        allowed.saturating_sub(self.open_for(producer).count())
+    }
+
+    fn pending(&mut self, producer: MachineId, now: Now) -> &mut Pending {
+        let (claimers, fruitless) = Default::default();
+        self.pending.entry(producer).or_insert(Pending {
+            claimers,
+            since: now,
+            scarce: None,
+            fruitless,
+            stride: None,
+        })
+    }
+}
+
+impl Fetcher {
+    pub fn consider_claim(&mut self, cx: &mut Cx, claims: &Claims, archive: MachineId, producer: MachineId) {
+        let is_news = claims.runs(archive, producer) != Ours::of(cx, producer).runs();
+        if is_news && archive != cx.me() && cx.is_writer(producer) {
+            self.pending(producer, cx.now).claimers.insert(archive);
+            self.fetch_soon(cx);
+        }
+    }
+
+    /// A publisher has said what it could send again.
+    pub fn on_offer(&mut self, cx: &mut Cx, claims: &Claims, conn: ConnId, runs: Vec<Run>) {
+        let Some(open) = cx.conns.get(conn) else { return };
+        self.offers.insert(conn, (runs, cx.now));
+        self.consider_offer(cx, claims, open.peer);
+    }
+
+    fn consider_offer(&mut self, cx: &mut Cx, claims: &Claims, producer: MachineId) {
+        if self.offer_of(cx, claims, producer).is_some() {
+            self.pending(producer, cx.now);
+            self.fetch_soon(cx);
+        }
+    }
+
+    pub fn reconsider_claims_of(&mut self, cx: &mut Cx, claims: &Claims, producer: MachineId) {
+        let archives: Vec<_> = claims.live_runs(producer).map(|(archive, _)| archive).collect();
+        archives.into_iter().for_each(|archive| self.consider_claim(cx, claims, archive, producer));
+        self.consider_offer(cx, claims, producer);
+    }
+
+    /// One archive has come within reach. After a partition they do so by the dozen, and to look at
+    /// every claim each time would keep receipts waiting.
+    pub fn reconsider_claims_by(&mut self, cx: &mut Cx, claims: &Claims, archive: MachineId) {
+        let Some(holder) = claims.get(archive).filter(|holder| holder.counts()) else { return };
+        let producers: Vec<_> = holder.list.producers().collect();
+        producers.into_iter().for_each(|producer| self.consider_claim(cx, claims, archive, producer));
+        self.fetch_soon(cx);
+    }
+
+    pub fn reconsider_all_claims(&mut self, cx: &mut Cx) {
+        self.next_reconsidering = cx.now;
+        self.fetch_soon(cx);
+    }
+
+    pub fn fetch_soon(&self, cx: &mut Cx) {
+        cx.wake_by(if self.ranked.is_empty() { self.next_ranking } else { cx.now });
+    }
+
+    pub fn on_served(&mut self, cx: &mut Cx, view: &View, conn: ConnId, number: u64) {
+        let Some(open) = cx.conns.get(conn) else { return };
+        let source = self.sources.entry(conn).or_default();
+        source.served_at = cx.now;
+        let declined = source.declined.take();
+        let served =
+            self.open.extract_if(.., |&(_, of), request| request.conn == conn && of == number).next();
+        let Some(((producer, _), Request { at, positions, before, .. })) = served else { return };
+        let gained = Ours::of(cx, producer).count_within(&positions).saturating_sub(before);
+        let has_gained = gained > 0 || view.arrivals.is_finishing_for(producer);
+        let is_radio = cx.role == Role::Gateway || !open.is_archive();
+        let (now, peer) = (cx.now, open.peer);
+        let allowance = Window::allowance(open.rtt, view.load.is_draining(now));
+        self.window.observe(at, now, allowance, self.open.len() + 1);
+        let pending = self.pending(producer, now);
+        pending.since = now;
+        if has_gained {
+            let is_cut_short = gained > 0 && before + gained < positions.end - positions.start;
+            pending.stride = (is_cut_short && !is_radio).then_some(gained);
+            // With few producers to share the link, there is no need to wait for the next ranking.
+            if self.ranked.is_empty() && self.pending.len() <= WANTS {
+                self.ranked.push(producer);
+            }
+        } else {
+            let is_our_doing = declined == Some(producer);
+            pending.fruitless.insert(peer, now + if is_our_doing { SHUN } else { RELAY_GRACE });
+            if !is_our_doing {
+                self.unserved.push(Unserved { archive: peer, producer, position: positions.start });
+            }
+        }
+        // With many producers the next ranking is seconds away, and the source is free now.
+        self.ranked.extend(self.passed_over.pop_front());
+        self.fetch_soon(cx);
+    }
+
+    fn expire_wants(&mut self, cx: &mut Cx, view: &View) {
+        let now = cx.now;
+        let late = self.open.extract_if(.., |_, request| {
+            let Some(open) = cx.conns.get(request.conn) else { return true };
+            let served_at = self.sources.get(&request.conn).map_or(Now::ZERO, |source| source.served_at);
+            let is_stuck =
+                now > request.at.max(view.arrivals.bulk_at(request.conn).max(served_at)) + open.patience();
+            // A radio is slow and has no rival, so there only silence counts.
+            let is_radio = cx.role == Role::Gateway || !open.is_archive();
+            let is_slow = now > request.at + WANT_TIMEOUT
+                && !view.arrivals.is_receiving_large(request.conn, Lane::Bulk);
+            if is_radio { now > request.at.max(open.heard_at) + WANT_TIMEOUT } else { is_stuck || is_slow }
+        });
+        for ((producer, _), request) in late.collect::<Vec<_>>() {
+            cx.shun(request.conn);
+            self.window.observe(request.at, now, Duration::ZERO, 0);
+            // Silence must not be a safer way to claim what one has not got than an empty answer.
+            let Some(open) = cx.conns.get(request.conn) else { continue };
+            if open.is_archive() && Ours::of(cx, producer).count_within(&request.positions) <= request.before
+            {
+                let peer = open.peer;
+                self.pending(producer, now).fruitless.insert(peer, now + RELAY_GRACE);
+                self.unserved.push(Unserved { archive: peer, producer, position: request.positions.start });
+            }
+        }
+    }
+
+    /// We chose not to take a batch of the answer that is arriving.
+    pub fn on_declined(&mut self, conn: ConnId, producer: MachineId) {
+        self.sources.entry(conn).or_default().declined = Some(producer);
+    }
+
+    pub fn take_unserved(&mut self) -> Vec<Unserved> {
+        std::mem::take(&mut self.unserved)
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.sources.remove(&conn);
+        self.offers.remove(&conn);
+        self.open.retain(|_, request| request.conn != conn);
+    }
+}

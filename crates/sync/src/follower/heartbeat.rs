@@ -1,0 +1,77 @@
+//! Hearing archives directly.
+//!
+//! A heartbeat is the answer to our own ping, and is good for a fixed time from when we *asked*, by our
+//! own monotonic clock. So neither a replay, a wrong clock nor a long pause makes a dead archive live.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::cx::Cx;
+use crate::limits::HEARTBEAT;
+use crate::news::News;
+use crate::wire::Message;
+use crate::{ConnId, Now, Refusal};
+
+const UNANSWERED_PINGS: usize = 16;
+
+/// The heartbeats of each connection to an archive.
+#[derive(Default)]
+pub(super) struct Heartbeats(BTreeMap<ConnId, Pulse>);
+
+#[derive(Default)]
+struct Pulse {
+    /// Each ping's number is random, so that it cannot be answered ahead of time.
+    unanswered: VecDeque<(u32, Now)>,
+    pinged_at: Now,
+    /// When the latest ping that was answered was sent.
+    answered: Option<Now>,
+}
+
+impl Heartbeats {
+    pub fn ping(&mut self, cx: &mut Cx, conn: ConnId) {
+        let pulse = self.0.entry(conn).or_default();
+        if pulse.unanswered.len() < UNANSWERED_PINGS {
+            let number = cx.random_below(1 << 32) as u32;
+            pulse.unanswered.push_back((number, cx.now));
+            pulse.pinged_at = cx.now;
+            cx.send(conn, &Message::Ping(number));
+        }
+    }
+
+    /// Says when the ping that this answers was sent.
+    pub fn on_pong(&mut self, cx: &mut Cx, conn: ConnId, number: u32) -> Result<Now, Refusal> {
+        let (pulse, open) = self.0.get_mut(&conn).zip(cx.conns.get(conn)).ok_or(Refusal::Unexpected)?;
+        let asked = pulse.unanswered.pop_front_if(|(expected, _)| *expected == number);
+        let (_, asked_at) = asked.ok_or(Refusal::Unexpected)?;
+        let (sample, is_first) = (cx.now - asked_at, pulse.answered.replace(asked_at).is_none());
+        cx.tell(News::RoundTrip { conn, rtt: if is_first { sample } else { (3 * open.rtt + sample) / 4 } });
+        Ok(asked_at)
+    }
+
+    /// Whether the archive has answered a ping that was sent no earlier than `since`.
+    pub fn has_answered(&self, conn: ConnId, since: Now) -> bool {
+        self.0.get(&conn).and_then(|pulse| pulse.answered).is_some_and(|at| at >= since)
+    }
+
+    pub fn ping_those_due(&mut self, cx: &mut Cx) {
+        for (conn, open) in cx.conns.archives() {
+            let pinged_at = self.0.get(&conn).map_or(Now::ZERO, |pulse| pulse.pinged_at);
+            if cx.now >= pinged_at.max(open.opened_at) + HEARTBEAT {
+                self.ping(cx, conn);
+            }
+        }
+    }
+
+    /// Ends the connections that have been silent for too long since a ping.
+    pub fn drop_the_silent(&self, cx: &mut Cx) {
+        for (conn, open) in cx.conns.archives() {
+            let asked = self.0.get(&conn).and_then(|pulse| pulse.unanswered.front());
+            if asked.is_some_and(|&(_, at)| cx.now > at.max(open.heard_at) + open.patience()) {
+                cx.close(conn, false);
+            }
+        }
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.0.remove(&conn);
+    }
+}

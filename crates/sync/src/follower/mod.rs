@@ -1,0 +1,497 @@
+//! After the third receipt: getting every batch to every archive, and knowing how many copies live.
+//!
+//! - `announce` tells followers what we hold, and `claims` keeps what the archives tell us.
+//! - `heartbeat` and `probe` say whose claims count, and `darkness` remembers what only dark archives had.
+//! - `fetch` asks for what `need` finds missing. Repair is nothing more than that.
+//! - `load` holds that back while first copies are pouring in, and `catch_up` says when it is done.
+//! - `census` counts live copies.
+//! - `audit` checks the claims of others, `scrub` our own disk, and `salvage` mends what rotted everywhere.
+//! - `forks` and `suspect` bound what one producer can make us keep.
+//!
+//! Each of these owns its state. [`Follower`] holds them, and hands each what it needs of the others.
+
+mod announce;
+mod audit;
+mod catch_up;
+mod census;
+mod claims;
+mod darkness;
+mod edge;
+mod fetch;
+mod forks;
+mod have;
+mod heartbeat;
+mod load;
+mod need;
+mod probe;
+mod salvage;
+mod scrub;
+mod suspect;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use blindmesh_roster::{Role, Roster};
+use blindmesh_seal::{Batch, MachineId};
+use blindmesh_store::{Run, Shelf, Store};
+
+use self::announce::Announcer;
+use self::audit::Audits;
+pub(crate) use self::catch_up::CatchUp;
+use self::census::{Alarm, Lost};
+pub(crate) use self::census::{Census, Snapshot};
+pub(crate) use self::claims::Claims;
+use self::darkness::Darkness;
+use self::fetch::{Fetcher, Unserved, View};
+use self::forks::Overgrown;
+use self::have::{HaveList, length};
+use self::heartbeat::Heartbeats;
+use self::load::Load;
+use self::probe::Probes;
+use self::salvage::Salvager;
+use self::scrub::Scrubber;
+use self::suspect::SuspectBytes;
+use crate::cx::Cx;
+use crate::limits::CENSUS;
+use crate::news::News;
+use crate::refusal::Handled;
+use crate::wire::{Lane, Message, ProducerRuns, Reply};
+use crate::{Answer, Config, ConnId, Keep, Nonce, Now, Refusal, lies};
+
+/// The parcels that are arriving, as far as the follower needs to know.
+pub(crate) trait Arrivals {
+    /// When a connection last brought any part of an answer.
+    fn bulk_at(&self, conn: ConnId) -> Now;
+    fn is_receiving_large(&self, conn: ConnId, lane: Lane) -> bool;
+    /// Whether a large object of this producer has arrived, and is being hashed.
+    fn is_finishing_for(&self, producer: MachineId) -> bool;
+    /// Tells a sender where to resume this producer's large objects.
+    fn hint_resumption(&self, cx: &mut Cx, conn: ConnId, producer: MachineId);
+}
+
+/// What this node knows of every archive's copies, and its fetching of those that it lacks.
+#[derive(Default)]
+pub(crate) struct Follower {
+    claims: Claims,
+    announcer: Announcer,
+    darkness: Darkness,
+    next_darkness: Now,
+    heartbeats: Heartbeats,
+    probes: Probes,
+    fetcher: Fetcher,
+    load: Load,
+    is_caught_up: bool,
+    /// When a catch-up last went ahead without enough archives to hold an object between them.
+    doubted_at: Option<Now>,
+    alarm: Alarm,
+    lost: Lost,
+    overgrown: Overgrown,
+    suspects: SuspectBytes,
+    audits: Audits,
+    scrubber: Scrubber,
+    salvager: Salvager,
+}
+
+/// Starting, stopping and time.
+impl Follower {
+    pub fn start(&mut self, cx: &mut Cx) {
+        self.claims.set_archives(cx.roster, cx.me(), cx.now);
+        let held = cx.store.producers().map(|id| (id, cx.store.runs(Shelf::Held, id).to_vec())).collect();
+        self.on_committed(cx, held);
+        self.darkness.start(cx, &mut self.claims);
+        self.lost = Lost::load(cx);
+        self.scrubber.start(cx);
+        self.suspects.start(cx);
+    }
+
+    pub fn save(&mut self, cx: &mut Cx) {
+        self.scrubber.save(cx);
+        self.suspects.save(cx);
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx, arrivals: &dyn Arrivals) {
+        self.announcer.tick(cx, &self.claims);
+        self.fetch(cx, arrivals, Fetcher::tick);
+    }
+
+    /// Looks at the slow deadlines. `relay_wait` is how long a partner's receipt usually takes.
+    pub fn keep_house(&mut self, cx: &mut Cx, relay_wait: Duration) {
+        self.heartbeats.drop_the_silent(cx);
+        self.refresh_liveness(cx);
+        self.scrubber.tick(cx);
+        self.salvager.tick(cx, &self.claims);
+        self.suspects.save(cx);
+        if cx.role == Role::Gateway {
+            return;
+        }
+        if follows(cx) {
+            self.heartbeats.ping_those_due(cx);
+        }
+        self.probes.tick(cx);
+        self.load.tick(cx, &self.claims, relay_wait, self.is_caught_up);
+        self.watch_copies(cx);
+        self.audits.tick(cx, &mut self.claims, &self.fetcher);
+    }
+
+    pub fn on_roster_changed(&mut self, cx: &mut Cx) {
+        self.claims.set_archives(cx.roster, cx.me(), cx.now);
+        self.fetcher.reconsider_all_claims(cx);
+    }
+
+    /// A connection to an archive has opened.
+    pub fn on_opened(&mut self, cx: &mut Cx, conn: ConnId, archive: MachineId) {
+        if follows(cx) {
+            cx.send(conn, &Message::Follow(self.claims.list_of(archive).map(HaveList::digest)));
+        }
+        self.fetcher.reconsider_claims_by(cx, &self.claims, archive);
+    }
+
+    pub fn on_closed(&mut self, cx: &Cx, conn: ConnId, peer: MachineId) {
+        self.claims.lose_contact(peer, cx.now);
+        self.announcer.on_closed(conn);
+        self.heartbeats.on_closed(conn);
+        self.probes.on_closed(conn);
+        self.fetcher.on_closed(conn);
+    }
+
+    /// The node has caught up since its start.
+    pub fn on_caught_up(&mut self) {
+        self.is_caught_up = true;
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.is_caught_up
+    }
+}
+
+/// Have-lists.
+impl Follower {
+    pub fn claims(&self) -> &Claims {
+        &self.claims
+    }
+
+    /// These producers' durable runs have changed.
+    pub fn on_committed(&mut self, cx: &mut Cx, held: Vec<(MachineId, Vec<Run>)>) {
+        self.claims.touch();
+        self.fetcher.fetch_soon(cx);
+        for (producer, runs) in lies::about_holdings(cx.store, held) {
+            let Some(list) = self.claims.list_mut(cx.me()) else { return };
+            let has_shrunk = length(&runs) < length(list.runs(producer));
+            list.set(producer, runs);
+            self.announcer.on_changed(producer);
+            if has_shrunk {
+                self.fetcher.reconsider_claims_of(cx, &self.claims, producer);
+                self.scrubber.hurry(cx);
+            }
+        }
+        self.announcer.tick(cx, &self.claims);
+    }
+
+    pub fn on_follow(&mut self, cx: &mut Cx, conn: ConnId, digest: Option<[u8; 32]>) -> Handled {
+        self.announcer.on_follow(cx, &self.claims, conn, digest)?;
+        if cx.conns.get(conn).is_some_and(|open| open.role != Some(Role::Gateway)) {
+            self.darkness.share(cx, conn);
+            cx.tell(News::Followed(conn));
+        }
+        Ok(())
+    }
+
+    pub fn is_followed_on(&self, conn: ConnId) -> bool {
+        self.announcer.is_followed_on(conn)
+    }
+
+    /// The followers that count copies.
+    pub fn census_takers(&self, cx: &Cx) -> Vec<ConnId> {
+        self.announcer.census_takers(cx)
+    }
+
+    /// Tells our followers of every change so far, ahead of whatever is sent to them next.
+    pub fn announce(&mut self, cx: &mut Cx) {
+        self.announcer.announce(cx, &self.claims);
+    }
+
+    /// The digest of our list, once our followers have been sent all of it.
+    pub fn announced_digest(&mut self, cx: &mut Cx) -> [u8; 32] {
+        self.announce(cx);
+        self.claims.list_of(cx.me()).map(HaveList::digest).unwrap_or_default()
+    }
+
+    /// Passes on a third archive's signed heartbeat, behind the list that it names.
+    pub fn pass_on_heartbeat(&mut self, cx: &mut Cx, to: ConnId, answer: Answer) {
+        if let Some(list) = self.claims.list_of(answer.signer) {
+            self.announcer.mirror(cx, to, answer.signer, list);
+            cx.send(to, &Message::Answer(answer));
+        }
+    }
+
+    pub fn on_have(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        changes: Vec<ProducerRuns>,
+        fresh: bool,
+        of: Option<MachineId>,
+    ) -> Handled {
+        let open = cx.conns.get(conn).filter(|_| follows(cx)).ok_or(Refusal::Unexpected)?;
+        match of {
+            Some(archive) => self.probes.on_have(conn, archive, changes, fresh),
+            None => self.take_claims(cx, open.peer, changes, fresh),
+        }
+        Ok(())
+    }
+
+    fn take_claims(&mut self, cx: &mut Cx, archive: MachineId, changes: Vec<ProducerRuns>, fresh: bool) {
+        let producers: Vec<_> = changes.iter().map(|change| change.producer).collect();
+        if let Some(list) = self.claims.list_mut(archive) {
+            list.apply(changes, fresh);
+            producers.into_iter().for_each(|id| self.fetcher.consider_claim(cx, &self.claims, archive, id));
+        }
+    }
+
+    pub fn on_stranded(&mut self, cx: &mut Cx, archive: MachineId, runs: Vec<ProducerRuns>) -> Handled {
+        self.darkness.on_stranded(cx, &mut self.claims, archive, runs);
+        Ok(())
+    }
+}
+
+/// Who is alive.
+impl Follower {
+    /// Only a node that follows an archive's have-list needs to know that it is alive.
+    pub fn ping(&mut self, cx: &mut Cx, conn: ConnId) {
+        if follows(cx) && cx.conns.get(conn).is_some() {
+            self.heartbeats.ping(cx, conn);
+        }
+    }
+
+    pub fn on_ping(&mut self, cx: &mut Cx, conn: ConnId, number: u32) -> Handled {
+        self.announce(cx);
+        cx.send(conn, &Message::Pong(number));
+        Ok(())
+    }
+
+    pub fn on_pong(&mut self, cx: &mut Cx, conn: ConnId, number: u32) -> Handled {
+        let Some(open) = cx.conns.get(conn) else { return Ok(()) };
+        let asked_at = self.heartbeats.on_pong(cx, conn, number)?;
+        // A gateway sends no further pings, and takes an open connection for life.
+        self.claims.heartbeat(open.peer, asked_at, cx.role == Role::Gateway);
+        self.refresh_liveness(cx);
+        if cx.role != Role::Gateway && !self.is_caught_up {
+            // Catching up waits for them, and need not wait for housekeeping too.
+            self.probes.tick(cx);
+        }
+        cx.wake_by(cx.now);
+        Ok(())
+    }
+
+    pub fn on_deaf(&mut self, cx: &Cx, conn: ConnId, archives: Vec<MachineId>) -> Handled {
+        self.probes.on_deaf(cx, conn, archives);
+        Ok(())
+    }
+
+    /// Whether a nonce is that of one of our probes.
+    pub fn has_probed(&self, nonce: Nonce) -> bool {
+        self.probes.awaits(nonce)
+    }
+
+    /// The answer to a probe, whose signature has been checked.
+    pub fn on_answer(&mut self, cx: &mut Cx, conn: ConnId, answer: Answer) {
+        let Some(asked_at) = self.probes.close(&answer) else { return };
+        let archive = answer.signer;
+        cx.tell(News::Answered { archive, heads: answer.heads.clone() });
+        if cx.conns.to_archive(archive).is_none()
+            && let Some(list) = self.probes.accept(conn, &answer, asked_at)
+        {
+            let changes = list.changes_since(&HaveList::default());
+            self.take_claims(cx, archive, changes, true);
+            self.claims.heartbeat(archive, asked_at, false);
+            self.refresh_liveness(cx);
+            cx.wake_by(cx.now);
+        }
+    }
+
+    pub fn refresh_liveness(&mut self, cx: &mut Cx) {
+        for archive in self.claims.refresh_liveness(cx.now) {
+            if self.claims.counts(archive) {
+                self.fetcher.reconsider_claims_by(cx, &self.claims, archive);
+            } else {
+                // What only it had may now be wanted from the producers.
+                self.fetcher.reconsider_all_claims(cx);
+            }
+        }
+    }
+}
+
+/// Fetching, and what we will take.
+impl Follower {
+    /// Runs a step of the fetcher, and holds against their archives the claims that it found empty.
+    fn fetch(
+        &mut self,
+        cx: &mut Cx,
+        arrivals: &dyn Arrivals,
+        step: impl FnOnce(&mut Fetcher, &mut Cx, &View),
+    ) {
+        let (claims, load, suspects) = (&self.claims, &self.load, &self.suspects);
+        step(
+            &mut self.fetcher,
+            cx,
+            &View { claims, load, suspects, arrivals, is_caught_up: self.is_caught_up },
+        );
+        for Unserved { archive, producer, position } in self.fetcher.take_unserved() {
+            if !self.suspects.is_capped(cx, producer) {
+                self.audits.doubt(cx, &mut self.claims, &self.fetcher, archive, producer, position);
+            }
+        }
+    }
+
+    pub fn on_served(&mut self, cx: &mut Cx, arrivals: &dyn Arrivals, conn: ConnId, number: u64) -> Handled {
+        self.fetch(cx, arrivals, |fetcher, cx, view| fetcher.on_served(cx, view, conn, number));
+        Ok(())
+    }
+
+    /// A batch that we asked for has been stored.
+    pub fn on_fetched(&mut self, cx: &mut Cx) {
+        self.fetcher.note_fetching(cx, &self.load, self.is_caught_up);
+    }
+
+    /// We chose not to take a batch that we asked for.
+    pub fn on_declined(&mut self, conn: ConnId, producer: MachineId) {
+        self.fetcher.on_declined(conn, producer);
+    }
+
+    /// Something that held fetching up may be over.
+    pub fn fetch_soon(&self, cx: &mut Cx) {
+        self.fetcher.fetch_soon(cx);
+    }
+
+    /// A publisher has said what it could send again.
+    pub fn on_offer(&mut self, cx: &mut Cx, conn: ConnId, runs: Vec<Run>) {
+        self.fetcher.on_offer(cx, &self.claims, conn, runs);
+    }
+
+    /// A batch has arrived on its way to three archives.
+    pub fn on_first_copy(&mut self, cx: &mut Cx, bytes: u64) {
+        self.load.note_first_copy(cx, bytes);
+    }
+
+    pub fn on_busy(&mut self, cx: &mut Cx) -> Handled {
+        self.load.on_busy(cx);
+        Ok(())
+    }
+
+    /// Whether this archive has fallen behind the others.
+    pub fn is_lagging(&self) -> bool {
+        self.load.is_lagging()
+    }
+
+    /// Whether a live archive claims a position in a run that we have yet to fetch or compare.
+    pub fn is_unsettled_at(&self, producer: MachineId, position: u64) -> bool {
+        self.fetcher.is_unsettled_at(&self.claims, producer, position)
+    }
+
+    /// Whether a batch is within what its producer may make us keep. If it is suspect, it is counted.
+    pub fn admits(&mut self, cx: &mut Cx, batch: &Batch) -> bool {
+        !self.overgrown.forks_endlessly(cx, batch) && self.suspects.admits(cx, &self.claims, batch)
+    }
+
+    /// The producers whose latest batch was one fork too many.
+    pub fn overgrown_producers(&self) -> impl Iterator<Item = MachineId> {
+        self.overgrown.refused()
+    }
+
+    /// The producers that are out, and of which we take no more.
+    pub fn capped_producers(&self, cx: &Cx) -> Vec<MachineId> {
+        self.suspects.capped_producers(cx).collect()
+    }
+}
+
+/// Counting copies, and checking them.
+impl Follower {
+    pub fn snapshot<'a>(
+        &'a self,
+        role: Role,
+        config: &Config,
+        roster: &'a Roster,
+        store: &'a Store,
+    ) -> Snapshot<'a> {
+        Snapshot { role, shelf: need::shelf(config), roster, store, claims: &self.claims, lost: &self.lost }
+    }
+
+    /// Takes a census, and says whether it is alarming.
+    pub fn take_census(&mut self, cx: &mut Cx) -> (Census, bool) {
+        self.lost.reinstate(cx, &self.claims);
+        let census = census::take(cx, &self.claims, &self.lost);
+        let is_alarming = self.alarm.observe(&census, &self.claims, cx.now);
+        if is_alarming {
+            // We may be the only witness, so the evidence is saved before anyone can see the alarm.
+            self.announce_darkness(cx);
+        }
+        (census, is_alarming)
+    }
+
+    fn watch_copies(&mut self, cx: &mut Cx) {
+        if cx.now >= self.next_darkness {
+            self.next_darkness = cx.now + CENSUS / 2;
+            self.announce_darkness(cx);
+        }
+        if self.alarm.wants_census(&self.claims, cx.now) {
+            let (census, _) = self.take_census(cx);
+            if cx.role == Role::Analyst && Snapshot::of(cx, &self.claims, &self.lost).lists_the_lost(&census)
+            {
+                cx.tell(News::ListsTheLost);
+            }
+        }
+    }
+
+    fn announce_darkness(&mut self, cx: &mut Cx) {
+        if cx.role == Role::Archive {
+            let followers = self.census_takers(cx);
+            self.darkness.announce(cx, &self.claims, &followers);
+        }
+    }
+
+    /// Writes off every listed object that has no copy, here or on any archive. False, and nothing
+    /// changes, unless this node has caught up and hears every archive.
+    pub fn write_off(&mut self, cx: &mut Cx) -> bool {
+        self.refresh_liveness(cx);
+        let is_sure = self.is_caught_up && self.claims.iter().all(|(_, holder)| holder.is_live);
+        if is_sure {
+            self.lost.write_off(cx, &self.claims);
+            self.claims.touch();
+        }
+        is_sure
+    }
+
+    pub fn on_audit_reply(&mut self, cx: &mut Cx, archive: MachineId, reply: Option<Reply>) {
+        self.audits.on_reply(cx, &mut self.claims, &self.fetcher, archive, reply);
+    }
+
+    pub fn on_salvage_reply(&mut self, cx: &mut Cx, reply: Option<Reply>) {
+        self.salvager.on_reply(cx, reply);
+    }
+
+    /// What we or an archive had may be gone, and be wanted from another.
+    pub fn reconsider(&mut self, cx: &mut Cx) {
+        self.fetcher.reconsider_all_claims(cx);
+    }
+}
+
+/// Whether this node follows archives' have-lists.
+fn follows(cx: &Cx) -> bool {
+    cx.config.keep != Keep::Own && !cx.frugal
+}
+
+/// Every machine that may have batches.
+fn producers(roster: &Roster) -> BTreeSet<MachineId> {
+    roster.machines().filter(|machine| machine.role != Role::Archive).map(|machine| machine.id).collect()
+}
+
+/// The other archives to which we have no connection.
+fn unheard_archives(cx: &Cx) -> Vec<MachineId> {
+    let others = cx.roster.archives().map(|archive| archive.id).filter(|&id| id != cx.me());
+    others.filter(|&id| cx.conns.to_archive(id).is_none()).collect()
+}
+
+/// Whether we or an archive have an address for the other to dial.
+fn can_meet(cx: &Cx, archive: MachineId) -> bool {
+    [archive, cx.me()].iter().any(|&id| cx.roster.machine(id).is_some_and(|it| it.address.is_some()))
+}

@@ -1,0 +1,108 @@
+//! Hearing an archive that we cannot reach, through one that can.
+//!
+//! It signs our nonce and the hash of its have-list. The archive in between passes that on, behind the list.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+
+use super::{HaveList, can_meet, unheard_archives};
+use crate::cx::Cx;
+use crate::limits::{HEARTBEAT, LIVE_FOR, MIRRORED_RUNS};
+use crate::wire::{Message, ProducerRuns};
+use crate::{Answer, ConnId, Nonce, Now};
+
+/// How long a direct dial gets before we try going round, and how soon we try again.
+const PROBE_RETRY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Probes {
+    /// Those that await an answer: of whom, and since when.
+    open: BTreeMap<Nonce, (MachineId, Now)>,
+    next: BTreeMap<MachineId, Now>,
+    /// Who relayed each archive's last heartbeat, and so can send its list as changes.
+    last_relays: BTreeMap<MachineId, ConnId>,
+    relays: BTreeMap<ConnId, Relay>,
+}
+
+/// An archive that we might probe others through.
+#[derive(Default)]
+struct Relay {
+    /// The archives that it cannot reach.
+    deaf_to: BTreeSet<MachineId>,
+    /// Only the lists of those that we probed through it, or it could hand us one for every archive.
+    lists: BTreeMap<MachineId, HaveList>,
+}
+
+impl Probes {
+    /// The connected archives that may be able to reach this one.
+    pub fn hearers_of(&self, cx: &Cx, archive: MachineId) -> Vec<ConnId> {
+        let is_deaf = |conn: &ConnId| self.relays.get(conn).is_some_and(|it| it.deaf_to.contains(&archive));
+        cx.conns.archives().map(|(conn, _)| conn).filter(|conn| !is_deaf(conn)).collect()
+    }
+
+    pub fn on_deaf(&mut self, cx: &Cx, conn: ConnId, archives: Vec<MachineId>) {
+        let known = archives.into_iter().filter(|&id| cx.roster.machine(id).is_some());
+        self.relays.entry(conn).or_default().deaf_to = known.collect();
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx) {
+        self.open.retain(|_, (_, since)| cx.now < *since + LIVE_FOR);
+        for archive in unheard_archives(cx) {
+            let first = if can_meet(cx, archive) { cx.started_at + PROBE_RETRY } else { cx.now };
+            if cx.now >= *self.next.entry(archive).or_insert(first) {
+                self.probe(cx, archive);
+            }
+        }
+    }
+
+    /// Asks whoever relayed it last. If that fails, the next try is a random peer that can reach it.
+    fn probe(&mut self, cx: &mut Cx, archive: MachineId) {
+        let hearers = self.hearers_of(cx, archive);
+        let last = self.last_relays.remove(&archive).filter(|conn| hearers.contains(conn));
+        let random = cx.random_below(hearers.len() as u64) as usize;
+        if let Some(through) = last.or(hearers.get(random).copied()) {
+            let nonce = cx.nonce();
+            self.open.insert(nonce, (archive, cx.now));
+            self.next.insert(archive, cx.now + PROBE_RETRY);
+            self.relays.entry(through).or_default().lists.entry(archive).or_default();
+            cx.send(through, &Message::Probe { nonce, archive });
+        }
+    }
+
+    /// A relayed list counts for nothing until its owner's signed heartbeat names it.
+    pub fn on_have(&mut self, conn: ConnId, of: MachineId, changes: Vec<ProducerRuns>, fresh: bool) {
+        let Some(Relay { lists, .. }) = self.relays.get_mut(&conn) else { return };
+        if let Some(list) = lists.get_mut(&of) {
+            list.apply(changes, fresh);
+            if lists.values().map(HaveList::total_runs).sum::<usize>() > MIRRORED_RUNS {
+                lists.remove(&of);
+            }
+        }
+    }
+
+    pub fn awaits(&self, nonce: Nonce) -> bool {
+        self.open.contains_key(&nonce)
+    }
+
+    /// Ends the probe that a signed answer is to, and says when it was sent.
+    pub fn close(&mut self, answer: &Answer) -> Option<Now> {
+        let &(_, asked_at) = self.open.get(&answer.nonce).filter(|(asked, _)| *asked == answer.signer)?;
+        self.open.remove(&answer.nonce);
+        Some(asked_at)
+    }
+
+    /// The list that came with an answer, if that names it. Then it is a heartbeat.
+    pub fn accept(&mut self, conn: ConnId, answer: &Answer, asked_at: Now) -> Option<&HaveList> {
+        let list = self.relays.get(&conn)?.lists.get(&answer.signer);
+        let list = list.filter(|list| Some(list.digest()) == answer.list)?;
+        self.last_relays.insert(answer.signer, conn);
+        self.next.insert(answer.signer, asked_at + HEARTBEAT);
+        Some(list)
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.relays.remove(&conn);
+    }
+}

@@ -1,0 +1,90 @@
+//! Reading our own disk back, at the pace that gets through all of it once in each `scrub_interval`.
+
+use std::time::Duration;
+
+use blindmesh_store::{Error, Scrub};
+
+use crate::cx::Cx;
+use crate::news::News;
+use crate::{Event, Now};
+
+/// The most that one step reads. At four steps a second, that is about 10 TB in a week.
+const STEP_BYTES: f64 = (4 << 20) as f64;
+/// A nearly empty store is paced as if it had this much, since its keys are not counted.
+const LEAST_PASS_BYTES: u64 = 1 << 20;
+/// The longest between two saves of the place, and so the most progress that a crash undoes.
+const SAVE_EVERY: Duration = Duration::from_secs(600);
+const SCRUB_FILE: &str = "scrub";
+
+#[derive(Default)]
+pub(crate) struct Scrubber {
+    place: Scrub,
+    /// What it may read now. A step ends on a whole record, so it can run into debt.
+    allowance_bytes: f64,
+    allowed_at: Now,
+    /// When the place first moved since it was saved.
+    unsaved_since: Option<Now>,
+}
+
+impl Scrubber {
+    /// Goes on from where the last run left off, so that a node that restarts often is still scrubbed.
+    pub fn start(&mut self, cx: &mut Cx) {
+        self.place = cx.load_state(SCRUB_FILE);
+        self.allowed_at = cx.now;
+    }
+
+    pub fn save(&mut self, cx: &mut Cx) {
+        if self.unsaved_since.take().is_some() {
+            cx.save_state(SCRUB_FILE, &self.place);
+        }
+    }
+
+    /// Where there is some rot there may be more, so the next pass goes at full speed.
+    pub fn hurry(&mut self, cx: &mut Cx) {
+        self.allowance_bytes = self.pass_bytes(cx);
+    }
+
+    fn pass_bytes(&self, cx: &mut Cx) -> f64 {
+        cx.store.stored_bytes().max(LEAST_PASS_BYTES) as f64
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx) {
+        let (interval, pass_bytes) = (cx.config.scrub_interval, self.pass_bytes(cx));
+        let waited = cx.now - std::mem::replace(&mut self.allowed_at, cx.now);
+        let earned = pass_bytes * waited.div_duration_f64(interval.max(Duration::from_millis(1)));
+        self.allowance_bytes = pass_bytes.min(self.allowance_bytes + earned);
+        if self.allowance_bytes > 0.0 {
+            self.step(cx);
+        }
+        if self.unsaved_since.is_some_and(|since| cx.now >= since + SAVE_EVERY.min(interval)) {
+            self.save(cx);
+        }
+    }
+
+    fn step(&mut self, cx: &mut Cx) {
+        let max_bytes = self.allowance_bytes.min(STEP_BYTES) as u64;
+        match cx.store.scrub(&mut self.place, max_bytes) {
+            Ok(step) => {
+                self.allowance_bytes -= step.bytes as f64;
+                if step.bytes > 0 {
+                    self.unsaved_since.get_or_insert(cx.now);
+                }
+                note_damage(cx, step.damaged + step.rotten_indexes);
+            }
+            Err(Error::Cold) => {}
+            Err(error) => {
+                tracing::warn!(%error, "the scrub was cut short, and starts again");
+                (self.place, self.allowance_bytes) = (Scrub::default(), -STEP_BYTES);
+            }
+        }
+    }
+}
+
+/// A scrub, ours or the operator's, found this many damaged records. They are fetched again.
+pub(super) fn note_damage(cx: &mut Cx, records: u64) {
+    if records > 0 {
+        cx.counters.damaged += records;
+        cx.emit(Event::Damaged { records });
+        cx.tell(News::Damaged);
+    }
+}
