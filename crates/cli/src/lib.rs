@@ -1,5 +1,6 @@
 //! `blindmesh`: the command line of docs/INTERFACE.md.
 
+mod byte_range;
 mod commands;
 mod demo;
 mod destination;
@@ -18,11 +19,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use blindmesh_node::Folder;
+use blindmesh_node::{Folder, ReadError};
 use clap::parser::ValueSource;
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser};
 
 use crate::commands::{Command, Context, Unhealthy};
+use crate::local::Failure;
 use crate::output::{BAD, paint};
 use crate::settings::Settings;
 
@@ -41,7 +43,7 @@ const EXIT_UNHEALTHY: u8 = 3;
     name = "blindmesh",
     version = VERSION,
     max_term_width = 110,
-    after_help = "New here? Try `blindmesh demo`.\nExit codes: 0 done, 1 failed, 2 bad usage, 3 unhealthy."
+    after_help = "New here? Try `blindmesh demo`.\nExit codes: 0 done, 1 failed, 2 bad usage, 3 unhealthy, or the answer is not whole."
 )]
 struct Cli {
     /// The node's folder [default: blindmesh, in the platform's data folder]
@@ -73,7 +75,7 @@ pub fn main() -> ExitCode {
     if error.downcast_ref().map(io::Error::kind) != Some(io::ErrorKind::BrokenPipe) {
         let _ = writeln!(anstream::stderr(), "{} {}", paint(BAD, "error:"), describe(&error));
     }
-    EXIT_FAILED.into()
+    if is_lack(&error) { EXIT_UNHEALTHY } else { EXIT_FAILED }.into()
 }
 
 fn run() -> Result<()> {
@@ -93,6 +95,17 @@ fn with_config_file(folder: &Folder, given: &ArgMatches) -> Result<Cli> {
     let flags = settings::file_flags(folder)?.into_iter();
     let wanted = flags.filter(|(field, _)| given.value_source(field) != Some(ValueSource::CommandLine));
     Ok(Cli::try_parse_from(env::args_os().chain(wanted.map(|(_, flag)| flag.into())))?)
+}
+
+/// Whether a read failed because something that it needs is missing or damaged.
+fn is_lack(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| match cause.downcast_ref() {
+        Some(blindmesh_node::Error::Read(read)) => read.is_lack(),
+        _ => {
+            cause.downcast_ref().is_some_and(ReadError::is_lack)
+                || cause.downcast_ref().is_some_and(|it: &Failure| it.is_lack)
+        }
+    })
 }
 
 /// An error and its causes, leaving out any that the one before has already quoted.

@@ -28,6 +28,9 @@ pub struct Settings {
     /// What to keep of the mesh's objects [default: own on a gateway, catalog on an analyst]. An archive keeps all
     #[arg(long, value_parser = PossibleValuesParser::new(["own", "catalog", "all"]).map(keep))]
     keep: Option<Keep>,
+    /// On an analyst, let every read take what is at hand, with a warning, if it cannot be known to be whole
+    #[arg(long)]
+    stale: bool,
 
     /// Serve the dashboard, /metrics and /healthz here. A bare port is on loopback
     #[arg(long, value_name = "ADDR", value_parser = local_address, help_heading = "Front ends")]
@@ -116,6 +119,7 @@ impl Settings {
     pub fn options(&self) -> Options {
         Options {
             keep: self.keep,
+            stale: self.stale,
             sync_interval: self.sync_interval,
             scrub_interval: self.scrub_interval,
             audit_interval: self.audit_interval,

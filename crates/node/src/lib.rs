@@ -31,7 +31,8 @@ mod verify;
 mod walk;
 
 pub use blindmesh_reader::{
-    Browse, Contents, Doubt, Error as ReadError, File, Listed, Listing, Page, Reader, Stat, Target,
+    Absence, Absent, Browse, Contents, Demand, Doubt, Doubts, Error as ReadError, File, Listed, Listing,
+    Page, Reader, Stat, Target,
 };
 pub use blindmesh_roster::Role;
 pub use blindmesh_seal::{MachineId, Marks, MeshId, ObjectId, Part};

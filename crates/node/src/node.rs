@@ -48,6 +48,8 @@ pub(crate) struct Shared {
     pub saver: Option<Arc<Saver>>,
     /// An analyst's, once it has been needed. It holds the node, so a shutdown lets go of it.
     pub reader: Mutex<Option<Reader>>,
+    /// See [`Options::stale`].
+    pub reads_stale: bool,
     pub network: SetOnce<Network>,
     pub budget: Budget,
     pub alerts: Alerts,
@@ -256,6 +258,7 @@ impl Shared {
             budget: Budget::load(&folder),
             alerts,
             reader: Mutex::default(),
+            reads_stale: options.stale,
             network: SetOnce::new(),
             refused: AtomicU64::new(0),
             synced: watch::Sender::new(None),

@@ -26,6 +26,8 @@ pub struct Options {
     pub disk_budget_bytes: Option<u64>,
     /// Where an archive moves what it has no room for.
     pub cold_store: Option<ColdStore>,
+    /// Whether an analyst's reads take what is at hand, when they cannot be known to be whole.
+    pub stale: bool,
     /// How long to wait for another process to let go of the folder.
     pub lock_patience: Duration,
 }

@@ -26,7 +26,8 @@ impl Node {
             return Ok(reader.clone());
         }
         let (key, catalog) = (self.folder().opening_key()?, self.folder().data_dir().join("catalog"));
-        let reader = Reader::new(Lent(self.clone()), self.0.signer.clone(), key, &catalog);
+        let reader = Reader::new(Lent(self.clone()), self.0.signer.clone(), key, &catalog)
+            .at_hand_if(self.0.reads_stale);
         self.spawn(reader.run());
         Ok(slot.insert(reader).clone())
     }

@@ -106,6 +106,14 @@ impl Canvasser {
         patience.saturating_mul(unanswered.max(1)).min(MAX_PATIENCE)
     }
 
+    pub fn is_shunned(&self, archive: MachineId) -> bool {
+        self.shunned_until.lock().get(&archive).is_some_and(|until| *until > Instant::now())
+    }
+
+    pub fn shun_as_slow(&self, archive: MachineId) {
+        self.shun(archive, SHUN_SLOW);
+    }
+
     fn shun(&self, archive: MachineId, period: Duration) {
         let until = Instant::now() + period;
         self.shunned_until.lock().entry(archive).and_modify(|old| *old = until.max(*old)).or_insert(until);

@@ -1,9 +1,12 @@
 //! Why something could not be listed or read, said so that the user knows what to do next.
 
 use std::io;
+use std::ops::Range;
 
 use blindmesh_seal::ObjectId;
 use rusqlite::ErrorCode;
+
+use crate::Doubts;
 
 /// The result of listing or reading.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -14,18 +17,21 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("{0} was not found: names start with their producer's, and `blindmesh ls` shows what there is")]
     NotFound(String),
-    #[error(
-        "{0} is not known here yet, and this node is behind: check the name with `blindmesh ls`, or run `blindmesh sync` and try again"
-    )]
-    Behind(String),
-    #[error("{0} is not among the names that this analyst can open yet: another analyst must grant it keys")]
-    Sealed(String),
+    #[error("{what} is not known here, but may exist.\n{doubts}")]
+    Behind { what: String, doubts: Doubts },
+    #[error("{0} is not among what is at hand, though it may exist")]
+    NotAtHand(String),
+    #[error("the answer would not be whole. To take what is at hand, add --stale.\n{0}")]
+    NotWhole(Doubts),
+    #[error("this node is behind: its record of {0} has rotted, and no archive has sent it again yet")]
+    Unlisted(ObjectId),
     #[error("{0} is suspect or retracted: `blindmesh ls` shows its id, by which it can still be read")]
     Hidden(String),
     #[error(
-        "{name} lacks its bytes from {offset} on, which have not reached this node: `blindmesh ls` shows the parts"
+        "{name} has a gap: bytes {} to {} have not arrived. Read the rest with --stale, or with --range {}-",
+        gap.start, gap.end, gap.end
     )]
-    Incomplete { name: String, offset: u64 },
+    Incomplete { name: String, gap: Range<u64> },
     #[error("no archive that can be reached has {0} intact: `blindmesh status` shows which are dark")]
     Unreachable(ObjectId),
     #[error("this analyst has no key that opens {0} yet: any other analyst grants it once both are running")]
@@ -57,6 +63,27 @@ pub enum Error {
     Io(#[from] io::Error),
     #[error(transparent)]
     Store(#[from] blindmesh_store::Error),
+}
+
+impl Error {
+    /// Whether what was asked for may well exist, and something that it needs is missing or damaged.
+    pub fn is_lack(&self) -> bool {
+        use Error::*;
+        matches!(
+            self,
+            Behind { .. }
+                | NotWhole(_)
+                | Unlisted(_)
+                | Incomplete { .. }
+                | Unreachable(_)
+                | NoKey(_)
+                | NotIntact(_)
+                | Offline
+                | CatalogDamaged
+                | CatalogRebuilding
+                | CatalogStuck(_)
+        )
+    }
 }
 
 impl From<rusqlite::Error> for Error {

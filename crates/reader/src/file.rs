@@ -3,20 +3,19 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use blindmesh_seal::ObjectId;
 use blindmesh_seal::object::CHUNK_BYTES;
-use blindmesh_seal::{Label, ObjectId};
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Object, Snapshot};
-use crate::intake::folder_of;
 use crate::object::{Located, Opened};
 use crate::stitch::{Part, Piece, stitch};
 use crate::tasks::ahead;
 use crate::visibility::{Latest, Visibility};
-use crate::{Doubt, Error, Reader, Result};
+use crate::{Doubt, Doubts, Error, Reader, Result};
 
 /// The most whole chunks that fit in one query, with their tags and the header.
 const SLICE_BYTES: u64 = 3 * CHUNK_BYTES as u64;
@@ -79,7 +78,7 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
-    fn named(name: &str, snapshot: &Snapshot, visibility: &Visibility) -> Result<Option<Self>> {
+    pub fn named(name: &str, snapshot: &Snapshot, visibility: &Visibility) -> Result<Option<Self>> {
         snapshot.check_beside(name)?;
         match visibility.latest(snapshot, name)? {
             Latest::Visible(latest) => Self::ending_with(&latest, snapshot, visibility).map(Some),
@@ -101,15 +100,28 @@ impl Layout {
         Ok(Self { stat: Stat { size: pieces.last().map_or(0, Piece::end), ..stat }, pieces })
     }
 
+    /// Those of a prefix's doubts that bear on this file, and its own gaps.
+    pub fn doubts_among(&self, doubts: &Doubts) -> Doubts {
+        let last = self.pieces.iter().rev().find_map(|piece| piece.object.as_ref()?.places.first());
+        let place = last.map(|(batch, index)| (batch.producer, batch.first + u64::from(*index)));
+        let mut doubts = doubts.about(&self.stat.name, place);
+        let gaps = self.pieces.iter().filter(|piece| piece.object.is_none());
+        doubts.extend(gaps.map(|piece| Doubt::Gap(piece.start..piece.end())));
+        doubts
+    }
+
     fn objects_in(&self, range: &Range<u64>) -> Result<Vec<(Located, Range<u64>)>> {
         let touched = self.pieces.iter().filter(|piece| !piece.clip(range).is_empty());
-        let gap = |offset| Error::Incomplete { name: self.stat.name.clone(), offset };
+        let gap = |piece: &Piece<_>| Error::Incomplete {
+            name: self.stat.name.clone(),
+            gap: piece.start..piece.end(),
+        };
         touched
-            .map(|piece| Ok((piece.object.clone().ok_or_else(|| gap(piece.start))?, piece.clip(range))))
+            .map(|piece| Ok((piece.object.clone().ok_or_else(|| gap(piece))?, piece.clip(range))))
             .collect()
     }
 
-    fn whole(stat: Stat, object: Located) -> Self {
+    pub fn whole(stat: Stat, object: Located) -> Self {
         Self { pieces: vec![Piece { start: 0, object: Some(object), range: 0..stat.size }], stat }
     }
 }
@@ -123,99 +135,23 @@ fn locate(object: &Object) -> Located {
 pub struct File {
     reader: Reader,
     source: Source,
-    doubts: Vec<Doubt>,
+    doubts: Doubts,
 }
 
-enum Source {
+pub(crate) enum Source {
     Catalog(Layout),
     Outbox(Stat, Arc<Opened>),
 }
 
-impl Reader {
-    /// Finds a name or an id. A node that cannot be sure that it is missing says that it is behind.
-    pub async fn open(&self, target: &Target) -> Result<File> {
-        if let Some(file) = self.open_unsent(target).await? {
-            return Ok(file);
-        }
-        self.catch_up_first().await;
-        // Asked first, since catching up afterwards would not make the answer any newer.
-        let was_behind = self.may_lack_news();
-        let mut file = self.file(Source::Catalog(self.find_in_catalog(target).await?));
-        if let Target::Name(name) = target {
-            file.doubts = self.catalog_doubts(was_behind, name).await?;
-        }
-        Ok(file)
-    }
-
-    /// Opens a file that [`browse`](Self::browse) has just listed, and has already waited to catch up for.
-    /// Any doubts are the listing's.
-    pub async fn open_listed(&self, file: &Stat) -> Result<File> {
-        let target = Target::Name(file.name.clone());
-        match self.open_unsent(&target).await? {
-            Some(file) => Ok(file),
-            None => Ok(self.file(Source::Catalog(self.find_in_catalog(&target).await?))),
-        }
-    }
-
-    /// Objects move from the outbox to the store, so looking here first misses none.
-    async fn open_unsent(&self, target: &Target) -> Result<Option<File>> {
-        let found = self.find_in_outbox(target).await?;
-        Ok(found.map(|object| self.file(Source::Outbox(self.stat_of(&object), object.into()))))
-    }
-
-    fn file(&self, source: Source) -> File {
-        File { reader: self.clone(), source, doubts: Vec::new() }
-    }
-
-    async fn find_in_catalog(&self, target: &Target) -> Result<Layout> {
-        match self.find(target).await {
-            Ok(Some(layout)) => Ok(layout),
-            Ok(None) | Err(Error::Hidden(_)) => self.find_after_syncing(target).await,
-            Err(error) => Err(error),
-        }
-    }
-
-    async fn find_after_syncing(&self, target: &Target) -> Result<Layout> {
-        let is_current = self.refresh().await;
-        match (self.find(target).await?, target) {
-            (Some(layout), _) => Ok(layout),
-            (None, Target::Id(id)) if is_current => Err(Error::NotFound(id.to_string())),
-            (None, Target::Id(id)) => Err(Error::Behind(id.to_string())),
-            (None, Target::Name(name)) if !is_current => Err(Error::Behind(name.clone())),
-            (None, Target::Name(name)) if self.has_sealed_under(name).await? => {
-                Err(Error::Sealed(name.clone()))
-            }
-            (None, Target::Name(name)) => Err(Error::NotFound(name.clone())),
-        }
-    }
-
-    async fn find(&self, target: &Target) -> Result<Option<Layout>> {
-        match target.clone() {
-            Target::Id(id) => self.find_id(id).await,
-            Target::Name(name) => {
-                self.settle_under(&name).await?;
-                self.query(move |snapshot, visibility| Layout::named(&name, snapshot, visibility)).await
-            }
-        }
-    }
-
-    async fn find_id(&self, id: ObjectId) -> Result<Option<Layout>> {
-        self.settle().await?;
-        let located = Located { id, places: self.query(move |snapshot, _| snapshot.places(&id)).await? };
-        if located.places.is_empty() {
-            return Ok(None);
-        }
-        Ok(Some(Layout::whole(self.stat_of(&self.open_object(&located).await?), located)))
-    }
-
-    fn stat_of(&self, object: &Opened) -> Stat {
-        let Label { name, time_ns, media_type, md5, .. } = object.label.clone();
-        let name = format!("{}/{name}", folder_of(&self.0.host.roster(), object.producer));
-        Stat { name, id: object.id, size: object.plaintext_len(), time_ns, media_type, md5 }
-    }
-}
-
 impl File {
+    pub(crate) fn new(reader: &Reader, source: Source, doubts: Doubts) -> Self {
+        Self { reader: reader.clone(), source, doubts }
+    }
+
+    pub(crate) fn is_same_as(&self, other: &Self) -> bool {
+        matches!((&self.source, &other.source), (Source::Catalog(a), Source::Catalog(b)) if a.pieces == b.pieces)
+    }
+
     /// Its name, size and time.
     pub fn stat(&self) -> &Stat {
         match &self.source {
@@ -223,9 +159,16 @@ impl File {
         }
     }
 
-    /// Why this may not be the latest version of the name that was asked for.
-    pub fn doubts(&self) -> &[Doubt] {
+    /// Why this may not be the latest version of the name that was asked for, or all of it.
+    pub fn doubts(&self) -> &Doubts {
         &self.doubts
+    }
+
+    /// The stretches of it that have not arrived, in order. A read that touches one fails.
+    pub fn gaps(&self) -> impl Iterator<Item = Range<u64>> {
+        self.doubts
+            .iter()
+            .filter_map(|doubt| if let Doubt::Gap(gap) = doubt { Some(gap.clone()) } else { None })
     }
 
     /// Starts to read all of it.
@@ -283,6 +226,12 @@ impl Contents {
     /// The next bytes, or `None` at the end.
     pub async fn next(&mut self) -> Result<Option<Bytes>> {
         self.0.try_next().await
+    }
+
+    /// Starts to fetch now, whether or not anyone is waiting.
+    pub(crate) fn begun(self) -> Self {
+        let first = ahead(self.0.into_future());
+        Self(stream::once(first).flat_map(|(first, rest)| stream::iter(first).chain(rest)).boxed())
     }
 
     /// The same bytes, as a stream.

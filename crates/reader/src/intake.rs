@@ -3,12 +3,14 @@
 //! One loop follows the store's arrivals: it reads a page of batches, fetches their seeds and opens
 //! their labels while the page before is being written. Another tries again those that stayed sealed.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, MachineId, plaintext_len};
 use blindmesh_store::{Cursor, Store};
+use blindmesh_sync::Fault;
 use blindmesh_unseal::{Seed, object_keys, open_label};
 use futures_util::future::try_join;
 use parking_lot::Mutex;
@@ -40,6 +42,8 @@ pub(crate) struct Intake {
     pub arrivals: Rounds,
     /// Each round tries every batch that is still sealed.
     pub retries: Rounds,
+    /// Batches that had rotted by the time that they were to be taken in, and have not come again.
+    pub rotten: Mutex<BTreeSet<BatchRef>>,
     writer: Mutex<Option<Writer>>,
     damaged: AtomicBool,
 }
@@ -70,13 +74,8 @@ impl Reader {
             let round = rounds.begin();
             let result = self.catch_up().await;
             rounds.end(round, result.as_ref().err());
-            untidy = match result {
-                Ok(()) => self.write(Writer::tidy).await.unwrap_or(false),
-                Err(error) => {
-                    tracing::warn!(%error, "could not update the catalog");
-                    false
-                }
-            };
+            let is_current = self.0.host.alerts().track(Fault::CatalogBehind, result).is_some();
+            untidy = is_current && self.write(Writer::tidy).await.unwrap_or(false);
         }
     }
 
@@ -145,7 +144,7 @@ impl Reader {
                 }
                 let (arrived, cursor) = engine.store().arrivals(page.cursor, BATCHES_AT_ONCE)?;
                 (page.is_last, page.cursor) = (arrived.len() < BATCHES_AT_ONCE, cursor);
-                read_batches(engine.store(), &arrived, &mut page.batches)
+                self.read_batches(engine.store(), &arrived, &mut page.batches)
             })?;
         }
         Ok(page)
@@ -162,7 +161,9 @@ impl Reader {
 
     async fn add(&self, arrivals: Vec<Arrival>, cursor: Option<Cursor>) -> Result<()> {
         let any_sealed = arrivals.iter().any(|arrival| arrival.sealed);
+        let added: BTreeSet<_> = arrivals.iter().map(|arrival| arrival.batch).collect();
         self.write(move |writer| writer.add(arrivals, cursor)).await?;
+        self.0.intake.rotten.lock().retain(|batch| !added.contains(batch));
         if any_sealed {
             self.0.intake.retries.nudge();
         }
@@ -229,7 +230,9 @@ impl Reader {
         let (mut last, mut batches) = (None, Vec::new());
         for chunk in sealed.chunks(BATCHES_AT_ONCE) {
             let (numbers, references): (Vec<_>, Vec<_>) = chunk.iter().copied().unzip();
-            self.0.host.with_engine(|engine, _| read_batches(engine.store(), &references, &mut batches))?;
+            self.0
+                .host
+                .with_engine(|engine, _| self.read_batches(engine.store(), &references, &mut batches))?;
             last = numbers.last().copied();
             if is_full(&batches) {
                 break;
@@ -237,24 +240,30 @@ impl Reader {
         }
         Ok((last, batches))
     }
+
+    /// Skips a batch that has rotted. The store then stops listing it, so it is fetched again, and arrives anew.
+    fn read_batches(
+        &self,
+        store: &mut Store,
+        references: &[BatchRef],
+        batches: &mut Vec<Batch>,
+    ) -> Result<()> {
+        for reference in references {
+            match store.batch(reference) {
+                Ok(batch) => batches.push(batch),
+                Err(blindmesh_store::Error::Missing) => {}
+                Err(blindmesh_store::Error::Damaged) => drop(self.0.intake.rotten.lock().insert(*reference)),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
 }
 
 fn is_full(page: &[Batch]) -> bool {
     page.len() >= PAGE_BATCHES
         || page.iter().map(|batch| batch.count() as usize).sum::<usize>() >= PAGE_OBJECTS
         || page.iter().map(|batch| batch.bytes().len()).sum::<usize>() >= PAGE_BYTES
-}
-
-/// Skips a batch that has rotted. Sync fetches it again, and it then arrives anew.
-fn read_batches(store: &mut Store, references: &[BatchRef], batches: &mut Vec<Batch>) -> Result<()> {
-    for reference in references {
-        match store.batch(reference) {
-            Ok(batch) => batches.push(batch),
-            Err(blindmesh_store::Error::Missing | blindmesh_store::Error::Damaged) => {}
-            Err(error) => return Err(error.into()),
-        }
-    }
-    Ok(())
 }
 
 /// Opens a batch's labels, given the seeds of its capsule and its cover.

@@ -5,7 +5,6 @@
 
 mod canvass;
 mod catalog;
-mod doubt;
 mod error;
 mod file;
 mod host;
@@ -13,6 +12,7 @@ mod intake;
 mod keys;
 mod list;
 mod object;
+mod open;
 mod own;
 mod reader;
 mod rounds;
@@ -21,13 +21,14 @@ mod seeds;
 mod stitch;
 mod tasks;
 mod visibility;
+mod whole;
 
 #[doc(hidden)]
 pub use catalog::fuzz;
-pub use doubt::Doubt;
 pub use error::{Error, Result};
 pub use file::{Contents, File, Stat, Target};
 pub use host::Host;
 pub use list::{Browse, Listed, Listing, Page};
 pub use reader::Reader;
 pub use salvage::{Salvage, Salvaged, SalvagedFile};
+pub use whole::{Absence, Absent, Demand, Doubt, Doubts};

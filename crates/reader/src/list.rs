@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{Key, Object, Snapshot};
 use crate::file::Layout;
 use crate::visibility::{Latest, Visibility};
-use crate::{Error, Reader, Result, Stat};
+use crate::{Reader, Result, Stat};
 
 const OBJECTS_PER_PAGE: usize = 4096;
 const MAX_FILES_PER_PAGE: usize = 10_000;
@@ -70,32 +70,16 @@ pub struct Page {
 }
 
 impl Reader {
-    /// Lists every object whose full name starts with `prefix`, once. It needs no archive.
+    /// Lists every object whose full name starts with `prefix`, once, as this node knows them.
     pub fn objects(&self, prefix: &str) -> Listing {
         Listing { reader: self.clone(), prefix: prefix.to_owned(), after: None }
     }
 
-    /// Lists a page of files. If there are none, but this node cannot be sure of that, it says so.
+    /// Lists a page of files, as this node knows them. [`check`](Self::check) says whether that is whole.
     pub async fn browse(&self, request: Browse) -> Result<Page> {
-        self.catch_up_first().await;
-        let page = self.browse_now(request.clone()).await?;
-        if page != Page::default() || request.after.is_some() || request.limit == 0 {
-            return Ok(page);
-        }
-        let (is_current, prefix) = (self.refresh().await, request.prefix.clone());
-        match self.browse_now(request).await? {
-            page if page != Page::default() => Ok(page),
-            _ if !is_current => Err(Error::Behind(prefix)),
-            _ if self.has_sealed_under(&prefix).await? => Err(Error::Sealed(prefix)),
-            empty => Ok(empty),
-        }
-    }
-
-    async fn browse_now(&self, request: Browse) -> Result<Page> {
-        if request.after.is_none() {
-            self.settle_under(&request.prefix).await?;
-        }
-        self.query(move |snapshot, visibility| request.answer(snapshot, visibility)).await
+        let prefix = request.prefix.clone();
+        let page = self.query(move |snapshot, visibility| request.answer(snapshot, visibility)).await?;
+        self.accept(self.rotten_under(&prefix)).and(Ok(page))
     }
 }
 
@@ -103,7 +87,7 @@ impl Listing {
     /// The next few thousand objects, or `None` at the end.
     pub async fn next_page(&mut self) -> Result<Option<Vec<Listed>>> {
         if self.after.is_none() {
-            self.reader.settle_under(&self.prefix).await?;
+            self.reader.update_catalog().await?;
         }
         let (reader, prefix) = (self.reader.clone(), self.prefix.clone());
         let after = self.after.clone().unwrap_or_else(|| Key::before(&prefix));

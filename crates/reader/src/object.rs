@@ -13,6 +13,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
 use crate::canvass::Verdict;
+use crate::intake::folder_of;
 use crate::keys::Shut;
 use crate::seeds::Effort;
 use crate::{Error, Reader, Result};
@@ -23,7 +24,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// An object, and the batches that may hold it, each with its index there.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Located {
     pub id: ObjectId,
     pub places: Vec<(BatchRef, u32)>,
@@ -65,7 +66,7 @@ impl Reader {
     /// Finds the object's key, in whichever of its batches will give it up.
     pub(crate) async fn open_object(&self, located: &Located) -> Result<Opened> {
         self.patiently(|| async {
-            let mut failure = Error::Behind(located.id.to_string());
+            let mut failure = Error::Unlisted(located.id);
             for place in &located.places {
                 match self.open_at(located, *place).await {
                     Ok(opened) => return Ok(opened),
@@ -79,7 +80,14 @@ impl Reader {
 
     async fn open_at(&self, located: &Located, (batch, index): (BatchRef, u32)) -> Result<Opened> {
         let id = located.id;
-        let batch = self.listed_batch(&batch, id)?;
+        let batch = match self.listed_batch(&batch, id) {
+            Err(Error::Unlisted(_)) => {
+                let folder = folder_of(&self.0.host.roster(), batch.producer) + "/";
+                Box::pin(self.check(&folder)).await?;
+                self.listed_batch(&batch, id)?
+            }
+            listed => listed?,
+        };
         let item = batch.items().nth(index as usize).filter(|item| item.id == id);
         let item = item.ok_or_else(|| Error::NotFound(id.to_string()))?;
         let seeds = self.seeds_for(std::slice::from_ref(&batch), Effort::Thorough).await;
@@ -102,7 +110,7 @@ impl Reader {
     fn listed_batch(&self, batch: &BatchRef, id: ObjectId) -> Result<Batch> {
         use blindmesh_store::Error::{Damaged, Missing};
         match self.0.host.with_engine(|engine, _| engine.store().batch(batch)) {
-            Err(Damaged | Missing) => Err(Error::Behind(id.to_string())),
+            Err(Damaged | Missing) => Err(Error::Unlisted(id)),
             other => Ok(other?),
         }
     }
@@ -176,7 +184,7 @@ impl Reader {
         loop {
             match attempt().await {
                 Err(Error::Unreachable(_)) if !self.0.host.is_online() => return Err(Error::Offline),
-                Err(Error::Unreachable(_) | Error::NoKey(_) | Error::Behind(_))
+                Err(Error::Unreachable(_) | Error::NoKey(_) | Error::Unlisted(_))
                     if Instant::now() < deadline => {}
                 result => return result,
             }

@@ -9,7 +9,7 @@ use blindmesh_unseal::{object_keys, open_label};
 use crate::intake::folder_of;
 use crate::object::{Body, Opened};
 use crate::tasks::blocking;
-use crate::{Reader, Result, Target};
+use crate::{Absence, Absent, Doubt, Reader, Result, Target};
 
 impl Reader {
     /// The full names of the objects in the outbox, which the catalog may not have yet.
@@ -21,12 +21,17 @@ impl Reader {
         .await
     }
 
-    pub(crate) async fn has_unsent_under(&self, prefix: &str) -> Result<bool> {
-        let folder = self.own_folder();
-        let Some(rest) = prefix.strip_prefix(&folder).map(str::to_owned) else {
-            return Ok(folder.starts_with(prefix) && self.0.host.outbox().is_some_and(|it| it.pending() > 0));
+    /// A listing lacks these until they are published.
+    pub(crate) async fn unsent_under(&self, prefix: &str) -> Result<Option<Doubt>> {
+        let (folder, prefix) = (self.own_folder(), prefix.to_owned());
+        if !folder.starts_with(&prefix) && !prefix.starts_with(&folder) {
+            return Ok(None);
+        }
+        let absent = Absent::new(&self.0.host.roster(), self.0.signer.id(), Absence::OnTheirWay);
+        let count = move |absent: &mut Absent, object: Opened| {
+            absent.objects += u64::from(format!("{folder}{}", object.label.name).starts_with(&prefix));
         };
-        self.fold_outbox(false, move |found, object| *found |= object.label.name.starts_with(&rest)).await
+        Ok(self.fold_outbox(absent, count).await?.into_doubt())
     }
 
     /// The last such object saved. A part is left to the catalog, which has the rest of its file.

@@ -2,28 +2,24 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use blindmesh_seal::{MeshId, Signer};
 use blindmesh_unseal::OpeningKey;
 use parking_lot::Mutex;
-use tokio::time::timeout;
 
 use crate::canvass::Canvasser;
 use crate::catalog::{Catalog, Snapshot};
-use crate::intake::{Intake, folder_of};
+use crate::intake::Intake;
 use crate::keys::Keyring;
 use crate::seeds::SeedCache;
 use crate::tasks::blocking;
 use crate::visibility::Visibility;
-use crate::{Error, Host, Result};
-
-/// How long a query waits for news that may change its answer.
-const QUERY_PATIENCE: Duration = Duration::from_secs(5);
+use crate::whole::{Fetching, RollCalls};
+use crate::{Demand, Error, Host, Result};
 
 /// An analyst's view of the dataset. Clones are cheap, and are the same reader.
 #[derive(Clone)]
-pub struct Reader(pub(crate) Arc<Shared>);
+pub struct Reader(pub(crate) Arc<Shared>, Demand);
 
 pub(crate) struct Shared {
     pub host: Box<dyn Host>,
@@ -34,12 +30,14 @@ pub(crate) struct Shared {
     pub canvasser: Canvasser,
     pub catalog: Catalog,
     pub intake: Intake,
+    pub roll_calls: RollCalls,
+    pub fetching: Fetching,
 }
 
 impl Reader {
     /// Makes a reader that keeps its catalog in `folder`. It answers only while [`run`](Self::run) runs.
     pub fn new(host: impl Host, signer: Signer, key: OpeningKey, folder: &Path) -> Self {
-        Self(Arc::new(Shared {
+        let shared = Shared {
             host: Box::new(host),
             mesh: signer.mesh(),
             keyring: Keyring::new(signer.id(), key),
@@ -48,7 +46,20 @@ impl Reader {
             canvasser: Canvasser::default(),
             catalog: Catalog::new(folder),
             intake: Intake::default(),
-        }))
+            roll_calls: RollCalls::default(),
+            fetching: Fetching::default(),
+        };
+        Self(Arc::new(shared), Demand::Whole)
+    }
+
+    /// The same reader, for a user who will take what is at hand if `is_enough`.
+    pub fn at_hand_if(self, is_enough: bool) -> Self {
+        if is_enough { Self(self.0, Demand::AtHand) } else { self }
+    }
+
+    /// What it does about an answer that is not whole.
+    pub fn demand(&self) -> Demand {
+        self.1
     }
 
     /// Does the reader's background work, until the future is dropped.
@@ -87,42 +98,6 @@ impl Reader {
     /// Waits until the catalog has every batch that the store has now.
     pub(crate) async fn settle(&self) -> Result<()> {
         self.0.intake.arrivals.request().await
-    }
-
-    /// Also gives any sealed batch that may have a name with this prefix another chance to open.
-    pub(crate) async fn settle_under(&self, prefix: &str) -> Result<()> {
-        self.settle().await?;
-        if self.has_sealed_under(prefix).await? {
-            timeout(QUERY_PATIENCE, self.0.intake.retries.request()).await.unwrap_or(Ok(()))?;
-        }
-        Ok(())
-    }
-
-    /// Whether some objects that may have names with this prefix cannot be opened yet.
-    pub(crate) async fn has_sealed_under(&self, prefix: &str) -> Result<bool> {
-        let (sealed, roster) =
-            (self.query(|snapshot, _| snapshot.sealed_producers()).await?, self.0.host.roster());
-        let mut folders = sealed.into_iter().map(|producer| folder_of(&roster, producer) + "/");
-        Ok(folders.any(|folder| folder.starts_with(prefix) || prefix.starts_with(&folder)))
-    }
-
-    /// Just after a start, the catalog may have a name and lack its latest version.
-    pub(crate) async fn catch_up_first(&self) {
-        if self.is_behind() {
-            self.refresh().await;
-        }
-    }
-
-    /// Whether this node has yet to catch up, so that what it lists and reads by name may be out of date.
-    pub fn is_behind(&self) -> bool {
-        !self.0.host.with_engine(|engine, _| engine.is_caught_up())
-    }
-
-    /// Asks the archives for news. True if this node then knows of every replicated object.
-    pub(crate) async fn refresh(&self) -> bool {
-        let began = self.0.host.with_engine(|_, now| now);
-        timeout(QUERY_PATIENCE, self.0.host.sync()).await.unwrap_or(false)
-            && !self.0.host.with_engine(|engine, _| engine.may_have_missed_objects(began))
     }
 
     /// Runs a query, and runs it again on a rebuilt catalog if it meets damage.

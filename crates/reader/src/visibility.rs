@@ -65,7 +65,7 @@ impl<'a> Visibility<'a> {
             && object.batches.iter().all(|batch| self.is_suspect_batch(batch))
     }
 
-    fn is_suspect_batch(&self, batch: &BatchRef) -> bool {
+    pub fn is_suspect_batch(&self, batch: &BatchRef) -> bool {
         let suspect = match self.last.get() {
             Some((last, suspect)) if last == *batch => suspect,
             _ => (self.judge)(batch),

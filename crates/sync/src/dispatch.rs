@@ -131,6 +131,9 @@ impl Engine {
             }
 
             Query { number, query } if to_archive => self.on_query(conn, sender, number, query),
+            PassOn { number, archive, query } if to_archive && sender == Role::Analyst => {
+                self.on_pass_on(conn, number, archive, query)
+            }
             Reply { number, reply } if from_archive => self.on_reply(conn, number, reply),
             Notes(message) if no_gateway => self.on_note_message(conn, message),
             _ => Err(Refusal::Unexpected),

@@ -52,6 +52,7 @@ pub use alerts::{Alert, Alerts, Fault, Faults, GatewayReport, LinkCosts};
 pub use config::{Config, Keep};
 pub use engine::Engine;
 pub use job::{Done, Job};
+pub use query::{Reach, Unlisted};
 pub use refusal::Refusal;
 pub use statement::{Answer, Nonce, Receipt};
 pub use status::*;

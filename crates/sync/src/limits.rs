@@ -150,6 +150,8 @@ pub const QUERY_SILENCE: Duration = millis(5_000);
 pub const QUERY_TIMEOUT: Duration = millis(60_000);
 /// The most ciphertext that one query asks for.
 pub const QUERY_RANGE_BYTES: u64 = 256 << 10;
+/// Queries of one analyst's connection that we have passed on to other archives, and await replies to.
+pub const PASSED_ON_QUERIES: usize = 64;
 /// The most capsules that one query asks for.
 pub const QUERY_CAPSULES: usize = 64;
 /// A reply stops growing at this size.

@@ -1,10 +1,12 @@
 //! `get`: one object, or every file under a prefix.
 
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::vec;
 
 use anyhow::{Context as _, Result, ensure};
-use blindmesh_node::{Browse, Doubt, Node, Reader, Stat, Target};
+use blindmesh_node::{Browse, Contents, Demand, Doubt, Doubts, File, Node, Reader, Stat, Target};
 use blindmesh_roster::Role;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
@@ -12,6 +14,7 @@ use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 
 use super::{Context, usage};
+use crate::byte_range::ByteRange;
 use crate::destination::Destination;
 use crate::local::{Call, Caller, Client, Failure, Output, Receiver};
 use crate::output::{self, BAD, count, paint, printable, say, say_json, size};
@@ -32,6 +35,12 @@ pub struct Args {
     /// Get the latest version of every file under the prefix
     #[arg(short, long)]
     recursive: bool,
+    /// Take what is at hand, with a warning, if it cannot be known to be whole. Gaps in a growing file are left out
+    #[arg(long)]
+    stale: bool,
+    /// Only these bytes, counted from 0: FIRST-LAST, FIRST- or, for the end of the file, -COUNT
+    #[arg(long, value_name = "BYTES", allow_hyphen_values = true, conflicts_with_all = ["recursive", "raw"])]
+    range: Option<ByteRange>,
     /// Write the ciphertext that this node holds, whose BLAKE3 hash is the id
     #[arg(long, conflicts_with = "recursive")]
     raw: bool,
@@ -42,26 +51,21 @@ pub struct Args {
 pub struct Read {
     target: String,
     raw: bool,
+    stale: bool,
+    range: Option<ByteRange>,
 }
 
 /// Replies with a [`Heading`] and a stream of bytes for each file. One stream can fail, and the rest go on.
 #[derive(Serialize, Deserialize)]
 pub struct ReadAll {
     prefix: String,
+    stale: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Heading {
     name: String,
     size: u64,
-}
-
-/// Reasons to doubt that the answer is whole come before the first heading.
-#[derive(Serialize, Deserialize)]
-#[serde(untagged)]
-pub enum Reply {
-    Heading(Heading),
-    Doubt(String),
 }
 
 impl Args {
@@ -78,8 +82,13 @@ impl Args {
     }
 
     fn get_one(&self, client: &Client, path: Option<&Path>) -> Result<()> {
-        let mut replies = client.call(&Read { target: self.target.clone(), raw: self.raw })?;
-        let heading = next_heading(&mut replies)?.context("the node sent nothing")?;
+        let mut replies = client.call(&Read {
+            target: self.target.clone(),
+            raw: self.raw,
+            stale: self.stale,
+            range: self.range,
+        })?;
+        let heading = replies.next()?.context("the node sent nothing")?;
         let Some(path) = path else {
             return copy(&mut replies, &mut io::stdout().lock(), &ProgressBar::hidden());
         };
@@ -90,14 +99,15 @@ impl Args {
     }
 
     fn get_all(&self, client: &Client, folder: &Path, json: bool) -> Result<()> {
-        let mut replies = client.call(&ReadAll { prefix: self.target.clone() })?;
+        let mut replies = client.call(&ReadAll { prefix: self.target.clone(), stale: self.stale })?;
         let bar = if json { ProgressBar::hidden() } else { output::byte_bar("Reading", None) };
-        let (mut files, mut bytes, mut failed) = (0, 0, 0);
+        let (mut files, mut bytes, mut failed, mut is_lack) = (0, 0, 0, false);
         let mut destination = Destination::new(folder);
-        while let Some(heading) = next_heading(&mut replies)? {
+        while let Some(heading) = replies.next()? {
             if let Err(error) = receive_under(&mut destination, &heading.name, &mut replies, &bar) {
-                failed += 1;
-                let said = printable(&format!("{}: {}", heading.name, crate::describe(&error)));
+                (failed, is_lack) = (failed + 1, is_lack || crate::is_lack(&error));
+                let said =
+                    printable(&format!("{}: {}", heading.name, crate::describe(&error).replace('\n', " ")));
                 bar.suspend(|| writeln!(anstream::stderr(), "{} {said}", paint(BAD, "failed:")))?;
                 continue;
             }
@@ -111,26 +121,19 @@ impl Args {
         if !json {
             say!("Wrote {} ({}) under {}", count(files, "file"), size(bytes), folder.display())?;
         }
-        ensure!(failed == 0, "{} could not be read or written", count(failed, "file"));
+        ensure!(
+            failed == 0,
+            Failure { message: format!("{} could not be read or written", count(failed, "file")), is_lack }
+        );
         Ok(())
     }
-}
-
-fn next_heading(replies: &mut Receiver<Reply>) -> Result<Option<Heading>> {
-    while let Some(reply) = replies.next()? {
-        match reply {
-            Reply::Heading(heading) => return Ok(Some(heading)),
-            Reply::Doubt(doubt) => output::remark(doubt)?,
-        }
-    }
-    Ok(None)
 }
 
 /// Takes one stream off the socket, whether or not it can be written.
 fn receive_under(
     to: &mut Destination<'_>,
     name: &str,
-    replies: &mut Receiver<Reply>,
+    replies: &mut Receiver<Heading>,
     bar: &ProgressBar,
 ) -> Result<()> {
     let mut is_taken = false;
@@ -141,7 +144,7 @@ fn receive_under(
     written
 }
 
-fn copy(replies: &mut Receiver<Reply>, to: &mut impl Write, bar: &ProgressBar) -> Result<()> {
+fn copy(replies: &mut Receiver<Heading>, to: &mut impl Write, bar: &ProgressBar) -> Result<()> {
     while let Some(bytes) = replies.data()? {
         to.write_all(bytes)?;
         bar.inc(bytes.len() as u64);
@@ -151,7 +154,7 @@ fn copy(replies: &mut Receiver<Reply>, to: &mut impl Write, bar: &ProgressBar) -
 
 impl Call for Read {
     const NAME: &str = "get";
-    type Reply = Reply;
+    type Reply = Heading;
 
     async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
         if self.raw {
@@ -164,77 +167,119 @@ impl Call for Read {
             }
             return Ok(());
         }
-        let (reader, target) = (node.reader()?, Target::from(self.target.as_str()));
-        let file = reader.open(&target).await?;
-        for doubt in file.doubts() {
-            output.message(&warning(*doubt)).await?;
-        }
-        output.message(&Heading { name: self.target, size: file.stat().size }).await?;
-        Begun::start(&file).await?.send(output).await
+        let (reader, target) = (node.reader()?.at_hand_if(self.stale), Target::from(self.target.as_str()));
+        let wanted =
+            |file: &File| self.range.map_or(0..file.stat().size, |range| range.within(file.stat().size));
+        let choose = |file: &File| stretches(&reader, file, wanted(file)).into_iter().next();
+        let (file, first) = reader.read(&target, choose).await?;
+        output.warn(&file.doubts().to_string()).await?;
+        let stretches = stretches(&reader, &file, wanted(&file));
+        output.message(&Heading { name: self.target, size: length(&stretches) }).await?;
+        Begun::start(file, stretches, first).await?.send(output).await
     }
 }
 
 impl Call for ReadAll {
     const NAME: &str = "get-all";
-    type Reply = Reply;
+    type Reply = Heading;
 
+    /// Every file that is whole is sent, even if the folder is not.
     async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
-        let reader = node.reader()?;
-        let browse =
-            |after| Browse { prefix: self.prefix.clone(), delimiter: None, after, limit: PAGE_FILES };
-        let mut page = reader.browse(browse(None)).await?;
-        for doubt in reader.doubts_under(&self.prefix).await? {
-            output.message(&warning(doubt)).await?;
+        let reader = node.reader()?.at_hand_if(self.stale);
+        let doubts = reader.check(&self.prefix).await?;
+        let verdict = reader.accept(doubts.clone());
+        match &verdict {
+            Ok(doubts) => output.warn(&doubts.to_string()).await?,
+            Err(_) if doubts.is_cut_off() => return Ok(verdict.map(drop)?),
+            Err(_) => {}
         }
+        let mut request = Browse { prefix: self.prefix, delimiter: None, after: None, limit: PAGE_FILES };
         loop {
-            let mut files = stream::iter(page.files).map(|stat| begin(&reader, stat)).buffered(FILES_AHEAD);
+            let page = reader.browse(request.clone()).await?;
+            let mut files =
+                stream::iter(page.files).map(|stat| begin(&reader, stat, &doubts)).buffered(FILES_AHEAD);
             while let Some((heading, begun)) = output.flush_unless_ready(files.next()).await? {
+                let gaps: Vec<_> = begun.iter().flat_map(|begun| begun.file.gaps()).collect();
+                for gap in gaps {
+                    output.warn(&format!("{}: {}", heading.name, Doubt::Gap(gap))).await?;
+                }
                 output.message(&heading).await?;
                 let sent = async { begun?.send(output).await }.await;
                 output.end(sent).await?;
             }
-            let Some(last) = page.next else { return Ok(()) };
-            page = reader.browse(browse(Some(last))).await?;
+            request.after = page.next;
+            if request.after.is_none() {
+                return Ok(verdict.map(drop)?);
+            }
         }
     }
 }
 
-fn warning(doubt: Doubt) -> &'static str {
-    match doubt {
-        Doubt::Behind => {
-            "This node is behind, so there may be newer files than it knows: see `blindmesh status`."
-        }
-        Doubt::Sealed => {
-            "Some objects cannot be opened yet, and are left out: `blindmesh ls` shows them as sealed."
-        }
-        Doubt::Unsent => "What was saved here may be left out until it is replicated: run `blindmesh sync`.",
+/// The range, less the file's gaps for a user who will take what is at hand.
+fn stretches(reader: &Reader, file: &File, wanted: Range<u64>) -> Vec<Range<u64>> {
+    let (mut stretches, mut from) = (Vec::new(), wanted.start);
+    for gap in file.gaps().filter(|gap| reader.demand() == Demand::AtHand && gap.start < wanted.end) {
+        stretches.extend((from < gap.start).then_some(from..gap.start));
+        from = from.max(gap.end);
     }
+    stretches.extend((from < wanted.end).then_some(from..wanted.end));
+    stretches
+}
+
+fn length(stretches: &[Range<u64>]) -> u64 {
+    stretches.iter().map(|stretch| stretch.end - stretch.start).sum()
 }
 
 /// A read whose first bytes have come.
 struct Begun {
+    file: File,
     first: Option<Bytes>,
-    rest: blindmesh_node::Contents,
+    contents: Option<Contents>,
+    later: vec::IntoIter<Range<u64>>,
 }
 
-async fn begin(reader: &Reader, listed: Stat) -> (Heading, Result<Begun>) {
-    let file = reader.open_listed(&listed).await;
-    // It may have grown since it was listed.
-    let size = file.as_ref().map_or(listed.size, |file| file.stat().size);
-    (Heading { name: listed.name, size }, async { Begun::start(&file?).await }.await)
+async fn begin(reader: &Reader, listed: Stat, doubts: &Doubts) -> (Heading, Result<Begun>) {
+    match reader.open_listed(&listed.name, doubts).await {
+        Ok(file) => {
+            // It may have grown since it was listed.
+            let stretches = stretches(reader, &file, 0..file.stat().size);
+            (
+                Heading { name: listed.name, size: length(&stretches) },
+                Begun::start(file, stretches, None).await,
+            )
+        }
+        Err(error) => (Heading { name: listed.name, size: listed.size }, Err(error.into())),
+    }
 }
 
 impl Begun {
-    async fn start(file: &blindmesh_node::File) -> Result<Self> {
-        let mut rest = file.read_all()?;
-        Ok(Self { first: rest.next().await?, rest })
+    /// `contents` is the first stretch, if that has been asked for already.
+    async fn start(file: File, stretches: Vec<Range<u64>>, contents: Option<Contents>) -> Result<Self> {
+        let mut begun = Self { file, first: None, contents, later: stretches.into_iter() };
+        if begun.contents.is_some() {
+            begun.later.next();
+        }
+        begun.first = begun.next().await?;
+        Ok(begun)
+    }
+
+    async fn next(&mut self) -> Result<Option<Bytes>> {
+        loop {
+            if let Some(contents) = &mut self.contents
+                && let Some(bytes) = contents.next().await?
+            {
+                return Ok(Some(bytes));
+            }
+            let Some(stretch) = self.later.next() else { return Ok(None) };
+            self.contents = Some(self.file.read(stretch)?);
+        }
     }
 
     async fn send(mut self, output: &mut Output) -> Result<()> {
-        let mut next = self.first;
+        let mut next = self.first.take();
         while let Some(bytes) = next {
             output.data(&bytes).await?;
-            next = self.rest.next().await?;
+            next = self.next().await?;
         }
         Ok(())
     }

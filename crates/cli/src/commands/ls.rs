@@ -17,6 +17,9 @@ pub struct Args {
     /// Only names that start with this. A machine that reads no names matches it against PRODUCER/
     #[arg(default_value = "", hide_default_value = true)]
     prefix: String,
+    /// List what is at hand, with a warning, if that cannot be known to be whole
+    #[arg(long)]
+    stale: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,7 +36,12 @@ pub struct Line {
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
-        if !client.is_running() && !context.json {
+        if context.folder.role()? == Role::Analyst {
+            client.go_online()?;
+            if !client.is_running() && !context.json {
+                remark("Not running, so copies are not counted.")?;
+            }
+        } else if !client.is_running() && !context.json {
             remark("Not running: this is as of the last `blindmesh sync`, and copies are not counted.")?;
         }
         let mut is_first = true;
@@ -47,6 +55,19 @@ impl Args {
     }
 
     async fn list_named(&self, node: &Node, output: &mut Output) -> Result<()> {
+        let reader = node.reader()?.at_hand_if(self.stale);
+        let doubts = reader.check(&self.prefix).await?;
+        // Each object that cannot be opened gets a line, if the prefix takes in its whole folder.
+        let shows_sealed = !self.prefix.trim_end_matches('/').contains('/');
+        let verdict = reader.accept(if shows_sealed { doubts.without_sealed() } else { doubts.clone() });
+        if verdict.is_ok() {
+            output.warn(&doubts.to_string()).await?;
+        }
+        self.list_objects(node, output).await?;
+        Ok(verdict.map(drop)?)
+    }
+
+    async fn list_objects(&self, node: &Node, output: &mut Output) -> Result<()> {
         // The catalog learns of this node's own objects only once they are published.
         let me = node.name_of(node.id());
         let may_be_own = self.matches(&me) || self.prefix.starts_with(&me);

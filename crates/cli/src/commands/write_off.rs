@@ -35,6 +35,8 @@ impl Call for WriteOff {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let (before, own) = (node.status().objects.lost, node.write_off_saved().await?);
+        let holes = node.reader().ok().map(|reader| reader.write_off()).transpose()?;
+        let own = own + holes.unwrap_or(0);
         ensure!(
             node.write_off() || own > 0,
             "only a running archive or analyst that hears every archive can tell what is lost: \

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, Kind};
 use super::host::Host;
 use super::{Call, Socket};
+use crate::output::{printable, remark};
 
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -37,8 +38,12 @@ enum Reach {
 
 /// The node's reason for failing.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Failure(String);
+#[error("{message}")]
+pub struct Failure {
+    pub message: String,
+    /// Something that the answer needs is missing or damaged.
+    pub is_lack: bool,
+}
 
 /// The input of a call. Nothing need leave before [`flush`](Self::flush).
 pub struct Sender(BufWriter<UnixStream>);
@@ -223,7 +228,7 @@ impl<R: DeserializeOwned, S: Read> Receiver<R, S> {
         frame::parse_header(*header).is_ok_and(|(_, len)| rest.len() < len)
     }
 
-    fn frame(&mut self, expected: Kind) -> Result<Option<&[u8]>> {
+    fn read_frame(&mut self) -> Result<Kind> {
         let mut header = [0; HEADER_BYTES];
         self.socket.read_exact(&mut header).map_err(cut)?;
         let (kind, len) = frame::parse_header(header)?;
@@ -232,9 +237,21 @@ impl<R: DeserializeOwned, S: Read> Receiver<R, S> {
         if (&mut self.socket).take(len as u64).read_to_end(&mut self.payload).map_err(cut)? < len {
             return Err(cut(io::ErrorKind::UnexpectedEof.into()));
         }
+        Ok(kind)
+    }
+
+    fn frame(&mut self, expected: Kind) -> Result<Option<&[u8]>> {
+        let mut kind = self.read_frame()?;
+        while kind == Kind::Warning {
+            remark(printable(&String::from_utf8_lossy(&self.payload)))?;
+            kind = self.read_frame()?;
+        }
         match kind {
             Kind::End => Ok(None),
-            Kind::Failure => bail!(Failure(String::from_utf8_lossy(&self.payload).into_owned())),
+            Kind::Failure | Kind::Lack => bail!(Failure {
+                message: String::from_utf8_lossy(&self.payload).into_owned(),
+                is_lack: kind == Kind::Lack
+            }),
             _ if kind == expected => Ok(Some(&self.payload)),
             _ => bail!(frame::out_of_step()),
         }

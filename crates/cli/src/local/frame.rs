@@ -21,6 +21,10 @@ pub enum Kind {
     End = 3,
     /// The call failed, for the reason given as text.
     Failure = 4,
+    /// The same, because something that the answer needs is missing or damaged.
+    Lack = 5,
+    /// A line for standard error. It may come between any two frames.
+    Warning = 6,
 }
 
 pub fn header(kind: Kind, len: usize) -> io::Result<[u8; HEADER_BYTES]> {
@@ -29,7 +33,9 @@ pub fn header(kind: Kind, len: usize) -> io::Result<[u8; HEADER_BYTES]> {
 }
 
 pub fn parse_header([kind, len @ ..]: [u8; HEADER_BYTES]) -> io::Result<(Kind, usize)> {
-    let kind = [Kind::Message, Kind::Data, Kind::End, Kind::Failure].into_iter().find(|k| *k as u8 == kind);
+    let kind = [Kind::Message, Kind::Data, Kind::End, Kind::Failure, Kind::Lack, Kind::Warning]
+        .into_iter()
+        .find(|k| *k as u8 == kind);
     Ok((kind.ok_or_else(out_of_step)?, bounded(u32::from_le_bytes(len) as usize)?))
 }
 

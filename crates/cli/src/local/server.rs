@@ -123,6 +123,14 @@ impl Output {
         self.send(Kind::Message, &json).await
     }
 
+    /// Has the command print each line of a text on standard error.
+    pub async fn warn(&mut self, text: &str) -> Result<()> {
+        for line in text.lines() {
+            self.send(Kind::Warning, line.as_bytes()).await?;
+        }
+        Ok(())
+    }
+
     /// Sends part of a stream of bytes.
     pub async fn data(&mut self, bytes: &[u8]) -> Result<()> {
         for chunk in bytes.chunks(CHUNK_BYTES) {
@@ -135,7 +143,10 @@ impl Output {
     pub async fn end(&mut self, outcome: Result<()>) -> Result<()> {
         match outcome {
             Ok(()) => self.send(Kind::End, &[]).await,
-            Err(error) => self.send(Kind::Failure, crate::describe(&error).as_bytes()).await,
+            Err(error) => {
+                let kind = if crate::is_lack(&error) { Kind::Lack } else { Kind::Failure };
+                self.send(kind, crate::describe(&error).as_bytes()).await
+            }
         }
     }
 

@@ -161,6 +161,6 @@ fn getting_a_folder_warns_of_files_that_were_saved_here_and_not_yet_sent() {
     analyst.put("unsent/b", b"1.57").unwrap();
     for (prefix, is_warned) in [("", true), ("analyst-0/", true), ("analyst-0/sent/", false)] {
         let get = run(analyst.command(["get", "-r", prefix, "-o", out.to_str().unwrap()]), b"");
-        assert_eq!(String::from_utf8_lossy(&get.stderr).contains("saved here"), is_warned, "{get:?}");
+        assert_eq!(String::from_utf8_lossy(&get.stderr).contains("on the way"), is_warned, "{get:?}");
     }
 }

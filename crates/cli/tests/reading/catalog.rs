@@ -131,7 +131,10 @@ fn a_catalog_ahead_of_a_store_that_was_rolled_back_lists_only_what_the_store_has
     fs::rename(&image, analyst.data_dir())?;
 
     // Offline there are no seeds, so what is left is listed by id alone.
+    let settings = analyst.dir().join("config.toml");
+    fs::write(&settings, "stale = true\nproxy = 'socks5://127.0.0.1:1'")?;
     assert_eq!(names(analyst)?, ["?"]);
+    fs::remove_file(settings)?;
     analyst.start()?;
     analyst.sync()?;
     assert_eq!(names(analyst)?, ["gateway-0/new.csv", "gateway-0/old.csv"]);

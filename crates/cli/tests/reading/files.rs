@@ -115,7 +115,10 @@ async fn an_appended_file_reads_whole_through_repeats_and_rotation_but_never_acr
     assert_eq!(read(&reader, "gateway-0/log", None).await?, b"new");
     assert_eq!(read(&reader, "gateway-0/torn", Some(4..6)).await?, b"ef");
     let torn = read(&reader, "gateway-0/torn", None).await.unwrap_err();
-    assert!(matches!(torn.downcast_ref(), Some(ReadError::Incomplete { offset: 2, .. })), "{torn}");
+    assert!(
+        matches!(torn.downcast_ref(), Some(ReadError::Incomplete { gap, .. }) if *gap == (2..4)),
+        "{torn}"
+    );
 
     let page = reader.browse(Browse { limit: 10, ..Browse::default() }).await?;
     assert_eq!(page.files.iter().map(|file| file.size).collect::<Vec<_>>(), [3, 6, 6]);

@@ -52,6 +52,14 @@ def client(node, **instead):
     return boto3.client("s3", "us-east-1", endpoint_url=s3["url"], config=config, **keys)
 
 
+@contextlib.contextmanager
+def restarted_analyst(*flags):
+    os.kill(NODES["analyst-0"]["pid"], signal.SIGKILL)
+    run = [MESH["binary"], "--dir", NODES["analyst-0"]["dir"], "--json", "run", "--s3=0", "--until-stdin-closes", *flags]
+    with subprocess.Popen(run, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as restarted:
+        yield client("analyst-0", url=next(line["url"] for line in map(json.loads, restarted.stderr) if "url" in line))
+
+
 def refusal(call, **arguments):
     try:
         call(**{"Bucket": BUCKET} | arguments)
@@ -248,20 +256,19 @@ def an_analyst_that_is_cut_off_never_says_no_such_key():
     assert refusal(client("analyst-0").list_objects_v2) == "ServiceUnavailable"
 
 
-def an_analyst_that_cannot_catch_up_reads_but_passes_off_no_listing_as_whole():
+def an_analyst_that_hears_one_archive_of_three_answers_in_full_and_warns():
     client("gateway-0").put_object(Bucket=BUCKET, Key="level.csv", Body=b"1.42")
     settle()
-    for node in ["archive-1", "archive-2", "analyst-0"]:
+    for node in ["archive-1", "archive-2"]:
         os.kill(NODES[node]["pid"], signal.SIGKILL)
-    run = [MESH["binary"], "--dir", NODES["analyst-0"]["dir"], "--json", "run", "--s3=0", "--until-stdin-closes"]
-    with subprocess.Popen(run, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as restarted:
-        analyst = client("analyst-0", url=next(line["url"] for line in map(json.loads, restarted.stderr) if "url" in line))
+    with restarted_analyst() as analyst:
         assert analyst.get_object(Bucket=BUCKET, Key="gateway-0/level.csv")["Body"].read() == b"1.42"
         assert doubt(analyst.head_object(Bucket=BUCKET, Key="gateway-0/level.csv")) == "behind"
-        assert refusal(analyst.list_objects_v2) == "ServiceUnavailable"
+        listing = analyst.list_objects_v2(Bucket=BUCKET)
+        assert [file["Key"] for file in listing["Contents"]] == ["gateway-0/level.csv"] and doubt(listing) == "behind"
 
 
-def an_analyst_that_loses_touch_reads_and_lists_but_says_so():
+def an_analyst_that_loses_touch_answers_only_if_told_to_take_what_is_at_hand():
     version = client("gateway-0").put_object(Bucket=BUCKET, Key="level.csv", Body=b"1.42")["VersionId"]
     analyst, level = client("analyst-0"), {"Bucket": BUCKET, "Key": "gateway-0/level.csv"}
     settle()
@@ -270,13 +277,14 @@ def an_analyst_that_loses_touch_reads_and_lists_but_says_so():
     for node in NODES.values():
         if not node["s3"]:
             os.kill(node["pid"], signal.SIGKILL)
-    while blindmesh("analyst-0", "status")[0]["holders"]["live"] > 0:
-        pass
-    assert doubt(analyst.head_object(**level)) == "behind"
-    analyst.put_object(Bucket=BUCKET, Key="analyst-0/notes", Body=b"dry")
-    for listing in [analyst.list_objects, analyst.list_objects_v2]:
-        assert doubt(listing(Bucket=BUCKET)) == "behind, unsent"
-        assert doubt(listing(Bucket=BUCKET, Prefix="gateway-0/")) == "behind"
+    assert refusal(analyst.head_object, Key=level["Key"]) == "503"
+    assert refusal(analyst.list_objects) == refusal(analyst.list_objects_v2) == "ServiceUnavailable"
+    with restarted_analyst("--stale") as analyst:
+        assert doubt(analyst.head_object(**level)) == "behind"
+        analyst.put_object(Bucket=BUCKET, Key="analyst-0/notes", Body=b"dry")
+        for listing in [analyst.list_objects, analyst.list_objects_v2]:
+            assert doubt(listing(Bucket=BUCKET)) == "behind, unsent"
+            assert doubt(listing(Bucket=BUCKET, Prefix="gateway-0/")) == "behind"
 
 
 def strangers_cannot_hold_every_connection():

@@ -3,12 +3,13 @@
 use blindmesh_node::{Error, ReadError};
 use s3s::{S3Error, S3ErrorCode, s3_error};
 
-/// Clients retry a 503, and believe a 404. So only a node that is sure ever answers the latter.
+/// Clients retry a 503, and believe a 404. So the latter comes only from a node that is sure, or was told
+/// to answer with what is at hand.
 pub(super) fn to_s3(error: impl Into<Error>) -> S3Error {
     use ReadError::*;
     let error = error.into();
     let code = match &error {
-        Error::Read(NotFound(_) | Hidden(_)) => S3ErrorCode::NoSuchKey,
+        Error::Read(NotFound(_) | NotAtHand(_) | Hidden(_)) => S3ErrorCode::NoSuchKey,
         Error::Read(OutOfRange { .. }) => S3ErrorCode::InvalidRange,
         Error::Read(Garbage(_)) => S3ErrorCode::InternalError,
         Error::Read(_) | Error::Stopped => S3ErrorCode::ServiceUnavailable,

@@ -1,6 +1,6 @@
 //! `ListObjectsV2`, and the older `ListObjects` in terms of it.
 
-use blindmesh_node::{Browse, Doubt, Page, ReadError, Stat};
+use blindmesh_node::{Browse, Doubts, Page, Stat};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
 use s3s::{S3Response, S3Result, s3_error};
@@ -61,15 +61,11 @@ impl Bucket {
         Ok(doubt::reply(output, &doubts))
     }
 
-    /// A client takes a listing to be whole, so it is refused while catching up, which soon passes. The
-    /// other doubts can last, and one gateway can cause them, so they are only told.
-    async fn browse(&self, request: Browse) -> blindmesh_node::Result<(Page, Vec<Doubt>)> {
-        let (reader, prefix) = (self.node.reader()?, request.prefix.clone());
-        let page = reader.browse(request).await?;
-        if reader.is_behind() {
-            return Err(ReadError::Behind(prefix).into());
-        }
-        Ok((page, reader.doubts_under(&prefix).await?))
+    /// Later pages are checked like the first, since a client may keep a token for as long as it likes.
+    async fn browse(&self, request: Browse) -> blindmesh_node::Result<(Page, Doubts)> {
+        let reader = self.node.reader()?;
+        let doubts = reader.accept(reader.check(&request.prefix).await?)?;
+        Ok((reader.browse(request).await?, doubts))
     }
 
     pub(super) async fn list_v1(&self, input: ListObjectsInput) -> Answer<ListObjectsOutput> {

@@ -16,8 +16,9 @@ use super::write::md5_tag;
 
 impl Bucket {
     pub(super) async fn head(&self, input: HeadObjectInput) -> Answer<HeadObjectOutput> {
-        let file = self.open(input.key, input.version_id, input.part_number).await?;
-        let stat = file.stat();
+        let target = target(&input.key, input.version_id.as_deref(), input.part_number)?;
+        let file = self.node.reader().map_err(to_s3)?.open(&target).await.map_err(to_s3)?;
+        let stat = expect_named(file.stat(), &input.key)?;
         expect_unchanged(stat, input.if_match, input.if_unmodified_since)?;
         expect_changed(stat, input.if_none_match, input.if_modified_since)?;
         let output = HeadObjectOutput {
@@ -32,12 +33,13 @@ impl Bucket {
     }
 
     pub(super) async fn get(&self, input: GetObjectInput) -> Answer<GetObjectOutput> {
-        let file = self.open(input.key, input.version_id, input.part_number).await?;
-        let stat = file.stat();
-        expect_unchanged(stat, input.if_match, input.if_unmodified_since)?;
-        expect_changed(stat, input.if_none_match, input.if_modified_since)?;
-        let asked =
-            input.range.map(|range| range.check(stat.size)).transpose()?.filter(|range| !range.is_empty());
+        let target = target(&input.key, input.version_id.as_deref(), input.part_number)?;
+        let choose =
+            |file: &File| Some(wanted_range(&input, file.stat()).ok()?.unwrap_or(0..file.stat().size));
+        let (file, contents) =
+            self.node.reader().map_err(to_s3)?.read(&target, choose).await.map_err(to_s3)?;
+        let stat = expect_named(file.stat(), &input.key)?;
+        let asked = wanted_range(&input, stat)?;
         let range = asked.clone().unwrap_or(0..stat.size);
         let output = GetObjectOutput {
             content_length: Some(signed(range.end - range.start)),
@@ -47,24 +49,33 @@ impl Bucket {
             e_tag: Some(tag(stat)),
             last_modified: Some(modified(stat)),
             accept_ranges: Some("bytes".to_owned()),
-            body: Some(body(file.read(range).map_err(to_s3)?).await?),
+            body: Some(body(contents.ok_or(s3_error!(InternalError))?).await?),
             ..Default::default()
         };
         Ok(doubt::reply(output, file.doubts()))
     }
+}
 
-    /// A version's id is its object's.
-    async fn open(&self, key: String, version: Option<String>, part: Option<PartNumber>) -> S3Result<File> {
-        if part.is_some_and(|number| number != 1) {
-            return Err(s3_error!(InvalidArgument, "An object has one part, however it was uploaded."));
-        }
-        let target = match version.filter(|version| version != "null") {
-            Some(version) => Target::Id(version.parse().or(Err(s3_error!(NoSuchVersion)))?),
-            None => Target::Name(key.clone()),
-        };
-        let file = self.node.reader().map_err(to_s3)?.open(&target).await.map_err(to_s3)?;
-        if file.stat().name == key { Ok(file) } else { Err(s3_error!(NoSuchVersion)) }
+/// A version's id is its object's.
+fn target(key: &str, version: Option<&str>, part: Option<PartNumber>) -> S3Result<Target> {
+    if part.is_some_and(|number| number != 1) {
+        return Err(s3_error!(InvalidArgument, "An object has one part, however it was uploaded."));
     }
+    Ok(match version.filter(|version| *version != "null") {
+        Some(version) => Target::Id(version.parse().or(Err(s3_error!(NoSuchVersion)))?),
+        None => Target::Name(key.to_owned()),
+    })
+}
+
+fn expect_named<'a>(stat: &'a Stat, key: &str) -> S3Result<&'a Stat> {
+    if stat.name == key { Ok(stat) } else { Err(s3_error!(NoSuchVersion)) }
+}
+
+/// The range that a request asks for, if it is for less than all; or why it gets no bytes.
+fn wanted_range(input: &GetObjectInput, stat: &Stat) -> S3Result<Option<std::ops::Range<u64>>> {
+    expect_unchanged(stat, input.if_match.clone(), input.if_unmodified_since.clone())?;
+    expect_changed(stat, input.if_none_match.clone(), input.if_modified_since.clone())?;
+    Ok(input.range.map(|range| range.check(stat.size)).transpose()?.filter(|range| !range.is_empty()))
 }
 
 /// Waits for the first bytes, so that most failures are still in time to be a proper error. After that,

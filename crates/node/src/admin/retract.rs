@@ -13,7 +13,8 @@ impl Node {
         let mut roster = self.roster_as_admin()?;
         let mut objects = Vec::new();
         for target in targets {
-            objects.push(self.reader()?.open(&Target::from(target.as_str())).await?.stat().id);
+            objects
+                .push(self.reader()?.at_hand_if(true).open(&Target::from(target.as_str())).await?.stat().id);
         }
         let node = self.clone();
         blocking(move || node.enact(&roster.retract(&node.0.signer, &objects)?).map(|()| objects)).await

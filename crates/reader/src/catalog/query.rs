@@ -120,6 +120,13 @@ impl<'a> Snapshot<'a> {
         Ok(rows.collect::<Result<_, _>>()?)
     }
 
+    /// Visits one producer's batches that could not be opened yet.
+    pub fn each_sealed_batch(&self, producer: MachineId, mut visit: impl FnMut(BatchRef)) -> Result<()> {
+        let mut select = self.db.prepare_cached(&[SELECT_BATCH, "WHERE b.sealed AND p.id = ?"].join(" "))?;
+        let mut batches = select.query_map([producer.as_bytes()], parse_batch)?;
+        Ok(batches.try_for_each(|batch| batch.map(&mut visit))?)
+    }
+
     fn batches(&self, clauses: &str, params: impl Params) -> Result<Vec<(i64, BatchRef)>> {
         let mut select = self.db.prepare_cached(&[SELECT_BATCH, clauses].join(" "))?;
         let rows = select.query_map(params, |row| Ok((row.get(4)?, parse_batch(row)?)))?;

@@ -218,7 +218,7 @@ impl SalvagedFile<'_> {
     /// Writes its plaintext. After an error, what was written is true but not all of it.
     pub fn write_to(&self, out: &mut dyn Write) -> Result<()> {
         for piece in &self.layout.pieces {
-            let gap = || Error::Incomplete { name: self.stat().name.clone(), offset: piece.start };
+            let gap = || Error::Incomplete { name: self.stat().name.clone(), gap: piece.start..piece.end() };
             let mut offset = 0;
             self.salvage.decrypt(piece.object.as_ref().ok_or_else(gap)?, |bytes| {
                 let within = |at: u64| at.saturating_sub(offset).min(bytes.len() as u64) as usize;

@@ -10,7 +10,6 @@ use super::need::Ours;
 use super::{Follower, can_meet, follows};
 use crate::Now;
 use crate::cx::Cx;
-use crate::limits::COPIES;
 use crate::peers::Dialler;
 
 /// Once some archives have answered, how long the rest are waited for.
@@ -33,19 +32,11 @@ impl Follower {
         CatchUp { since: cx.now, targets: None }
     }
 
-    /// Whether the syncs since then may have missed a replicated object, all its holders being silent.
-    pub fn may_have_missed_objects(&self, since: Now) -> bool {
-        self.doubted_at.is_some_and(|at| at >= since)
-    }
-
     pub fn has_fetched(&mut self, cx: &mut Cx, dialler: &Dialler, wait: &mut CatchUp) -> bool {
         if !follows(cx) {
             return true;
         }
         if wait.targets.is_none() && self.have_archives_answered(cx, dialler, wait.since) {
-            if self.may_all_holders_be_out_of_reach(cx, wait.since) {
-                self.doubted_at = Some(cx.now);
-            }
             let target =
                 |(archive, producer)| (archive, producer, self.claims.runs(archive, producer).to_vec());
             wait.targets = Some(self.fetcher.unsettled().map(target).collect());
@@ -65,20 +56,6 @@ impl Follower {
         true
     }
 
-    /// Whether the archives that have not answered since then could hold an object between them.
-    ///
-    /// We can fetch nothing from one that only dials. But a publisher gave its object to one that can be
-    /// dialled, so live ones that only dial are no cause for doubt until some other is silent.
-    fn may_all_holders_be_out_of_reach(&self, cx: &Cx, since: Now) -> bool {
-        let has_answered = |archive| match cx.conns.to_archive(archive) {
-            Some(conn) => self.heartbeats.has_answered(conn, since),
-            None => archive == cx.me(),
-        };
-        let unheard: Vec<_> = cx.roster.archives().filter(|archive| !has_answered(archive.id)).collect();
-        unheard.len() >= COPIES
-            && unheard.iter().any(|archive| can_meet(cx, archive.id) || !self.claims.counts(archive.id))
-    }
-
     /// Every archive that can be reached has sent its have-list since `since`, and one has our roster.
     fn have_archives_answered(&self, cx: &mut Cx, dialler: &Dialler, since: Now) -> bool {
         let others: Vec<_> =
@@ -93,7 +70,7 @@ impl Follower {
             Some(conn) => self.heartbeats.has_answered(conn, since),
             None if cx.role == Role::Gateway => true,
             None if can_meet(cx, archive) => dialler.has_failed(archive, since),
-            // We could fetch nothing from it, so it is enough to know whether it lives.
+            // The follower fetches nothing from it, so it is enough to know whether it lives.
             None => {
                 self.claims.get(archive).is_some_and(|it| it.is_live)
                     || self.probes.hearers_of(cx, archive).is_empty()

@@ -18,9 +18,9 @@ impl Engine {
         self.follower.is_caught_up()
     }
 
-    /// Whether the syncs since then may have missed a replicated object, all its holders being silent.
-    pub fn may_have_missed_objects(&self, since: Now) -> bool {
-        self.follower.may_have_missed_objects(since)
+    /// Whether this machine's operator has given a batch up.
+    pub fn is_written_off(&self, batch: &BatchRef) -> bool {
+        self.snapshot().is_written_off(batch)
     }
 
     /// How many live copies a batch has. A gateway takes no census, and knows only of its three receipts.

@@ -81,8 +81,6 @@ pub(crate) struct Follower {
     fetcher: Fetcher,
     load: Load,
     is_caught_up: bool,
-    /// When a catch-up last went ahead without enough archives to hold an object between them.
-    doubted_at: Option<Now>,
     alarm: Alarm,
     lost: Lost,
     overgrown: Overgrown,
@@ -155,6 +153,11 @@ impl Follower {
     }
 
     /// The node has caught up since its start.
+    /// The connected archives that may be able to reach this one.
+    pub fn hearers_of(&self, cx: &Cx, archive: MachineId) -> Vec<ConnId> {
+        self.probes.hearers_of(cx, archive)
+    }
+
     pub fn on_caught_up(&mut self) {
         self.is_caught_up = true;
     }
@@ -476,7 +479,7 @@ impl Follower {
 }
 
 /// Whether this node follows archives' have-lists.
-fn follows(cx: &Cx) -> bool {
+pub(crate) fn follows(cx: &Cx) -> bool {
     cx.config.keep != Keep::Own && !cx.frugal
 }
 
@@ -486,12 +489,12 @@ fn producers(roster: &Roster) -> BTreeSet<MachineId> {
 }
 
 /// The other archives to which we have no connection.
-fn unheard_archives(cx: &Cx) -> Vec<MachineId> {
+pub(crate) fn unheard_archives(cx: &Cx) -> Vec<MachineId> {
     let others = cx.roster.archives().map(|archive| archive.id).filter(|&id| id != cx.me());
     others.filter(|&id| cx.conns.to_archive(id).is_none()).collect()
 }
 
 /// Whether we or an archive have an address for the other to dial.
-fn can_meet(cx: &Cx, archive: MachineId) -> bool {
+pub(crate) fn can_meet(cx: &Cx, archive: MachineId) -> bool {
     [archive, cx.me()].iter().any(|&id| cx.roster.machine(id).is_some_and(|it| it.address.is_some()))
 }

@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Batch, BatchRef, CapsuleId, MAX_POSITION, MachineId, ObjectId};
-use blindmesh_store::{Error, Shelf};
+use blindmesh_seal::{Batch, CapsuleId, MAX_POSITION, MachineId, ObjectId};
+use blindmesh_store::{Error, Run, Shelf};
 use bytes::Bytes;
 
-use crate::limits::{QUERY_CAPSULES, QUERY_RANGE_BYTES, REPLY_BYTES};
+use crate::cx::cx;
+use crate::limits::{QUERY_CAPSULES, QUERY_RANGE_BYTES, REPLY_BYTES, WANT_BATCHES};
 use crate::refusal::Handled;
-use crate::wire::{Message, Query, Reply};
+use crate::wire::{Message, ProducerRuns, Query, Reply};
 use crate::{ConnId, Engine, Refusal, lies};
 
 /// A reply with a producer's own batches crosses its radio, so it is kept short.
@@ -17,19 +18,19 @@ const PUBLISHED_BYTES: usize = 64 << 10;
 
 impl Engine {
     pub(crate) fn on_query(&mut self, conn: ConnId, asker: Role, number: u64, query: Query) -> Handled {
+        if !may_ask(asker, &query) {
+            return Err(Refusal::TooMuch);
+        }
         let answer = match query {
-            Query::Capsules(ids) if ids.len() <= QUERY_CAPSULES && asker != Role::Gateway => {
-                self.answer_capsules(&ids)
-            }
-            Query::Range { batch, index, range } if is_legal(&batch, &range) => {
-                self.store.prove(&batch, index, range).map(Reply::Range)
-            }
+            Query::Capsules(ids) => self.answer_capsules(&ids),
+            Query::Range { batch, index, range } => self.store.prove(&batch, index, range).map(Reply::Range),
             Query::Published { position, id, end } => {
                 self.answer_published(self.conns[conn].peer, position, id, end)
             }
-            Query::Due(after) if asker == Role::Analyst => Ok(self.due_capsules(after)),
-            Query::Rewrapped(after) if asker == Role::Analyst => Ok(self.rewraps_to_check(after)),
-            _ => return Err(Refusal::TooMuch),
+            Query::Runs(producers) => Ok(self.answer_runs(producers)),
+            Query::Batches { producer, run, positions } => self.answer_batches(producer, &run, positions),
+            Query::Due(after) => Ok(self.due_capsules(after)),
+            Query::Rewrapped(after) => Ok(self.rewraps_to_check(after)),
         };
         let reply = answer.unwrap_or_else(|error| match error {
             Error::Missing | Error::Damaged if self.is_caught_up() => Reply::Missing,
@@ -45,16 +46,46 @@ impl Engine {
     fn answer_capsules(&mut self, ids: &[CapsuleId]) -> Result<Reply, Error> {
         let (mut found, mut bytes) = (Vec::new(), 0);
         for &id in ids {
-            if let Some(keyed) = crate::notes::keyed(crate::cx::cx!(self), id, true)
-                .ok()
-                .flatten()
-                .filter(|_| bytes < REPLY_BYTES)
+            if let Some(keyed) =
+                crate::notes::keyed(cx!(self), id, true).ok().flatten().filter(|_| bytes < REPLY_BYTES)
             {
                 bytes += keyed.capsule.len() + keyed.rewraps.iter().map(Bytes::len).sum::<usize>();
                 found.push(keyed);
             }
         }
         if found.is_empty() { Err(Error::Missing) } else { Ok(Reply::Capsules(found)) }
+    }
+
+    fn answer_runs(&mut self, producers: Vec<MachineId>) -> Reply {
+        self.follower.announce(cx!(self));
+        let (mut runs, mut bytes) = (Vec::new(), 0);
+        for producer in producers {
+            if bytes >= REPLY_BYTES {
+                break;
+            }
+            let held = self.follower.claims().runs(self.me(), producer).to_vec();
+            bytes += size_of::<ProducerRuns>() + size_of_val(&held[..]);
+            runs.push(ProducerRuns { producer, runs: held });
+        }
+        Reply::Runs { runs: lies::about_list(runs, None), is_caught_up: self.is_caught_up() }
+    }
+
+    fn answer_batches(
+        &mut self,
+        producer: MachineId,
+        run: &Run,
+        positions: Range<u64>,
+    ) -> Result<Reply, Error> {
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        for (batch, _) in self.store.chain(Shelf::Listed, producer, run, positions, true, WANT_BATCHES)? {
+            let batch = self.store.batch(&batch)?.bytes().clone();
+            bytes += batch.len();
+            if bytes > REPLY_BYTES && !batches.is_empty() {
+                break;
+            }
+            batches.push(batch);
+        }
+        Ok(Reply::Batches(batches))
     }
 
     fn answer_published(
@@ -100,6 +131,16 @@ impl Engine {
     }
 }
 
-fn is_legal(batch: &BatchRef, range: &Range<u64>) -> bool {
-    batch.first < MAX_POSITION && range.start < range.end && range.end - range.start <= QUERY_RANGE_BYTES
+/// Whether a query is within its bounds, and is one that this role may put.
+pub(super) fn may_ask(asker: Role, query: &Query) -> bool {
+    let is_legal = |range: &Range<u64>, most| range.start < range.end && range.end - range.start <= most;
+    match query {
+        Query::Range { batch, range, .. } => batch.first < MAX_POSITION && is_legal(range, QUERY_RANGE_BYTES),
+        Query::Published { .. } => true,
+        _ if asker == Role::Gateway => false,
+        Query::Capsules(ids) => ids.len() <= QUERY_CAPSULES,
+        Query::Runs(_) => true,
+        Query::Batches { run, positions, .. } => run.end <= MAX_POSITION && is_legal(positions, MAX_POSITION),
+        Query::Due(_) | Query::Rewrapped(_) => asker == Role::Analyst,
+    }
 }

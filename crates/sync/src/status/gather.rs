@@ -103,14 +103,6 @@ impl Engine {
         }
     }
 
-    /// Whether so many archives are silent that all copies of a new object could be among them.
-    pub fn is_cut_off(&mut self, now: Now) -> bool {
-        self.now = now;
-        self.follower.refresh_liveness(cx!(self));
-        let Holders { live, total } = self.holders();
-        total.saturating_sub(live) >= COPIES
-    }
-
     fn holders(&self) -> Holders {
         let live = match self.role {
             Role::Gateway => self.publisher.summary.live_archives as usize,

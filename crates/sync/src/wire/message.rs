@@ -109,6 +109,8 @@ pub enum Message {
     // Reads and keys.
 
     #[n(26)] Query { #[n(0)] number: u64, #[n(1)] query: Query },
+    /// A query for an archive that the sender cannot reach. The peer asks it, and sends its `Reply` back.
+    #[n(40)] PassOn { #[n(0)] number: u64, #[n(1)] archive: MachineId, #[n(2)] query: Query },
     #[n(27)] Reply { #[n(0)] number: u64, #[n(1)] reply: Reply },
     /// Envelopes and rewraps.
     #[n(28)] Notes(#[n(0)] NoteMessage),

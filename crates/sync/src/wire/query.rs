@@ -4,11 +4,12 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::{BatchRef, CapsuleId, ObjectId};
+use blindmesh_seal::{BatchRef, CapsuleId, MachineId, ObjectId};
+use blindmesh_store::Run;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use super::{Serial, blob, bounded};
+use super::{ProducerRuns, Serial, blob, bounded};
 use crate::limits::{QUERY_CAPSULES, REWRAPS_PER_CAPSULE};
 
 /// A question.
@@ -21,6 +22,11 @@ pub enum Query {
     #[n(1)] Range { #[n(0)] batch: BatchRef, #[n(1)] index: u32, #[n(2)] range: Range<u64> },
     /// The asker's own batch that has this object at this position, and those that follow, up to `end`.
     #[n(2)] Published { #[n(0)] position: u64, #[n(1)] id: ObjectId, #[n(2)] end: u64 },
+    /// The runs that the archive holds of these producers, or of as many of the first as fit. The reply
+    /// follows any change to the have-list, so a follower need name none.
+    #[n(5)] Runs(#[n(0)] Vec<MachineId>),
+    /// The batches at `positions` on the chain behind a run's tip, without their bodies, from the last backwards.
+    #[n(6)] Batches { #[n(0)] producer: MachineId, #[n(1)] run: Run, #[n(2)] positions: Range<u64> },
     /// A page of the capsules that await a rewrap, by id, after this one.
     #[n(10)] Due(#[n(0)] Option<CapsuleId>),
     /// A page of the live rewraps whose old seals are not erased yet, from the changes after this one.
@@ -38,6 +44,10 @@ pub enum Reply {
     #[n(2)] Capsules(#[cbor(n(0), decode_with = "bounded::list::<_, _, QUERY_CAPSULES>")] Vec<Keyed>),
     #[n(3)] Range(#[cbor(n(0), with = "blob")] Bytes),
     #[n(4)] Batches(#[cbor(n(0), with = "blob::list")] Vec<Bytes>),
+    /// An archive that has not caught up since its start may lack what it once signed for.
+    #[n(5)] Runs { #[n(0)] runs: Vec<ProducerRuns>, #[n(1)] is_caught_up: bool },
+    /// The query was to be passed on, and that brought no answer.
+    #[n(6)] Unreached,
     #[n(10)] Due(#[n(0)] Vec<CapsuleId>),
     #[n(11)] Rewrapped { #[cbor(n(0), with = "blob::list")] notes: Vec<Bytes>, #[n(1)] through: Serial },
 }

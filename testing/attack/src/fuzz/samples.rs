@@ -48,6 +48,8 @@ fn rare_messages() -> Vec<Message> {
         Query::Capsules(vec![FORGED.capsule.id()]),
         Query::Range { batch, index: 0, range: 0..1 },
         Query::Published { position: 0, id, end: 1 },
+        Query::Runs(vec![producer]),
+        Query::Batches { producer, run, positions: 0..1 },
         Query::Due(None),
         Query::Rewrapped(Serial::default()),
     ];
@@ -77,6 +79,7 @@ fn rare_messages() -> Vec<Message> {
         Message::Have { changes: runs.clone(), fresh: true, of: Some(archive) },
         Message::Stranded { archive, runs },
         Message::Busy,
+        Message::PassOn { number: 1, archive, query: Query::Runs(Vec::new()) },
         Message::Want(want),
     ];
     let queries = queries.map(|query| Message::Query { number: 1, query });

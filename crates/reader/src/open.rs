@@ -1,0 +1,107 @@
+//! Finding what a name or an id stands for, while the archives are asked whether there is anything newer.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use blindmesh_seal::{Label, ObjectId};
+use futures_util::future::join;
+
+use crate::file::{Layout, Source};
+use crate::intake::folder_of;
+use crate::object::{Located, Opened};
+use crate::{Contents, Doubts, Error, File, Reader, Result, Stat, Target};
+
+impl Reader {
+    /// Finds a name or an id. A node that cannot be sure that it is missing says that it is behind.
+    pub async fn open(&self, target: &Target) -> Result<File> {
+        if let Some(file) = self.open_unsent(target).await? {
+            return Ok(file);
+        }
+        match target {
+            Target::Id(id) => self.open_id(*id).await,
+            Target::Name(name) => self.open_checked(name, &self.check(name).await?).await,
+        }
+    }
+
+    /// Opens a file, and starts to read whichever range of it `choose` gives.
+    ///
+    /// Most often the latest version is the one that this node knows already. So it starts on that at once, and
+    /// throws the bytes away if the archives then tell of a later one.
+    pub async fn read(
+        &self,
+        target: &Target,
+        choose: impl Fn(&File) -> Option<Range<u64>>,
+    ) -> Result<(File, Option<Contents>)> {
+        let start = |file: &File| choose(file).map(|range| file.read(range)).transpose();
+        let guess = async {
+            let Target::Name(name) = target else { return None };
+            let file = self.open_checked(name, &Doubts::default()).await.ok()?;
+            Some((start(&file).ok()??.begun(), file))
+        };
+        let (file, guess) = join(self.open(target), guess).await;
+        let file = file?;
+        let contents = match guess {
+            Some((contents, guessed)) if guessed.is_same_as(&file) => Some(contents),
+            _ => start(&file)?,
+        };
+        Ok((file, contents))
+    }
+
+    /// Opens a file that has just been listed, given the listing's doubts.
+    pub async fn open_listed(&self, name: &str, doubts: &Doubts) -> Result<File> {
+        match self.open_unsent(&Target::Name(name.to_owned())).await? {
+            Some(file) => Ok(file),
+            None => self.open_checked(name, doubts).await,
+        }
+    }
+
+    async fn open_checked(&self, name: &str, doubts: &Doubts) -> Result<File> {
+        let wanted = name.to_owned();
+        let found =
+            self.query(move |snapshot, visibility| Layout::named(&wanted, snapshot, visibility)).await;
+        let mut doubts = doubts.clone();
+        doubts.extend(self.rotten_under(name));
+        match found {
+            Ok(Some(layout)) => {
+                let doubts = self.accept(layout.doubts_among(&doubts))?;
+                Ok(File::new(self, Source::Catalog(layout), doubts))
+            }
+            Ok(None) => Err(self.not_found(name.to_owned(), doubts)),
+            Err(hidden @ Error::Hidden(_)) => self.accept(doubts).and(Err(hidden)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Objects move from the outbox to the store, so looking here first misses none. Nothing under this
+    /// machine's name is later than what it has yet to send, so no archive need be asked.
+    async fn open_unsent(&self, target: &Target) -> Result<Option<File>> {
+        let found = self.find_in_outbox(target).await?;
+        let source = found.map(|object| Source::Outbox(self.stat_of(&object), Arc::new(object)));
+        Ok(source.map(|source| File::new(self, source, Doubts::default())))
+    }
+
+    /// An id stands for the same bytes for ever, so the archives are asked only if it is not known.
+    async fn open_id(&self, id: ObjectId) -> Result<File> {
+        let mut located = self.locate(id).await?;
+        if located.places.is_empty() {
+            let doubts = self.check("").await?;
+            located = self.locate(id).await?;
+            if located.places.is_empty() {
+                return Err(self.not_found(id.to_string(), doubts.without_sealed()));
+            }
+        }
+        let layout = Layout::whole(self.stat_of(&self.open_object(&located).await?), located);
+        Ok(File::new(self, Source::Catalog(layout), Doubts::default()))
+    }
+
+    async fn locate(&self, id: ObjectId) -> Result<Located> {
+        self.update_catalog().await?;
+        Ok(Located { id, places: self.query(move |snapshot, _| snapshot.places(&id)).await? })
+    }
+
+    fn stat_of(&self, object: &Opened) -> Stat {
+        let Label { name, time_ns, media_type, md5, .. } = object.label.clone();
+        let name = format!("{}/{name}", folder_of(&self.0.host.roster(), object.producer));
+        Stat { name, id: object.id, size: object.plaintext_len(), time_ns, media_type, md5 }
+    }
+}

@@ -1,0 +1,275 @@
+//! What an answer lacks, or may lack, in words that say what to do about it.
+
+use std::fmt::{self, Display};
+use std::ops::Range;
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::MachineId;
+use blindmesh_store::Run;
+use blindmesh_sync::limits::COPIES;
+
+use super::holes::ONE_OUTBOX;
+use crate::intake::folder_of;
+
+/// How many archives, or doubts, a message spells out.
+const SPELLED_OUT: usize = 6;
+
+/// One reason to think that an answer is not whole.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// This machine is out of the mesh, and is told nothing new.
+    Removed,
+    /// No archive answered.
+    Offline,
+    /// These archives did not answer, or have yet to catch up. Three could hold a replicated object between them.
+    Dark(Vec<String>),
+    /// The catalog could not take in all that the store has, for this reason.
+    Unindexed(String),
+    /// Some of one producer's objects are not among those that the answer was drawn from.
+    Absent(Absent),
+    /// These bytes of an appended file have not arrived. The rest of it can be read.
+    Gap(Range<u64>),
+    /// A store's files have this many stretches that cannot be read, and nothing says what lay there.
+    Damaged(u64),
+}
+
+/// Objects whose names this node cannot know.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Absent {
+    /// What their names start with, before the first slash.
+    pub folder: String,
+    /// How many there are.
+    pub objects: u64,
+    /// Why they are absent.
+    pub why: Absence,
+    producer: MachineId,
+    /// From the first of their positions to the last, if that says what was written after them.
+    span: Option<Range<u64>>,
+}
+
+/// Why objects are absent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Absence {
+    /// Their producer has sent later ones first.
+    OnTheirWay,
+    /// They rotted on their producer before it could send them.
+    Lost,
+    /// They are lost, and this machine's operator has said that it is known.
+    WrittenOff,
+    /// Archives claim them, and none of those has handed them over.
+    Unfetched,
+    /// They came, and could not be stored here, for this reason.
+    Unstored(String),
+    /// Their labels cannot be opened yet.
+    Sealed,
+    /// They are missing from the one archive's folder that is being read, or are damaged there.
+    NotInFolder,
+}
+
+/// All the doubts about one answer.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Doubts(Vec<Doubt>);
+
+impl Doubt {
+    /// Whether this node knows that it lacks something, or cannot know anything. If not, it is only a warning.
+    pub fn is_lack(&self) -> bool {
+        !matches!(
+            self,
+            Self::Dark(_)
+                | Self::Gap(_)
+                | Self::Absent(Absent { why: Absence::OnTheirWay | Absence::WrittenOff, .. })
+        )
+    }
+
+    /// Its kind, for programs.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Removed | Self::Offline | Self::Dark(_) | Self::Unindexed(_) => "behind",
+            Self::Gap(_) => "gap",
+            Self::Damaged(_) => "damaged",
+            Self::Absent(absent) => match absent.why {
+                Absence::OnTheirWay => "unsent",
+                Absence::Lost | Absence::WrittenOff => "lost",
+                Absence::Unfetched | Absence::Unstored(_) => "behind",
+                Absence::Sealed => "sealed",
+                Absence::NotInFolder => "damaged",
+            },
+        }
+    }
+}
+
+impl Absent {
+    /// None so far.
+    pub(crate) fn new(roster: &Roster, producer: MachineId, why: Absence) -> Self {
+        Self { folder: folder_of(roster, producer), objects: 0, why, producer, span: None }
+    }
+
+    pub(crate) fn add(&mut self, positions: Range<u64>) {
+        self.objects = self.objects.saturating_add(positions.end - positions.start);
+        let span = self.span.get_or_insert(positions.clone());
+        *span = span.start.min(positions.start)..span.end.max(positions.end);
+    }
+
+    /// Positions tell what came first only in a log that has not forked.
+    pub(crate) fn located_in(mut self, runs: &[Run]) -> Self {
+        self.span.take_if(|_| runs.is_empty() || runs.windows(2).any(|pair| pair[1].start < pair[0].end));
+        self
+    }
+
+    pub(crate) fn into_doubt(self) -> Option<Doubt> {
+        (self.objects > 0).then_some(Doubt::Absent(self))
+    }
+
+    /// Whether all were written before the object at this place, so that none can be a later version of it.
+    fn precedes(&self, (producer, position): (MachineId, u64)) -> bool {
+        let is_before = |span: &Range<u64>| span.end <= position && position - span.start < ONE_OUTBOX;
+        producer == self.producer && self.span.as_ref().is_some_and(is_before)
+    }
+}
+
+impl Doubts {
+    /// Each of them, in no special order.
+    pub fn iter(&self) -> impl Iterator<Item = &Doubt> {
+        self.0.iter()
+    }
+
+    /// Whether any is more than a warning.
+    pub fn any_lack(&self) -> bool {
+        self.iter().any(Doubt::is_lack)
+    }
+
+    /// Whether no archive was heard at all.
+    pub fn is_cut_off(&self) -> bool {
+        self.iter().any(|doubt| matches!(doubt, Doubt::Removed | Doubt::Offline))
+    }
+
+    /// Leaves out those about objects that could not be opened, for a listing that shows them as such.
+    pub fn without_sealed(&self) -> Self {
+        let is_sealed = |doubt: &&Doubt| matches!(doubt, Doubt::Absent(Absent { why: Absence::Sealed, .. }));
+        self.iter().filter(|doubt| !is_sealed(doubt)).cloned().collect()
+    }
+
+    /// Whether something that was saved for good could exist, and not have been found.
+    pub(crate) fn may_hide_replicated(&self) -> bool {
+        self.iter().any(|doubt| doubt.is_lack() || matches!(doubt, Doubt::Dark(dark) if dark.len() >= COPIES))
+    }
+
+    /// Those that bear on one name, whose latest known object is at this place in its producer's log.
+    pub(crate) fn about(&self, name: &str, place: Option<(MachineId, u64)>) -> Self {
+        let folder = name.split_once('/').map_or(name, |(folder, _)| folder);
+        let bears = |doubt: &&Doubt| match doubt {
+            Doubt::Absent(absent) => absent.folder == folder && !place.is_some_and(|at| absent.precedes(at)),
+            _ => true,
+        };
+        self.iter().filter(bears).cloned().collect()
+    }
+}
+
+impl From<Doubt> for Doubts {
+    fn from(doubt: Doubt) -> Self {
+        Self(vec![doubt])
+    }
+}
+
+impl FromIterator<Doubt> for Doubts {
+    fn from_iter<I: IntoIterator<Item = Doubt>>(doubts: I) -> Self {
+        Self(doubts.into_iter().collect())
+    }
+}
+
+impl Extend<Doubt> for Doubts {
+    fn extend<I: IntoIterator<Item = Doubt>>(&mut self, doubts: I) {
+        for doubt in doubts {
+            if !self.0.contains(&doubt) {
+                self.0.push(doubt);
+            }
+        }
+    }
+}
+
+impl IntoIterator for Doubts {
+    type Item = Doubt;
+    type IntoIter = std::vec::IntoIter<Doubt>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter()
+    }
+}
+
+/// A line for each, the worst first.
+impl Display for Doubts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut doubts: Vec<_> = self.iter().collect();
+        doubts.sort_by_key(|doubt| !doubt.is_lack());
+        f.write_str(&spell_out(&doubts, "\n"))
+    }
+}
+
+impl Display for Doubt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Removed => {
+                f.write_str("This machine is out of the mesh, and no archive tells it anything.")
+            }
+            Self::Offline => f.write_str(
+                "There is no archive in reach, so this node may be behind: see `blindmesh status`.",
+            ),
+            Self::Dark(dark) if dark.len() < COPIES => {
+                write!(
+                    f,
+                    "Dark: {}. This node can be behind only on what is not yet replicated.",
+                    spell_out(dark, ", ")
+                )
+            }
+            Self::Dark(dark) => write!(
+                f,
+                "{} archives are dark, so this node is behind on anything that only they hold: {}.",
+                dark.len(),
+                spell_out(dark, ", ")
+            ),
+            Self::Unindexed(why) => {
+                write!(f, "The catalog of names is behind, and cannot be updated: {why}.")
+            }
+            Self::Absent(absent) => absent.fmt(f),
+            Self::Gap(Range { start, end }) => {
+                write!(f, "There is a gap: bytes {start} to {end} have not arrived.")
+            }
+            Self::Damaged(places) => write!(
+                f,
+                "The folder is damaged in {places} {}, which may have held anything: try another archive's.",
+                if *places == 1 { "place" } else { "places" }
+            ),
+        }
+    }
+}
+
+impl Display for Absent {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { folder, objects, why, .. } = self;
+        let (noun, are) = if *objects == 1 { ("object", "is") } else { ("objects", "are") };
+        write!(f, "{objects} {noun} of {folder} {are} ")?;
+        match why {
+            Absence::OnTheirWay => f.write_str("still on the way from it."),
+            Absence::Lost => f.write_str(
+                "lost, having rotted there unsent. Any of its older files may be short, or an old version. \
+                 To accept that: `blindmesh write-off`.",
+            ),
+            Absence::WrittenOff => f.write_str("lost, and written off."),
+            Absence::Unfetched => f.write_str(
+                "missing: this node is behind, and no archive in reach hands that over. See `blindmesh status`.",
+            ),
+            Absence::Unstored(why) => write!(f, "missing: this node is behind, and cannot store more: {why}."),
+            Absence::Sealed => f.write_str(
+                "sealed, and cannot be opened yet: another analyst must grant this one the keys, or an archive \
+                 that has them must return.",
+            ),
+            Absence::NotInFolder => f.write_str("missing or damaged in this folder: try another archive's."),
+        }
+    }
+}
+
+fn spell_out(items: &[impl Display], separator: &str) -> String {
+    let mut said: Vec<_> = items.iter().take(SPELLED_OUT).map(ToString::to_string).collect();
+    said.extend((items.len() > SPELLED_OUT).then(|| format!("and {} more", items.len() - SPELLED_OUT)));
+    said.join(separator)
+}

@@ -1,0 +1,171 @@
+//! Fetching the batches that archives claim and this node does not list, ahead of the follower.
+//!
+//! The follower works forwards, and this backwards, so little comes twice. Only the batches come, which have
+//! the names, and not the bodies.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use blindmesh_roster::Standing;
+use blindmesh_seal::{Batch, MachineId};
+use blindmesh_store::Run;
+use blindmesh_sync::limits::COPIES;
+use blindmesh_sync::{Query, Reply, Unlisted};
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::roll_call::Roll;
+use super::{Absence, Absent, Doubt};
+use crate::Reader;
+use crate::canvass::Verdict;
+use crate::tasks::blocking;
+
+const PRODUCERS_AT_ONCE: usize = 16;
+
+/// What cannot be replicated yet is worth the time that it takes to pass over this many silent archives.
+const OPTIONAL_QUERIES: u32 = 3;
+
+/// A lock for each producer, so that reads which lack the same batches fetch them once.
+#[derive(Default)]
+pub(crate) struct Fetching(Mutex<BTreeMap<MachineId, Arc<tokio::sync::Mutex<()>>>>);
+
+impl Roll {
+    /// The archives that claim a position of a producer's log.
+    fn claimers(&self, producer: MachineId, position: u64) -> BTreeSet<MachineId> {
+        let runs = self.claims.get(&producer).into_iter().flatten();
+        runs.filter(|(run, _)| run.positions().contains(&position)).flat_map(|(_, by)| by).copied().collect()
+    }
+
+    /// Whether the object at a position could be on three archives, as far as this call can tell.
+    ///
+    /// If it cannot, the answer does without it rather than fail. So one archive that claims what it does not
+    /// have stops no read, and nor does one that went dark with the only copy of what a gateway will send again.
+    fn may_be_replicated(&self, producer: MachineId, position: u64) -> bool {
+        let mut holders = self.claimers(producer, position);
+        if !holders.is_disjoint(&self.answered) {
+            holders.extend(self.dark.iter().chain(&self.late));
+        }
+        holders.len() >= COPIES
+    }
+}
+
+impl Reader {
+    /// Returns a doubt for each producer of which something that matters could not be fetched.
+    pub(super) async fn fetch_unlisted(&self, roll: &Roll, producers: &BTreeSet<MachineId>) -> Vec<Doubt> {
+        let claimed = producers.iter().filter_map(|producer| roll.claims.get_key_value(producer));
+        let lacking: Vec<_> = self.0.host.with_engine(|engine, _| {
+            let lacks = |(producer, runs): &(&MachineId, &BTreeMap<Run, _>)| {
+                runs.keys().any(|run| engine.last_unlisted(**producer, run).is_some())
+            };
+            claimed.filter(lacks).map(|(producer, _)| *producer).collect()
+        });
+        let fetches = stream::iter(lacking).map(|producer| self.fetch_of(roll, producer));
+        fetches.buffer_unordered(PRODUCERS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten().collect()
+    }
+
+    async fn fetch_of(&self, roll: &Roll, producer: MachineId) -> Option<Doubt> {
+        let lock = self.0.fetching.0.lock().entry(producer).or_default().clone();
+        let _turn = lock.lock().await;
+        let (mut why, mut failed) = (Absence::Unfetched, BTreeSet::new());
+        for (run, claimers) in roll.claims.get(&producer)?.iter().rev() {
+            let sources = claimers.iter().filter(|id| roll.answered.contains(id) && !failed.contains(*id));
+            let sources: Vec<_> = sources.copied().collect();
+            match self.fetch_run(roll, producer, run, &sources).await {
+                Ok(true) => {}
+                Ok(false) => failed.extend(sources),
+                // The batches of a machine that is out are suspect by now, and no name would be read from them.
+                Err(Unlisted::Declined) if self.0.host.roster().standing(producer) != Standing::Member => {
+                    return None;
+                }
+                Err(error) => {
+                    why = Absence::Unstored(error.to_string());
+                    break;
+                }
+            }
+        }
+        self.still_unlisted(roll, producer, why)
+    }
+
+    fn still_unlisted(&self, roll: &Roll, producer: MachineId, why: Absence) -> Option<Doubt> {
+        let unlisted = roll.claims.get(&producer)?.keys().filter_map(|run| self.last_unlisted(producer, run));
+        let matters = |positions: &Range<u64>| {
+            why != Absence::Unfetched || roll.may_be_replicated(producer, positions.end - 1)
+        };
+        let mut absent = Absent::new(&self.0.host.roster(), producer, why.clone());
+        absent.add(unlisted.filter(matters).max_by_key(|positions| positions.end - positions.start)?);
+        // They may be the other side of a fork, so where they lie says nothing of when they were written.
+        absent.located_in(&[]).into_doubt()
+    }
+
+    fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>> {
+        self.0.host.with_engine(|engine, _| engine.last_unlisted(producer, run))
+    }
+
+    /// False if its sources do not hand all of it over.
+    async fn fetch_run(
+        &self,
+        roll: &Roll,
+        producer: MachineId,
+        run: &Run,
+        sources: &[MachineId],
+    ) -> Result<bool, Unlisted> {
+        let mut sources = sources.to_vec();
+        while let Some(positions) = self.last_unlisted(producer, run) {
+            let is_optional = !roll.may_be_replicated(producer, positions.end - 1);
+            if is_optional {
+                sources.retain(|archive| !self.0.canvasser.is_shunned(*archive));
+            }
+            let asking = self.ask_for_batches(
+                &sources,
+                Query::Batches { producer, run: *run, positions: positions.clone() },
+            );
+            let patience = if is_optional {
+                self.0.canvasser.patience(OPTIONAL_QUERIES)
+            } else {
+                std::time::Duration::MAX
+            };
+            let Ok(Some((source, batches))) = timeout(patience, asking).await else {
+                sources.iter().for_each(|archive| self.0.canvasser.shun_as_slow(*archive));
+                return Ok(self.last_unlisted(producer, run).is_none());
+            };
+            let reader = self.clone();
+            let is_sound = blocking(move || reader.list_batches(batches)).await?;
+            if !is_sound || self.last_unlisted(producer, run).is_some_and(|left| left.end >= positions.end) {
+                sources.retain(|archive| *archive != source);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn ask_for_batches(
+        &self,
+        sources: &[MachineId],
+        query: Query,
+    ) -> Option<(MachineId, Vec<bytes::Bytes>)> {
+        let mut found = None;
+        let ask = |archive| {
+            let reply = self.0.host.ask(archive, query.clone());
+            async move { Some((archive, reply.await?)) }
+        };
+        let judge = |(archive, reply)| match reply {
+            Reply::Batches(batches) if !batches.is_empty() => {
+                found = Some((archive, batches));
+                Verdict::Enough
+            }
+            _ => Verdict::Lacking,
+        };
+        self.0.canvasser.canvass(sources.to_vec(), ask, judge).await;
+        found
+    }
+
+    /// False if one is not a batch with a good signature.
+    fn list_batches(&self, batches: Vec<bytes::Bytes>) -> Result<bool, Unlisted> {
+        for bytes in batches {
+            let Ok(batch) = Batch::verify(self.0.mesh, bytes) else { return Ok(false) };
+            self.0.host.with_engine(|engine, now| engine.list_batch(now, &batch))?;
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,121 @@
+//! What a read needs in order to learn whether this node is up to date, and to get there.
+//!
+//! The follower fetches everything, in its own time. A read cannot wait for that. It asks the archives for
+//! the [`Runs`](crate::Query::Runs) of the producers that matter to it, and then for the
+//! [`Batches`](crate::Query::Batches) that this node does not list.
+
+use std::ops::Range;
+
+use blindmesh_seal::{Batch, MachineId};
+use blindmesh_store::{Bodies, Run, Shelf};
+
+use crate::cx::cx;
+use crate::follower::{can_meet, follows};
+use crate::{Engine, Now};
+
+/// Whether an archive can be asked anything now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// It can, and it sends us its have-list, so [`Engine::claimed`] is current after any reply about runs.
+    Followed,
+    /// It can, directly or through another archive, but its runs have to be asked for.
+    Unfollowed,
+    /// Not yet: this node has only just started, or the connection has only just ended.
+    Expected,
+    /// It is dark, and dials to it hang.
+    Silent,
+    /// It is dark, and there is nothing to wait for; or it has failed our audits.
+    Gone,
+}
+
+/// Why a batch that an archive sent was not listed.
+#[derive(Debug, thiserror::Error)]
+pub enum Unlisted {
+    /// Its producer has gone beyond the bounds on forks, or on suspect bytes.
+    #[error("their producer has gone beyond its bounds")]
+    Declined,
+    /// The fault is this machine's.
+    #[error(transparent)]
+    Store(#[from] blindmesh_store::Error),
+}
+
+impl Engine {
+    /// How each archive can be asked now.
+    pub fn reach(&mut self, now: Now) -> Vec<(MachineId, Reach)> {
+        self.now = now;
+        self.follower.refresh_liveness(cx!(self));
+        let archives: Vec<_> = self.roster.archives().map(|archive| archive.id).collect();
+        archives.into_iter().map(|archive| (archive, self.reach_of(archive))).collect()
+    }
+
+    fn reach_of(&mut self, archive: MachineId) -> Reach {
+        let (is_follower, can_meet) = (follows(cx!(self)), can_meet(cx!(self), archive));
+        let Some(holder) = self.follower.claims().get(archive).filter(|holder| !holder.is_discounted) else {
+            return Reach::Gone;
+        };
+        if let Some(conn) = self.conns.to_archive(archive) {
+            // Until its roster has arrived, we would not know of all the producers that it has.
+            return match &self.conns[conn].their_heads {
+                Some(heads) if self.roster.knows(heads) && is_follower => Reach::Followed,
+                Some(heads) if self.roster.knows(heads) => Reach::Unfollowed,
+                _ => Reach::Expected,
+            };
+        }
+        let is_dialled = can_meet && !self.dialler.has_failed(archive, Now::ZERO);
+        if is_dialled && !holder.is_dark(self.now) {
+            return Reach::Expected;
+        }
+        match (is_dialled, self.go_between(archive)) {
+            (_, Some(_)) => Reach::Unfollowed,
+            (true, None) => Reach::Silent,
+            (false, None) => Reach::Gone,
+        }
+    }
+
+    /// Dials every archive at once, unless one is connected already. The link may just have come back.
+    pub fn dial_if_alone(&mut self, now: Now) {
+        self.now = now;
+        if self.conns.archives().next().is_none() {
+            self.redial_now();
+            self.wake_by(now);
+        }
+    }
+
+    /// The runs of a producer that an archive itself last told us of, however long ago.
+    pub fn claimed(&self, archive: MachineId, producer: MachineId) -> &[Run] {
+        let is_first_hand =
+            self.follower.claims().get(archive).is_some_and(|it| !it.hearsay.contains(&producer));
+        if is_first_hand { self.follower.claims().runs(archive, producer) } else { &[] }
+    }
+
+    /// The last positions of a claimed run whose batches we do not list. `None` if we list it all.
+    pub fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>> {
+        let parts = self.store.cover(Shelf::Listed, producer, run).unwrap_or_default();
+        let end = parts.last().map_or(run.end, |(_, positions)| positions.start);
+        if end <= run.start {
+            return None;
+        }
+        let ours = self.store.runs(Shelf::Listed, producer).iter().filter(|our| our.start < end);
+        let start = match ours.map(|our| our.end).max().unwrap_or(0) {
+            listed_end if listed_end < end => listed_end,
+            // We have the other side of a fork there. Each step back doubles, until the chains meet.
+            _ => end.saturating_sub((run.end - end).max(1)),
+        };
+        Some(start.max(run.start)..end)
+    }
+
+    /// Lists a batch without its bodies. Its signature must have been checked.
+    pub fn list_batch(&mut self, now: Now, batch: &Batch) -> Result<(), Unlisted> {
+        self.now = now;
+        if self.store.contains(Shelf::Listed, &batch.reference()) {
+            return Ok(());
+        }
+        // A disk with no room is left to say so itself.
+        if self.has_room() && !self.will_take(batch) {
+            return Err(Unlisted::Declined);
+        }
+        self.store.put(batch, Bodies::Absent)?;
+        self.commit_soon();
+        Ok(())
+    }
+}
