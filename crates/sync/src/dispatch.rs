@@ -64,6 +64,7 @@ impl Engine {
             Abort(lane) => self.transfer.on_abort(conn, lane),
             Capsule(keyed) => self.transfer.on_capsule(cx!(self), conn, keyed),
             Resume { contents, offset, owner } => {
+                self.publisher.on_resume(conn, contents, offset);
                 self.transfer.on_resume(cx!(self), peer, contents, ResumePoint { offset, owner })
             }
             Want(want) => self.transfer.on_want(cx!(self), conn, want),
@@ -101,18 +102,23 @@ impl Engine {
             Attest(batch) if to_archive => {
                 self.holder.on_publisher_attest(cx!(self), holder_view!(self), conn, batch)
             }
-            Welcome { summary, has_room } if from_archive => self.on_welcome(conn, summary, has_room),
-            Crowded if from_archive => self.on_crowded(conn),
-            Queue(length) if from_archive => self.on_queue(conn, length),
-            Busy if from_archive => self.follower.on_busy(cx!(self)),
-            Progress(bytes) if from_archive => self.on_progress(conn, bytes),
-            Receipts { batch, receipts } if from_archive => self.on_receipts(conn, batch, receipts),
-            Lack(batch) if from_archive => self.on_lack(conn, batch),
-            Lack(_) => {
-                self.transfer.forget_capsules(conn);
-                Ok(())
+            Welcome { summary, has_room } if from_archive => {
+                self.publisher.on_welcome(cx!(self), conn, summary, has_room)
             }
-            Decline { takes_others, .. } if from_archive => self.on_decline(conn, takes_others),
+            Crowded if from_archive => self.publisher.on_crowded(cx!(self), conn),
+            Queue(length) if from_archive => self.publisher.on_queue(conn, length),
+            Busy if from_archive => self.follower.on_busy(cx!(self)),
+            Progress(bytes) if from_archive => self.publisher.on_progress(conn, bytes),
+            Receipts { batch, receipts } if from_archive => {
+                self.publisher.on_receipts(cx!(self), conn, batch, receipts)
+            }
+            Lack(batch) => {
+                self.transfer.forget_capsules(conn);
+                self.publisher.on_lack(cx!(self), conn, batch)
+            }
+            Decline { takes_others, .. } if from_archive => {
+                self.publisher.on_decline(cx!(self), conn, takes_others)
+            }
 
             Ping(number) if to_archive => self.follower.on_ping(cx!(self), conn, number),
             Pong(number) if from_archive => self.follower.on_pong(cx!(self), conn, number),
@@ -133,6 +139,9 @@ impl Engine {
             Query { number, query } if to_archive => self.on_query(conn, sender, number, query),
             PassOn { number, archive, query } if to_archive && sender == Role::Analyst => {
                 self.on_pass_on(conn, number, archive, query)
+            }
+            Reply { number, reply } if self.publisher.awaits_reply(conn, number) => {
+                self.publisher.on_reply(cx!(self), reply)
             }
             Reply { number, reply } if from_archive => self.on_reply(conn, number, reply),
             Notes(message) if no_gateway => self.on_note_message(conn, message),

@@ -7,7 +7,7 @@ use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Entropy, MachineId, Signer};
 use blindmesh_store::{Outbox, Store};
 
-use crate::alerts::{Reporter, Reports};
+use crate::alerts::Reports;
 use crate::commit::Commits;
 use crate::courier::Deliveries;
 use crate::cx::cx;
@@ -20,11 +20,11 @@ use crate::notes::NoteState;
 use crate::outputs::Outputs;
 use crate::parcels::holder_view;
 use crate::peers::{Challenges, Conns, Dialler, Quorum, Sightings};
-use crate::publish::Publisher;
+use crate::publisher::Publisher;
 use crate::query::Queries;
 use crate::refusal::Handled;
 use crate::transfer::Transfer;
-use crate::{Action, Config, ConnId, Counters, Done, Event, Nonce, Now, SyncId};
+use crate::{Action, Config, ConnId, Counters, Done, Event, Now, SyncId};
 
 /// One machine's side of the protocol.
 ///
@@ -50,7 +50,6 @@ pub struct Engine {
     pub(crate) quorum: Quorum,
     pub(crate) challenges: Challenges,
     pub(crate) sightings: Sightings,
-    pub(crate) reporter: Reporter,
     pub(crate) reports: Reports,
 
     pub(crate) publisher: Publisher,
@@ -98,7 +97,6 @@ impl Engine {
             quorum: Quorum::default(),
             challenges: Challenges::default(),
             sightings: Sightings::default(),
-            reporter: Reporter::default(),
             reports: Reports::default(),
             holder: Holder::default(),
             deliveries: Deliveries::default(),
@@ -109,7 +107,7 @@ impl Engine {
         };
         engine.out.sleep_until(now);
         engine.load_roster();
-        engine.load_home();
+        engine.publisher.start(cx!(engine));
         engine.follower.start(cx!(engine));
         engine.load_notes();
         engine.reports.start(cx!(engine));
@@ -138,10 +136,16 @@ impl Engine {
         self.now = now;
         let id = SyncId(self.next_number());
         self.redial_now();
-        self.nudge_publisher();
+        self.publisher.on_nudge(cx!(self));
         self.set_goal(Some(id));
         self.wake_by(now);
         id
+    }
+
+    /// The outbox has grown.
+    pub fn saved(&mut self, now: Now) {
+        self.now = now;
+        self.publisher.on_saved(cx!(self));
     }
 
     /// Says whether the link's budget is spent. While it is, only the roster is exchanged.
@@ -162,7 +166,7 @@ impl Engine {
         self.take_control(conn, out);
         // On a slow radio, a TLS record takes seconds, and none of it can be read before its end.
         if out.len() == start {
-            self.transmit_flights(conn, out);
+            self.publisher.transmit(cx!(self), conn, out);
         }
         if let Some(peer) = self.conns.peer(conn) {
             self.transfer.transmit(cx!(self), peer, out, start + TRANSMIT_BYTES);
@@ -194,7 +198,7 @@ impl Engine {
             }
             Outcome::Signed(signed) => self.holder.on_signed(cx!(self), signed),
             Outcome::Reread(failed_at) => self.holder.on_reread(cx!(self), holder_view!(self), failed_at),
-            Outcome::Released(cursor, result) => self.on_released(cursor, result),
+            Outcome::Publisher(finished) => self.publisher.on_finished(cx!(self), finished),
         }
         Ok(())
     }
@@ -216,7 +220,7 @@ impl Engine {
             self.commits.on_committed(cx!(self), commit.run());
             self.route_news();
         }
-        self.release_blocking();
+        self.publisher.flush(cx!(self));
         self.follower.save(cx!(self));
         self.reports.save(cx!(self));
     }
@@ -235,7 +239,11 @@ impl Engine {
         }
         self.out.sleep_until(self.next_housekeeping);
         self.tick_dialler();
-        self.tick_publisher();
+        if self.role != Role::Archive {
+            self.tick_reporter();
+            self.publisher.tick(cx!(self));
+            self.route_news();
+        }
         self.welcome_visitors();
         self.tick_follower();
         self.tick_survey();
@@ -255,7 +263,6 @@ impl Engine {
         self.transfer.retry(cx!(self));
         self.follower.keep_house(cx!(self), self.holder.usual_wait());
         self.route_news();
-        self.tick_reporter();
         // Reads by the driver may have found rot, which only a commit reports.
         self.commit_soon();
         if self.role != Role::Gateway {
@@ -302,10 +309,6 @@ impl Engine {
 
     pub(crate) fn next_number(&mut self) -> u64 {
         self.out.next_number()
-    }
-
-    pub(crate) fn nonce(&mut self) -> Nonce {
-        cx!(self).nonce()
     }
 
     pub(crate) fn random_below(&mut self, bound: u64) -> u64 {

@@ -50,11 +50,11 @@ impl Engine {
     }
 
     fn is_reached(&mut self, goal: &mut Goal) -> bool {
-        let Some(landed) = self.landed_through(goal.saved_end) else { return false };
+        let Some(landed) = self.publisher.landed_through(cx!(self), goal.saved_end) else { return false };
         if self.role == Role::Gateway {
             let after =
                 *goal.summary_after.get_or_insert(goal.sync.map_or(0, |SyncId(number)| number.max(landed)));
-            if !self.is_visited_since(after) {
+            if !self.publisher.is_visited_since(cx!(self), after) {
                 return false;
             }
         }

@@ -1,13 +1,11 @@
 //! Work that blocks for too long to be done while the engine is held.
 
-use std::sync::Arc;
-
-use blindmesh_store::{Commit, Committed, Outbox, OutboxCursor};
+use blindmesh_store::{Commit, Committed};
 
 use crate::aside::Sequel;
 use crate::holder::{PartnerReceipt, Reread, SignReceipts, Signed, VerifyReceipt};
 use crate::transfer::{HashLarge, Hashed, VerifiedParcel, VerifyParcel};
-use crate::{ConnId, Refusal};
+use crate::{ConnId, Refusal, publisher};
 
 /// Work to be done without the engine. [`run`](Self::run) it on any thread.
 pub struct Job {
@@ -30,7 +28,7 @@ pub(crate) enum Work {
     VerifyReceipt(VerifyReceipt),
     SignReceipts(SignReceipts),
     Reread(Reread),
-    Release(Arc<Outbox>, OutboxCursor),
+    Publisher(publisher::Task),
 }
 
 pub(crate) enum Outcome {
@@ -41,7 +39,7 @@ pub(crate) enum Outcome {
     PartnerReceipt(Result<PartnerReceipt, Refusal>),
     Signed(Signed),
     Reread(Option<u64>),
-    Released(OutboxCursor, blindmesh_store::Result<()>),
+    Publisher(publisher::Finished),
 }
 
 impl Job {
@@ -55,7 +53,7 @@ impl Job {
             Work::VerifyReceipt(job) => Outcome::PartnerReceipt(job.run()),
             Work::SignReceipts(job) => Outcome::Signed(job.run()),
             Work::Reread(job) => Outcome::Reread(job.run()),
-            Work::Release(outbox, cursor) => Outcome::Released(cursor, outbox.release(cursor)),
+            Work::Publisher(task) => Outcome::Publisher(task.run()),
         };
         Done { outcome, holds: self.holds }
     }
@@ -71,6 +69,9 @@ impl Job {
 
     /// Whether receipts should not have to queue behind it.
     pub fn is_long(&self) -> bool {
-        matches!(self.work, Work::Reread(_) | Work::HashLarge(_) | Work::Release(..))
+        matches!(
+            self.work,
+            Work::Reread(_) | Work::HashLarge(_) | Work::Publisher(publisher::Task::Release { .. })
+        )
     }
 }

@@ -5,10 +5,10 @@
 //!
 //! One object's way to its third receipt:
 //!
-//! 1. `publish` cuts a batch from the outbox, sends its bodies, and signs it as it leaves.
+//! 1. `publisher` cuts a batch from the outbox, sends its bodies, and signs it as it leaves.
 //! 2. On the first archive, `transfer::receive` stages it, and `transfer::accept` checks and stores it.
 //! 3. `holder` sends it to two more and, on each of the three, signs a receipt after fsync.
-//! 4. `publish` checks the receipts.
+//! 4. `publisher` checks the receipts.
 //!
 //! From there `follower` takes over: it spreads the batch to every archive, and keeps count.
 //! `peers` is what all this stands on: who is connected, who is a member, and who is alive.
@@ -38,7 +38,7 @@ mod notes;
 mod outputs;
 mod parcels;
 mod peers;
-mod publish;
+mod publisher;
 mod query;
 mod refusal;
 mod state;

@@ -29,6 +29,10 @@ pub(crate) enum News {
     // From membership.
 
     // From the publisher.
+    Dial(MachineId),
+    CancelDials,
+    /// Its session has shown it the roster of three archives.
+    RosterIsFresh,
 
     // From transfer and the holder.
     Stored(Stored),
@@ -46,7 +50,7 @@ pub(crate) enum News {
         to: ConnId,
         nonce: Nonce,
     },
-    /// The relay of a courier's batch has ended, with these receipts.
+    /// The relay or the upload of a courier's batch has ended, with these receipts.
     Relayed(BatchId, Vec<VerifiedReceipt>),
     /// A commit has ended, and these producers' durable runs have changed.
     Committed(Vec<(MachineId, Vec<Run>)>),
@@ -93,7 +97,7 @@ impl Engine {
 
     fn after_commit(&mut self) {
         self.holder.on_committed(cx!(self));
-        self.release_if_stored();
+        self.publisher.on_committed(cx!(self));
         self.notes_on_committed();
         self.follower.fetch_soon(cx!(self));
     }
@@ -106,6 +110,9 @@ impl Engine {
             // From membership.
 
             // From the publisher.
+            News::Dial(archive) => self.dial(archive),
+            News::CancelDials => self.cancel_dials(|_, _| true),
+            News::RosterIsFresh => self.quorum.set_reached(),
 
             // From transfer and the holder.
             News::Stored(stored) => self.on_stored(stored),
@@ -135,7 +142,7 @@ impl Engine {
             News::Answered { archive, heads } => self.count_towards_quorum(archive, heads),
             News::Ask { conn, asker, query } => _ = self.put_query(conn, asker, query),
             News::Discounted => self.follower.reconsider(cx!(self)),
-            News::ListsTheLost => self.refresh_summary(),
+            News::ListsTheLost => self.publisher.refresh_summary(cx!(self)),
             News::Damaged => {
                 cx!(self).commit_now();
                 self.recount_notes();

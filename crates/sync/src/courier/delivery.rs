@@ -43,7 +43,7 @@ impl Engine {
             return;
         }
         if self.role != Role::Archive {
-            self.fly_cargo(cargo);
+            self.publisher.take_cargo(cx!(self), cargo);
         } else if self.store_cargo(cargo).is_some() {
             self.holder.start_relay(
                 cx!(self),
@@ -60,12 +60,15 @@ impl Engine {
     /// Says how the deliveries stand. [`Event::Delivered`] is a reason to ask again.
     pub fn underway(&mut self) -> Underway {
         let bytes = self.deliveries.open.values().map(Batch::body_bytes).sum();
-        let is_ready =
-            if self.role == Role::Archive { self.quorum.is_reached() } else { self.can_fly_cargo() };
+        let is_ready = if self.role == Role::Archive {
+            self.quorum.is_reached()
+        } else {
+            self.publisher.has_room_for_cargo()
+        };
         Underway {
             proofs: std::mem::take(&mut self.deliveries.proofs),
             bytes,
-            sent: self.cargo_sent(),
+            sent: self.publisher.cargo_sent(),
             has_room: is_ready && self.deliveries.open.len() < DELIVERIES && bytes < DELIVERY_BYTES,
         }
     }
@@ -76,7 +79,7 @@ impl Engine {
         let abandoned = std::mem::take(&mut self.deliveries);
         if !abandoned.open.is_empty() {
             abandoned.open.into_keys().for_each(|id| self.holder.end_relay(cx!(self), id, None));
-            self.drop_cargo_flights();
+            self.publisher.drop_cargo(cx!(self));
         }
     }
 

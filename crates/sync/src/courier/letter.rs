@@ -46,7 +46,7 @@ fn signed_bytes(waiting: &Range<u64>, roster: &[u8]) -> Vec<u8> {
 impl Engine {
     /// This machine's letter.
     pub fn letter(&self) -> Letter {
-        let (waiting, roster) = (self.unlanded(), Bytes::from(self.roster.to_bytes()));
+        let (waiting, roster) = (self.publisher.unlanded(), Bytes::from(self.roster.to_bytes()));
         let signature = self.signer.sign(Domain::Letter, &signed_bytes(&waiting, &roster));
         Letter { mesh: self.roster.mesh(), author: self.me(), waiting, roster, signature }
     }

@@ -1,10 +1,12 @@
 //! Receipts on their way back, and the producer's check of them. It trusts the courier with nothing.
 
-use blindmesh_seal::{Batch, Heads, MachineId};
+use blindmesh_roster::Roster;
+use blindmesh_seal::{Batch, Heads};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use super::Fault;
+use crate::cx::cx;
 use crate::limits::COPIES;
 use crate::statement::VerifiedReceipt;
 use crate::wire::blob;
@@ -29,34 +31,31 @@ impl Proof {
 }
 
 impl Engine {
-    /// Whether this is our own batch, at positions that still wait in the outbox.
-    fn awaits_receipts_for(&self, batch: &Batch) -> bool {
-        let waiting = self.unlanded();
-        batch.producer() == self.me() && waiting.start < batch.end() && batch.first() < waiting.end
-    }
-
     /// Lets go of the objects that three receipts show to be replicated, and says how many they were.
     pub fn take_receipts(&mut self, now: Now, batch: &Batch, receipts: Vec<Receipt>) -> Result<u64, Fault> {
         self.now = now;
-        if !self.awaits_receipts_for(batch) {
+        let waiting = self.publisher.unlanded();
+        if batch.producer() != self.me() || batch.end() <= waiting.start || waiting.end <= batch.first() {
             return Ok(0);
         }
-        let holders = self.signers_of(batch, receipts)?;
-        Some(self.land_exported(batch, &holders)).filter(|&landed| landed > 0).ok_or(Fault::OutOfTurn)
+        let receipts = check(&self.roster, batch, receipts)?;
+        let landed = self.publisher.land_exported(cx!(self), batch, &receipts);
+        if landed > 0 { Ok(landed) } else { Err(Fault::OutOfTurn) }
     }
+}
 
-    fn signers_of(&self, batch: &Batch, receipts: Vec<Receipt>) -> Result<Vec<MachineId>, Fault> {
-        let mut holders = Vec::new();
-        // A few spare ones are honest, when an archive was removed on the way. More are only work.
-        for receipt in receipts.into_iter().take(2 * COPIES) {
-            let Some(receipt) = receipt.verify(batch.id(), &Heads::default(), &self.roster) else { continue };
-            if !self.roster.knows(receipt.heads()) {
-                return Err(Fault::Withheld);
-            }
-            if !holders.contains(&receipt.signer()) {
-                holders.push(receipt.signer());
-            }
+/// The good receipts, one from each archive, if there are enough.
+fn check(roster: &Roster, batch: &Batch, receipts: Vec<Receipt>) -> Result<Vec<VerifiedReceipt>, Fault> {
+    let mut good: Vec<VerifiedReceipt> = Vec::new();
+    // A few spare ones are honest, when an archive was removed on the way. More are only work.
+    for receipt in receipts.into_iter().take(2 * COPIES) {
+        let Some(receipt) = receipt.verify(batch.id(), &Heads::default(), roster) else { continue };
+        if !roster.knows(receipt.heads()) {
+            return Err(Fault::Withheld);
         }
-        if holders.len() >= COPIES { Ok(holders) } else { Err(Fault::TooFewReceipts) }
+        if good.iter().all(|earlier| earlier.signer() != receipt.signer()) {
+            good.push(receipt);
+        }
     }
+    if good.len() >= COPIES { Ok(good) } else { Err(Fault::TooFewReceipts) }
 }

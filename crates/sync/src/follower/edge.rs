@@ -28,7 +28,7 @@ impl Engine {
         self.now = now;
         self.follower.refresh_liveness(cx!(self));
         match self.role {
-            Role::Gateway => COPIES.min(self.publisher.summary.live_archives as usize),
+            Role::Gateway => COPIES.min(self.publisher.summary().live_archives as usize),
             Role::Archive | Role::Analyst => self.snapshot().holders_of(batch).len(),
         }
     }

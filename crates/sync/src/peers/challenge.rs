@@ -59,7 +59,7 @@ impl Engine {
                 self.pass_back_answer(asker, answer);
             }
         } else {
-            self.on_session_answer(conn, answer);
+            self.publisher.on_answer(cx!(self), conn, &answer);
         }
         Ok(())
     }

@@ -1,5 +1,5 @@
 //! Dialling. Archives and analysts keep a connection to every archive; a gateway picks one, in
-//! `publish::route`.
+//! `publisher::route`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
 use super::Conn;
+use crate::cx::cx;
 use crate::limits::{DIAL_STAGGER, DIAL_TIMEOUT, REDIAL, REDIAL_OUT};
 use crate::{Action, DialId, Engine, Now};
 
@@ -52,7 +53,7 @@ impl Engine {
         self.now = now;
         let Some((peer, _)) = self.dialler.dials.remove(&dial) else { return };
         if self.role == Role::Gateway {
-            self.try_next_archive();
+            self.publisher.on_dial_failed(cx!(self), self.dialler.is_idle());
         } else if self.role_of(peer).is_some() {
             self.dialler.back_off(peer, now);
             self.dialler.schedule.entry(peer).or_default().failed_at = Some(now);
@@ -88,7 +89,7 @@ impl Engine {
         }
         if self.role == Role::Gateway {
             if ended.role.is_none() {
-                self.after_outside_visit(ended.peer);
+                self.publisher.on_outside_visit(cx!(self), ended.peer);
             }
             return;
         }

@@ -89,7 +89,7 @@ impl Engine {
         if self.role == Role::Archive {
             self.transfer.hint_spools(cx!(self), conn, None);
         } else {
-            self.begin_session();
+            self.publisher.begin_session(cx!(self));
         }
     }
 
@@ -104,7 +104,7 @@ impl Engine {
         self.follower.on_closed(cx!(self), id, conn.peer);
         self.redial_later(&conn);
         self.transfer.on_closed(cx!(self), id);
-        self.end_session_on(id);
+        self.publisher.on_closed(cx!(self), id);
         self.holder.on_closed(cx!(self), holder_view!(self), id);
         self.fail_queries_on(id);
         self.notes_on_close(id);
@@ -120,7 +120,11 @@ impl Engine {
                 return false;
             }
             None => self.outsiders_to_drop(),
-            Some(Role::Archive) if self.role == Role::Gateway => return self.switch_to(new.peer),
+            Some(Role::Archive) if self.role == Role::Gateway => {
+                let is_accepted = self.publisher.accepts(cx!(self), new.peer);
+                self.route_news();
+                return is_accepted;
+            }
             Some(Role::Archive) => match self.conns.to_archive(new.peer) {
                 Some(old) if self.outranks(&self.conns[old], new) => return false,
                 old => old.into_iter().collect(),

@@ -203,7 +203,9 @@ impl Engine {
         self.follower.on_roster_changed(cx!(self));
         self.list_dialable_archives();
         self.redial_returned_archives();
-        self.recall_stale_flights();
+        self.publisher.on_roster_changed(cx!(self));
+        // If it hangs up on a page that must not leave, nothing below may flush that connection first.
+        self.route_news();
         for conn in self.conns.ids() {
             self.spread_roster_on(conn);
         }

@@ -34,7 +34,6 @@ struct Open {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Asker {
     Driver,
-    Adoption,
     Audit(MachineId),
     Salvage,
     /// An analyst whose query we passed on, and its own number for that.
@@ -163,7 +162,6 @@ impl Engine {
     fn end_query(&mut self, number: u64, reply: Option<Reply>) {
         match self.queries.0.remove(&number).map(|open| open.asker) {
             Some(Asker::Driver) => self.out.act(Action::Reply { query: QueryId(number), reply }),
-            Some(Asker::Adoption) => self.on_adoption_reply(reply),
             Some(Asker::Audit(archive)) => self.follower.on_audit_reply(cx!(self), archive, reply),
             Some(Asker::Salvage) => self.follower.on_salvage_reply(cx!(self), reply),
             Some(Asker::Analyst(conn, number)) => {

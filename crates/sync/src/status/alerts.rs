@@ -40,7 +40,7 @@ impl Engine {
     pub(super) fn own_alerts(&self) -> Messages {
         let (outbox, is_waiting) = (self.publisher.outbox(), self.publisher.unreplicated() > 0);
         let mut messages = self.config.alerts.standing();
-        messages.extend(self.publisher.setbacks.alert().filter(|_| is_waiting));
+        messages.extend(self.publisher.alert());
         messages.extend(standing([
             when(self.store.is_failed() || outbox.is_some_and(|it| it.is_failed()), Fault::DiskFailed),
             when(self.store.is_full(), Fault::DiskFull),

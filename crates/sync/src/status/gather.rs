@@ -88,7 +88,7 @@ impl Engine {
     fn objects(&mut self) -> Objects {
         // A node that keeps only its own objects is told of the whole set by an archive.
         let summary =
-            if self.config.keep == Keep::Own { self.publisher.summary } else { self.snapshot().summary() };
+            if self.config.keep == Keep::Own { self.publisher.summary() } else { self.snapshot().summary() };
         let producers: Vec<_> = self.store.producers().collect();
         let stored: u64 = producers.iter().map(|&id| self.store.objects(Shelf::Held, id)).sum();
         let unreplicated = self.publisher.unreplicated();
@@ -105,7 +105,7 @@ impl Engine {
 
     fn holders(&self) -> Holders {
         let live = match self.role {
-            Role::Gateway => self.publisher.summary.live_archives as usize,
+            Role::Gateway => self.publisher.summary().live_archives as usize,
             Role::Archive | Role::Analyst => self.follower.claims().live(),
         };
         Holders { live, total: self.roster.archives().count() }
@@ -136,7 +136,7 @@ impl Engine {
         }
         if self.snapshot().lists_the_lost(&census) {
             let agreed =
-                if self.role == Role::Archive { self.snapshot().summary() } else { self.publisher.summary };
+                if self.role == Role::Archive { self.snapshot().summary() } else { self.publisher.summary() };
             (status.objects.known, status.objects.digest) = (agreed.objects, hex::encode(agreed.digest));
         }
         status.archives = self.archive_statuses();

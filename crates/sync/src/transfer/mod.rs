@@ -75,7 +75,7 @@ impl Contents {
     }
 
     /// What a `Resume` calls it.
-    fn resume_key(self) -> Self {
+    pub(crate) fn resume_key(self) -> Self {
         match self {
             Self::Large { id, .. } => Self::Large { id, size: 0 },
             small => small,

@@ -58,16 +58,6 @@ impl Transfer {
         Ok(())
     }
 
-    /// Where to start a parcel. A hint is good for one try.
-    pub fn resume_at(&mut self, conn: ConnId, contents: Contents) -> ResumePoint {
-        self.outbound.get_mut(&conn).map(|outbound| outbound.resume_at(contents)).unwrap_or_default()
-    }
-
-    /// Whether a capsule still has to be sent. From now on it is taken as sent.
-    pub fn needs_capsule(&mut self, conn: ConnId, id: CapsuleId) -> bool {
-        self.outbound.entry(conn).or_default().needs_capsule(id)
-    }
-
     /// The peer lacked a batch, perhaps for want of a capsule that we took it to have.
     pub fn forget_capsules(&mut self, conn: ConnId) {
         if let Some(outbound) = self.outbound.get_mut(&conn) {

@@ -1,0 +1,105 @@
+//! The publisher's part in a courier's round: as the producer that has no link, and as the member that has.
+
+use std::ops::Range;
+
+use blindmesh_seal::{Batch, BatchId, Draft};
+use blindmesh_store::{Cut, OutboxCursor};
+
+use super::Publisher;
+use super::adopt::trim_to;
+use super::flight::{Flight, Signed, Stage};
+use crate::courier::{Cargo, Parcel};
+use crate::cx::Cx;
+use crate::statement::VerifiedReceipt;
+
+/// The producer that has no link.
+impl Publisher {
+    /// The positions of the objects that wait in the outbox.
+    pub fn unlanded(&self) -> Range<u64> {
+        self.flights.unlanded()
+    }
+
+    /// Says where an export starts. What leaves in it is asked about before it is ever sent by radio.
+    pub fn begin_export(&mut self, cx: &mut Cx) -> OutboxCursor {
+        self.rewind(cx);
+        self.flights.landed().cursor()
+    }
+
+    /// The moment of publishing, for a courier.
+    pub fn sign_for_export(&mut self, cx: &mut Cx, cut: &Cut, prev: Option<BatchId>) -> (BatchId, Parcel) {
+        let Signed { batch, cover, .. } = self.flights.sign_for_export(cx, cut, prev);
+        // Only the batch comes back with its receipts, and our copy of it will need the cover too.
+        if let Some(Err(error)) = cover.as_ref().map(|cover| cx.store.put_capsule(cover)) {
+            tracing::warn!(%error, "no local copy was kept of a cover");
+        }
+        (batch.id(), Parcel::new(&batch, cut, cover.as_ref()))
+    }
+
+    /// Lands what a replicated batch has of the front of the outbox. Returns how many objects that was.
+    pub fn land_exported(&mut self, cx: &mut Cx, batch: &Batch, receipts: &[VerifiedReceipt]) -> u64 {
+        let mut landed = 0;
+        while let Some(cut) = self.front_within(batch) {
+            self.rewind(cx);
+            let flight = Flight::signed(cut, Signed { batch: batch.clone(), cover: None, is_adopted: true });
+            let count = flight.count();
+            self.flights.board(flight);
+            let Some(_) = self.flights.add_receipts(cx, batch.id(), receipts.to_vec()) else { break };
+            landed += count;
+        }
+        self.stir(cx);
+        landed
+    }
+
+    fn front_within(&self, batch: &Batch) -> Option<Cut> {
+        let front = Some(self.unlanded().start).filter(|&front| front < batch.end())?;
+        let mut cut = self.flights.outbox()?.cut(front, usize::MAX).ok()??;
+        trim_to(&mut cut, batch).then_some(cut)
+    }
+
+    fn rewind(&mut self, cx: &mut Cx) {
+        if self.flights.rewind() {
+            self.recall(cx);
+        }
+    }
+
+    /// The pages of flights that were dropped may still be in the socket, where no removal could stop them.
+    fn recall(&self, cx: &mut Cx) {
+        self.session.iter().for_each(|session| cx.close(session.conn(), false));
+    }
+}
+
+/// The member that has a link.
+impl Publisher {
+    /// This machine's own objects go first.
+    pub fn has_room_for_cargo(&self) -> bool {
+        self.flights.has_window() && self.flights.uncut() == 0
+    }
+
+    /// Another's batch goes as ours do. The file may have been imported before, so it is asked about first.
+    pub fn take_cargo(&mut self, cx: &mut Cx, Cargo { batch, capsule, cover, bodies }: Cargo) {
+        let (items, records) = batch.entries().map(|(item, record)| (item.to_owned(), record)).unzip();
+        let draft = Draft { items, records, ..Draft::new(batch.first(), capsule.id(), batch.first_link()) };
+        let mut flight =
+            Flight::signed(Cut { draft, capsule, bodies }, Signed { batch, cover, is_adopted: false });
+        flight.is_cargo = true;
+        self.flights.board(flight);
+        self.stir(cx);
+    }
+
+    /// How much of the cargo that is in flight has gone on the current connection.
+    pub fn cargo_sent(&self) -> u64 {
+        let sent = |flight: &Flight| match flight.stage {
+            Stage::Unasked | Stage::Asked | Stage::Queued => 0,
+            Stage::Sending(offset) => offset,
+            Stage::Sent(_) | Stage::Replicated => flight.contents().size(),
+        };
+        self.flights.iter().filter(|flight| flight.is_cargo).map(sent).sum()
+    }
+
+    pub fn drop_cargo(&mut self, cx: &mut Cx) {
+        if self.flights.drop_if(|flight| flight.is_cargo) {
+            self.recall(cx);
+        }
+        self.flights.land(cx);
+    }
+}

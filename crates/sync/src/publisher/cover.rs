@@ -1,0 +1,27 @@
+//! Signing a batch as it leaves, by radio or in a courier's file. The promise on removals is kept here.
+
+use blindmesh_seal::{BatchId, Chain, planted};
+use blindmesh_store::Cut;
+
+use super::flight::Signed;
+use crate::cx::Cx;
+
+/// The chain under which stale pages are sealed a second time.
+#[derive(Default)]
+pub(super) struct Cover(Option<Chain>);
+
+impl Cover {
+    /// Signs `cut`, and covers it if a machine that is out could open its capsule.
+    pub fn sign(&mut self, cx: &mut Cx, cut: &Cut, prev: Option<BatchId>) -> Signed {
+        let (roster, signer) = (cx.roster, cx.signer);
+        let needs_cover = !roster.is_usable(&cut.capsule) && !planted::active("skip-reseal");
+        let chain = needs_cover.then(|| {
+            self.0.take_if(|chain| chain.is_spent() || !roster.is_usable(chain.capsule()));
+            self.0.get_or_insert_with(|| {
+                Chain::start(roster.mesh(), signer.id(), &roster.audience(), cx.entropy)
+            })
+        });
+        let cover = chain.as_ref().map(|chain| chain.capsule().clone());
+        Signed { batch: cut.draft.sign(signer, prev, chain), cover, is_adopted: false }
+    }
+}

@@ -1,0 +1,192 @@
+//! One batch, from its cut to its third receipt.
+
+use std::ops::Range;
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::{Batch, BatchId, Capsule, MachineId, planted};
+use blindmesh_store::{Cut, CutBodies};
+use bytes::Bytes;
+
+use super::pace::Departure;
+use crate::limits::COPIES;
+use crate::statement::VerifiedReceipt;
+use crate::wire::Contents;
+
+/// A large object is read from disk as it goes, so it takes no more of the window than this.
+const LARGE_WEIGHT_BYTES: u64 = 64 << 10;
+/// About what an object adds to its batch.
+const ITEM_BYTES: u64 = 120;
+/// What is worth a second try at reaching the archive that has the start of a large object.
+const WORTH_RESUMING_BYTES: u64 = 128 << 10;
+/// How many times a flight's bytes may go before its cuts are held against the archive.
+const EXCUSED_UPLOADS: u64 = 3;
+
+pub(super) struct Flight {
+    pub cut: Cut,
+    /// Set when the batch first leaves.
+    pub signed: Option<Signed>,
+    pub stage: Stage,
+    pub departure: Option<Departure>,
+    /// No archive can have any of it, so its bodies can go before we have heard from one.
+    pub is_new: bool,
+    /// A courier brought it from another producer, signed already.
+    pub is_cargo: bool,
+    /// The checked receipts for `signed`, each from another archive.
+    receipts: Vec<VerifiedReceipt>,
+    /// The part of its bodies that has gone since it was last offered.
+    stint: Range<u64>,
+    /// The bytes of all its earlier stints.
+    spent: u64,
+    /// What has been read of a large object and not yet sent, and its offset.
+    read_ahead: (u64, Bytes),
+}
+
+pub(super) struct Signed {
+    pub batch: Batch,
+    pub cover: Option<Capsule>,
+    /// It was signed in an earlier life, and may not be exactly what we have to send.
+    pub is_adopted: bool,
+}
+
+/// Where a flight stands in the current session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// It has left before and may have arrived, so the archive is to be asked before it is sent.
+    Unasked,
+    Asked,
+    Queued,
+    /// Its bodies have gone up to this offset.
+    Sending(u64),
+    /// The archive has all of it once it has received this many bytes.
+    Sent(u64),
+    Replicated,
+}
+
+impl Flight {
+    pub fn new(cut: Cut, is_new: bool) -> Self {
+        let (signed, departure, receipts, stint, spent, read_ahead) = Default::default();
+        let stage = Stage::Queued;
+        Self { cut, signed, stage, departure, is_new, is_cargo: false, receipts, stint, spent, read_ahead }
+    }
+
+    /// A flight whose batch was signed, and may have left, before it came to us.
+    pub fn signed(cut: Cut, signed: Signed) -> Self {
+        Self { signed: Some(signed), stage: Stage::Unasked, ..Self::new(cut, false) }
+    }
+
+    pub fn positions(&self) -> Range<u64> {
+        self.cut.draft.first..self.cut.draft.first + self.count()
+    }
+
+    pub fn count(&self) -> u64 {
+        self.cut.draft.items.len() as u64
+    }
+
+    pub fn batch(&self) -> Option<&Batch> {
+        self.signed.as_ref().map(|signed| &signed.batch)
+    }
+
+    pub fn has_id(&self, id: BatchId) -> bool {
+        self.batch().is_some_and(|batch| batch.id() == id)
+    }
+
+    /// Its capsule, and then its cover if it has one.
+    pub fn capsules(&self) -> impl Iterator<Item = &Capsule> {
+        std::iter::once(&self.cut.capsule).chain(self.signed.iter().flat_map(|signed| &signed.cover))
+    }
+
+    /// Whether no machine that is out could open its page.
+    pub fn is_safe(&self, roster: &Roster) -> bool {
+        self.capsules().last().is_some_and(|outermost| roster.is_usable(outermost))
+    }
+
+    pub fn contents(&self) -> Contents {
+        match &self.cut.bodies {
+            CutBodies::Small(bytes) => {
+                Contents::Small { first: self.cut.draft.first, size: bytes.len() as u64 }
+            }
+            CutBodies::Large(file) => Contents::Large { id: file.id(), size: file.size() },
+        }
+    }
+
+    pub fn is_large(&self) -> bool {
+        matches!(self.cut.bodies, CutBodies::Large(_))
+    }
+
+    /// About what it costs to send.
+    pub fn bytes(&self) -> u64 {
+        self.contents().size() + self.count() * ITEM_BYTES
+    }
+
+    /// How much of the window it takes.
+    pub fn weight(&self) -> u64 {
+        if self.is_large() { LARGE_WEIGHT_BYTES } else { self.bytes() }
+    }
+
+    /// Whether starting it again at another archive would waste much.
+    pub fn is_half_sent(&self) -> bool {
+        self.is_large()
+            && match self.stage {
+                Stage::Queued | Stage::Sending(_) => self.stint.end > WORTH_RESUMING_BYTES,
+                Stage::Unasked | Stage::Asked | Stage::Sent(_) => true,
+                Stage::Replicated => false,
+            }
+    }
+
+    /// Notes an offer from `offset`. True if the archive kept most of the last stint, so that the cut is
+    /// not held against it. That is bounded, since it could take its word back and give it again for ever.
+    pub fn begin_stint(&mut self, offset: u64) -> bool {
+        let last = std::mem::replace(&mut self.stint, offset..offset);
+        (self.stage, self.is_new) = (Stage::Sending(offset), false);
+        self.spent += last.end - last.start;
+        let has_kept_most = !last.is_empty() && offset > last.start.midpoint(last.end);
+        has_kept_most && self.spent <= EXCUSED_UPLOADS * self.bytes()
+    }
+
+    /// Takes the next bytes of the stint. `None` if they have to be read first.
+    pub fn take_bytes(&mut self, max: usize) -> Option<Bytes> {
+        let (start, bytes) = match &self.cut.bodies {
+            CutBodies::Small(bytes) => (0, bytes),
+            CutBodies::Large(_) => (self.read_ahead.0, &self.read_ahead.1),
+        };
+        let from = self.stint.end.checked_sub(start).filter(|&from| from < bytes.len() as u64)? as usize;
+        let taken = bytes.slice(from..bytes.len().min(from + max));
+        if from + taken.len() == bytes.len() {
+            self.read_ahead = Default::default();
+        }
+        self.stint.end += taken.len() as u64;
+        self.stage = Stage::Sending(self.stint.end);
+        Some(taken)
+    }
+
+    pub fn on_read(&mut self, offset: u64, bytes: Bytes) {
+        self.read_ahead = (offset, bytes);
+    }
+
+    /// Receipts are for one signature, so they go with it.
+    pub fn sign(&mut self, signed: Signed) {
+        self.signed = Some(signed);
+        self.receipts.clear();
+    }
+
+    /// Counts receipts, and says whether three current archives have now signed.
+    pub fn add_receipts(&mut self, roster: &Roster, receipts: Vec<VerifiedReceipt>) -> bool {
+        for receipt in receipts {
+            if planted::active("count-holder-twice") && self.receipts.len() == 1 {
+                self.receipts.push(self.receipts[0].clone());
+            } else if !self.is_held_by(receipt.signer()) {
+                self.receipts.push(receipt);
+            }
+        }
+        self.receipts.retain(|receipt| roster.member(receipt.signer()).is_some());
+        self.receipts.len() >= COPIES
+    }
+
+    pub fn receipts(&self) -> &[VerifiedReceipt] {
+        &self.receipts
+    }
+
+    pub fn is_held_by(&self, archive: MachineId) -> bool {
+        self.receipts.iter().any(|receipt| receipt.signer() == archive)
+    }
+}

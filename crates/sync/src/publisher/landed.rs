@@ -1,0 +1,94 @@
+//! The replicated front of the log. The store gets a copy of it, and then the outbox lets it go.
+
+use blindmesh_seal::CapsuleId;
+use blindmesh_store::{Bodies, CutBodies, Mark, OutboxCursor, Result, Store};
+
+use super::flight::Flight;
+use crate::cx::Cx;
+
+#[derive(Default)]
+pub(super) struct Landed {
+    /// All before this is replicated.
+    cursor: OutboxCursor,
+    /// When the cursor last moved, by the engine's counter.
+    number: u64,
+    /// The store has all before the cursor once this mark is durable.
+    stored_at: Mark,
+    /// The outbox has let go of all before this position.
+    released: u64,
+    is_releasing: bool,
+    /// The capsules of the last batch.
+    capsules: Vec<CapsuleId>,
+}
+
+impl Landed {
+    pub fn at(cursor: OutboxCursor) -> Self {
+        Self { cursor, released: cursor.position, ..Self::default() }
+    }
+
+    pub fn cursor(&self) -> OutboxCursor {
+        self.cursor
+    }
+
+    /// The capsules that every archive can be taken to have.
+    pub fn capsules(&self) -> &[CapsuleId] {
+        &self.capsules
+    }
+
+    /// If all before `position` is out of the outbox, when the last batch landed. If not, hurries that.
+    pub fn through(&self, cx: &mut Cx, position: u64) -> Option<u64> {
+        if (self.released + 1..=self.cursor.position).contains(&position) {
+            cx.commit_now();
+        }
+        (self.released >= position).then_some(self.number)
+    }
+
+    /// Takes the next flight, which is replicated.
+    pub fn push(&mut self, cx: &mut Cx, flight: Flight) {
+        let position = flight.positions().end;
+        let prev = flight.batch().filter(|batch| batch.end() == position).map(|batch| batch.id());
+        self.capsules = flight.batch().into_iter().flat_map(|batch| batch.capsules()).collect();
+        if let Err(error) = keep_copy(cx.store, flight) {
+            tracing::warn!(%error, "no local copy was kept of a replicated batch");
+        }
+        self.move_to(cx, OutboxCursor { position, prev });
+    }
+
+    /// Steps over objects that have rotted.
+    pub fn skip_to(&mut self, cx: &mut Cx, position: u64) {
+        if position > self.cursor.position {
+            self.move_to(cx, OutboxCursor { position, prev: None });
+        }
+    }
+
+    fn move_to(&mut self, cx: &mut Cx, cursor: OutboxCursor) {
+        (self.cursor, self.stored_at, self.number) = (cursor, cx.store.mark(), cx.next_number());
+        cx.commit_soon();
+    }
+
+    pub fn is_unreleased(&self) -> bool {
+        self.released < self.cursor.position
+    }
+
+    /// What the outbox is to let go of now, if anything. A store that can take no copy is not waited for.
+    pub fn begin_release(&mut self, store: &Store) -> Option<OutboxCursor> {
+        let is_stored = self.stored_at <= store.durable() || store.is_failed() || store.is_full();
+        let is_due = self.is_unreleased() && is_stored && !self.is_releasing;
+        self.is_releasing |= is_due;
+        is_due.then_some(self.cursor)
+    }
+
+    pub fn on_released(&mut self, cursor: OutboxCursor) {
+        (self.released, self.is_releasing) = (cursor.position, false);
+    }
+}
+
+fn keep_copy(store: &mut Store, flight: Flight) -> Result<()> {
+    flight.capsules().try_for_each(|capsule| store.put_capsule(capsule).map(drop))?;
+    let Some(signed) = flight.signed else { return Ok(()) };
+    let bodies = match flight.cut.bodies {
+        CutBodies::Small(bytes) => signed.batch.check_bodies(bytes).map_or(Bodies::Absent, Bodies::Small),
+        CutBodies::Large(file) => Bodies::Large(file.into_verified()),
+    };
+    store.put(&signed.batch, bodies).map(drop)
+}

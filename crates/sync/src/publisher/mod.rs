@@ -1,0 +1,498 @@
+//! The producer's side: from the outbox to three checked receipts.
+//!
+//! What is to be published:
+//! - `flights` are the batches on their way, each a `flight`, cut as large as `pace` says.
+//! - `adopt` finds those that an earlier life of this disk has published already.
+//! - `cover` signs each as it leaves, and seals its page again if a removed analyst could open it.
+//! - `landed` moves what is replicated from the outbox to the store.
+//! - `carried` lets batches leave, and receipts arrive, in a courier's file.
+//!
+//! Where it goes:
+//! - `route` picks an archive, and another when that one fails.
+//! - `session` is the dealings with one archive, `upload` what is sent to it, and `watch` judges it.
+//!
+//! `task` is every use of the outbox's disk, which is done outside the engine.
+
+mod adopt;
+mod carried;
+mod cover;
+mod flight;
+mod flights;
+mod landed;
+mod pace;
+mod route;
+mod session;
+mod task;
+#[cfg(test)]
+mod tests;
+mod upload;
+mod watch;
+
+use std::sync::Arc;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{BatchId, MachineId};
+use blindmesh_store::Outbox;
+
+use self::flights::Flights;
+use self::route::{Route, Wanted};
+use self::session::Session;
+pub(crate) use self::task::{Finished, Task};
+use self::watch::{Debt, Doubt, Verdict};
+use crate::alerts::{Reporter, Setbacks};
+use crate::cx::Cx;
+use crate::limits::COPIES;
+use crate::news::News;
+use crate::refusal::Handled;
+use crate::wire::{Contents, Reply, Report, Summary};
+use crate::{Answer, ConnId, Fault, Faults, LinkCosts, Receipt, Refusal};
+
+/// Publishes a gateway's or an analyst's objects, through one archive at a time.
+pub(crate) struct Publisher {
+    flights: Flights,
+    route: Route,
+    session: Option<Session>,
+    /// What an archive last told us of the whole set.
+    summary: Summary,
+    /// The latest visit that was welcomed, by the engine's counter.
+    welcomed: u64,
+    setbacks: Setbacks,
+    reporter: Reporter,
+    /// A gateway's own alerts, which go with each visit. An analyst reports nothing.
+    faults: Option<Faults>,
+}
+
+/// What others may ask.
+impl Publisher {
+    pub fn new(outbox: Option<Arc<Outbox>>) -> Self {
+        let (route, session, summary, welcomed, setbacks, reporter, faults) = Default::default();
+        Self { flights: Flights::new(outbox), route, session, summary, welcomed, setbacks, reporter, faults }
+    }
+
+    /// The position after the last object saved.
+    pub fn saved_end(&self) -> u64 {
+        self.flights.saved_end()
+    }
+
+    /// How many saved objects lack three receipts.
+    pub fn unreplicated(&self) -> u64 {
+        self.flights.unreplicated()
+    }
+
+    pub fn outbox(&self) -> Option<&Outbox> {
+        self.flights.outbox().map(Arc::as_ref)
+    }
+
+    /// The alert for archives that answer, while nothing is replicated.
+    pub fn alert(&self) -> Option<(Fault, String)> {
+        self.setbacks.alert().filter(|_| self.unreplicated() > 0)
+    }
+
+    /// What an archive last told us of the whole set.
+    pub fn summary(&self) -> Summary {
+        self.summary
+    }
+
+    /// If all before `position` is replicated and out of the outbox, when the last batch landed, by the
+    /// engine's counter.
+    pub fn landed_through(&self, cx: &mut Cx, position: u64) -> Option<u64> {
+        self.flights.landed().through(cx, position)
+    }
+
+    /// Whether an archive has welcomed a visit that was made after `number`. If not, sees that one is made.
+    pub fn is_visited_since(&mut self, cx: &mut Cx, number: u64) -> bool {
+        if self.welcomed > number {
+            return cx.has_quorum;
+        }
+        self.visit_unless_since(cx, number);
+        false
+    }
+
+    pub fn refresh_summary(&mut self, cx: &mut Cx) {
+        self.visit_unless_since(cx, 0);
+    }
+}
+
+/// What happens on this machine.
+impl Publisher {
+    pub fn start(&mut self, cx: &mut Cx) {
+        self.route.start(cx, self.flights.has_work());
+    }
+
+    /// The outbox has grown.
+    pub fn on_saved(&mut self, cx: &mut Cx) {
+        let has_work = self.wants_to_publish(cx);
+        if let Some(session) = self.session.as_mut().filter(|_| has_work && cx.role == Role::Gateway) {
+            session.knock_if_idle(cx, self.flights.pace());
+        }
+        self.stir(cx);
+    }
+
+    /// Says what the link has cost, for the next report.
+    pub fn set_link_costs(&mut self, costs: LinkCosts) {
+        self.reporter.set_costs(costs);
+    }
+
+    /// Takes a gateway's own alerts. One that begins or ends while a connection is open is told at once.
+    pub fn on_faults(&mut self, cx: &mut Cx, faults: Faults) {
+        self.faults = Some(faults);
+        if let Some(outbox) = self.flights.outbox() {
+            self.reporter.watch(cx.now, outbox);
+        }
+        let can_visit = self.session.as_ref().is_some_and(|session| !session.is_visiting_since(0));
+        if can_visit && self.reporter.wants_visit(cx.now, faults) {
+            self.refresh_summary(cx);
+        }
+    }
+
+    /// Somebody says that the link is up, so a connection from before is probably dead.
+    pub fn on_nudge(&mut self, cx: &mut Cx) {
+        self.route.on_nudge(cx);
+        if cx.role == Role::Gateway {
+            self.probe(cx);
+        }
+    }
+
+    pub fn on_committed(&mut self, cx: &mut Cx) {
+        self.flights.release(cx);
+    }
+
+    pub fn on_finished(&mut self, cx: &mut Cx, finished: Finished) {
+        match finished {
+            Finished::Cut { from, cut } => {
+                self.flights.on_cut(cx, self.session.as_ref().map(Session::conn), from, cut);
+            }
+            Finished::Read { object, offset, bytes } => {
+                let has_rotted = self.flights.on_read(cx, object, offset, bytes);
+                if let Some(session) = self.session.as_mut().filter(|_| has_rotted) {
+                    session.abort_large(cx);
+                }
+            }
+            Finished::Released { cursor, result } => self.flights.on_released(cx, cursor, result),
+        }
+        self.stir(cx);
+    }
+
+    /// Lets go of all that is replicated, and blocks until that is durable. For a clean shutdown.
+    pub fn flush(&mut self, cx: &mut Cx) {
+        if let Some(task) = self.flights.last_release() {
+            self.on_finished(cx, task.run());
+        }
+    }
+
+    pub fn on_roster_changed(&mut self, cx: &mut Cx) {
+        let Some(session) = &self.session else { return };
+        // A page that is still in the socket has not left, and after a removal it must not.
+        if self.flights.has_stale_page_beyond(cx.roster, session.received()) {
+            cx.close(session.conn(), false);
+        } else {
+            self.recount(cx);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx) {
+        self.begin_session(cx);
+        if self.flights.tick(cx) {
+            self.stir(cx);
+        }
+        self.judge_archive(cx);
+        if cx.role == Role::Gateway {
+            self.keep_in_touch(cx);
+        }
+    }
+}
+
+/// What happens to connections.
+impl Publisher {
+    /// A gateway has reached an archive. False if it is content with the one that it has.
+    pub fn accepts(&mut self, cx: &mut Cx, rival: MachineId) -> bool {
+        let Some(session) = &self.session else { return true };
+        match session.doubt(cx) {
+            None => return false,
+            Some(_) if rival == session.archive() || self.flights.has_half_sent_object() => {
+                session.give_up(cx)
+            }
+            Some(Doubt::Slow) => self.leave(cx, "it is slow"),
+            Some(Doubt::Silent(_)) => self.leave(cx, "another answered first"),
+        }
+        true
+    }
+
+    /// Starts on the best archive that is connected, unless there is a session already.
+    pub fn begin_session(&mut self, cx: &mut Cx) {
+        if self.session.is_none()
+            && let Some((conn, archive)) = self.route.choose(cx, self.flights.has_half_sent_object())
+        {
+            self.flights.reopen();
+            self.session = Some(Session::new(cx, conn, archive, self.flights.landed().capsules()));
+            self.visit_unless_since(cx, 0);
+        }
+    }
+
+    pub fn on_closed(&mut self, cx: &mut Cx, conn: ConnId) {
+        if let Some(session) = self.session.take_if(|session| session.conn() == conn) {
+            self.route.on_session_ended(cx, session.is_owed(), session.next_visit());
+        }
+    }
+
+    /// A gateway's dial has failed outright. `is_last` if no other is under way.
+    pub fn on_dial_failed(&mut self, cx: &mut Cx, is_last: bool) {
+        self.route.on_dial_failed(cx, is_last);
+    }
+
+    /// A gateway has traded records with an archive, while one of the two was out.
+    pub fn on_outside_visit(&mut self, cx: &mut Cx, archive: MachineId) {
+        self.route.on_outside_visit(cx, archive);
+    }
+
+    /// Appends one step of one flight. Taking no more keeps a batch from being signed long before it leaves.
+    pub fn transmit(&mut self, cx: &mut Cx, conn: ConnId, out: &mut Vec<u8>) {
+        let Some(session) = self.session.as_mut().filter(|it| it.conn() == conn && !cx.frugal) else {
+            return;
+        };
+        upload::step(cx, session, &mut self.flights, &mut self.route, out);
+        if !session.is_owed() {
+            cx.wake_by(cx.now);
+        }
+    }
+}
+
+/// What the archive says.
+impl Publisher {
+    pub fn on_welcome(&mut self, cx: &mut Cx, conn: ConnId, summary: Summary, has_room: bool) -> Handled {
+        let session = self.session_on(conn).ok_or(Refusal::Unexpected)?;
+        self.welcomed = session.on_welcome(has_room).ok_or(Refusal::Unexpected)?;
+        self.summary = summary;
+        self.recount(cx);
+        Ok(())
+    }
+
+    /// Takes an answer whose signature has been checked.
+    pub fn on_answer(&mut self, cx: &mut Cx, conn: ConnId, answer: &Answer) {
+        if let Some(session) = self.session_on(conn) {
+            session.on_answer(cx.roster, answer);
+            self.recount(cx);
+        }
+    }
+
+    pub fn on_resume(&mut self, conn: ConnId, contents: Contents, offset: u64) {
+        if let Some(session) = self.session_on(conn) {
+            session.on_resume(contents, offset);
+        }
+    }
+
+    pub fn on_progress(&mut self, conn: ConnId, received: u64) -> Handled {
+        if let Some(session) = self.session_on(conn) {
+            session.on_received(received);
+        }
+        Ok(())
+    }
+
+    pub fn on_queue(&mut self, conn: ConnId, length: u32) -> Handled {
+        if let Some(session) = self.session_on(conn) {
+            session.watch().on_queue(length);
+        }
+        Ok(())
+    }
+
+    /// The archive has fallen behind the others, and says so.
+    pub fn on_crowded(&mut self, cx: &mut Cx, conn: ConnId) -> Handled {
+        if self.session_on(conn).is_some() && !self.flights.has_half_sent_object() && self.route.may_move() {
+            self.doubt_archive(cx, Doubt::Slow);
+        }
+        Ok(())
+    }
+
+    pub fn on_decline(&mut self, cx: &mut Cx, conn: ConnId, takes_others: bool) -> Handled {
+        if self.session_on(conn).is_some() {
+            self.leave(cx, if takes_others { Setbacks::REFUSED } else { "it could not store a batch" });
+        }
+        Ok(())
+    }
+
+    pub fn on_lack(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchId) -> Handled {
+        let Some(session) = self.session.as_mut().filter(|it| it.conn() == conn) else { return Ok(()) };
+        session.forget_capsules();
+        if self.flights.send_again(batch) && !session.may_resend(batch) {
+            self.leave(cx, "it keeps losing a batch");
+        }
+        self.stir(cx);
+        Ok(())
+    }
+
+    pub fn on_receipts(&mut self, cx: &mut Cx, conn: ConnId, prefix: u64, receipts: Vec<Receipt>) -> Handled {
+        if receipts.len() > COPIES {
+            return Err(Refusal::TooMuch);
+        }
+        let (Some(open), Some(batch)) = (cx.conns.get(conn), self.flights.batch_with(prefix)) else {
+            return Ok(());
+        };
+        let (declared, mut verified) = (open.their_heads.clone().unwrap_or_default(), Vec::new());
+        for receipt in receipts {
+            match receipt.verify(batch, &declared, cx.roster) {
+                Some(receipt) => verified.push(receipt),
+                // An honest archive can pass on a receipt from one that we have just seen removed.
+                None => cx.count_refusal(open.peer, Refusal::BadStatement),
+            }
+        }
+        if let Some(session) = &mut self.session {
+            verified.iter().for_each(|receipt| session.expect_heads(cx.roster, receipt.heads()));
+        }
+        if let Some(received) = self.flights.add_receipts(cx, batch, verified) {
+            self.route.on_success();
+            self.setbacks = Setbacks::default();
+            self.session.iter_mut().for_each(|session| session.on_delivery(received));
+        }
+        self.stir(cx);
+        Ok(())
+    }
+
+    /// Whether the query with this number is ours.
+    pub fn awaits_reply(&self, conn: ConnId, number: u64) -> bool {
+        self.session.as_ref().is_some_and(|it| it.conn() == conn) && self.flights.query() == Some(number)
+    }
+
+    pub fn on_reply(&mut self, cx: &mut Cx, reply: Reply) -> Handled {
+        self.flights.on_reply(cx, reply);
+        self.stir(cx);
+        Ok(())
+    }
+}
+
+impl Publisher {
+    fn session_on(&mut self, conn: ConnId) -> Option<&mut Session> {
+        self.session.as_mut().filter(|session| session.conn() == conn)
+    }
+
+    fn wants_to_publish(&self, cx: &Cx) -> bool {
+        self.flights.has_work() && !cx.frugal
+    }
+
+    /// Something has changed: there may be more to send, and other deadlines to keep.
+    fn stir(&self, cx: &mut Cx) {
+        self.session.iter().for_each(|session| cx.wake(session.conn()));
+        cx.wake_by(cx.now);
+    }
+
+    /// Checks in, unless a visit that was made after `number` awaits its welcome.
+    fn visit_unless_since(&mut self, cx: &mut Cx, number: u64) {
+        if self.session.as_ref().is_some_and(|session| !session.is_visiting_since(number)) {
+            let report = self.report(cx);
+            self.session.iter_mut().for_each(|session| session.visit(cx, report));
+        }
+    }
+
+    fn report(&mut self, cx: &Cx) -> Option<Report> {
+        self.reporter.report(cx.now, self.faults?, self.flights.outbox()?, self.flights.unreplicated())
+    }
+
+    /// Checks in, and finds out quickly whether a connection that was idle is still alive.
+    fn probe(&mut self, cx: &mut Cx) {
+        self.session.iter_mut().for_each(|session| session.expect_welcome(cx));
+        self.visit_unless_since(cx, 0);
+    }
+
+    /// Looks again at whether the session has shown us a fresh roster.
+    fn recount(&mut self, cx: &mut Cx) {
+        let is_idle = !self.wants_to_publish(cx);
+        if let Some(session) = &mut self.session
+            && session.recount(cx.roster)
+        {
+            cx.tell(News::RosterIsFresh);
+            self.route.on_convinced();
+            if is_idle && session.is_welcomed() {
+                self.route.on_success();
+            }
+        }
+        self.stir(cx);
+    }
+
+    fn judge_archive(&mut self, cx: &mut Cx) {
+        let is_publishing = self.wants_to_publish(cx);
+        let Some(session) = &mut self.session else { return };
+        if !is_publishing {
+            session.watch().forgive();
+            self.route.on_idle();
+        } else if session.is_full() {
+            return self.leave(cx, "it is full");
+        }
+        let debt = session.debt(self.flights.debt(session.received()).filter(|_| is_publishing));
+        match session.judge(cx, debt, self.route.patience()) {
+            Verdict::Unchanged => {}
+            Verdict::Spoke => self.route.call_off_rivals(cx),
+            Verdict::Doubted(doubt) => self.doubt_archive(cx, doubt),
+            // No rival has answered either, so it is the link that is down, and home stays home.
+            Verdict::Hopeless => cx.close(session.conn(), false),
+            Verdict::Overdue { debt, has_outworn_excuse } => {
+                if has_outworn_excuse {
+                    self.route.on_slow_archive();
+                }
+                self.on_overdue(cx, debt);
+            }
+        }
+    }
+
+    fn on_overdue(&mut self, cx: &mut Cx, debt: Debt) {
+        let Some(session) = &mut self.session else { return };
+        match debt {
+            // One copy is better than none. An archive that we left went to the back of the line, so if
+            // we are with it again, no other did better.
+            Debt::Roster if self.route.is_last_resort(session.archive()) && session.settle(cx) => {
+                self.recount(cx);
+            }
+            Debt::Roster => self.leave(cx, "it has not shown a fresh roster"),
+            // It could not get the batch from those that claim it, and nor could a further archive.
+            Debt::Receipts { .. } if self.flights.upload_unsigned(session.archive()) => self.stir(cx),
+            Debt::Receipts { .. } => self.leave(cx, "its receipts are overdue"),
+            Debt::Reply(_) => self.leave(cx, "it does not answer"),
+            // A slow archive cannot be told from a slow link, except by trying another now and then.
+            Debt::Bytes(_) => {
+                self.route.on_slow_archive();
+                self.doubt_archive(cx, Doubt::Slow);
+            }
+        }
+    }
+
+    fn doubt_archive(&mut self, cx: &mut Cx, doubt: Doubt) {
+        let Some(session) = &mut self.session else { return };
+        if cx.role == Role::Gateway {
+            session.watch().doubt(doubt);
+            self.route.dial_rivals(cx);
+        } else if cx.conns.archives().nth(1).is_some() {
+            // An analyst is connected to its rivals already.
+            self.leave(cx, "it is slow or silent");
+        }
+    }
+
+    /// The archive let us down. It goes to the back of the line.
+    fn leave(&mut self, cx: &mut Cx, why: &'static str) {
+        let Some(session) = &self.session else { return };
+        let archive = cx.roster.machine(session.archive()).map(|machine| machine.name.as_str());
+        tracing::info!(archive, why, "leaving an archive for another");
+        self.route.shun(session.archive());
+        self.setbacks.note(why);
+        cx.counters.archives_left += 1;
+        session.give_up(cx);
+    }
+
+    /// A gateway checks in now and then, and dials when it has no archive, or doubts the one that it has.
+    fn keep_in_touch(&mut self, cx: &mut Cx) {
+        let has_work = self.wants_to_publish(cx) && cx.roster.member(cx.me()).is_some();
+        if self.session.as_ref().is_some_and(|session| cx.is_due(session.next_visit())) {
+            self.probe(cx);
+        }
+        let Some(session) = &self.session else {
+            if self.route.is_visit_due(cx) || has_work {
+                self.route.dial(cx, Wanted::Home);
+            }
+            return;
+        };
+        // The connection may be all that has died, and home has whatever was cut short.
+        let is_home_better = session.is_probing() || self.flights.has_half_sent_object();
+        match session.doubt(cx) {
+            None => {}
+            Some(Doubt::Slow) => self.route.dial(cx, Wanted::Another),
+            Some(Doubt::Silent(_)) => self.route.dial(cx, Wanted::Any { is_home_better }),
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! Which archive a publisher uses, and when a gateway dials.
+//!
+//! The archives stand in a line: *home*, which is that of the last session, then the rest by affinity, and
+//! last those that let us down. A gateway dials down that line in *rounds*, without waiting for a dial to fail.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
+
+use super::watch::Patience;
+use crate::cx::Cx;
+use crate::limits::{DIAL_STAGGER, GATEWAY_BACKOFF};
+use crate::news::News;
+use crate::peers::affinity;
+use crate::{ConnId, Now};
+
+/// This many failures in a row are retried at once. They are what a storm looks like.
+const FREE_FAILURES: u32 = 3;
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+/// Between the dials of a round, before we know the round trip, and at least.
+const FIRST_STAGGER: Duration = Duration::from_millis(1_000);
+const MIN_STAGGER: Duration = Duration::from_millis(100);
+/// How many archives in a row may send us elsewhere. They might all be behind.
+const MOVES: u32 = 2;
+const HOME_FILE: &str = "home";
+
+/// Whom a round of dials is for.
+#[derive(Clone, Copy)]
+pub(super) enum Wanted {
+    /// There is no session.
+    Home,
+    /// Home is silent, which may be the connection's fault or its own.
+    Any { is_home_better: bool },
+    /// Home is slow.
+    Another,
+}
+
+#[derive(Default)]
+pub(super) struct Route {
+    /// The archive of the last session, unless it let us down. It has whatever was cut short.
+    home: Option<MachineId>,
+    /// What a restart would take for home.
+    saved_home: Option<MachineId>,
+    /// We reached another archive while home had half an object, and have gone back to try home.
+    has_retried_home: bool,
+    /// Archives that let us down, the latest last.
+    shunned: Vec<MachineId>,
+    /// Archives that we left for want of a fresh roster, since we last had one.
+    unconvincing: BTreeSet<MachineId>,
+
+    /// Those that this round has still to dial.
+    round: VecDeque<MachineId>,
+    round_began: Now,
+    /// The round trip of the last session.
+    rtt: Option<Duration>,
+    next_dial: Now,
+    next_visit: Now,
+    next_nudge: Now,
+
+    /// Sessions and rounds of dials that came to nothing, since the last that did not.
+    failures: u32,
+    /// The sessions among those. Dials fail whenever the link is down, which says nothing against home.
+    hangups: u32,
+    /// How often we left an archive for being slow: by our own judgement, and by its.
+    crawls: u32,
+    moves: u32,
+}
+
+/// The line.
+impl Route {
+    /// With nothing to resume, a start goes by affinity alone, which spreads the load afresh.
+    pub fn start(&mut self, cx: &Cx, has_work: bool) {
+        // A file that cannot be read costs only part of an object sent again.
+        let saved = cx.store.load_file(HOME_FILE).ok().flatten();
+        self.saved_home = saved.and_then(|bytes| bytes[..].try_into().ok()).map(MachineId::from_bytes);
+        self.home = self.saved_home.filter(|_| has_work);
+    }
+
+    /// A large object is setting out, and a restart must find the archive that has its start.
+    pub fn save_home(&mut self, cx: &mut Cx) {
+        if let Some(home) = self.home
+            && self.saved_home.replace(home) != Some(home)
+            && let Err(error) = cx.store.save_file(HOME_FILE, home.as_bytes())
+        {
+            tracing::warn!(%error, "a restart may send part of an object again");
+        }
+    }
+
+    /// Lower is better.
+    fn rank(&self, me: MachineId, archive: MachineId) -> impl Ord + use<> {
+        (self.home != Some(archive), self.shunned.iter().position(|&id| id == archive), affinity(me, archive))
+    }
+
+    /// The best connected archive, which becomes home.
+    pub fn choose(&mut self, cx: &mut Cx, has_half_sent_object: bool) -> Option<(ConnId, MachineId)> {
+        let (conn, open) = cx.conns.archives().min_by_key(|(_, open)| self.rank(cx.me(), open.peer))?;
+        // If the link came back in the middle of a round, whoever answered first is not the right one.
+        let is_astray = has_half_sent_object && self.home.is_some_and(|home| home != open.peer);
+        self.has_retried_home = cx.role == Role::Gateway && is_astray && !self.has_retried_home;
+        if self.has_retried_home {
+            cx.close(conn, false);
+            self.start_afresh(cx);
+            return None;
+        }
+        (self.home, self.rtt) = (Some(open.peer), Some(open.rtt));
+        self.round.clear();
+        Some((conn, open.peer))
+    }
+
+    pub fn shun(&mut self, archive: MachineId) {
+        self.home.take_if(|home| *home == archive);
+        self.shunned.retain(|&id| id != archive);
+        self.shunned.push(archive);
+    }
+
+    /// Notes that an archive has not shown a fresh roster, and says whether that has happened before.
+    pub fn is_last_resort(&mut self, archive: MachineId) -> bool {
+        !self.unconvincing.insert(archive)
+    }
+
+    pub fn on_convinced(&mut self) {
+        self.unconvincing.clear();
+    }
+}
+
+/// Learning from how sessions go.
+impl Route {
+    pub fn patience(&self) -> Patience {
+        Patience { answers: 1 << (self.failures / 2).min(4), slowness: 1 << self.crawls.min(10) }
+    }
+
+    pub fn on_success(&mut self) {
+        (self.failures, self.hangups) = (0, 0);
+    }
+
+    pub fn on_slow_archive(&mut self) {
+        self.crawls = self.crawls.saturating_add(1);
+    }
+
+    /// Whether to heed an archive that sends us elsewhere.
+    pub fn may_move(&mut self) -> bool {
+        self.moves = self.moves.saturating_add(1);
+        self.moves <= MOVES
+    }
+
+    /// There is nothing to publish.
+    pub fn on_idle(&mut self) {
+        self.moves = 0;
+    }
+
+    pub fn on_session_ended(&mut self, cx: &Cx, was_owed: bool, next_visit: Now) {
+        self.next_visit = if was_owed { cx.now } else { next_visit };
+        if was_owed {
+            self.back_off(cx, cx.now);
+            self.hangups = self.hangups.saturating_add(1);
+            if let Some(home) = self.home.filter(|_| self.hangups >= FREE_FAILURES) {
+                self.shun(home);
+            }
+        }
+    }
+
+    pub fn on_outside_visit(&mut self, cx: &mut Cx, archive: MachineId) {
+        self.shun(archive);
+        if cx.roster.member(cx.me()).is_none() {
+            self.round.clear();
+            self.next_visit = cx.now + cx.config.sync_interval;
+        } else if cx.roster.member(archive).is_some() {
+            self.start_afresh(cx);
+        }
+    }
+
+    fn back_off(&mut self, cx: &Cx, from: Now) {
+        self.failures = self.failures.saturating_add(1);
+        let paid = self.failures.checked_sub(FREE_FAILURES);
+        let backoff = paid.map_or(Duration::ZERO, |n| FIRST_BACKOFF * (1 << n.min(16)));
+        self.next_dial = from + backoff.min(GATEWAY_BACKOFF).min(cx.config.sync_interval.max(FIRST_BACKOFF));
+    }
+}
+
+/// Dialling.
+impl Route {
+    pub fn is_visit_due(&self, cx: &mut Cx) -> bool {
+        cx.is_due(self.next_visit)
+    }
+
+    pub fn on_nudge(&mut self, cx: &mut Cx) {
+        // A hook that fires in a loop must not cost a handshake each time.
+        if cx.now >= self.next_nudge {
+            self.next_nudge = cx.now + DIAL_STAGGER / 2;
+            self.start_afresh(cx);
+        }
+        self.next_visit = cx.now;
+    }
+
+    fn start_afresh(&mut self, cx: &mut Cx) {
+        self.on_success();
+        self.next_visit = cx.now;
+        self.dial_rivals(cx);
+    }
+
+    /// Lets a new round begin at once.
+    pub fn dial_rivals(&mut self, cx: &mut Cx) {
+        self.round.clear();
+        self.next_dial = cx.now;
+        cx.wake_by(cx.now);
+    }
+
+    pub fn call_off_rivals(&mut self, cx: &mut Cx) {
+        self.round.clear();
+        cx.tell(News::CancelDials);
+    }
+
+    pub fn on_dial_failed(&mut self, cx: &Cx, is_last: bool) {
+        if !self.round.is_empty() {
+            self.next_dial = cx.now;
+        } else if is_last {
+            self.back_off(cx, cx.now + FIRST_BACKOFF);
+        }
+    }
+
+    /// Dials the next archive of the round, if it is time.
+    pub fn dial(&mut self, cx: &mut Cx, wanted: Wanted) {
+        if !cx.is_due(self.next_dial) {
+            return;
+        }
+        if self.round.is_empty() {
+            (self.round, self.round_began) = (self.plan_round(cx, wanted), cx.now);
+        }
+        // A dial that is called off early has cost only a packet or two, so the next does not wait for
+        // it to fail. But the longer nobody answers, the likelier it is that the link is down.
+        let stagger = self.rtt.map_or(FIRST_STAGGER, |rtt| rtt * 5 / 4 + MIN_STAGGER);
+        self.next_dial = cx.now + stagger.max(DIAL_STAGGER.min((cx.now - self.round_began) / 4));
+        cx.wake_by(self.next_dial);
+        if let Some(archive) = self.round.pop_front() {
+            cx.tell(News::Dial(archive));
+        }
+    }
+
+    /// Archives that are out come last. They are there for their records, so that no split is permanent.
+    fn plan_round(&self, cx: &Cx, wanted: Wanted) -> VecDeque<MachineId> {
+        let dialable = cx.roster.machines().filter(|it| it.role == Role::Archive && it.address.is_some());
+        let mut archives: Vec<_> = dialable.map(|archive| archive.id).collect();
+        archives.sort_by_cached_key(|&id| (cx.roster.member(id).is_none(), self.rank(cx.me(), id)));
+        match wanted {
+            Wanted::Home => {}
+            Wanted::Another => archives.retain(|&id| Some(id) != self.home),
+            Wanted::Any { is_home_better } => {
+                // After a nudge it was the link that died. But an archive that answers every dial, and
+                // nothing after it, must not keep us for ever.
+                let is_home_first =
+                    (is_home_better || cx.now < self.next_nudge) && self.hangups < FREE_FAILURES;
+                if !is_home_first && archives.get(1).is_some_and(|&id| cx.roster.member(id).is_some()) {
+                    archives.swap(0, 1);
+                }
+            }
+        }
+        archives.into()
+    }
+}

@@ -1,0 +1,278 @@
+//! A publisher's dealings with one archive: checking in, catching up through it, and what it has been sent.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use blindmesh_roster::{Role, Roster};
+use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId};
+use blindmesh_store::Shelf;
+
+use super::pace::Pace;
+use super::watch::{Debt, Doubt, Patience, Verdict, Watch, progress_interval};
+use crate::cx::Cx;
+use crate::limits::{PROGRESS, REMEMBERED_CAPSULES, RESUME_HINTS, RUNS_PER_PRODUCER};
+use crate::peers::Quorum;
+use crate::wire::{Contents, Lane, Message, Report};
+use crate::{Answer, ConnId, Nonce, Now, Refusal};
+
+/// Beyond this round trip we take the link for a radio, which is slow to wake and charges for a knock.
+const NEAR: Duration = Duration::from_millis(100);
+/// Allowed on top of the round trip for an answer that needs no disk: to a knock, and to a probe.
+const KNOCK_SLACK: Duration = Duration::from_millis(25);
+const PROBE_SLACK: Duration = Duration::from_millis(100);
+/// An archive may ask for a batch again for want of a capsule, or after a spoilt resume, but not for ever.
+const RESENDS: u8 = 2;
+
+pub(super) struct Session {
+    conn: ConnId,
+    archive: MachineId,
+    rtt: Duration,
+    watch: Watch,
+
+    nonce: Nonce,
+    quorum: Quorum,
+    /// Heads that an archive signed and we have not been given.
+    withheld: Heads,
+    /// Visits that await their welcome, by the engine's counter.
+    visits: VecDeque<u64>,
+    next_visit: Now,
+    /// What the latest welcome said.
+    has_room: Option<bool>,
+
+    /// Bytes of bodies and batches: those that we sent, and those that the archive admits to.
+    sent: u64,
+    received: u64,
+    /// Capsules that the archive is taken to have. If it does not, it says `Lack`.
+    capsules: BTreeSet<CapsuleId>,
+    /// How much the archive has of uploads that were cut.
+    resume_points: BTreeMap<Contents, u64>,
+    resent: BTreeMap<BatchId, u8>,
+}
+
+impl Session {
+    /// A session with an archive that is taken to have these `capsules`.
+    pub fn new(cx: &mut Cx, conn: ConnId, archive: MachineId, capsules: &[CapsuleId]) -> Self {
+        Self {
+            conn,
+            archive,
+            rtt: cx.conns.get(conn).map_or(Duration::ZERO, |open| open.rtt),
+            watch: Watch::new(cx.now),
+            nonce: cx.nonce(),
+            quorum: Quorum::default(),
+            withheld: Heads::default(),
+            visits: VecDeque::new(),
+            next_visit: cx.now,
+            has_room: None,
+            sent: 0,
+            received: 0,
+            capsules: capsules.iter().copied().collect(),
+            resume_points: BTreeMap::new(),
+            resent: BTreeMap::new(),
+        }
+    }
+
+    pub fn conn(&self) -> ConnId {
+        self.conn
+    }
+
+    pub fn archive(&self) -> MachineId {
+        self.archive
+    }
+}
+
+/// Checking in.
+impl Session {
+    /// The first visit challenges the archive to show a fresh roster.
+    pub fn visit(&mut self, cx: &mut Cx, report: Option<Report>) {
+        let challenge = (self.has_room.is_none() && self.visits.is_empty()).then_some(self.nonce);
+        self.visits.push_back(cx.next_number());
+        self.next_visit = cx.now + cx.config.sync_interval;
+        // Without its seals, our copy could not mend anything.
+        let can_mend = cx.config.keeps_reader_seals(cx.role);
+        let held = if can_mend { cx.store.runs(Shelf::Held, cx.me()) } else { &[] };
+        let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
+        let progress_ms = progress_interval(self.rtt).as_millis() as u16;
+        cx.send(self.conn, &Message::Visit { challenge, runs, progress_ms, report });
+        cx.wake_by(cx.now);
+    }
+
+    /// Whether a visit that was made after `number` awaits its welcome.
+    pub fn is_visiting_since(&self, number: u64) -> bool {
+        self.visits.back().is_some_and(|&latest| latest >= number)
+    }
+
+    pub fn next_visit(&self) -> Now {
+        self.next_visit
+    }
+
+    /// Says which visit this welcomes. `None` if there is none.
+    pub fn on_welcome(&mut self, has_room: bool) -> Option<u64> {
+        self.visits.pop_front().inspect(|_| self.has_room = Some(has_room))
+    }
+
+    pub fn is_welcomed(&self) -> bool {
+        self.has_room == Some(true)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.has_room == Some(false)
+    }
+}
+
+/// Catching up on the roster.
+impl Session {
+    /// Whether pages may leave: we have the roster of three archives, and of every signer since.
+    pub fn is_cleared(&self) -> bool {
+        self.is_welcomed() && self.quorum.is_reached() && !self.is_withholding()
+    }
+
+    fn is_withholding(&self) -> bool {
+        self.withheld.iter().next().is_some()
+    }
+
+    pub fn on_answer(&mut self, roster: &Roster, answer: &Answer) {
+        let is_archive = roster.machine(answer.signer).is_some_and(|machine| machine.role == Role::Archive);
+        if is_archive && answer.nonce == self.nonce {
+            self.quorum.add(answer.signer, answer.heads.clone());
+            self.expect_heads(roster, &answer.heads);
+        }
+    }
+
+    /// An archive signed these heads. Nothing more is published until we have them, and all before them:
+    /// otherwise a harmless record could be handed over, and the removal behind it forgotten.
+    pub fn expect_heads(&mut self, roster: &Roster, heads: &Heads) {
+        self.withheld =
+            Heads::new(self.withheld.iter().chain(heads.iter()).filter(|id| !roster.contains(id)));
+    }
+
+    /// Says whether we have the roster of three archives.
+    pub fn recount(&mut self, roster: &Roster) -> bool {
+        self.expect_heads(roster, &Heads::default());
+        self.quorum.recount(roster)
+    }
+
+    /// Makes do with this one archive's roster, if we have caught up since our start. Says whether we did.
+    pub fn settle(&mut self, cx: &Cx) -> bool {
+        let may_settle = cx.has_quorum && self.is_welcomed() && !self.is_withholding();
+        if may_settle {
+            self.quorum.set_reached();
+        }
+        may_settle
+    }
+}
+
+/// Uploading.
+impl Session {
+    /// Counts bytes of bodies or of a batch, and says how many there have been.
+    pub fn on_sent(&mut self, bytes: usize) -> u64 {
+        self.sent += bytes as u64;
+        self.sent
+    }
+
+    pub fn received(&self) -> u64 {
+        self.received
+    }
+
+    pub fn on_received(&mut self, bytes: u64) {
+        self.received = bytes.clamp(self.received, self.sent);
+    }
+
+    /// A batch is replicated, which shows that this many bytes have arrived.
+    pub fn on_delivery(&mut self, received: u64) {
+        self.on_received(received);
+        self.resent.clear();
+    }
+
+    pub fn may_resend(&mut self, batch: BatchId) -> bool {
+        let times = self.resent.entry(batch).or_default();
+        *times = times.saturating_add(1);
+        *times <= RESENDS
+    }
+
+    /// Whether a capsule still has to be sent. From now on it is taken as sent.
+    pub fn needs_capsule(&mut self, id: CapsuleId) -> bool {
+        if self.capsules.len() >= REMEMBERED_CAPSULES {
+            self.forget_capsules();
+        }
+        self.capsules.insert(id)
+    }
+
+    pub fn forget_capsules(&mut self) {
+        self.capsules.clear();
+    }
+
+    pub fn on_resume(&mut self, contents: Contents, offset: u64) {
+        if self.resume_points.len() >= 2 * RESUME_HINTS {
+            self.resume_points.pop_first();
+        }
+        self.resume_points.insert(contents.resume_key(), offset);
+    }
+
+    /// Where to start a parcel. A resume point is good for one try.
+    pub fn resume_at(&mut self, contents: Contents) -> u64 {
+        self.resume_points.remove(&contents.resume_key()).filter(|&at| at <= contents.size()).unwrap_or(0)
+    }
+
+    pub fn abort_large(&self, cx: &mut Cx) {
+        cx.send(self.conn, &Message::Abort(Lane::UrgentLarge));
+    }
+}
+
+/// Watching the archive.
+impl Session {
+    pub fn watch(&mut self) -> &mut Watch {
+        &mut self.watch
+    }
+
+    pub fn is_owed(&self) -> bool {
+        self.watch.is_owed()
+    }
+
+    /// What the archive owes us first, if it owes this for our flights.
+    pub fn debt(&self, for_flights: Option<Debt>) -> Option<Debt> {
+        let roster = (!self.quorum.is_reached() || self.is_withholding()).then_some(Debt::Roster);
+        roster.or(for_flights).or(self.visits.front().copied().map(Debt::Reply))
+    }
+
+    pub fn judge(&mut self, cx: &mut Cx, debt: Option<Debt>, patience: Patience) -> Verdict {
+        let Some(open) = cx.conns.get(self.conn) else { return Verdict::Unchanged };
+        self.watch.judge(cx, open, debt, patience)
+    }
+
+    /// Hangs up on an archive that still owes us something.
+    pub fn give_up(&self, cx: &mut Cx) {
+        if self.is_withholding() {
+            cx.count_refusal(self.archive, Refusal::Withholding);
+        }
+        cx.close(self.conn, false);
+    }
+
+    /// The doubt that stands at this instant, if any.
+    pub fn doubt(&self, cx: &Cx) -> Option<Doubt> {
+        self.watch.standing_doubt(cx.conns.get(self.conn)?.heard_at)
+    }
+
+    /// A visit is made, and on a connection that was idle its welcome should be prompt.
+    pub fn expect_welcome(&mut self, cx: &Cx) {
+        self.watch.expect_word_if_idle(cx.now, self.rtt * 3 / 2 + PROBE_SLACK);
+        self.next_visit = cx.now + cx.config.sync_interval;
+    }
+
+    /// Whether a probe or a knock is unanswered, so that the connection is more suspect than the archive.
+    pub fn is_probing(&self) -> bool {
+        self.watch.expects_word()
+    }
+
+    /// The same before a live write. Receipts wait for three disks, so their being late says little, and
+    /// the write would sit out the whole allowance for silence.
+    pub fn knock_if_idle(&mut self, cx: &mut Cx, pace: &Pace) {
+        // The dial may have been timed in a crowd.
+        let rtt = pace.least_wait().map_or(self.rtt, |wait| wait.min(self.rtt));
+        let is_quiet = cx.conns.get(self.conn).is_some_and(|open| cx.now > open.heard_at + PROGRESS);
+        // In a mesh that is slow all over, a dial for every write would only add to the load.
+        let allowed = rtt * 3 / 2 + KNOCK_SLACK + pace.last_wait().min(PROGRESS);
+        if rtt <= NEAR && is_quiet && self.watch.expect_word_if_idle(cx.now, allowed) {
+            cx.send(self.conn, &Message::Knock);
+        }
+    }
+}

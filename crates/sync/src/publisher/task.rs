@@ -1,0 +1,53 @@
+//! The publisher's uses of the outbox. Each may wait for a slow card, so none is made inside the engine.
+
+use std::sync::Arc;
+
+use blindmesh_seal::ObjectId;
+use blindmesh_store::{Cut, LargeFile, Outbox, OutboxCursor, Result};
+use bytes::Bytes;
+
+use crate::cx::Cx;
+use crate::job::Work;
+
+/// How much of a large object is read at once.
+const READ_BYTES: usize = 256 << 10;
+
+pub(crate) enum Task {
+    Cut { outbox: Arc<Outbox>, from: u64, max_bytes: usize },
+    Read { file: LargeFile, offset: u64 },
+    Release { outbox: Arc<Outbox>, cursor: OutboxCursor },
+}
+
+pub(crate) enum Finished {
+    Cut { from: u64, cut: Result<Next> },
+    Read { object: ObjectId, offset: u64, bytes: Result<Bytes> },
+    Released { cursor: OutboxCursor, result: Result<()> },
+}
+
+/// What the outbox has next.
+pub(crate) enum Next {
+    Objects(Box<Cut>),
+    /// Everything before this position has rotted.
+    RotUntil(u64),
+}
+
+impl Task {
+    pub(super) fn start(self, cx: &mut Cx) {
+        cx.run(Work::Publisher(self));
+    }
+
+    pub fn run(self) -> Finished {
+        match self {
+            Self::Cut { outbox, from, max_bytes } => {
+                let end = outbox.end();
+                let next =
+                    |cut: Option<Cut>| cut.map_or(Next::RotUntil(end), |cut| Next::Objects(cut.into()));
+                Finished::Cut { from, cut: outbox.cut(from, max_bytes).map(next) }
+            }
+            Self::Read { file, offset } => {
+                Finished::Read { object: file.id(), offset, bytes: file.read(offset, READ_BYTES) }
+            }
+            Self::Release { outbox, cursor } => Finished::Released { cursor, result: outbox.release(cursor) },
+        }
+    }
+}
