@@ -4,15 +4,18 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use blindmesh_roster::{Request, Role, Roster};
-use blindmesh_seal::{MachineId, MachineKey, MeshId, SealingKey, SeededEntropy, Signer};
-use blindmesh_store::{MemDisk, Options, Store};
-use bytes::BytesMut;
+use blindmesh_seal::{
+    Batch, Capsule, Chain, Draft, Encryptor, Entropy, Label, MachineId, MachineKey, MeshId, SealingKey,
+    SeededEntropy, Signer,
+};
+use blindmesh_store::{Bodies, MemDisk, Options, Store};
+use bytes::{Bytes, BytesMut};
 
 use crate::cx::Cx;
 use crate::job::Outcome;
 use crate::news::News;
 use crate::outputs::Outputs;
-use crate::peers::{Conn, Conns};
+use crate::peers::{Conn, Conns, Peer};
 use crate::wire::{self, Frame, Message};
 use crate::{Action, Config, ConnId, Counters, Event, Now};
 
@@ -127,6 +130,12 @@ impl Kit {
         conn
     }
 
+    /// The same for a member, as the handlers of its messages know it.
+    pub fn peer(&mut self, name: &str) -> Peer {
+        let conn = self.connect(name);
+        self.conns.peer(conn).expect("a member's name")
+    }
+
     pub fn disconnect(&mut self, conn: ConnId) {
         self.conns.remove(conn);
     }
@@ -179,4 +188,35 @@ pub fn frames(bytes: &[u8]) -> Vec<Frame> {
     let mut buffer = BytesMut::from(bytes);
     let frames = std::iter::from_fn(|| wire::split_frame(&mut buffer).unwrap());
     frames.map(|frame| Frame::decode(frame).unwrap()).collect()
+}
+
+/// A signed batch of one object, and all that travels with it.
+pub struct Sample {
+    pub batch: Batch,
+    pub capsule: Capsule,
+    pub body: Bytes,
+}
+
+impl Sample {
+    /// The object is about `size` bytes, and differs with `first`, its position.
+    pub fn new(producer: &str, first: u64, size: usize) -> Self {
+        let (signer, mut entropy) = (signer(producer), SeededEntropy::new([first as u8; 32]));
+        let mut chain = Chain::start(signer.mesh(), signer.id(), &ROSTER.audience(), &mut entropy);
+        let (mut encryptor, mut body) =
+            (Encryptor::new(signer.mesh(), signer.id(), &mut entropy), Vec::new());
+        let mut noise = vec![0; size];
+        entropy.fill(&mut noise);
+        encryptor.update(&noise, &mut body);
+        let sealed = encryptor.finish(&Label::new("level.csv", 0), &mut body).unwrap();
+        let records = vec![chain.wrap(&sealed.key, &sealed.item.id).1];
+        let capsule = chain.capsule().clone();
+        let draft = Draft { items: vec![sealed.item], records, ..Draft::new(first, capsule.id(), 0) };
+        Self { batch: draft.sign(&signer, None, None), capsule, body: body.into() }
+    }
+
+    /// Writes a small one, and does not commit.
+    pub fn put(&self, store: &mut Store) {
+        store.put_capsule(&self.capsule).unwrap();
+        store.put(&self.batch, Bodies::Small(self.batch.check_bodies(self.body.clone()).unwrap())).unwrap();
+    }
 }

@@ -1,1 +1,145 @@
+use super::*;
+use crate::job::Outcome;
+use crate::kit::{ARCHIVES, GATEWAYS, Kit, Sample, signer};
+use crate::limits::HEDGE;
+use crate::news::News;
+use crate::peers::Peer;
+use crate::statement::{VerifiedReceipt, prefix};
+use crate::wire::{Lane, Message};
 
+/// The first archive, connected to all the others and to a gateway, whose batch it has written.
+struct Scene {
+    kit: Kit,
+    holder: Holder,
+    claims: Claims,
+    transfer: Transfer,
+    gateway: Peer,
+    partners: Vec<(Peer, &'static str)>,
+    sample: Sample,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let (mut kit, sample) = (Kit::new(ARCHIVES[0]), Sample::new(GATEWAYS[0], 0, 1_000));
+        sample.put(&mut kit.store);
+        let partners = ARCHIVES[1..].iter().map(|&name| (kit.peer(name), name)).collect();
+        let (holder, claims, transfer) = (Holder::default(), Claims::default(), Transfer::new(&kit.store));
+        Self { gateway: kit.peer(GATEWAYS[0]), kit, holder, claims, transfer, partners, sample }
+    }
+
+    /// Calls the holder, and hands back the outcomes of its jobs.
+    fn call(&mut self, call: impl FnOnce(&mut Holder, &mut Cx, View)) {
+        let Self { kit, holder, claims, transfer, .. } = self;
+        let view = View { claims, transfer, committing_for: Duration::ZERO, is_lagging: false };
+        call(holder, &mut kit.cx(), view);
+        for outcome in kit.run_jobs() {
+            match outcome {
+                Outcome::Signed(signed) => holder.on_signed(&mut kit.cx(), signed),
+                Outcome::PartnerReceipt(it) => holder.on_partner_receipt(&mut kit.cx(), view, it.unwrap()),
+                _ => unreachable!("a small batch needs no other job"),
+            }
+        }
+    }
+
+    fn store_from(&mut self, sender: Peer) {
+        let stored = Stored { sender, lane: Lane::Urgent, batch: self.sample.batch.reference(), size: 1_000 };
+        self.call(|holder, cx, view| holder.on_stored(cx, view, stored));
+    }
+
+    fn commit(&mut self) {
+        self.kit.store.commit().unwrap();
+        self.call(|holder, cx, _| holder.on_committed(cx));
+    }
+
+    /// The partners that the batch has been pushed to since this was last asked.
+    fn pushed(&mut self) -> Vec<ConnId> {
+        let conn = |news| if let News::Push { conn, .. } = news { Some(conn) } else { None };
+        self.kit.news().into_iter().filter_map(conn).collect()
+    }
+
+    fn hear_receipt(&mut self, conn: ConnId) {
+        let &(partner, name) = self.partners.iter().find(|(it, _)| it.conn == conn).unwrap();
+        let (id, heads) = (self.sample.batch.id(), self.kit.roster.heads());
+        let receipts = vec![VerifiedReceipt::sign(&signer(name), id, heads).to_wire(heads)];
+        self.call(|it, cx, _| it.on_partner_receipts(cx, partner, prefix(id.as_bytes()), receipts).unwrap());
+    }
+}
+
+#[test]
+fn a_receipt_is_signed_only_once_its_batch_is_durable() {
+    let mut scene = Scene::new();
+    let partner = scene.partners[0].0;
+    scene.store_from(partner);
+    scene.call(|holder, cx, _| holder.on_committed(cx));
+    assert!(scene.kit.sent(partner.conn).is_empty());
+    scene.commit();
+    assert!(matches!(scene.kit.sent(partner.conn)[..], [Message::Receipts { .. }]));
+}
+
+#[test]
+fn nothing_is_signed_without_a_quorum_or_after_a_failed_commit() {
+    for is_disk_sound in [true, false] {
+        let mut scene = Scene::new();
+        let partner = scene.partners[0].0;
+        scene.store_from(partner);
+        if is_disk_sound {
+            scene.kit.has_quorum = false;
+            scene.commit();
+        } else {
+            scene.call(|holder, cx, _| holder.on_commit_failed(cx));
+        }
+        assert!(matches!(scene.kit.sent(partner.conn)[..], [Message::Decline { takes_others: false, .. }]));
+    }
+}
+
+#[test]
+fn a_publisher_is_sent_its_three_receipts_together() {
+    let mut scene = Scene::new();
+    scene.store_from(scene.gateway);
+    let pushed = scene.pushed();
+    assert_eq!(pushed.len(), 2, "the partners are asked before our own fsync");
+    pushed.into_iter().for_each(|partner| scene.hear_receipt(partner));
+    assert!(scene.kit.sent(scene.gateway.conn).is_empty() && scene.holder.owes_receipts(scene.gateway.conn));
+    scene.commit();
+    let sent = scene.kit.sent(scene.gateway.conn);
+    assert!(matches!(&sent[..], [Message::Receipts { receipts, .. }] if receipts.len() == 3));
+    assert!(!scene.holder.owes_receipts(scene.gateway.conn));
+}
+
+#[test]
+fn a_partner_that_is_late_or_gone_is_replaced() {
+    let mut scene = Scene::new();
+    scene.store_from(scene.gateway);
+    let first = scene.pushed();
+    scene.kit.disconnect(first[0]);
+    scene.call(|holder, cx, view| holder.on_closed(cx, view, first[0]));
+    let [second] = scene.pushed()[..] else { panic!("one takes the place of the one that left") };
+    scene.hear_receipt(second);
+
+    scene.kit.advance(2 * HEDGE);
+    scene.call(|holder, cx, view| holder.housekeeping(cx, view));
+    assert!(matches!(scene.pushed()[..], [third] if third != second && !first.contains(&third)));
+}
+
+#[test]
+fn a_batch_that_has_rotted_is_not_signed_for() {
+    let mut scene = Scene::new();
+    scene.commit();
+    let (partner, batch) = (scene.partners[0].0.conn, scene.sample.batch.reference());
+    let segment =
+        format!("segments/{}", blindmesh_store::Disk::list(&scene.kit.disk, "segments").unwrap()[0]);
+    assert!(scene.kit.disk.flip_bit(&segment, 8 * 900));
+    scene.call(|holder, cx, _| holder.on_partner_attest(cx, partner, batch).unwrap());
+    assert!(matches!(scene.kit.sent(partner)[..], [Message::Lack(_)]));
+}
+
+#[test]
+fn a_visit_is_not_answered_before_we_have_a_quorum() {
+    let mut scene = Scene::new();
+    let visitor = scene.gateway.conn;
+    scene.call(|holder, cx, _| holder.on_visit(cx, visitor, None, 0));
+    for has_quorum in [false, true] {
+        scene.kit.has_quorum = has_quorum;
+        scene.call(|holder, cx, view| assert_eq!(holder.greet(cx, view), has_quorum));
+    }
+}

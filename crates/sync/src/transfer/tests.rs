@@ -1,1 +1,138 @@
+use blindmesh_store::Shelf;
 
+use super::*;
+use crate::Refusal;
+use crate::job::Outcome;
+use crate::kit::{ARCHIVES, GATEWAYS, Kit, Sample, frames};
+use crate::news::News;
+use crate::peers::Peer;
+use crate::refusal::Handled;
+use crate::wire::{Frame, Keyed, Message};
+
+const LARGE: usize = 400_000;
+
+/// An archive's transfer, and a gateway's connection to it.
+struct Scene {
+    kit: Kit,
+    transfer: Transfer,
+    gateway: Peer,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let mut kit = Kit::new(ARCHIVES[0]);
+        Self { transfer: Transfer::new(&kit.store), gateway: kit.peer(GATEWAYS[0]), kit }
+    }
+
+    /// Sends the offer, and the bodies from `offset` up to `end`.
+    fn upload(&mut self, sample: &Sample, offset: usize, end: usize) -> Handled {
+        let (contents, cx) = (Contents::of(&sample.batch), &mut self.kit.cx());
+        let (lane, point) = (contents.urgent_lane(), ResumePoint { offset: offset as u64, owner: None });
+        self.transfer.on_offer(cx, self.gateway, lane, contents, point)?;
+        self.transfer.on_data(cx, self.gateway, lane, &sample.body[offset..end])
+    }
+
+    /// Sends the batch, and accepts the parcel as the engine would.
+    fn finish(&mut self, sample: &Sample) -> Handled {
+        let lane = Contents::of(&sample.batch).urgent_lane();
+        self.transfer.on_batch(&mut self.kit.cx(), self.gateway, lane, sample.batch.bytes().clone())?;
+        while let Some(outcome) = self.kit.run_jobs().pop() {
+            let cx = &mut self.kit.cx();
+            match outcome {
+                Outcome::VerifiedParcel(verified) => {
+                    let mut parcel = self.transfer.on_verified(cx, verified?)?;
+                    parcel.take_capsules().iter().for_each(|(it, _)| cx.store.put_capsule(it).unwrap());
+                    self.transfer.accept(cx, parcel);
+                }
+                Outcome::Hashed(hashed) => self.transfer.on_hashed(cx, hashed),
+                _ => unreachable!("transfer has no other job"),
+            }
+        }
+        Ok(())
+    }
+
+    fn send_capsule(&mut self, sample: &Sample) {
+        let keyed = Keyed { capsule: sample.capsule.to_bytes(), rewraps: Vec::new() };
+        self.transfer.on_capsule(&self.kit.cx(), self.gateway.conn, keyed).unwrap();
+    }
+
+    fn redial(&mut self) {
+        self.kit.disconnect(self.gateway.conn);
+        self.transfer.on_closed(&mut self.kit.cx(), self.gateway.conn);
+        self.gateway = self.kit.peer(GATEWAYS[0]);
+    }
+
+    fn has_stored(&mut self, sample: &Sample) -> bool {
+        let is_told = self.kit.news().iter().any(|news| matches!(news, News::Stored(_)));
+        assert_eq!(is_told, self.kit.store.contains(Shelf::Held, &sample.batch.reference()));
+        is_told
+    }
+}
+
+#[test]
+fn a_parcel_that_was_cut_goes_on_from_where_it_stopped() {
+    for size in [1_000, LARGE] {
+        let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, size));
+        scene.upload(&sample, 0, 600).unwrap();
+        scene.redial();
+        scene.transfer.hint_publisher(&mut scene.kit.cx(), scene.gateway.conn);
+        assert!(matches!(scene.kit.sent(scene.gateway.conn)[..], [Message::Resume { offset: 600, .. }]));
+        scene.upload(&sample, 600, sample.body.len()).unwrap();
+        scene.send_capsule(&sample);
+        scene.finish(&sample).unwrap();
+        assert!(scene.has_stored(&sample));
+    }
+}
+
+#[test]
+fn bodies_that_do_not_match_their_batch_are_refused() {
+    let (mut scene, mut sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 1_000));
+    sample.body = vec![0; sample.body.len()].into();
+    scene.upload(&sample, 0, sample.body.len()).unwrap();
+    scene.send_capsule(&sample);
+    assert_eq!(scene.finish(&sample), Err(Refusal::BadHash));
+    assert!(!scene.has_stored(&sample));
+}
+
+#[test]
+fn a_missing_capsule_is_asked_for_without_the_bodies() {
+    let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 1_000));
+    let size = sample.body.len();
+    scene.upload(&sample, 0, size).unwrap();
+    scene.finish(&sample).unwrap();
+    let sent = scene.kit.sent(scene.gateway.conn);
+    assert!(matches!(sent[..], [Message::Resume { offset, .. }, Message::Lack(_)] if offset == size as u64));
+    assert!(!scene.has_stored(&sample));
+
+    scene.upload(&sample, size, size).unwrap();
+    scene.send_capsule(&sample);
+    scene.finish(&sample).unwrap();
+    assert!(scene.has_stored(&sample));
+}
+
+#[test]
+fn a_batch_leaves_after_its_bodies_and_its_capsule_goes_only_once() {
+    let (Scene { mut kit, mut transfer, .. }, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 1_000));
+    let (partner, mut out) = (kit.peer(ARCHIVES[1]), Vec::new());
+    sample.put(&mut kit.store);
+    (0..2).for_each(|_| transfer.push(&mut kit.cx(), partner.conn, sample.batch.reference(), 1_000));
+    transfer.transmit(&mut kit.cx(), partner, &mut out, usize::MAX);
+    let kinds = frames(&out).into_iter().map(|frame| match frame {
+        Frame::Message(Message::Offer { .. }) => "offer",
+        Frame::Message(Message::Capsule(_)) => "capsule",
+        Frame::Message(_) => "other",
+        Frame::Data(..) => "data",
+        Frame::Batch(..) => "batch",
+    });
+    assert_eq!(kinds.collect::<Vec<_>>(), ["offer", "data", "capsule", "batch", "offer", "data", "batch"]);
+}
+
+#[test]
+fn nothing_is_kept_for_a_connection_that_has_closed() {
+    let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 1_000));
+    let closed = scene.gateway.conn;
+    scene.upload(&sample, 0, 10).unwrap();
+    scene.redial();
+    scene.transfer.push(&mut scene.kit.cx(), closed, sample.batch.reference(), 1_000);
+    assert!(!scene.transfer.is_sending(closed) && !scene.transfer.is_receiving(closed));
+}
