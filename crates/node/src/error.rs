@@ -52,6 +52,11 @@ pub enum Error {
     #[error("this machine exported it: import it on another")]
     OwnCourierFile,
 
+    #[error("the new roster could not be written to the disk: make room on it, or replace it, and try again")]
+    RosterNotStored,
+    #[error("nothing may be exported, since {0}")]
+    Embargo(blindmesh_sync::Embargo),
+
     #[error("this needs the node's peers: start it with `blindmesh run`")]
     Offline,
     #[error(

@@ -3,18 +3,18 @@
 use std::sync::Arc;
 
 use blindmesh_roster::{Role, Roster, Standing};
-use blindmesh_seal::{Heads, MachineId, MeshId};
+use blindmesh_seal::{MachineId, MeshId};
 use blindmesh_store::{FsDisk, scan};
 use blindmesh_sync::ROSTER_FILE;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, Folder, IdentityFile, Node, Result};
+use crate::{Error, Event, Folder, IdentityFile, Node, Result};
 
 pub(crate) struct RosterCopy {
     snapshot: RwLock<Arc<Roster>>,
-    /// The heads of the copy in `identity/`. Held while that is written.
-    saved: Mutex<Heads>,
+    /// How many records the copy in `identity/` has. Held while that is written.
+    saved: Mutex<usize>,
 }
 
 /// A machine that was ever admitted.
@@ -42,7 +42,7 @@ impl RosterCopy {
     /// A copy that has rotted is made again from the store's, so that it stops no saving.
     pub fn load(folder: &Folder, mesh: MeshId) -> Result<Self> {
         let intact = folder.spare_roster(mesh);
-        let saved = Mutex::new(intact.as_ref().map(|roster| roster.heads().clone()).unwrap_or_default());
+        let saved = Mutex::new(intact.as_ref().map_or(0, Roster::record_count));
         let roster = intact.or_else(|| folder.stored_roster(mesh));
         let roster = roster.ok_or_else(|| folder.damaged(IdentityFile::Roster))?;
         let copy = Self { saved, snapshot: RwLock::new(Arc::new(roster)) };
@@ -54,15 +54,15 @@ impl RosterCopy {
         self.snapshot.read().clone()
     }
 
-    /// The store has it durably already. This copy is for the day when the store is gone.
+    /// The store keeps the roster. This copy is for the day when the store is gone.
     fn save(&self, folder: &Folder) {
         let mut saved = self.saved.lock();
         let roster = self.get();
-        if *saved == *roster.heads() {
+        if *saved == roster.record_count() {
             return;
         }
         match folder.write_identity(IdentityFile::Roster, &roster.to_bytes()) {
-            Ok(()) => *saved = roster.heads().clone(),
+            Ok(()) => *saved = roster.record_count(),
             Err(error) => tracing::warn!(%error, "could not update the roster's copy"),
         }
     }
@@ -107,8 +107,19 @@ impl Node {
         self.roster().machine(machine).map_or_else(|| machine.to_string(), |machine| machine.name.clone())
     }
 
+    /// Waits until the store has been given the whole roster, and fails if its disk refused.
+    pub(crate) async fn roster_is_stored(&self) -> Result<()> {
+        let mut changes = self.changes();
+        loop {
+            match self.with_engine(|engine, _| engine.is_roster_stored()) {
+                Some(is_stored) => return if is_stored { Ok(()) } else { Err(Error::RosterNotStored) },
+                None => self.until_stopped(changes.changed()).await?.or(Err(Error::Stopped))?,
+            }
+        }
+    }
+
     pub(crate) fn roster_changed(&self, roster: &Roster) {
-        if self.roster().heads() == roster.heads() {
+        if self.roster().record_count() == roster.record_count() {
             return;
         }
         *self.0.roster.snapshot.write() = Arc::new(roster.clone());

@@ -1,10 +1,11 @@
 //! Signing records. Each builder signs on all that this roster has seen, adds the result to it, and
-//! returns what must be passed on. After an error nothing has changed.
+//! returns it. After an error nothing has changed. After a flood it first signs records that join the
+//! heads, so pass on all that the roster has gained, and not only what was returned.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindmesh_seal::{Heads, MachineId, ObjectId, SealingKey, Signer};
+use blindmesh_seal::{Heads, MAX_HEADS, MachineId, ObjectId, SealingKey, Signer};
 
 use crate::graph::Graph;
 use crate::limits::{MAX_ANALYSTS, MAX_EXTRA_TIPS, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
@@ -157,8 +158,25 @@ impl Roster {
     }
 
     fn sign(&mut self, signer: &Signer, deed: Deed) -> Result<Record, Error> {
-        let record = Record::sign(signer, self.heads().clone(), deed)?;
-        self.extend(std::slice::from_ref(&record))?;
+        let is_recovery = signer.id() == self.recovery_id();
+        if self.is_full() && !is_recovery {
+            return Err(Error::Flooded);
+        }
+        let is_urgent = is_recovery || matches!(deed, Deed::Remove { .. } | Deed::Generation { .. });
+        let mut graph = self.graph().clone();
+        while graph.heads.len() > MAX_HEADS {
+            // Restoring nothing does nothing but join its parents.
+            let join = Deed::Restore { objects: Vec::new() };
+            let join = Record::sign(signer, graph.parents_to_join(signer.id()), join)?;
+            graph = merge::with(self.mesh(), graph, &[join])?;
+        }
+        let parents = Heads::new(graph.heads.iter().map(|&head| graph.record(head).id()));
+        let record = Record::sign(signer, parents, deed)?;
+        let graph = merge::with(self.mesh(), graph, std::slice::from_ref(&record))?;
+        if graph.is_nearly_full() && !is_urgent {
+            return Err(Error::Full("records"));
+        }
+        *self = Self::of(self.mesh(), graph)?;
         Ok(record)
     }
 

@@ -58,6 +58,11 @@ pub enum Error {
     /// A bound of [`crate::limits`] would be passed.
     #[error("the roster has no room for more {0}")]
     Full(&'static str),
+    /// Only the recovery key can sign on a full roster (rule 8).
+    #[error(
+        "the roster is full, which takes a stolen admin: run `blindmesh recover restate --without` its name"
+    )]
+    Flooded,
     /// The request was cut short or altered.
     #[error("the request is damaged; run `blindmesh request` again, and copy the whole line")]
     DamagedRequest,

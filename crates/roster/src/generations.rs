@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::{Audience, Capsule, GenerationId, Heads, MachineId, Note, Readers, SealingKey};
+use blindmesh_seal::{
+    Audience, Capsule, GenerationId, Heads, MachineId, Note, Readers, RecordId, SealingKey,
+};
 
 use crate::graph::Graph;
 use crate::past::{Index, Past};
@@ -55,6 +57,13 @@ impl Roster {
         let barriers = &self.state().generations.barriers;
         let seen = self.graph().closure_of(heads.iter());
         seen.is_ok_and(|seen| barriers.iter().all(|&barrier| seen.contains(barrier)))
+    }
+
+    /// The latest removals and restatements that this copy has gained since its [`Self::record_count`]
+    /// was `count`. Any others are in their past.
+    pub fn removals_after(&self, count: usize) -> impl Iterator<Item = RecordId> {
+        let barriers = self.state().generations.barriers.iter();
+        barriers.filter(move |&&index| index >= count).map(|&index| self.graph().record(index).id())
     }
 
     /// Whether no machine that is out can open the capsule.

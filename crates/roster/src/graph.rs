@@ -1,6 +1,7 @@
 //! The records, who had seen which, and the indexes that let the rules skip most of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use blindmesh_seal::{MachineId, RecordId, SealingKey};
 
@@ -21,7 +22,8 @@ pub(crate) struct Grant {
 #[derive(Clone)]
 struct Vertex {
     record: Record,
-    past: Past,
+    /// Shared, since the graph is cloned at every change.
+    past: Arc<Past>,
 }
 
 /// A causally closed set of valid records.
@@ -127,8 +129,9 @@ impl Graph {
         self.heads.insert(index);
         self.all.insert(index);
         self.by_id.insert(record.id(), index);
-        self.weight_bytes += record.bytes().len() + RECORD_OVERHEAD_BYTES;
-        self.vertices.push(Vertex { record, past });
+        // Its bytes, the same again decoded, and at worst a bit for each earlier record in its past.
+        self.weight_bytes += 2 * record.bytes().len() + index / 8 + RECORD_OVERHEAD_BYTES;
+        self.vertices.push(Vertex { record, past: Arc::new(past) });
     }
 
     fn index_deed(&mut self, index: Index, record: &Record, past: &Past) {

@@ -2,7 +2,7 @@
 //!
 //! The roster is a grow-only graph of signed [`Record`]s, each naming the records that its author had
 //! seen. Its state is a pure function of that set: no clocks, no arrival order, no coordinator.
-//! "The roster" in `docs/DESIGN.md` gives the seven rules, and they live here:
+//! "The roster" in `docs/DESIGN.md` gives the rules, and they live here:
 //!
 //! | Rule | File |
 //! |---|---|
@@ -11,11 +11,13 @@
 //! | 5: whom a removal takes with it | `theft.rs` |
 //! | 6: which batches are trusted | `trust.rs` |
 //! | 7: what to take from whom, and what to send | `merge.rs` |
+//! | 8: no flood hides a removal | `flood.rs` |
 
 mod armor;
 mod author;
 mod cbor;
 mod error;
+mod flood;
 mod generations;
 mod graph;
 pub mod limits;

@@ -9,15 +9,17 @@ pub const MAX_MEMBERS: usize = 12_000;
 /// The most analysts that a mesh may have at once: one capsule must be able to seal to them all.
 pub const MAX_ANALYSTS: usize = 64;
 
-/// What the records may weigh in all. Each restatement adds as much again, so that a thief who fills
-/// the roster cannot also stop its repair.
-pub const MAX_ROSTER_BYTES: usize = 12 << 20;
+/// What the records may weigh before the roster is full. A record weighs about the memory that it takes.
+pub const MAX_ROSTER_BYTES: usize = 8 << 20;
+
+/// The most concurrent records that a node names as its heads, besides removals. Honest admins make one each.
+pub const NAMED_HEADS: usize = MAX_ANALYSTS;
 
 /// What a record weighs beyond its bytes, for the memory that indexes it.
 pub const RECORD_OVERHEAD_BYTES: usize = 256;
 
 /// What each machine that a record admits weighs beyond its bytes, for the memory that describes it.
-pub const MACHINE_OVERHEAD_BYTES: usize = 512;
+pub const MACHINE_OVERHEAD_BYTES: usize = 600;
 
 /// The most runs of one producer that one record can trust. It keeps a removal small on a radio link.
 pub const MAX_TIPS: usize = 128;

@@ -4,8 +4,7 @@ use blindmesh_seal::{MachineId, MeshId, RecordId};
 use bytes::Bytes;
 
 use crate::graph::Graph;
-use crate::limits::MAX_ROSTER_BYTES;
-use crate::past::Index;
+use crate::past::{Index, Past};
 use crate::view::View;
 use crate::{Error, Record, Roster, Standing, rights};
 
@@ -15,7 +14,7 @@ impl Roster {
     ///
     /// From a machine that is not a member, only records whose author is a member or the recovery key
     /// are taken, with their past. If that leaves none of the new ones, the error is
-    /// [`Error::Unsponsored`].
+    /// [`Error::Unsponsored`]. Once the roster [is full](Self::is_full), the rest are passed over.
     pub fn merge(&mut self, records: &[Bytes], from_member: bool) -> Result<usize, Error> {
         let mut unknown = Vec::new();
         for bytes in records {
@@ -23,21 +22,31 @@ impl Roster {
                 unknown.push(bytes);
             }
         }
-        if unknown.is_empty() {
+        let claims_recovery = |bytes: &&Bytes| Record::claimed_author(bytes) == Ok(self.recovery_id());
+        if unknown.is_empty() || self.is_full() && !unknown.iter().any(claims_recovery) {
             return Ok(0);
         }
         if !from_member {
             self.check_sponsor(&unknown)?;
         }
-        let new: Vec<_> =
+        let mut new: Vec<_> =
             unknown.iter().map(|bytes| Record::verify(self.mesh(), bytes)).collect::<Result<_, _>>()?;
-        let before = self.graph().all.len();
-        if from_member {
-            self.extend(&new)?;
-        } else {
-            *self = Self::of(self.mesh(), self.with_sponsored(&new)?)?;
+        if !from_member {
+            new = sponsored(self.graph(), &self.with_what_fits(&new)?);
         }
-        Ok(self.graph().all.len() - before)
+        let before = self.record_count();
+        *self = Self::of(self.mesh(), self.with_what_fits(&new)?)?;
+        Ok(self.record_count() - before)
+    }
+
+    fn with_what_fits(&self, records: &[Record]) -> Result<Graph, Error> {
+        let mut graph = with(self.mesh(), self.graph().clone(), &self.graph().backed_by_recovery(records))?;
+        for record in records {
+            if !graph.is_full() {
+                add(self.mesh(), &mut graph, record.clone())?;
+            }
+        }
+        Ok(graph)
     }
 
     /// Takes every record of another copy of the same roster.
@@ -64,28 +73,16 @@ impl Roster {
         Err(Error::Unsponsored)
     }
 
-    /// A record that is taken may admit the author of another, so this goes on until nothing changes.
-    fn with_sponsored(&self, records: &[Record]) -> Result<Graph, Error> {
-        let offered = with(self.mesh(), self.graph().clone(), records)?;
-        let mut taken = self.graph().all.clone();
-        loop {
-            let view = View::new(&offered, &taken);
-            let sponsored = offered
-                .records()
-                .filter(|&(index, record)| !taken.contains(index) && view.has_authority(record.author()));
-            let more = offered.closure(sponsored.map(|(index, _)| index));
-            if more.len() == 0 {
-                break;
-            }
-            taken.extend(&more);
-        }
-        with(self.mesh(), self.graph().clone(), &select(&offered, |index| taken.contains(index)))
-    }
-
     /// The records that a peer lacks if it has `known`, parents first. Unknown ids are ignored.
     pub fn beyond(&self, known: impl Iterator<Item = RecordId>) -> Vec<Record> {
+        self.beyond_first(0, known)
+    }
+
+    /// The same, if it also has all that this copy had when its [`Self::record_count`] was `count`.
+    pub fn beyond_first(&self, count: usize, known: impl Iterator<Item = RecordId>) -> Vec<Record> {
         let graph = self.graph();
-        let known = graph.closure(known.filter_map(|id| graph.index(&id)));
+        let mut known = graph.closure(known.filter_map(|id| graph.index(&id)));
+        known.extend(&Past::first(count));
         select(graph, |index| !known.contains(index))
     }
 
@@ -115,36 +112,77 @@ impl Roster {
 
     /// Every record, parents first, each behind its length as four little-endian bytes.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut file = Vec::new();
-        for record in self.records() {
-            file.extend((record.bytes().len() as u32).to_le_bytes());
-            file.extend_from_slice(record.bytes());
-        }
-        file
+        self.with_file_parts(|parts| parts.concat())
+    }
+
+    /// Lends [`Self::to_bytes`] in parts, which take no second copy of the roster.
+    pub fn with_file_parts<T>(&self, with: impl FnOnce(&[&[u8]]) -> T) -> T {
+        let lengths: Vec<_> =
+            self.records().map(|record| (record.bytes().len() as u32).to_le_bytes()).collect();
+        let parts =
+            lengths.iter().zip(self.records()).flat_map(|(length, record)| [&length[..], record.bytes()]);
+        with(&Vec::from_iter(parts))
     }
 
     /// Reads what [`Self::to_bytes`] wrote. A damaged file gives up what is intact, which peers then
     /// complete; it is an error only if not even the founding is left.
-    pub fn from_bytes(mesh: MeshId, mut file: &[u8]) -> Result<Self, Error> {
-        let mut graph = Graph::default();
-        while let Some((length, rest)) = file.split_first_chunk() {
-            let Some((bytes, rest)) = rest.split_at_checked(u32::from_le_bytes(*length) as usize) else {
-                break;
-            };
+    pub fn from_bytes(mesh: MeshId, file: &[u8]) -> Result<Self, Error> {
+        Self::of(mesh, with_intact(mesh, Graph::default(), file))
+    }
+
+    /// Adds what is intact of another such file, from this machine's own disk.
+    pub fn absorb_bytes(&mut self, file: &[u8]) -> Result<(), Error> {
+        *self = Self::of(self.mesh(), with_intact(self.mesh(), self.graph().clone(), file))?;
+        Ok(())
+    }
+
+    /// Whether such a file has a founding, and no record that is not here.
+    pub fn has_all_of(&self, file: &[u8]) -> bool {
+        let is_here = |bytes| Record::id_of(self.mesh(), bytes).is_ok_and(|id| self.contains(&id));
+        Self::split_bytes(file).next().is_some() && Self::split_bytes(file).all(is_here)
+    }
+
+    /// The records in what [`Self::to_bytes`] wrote, unchecked.
+    pub fn split_bytes(mut file: &[u8]) -> impl Iterator<Item = &[u8]> {
+        std::iter::from_fn(move || {
+            let (length, rest) = file.split_first_chunk()?;
+            let (record, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
             file = rest;
+            Some(record)
+        })
+    }
+}
+
+/// What `offered` has beyond `ours` that an admin or the recovery key signed or had seen. A record that is
+/// taken may admit the author of another, so this goes on until nothing changes.
+fn sponsored(ours: &Graph, offered: &Graph) -> Vec<Record> {
+    let mut taken = ours.all.clone();
+    loop {
+        let view = View::new(offered, &taken);
+        let sponsored = offered
+            .records()
+            .filter(|&(index, record)| !taken.contains(index) && view.has_authority(record.author()));
+        let more = offered.closure(sponsored.map(|(index, _)| index));
+        if more.len() == 0 {
+            return select(offered, |index| taken.contains(index) && !ours.all.contains(index));
+        }
+        taken.extend(&more);
+    }
+}
+
+fn with_intact(mesh: MeshId, mut graph: Graph, file: &[u8]) -> Graph {
+    for bytes in Roster::split_bytes(file) {
+        if Record::id_of(mesh, bytes).is_ok_and(|id| graph.index(&id).is_none()) {
             // A damaged record costs itself and those that had seen it.
             let _ = Record::verify(mesh, bytes).and_then(|record| add(mesh, &mut graph, record));
         }
-        Self::of(mesh, graph)
     }
+    graph
 }
 
 pub(crate) fn with(mesh: MeshId, mut graph: Graph, records: &[Record]) -> Result<Graph, Error> {
     for record in records {
         add(mesh, &mut graph, record.clone())?;
-    }
-    if graph.weight_bytes > MAX_ROSTER_BYTES.saturating_mul(1 + graph.restatements.len()) {
-        return Err(Error::Full("records"));
     }
     Ok(graph)
 }

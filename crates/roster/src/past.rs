@@ -15,6 +15,11 @@ pub(crate) struct Past {
 }
 
 impl Past {
+    /// The first `count` records.
+    pub(crate) fn first(count: usize) -> Self {
+        Self { full_words: count / BITS, rest: vec![(1 << (count % BITS)) - 1] }
+    }
+
     pub(crate) fn contains(&self, index: Index) -> bool {
         self.word(index / BITS) >> (index % BITS) & 1 == 1
     }

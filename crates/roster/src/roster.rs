@@ -1,15 +1,13 @@
 //! The roster: a set of records, and the state that follows from it.
 
-use std::cmp::Reverse;
 use std::fmt;
 use std::sync::Arc;
 
-use blindmesh_seal::{Heads, MAX_HEADS, MachineId, MeshId, RecordId, SealingKey};
+use blindmesh_seal::{Heads, MachineId, MeshId, RecordId, SealingKey};
 
 use crate::generations::Generations;
 use crate::graph::Graph;
 use crate::membership::Membership;
-use crate::past::Index;
 use crate::trust::Verdicts;
 use crate::view::View;
 use crate::{Error, Member, Record, Standing};
@@ -35,7 +33,7 @@ impl Roster {
         let view = View::new(&graph, &graph.all);
         let (membership, generations, verdicts) =
             (Membership::of(&view), Generations::of(&view), Verdicts::of(&view));
-        let (heads, digest) = (choose_heads(&graph, &generations.barriers), digest(&graph));
+        let (heads, digest) = (graph.named_heads(&generations.barriers), digest(&graph));
         Ok(Self(Arc::new(State { mesh, recovery, graph, heads, digest, membership, generations, verdicts })))
     }
 
@@ -66,7 +64,8 @@ impl Roster {
         &self.0.recovery.1
     }
 
-    /// The records that no other had seen; or, if there are too many, those that matter most.
+    /// The records that no other had seen; or, if there are too many, enough to lead to every removal.
+    /// So equal heads do not mean equal rosters: compare the [`digest`](Self::digest).
     pub fn heads(&self) -> &Heads {
         &self.0.heads
     }
@@ -74,6 +73,11 @@ impl Roster {
     /// Equal on two nodes exactly when they have the same records.
     pub fn digest(&self) -> [u8; 32] {
         self.0.digest
+    }
+
+    /// How many records there are. One copy of the roster only grows, so this tells whether it has changed.
+    pub fn record_count(&self) -> usize {
+        self.graph().all.len()
     }
 
     /// Whether this record is here.
@@ -166,15 +170,6 @@ impl fmt::Debug for Roster {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Roster").field("mesh", &self.mesh()).field("heads", self.heads()).finish()
     }
-}
-
-/// A thief can sign more concurrent records than fit. Those that carry a removal then go first, so
-/// that capsules stay usable; then the deepest, so that each new record joins more branches.
-fn choose_heads(graph: &Graph, barriers: &[Index]) -> Heads {
-    let carries = |head: Index| barriers.iter().filter(|&&at| at == head || graph.saw(head, at)).count();
-    let mut heads: Vec<Index> = graph.heads.iter().copied().collect();
-    heads.sort_by_cached_key(|&head| Reverse((carries(head), graph.rank(head))));
-    Heads::new(heads.into_iter().take(MAX_HEADS).map(|head| graph.record(head).id()))
 }
 
 fn digest(graph: &Graph) -> [u8; 32] {

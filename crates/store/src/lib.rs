@@ -32,6 +32,7 @@ pub use index::IndexLocation;
 pub use large::{LargeFile, LargeWriter, VerifiedFile};
 pub use outbox::{Cut, CutBodies, Outbox, OutboxCursor, Saved, SavedBody};
 pub use run::{Run, Shelf};
+pub use store::files;
 #[doc(hidden)]
 pub use store::fuzz;
 pub use store::{

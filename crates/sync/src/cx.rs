@@ -16,7 +16,7 @@ use crate::news::News;
 use crate::outputs::Outputs;
 use crate::peers::Conns;
 use crate::wire::{self, Message};
-use crate::{Action, Config, ConnId, Counters, Event, Nonce, Now, Refusal};
+use crate::{Action, Config, ConnId, Counters, Embargo, Event, Nonce, Now, Refusal};
 
 /// A handler's context. The shared references outlive any borrow of it, so a handler can send while it
 /// walks the connections or the roster.
@@ -26,6 +26,8 @@ pub(crate) struct Cx<'a> {
     pub role: Role,
     /// Whether enough archives have answered since the start for the roster to count as fresh.
     pub has_quorum: bool,
+    /// While there is one, no batch may be signed or leave.
+    pub embargo: Option<Embargo>,
     /// The link's budget is spent: only the roster moves.
     pub frugal: bool,
     pub config: &'a Config,
@@ -45,7 +47,8 @@ macro_rules! cx {
             now: $engine.now,
             started_at: $engine.started_at,
             role: $engine.role,
-            has_quorum: $engine.quorum.is_reached(),
+            has_quorum: $engine.membership.has_quorum(),
+            embargo: $engine.membership.embargo(),
             frugal: $engine.frugal,
             config: &$engine.config,
             signer: &$engine.signer,

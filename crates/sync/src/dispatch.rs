@@ -34,11 +34,15 @@ impl Engine {
         let (greeted, peer) = (open.their_heads.is_some(), self.conns.peer(conn));
         match (frame, peer) {
             (Frame::Message(Message::Hello { version, mesh, heads }), _) if !greeted => {
-                self.on_hello(conn, version, mesh, heads)
+                self.membership.on_hello(cx!(self), conn, version, mesh, heads)
             }
             _ if !greeted => Err(Refusal::Unexpected),
-            (Frame::Message(Message::Records { records, heads }), _) => self.on_records(conn, records, heads),
-            (Frame::Message(Message::KnownRecords(ids)), _) => self.on_known_records(conn, ids),
+            (Frame::Message(Message::Records { records, heads }), _) => {
+                self.membership.on_records(cx!(self), conn, records, heads)
+            }
+            (Frame::Message(Message::KnownRecords(ids)), _) => {
+                self.membership.on_known_records(cx!(self), conn, ids)
+            }
             // It may have been admitted by a record that is still on its way, and be speaking in good faith.
             (_, None) => Ok(()),
             (Frame::Data(lane, bytes), Some(peer)) => self.transfer.on_data(cx!(self), peer, lane, &bytes),

@@ -16,10 +16,11 @@ use crate::goal::Goals;
 use crate::holder::Holder;
 use crate::job::{Outcome, Work};
 use crate::limits::{HOUSEKEEPING, TRANSMIT_BYTES};
+use crate::membership::{Challenges, Membership};
 use crate::notes::NoteState;
 use crate::outputs::Outputs;
 use crate::parcels::holder_view;
-use crate::peers::{Challenges, Conns, Dialler, Quorum, Sightings};
+use crate::peers::{Conns, Dialler, Sightings};
 use crate::publisher::Publisher;
 use crate::query::Queries;
 use crate::refusal::Handled;
@@ -47,7 +48,7 @@ pub struct Engine {
 
     pub(crate) conns: Conns,
     pub(crate) dialler: Dialler,
-    pub(crate) quorum: Quorum,
+    pub(crate) membership: Membership,
     pub(crate) challenges: Challenges,
     pub(crate) sightings: Sightings,
     pub(crate) reports: Reports,
@@ -69,13 +70,14 @@ impl Engine {
     pub fn new(
         config: Config,
         signer: Signer,
-        roster: Roster,
+        mut roster: Roster,
         store: Store,
         outbox: Option<Arc<Outbox>>,
         entropy: Box<dyn Entropy>,
         now: Now,
     ) -> Self {
         let role = roster.machine(signer.id()).map_or(Role::Gateway, |me| me.role);
+        let membership = Membership::load(&mut roster, &**store.disk());
         let mut engine = Self {
             publisher: Publisher::new(outbox),
             commits: Commits::default(),
@@ -94,7 +96,7 @@ impl Engine {
             next_housekeeping: now,
             conns: Conns::default(),
             dialler: Dialler::default(),
-            quorum: Quorum::default(),
+            membership,
             challenges: Challenges::default(),
             sightings: Sightings::default(),
             reports: Reports::default(),
@@ -106,7 +108,8 @@ impl Engine {
             notes: NoteState::default(),
         };
         engine.out.sleep_until(now);
-        engine.load_roster();
+        engine.list_dialable_archives();
+        engine.membership.start(cx!(engine));
         engine.publisher.start(cx!(engine));
         engine.follower.start(cx!(engine));
         engine.load_notes();
@@ -192,6 +195,7 @@ impl Engine {
             Outcome::Aside(sequel) => return sequel(self),
             Outcome::Committed(committed) => self.commits.on_committed(cx!(self), committed),
             Outcome::VerifiedParcel(parcel) => self.on_verified_parcel(parcel?)?,
+            Outcome::RosterSaved(saved) => self.membership.on_saved(cx!(self), saved),
             Outcome::Hashed(hashed) => self.transfer.on_hashed(cx!(self), hashed),
             Outcome::PartnerReceipt(receipt) => {
                 self.holder.on_partner_receipt(cx!(self), holder_view!(self), receipt?)
@@ -215,6 +219,7 @@ impl Engine {
 
     /// Makes everything durable, and blocks until it is. For a clean shutdown.
     pub fn flush(&mut self) {
+        self.membership.flush(cx!(self));
         self.store.checkpoint_next();
         if let Some(commit) = self.store.begin_commit() {
             self.commits.on_committed(cx!(self), commit.run());
@@ -259,6 +264,7 @@ impl Engine {
 
     fn housekeeping(&mut self) {
         self.expire_conns();
+        self.membership.tick(cx!(self));
         self.expire_queries();
         self.transfer.retry(cx!(self));
         self.follower.keep_house(cx!(self), self.holder.usual_wait());
@@ -266,7 +272,7 @@ impl Engine {
         // Reads by the driver may have found rot, which only a commit reports.
         self.commit_soon();
         if self.role != Role::Gateway {
-            self.expire_challenges();
+            self.challenges.expire(self.now, |asker, nonce| self.holder.awaits_answers(asker, nonce));
             self.holder.housekeeping(cx!(self), holder_view!(self));
             let followers = self.follower.census_takers(cx!(self));
             self.sightings.tick(cx!(self), &followers);

@@ -34,7 +34,6 @@ impl Engine {
         let saved_end = sync.map_or(0, |_| self.publisher.saved_end());
         let catch_up = self.follower.begin_catching_up(cx!(self));
         self.goals.open.push_back(Goal { sync, saved_end, summary_after: None, catch_up });
-        self.recount_quorum();
     }
 
     pub(crate) fn tick_goals(&mut self) {
@@ -58,7 +57,7 @@ impl Engine {
                 return false;
             }
         }
-        self.quorum.is_reached()
+        self.has_quorum()
             && self.roster.member(self.me()).is_some()
             && self.notes_are_shared()
             && self.follower.has_fetched(cx!(self), &self.dialler, &mut goal.catch_up)

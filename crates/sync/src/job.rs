@@ -4,6 +4,7 @@ use blindmesh_store::{Commit, Committed};
 
 use crate::aside::Sequel;
 use crate::holder::{PartnerReceipt, Reread, SignReceipts, Signed, VerifyReceipt};
+use crate::membership::{RosterSave, RosterSaved};
 use crate::transfer::{HashLarge, Hashed, VerifiedParcel, VerifyParcel};
 use crate::{ConnId, Refusal, publisher};
 
@@ -23,6 +24,7 @@ pub struct Done {
 pub(crate) enum Work {
     Aside(Box<dyn FnOnce() -> Sequel + Send>),
     Commit(Commit),
+    SaveRoster(RosterSave),
     VerifyParcel(VerifyParcel),
     HashLarge(HashLarge),
     VerifyReceipt(VerifyReceipt),
@@ -34,6 +36,7 @@ pub(crate) enum Work {
 pub(crate) enum Outcome {
     Aside(Sequel),
     Committed(Committed),
+    RosterSaved(RosterSaved),
     VerifiedParcel(Result<VerifiedParcel, Refusal>),
     Hashed(Hashed),
     PartnerReceipt(Result<PartnerReceipt, Refusal>),
@@ -48,6 +51,7 @@ impl Job {
         let outcome = match self.work {
             Work::Aside(work) => Outcome::Aside(work()),
             Work::Commit(commit) => Outcome::Committed(commit.run()),
+            Work::SaveRoster(save) => Outcome::RosterSaved(save.run()),
             Work::VerifyParcel(job) => Outcome::VerifiedParcel(job.run()),
             Work::HashLarge(job) => Outcome::Hashed(job.run()),
             Work::VerifyReceipt(job) => Outcome::PartnerReceipt(job.run()),

@@ -17,7 +17,7 @@ use crate::news::News;
 use crate::outputs::Outputs;
 use crate::peers::{Conn, Conns, Peer};
 use crate::wire::{self, Frame, Message};
-use crate::{Action, Config, ConnId, Counters, Event, Now};
+use crate::{Action, Config, ConnId, Counters, Embargo, Event, Now};
 
 /// The analyst who founded the mesh.
 pub const ADMIN: &str = "admin";
@@ -61,6 +61,7 @@ static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
 pub struct Kit {
     pub now: Now,
     pub has_quorum: bool,
+    pub embargo: Option<Embargo>,
     pub frugal: bool,
     pub config: Config,
     pub roster: Roster,
@@ -87,6 +88,7 @@ impl Kit {
         Self {
             now: Now::ZERO,
             has_quorum: true,
+            embargo: None,
             frugal: false,
             config,
             roster: ROSTER.clone(),
@@ -108,6 +110,7 @@ impl Kit {
             started_at: Now::ZERO,
             role: self.role,
             has_quorum: self.has_quorum,
+            embargo: self.embargo,
             frugal: self.frugal,
             config: &self.config,
             signer: &self.signer,

@@ -24,8 +24,8 @@ pub const TRANSMIT_BYTES: usize = 192 * KIB;
 pub const BACKLOG_PAUSE_BYTES: usize = MIB;
 /// With this much unsent, the peer is not reading, and is dropped.
 pub const BACKLOG_BYTES: usize = 16 * MIB;
-/// Roster records held for one connection until the rest of their past arrives.
-pub const PENDING_RECORD_BYTES: usize = 4 * MIB;
+/// Roster records held for one connection until the rest of their lot arrives. A full roster fits.
+pub const PENDING_RECORD_BYTES: usize = 5 * MIB;
 /// The same for all connections together. Beyond it, whoever holds the most is dropped.
 pub const ALL_PENDING_RECORD_BYTES: usize = 2 * PENDING_RECORD_BYTES;
 /// Connections, in all, of machines that are not members.

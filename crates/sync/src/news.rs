@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use blindmesh_roster::Roster;
 use blindmesh_seal::{BatchId, BatchRef, Heads, MachineId};
 use blindmesh_store::Run;
 
 use crate::cx::cx;
+use crate::membership::Share;
 use crate::parcels::holder_view;
 use crate::query::Asker;
 use crate::statement::VerifiedReceipt;
@@ -27,7 +29,21 @@ pub(crate) enum News {
     /// The connection's frames are to wait for a check.
     Hold(ConnId),
     // From membership.
-
+    /// A peer's `Hello` was in order.
+    Greeted(ConnId),
+    /// A peer declared its heads.
+    Declared {
+        conn: ConnId,
+        heads: Heads,
+    },
+    /// Records are to be sent.
+    Share(Share),
+    /// This is the roster from now on.
+    RosterGrew(Roster),
+    /// Peers have been sent the new roster, and those that it put out are gone.
+    RosterChanged,
+    QuorumReached,
+    EmbargoLifted,
     // From the publisher.
     Dial(MachineId),
     CancelDials,
@@ -108,11 +124,20 @@ impl Engine {
             News::Shun { conn, until } => self.conns.shun(conn, until),
             News::Hold(conn) => self.conns.hold(conn),
             // From membership.
-
+            News::Greeted(conn) => self.on_greeted(conn),
+            News::Declared { conn, heads } => self.on_declared(conn, heads),
+            News::Share(share) => self.on_share(share),
+            News::RosterGrew(roster) => self.on_roster_grew(roster),
+            News::RosterChanged => self.on_roster_changed(),
+            News::QuorumReached => {
+                self.welcome_visitors();
+                self.wake_by(self.now);
+            }
+            News::EmbargoLifted => self.publisher.on_roster_changed(cx!(self)),
             // From the publisher.
             News::Dial(archive) => self.dial(archive),
             News::CancelDials => self.cancel_dials(|_, _| true),
-            News::RosterIsFresh => self.quorum.set_reached(),
+            News::RosterIsFresh => self.membership.set_quorum_reached(),
 
             // From transfer and the holder.
             News::Stored(stored) => self.on_stored(stored),
@@ -121,7 +146,9 @@ impl Engine {
                 self.follower.fetch_soon(cx!(self));
             }
             News::Push { conn, batch, size } => self.transfer.push(cx!(self), conn, batch, size),
-            News::Challenge { asker, to, nonce } => self.pass_on_challenge(asker, to, nonce, false),
+            News::Challenge { asker, to, nonce } => {
+                self.challenges.pass_on(cx!(self), asker, to, nonce, false)
+            }
             News::Relayed(batch, receipts) => self.on_delivered(batch, &receipts),
             News::Committed(held) => {
                 self.follower.on_committed(cx!(self), held);
@@ -139,7 +166,7 @@ impl Engine {
                 self.sightings.share(cx!(self), conn);
                 self.reports.share(cx!(self), conn);
             }
-            News::Answered { archive, heads } => self.count_towards_quorum(archive, heads),
+            News::Answered { archive, heads } => self.membership.on_fresh_heads(cx!(self), archive, heads),
             News::Ask { conn, asker, query } => _ = self.put_query(conn, asker, query),
             News::Discounted => self.follower.reconsider(cx!(self)),
             News::ListsTheLost => self.publisher.refresh_summary(cx!(self)),

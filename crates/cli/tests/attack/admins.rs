@@ -58,9 +58,8 @@ fn envelopes_that_each_replace_the_last_do_not_pile_up() {
     assert!(kept.values().filter(|note| note.author() == thief.id()).count() <= 2);
 }
 
-/// It does not fit a gateway's 32 MiB, as the threat model says.
 #[test]
-fn a_roster_filled_to_its_bound_fits_archives_and_analysts() {
+fn a_roster_filled_to_its_bound_fits_every_machine() {
     let (fleet, thief, mut roster) = robbed_mesh(3);
     let (mut line, mut objects) =
         (break_in(&fleet, "archive-0"), (0..).map(|n| ObjectId::from_bytes(id_bytes(n))));
@@ -71,7 +70,6 @@ fn a_roster_filled_to_its_bound_fits_archives_and_analysts() {
     let saved = fleet["gateway-0"].put_replicated("level.csv", b"1.42").unwrap();
     fleet["analyst-0"].sync().unwrap();
     assert_eq!(fleet["analyst-0"].get(saved.id).unwrap(), b"1.42");
-    fleet["gateway-0"].stop();
     assert_within_bounds(&fleet);
 }
 

@@ -1,22 +1,12 @@
 //! The promise on removals holds for a courier's file, and a thief cannot use one to get back in.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use blindmesh_lab::harness::{Node, Result};
+use blindmesh_lab::harness::Result;
 use serde_json::Value;
 
 use crate::attacker::Attacker;
 use crate::mesh::*;
-
-fn export(mesh: &Mesh, name: &str) -> Result<PathBuf> {
-    let file = mesh.root().join(format!("from-{name}"));
-    mesh[name].json::<Value>(&["export", file.to_str().unwrap()])?;
-    Ok(file)
-}
-
-fn import(node: &Node, file: &Path) -> Result<Value> {
-    node.json(&["import", file.to_str().unwrap()])
-}
 
 /// A gateway that never had a link saves, is brought the removal of `analyst-1`, and exports.
 fn backlog_exported_after_a_removal(mesh: &Mesh) -> Result<(Vec<Written>, PathBuf, Attacker)> {

@@ -3,6 +3,12 @@
 mod attacker;
 mod commands;
 mod couriers;
+#[allow(dead_code, unused_imports, reason = "it is shared with other tests")]
+#[path = "../answers/field.rs"]
+mod field;
+mod floods;
+mod forger;
+mod full_disks;
 mod memory;
 mod mesh;
 mod partitions;

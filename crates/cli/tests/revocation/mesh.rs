@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use blindmesh_lab::harness::{
     Fleet, Launcher, Node, PATIENCE, Result, Role, Saved, side_by_side, wait_until, wait_within,
 };
 use blindmesh_links::{Kind, Network};
+use serde_json::Value;
 
 /// For an admin's command that must not learn or tell anything yet.
 pub const OFFLINE: &str = "--sync-timeout=0s";
@@ -144,4 +146,27 @@ pub fn refusal(mut command: Command) -> String {
     let said = String::from_utf8_lossy(&output.stderr).into_owned();
     assert_eq!(output.status.code(), Some(1), "{command:?} said {said}");
     said
+}
+
+/// Has a machine write a courier's file.
+pub fn export(mesh: &Mesh, name: &str) -> Result<PathBuf> {
+    let file = mesh.root().join(format!("from-{name}"));
+    mesh[name].json::<Value>(&["export", file.to_str().unwrap()])?;
+    Ok(file)
+}
+
+pub fn import(node: &Node, file: &Path) -> Result<Value> {
+    node.json(&["import", file.to_str().unwrap()])
+}
+
+pub fn with_phrase(mesh: &Mesh, node: &Node, phrase: &str, args: &[&str]) -> Command {
+    let file = mesh.root().join("phrase");
+    std::fs::write(&file, phrase).unwrap();
+    let mut command = node.command(["recover"]);
+    command.args(args).arg("--phrase-file").arg(file);
+    command
+}
+
+pub fn recover(mesh: &Mesh, node: &Node, args: &[&str]) -> Result<()> {
+    node.output(with_phrase(mesh, node, mesh.recovery_phrase(), args)).map(drop)
 }

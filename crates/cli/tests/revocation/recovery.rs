@@ -1,26 +1,13 @@
 //! The recovery phrase: it ends a thief's outage, and survives the loss of every laptop.
 
 use std::fs;
-use std::process::Command;
 
-use blindmesh_lab::harness::{Node, Result, Role, State, wait_until};
+use blindmesh_lab::harness::{Result, Role, State, wait_until};
 use blindmesh_seal::OsEntropy;
 use blindmesh_unseal::RecoveryKey;
 
 use crate::attacker::{Attacker, contents_under};
 use crate::mesh::*;
-
-fn with_phrase(mesh: &Mesh, node: &Node, phrase: &str, args: &[&str]) -> Command {
-    let file = mesh.root().join("phrase");
-    fs::write(&file, phrase).unwrap();
-    let mut command = node.command(["recover"]);
-    command.args(args).arg("--phrase-file").arg(file);
-    command
-}
-
-pub fn recover(mesh: &Mesh, node: &Node, args: &[&str]) -> Result<()> {
-    node.output(with_phrase(mesh, node, mesh.recovery_phrase(), args)).map(drop)
-}
 
 #[test]
 fn a_restatement_ends_a_thiefs_backdated_outage_and_nobody_visits_a_gateway() -> Result<()> {

@@ -145,7 +145,7 @@ fn the_recovery_phrase_undoes_a_garbage_rewrap_even_after_the_old_seals_are_eras
     honest.start()?;
     honest.sync()?;
     refusal(honest.command(["get", &history[0].saved.id.to_string()]));
-    crate::recovery::recover(&mesh, honest, &["keys"])?;
+    recover(&mesh, honest, &["keys"])?;
     await_reads(honest, &history)
 }
 

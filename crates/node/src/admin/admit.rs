@@ -24,7 +24,8 @@ impl Node {
         blocking(move || {
             let mut roster = node.roster_as_admin()?;
             let requests = parse_requests(&requests, role)?;
-            node.enact(&roster.admit(&node.0.signer, &requests, admin)?)?;
+            roster.admit(&node.0.signer, &requests, admin)?;
+            node.enact(&roster)?;
             let envelopes = node.grant_all(&roster, requests.iter().map(Request::id))?;
             let admitted = requests.iter().map(|request| request.name().to_owned()).collect();
             Ok(Admitted { admitted, ticket: Ticket { roster, envelopes }.to_string() })
@@ -42,7 +43,8 @@ impl Node {
                 Some(names) => find_all(&roster, &names)?,
                 None => roster.with_standing(Standing::Void).map(|machine| machine.id).collect(),
             };
-            node.enact(&roster.readmit(&node.0.signer, &machines, admin)?)?;
+            roster.readmit(&node.0.signer, &machines, admin)?;
+            node.enact(&roster)?;
             node.grant_all(&roster, machines.iter().copied())?;
             Ok(names_of(&roster, machines))
         })

@@ -24,23 +24,17 @@ impl Node {
     /// Adds a generation, and grants it to every analyst and the recovery key.
     pub(crate) async fn mint(&self) -> Result<GenerationId> {
         let node = self.clone();
-        blocking(move || node.mint_on(node.roster_as_admin()?, &node.0.signer, Vec::new())).await
+        blocking(move || node.mint_on(node.roster_as_admin()?, &node.0.signer)).await
     }
 
-    /// Enacts `records`, which `roster` already has, together with a new generation.
-    pub(super) fn mint_on(
-        &self,
-        mut roster: Roster,
-        signer: &Signer,
-        mut records: Vec<Record>,
-    ) -> Result<GenerationId> {
+    /// Enacts what was signed on `roster`, together with a new generation.
+    pub(super) fn mint_on(&self, mut roster: Roster, signer: &Signer) -> Result<GenerationId> {
         let (generation, envelopes) = mint(&mut roster, signer)?;
         // The secret first: after a crash in between, gateways would seal to a key that nobody has.
         keep_envelopes(self.folder(), &roster, self.id(), &envelopes)?;
-        records.push(generation.clone());
         // For the same reason they leave first. But a full disk must not hold up a removal.
         let posted = self.post(&envelopes);
-        self.enact(&records)?;
+        self.enact(&roster)?;
         posted?;
         Ok(generation.id())
     }

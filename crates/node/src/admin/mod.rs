@@ -13,9 +13,9 @@ mod restate;
 mod retract;
 mod trust;
 
-use blindmesh_roster::{Record, Roster};
+use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
-use bytes::Bytes;
+use tokio::runtime::Handle;
 
 pub use admit::Admitted;
 pub use blindmesh_reader::{Salvage, Salvaged};
@@ -39,11 +39,11 @@ impl Node {
         Ok(roster)
     }
 
-    /// Stores records that this machine has signed, and tells its peers.
-    fn enact(&self, records: &[Record]) -> Result<()> {
-        let records: Vec<Bytes> = records.iter().map(|record| record.bytes().clone()).collect();
-        self.with_engine(|engine, now| engine.add_records(now, &records))?;
-        Ok(())
+    /// Takes all that this machine has signed on a copy of its roster, and tells its peers. It blocks until
+    /// that is durable.
+    fn enact(&self, signed: &Roster) -> Result<()> {
+        self.with_engine(|engine, now| engine.add_roster(now, signed))?;
+        Handle::current().block_on(self.roster_is_stored())
     }
 }
 

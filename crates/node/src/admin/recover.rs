@@ -82,7 +82,7 @@ impl Node {
             .generations()
             .any(|(generation, _)| roster.is_usable_generation(generation) && is_held(generation))
         {
-            self.mint_on(Roster::clone(&roster), &recovery.signer(), Vec::new())?;
+            self.mint_on(Roster::clone(&roster), &recovery.signer())?;
         }
         Ok(lacking.len() as u64)
     }

@@ -87,13 +87,13 @@ impl Node {
             let removed = names_of(&roster, trusted.iter().map(|trust| trust.machine));
             // Signed on the roster that the operator was shown. Whomever a thief has admitted
             // since is then unseen, and so void.
-            let record = roster.remove(&node.0.signer, trusted)?;
+            roster.remove(&node.0.signer, trusted)?;
             roster.absorb(&node.roster())?;
             // Both records travel together, so that no gateway is left without a generation in between.
             let generation = if roster.is_admin(node.id()) {
-                Some(node.mint_on(roster, &node.0.signer, vec![record])?)
+                Some(node.mint_on(roster, &node.0.signer)?)
             } else {
-                node.enact(&[record]).map(|()| None)?
+                node.enact(&roster).map(|()| None)?
             };
             Ok(Removed { removed, generation })
         })

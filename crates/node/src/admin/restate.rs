@@ -93,12 +93,10 @@ impl Node {
         blocking(move || {
             let RestatementPlan { recovery, mut roster, stay, trusted, .. } = plan;
             let signer = recovery.signer();
-            let mut records = roster.restate(&signer, &stay, trusted)?;
+            roster.restate(&signer, &stay, trusted)?;
             // A key that was once removed can be listed, but never admitted again.
-            if let Ok(promotion) = roster.admit(&signer, &[node.own_request()?], true) {
-                records.extend(promotion);
-            }
-            let generation = node.mint_on(roster, &signer, records)?;
+            let _ = roster.admit(&signer, &[node.own_request()?], true);
+            let generation = node.mint_on(roster, &signer)?;
             Ok(Restated { members: node.roster().members().count(), generation })
         })
         .await

@@ -17,7 +17,11 @@ impl Node {
                 .push(self.reader()?.at_hand_if(true).open(&Target::from(target.as_str())).await?.stat().id);
         }
         let node = self.clone();
-        blocking(move || node.enact(&roster.retract(&node.0.signer, &objects)?).map(|()| objects)).await
+        blocking(move || {
+            roster.retract(&node.0.signer, &objects)?;
+            node.enact(&roster).map(|()| objects)
+        })
+        .await
     }
 
     /// Undoes retractions: of an id, or of every version of a name.
@@ -36,7 +40,11 @@ impl Node {
             objects.append(&mut found);
         }
         let node = self.clone();
-        blocking(move || node.enact(&roster.restore(&node.0.signer, &objects)?).map(|()| objects)).await
+        blocking(move || {
+            roster.restore(&node.0.signer, &objects)?;
+            node.enact(&roster).map(|()| objects)
+        })
+        .await
     }
 
     async fn versions_of(&self, name: &str) -> Result<Vec<ObjectId>> {

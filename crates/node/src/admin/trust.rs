@@ -53,7 +53,8 @@ impl Node {
         tips.retain(|tip| !already.contains(tip));
         let node = self.clone();
         blocking(move || {
-            node.enact(&roster.vouch(&node.0.signer, vec![Trust { machine, tips }])?)?;
+            roster.vouch(&node.0.signer, vec![Trust { machine, tips }])?;
+            node.enact(&roster)?;
             node.tally(machine, &roster.trusted(machine).unwrap_or_default())
         })
         .await

@@ -2,6 +2,7 @@
 
 use blindmesh_store::{CutBodies, LargeFile, OutboxCursor};
 use blindmesh_sync::courier::Entry;
+use blindmesh_sync::{Embargo, Engine, Now};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
@@ -34,7 +35,8 @@ impl Node {
     ///
     /// No batch is begun once the file has `enough_bytes`. The objects stay here until their receipts come.
     pub async fn export(&self, file: mpsc::Sender<Vec<u8>>, enough_bytes: u64) -> Result<Exported> {
-        let (cursor, letter) = self.with_engine(|engine, now| (engine.begin_export(now), engine.letter()));
+        let (cursor, letter) =
+            self.unless_embargoed(|engine, now| (engine.begin_export(now), engine.letter())).await?;
         let mut export = Export { node: self, file, done: Exported::default() };
         // Twice, since nothing else in the file matters as much.
         let letter = Entry::Letter(letter);
@@ -44,6 +46,17 @@ impl Node {
         export.write_outbox(cursor, enough_bytes).await?;
         export.write(&Entry::End { objects: export.done.objects }).await?;
         Ok(export.done)
+    }
+
+    /// Takes a step of an export, once any removal is on the disk.
+    async fn unless_embargoed<T>(&self, step: impl Fn(&mut Engine, Now) -> T) -> Result<T> {
+        loop {
+            match self.with_engine(|engine, now| engine.embargo().map_or_else(|| Ok(step(engine, now)), Err))
+            {
+                Err(Embargo::Storing) => self.roster_is_stored().await?,
+                outcome => return outcome.map_err(Error::Embargo),
+            }
+        }
     }
 }
 
@@ -78,7 +91,8 @@ impl Export<'_> {
                 continue;
             }
             let prev = cursor.prev.filter(|_| cursor.position == positions.start);
-            let (batch, parcel) = self.node.with_engine(|engine, _| engine.sign_for_export(&cut, prev));
+            let (batch, parcel) =
+                self.node.unless_embargoed(|engine, _| engine.sign_for_export(&cut, prev)).await?;
             self.write(&Entry::Parcel(parcel)).await?;
             self.done.objects += positions.end - positions.start;
             cursor = OutboxCursor { position: positions.end, prev: Some(batch) };

@@ -86,6 +86,7 @@ impl Import {
         if taken == Err(Fault::OtherMesh) {
             return Err(Error::ForeignCourierFile);
         }
+        self.node.roster_is_stored().await?;
         let author = letter.is_signed().then(|| self.node.name_of(letter.author));
         self.tally.note_letter(author, records() - before, taken);
         if letter.is_signed() {

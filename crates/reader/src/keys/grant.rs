@@ -22,7 +22,9 @@ impl Reader {
         let mut turn = Turn::default();
         loop {
             let roster = self.next_look().await;
-            let is_needed = roster.is_admin(self.0.signer.id()) && roster.current_generation().is_none();
+            // Any record would join the heads of a flood, which peers send each other again until one does.
+            let is_wanted = roster.current_generation().is_none() || roster.has_unnamed_heads();
+            let is_needed = is_wanted && roster.is_admin(self.0.signer.id()) && !roster.is_full();
             if turn.has_come(is_needed, TURN + self.wait(&roster)) {
                 turn = Turn::default();
                 self.0.host.mint().await;

@@ -162,7 +162,8 @@ fn a_thief_cannot_exhaust_a_gateways_memory_with_made_up_machines() {
         let deed = Deed::Admit { admin: false, machines: made_up.collect() };
         roster.merge(&bytes(&[Record::sign(&signer("b"), roster.heads().clone(), deed).unwrap()]), true)
     };
-    assert_eq!((0..5).find_map(|lot| admit(lot).err()), Some(Error::Full("records")));
+    assert_eq!(Vec::from_iter((0..5).flat_map(&mut admit)), [1, 1, 1, 0, 0]);
+    assert!(roster.is_flooded());
 }
 
 proptest! {

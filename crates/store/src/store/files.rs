@@ -5,10 +5,12 @@
 use bytes::Bytes;
 
 use super::Store;
-use crate::{Disk, Error, Result};
+use crate::{Disk, Error, File, Result};
 
 const FILES: &str = "files";
 const MAX_FILE_BYTES: usize = 256 << 20;
+/// How much a file that has a reserve can grow on a full disk, both copies together.
+const RESERVED_GROWTH_BYTES: usize = 128 << 10;
 
 impl Store {
     /// Replaces a file atomically. Blocks until it is durable.
@@ -16,24 +18,82 @@ impl Store {
         if self.is_failed() {
             return Err(Error::Failed);
         }
-        if contents.len() > MAX_FILE_BYTES {
-            return Err(Error::Invalid("the file is too long"));
-        }
-        let path = path(name)?;
-        let draft = format!("{path}.new");
-        let crc = crc32fast::hash(contents).to_le_bytes();
-        self.disk.create_dir(FILES)?;
-        let file = self.disk.create(&draft)?;
-        file.write_at(0, &[contents, &crc, contents, &crc])?;
-        file.sync()?;
-        self.disk.rename(&draft, &path)?;
-        Ok(self.disk.sync_dir(FILES)?)
+        save(&*self.disk, name, contents)
     }
 
     /// What was last saved under a name, or `None` if nothing was.
     pub fn load_file(&self, name: &str) -> Result<Option<Bytes>> {
         load(&*self.disk, name)
     }
+}
+
+/// Replaces a file atomically. Blocks until it is durable.
+pub fn save(disk: &dyn Disk, name: &str, contents: &[u8]) -> Result<()> {
+    let draft = format!("{}.new", path(name)?);
+    disk.create_dir(FILES)?;
+    replace(disk, name, (&draft, &*disk.create(&draft)?), &[contents])
+}
+
+/// The same, for a file that a full disk must not refuse. It is written over blocks that the last save
+/// set aside, and then sets aside as many again as the disk has room for.
+pub fn save_into_reserve(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> Result<()> {
+    let reserve = reserve_path(name)?;
+    disk.create_dir(FILES)?;
+    let file = disk.open(&reserve).or_else(|_| disk.create(&reserve))?;
+    replace(disk, name, (&reserve, &*file), parts)?;
+    if let Err(error) = set_aside(disk, &reserve, 2 * total_len(parts) + RESERVED_GROWTH_BYTES) {
+        tracing::debug!(%error, name, "less room than usual is set aside for the next save");
+    }
+    Ok(())
+}
+
+/// Whether room was ever set aside for a file.
+pub fn has_reserve(disk: &dyn Disk, name: &str) -> bool {
+    reserve_path(name).is_ok_and(|path| disk.open(&path).is_ok())
+}
+
+fn replace(disk: &dyn Disk, name: &str, (draft, file): (&str, &dyn File), parts: &[&[u8]]) -> Result<()> {
+    if total_len(parts) > MAX_FILE_BYTES {
+        return Err(Error::Invalid("the file is too long"));
+    }
+    let mut hasher = crc32fast::Hasher::new();
+    parts.iter().for_each(|part| hasher.update(part));
+    let crc = hasher.finalize().to_le_bytes();
+    let twice = [parts, &[&crc], parts, &[&crc]].concat();
+    file.write_at(0, &twice)?;
+    file.truncate(total_len(&twice) as u64)?;
+    file.sync()?;
+    disk.rename(draft, &path(name)?)?;
+    Ok(disk.sync_dir(FILES)?)
+}
+
+fn total_len(parts: &[&[u8]]) -> usize {
+    parts.iter().map(|part| part.len()).sum()
+}
+
+/// Ones, since some file systems give zeros no block.
+fn set_aside(disk: &dyn Disk, path: &str, bytes: usize) -> Result<()> {
+    const PAGE: [u8; 4096] = [0xff; 4096];
+    let file = disk.create(path)?;
+    (0..bytes).step_by(PAGE.len()).try_for_each(|offset| file.write_at(offset as u64, &[&PAGE]))?;
+    Ok(file.sync()?)
+}
+
+/// Makes an empty file, durably. It takes no block, so a disk may accept it when it accepts nothing else.
+pub fn mark(disk: &dyn Disk, name: &str) -> Result<()> {
+    let path = path(name)?;
+    disk.open(&path).or_else(|_| disk.create(&path))?;
+    Ok(disk.sync_dir(FILES)?)
+}
+
+/// Undoes [`mark`].
+pub fn unmark(disk: &dyn Disk, name: &str) -> Result<()> {
+    Ok(disk.remove(&path(name)?)?)
+}
+
+/// The names of all the small files and marks.
+pub fn names(disk: &dyn Disk) -> Result<Vec<String>> {
+    Ok(disk.list(FILES)?)
 }
 
 /// Reads a small file that [`Store::save_file`] wrote.
@@ -53,6 +113,10 @@ pub fn load(disk: &dyn Disk, name: &str) -> Result<Option<Bytes>> {
 fn checked(copy: Bytes) -> Option<Bytes> {
     let (contents, crc) = copy.split_last_chunk()?;
     (crc32fast::hash(contents).to_le_bytes() == *crc).then(|| copy.slice(..contents.len()))
+}
+
+fn reserve_path(name: &str) -> Result<String> {
+    Ok(format!("{}.reserve", path(name)?))
 }
 
 fn path(name: &str) -> Result<String> {

@@ -3,7 +3,7 @@
 mod arrivals;
 mod commit;
 mod erase;
-pub(crate) mod files;
+pub mod files;
 pub mod fuzz;
 mod keys;
 mod open;

@@ -56,6 +56,12 @@ faults! {
     TooFewArchives = 11, "too_few_archives",
         "objects are waiting, and the mesh has fewer than three archives",
         "Admit more: blindmesh admit --help";
+    RemovalUnstored = 44, "removal_unstored",
+        "a removal is not on the disk, so nothing is published or exported",
+        "Make room, or replace the disk. If the node has restarted since, sync it, or import a fresh roster.";
+    RosterFlooded = 45, "roster_flooded",
+        "a stolen admin has flooded the roster, so nothing is published or exported",
+        "On an admin's laptop: blindmesh recover restate --without NAME";
     BelowThree = 17, "below_three",
         "objects have fewer than three live copies",
         "Bring dark archives back. For what is gone for good: blindmesh write-off";

@@ -60,11 +60,8 @@ impl Engine {
     /// Says how the deliveries stand. [`Event::Delivered`] is a reason to ask again.
     pub fn underway(&mut self) -> Underway {
         let bytes = self.deliveries.open.values().map(Batch::body_bytes).sum();
-        let is_ready = if self.role == Role::Archive {
-            self.quorum.is_reached()
-        } else {
-            self.publisher.has_room_for_cargo()
-        };
+        let is_ready =
+            if self.role == Role::Archive { self.has_quorum() } else { self.publisher.has_room_for_cargo() };
         Underway {
             proofs: std::mem::take(&mut self.deliveries.proofs),
             bytes,

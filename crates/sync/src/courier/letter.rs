@@ -57,13 +57,13 @@ impl Engine {
         if letter.mesh != self.roster.mesh() {
             return Err(Fault::OtherMesh);
         }
-        let theirs = Roster::from_bytes(letter.mesh, &letter.roster).or(Err(Fault::BadRoster))?;
-        let records: Vec<_> = theirs.beyond(self.roster.ids()).iter().map(|r| r.bytes().clone()).collect();
+        let records: Vec<_> =
+            Roster::split_bytes(&letter.roster).map(|it| letter.roster.slice_ref(it)).collect();
         // An author that is new to us is admitted by what the first pass takes, and vouches in the second.
         for _ in 0..2 {
             let from_member = self.roster.member(letter.author).is_some() && letter.is_signed();
-            self.merge(&records, from_member).or(Err(Fault::BadRoster))?;
+            self.change_roster(|roster| roster.merge(&records, from_member)).or(Err(Fault::BadRoster))?;
         }
-        if self.roster.knows(theirs.heads()) { Ok(()) } else { Err(Fault::BadRoster) }
+        if self.roster.has_all_of(&letter.roster) { Ok(()) } else { Err(Fault::BadRoster) }
     }
 }

@@ -50,7 +50,7 @@ fn check(roster: &Roster, batch: &Batch, receipts: Vec<Receipt>) -> Result<Vec<V
     // A few spare ones are honest, when an archive was removed on the way. More are only work.
     for receipt in receipts.into_iter().take(2 * COPIES) {
         let Some(receipt) = receipt.verify(batch.id(), &Heads::default(), roster) else { continue };
-        if !roster.knows(receipt.heads()) {
+        if !roster.has_caught_up_with(receipt.heads()) {
             return Err(Fault::Withheld);
         }
         if good.iter().all(|earlier| earlier.signer() != receipt.signer()) {

@@ -8,8 +8,9 @@ use blindmesh_seal::MachineId;
 use super::{Holder, View};
 use crate::cx::Cx;
 use crate::limits::{COPIES, PROGRESS, QUEUE_WAIT};
+use crate::membership::quorum_of;
 use crate::news::News;
-use crate::peers::{Conn, affinity, quorum_of};
+use crate::peers::{Conn, affinity};
 use crate::wire::{Message, Summary};
 use crate::{Answer, ConnId, Nonce, Now};
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{Heads, MachineId};
-use bytes::Bytes;
 
 use crate::aside::Turnstile;
 use crate::cx::cx;
@@ -47,12 +46,6 @@ pub(crate) struct Conn {
     pub their_heads: Option<Heads>,
     /// The heads that we last declared.
     pub our_heads: Heads,
-    /// Our heads when we last made sure that the peer had all our records.
-    pub shared_heads: Heads,
-    /// Whether it has said which records it knows.
-    pub has_listed_records: bool,
-    /// Records that await the rest of their lot, and the memory that they take.
-    pub pending_records: (Vec<Bytes>, usize),
 
     pub turnstile: Turnstile,
 }
@@ -78,9 +71,6 @@ impl Conn {
             shunned_until: Now::ZERO,
             their_heads: None,
             our_heads: heads,
-            shared_heads: Heads::default(),
-            has_listed_records: false,
-            pending_records: Default::default(),
             turnstile: Turnstile::default(),
         }
     }

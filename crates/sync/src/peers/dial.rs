@@ -108,7 +108,7 @@ impl Engine {
     }
 
     /// An archive that was out, or that we were out for, need no longer wait its seldom turn.
-    pub(super) fn redial_returned_archives(&mut self) {
+    pub(crate) fn redial_returned_archives(&mut self) {
         let soon = self.now + REDIAL.max(DIAL_STAGGER);
         for archive in self.dialable_archives() {
             let is_put_off = self.dialler.schedule.get(&archive).is_some_and(|redial| redial.at > soon);
@@ -144,7 +144,7 @@ impl Engine {
         self.dialler.dialable.clone()
     }
 
-    pub(super) fn list_dialable_archives(&mut self) {
+    pub(crate) fn list_dialable_archives(&mut self) {
         let archives = self
             .roster
             .machines()

@@ -107,6 +107,7 @@ impl Engine {
         self.publisher.on_closed(cx!(self), id);
         self.holder.on_closed(cx!(self), holder_view!(self), id);
         self.fail_queries_on(id);
+        self.membership.on_closed(id);
         self.notes_on_close(id);
         self.wake_by(self.now);
     }

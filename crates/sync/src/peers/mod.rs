@@ -1,19 +1,14 @@
-//! Who is connected, who is a member, and who is alive.
+//! Who is connected, and who is alive.
 
-mod challenge;
 mod conn;
 mod dial;
 mod lifecycle;
-mod membership;
-mod quorum;
 mod sightings;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
-pub(crate) use challenge::Challenges;
 pub(crate) use conn::{Conn, Conns, Peer};
 pub(crate) use dial::Dialler;
-pub(crate) use quorum::{Quorum, quorum_of};
 pub(crate) use sightings::Sightings;
 
 use crate::Engine;

@@ -247,7 +247,7 @@ impl Publisher {
 
     /// Appends one step of one flight. Taking no more keeps a batch from being signed long before it leaves.
     pub fn transmit(&mut self, cx: &mut Cx, conn: ConnId, out: &mut Vec<u8>) {
-        let Some(session) = self.session.as_mut().filter(|it| it.conn() == conn && !cx.frugal) else {
+        let Some(session) = self.session.as_mut().filter(|it| it.conn() == conn && may_publish(cx)) else {
             return;
         };
         upload::step(cx, session, &mut self.flights, &mut self.route, out);
@@ -365,7 +365,7 @@ impl Publisher {
     }
 
     fn wants_to_publish(&self, cx: &Cx) -> bool {
-        self.flights.has_work() && !cx.frugal
+        self.flights.has_work() && may_publish(cx)
     }
 
     /// Something has changed: there may be more to send, and other deadlines to keep.
@@ -495,4 +495,8 @@ impl Publisher {
             Some(Doubt::Silent(_)) => self.route.dial(cx, Wanted::Any { is_home_better }),
         }
     }
+}
+
+fn may_publish(cx: &Cx) -> bool {
+    !cx.frugal && cx.embargo.is_none()
 }

@@ -11,7 +11,7 @@ use super::pace::Pace;
 use super::watch::{Debt, Doubt, Patience, Verdict, Watch, progress_interval};
 use crate::cx::Cx;
 use crate::limits::{PROGRESS, REMEMBERED_CAPSULES, RESUME_HINTS, RUNS_PER_PRODUCER};
-use crate::peers::Quorum;
+use crate::membership::Quorum;
 use crate::wire::{Contents, Lane, Message, Report};
 use crate::{Answer, ConnId, Nonce, Now, Refusal};
 

@@ -110,8 +110,7 @@ impl Engine {
         }
         let is_elsewhere = self.follower.is_unsettled_at(producer, position);
         // A refill can take days, so this does not wait for all of it.
-        let has_heard =
-            self.quorum.is_reached() && (self.is_caught_up() || self.follower.claims().live() > 1);
+        let has_heard = self.has_quorum() && (self.is_caught_up() || self.follower.claims().live() > 1);
         Ok(if is_elsewhere || !has_heard { Reply::Behind } else { Reply::Missing })
     }
 

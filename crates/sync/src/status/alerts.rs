@@ -9,7 +9,7 @@ use blindmesh_store::Shelf;
 use super::{ArchiveStatus, State, Status};
 use crate::cx::cx;
 use crate::limits::COPIES;
-use crate::{Alert, Engine, Fault, Keep};
+use crate::{Alert, Embargo, Engine, Fault, Keep};
 
 /// How many names an alert spells out.
 const NAMED: usize = 12;
@@ -39,9 +39,12 @@ impl Engine {
     /// What is wrong with this machine itself. It takes no census, so a gateway can ask often.
     pub(super) fn own_alerts(&self) -> Messages {
         let (outbox, is_waiting) = (self.publisher.outbox(), self.publisher.unreplicated() > 0);
+        let embargo = |kinds: &[Embargo]| Some(self.embargo().filter(|it| kinds.contains(it))?.to_string());
         let mut messages = self.config.alerts.standing();
         messages.extend(self.publisher.alert());
         messages.extend(standing([
+            (Fault::RemovalUnstored, embargo(&[Embargo::Unstored, Embargo::Forgotten])),
+            (Fault::RosterFlooded, embargo(&[Embargo::Flooded])),
             when(self.store.is_failed() || outbox.is_some_and(|it| it.is_failed()), Fault::DiskFailed),
             when(self.store.is_full(), Fault::DiskFull),
             when(self.frugal, Fault::BudgetSpent),

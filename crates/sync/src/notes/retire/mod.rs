@@ -110,7 +110,7 @@ impl Engine {
 
     /// Not before the roster is known to be fresh: an old one may take a thief's rewrap for a live one.
     pub(super) fn erase_retired(&mut self) {
-        if !self.quorum.is_reached() || !self.notes_are_durable() || self.is_surveying() {
+        if !self.membership.has_quorum() || !self.notes_are_durable() || self.is_surveying() {
             return;
         }
         let deadlines = self.notes.retirement.by_deadline.iter().take_while(|(at, _)| *at <= self.now);

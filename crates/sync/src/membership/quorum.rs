@@ -5,10 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use blindmesh_roster::{Role, Roster};
+use blindmesh_roster::Roster;
 use blindmesh_seal::{Heads, MachineId};
 
-use crate::Engine;
 use crate::limits::COPIES;
 
 /// The archives' answers to one challenge.
@@ -35,7 +34,7 @@ impl Quorum {
 
     /// Counts afresh, since new records change both who counts and how many are needed.
     pub fn recount(&mut self, roster: &Roster) -> bool {
-        let answered = |id| self.answers.get(&id).is_some_and(|heads| roster.knows(heads));
+        let answered = |id| self.answers.get(&id).is_some_and(|heads| roster.has_caught_up_with(heads));
         self.reached =
             self.reached || roster.archives().filter(|a| answered(a.id)).count() >= quorum_of(roster);
         self.reached
@@ -48,30 +47,5 @@ impl Quorum {
     /// For a gateway, whose answers come through its session.
     pub fn set_reached(&mut self) {
         self.reached = true;
-    }
-}
-
-impl Engine {
-    /// Whether enough archives have answered since the start for the roster to count as fresh.
-    pub fn has_quorum(&self) -> bool {
-        self.quorum.is_reached()
-    }
-
-    pub(crate) fn count_towards_quorum(&mut self, peer: MachineId, heads: Heads) {
-        if self.roster.machine(peer).is_some_and(|machine| machine.role == Role::Archive) {
-            self.quorum.add(peer, heads);
-            self.recount_quorum();
-        }
-    }
-
-    pub(crate) fn recount_quorum(&mut self) {
-        if self.role == Role::Gateway || self.quorum.is_reached() {
-            return;
-        }
-        self.quorum.add(self.me(), self.roster.heads().clone());
-        if self.quorum.recount(&self.roster) {
-            self.welcome_visitors();
-            self.wake_by(self.now);
-        }
     }
 }

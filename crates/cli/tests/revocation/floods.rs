@@ -1,0 +1,146 @@
+//! A stolen admin, `analyst-1`, signs records by the thousand, to keep its removal from a gateway.
+
+use blindmesh_lab::harness::{Node, Result, Role, wait_until};
+use blindmesh_lab::measure::Usage;
+use blindmesh_roster::limits::{MAX_RETRACTED, MAX_ROSTER_BYTES};
+use blindmesh_roster::{Deed, Profile, Trust};
+use blindmesh_seal::{Heads, MAX_HEADS, MachineId};
+
+use crate::attacker::Attacker;
+use crate::field::{MIB, wait_for_alert, wait_for_no_alert};
+use crate::forger::{Forger, junk, made_up};
+use crate::mesh::*;
+
+/// Lets the thief forge, and hands its records to the archives. `analyst-0` is shut meanwhile.
+fn flooded(forge: impl FnOnce(&mut Forger, Heads)) -> Result<Mesh> {
+    let mesh = Mesh::running(2, 3, 2)?;
+    mesh["analyst-0"].stop();
+    mesh["gateway-1"].stop();
+    let mut forger = Forger::stealing(&mesh["analyst-1"]);
+    let (heads, before) = (forger.roster.heads().clone(), mesh["gateway-0"].status()?.roster.digest);
+    forge(&mut forger, heads);
+    forger.plant();
+    // For a moment only, since a running admin would join the heads by itself.
+    wait_until("the flood to reach the gateway", || {
+        mesh["analyst-1"].command(["sync", "--timeout=400ms"]).output()?;
+        Ok(mesh["gateway-0"].status()?.roster.digest != before)
+    })?;
+    Ok(mesh)
+}
+
+fn removal_of(machine: MachineId, number: usize) -> Deed {
+    let tip = blindmesh_roster::Tip {
+        start: 0,
+        end: 1 + number as u64,
+        id: blindmesh_seal::BatchId::from_bytes([0; 32]),
+    };
+    Deed::Remove { targets: vec![Trust { machine, tips: vec![tip] }] }
+}
+
+/// Concurrent removals of a machine that the thief made up.
+fn removals(forger: &mut Forger, past: &Heads, count: usize) -> Vec<Heads> {
+    let dummy = made_up(Role::Gateway, "spare");
+    let (id, admitted) = (dummy.id, forger.sign(past, Deed::Admit { admin: false, machines: vec![dummy] }));
+    (0..count).map(|number| forger.sign(&admitted, removal_of(id, number))).collect()
+}
+
+fn assert_new_objects_are_closed_to_the_thief(mesh: &Mesh) -> Result<()> {
+    let later = publish(&mesh["gateway-0"], "later")?;
+    let mut thief = Attacker::stealing(&[&mesh["analyst-1"]]);
+    mesh.of(Role::Archive).for_each(|archive| thief.read_disk(archive));
+    assert!(thief.has_seen(&later) && !thief.opens(&later, &mesh["gateway-0"]));
+    mesh["analyst-0"].start()?;
+    await_reads(&mesh["analyst-0"], [&later])
+}
+
+fn restate_without_the_thief(mesh: &Mesh) -> Result<()> {
+    let restate = ["restate", "--without", "analyst-1", "--yes", "--sync-timeout=3s"];
+    recover(mesh, &mesh["analyst-0"], &restate)?;
+    mesh["analyst-0"].start()?;
+    wait_for_no_alert(&mesh["gateway-0"], "roster_flooded")
+}
+
+fn assert_publishes_nothing(gateway: &Node) -> Result<()> {
+    write(gateway, "held back", 100)?;
+    assert!(!gateway.command(["sync", "--timeout=2s"]).output()?.status.success());
+    assert!(refusal(gateway.command(["export", "/dev/null"])).contains("flooded"));
+    Ok(())
+}
+
+#[test]
+fn a_thousand_harmless_heads_do_not_hide_a_removal() -> Result<()> {
+    let mesh = flooded(|forger, heads| {
+        let both = Heads::new(removals(forger, &heads, 2).iter().flat_map(Heads::iter));
+        (0..MAX_HEADS + 6).for_each(|number| _ = forger.sign(&both, junk(number, 1)));
+    })?;
+    import(&mesh["gateway-1"], &export(&mesh, "analyst-1")?)?;
+    mesh["analyst-0"].remove("analyst-1", &[OFFLINE])?;
+    import(&mesh["gateway-1"], &export(&mesh, "analyst-0")?)?;
+    assert!(out(&mesh["gateway-1"])?.contains("analyst-1"));
+
+    mesh["analyst-0"].sync()?;
+    wait_until("the removal", || Ok(out(&mesh["gateway-0"])?.contains("analyst-1")))?;
+    for node in mesh.of(Role::Archive) {
+        node.stop();
+        assert!(out(node)?.contains("analyst-1"), "{} forgot", node.name());
+        node.start()?;
+    }
+    assert_new_objects_are_closed_to_the_thief(&mesh)
+}
+
+#[test]
+fn nothing_is_published_under_more_concurrent_removals_than_heads_can_name() -> Result<()> {
+    let mesh = flooded(|forger, heads| _ = removals(forger, &heads, MAX_HEADS + 100))?;
+    wait_for_alert(&mesh["gateway-0"], "roster_flooded")?;
+    assert_publishes_nothing(&mesh["gateway-0"])?;
+    mesh["analyst-0"].remove("analyst-1", &["--sync-timeout=3s"])?;
+    mesh["analyst-0"].start()?;
+    wait_for_no_alert(&mesh["gateway-0"], "roster_flooded")?;
+    assert_new_objects_are_closed_to_the_thief(&mesh)
+}
+
+/// Fills the roster with a chain of these deeds, and ends the outage as the alert says.
+fn fill_and_restate(count: usize, deed: impl Fn(usize) -> Deed) -> Result<()> {
+    let mesh = flooded(|forger, heads| {
+        (0..count).fold(heads, |past, number| forger.sign(&past, deed(number)));
+    })?;
+    let gateway = &mesh["gateway-0"];
+    mesh["analyst-1"].start()?;
+    wait_for_alert(gateway, "roster_flooded")?;
+    mesh["analyst-1"].stop();
+    assert_publishes_nothing(gateway)?;
+    for _life in 0..2 {
+        let peak = Usage::of(gateway.pid().unwrap()).unwrap().peak_rss_kib << 10;
+        println!("peak {} MiB", peak >> 20);
+        assert!(peak < 32 * MIB as u64, "the gateway took {} MiB", peak >> 20);
+        gateway.stop();
+        gateway.start()?;
+    }
+    restate_without_the_thief(&mesh)?;
+    assert_new_objects_are_closed_to_the_thief(&mesh)
+}
+
+#[test]
+fn a_roster_full_of_large_records_fits_a_gateway_which_publishes_nothing_until_it_is_restated() -> Result<()>
+{
+    fill_and_restate(MAX_ROSTER_BYTES / (32 * MAX_RETRACTED), |number| junk(number, MAX_RETRACTED))
+}
+
+#[test]
+fn so_does_a_roster_full_of_small_records() -> Result<()> {
+    fill_and_restate(10_000, |number| junk(number, 1))
+}
+
+#[test]
+fn so_does_a_roster_full_of_made_up_machines() -> Result<()> {
+    let gateway = made_up(Role::Gateway, "gauge");
+    let numbered = |number: usize| {
+        let id =
+            MachineId::from_bytes(std::array::from_fn(|at| number.to_be_bytes()[at % size_of::<usize>()]));
+        Profile { id, name: format!("gauge-{number}"), ..gateway.clone() }
+    };
+    fill_and_restate(20, |lot| Deed::Admit {
+        admin: false,
+        machines: (lot * 1000..(lot + 1) * 1000).map(numbered).collect(),
+    })
+}

@@ -1,0 +1,117 @@
+//! What the engine's driver may ask about the roster, and how a change of it reaches the other parts.
+
+use blindmesh_roster::{Error, Roster};
+use blindmesh_seal::{Heads, MachineId};
+use bytes::Bytes;
+
+use super::{Embargo, Share};
+use crate::cx::cx;
+use crate::refusal::Handled;
+use crate::wire::Message;
+use crate::{Answer, ConnId, Engine, Event, Nonce, Now, Refusal};
+
+impl Engine {
+    /// Adds records that this machine was handed by its operator. Returns how many were new.
+    pub fn add_records(&mut self, now: Now, records: &[Bytes]) -> Result<usize, Error> {
+        self.now = now;
+        self.change_roster(|roster| roster.merge(records, true))
+    }
+
+    /// Adds all that this machine has signed on a copy of its roster.
+    pub fn add_roster(&mut self, now: Now, signed: &Roster) -> Result<(), Error> {
+        self.now = now;
+        self.change_roster(|roster| roster.absorb(signed))
+    }
+
+    /// Whether enough archives have answered since the start for the roster to count as fresh.
+    pub fn has_quorum(&self) -> bool {
+        self.membership.has_quorum()
+    }
+
+    /// Why this node may publish and export nothing now, if that is so.
+    pub fn embargo(&self) -> Option<Embargo> {
+        self.membership.embargo()
+    }
+
+    /// Whether the disk has the whole roster. `None` during a write, which ends with [`Event::Stored`].
+    pub fn is_roster_stored(&self) -> Option<bool> {
+        self.membership.is_stored(&self.roster)
+    }
+
+    pub(crate) fn change_roster<T>(&mut self, change: impl FnOnce(&mut Roster) -> T) -> T {
+        self.route_news();
+        let mut roster = self.roster.clone();
+        let outcome = change(&mut roster);
+        if roster.record_count() > self.roster.record_count() {
+            self.on_roster_grew(roster);
+            self.route_news();
+        }
+        outcome
+    }
+
+    /// What must be done before anything more is sent.
+    pub(crate) fn on_roster_grew(&mut self, roster: Roster) {
+        self.roster = roster;
+        self.follower.on_roster_changed(cx!(self));
+        self.list_dialable_archives();
+        self.redial_returned_archives();
+        // First, so that if it hangs up on a page that must not leave, nothing flushes that connection.
+        self.publisher.on_roster_changed(cx!(self));
+        self.membership.on_roster_grew(cx!(self));
+    }
+
+    pub(crate) fn on_roster_changed(&mut self) {
+        // News must not sit in a connection that died silently.
+        self.conns.archive_ids().into_iter().for_each(|conn| self.follower.ping(cx!(self), conn));
+        self.notes_on_roster_changed();
+        self.emit(Event::RosterChanged);
+        self.wake_by(self.now);
+    }
+
+    pub(crate) fn on_greeted(&mut self, conn: ConnId) {
+        self.notes_on_connect(conn);
+        if self.conns.get(conn).is_some_and(|open| open.is_archive()) {
+            // Last, so that its answer shows that all that went before has arrived.
+            self.follower.ping(cx!(self), conn);
+        }
+    }
+
+    pub(crate) fn on_declared(&mut self, conn: ConnId, heads: Heads) {
+        let Some(open) = self.conns.get_mut(conn) else { return };
+        open.their_heads = Some(heads.clone());
+        let peer = open.peer;
+        self.sightings.sight(cx!(self), peer, heads);
+    }
+
+    pub(crate) fn on_challenge(&mut self, conn: ConnId, nonce: Nonce, with_list: bool) -> Handled {
+        let list = with_list.then(|| self.follower.announced_digest(cx!(self)));
+        self.send(conn, &Message::Answer(Answer::sign(&self.signer, nonce, self.roster.heads(), list)));
+        Ok(())
+    }
+
+    pub(crate) fn on_probe(&mut self, conn: ConnId, nonce: Nonce, archive: MachineId) -> Handled {
+        self.challenges.on_probe(cx!(self), conn, nonce, archive);
+        Ok(())
+    }
+
+    /// Hands an answer to whichever part asked.
+    pub(crate) fn on_answer(&mut self, conn: ConnId, answer: Answer) -> Handled {
+        if !answer.is_signed(self.roster.mesh()) {
+            return Err(Refusal::BadStatement);
+        }
+        match self.challenges.asker(cx!(self), conn, &answer) {
+            _ if self.follower.has_probed(answer.nonce) => self.follower.on_answer(cx!(self), conn, answer),
+            Some(asker) if answer.list.is_some() => self.follower.pass_on_heartbeat(cx!(self), asker, answer),
+            Some(asker) => self.holder.on_answer(cx!(self), asker, answer),
+            None => self.publisher.on_answer(cx!(self), conn, &answer),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_share(&mut self, share: Share) {
+        let Some(open) = self.conns.get_mut(share.conn) else { return };
+        open.our_heads = share.heads.clone();
+        self.send_envelopes_ahead(share.conn, &share.records);
+        share.send(cx!(self));
+    }
+}

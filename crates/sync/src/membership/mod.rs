@@ -1,0 +1,202 @@
+//! The roster on the move: the one thing that any two machines will trade.
+//!
+//! - `exchange` sends each peer the records that it lacks, and takes those that we lack.
+//! - `quorum` tells when enough archives have been heard for our roster to count as fresh.
+//! - `challenge` lets a machine hear archives that it cannot reach.
+//! - `storage` makes the roster durable, and remembers a removal that it could not.
+//!
+//! The engine holds the roster itself, and replaces it on [`News::RosterGrew`].
+
+mod challenge;
+mod edge;
+mod exchange;
+mod quorum;
+mod storage;
+#[cfg(test)]
+mod tests;
+
+use blindmesh_roster::{Role, Roster};
+use blindmesh_seal::{Heads, MachineId, MeshId, RecordId};
+use bytes::Bytes;
+
+pub(crate) use self::challenge::Challenges;
+use self::exchange::Exchanges;
+pub(crate) use self::exchange::Share;
+pub(crate) use self::quorum::{Quorum, quorum_of};
+use self::storage::Storage;
+pub(crate) use self::storage::{RosterSave, RosterSaved};
+use crate::cx::Cx;
+use crate::news::News;
+use crate::refusal::Handled;
+use crate::{ConnId, Refusal, wire};
+
+/// Why a node publishes and exports nothing for now. It goes on saving, and on trading records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Embargo {
+    /// A removal is on its way to the disk.
+    #[error("a removal is still being written to the disk")]
+    Storing,
+    /// The disk refused it.
+    #[error("a removal could not be written to the disk: make room on it, or replace it")]
+    Unstored,
+    /// The disk refused it, and the node has restarted since.
+    #[error("a removal that the disk refused was lost in a restart: sync, or import a fresh roster")]
+    Forgotten,
+    /// So many records were signed that a removal could be missing.
+    #[error("a stolen admin has flooded the roster: an admin must run `blindmesh recover restate`")]
+    Flooded,
+}
+
+#[derive(Default)]
+pub(crate) struct Membership {
+    exchanges: Exchanges,
+    quorum: Quorum,
+    storage: Storage,
+    embargo: Option<Embargo>,
+    was_full: bool,
+}
+
+impl Membership {
+    /// Adds to `roster` what the disk has. Call it before [`Self::start`].
+    pub fn load(roster: &mut Roster, disk: &dyn blindmesh_store::Disk) -> Self {
+        Self { storage: Storage::load(roster, disk), ..Self::default() }
+    }
+
+    pub fn start(&mut self, cx: &mut Cx) {
+        self.was_full = cx.roster.is_full();
+        self.storage.save_if_due(cx);
+        self.review_embargo(cx);
+        self.recount_quorum(cx);
+    }
+
+    /// Whether enough archives have answered since the start for the roster to count as fresh.
+    pub fn has_quorum(&self) -> bool {
+        self.quorum.is_reached()
+    }
+
+    /// For a gateway, whose answers come through its session.
+    pub fn set_quorum_reached(&mut self) {
+        self.quorum.set_reached();
+    }
+
+    pub fn embargo(&self) -> Option<Embargo> {
+        self.embargo
+    }
+
+    /// `None` while the disk is at work. Then whether it has the whole roster.
+    pub fn is_stored(&self, roster: &Roster) -> Option<bool> {
+        self.storage.is_stored(roster)
+    }
+
+    pub fn on_hello(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        version: u32,
+        mesh: MeshId,
+        heads: Heads,
+    ) -> Handled {
+        if version != wire::VERSION {
+            return Err(Refusal::Version);
+        }
+        if mesh != cx.roster.mesh() {
+            return Err(Refusal::OtherMesh);
+        }
+        self.on_declared(cx, conn, &heads);
+        self.exchanges.on_hello(cx, conn, heads);
+        cx.tell(News::Greeted(conn));
+        Ok(())
+    }
+
+    pub fn on_records(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        records: Vec<Bytes>,
+        heads: Option<Heads>,
+    ) -> Handled {
+        let grown = self.exchanges.on_records(cx, conn, records, heads.as_ref())?;
+        if let Some(heads) = &heads {
+            self.on_declared(cx, conn, heads);
+        }
+        match grown {
+            Some(roster) => cx.tell(News::RosterGrew(roster)),
+            None if heads.is_some() => self.exchanges.share(cx, conn),
+            None => {}
+        }
+        Ok(())
+    }
+
+    pub fn on_known_records(&mut self, cx: &mut Cx, conn: ConnId, ids: Vec<RecordId>) -> Handled {
+        self.exchanges.on_known_records(cx, conn, ids)
+    }
+
+    /// An archive has shown its heads since our start, in a `Hello` or in answer to a challenge.
+    pub fn on_fresh_heads(&mut self, cx: &mut Cx, peer: MachineId, heads: Heads) {
+        if cx.roster.machine(peer).is_some_and(|machine| machine.role == Role::Archive) {
+            self.quorum.add(peer, heads);
+            self.recount_quorum(cx);
+        }
+    }
+
+    /// `cx` has the new roster. The other parts hear of it only after our peers have been sent it.
+    pub fn on_roster_grew(&mut self, cx: &mut Cx) {
+        self.storage.save_if_due(cx);
+        self.review_embargo(cx);
+        // Peers take it that we have what we passed over while full, and will offer it again only afresh.
+        let has_room_again = std::mem::replace(&mut self.was_full, cx.roster.is_full()) && !self.was_full;
+        for (conn, open) in cx.conns.iter() {
+            self.exchanges.share(cx, conn);
+            let role = cx.roster.member(cx.me()).and(cx.roster.member(open.peer)).map(|member| member.role);
+            if role != open.role || has_room_again {
+                // If both are members now, the dialler comes straight back, and starts afresh as one.
+                cx.close(conn, true);
+            }
+        }
+        self.recount_quorum(cx);
+        cx.tell(News::RosterChanged);
+    }
+
+    pub fn on_saved(&mut self, cx: &mut Cx, saved: RosterSaved) {
+        self.storage.on_saved(cx, saved);
+        self.review_embargo(cx);
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.exchanges.forget(conn);
+    }
+
+    /// Tries again to store what the disk refused.
+    pub fn tick(&mut self, cx: &mut Cx) {
+        self.storage.save_if_due(cx);
+    }
+
+    /// Makes a last try, and blocks. For a clean shutdown.
+    pub fn flush(&mut self, cx: &mut Cx) {
+        self.storage.save_blocking(cx);
+    }
+
+    fn on_declared(&mut self, cx: &mut Cx, conn: ConnId, heads: &Heads) {
+        cx.tell(News::Declared { conn, heads: heads.clone() });
+        if let Some(open) = cx.conns.get(conn) {
+            self.on_fresh_heads(cx, open.peer, heads.clone());
+        }
+    }
+
+    fn recount_quorum(&mut self, cx: &mut Cx) {
+        if cx.role == Role::Gateway || self.quorum.is_reached() {
+            return;
+        }
+        self.quorum.add(cx.me(), cx.roster.heads().clone());
+        if self.quorum.recount(cx.roster) {
+            cx.tell(News::QuorumReached);
+        }
+    }
+
+    fn review_embargo(&mut self, cx: &mut Cx) {
+        let embargo = cx.roster.is_flooded().then_some(Embargo::Flooded).or(self.storage.embargo(cx.roster));
+        if std::mem::replace(&mut self.embargo, embargo).is_some() && embargo.is_none() {
+            cx.tell(News::EmbargoLifted);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Keeping the roster on the disk, so that a removal that was seen is never forgotten.
+//!
+//! The file is written into room that was set aside for it, so a full disk takes it too. If the disk still
+//! refuses, each removal that it lacks is marked by an empty file, which needs no block. A node that starts
+//! with such a mark knows that it has lost something, and waits to be told again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::{RecordId, planted};
+use blindmesh_store::{Disk, files};
+
+use super::Embargo;
+use crate::cx::Cx;
+use crate::job::Work;
+use crate::{Event, Now, ROSTER_FILE};
+
+/// Followed by a record's id.
+const MARK: &str = "unstored-";
+const RETRY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Storage {
+    /// How many of the roster's records, from its first, the disk has.
+    stored: usize,
+    /// How many the last write had, whether or not it succeeded.
+    tried: usize,
+    /// Removals that were marked before this start.
+    marked: Vec<RecordId>,
+    is_saving: bool,
+    /// When to try again, if the last try failed.
+    retry_at: Option<Now>,
+}
+
+/// A write of the whole roster.
+pub(crate) struct RosterSave {
+    disk: Arc<dyn Disk>,
+    roster: Roster,
+    stored: usize,
+}
+
+/// How many records the disk has now, or why it has no more.
+pub(crate) struct RosterSaved(blindmesh_store::Result<usize>);
+
+impl Storage {
+    pub fn load(roster: &mut Roster, disk: &dyn Disk) -> Self {
+        // A file that cannot be read is written afresh, from the copy that the node started with.
+        let file = files::load(disk, ROSTER_FILE).ok().flatten().unwrap_or_default();
+        if let Err(error) = roster.absorb_bytes(&file) {
+            tracing::warn!(%error, "the saved roster is not valid");
+        }
+        // What the node started with came from a disk too, so a removal in it calls for no embargo.
+        let stored = roster.record_count();
+        let is_current = roster.has_all_of(&file) && Roster::split_bytes(&file).count() == stored;
+        let tried = if is_current && files::has_reserve(disk, ROSTER_FILE) { stored } else { 0 };
+        Self { stored, tried, marked: marks(disk), is_saving: false, retry_at: None }
+    }
+
+    pub fn embargo(&self, roster: &Roster) -> Option<Embargo> {
+        if planted::active("forget-removals") {
+            None
+        } else if !self.marked.iter().all(|removal| roster.contains(removal)) {
+            Some(Embargo::Forgotten)
+        } else if roster.removals_after(self.stored).next().is_none() {
+            None
+        } else {
+            Some(if self.retry_at.is_some() { Embargo::Unstored } else { Embargo::Storing })
+        }
+    }
+
+    pub fn is_stored(&self, roster: &Roster) -> Option<bool> {
+        (!self.is_saving).then_some(self.stored == roster.record_count())
+    }
+
+    pub fn save_if_due(&mut self, cx: &mut Cx) {
+        let is_due = self.tried < cx.roster.record_count() || self.retry_at.is_some_and(|at| cx.now >= at);
+        if is_due && !self.is_saving {
+            (self.is_saving, self.tried) = (true, cx.roster.record_count());
+            cx.run(Work::SaveRoster(self.next_save(cx)));
+        }
+    }
+
+    pub fn save_blocking(&mut self, cx: &mut Cx) {
+        if !self.is_saving && (self.retry_at.is_some() || self.stored < cx.roster.record_count()) {
+            self.note(cx, self.next_save(cx).run());
+        }
+    }
+
+    pub fn on_saved(&mut self, cx: &mut Cx, saved: RosterSaved) {
+        self.is_saving = false;
+        self.note(cx, saved);
+        self.save_if_due(cx);
+        cx.emit(Event::Stored);
+    }
+
+    fn next_save(&self, cx: &Cx) -> RosterSave {
+        RosterSave { disk: cx.store.disk().clone(), roster: cx.roster.clone(), stored: self.stored }
+    }
+
+    fn note(&mut self, cx: &Cx, RosterSaved(saved): RosterSaved) {
+        match saved {
+            Ok(stored) => (self.stored, self.retry_at) = (stored, None),
+            Err(error) => {
+                if self.retry_at.replace(cx.now + RETRY).is_none() {
+                    tracing::error!(%error, "the roster could not be saved");
+                }
+            }
+        }
+    }
+}
+
+impl RosterSave {
+    pub fn run(self) -> RosterSaved {
+        let disk = &*self.disk;
+        let saved = self.roster.with_file_parts(|parts| files::save_into_reserve(disk, ROSTER_FILE, parts));
+        let marked = if saved.is_ok() {
+            let mut kept = marks(disk).into_iter().filter(|removal| self.roster.contains(removal));
+            kept.try_for_each(|removal| files::unmark(disk, &format!("{MARK}{removal}")))
+        } else {
+            let mut lacking = self.roster.removals_after(self.stored);
+            lacking.try_for_each(|removal| files::mark(disk, &format!("{MARK}{removal}")))
+        };
+        if let Err(error) = marked {
+            tracing::debug!(%error, "the marks of unstored removals could not be changed");
+        }
+        RosterSaved(saved.map(|()| self.roster.record_count()))
+    }
+}
+
+/// None, if the folder cannot be listed: a store on such a disk does not open.
+fn marks(disk: &dyn Disk) -> Vec<RecordId> {
+    let names = files::names(disk).unwrap_or_default();
+    names.iter().filter_map(|name| name.strip_prefix(MARK)?.parse().ok()).collect()
+}

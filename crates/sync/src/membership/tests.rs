@@ -1,0 +1,155 @@
+use blindmesh_roster::{Deed, Record, Trust};
+use blindmesh_seal::ObjectId;
+use blindmesh_store::Disk;
+
+use super::*;
+use crate::job::Outcome;
+use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, id, signer};
+use crate::wire::Message;
+
+fn started(kit: &mut Kit) -> Membership {
+    let mut membership = Membership::load(&mut kit.roster, &kit.disk);
+    membership.start(&mut kit.cx());
+    finish_saves(kit, &mut membership);
+    membership
+}
+
+fn finish_saves(kit: &mut Kit, membership: &mut Membership) {
+    for outcome in kit.run_jobs() {
+        let Outcome::RosterSaved(saved) = outcome else { panic!("another part's job") };
+        membership.on_saved(&mut kit.cx(), saved);
+    }
+}
+
+fn greet(kit: &mut Kit, membership: &mut Membership, peer: &str, heads: Heads) -> ConnId {
+    let (conn, mesh) = (kit.connect(peer), kit.roster.mesh());
+    membership.on_hello(&mut kit.cx(), conn, wire::VERSION, mesh, heads).unwrap();
+    conn
+}
+
+fn without(roster: &Roster, name: &str) -> Roster {
+    let mut roster = roster.clone();
+    roster.remove(&signer(ADMIN), vec![Trust { machine: id(name), tips: Vec::new() }]).unwrap();
+    roster
+}
+
+fn grow(kit: &mut Kit, membership: &mut Membership, roster: Roster) {
+    kit.roster = roster;
+    membership.on_roster_grew(&mut kit.cx());
+}
+
+/// The records that the news would send on a connection.
+fn shared(news: &[News], to: ConnId) -> Vec<RecordId> {
+    let shares =
+        news.iter().filter_map(|news| if let News::Share(share) = news { Some(share) } else { None });
+    shares.filter(|share| share.conn == to).flat_map(|share| &share.records).map(Record::id).collect()
+}
+
+fn fill(kit: &Kit) {
+    kit.disk.set_capacity(Some(kit.disk.files().iter().map(|(_, bytes)| bytes).sum()));
+}
+
+#[test]
+fn a_removal_goes_to_every_peer_and_its_target_is_then_hung_up_on() {
+    let mut kit = Kit::new(ARCHIVES[0]);
+    let mut membership = started(&mut kit);
+    let heads = kit.roster.heads().clone();
+    let [target, other] = GATEWAYS.map(|name| greet(&mut kit, &mut membership, name, heads.clone()));
+    kit.news();
+
+    let after = without(&kit.roster, GATEWAYS[0]);
+    let removal = after.heads().as_slice().to_vec();
+    grow(&mut kit, &mut membership, after);
+    let news = kit.news();
+    assert_eq!([shared(&news, target), shared(&news, other)], [removal.clone(), removal]);
+    let closed =
+        news.iter().filter_map(|news| if let News::Close { conn, .. } = news { Some(*conn) } else { None });
+    assert_eq!(Vec::from_iter(closed), [target]);
+}
+
+#[test]
+fn a_record_is_passed_on_even_if_a_flood_keeps_it_out_of_the_heads() {
+    let mut kit = Kit::new(ARCHIVES[0]);
+    let (base, parent) =
+        (kit.roster.heads().clone(), kit.roster.mint(&signer(ADMIN), crate::kit::sealing_key("")));
+    let sibling = |parents: &Heads, number: u8| {
+        let deed = Deed::Restore { objects: vec![ObjectId::of(&[number])] };
+        Record::sign(&signer(ADMIN), parents.clone(), deed).unwrap()
+    };
+    let deep = Heads::new([parent.unwrap().id()]);
+    kit.roster.merge(&Vec::from_iter((0..100).map(|n| sibling(&deep, n).bytes().clone())), true).unwrap();
+    let mut membership = started(&mut kit);
+    let heads = kit.roster.heads().clone();
+    let conn = greet(&mut kit, &mut membership, GATEWAYS[0], heads.clone());
+    kit.news();
+
+    let (mut after, shallow) = (kit.roster.clone(), sibling(&base, 0));
+    after.merge(&[shallow.bytes().clone()], true).unwrap();
+    assert_eq!(*after.heads(), heads);
+    grow(&mut kit, &mut membership, after);
+    assert_eq!(shared(&kit.news(), conn), [shallow.id()]);
+}
+
+#[test]
+fn a_peer_with_unknown_heads_is_told_what_we_have_and_may_say_so_itself_only_once() {
+    let mut kit = Kit::new(ARCHIVES[0]);
+    let mut membership = started(&mut kit);
+    let ahead = without(&kit.roster, GATEWAYS[1]).heads().clone();
+    let conn = greet(&mut kit, &mut membership, GATEWAYS[0], ahead);
+    assert!(
+        matches!(&kit.sent(conn)[..], [Message::KnownRecords(ids)] if ids.len() == kit.roster.record_count())
+    );
+    assert_eq!(membership.on_known_records(&mut kit.cx(), conn, Vec::new()), Ok(()));
+    assert_eq!(membership.on_known_records(&mut kit.cx(), conn, Vec::new()), Err(Refusal::Unexpected));
+}
+
+#[test]
+fn an_archive_counts_towards_the_quorum_only_once_we_have_its_records() {
+    let mut kit = Kit::new(ARCHIVES[0]);
+    let mut membership = started(&mut kit);
+    let (heads, ahead) = (kit.roster.heads().clone(), without(&kit.roster, GATEWAYS[1]));
+    greet(&mut kit, &mut membership, ARCHIVES[1], heads.clone());
+    greet(&mut kit, &mut membership, GATEWAYS[0], heads);
+    greet(&mut kit, &mut membership, ARCHIVES[2], ahead.heads().clone());
+    assert!(!membership.has_quorum());
+    grow(&mut kit, &mut membership, ahead);
+    assert!(membership.has_quorum());
+}
+
+#[test]
+fn a_removal_holds_up_publishing_until_it_is_durable_which_it_can_be_on_a_full_disk() {
+    let mut kit = Kit::new(GATEWAYS[0]);
+    let mut membership = started(&mut kit);
+    let before = kit.roster.clone();
+    fill(&kit);
+    grow(&mut kit, &mut membership, without(&before, GATEWAYS[1]));
+    assert_eq!(membership.embargo(), Some(Embargo::Storing));
+    finish_saves(&mut kit, &mut membership);
+    assert_eq!(membership.embargo(), None);
+    assert!(kit.news().iter().any(|news| matches!(news, News::EmbargoLifted)));
+
+    kit.roster = before;
+    assert_eq!(started(&mut kit).embargo(), None);
+    assert!(kit.roster.member(id(GATEWAYS[1])).is_none());
+}
+
+#[test]
+fn a_removal_that_the_disk_refuses_is_missed_after_a_restart() {
+    let mut kit = Kit::new(GATEWAYS[0]);
+    let mut membership = started(&mut kit);
+    let (before, after) = (kit.roster.clone(), without(&kit.roster, GATEWAYS[1]));
+    kit.disk.remove("files/roster.reserve").unwrap();
+    fill(&kit);
+    grow(&mut kit, &mut membership, after.clone());
+    finish_saves(&mut kit, &mut membership);
+    assert_eq!(membership.embargo(), Some(Embargo::Unstored));
+
+    kit.roster = before;
+    kit.disk.set_capacity(None);
+    let mut membership = started(&mut kit);
+    assert_eq!(membership.embargo(), Some(Embargo::Forgotten));
+    grow(&mut kit, &mut membership, after);
+    finish_saves(&mut kit, &mut membership);
+    assert_eq!(membership.embargo(), None);
+    assert_eq!(kit.disk.list("files").unwrap(), ["roster", "roster.reserve"]);
+}
