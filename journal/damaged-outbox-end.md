@@ -17,3 +17,40 @@ destroy them. A reviewer saw it; `rot_over_the_last_objects_and_their_commit_is_
 still passes for torn. If it cannot be read instead, it is kept, and every position that its bytes could hold
 counts as lost, which may be too many. Counting one would be wrong: were the sector readable another day, its
 objects would hide the new ones at the same positions.
+
+## Second try: a kill was enough
+
+The note was written when the queue of saves ran dry, so a gateway that was killed in a stream of saves had none, and a
+restart did not write one. Rot at the end of that log then lost 120 confirmed objects while `verify`, `sync` and
+`status --check` passed. Now the note is written after each fsync and before its answer, and again at each start. It
+costs one write to a page that is already dirty, and no fsync.
+
+That leaves the power cut, which is the case that matters: it is when cards damage what they wrote last. With one fsync
+nothing on the disk can say whether the fsync returned, so some error is unavoidable, and the choice is which.
+
+| A bad end that no note covers | |
+|---|---|
+| Call it torn, as before | Silent loss. |
+| Call it lost | An alarm after most power cuts that strike during a save. |
+| Write the last group twice | Nothing is lost to one bad sector, but each save writes double. Not built. |
+| Call it torn only if the file *stops short*, inside a record | Chosen. |
+
+File systems that store an append's bytes before its length, as ext4 does by default, tear a log by leaving it short. Bytes
+that are there and wrong are therefore rot. Elsewhere, or in ext4's narrow window for extents not yet marked as written, a
+power cut during a save can raise `saved_lost` for objects that were never confirmed; `write-off` ends it. The count is
+all that those bytes could hold, so the alert says "up to". What still goes unseen takes two faults: a power cut that loses
+the note, and then damage that shortens the file.
+
+## The same family, elsewhere
+
+- **A loss was forgotten by a restart** until it was met again, so `sync` and `export` passed. The count is now a second note.
+- **Rot in a large file was known only to the index**, and a rebuild counted the file as a copy again. Reading every large
+  file in a rebuild would take a day on a full archive, and fetch all that is in a bucket. A list beside the index costs
+  nothing until something rots.
+- **A deleted or moved folder** took writes and fsyncs as well as ever. Each fsync that confirms something now ends with a
+  look at the file's name. Worse, and found only while fixing that: once the folder was renamed its logs read as missing,
+  which counts as rot, and the cursor, still open, was moved past them. So a folder that has gone gives its own error, and
+  never "not found". An archive then hangs up. Exiting would also have been honest, but a service manager would restart it
+  empty, and nobody would learn why.
+- **A large file could outlive its record** in a power cut, and fill the disk unnamed. Sweeping such files up would delete
+  good ones whenever a segment was unreadable for a day, so a file now waits in `uncommitted/` until its record is durable.

@@ -253,10 +253,8 @@ fn a_file_whose_part_rots_before_it_is_sent_is_saved_again() -> Result<()> {
     File::options().write(true).open(part)?.write_all_at(b"rotten", 500_000)?;
 
     site.fleet.start_all()?;
-    // This only spares the gateway its pause. It fails, if it is the first to meet the rot.
-    if let Err(error) = site.gateway().sync() {
-        assert!(error.to_string().contains("rotted"), "{error}");
-    }
+    assert!(site.gateway().sync().unwrap_err().to_string().contains("rotted"));
+    site.gateway().output(site.gateway().command(["write-off"]))?;
     site.wait_to_read("level.csv", table + "last\n")
 }
 

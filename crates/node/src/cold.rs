@@ -35,8 +35,12 @@ pub(crate) struct Data {
 impl Data {
     /// A folder remembers its bucket, so that what has moved is never taken for lost. Without `cold`,
     /// nothing more moves.
-    pub fn open(folder: &Folder, role: Role, machine: MachineId, cold: Option<&ColdStore>) -> Result<Self> {
-        let local = FsDisk::new(folder.data_dir());
+    pub fn open(
+        local: impl Disk + 'static,
+        role: Role,
+        machine: MachineId,
+        cold: Option<&ColdStore>,
+    ) -> Result<Self> {
         if let Some(cold) = cold {
             if role != Role::Archive {
                 return Err(Error::ColdStoreOffArchive);
@@ -49,7 +53,7 @@ impl Data {
         )
     }
 
-    fn over(local: FsDisk, options: tier::Options) -> Result<Self> {
+    fn over(local: impl Disk + 'static, options: tier::Options) -> Result<Self> {
         let local: Arc<dyn Disk> = Arc::new(local);
         let tier = TieredDisk::open(local.clone(), options)?.map(Arc::new);
         Ok(Self { disk: tier.clone().map_or(local, |tier| tier), tier })

@@ -30,6 +30,7 @@ struct State {
     dials: HashMap<DialId, AbortHandle>,
     queries: HashMap<QueryId, oneshot::Sender<Option<Reply>>>,
     timer_set_for: Now,
+    has_hung_up: bool,
 }
 
 /// What the engine asked for that can wait until it has been let go. Waking a thread is a system call.
@@ -45,7 +46,14 @@ impl Driver {
     /// `engine` must have been made at `Now::ZERO`.
     pub fn new(engine: Engine, long_jobs: usize) -> Self {
         let (connections, dials, queries) = Default::default();
-        let state = Mutex::new(State { engine, connections, dials, queries, timer_set_for: Now::ZERO });
+        let state = Mutex::new(State {
+            engine,
+            connections,
+            dials,
+            queries,
+            timer_set_for: Now::ZERO,
+            has_hung_up: false,
+        });
         Self { state, epoch: Instant::now(), sooner: Notify::new(), long_jobs: Semaphore::new(long_jobs) }
     }
 }
@@ -63,7 +71,7 @@ impl Node {
         self.until_stopped(reply).await.ok()?.ok()?
     }
 
-    /// `None` if the dial has been cancelled meanwhile.
+    /// `None` if the dial has been cancelled meanwhile, or the node takes no more connections.
     pub(crate) fn connection_opened(
         &self,
         peer: MachineId,
@@ -74,10 +82,21 @@ impl Node {
             if let Some(dial) = dial {
                 state.dials.remove(&dial)?;
             }
+            if state.has_hung_up {
+                return None;
+            }
             let id = state.engine.opened(now, peer, dial);
             state.connections.insert(id, bell);
             Some(id)
         })
+    }
+
+    /// Ends every connection, and takes no more.
+    pub(crate) fn hang_up_for_good(&self) {
+        self.drive(|state, _| {
+            state.has_hung_up = true;
+            state.connections.values().for_each(|bell| bell.close(false));
+        });
     }
 
     pub(crate) fn connection_closed(&self, id: ConnId) {

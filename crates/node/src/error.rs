@@ -24,6 +24,8 @@ pub enum Error {
     DamagedIdentity(PathBuf),
     #[error("{0} is in use by another blindmesh process: stop that one, or choose another --dir")]
     InUse(PathBuf),
+    #[error("{0}: this file system ignores locks: put the folder on a local disk, with one such as ext4")]
+    LocksIgnored(PathBuf),
     #[error("this machine's keys are protected by a passphrase, and none was given")]
     Locked,
     #[error("that is not the passphrase; if it is lost, an admin must enrol this machine again")]

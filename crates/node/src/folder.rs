@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{MachineKey, MeshId};
+use blindmesh_store::disk::lacking;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -105,12 +106,12 @@ impl Folder {
         let started = Instant::now();
         loop {
             match file.try_lock() {
-                Ok(()) => return Ok(FolderLock { _file: file }),
+                Ok(()) => return check_locked(&path).map(|()| FolderLock { _file: file }),
                 Err(TryLockError::WouldBlock) if started.elapsed() < patience => {
                     std::thread::sleep(LOCK_RETRY)
                 }
                 Err(TryLockError::WouldBlock) => return Err(Error::InUse(self.root.clone())),
-                Err(TryLockError::Error(source)) => return Err(Error::File { path, source }),
+                Err(TryLockError::Error(error)) => return Err(Error::at(&path)(lacking("locks")(error))),
             }
         }
     }
@@ -188,13 +189,19 @@ pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_added_extension("new");
     let mut file = private_file().truncate(true).open(&draft)?;
     file.write_all(bytes)?;
-    file.sync_all()?;
+    file.sync_all().map_err(lacking("fsync"))?;
     fs::rename(&draft, path)?;
     path.parent().map_or(Ok(()), sync_dir)
 }
 
+/// Some network and virtual file systems grant every lock. Two nodes in one folder would spoil it.
+fn check_locked(path: &Path) -> Result<()> {
+    let again = private_file().open(path).map_err(Error::at(path))?;
+    if again.try_lock().is_ok() { Err(Error::LocksIgnored(path.to_owned())) } else { Ok(()) }
+}
+
 fn sync_dir(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
+    File::open(path)?.sync_all().map_err(lacking("fsync"))
 }
 
 fn private_file() -> fs::OpenOptions {

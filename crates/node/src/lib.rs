@@ -8,6 +8,7 @@ pub mod admin;
 mod budget;
 mod cold;
 mod courier;
+mod disk_health;
 mod driver;
 mod error;
 mod events;
@@ -36,6 +37,7 @@ pub use blindmesh_reader::{
 };
 pub use blindmesh_roster::Role;
 pub use blindmesh_seal::{MachineId, Marks, MeshId, ObjectId, Part};
+pub use blindmesh_store::disk::lacking;
 pub use blindmesh_sync::{Alert, Alerts, ArchiveStatus, Contact, Fault, GatewayReport, Keep, State};
 pub use blindmesh_tier::Location as BucketLocation;
 pub use budget::Spending;

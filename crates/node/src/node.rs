@@ -9,7 +9,7 @@ use std::time::Duration;
 use blindmesh_reader::Reader;
 use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::{MachineId, MeshId, OsEntropy, Signer};
-use blindmesh_store::{Outbox, Store};
+use blindmesh_store::{FsDisk, Outbox, Store};
 use blindmesh_sync::{Alerts, Config, Engine, Now, SyncId};
 use blindmesh_tier::TieredDisk;
 use parking_lot::Mutex;
@@ -22,6 +22,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::budget::Budget;
 use crate::cold::Data;
+use crate::disk_health::AlertingDisk;
 use crate::driver::Driver;
 use crate::events::Followers;
 use crate::net::{self, Network};
@@ -53,6 +54,7 @@ pub(crate) struct Shared {
     pub network: SetOnce<Network>,
     pub budget: Budget,
     pub alerts: Alerts,
+    pub disk: AlertingDisk,
     /// Only an archive with a bucket has one.
     pub tier: Option<Arc<TieredDisk>>,
     /// Handshakes and frames too broken to reach the engine.
@@ -94,6 +96,7 @@ impl Node {
         self.spawn(self.clone().keep_time());
         self.spawn(self.clone().keep_budget());
         self.spawn(self.clone().follow_bucket());
+        self.spawn(self.clone().watch_folder());
         Ok(address)
     }
 
@@ -235,10 +238,11 @@ impl Shared {
         let profile = folder.profile()?;
         let (mesh, role) = (profile.mesh.ok_or(Error::NotJoined)?, profile.role);
         let signer = Signer::new(folder.machine_key()?, mesh);
-        let roster = RosterCopy::load(&folder, mesh)?;
-
         let alerts = Alerts::default();
-        let Data { disk, tier } = Data::open(&folder, role, signer.id(), options.cold_store.as_ref())?;
+        let roster = RosterCopy::load(&folder, mesh, &alerts)?;
+
+        let local = AlertingDisk::new(FsDisk::new(folder.data_dir()), alerts.clone());
+        let Data { disk, tier } = Data::open(local.clone(), role, signer.id(), options.cold_store.as_ref())?;
         let store = Store::open(disk.clone(), mesh, options.store(role, &folder)?)?;
         let mut entropy = OsEntropy;
         let outbox = (role != Role::Archive).then(|| Outbox::open(disk, mesh, &mut entropy)).transpose()?;
@@ -257,6 +261,7 @@ impl Shared {
             saver: outbox.map(|outbox| Arc::new(Saver::new(outbox))),
             budget: Budget::load(&folder),
             alerts,
+            disk: local,
             reader: Mutex::default(),
             reads_stale: options.stale,
             network: SetOnce::new(),

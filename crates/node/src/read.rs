@@ -10,7 +10,7 @@ use blindmesh_sync::{Alerts, Engine, Now, Query, Reply};
 use futures_util::future::BoxFuture;
 use tokio::sync::watch;
 
-use crate::{Error, Node, Result};
+use crate::{Error, Fault, Node, Result};
 
 impl Node {
     /// Lists and reads by name, on an analyst. It is started when it is first needed.
@@ -63,9 +63,10 @@ impl Host for Lent {
 
     fn mint(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
-            match self.0.mint().await {
-                Ok(generation) => tracing::info!(%generation, "minted a generation, since none was usable"),
-                Err(error) => tracing::warn!(%error, "could not mint a generation"),
+            if let Some(generation) =
+                self.alerts().track_about(Fault::KeysStuck, "minting", self.0.mint().await)
+            {
+                tracing::info!(%generation, "minted a generation, since none was usable");
             }
         })
     }

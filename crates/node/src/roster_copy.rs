@@ -9,7 +9,7 @@ use blindmesh_sync::ROSTER_FILE;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Event, Folder, IdentityFile, Node, Result};
+use crate::{Alerts, Error, Event, Fault, Folder, IdentityFile, Node, Result};
 
 pub(crate) struct RosterCopy {
     snapshot: RwLock<Arc<Roster>>,
@@ -40,13 +40,13 @@ pub struct Machine {
 
 impl RosterCopy {
     /// A copy that has rotted is made again from the store's, so that it stops no saving.
-    pub fn load(folder: &Folder, mesh: MeshId) -> Result<Self> {
+    pub fn load(folder: &Folder, mesh: MeshId, alerts: &Alerts) -> Result<Self> {
         let intact = folder.spare_roster(mesh);
         let saved = Mutex::new(intact.as_ref().map_or(0, Roster::record_count));
         let roster = intact.or_else(|| folder.stored_roster(mesh));
         let roster = roster.ok_or_else(|| folder.damaged(IdentityFile::Roster))?;
         let copy = Self { saved, snapshot: RwLock::new(Arc::new(roster)) };
-        copy.save(folder);
+        copy.save(folder, alerts);
         Ok(copy)
     }
 
@@ -55,15 +55,15 @@ impl RosterCopy {
     }
 
     /// The store keeps the roster. This copy is for the day when the store is gone.
-    fn save(&self, folder: &Folder) {
+    fn save(&self, folder: &Folder, alerts: &Alerts) {
         let mut saved = self.saved.lock();
         let roster = self.get();
         if *saved == roster.record_count() {
             return;
         }
-        match folder.write_identity(IdentityFile::Roster, &roster.to_bytes()) {
-            Ok(()) => *saved = roster.record_count(),
-            Err(error) => tracing::warn!(%error, "could not update the roster's copy"),
+        let written = folder.write_identity(IdentityFile::Roster, &roster.to_bytes());
+        if alerts.track_about(Fault::DiskErrors, "saving the roster's copy", written).is_some() {
+            *saved = roster.record_count();
         }
     }
 }
@@ -126,6 +126,6 @@ impl Node {
         self.announce_change();
         self.tell(Event::Roster { members: roster.members().count() });
         let node = self.clone();
-        self.spawn_blocking(move || node.0.roster.save(node.folder()));
+        self.spawn_blocking(move || node.0.roster.save(node.folder(), node.alerts()));
     }
 }

@@ -3,6 +3,7 @@
 use std::ops::Deref;
 use std::sync::atomic::Ordering::Relaxed;
 
+use blindmesh_store::Disk;
 use blindmesh_sync::{self as sync, Alerts, Fault, State};
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +71,8 @@ impl Node {
 
     /// How the node is now.
     pub fn status(&self) -> Status {
+        // A failure raises its own alert.
+        self.0.disk.check_in_place().ok();
         let mut engine = self.with_engine(|engine, now| engine.status(now));
         if !self.is_started() && engine.state != State::Removed {
             engine.state = State::Stopped;

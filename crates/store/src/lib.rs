@@ -3,6 +3,7 @@
 //! ```text
 //! segments/  batches and small bodies, in append-only logs
 //! large/     a file for each large object, named by its batch
+//! uncommitted/  those whose batches are not yet durable
 //! keys/      capsules, their reader seals and notes, in logs whose records can be erased
 //! spool/     large objects on their way in
 //! files/     small files that are replaced whole, such as the roster

@@ -11,9 +11,9 @@
 //! never leaves the machine, so nobody can plant a record inside an object. It is kept in the
 //! file's name, so that no one part of the file is needed to read the rest.
 
-use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::{fmt, io};
 
 use bytes::{Buf, Bytes};
 use minicbor::{Decode, Encode};
@@ -111,6 +111,30 @@ impl Log {
         &self.file
     }
 
+    /// Whether its name still leads to it. Once it does not, what is written to it is lost at the next start.
+    pub fn is_in_place(&self) -> bool {
+        self.file.check_in_place().is_ok()
+    }
+
+    /// Makes what was written durable, and makes sure that the next start will find it.
+    pub fn sync_in_place(&self) -> io::Result<()> {
+        self.file.sync()?;
+        self.file.check_in_place()
+    }
+
+    /// Whether all from `offset` to the file's `size` is at most the beginning of one record. That is how
+    /// a crash leaves a write on file systems that store a file's bytes before its length.
+    pub fn is_cut_short(&self, offset: u64, size: u64) -> Result<bool> {
+        if size - offset < HEADER_BYTES {
+            return Ok(true);
+        }
+        let header = match self.file.read_at(offset, HEADER_BYTES as usize).map_err(Error::from) {
+            Err(Error::Damaged) => None,
+            bytes => Header::decode(&bytes?, self.name.marker, offset),
+        };
+        Ok(header.is_some_and(|header| offset + HEADER_BYTES + u64::from(header.len) > size))
+    }
+
     /// Writes `(kind, payload)` records at `offset`, in one call and without copying them, and
     /// returns where they end. A write that fails is taken back, as far as the disk allows.
     pub fn append(&self, offset: u64, records: &[(u8, &[u8])]) -> Result<u64> {
@@ -174,7 +198,7 @@ impl Log {
 
     /// Walks the intact records that lie wholly between two offsets.
     pub fn reader(&self, from: u64, to: u64) -> Reader {
-        Reader { log: self.clone(), offset: from, to, window: Bytes::new(), last_unreadable: None }
+        Reader { log: self.clone(), offset: from, to, window: Bytes::new() }
     }
 }
 
@@ -223,7 +247,6 @@ pub struct Reader {
     to: u64,
     /// What has been read from `offset` on.
     window: Bytes,
-    last_unreadable: Option<u64>,
 }
 
 impl Reader {
@@ -232,18 +255,9 @@ impl Reader {
         self.offset
     }
 
-    /// Whether the disk has failed to read anything from this offset on.
-    pub fn met_unreadable_from(&self, offset: u64) -> bool {
-        self.last_unreadable >= Some(offset)
-    }
-
     fn next_record(&mut self) -> Result<Option<Record>> {
         while self.offset < self.to {
-            let found = self.record_here();
-            if matches!(found, Err(Error::Damaged)) {
-                self.last_unreadable = Some(self.offset);
-            }
-            match found {
+            match self.record_here() {
                 Ok(Some(record)) => {
                     self.advance(record.end() - self.offset);
                     return Ok(Some(record));

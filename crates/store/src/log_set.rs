@@ -36,6 +36,14 @@ pub(crate) struct Unsynced {
     pub from: u64,
 }
 
+impl Unsynced {
+    /// Others may move a log that we have only read, but not one whose writes we are about to vouch for.
+    pub fn sync(&self) -> std::io::Result<()> {
+        let file = self.log.file();
+        if file.size()? > self.from { self.log.sync_in_place() } else { file.sync() }
+    }
+}
+
 pub(crate) struct LogSet {
     disk: Arc<dyn Disk>,
     pub dir: &'static str,
@@ -171,7 +179,7 @@ impl LogSet {
         is_full: impl FnOnce(&Extent) -> bool,
     ) -> Result<Place> {
         let log = match &self.active {
-            Some(log) if !is_full(&self.extents[&log.name()]) => log.clone(),
+            Some(log) if !is_full(&self.extents[&log.name()]) && log.is_in_place() => log.clone(),
             _ => self.start_log()?,
         };
         let place = Place { log: log.name(), offset: self.extents[&log.name()].size };
@@ -187,6 +195,7 @@ impl LogSet {
         self.recent.retain(|log| log.name() != name);
         self.extents.remove(&name);
         self.unread.remove(&name);
+        self.unsynced.remove(&name);
         self.unsaved.insert(name);
         self.has_unsynced_names = true;
         Ok(())

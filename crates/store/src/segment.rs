@@ -3,12 +3,13 @@
 use blindmesh_seal::{Batch, BatchId, MeshId};
 use bytes::Bytes;
 
-use crate::Result;
 use crate::index::rows::Place;
 use crate::log::{HEADER_BYTES, Log, LogName, Reader, Record};
+use crate::{Disk, Error, LargeFile, Result};
 
 pub(crate) const SEGMENTS: &str = "segments";
 pub(crate) const LARGE: &str = "large";
+pub(crate) const UNCOMMITTED: &str = "uncommitted";
 
 /// A batch whose bodies are not here.
 pub(crate) const LISTED_BATCH: u8 = 1;
@@ -19,6 +20,22 @@ pub(crate) const BODIES: u8 = 3;
 
 pub(crate) fn large_path(batch: BatchId) -> String {
     format!("{LARGE}/{batch}")
+}
+
+/// Where a large file waits until its batch's record is durable. So a crash leaves none in [`LARGE`] that
+/// nothing names.
+pub(crate) fn uncommitted_path(batch: BatchId) -> String {
+    format!("{UNCOMMITTED}/{batch}")
+}
+
+/// Opens a batch's large file, even while a commit is moving it into place.
+pub(crate) fn open_large(disk: &dyn Disk, batch: &Batch) -> Result<LargeFile> {
+    let item = batch.items().next().ok_or(Error::Missing)?;
+    let open = |path: String| LargeFile::open(disk, &path, item.id, item.size);
+    match open(uncommitted_path(batch.id())) {
+        Err(Error::Missing) => open(large_path(batch.id())),
+        file => file,
+    }
 }
 
 /// Where the record of a batch's bodies begins.

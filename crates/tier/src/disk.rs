@@ -1,6 +1,7 @@
 //! The [`Disk`] that the store sees: local files, and moved ones that look like them.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::runtime::{self, Handle};
 use tokio::sync::{Notify, oneshot};
 
-use crate::bucket::{self, Bucket};
+use crate::bucket::Bucket;
 use crate::cache::{BLOCK_BYTES, Block, Cache};
 use crate::mover::{self, Queue};
 use crate::{Error, Location, stubs};
@@ -39,7 +40,7 @@ pub struct Options {
 pub struct Status {
     /// The finished files that are still local.
     pub local_bytes: u64,
-    /// Why the last request failed, if it did.
+    /// Why the last request failed, if it did, or else why a file cannot be moved.
     pub outage: Option<String>,
 }
 
@@ -99,7 +100,9 @@ impl TieredDisk {
 
     /// How the bucket is doing.
     pub fn status(&self) -> Status {
-        Status { local_bytes: self.tier.queue.lock().bytes(), outage: self.tier.outage.lock().clone() }
+        let outage = self.tier.outage.lock().clone();
+        let queue = self.tier.queue.lock();
+        Status { local_bytes: queue.bytes(), outage: outage.or_else(|| queue.trouble()) }
     }
 
     /// Waits until cold bytes have been fetched since the last call, so that reads are worth trying again.
@@ -182,6 +185,10 @@ impl Disk for TieredDisk {
         self.tier.local.nonce()
     }
 
+    fn check_in_place(&self) -> io::Result<()> {
+        self.tier.local.check_in_place()
+    }
+
     fn finish(&self, path: &str) {
         if let Ok(size) = self.tier.local.open(path).and_then(|file| file.size()) {
             self.tier.queue.lock().push(path, size);
@@ -192,7 +199,7 @@ impl Disk for TieredDisk {
 
 impl Tier {
     /// Notes how a request went, and logs when an outage begins and ends.
-    pub fn note<T>(&self, result: bucket::Result<T>) -> Option<T> {
+    pub fn note<T>(&self, result: Result<T, impl Display>) -> Option<T> {
         let now = result.as_ref().err().map(ToString::to_string);
         match (std::mem::replace(&mut *self.outage.lock(), now), &result) {
             (None, Err(error)) => tracing::warn!(%error, "the bucket does not answer"),
@@ -288,6 +295,10 @@ impl File for MovedFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn check_in_place(&self) -> io::Result<()> {
         Ok(())
     }
 }

@@ -20,6 +20,8 @@ const MAX_PARTS: u64 = 10_000;
 const LOW_DISK_BYTES: u64 = 1 << 30;
 /// How often an idle archive makes sure that its bucket answers.
 const PROBE_INTERVAL: Duration = Duration::from_secs(60);
+/// The longest between two tries at a file that fails to move.
+const LONGEST_REST: Duration = Duration::from_secs(6 * 3600);
 
 /// The finished files that are still local, oldest first.
 #[derive(Default)]
@@ -29,6 +31,14 @@ pub(crate) struct Queue {
     bytes: u64,
     /// The file that is being moved, unless another has taken its path since.
     moving: Option<String>,
+    /// Those that could not be read, or otherwise failed here, at their last try.
+    stuck: BTreeMap<String, Stuck>,
+}
+
+struct Stuck {
+    why: String,
+    rest: Duration,
+    retry_at: Instant,
 }
 
 impl Queue {
@@ -46,16 +56,33 @@ impl Queue {
 
     pub fn withdraw(&mut self, path: &str) {
         self.moving.take_if(|moving| moving == path);
+        self.stuck.remove(path);
         if let Some(size) = self.sizes.remove(path) {
             self.bytes -= size;
             self.order.retain(|other| other != path);
         }
     }
 
-    /// Picks the oldest file if there is too much. It goes to the back, so that one that cannot move
-    /// holds up no other.
+    /// What keeps a file from moving, if anything here does.
+    pub fn trouble(&self) -> Option<String> {
+        self.stuck.first_key_value().map(|(path, stuck)| format!("{path}: {}", stuck.why))
+    }
+
+    /// A read error may pass, or may be a bad sector that the scrub will mend. Each try uploads all that
+    /// lies before it, so the tries grow rare.
+    fn put_off(&mut self, path: String, error: &io::Error) {
+        let rest = self.stuck.get(&path).map_or(RETRY_AFTER, |stuck| LONGEST_REST.min(2 * stuck.rest));
+        if self.sizes.contains_key(&path) {
+            self.stuck.insert(path, Stuck { why: error.to_string(), rest, retry_at: Instant::now() + rest });
+        }
+    }
+
+    /// Picks the oldest file that is not resting, if there is too much. It goes to the back, so that one
+    /// that cannot move holds up no other.
     fn next(&mut self, allowance: u64) -> Option<String> {
-        let path = self.order.pop_front_if(|_| self.bytes > allowance)?;
+        let is_ready = |path| self.stuck.get(path).is_none_or(|stuck| Instant::now() >= stuck.retry_at);
+        let ready = self.order.iter().position(is_ready).filter(|_| self.bytes > allowance)?;
+        let path = self.order.remove(ready)?;
         self.order.push_back(path.clone());
         Some(self.moving.insert(path).clone())
     }
@@ -75,21 +102,22 @@ pub(crate) async fn run(tier: Arc<Tier>) {
     loop {
         tier.cache.lock().expire();
         let next = allowance(&tier).and_then(|allowance| tier.queue.lock().next(allowance));
-        let outcome = match next {
-            Some(path) => move_file(&tier, path).await,
+        let outcome = match &next {
+            Some(path) => move_file(&tier, path.clone()).await,
             None if tier.options.local_bytes.is_some() && Instant::now() >= next_probe => reach(&tier).await,
             None => {
                 timeout(RETRY_AFTER, tier.queued.notified()).await.ok();
                 continue;
             }
         };
-        let succeeded = match outcome {
-            Ok(()) => tier.note(Ok(())),
-            Err(Failure::Bucket(error)) => tier.note(Err(error)),
-            Err(Failure::Local(error)) => {
-                tracing::warn!(%error, "cannot move a file to the bucket");
+        let succeeded = match (outcome, next) {
+            (Ok(()), _) => tier.note(Ok::<_, Failure>(())),
+            (Err(Failure::Local(error)), Some(path)) => {
+                tracing::warn!(%error, path, "cannot move a file to the bucket");
+                tier.queue.lock().put_off(path, &error);
                 None
             }
+            (Err(error), _) => tier.note(Err(error)),
         };
         match succeeded {
             Some(()) => next_probe = Instant::now() + PROBE_INTERVAL,
@@ -116,12 +144,10 @@ async fn reach(tier: &Arc<Tier>) -> Result<(), Failure> {
 async fn move_file(tier: &Arc<Tier>, path: String) -> Result<(), Failure> {
     reach(tier).await?;
     let size = match upload(tier, &path).await {
-        // What is gone or rotten is for the scrub to report, and is queued again once it is repaired.
-        Err(Failure::Local(error))
-            if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) =>
-        {
+        // What is gone is for the scrub to report, and is queued again once it is repaired.
+        Err(Failure::Local(error)) if error.kind() == ErrorKind::NotFound => {
             tier.queue.lock().withdraw(&path);
-            return Err(error.into());
+            return Ok(());
         }
         size => size?,
     };

@@ -61,28 +61,42 @@ pub enum Unpacking {
 
 impl Export {
     pub fn run(self, context: &Context) -> Result<()> {
+        let Exported { lost, .. } = self.export(context)?;
+        if lost == 0 {
+            return Ok(());
+        }
+        let lost = count(lost, "saved object");
+        output::remark(format!(
+            "The file lacks up to {lost} that rotted on this disk. See: blindmesh status"
+        ))?;
+        Err(Unhealthy.into())
+    }
+
+    fn export(&self, context: &Context) -> Result<Exported> {
         let client = context.client()?;
         if is_standard(&self.file) {
             if io::stdout().is_terminal() {
                 return Err(usage("a courier's file is not for a terminal: give a path"));
             }
-            return self.write(&client, &mut io::stdout().lock()).map(drop);
+            return self.write(&client, &mut io::stdout().lock());
         }
         let cannot = || format!("cannot write {}", self.file.display());
         let mut file = WholeFile::create(&self.file).with_context(cannot)?;
         let exported = self.write(&client, &mut file)?;
         file.commit_durably().with_context(cannot)?;
         if context.json {
-            return Ok(say_json(&exported)?);
+            say_json(&exported)?;
+            return Ok(exported);
         }
-        Ok(say!(
+        say!(
             "{} the roster, {} and {} of receipts to {} ({}).",
             paint(GOOD, "Exported"),
             count(exported.objects, "object"),
             count(exported.receipts, "set"),
             self.file.display(),
             size(exported.bytes)
-        )?)
+        )?;
+        Ok(exported)
     }
 
     fn write(&self, client: &Client, out: &mut dyn Write) -> Result<Exported> {

@@ -7,7 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::Result;
-use blindmesh_node::Node;
+use blindmesh_node::{Fault, Node};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -43,12 +43,9 @@ pub struct Output {
 /// Answers every call that comes.
 pub async fn accept(listener: UnixListener, node: Node) {
     loop {
-        match listener.accept().await {
-            Ok((socket, _)) => drop(tokio::spawn(answer(socket, node.clone()))),
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a command");
-                tokio::time::sleep(ACCEPT_RETRY).await;
-            }
+        match node.alerts().track_about(Fault::CannotAccept, "a command", listener.accept().await) {
+            Some((socket, _)) => drop(tokio::spawn(answer(socket, node.clone()))),
+            None => tokio::time::sleep(ACCEPT_RETRY).await,
         }
     }
 }

@@ -51,7 +51,7 @@ impl Socket {
         match lock.try_lock() {
             Ok(()) => Ok(Some(Claim { socket: Self { folder: self.folder.clone() }, _lock: lock })),
             Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(error)) => Err(error),
+            Err(TryLockError::Error(error)) => Err(blindmesh_node::lacking("locks")(error)),
         }
     }
 

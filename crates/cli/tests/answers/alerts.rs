@@ -1,5 +1,8 @@
 //! Whatever keeps data from being saved or replicated is an alert, with its cause and its cure.
 
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
 use serde_json::Value;
 
 use crate::field::*;
@@ -113,4 +116,52 @@ fn report_of_gateway(node: &Node) -> Result<Value> {
         }
     })?;
     Ok(report)
+}
+
+#[test]
+fn a_write_that_fails_is_an_alert_until_one_succeeds() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    mesh.start_all()?;
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-o", "/dev/null", "-e", "inject=pwritev:error=EDQUOT", "-p"]);
+    let mut strace = strace.arg(gateway.pid().unwrap().to_string()).stderr(Stdio::piped()).spawn()?;
+    let mut says = BufReader::new(strace.stderr.take().unwrap()).lines();
+    let greeting = says.next().unwrap()?;
+    let alert = greeting.contains("attached").then(|| {
+        assert!(gateway.put("refused", b"1.42").is_err());
+        gateway.sync().and_then(|_| wait_for_alert(analyst, "gateway_disk_errors"))
+    });
+    strace.kill()?;
+    strace.wait()?;
+    let Some(alert) = alert else {
+        blindmesh_links::skip_test(greeting);
+        return Ok(());
+    };
+    assert!(alert?.contains("gateway-0"));
+    assert!(wait_for_alert(gateway, "disk_errors")?.contains("writing in data/outbox: Disk quota exceeded"));
+
+    gateway.put_replicated("taken", b"1.57")?;
+    wait_for_no_alert(analyst, "gateway_disk_errors")
+}
+
+#[test]
+fn a_file_system_without_locks_or_fsync_is_refused_in_plain_words() -> Result<()> {
+    let mesh = mesh()?;
+    let cases = [
+        ("flock:error=ENOLCK", "this file system has no locks"),
+        ("flock:retval=0", "this file system ignores locks"),
+        ("fsync,fdatasync:error=EINVAL", "this file system has no fsync"),
+    ];
+    for ((injected, words), command) in cases.into_iter().flat_map(|case| [(case, "run"), (case, "status")]) {
+        let mut strace = Command::new("strace");
+        strace.args(["-f", "-o", "/dev/null", "-e", &format!("inject={injected}"), BINARY, command, "--dir"]);
+        let said = String::from_utf8(strace.arg(mesh["gateway-0"].dir()).output()?.stderr).unwrap();
+        if said.starts_with("strace:") {
+            blindmesh_links::skip_test(said);
+            break;
+        }
+        assert!(said.contains(words) && said.contains("put the folder on a local disk"), "{command}: {said}");
+    }
+    Ok(())
 }

@@ -2,6 +2,7 @@
 //! clocks, spare cards, full disks, and rot.
 
 mod alerts;
+mod losses;
 
 #[allow(dead_code, unused_imports, reason = "each helper is for whichever tests need it")]
 mod field;

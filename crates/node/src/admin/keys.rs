@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::threads::blocking;
-use crate::{Folder, IdentityFile, Node, Result};
+use crate::{Fault, Folder, IdentityFile, Node, Result};
 
 /// The secrets of some generations.
 pub(super) type Secrets = BTreeMap<GenerationId, OpeningKey>;
@@ -45,7 +45,7 @@ impl Node {
         let mut envelopes = kept_envelopes(self.folder(), self.mesh())?;
         envelopes.retain(|envelope| roster.may_sign(envelope));
         // A full disk must not stop the node from opening, and the next start tries again.
-        self.post(&envelopes).unwrap_or_else(|error| tracing::warn!(%error, "could not store the envelopes"));
+        self.alerts().track_about(Fault::KeysStuck, "storing envelopes", self.post(&envelopes));
         Ok(())
     }
 

@@ -22,6 +22,8 @@ pub struct Exported {
     pub receipts: u64,
     /// The file's length.
     pub bytes: u64,
+    /// This machine's objects that have rotted here, and so are in no file, until they are written off.
+    pub lost: u64,
 }
 
 struct Export<'a> {
@@ -45,7 +47,8 @@ impl Node {
         export.write_proofs().await?;
         export.write_outbox(cursor, enough_bytes).await?;
         export.write(&Entry::End { objects: export.done.objects }).await?;
-        Ok(export.done)
+        let lost = self.0.saver.as_ref().map_or(0, |saver| saver.outbox.lost_not_written_off());
+        Ok(Exported { lost, ..export.done })
     }
 
     /// Takes a step of an export, once any removal is on the disk.

@@ -32,7 +32,7 @@ use link::Link;
 use meter::{Meter, Metered};
 use tls::Tls;
 
-use crate::{Error, NetOptions, Node, Result, Role};
+use crate::{Error, Fault, NetOptions, Node, Result, Role};
 
 /// Long enough for a few lost packets on a satellite link.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -105,12 +105,9 @@ pub async fn accept(node: Node, listener: TcpListener) {
     let places = Arc::new(Semaphore::new(capacity));
     let mut handshakes = Handshakes { tasks: VecDeque::new(), max: MAX_HANDSHAKES.min(capacity / 2) };
     while let Ok(place) = places.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((stream, from)) => handshakes.add(node.spawn(answer(node.clone(), stream, from, place))),
-            Err(error) => {
-                tracing::warn!(%error, "could not accept a connection");
-                sleep(ACCEPT_RETRY).await;
-            }
+        match node.alerts().track_about(Fault::CannotAccept, "a peer", listener.accept().await) {
+            Some((stream, from)) => handshakes.add(node.spawn(answer(node.clone(), stream, from, place))),
+            None => sleep(ACCEPT_RETRY).await,
         }
     }
 }

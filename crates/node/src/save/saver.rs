@@ -112,7 +112,6 @@ impl Saver {
             let dated = current.get_or_insert_with(|| DatedChain::start(&node.0.signer, &roster));
             self.commit(&mut dated.chain, group);
         }
-        self.outbox.note_end();
     }
 
     fn next_group(&self) -> Option<Vec<Queued>> {

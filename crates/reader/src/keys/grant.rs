@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{GenerationId, MachineId, Note, OsEntropy, SealingKey, Subject};
+use blindmesh_sync::Fault;
 use blindmesh_unseal::OpeningKey;
 
 use super::{TURN, Turn};
@@ -81,11 +82,9 @@ impl Reader {
             secret.seal_envelope(&self.0.signer, roster.heads(), *generation, (*id, key), &mut OsEntropy)
         };
         let envelopes: Vec<_> = grants.iter().map(seal).collect();
-        match self.0.host.with_engine(|engine, now| engine.add_notes(now, &envelopes)) {
-            Ok(()) => {
-                tracing::info!(envelopes = envelopes.len(), "granted generations to those who lacked them")
-            }
-            Err(error) => tracing::warn!(%error, "could not grant generations"),
+        let added = self.0.host.with_engine(|engine, now| engine.add_notes(now, &envelopes));
+        if self.0.host.alerts().track_about(Fault::KeysStuck, "granting", added).is_some() {
+            tracing::info!(envelopes = envelopes.len(), "granted generations to those who lacked them");
         }
     }
 }

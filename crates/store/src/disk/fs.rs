@@ -10,42 +10,66 @@ use blindmesh_seal::planted;
 use bytes::Bytes;
 use rustix::io::Errno;
 
+use super::identity::{self, Folders};
 use super::{Disk, File};
 
 /// The most slices that one `pwritev` takes.
 const MAX_SLICES: usize = 1024;
+/// A card with a poor contact fails a read now and then. What fails this often in a row is taken for lost.
+const READ_TRIES: u32 = 3;
 
 /// A folder of the real file system.
 #[derive(Clone, Debug)]
 pub struct FsDisk {
     root: PathBuf,
     opens_for_writing: bool,
+    folders: Arc<Folders>,
 }
 
 impl FsDisk {
     /// Touches nothing. The folder is made when something is first created in it.
     pub fn new(root: impl Into<PathBuf>) -> Self {
-        Self { root: root.into(), opens_for_writing: true }
+        Self { root: root.into(), opens_for_writing: true, folders: Arc::default() }
     }
 
     /// For a folder that is only to be read, such as a backup, whose files need not be writable.
     pub fn for_reading(root: impl Into<PathBuf>) -> Self {
-        Self { root: root.into(), opens_for_writing: false }
+        Self { opens_for_writing: false, ..Self::new(root) }
+    }
+
+    /// The full path of a folder, unless that has gone.
+    fn folder(&self, dir: &str) -> io::Result<PathBuf> {
+        let path = self.root.join(dir);
+        self.folders.check_one(&path).map(|()| path)
+    }
+
+    /// The full path of a file, unless its folder has gone.
+    fn file(&self, path: &str) -> io::Result<PathBuf> {
+        let (dir, name) = path.split_once('/').unwrap_or(("", path));
+        Ok(self.folder(dir)?.join(name))
+    }
+
+    fn open_with(&self, path: &str, options: &OpenOptions) -> io::Result<Arc<dyn File>> {
+        let path = self.file(path)?;
+        // The folder may have gone just now, and then the file must not pass for missing.
+        let file = options.open(&path).map_err(|error| self.folders.check().err().unwrap_or(error))?;
+        Ok(Arc::new(FsFile { file, path }))
     }
 }
 
 impl Disk for FsDisk {
     fn create_dir(&self, dir: &str) -> io::Result<()> {
-        let path = self.root.join(dir);
-        if path.is_dir() {
-            return Ok(());
+        let path = self.folder(dir)?;
+        if !path.is_dir() {
+            self.folders.check()?;
+            let new_root = !self.root.is_dir();
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+            if new_root {
+                self.sync_dir("..")?;
+            }
+            self.sync_dir(".")?;
         }
-        let new_root = !self.root.is_dir();
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-        if new_root {
-            self.sync_dir("..")?;
-        }
-        self.sync_dir(".")
+        self.folders.hold(&path)
     }
 
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
@@ -56,7 +80,7 @@ impl Disk for FsDisk {
     }
 
     fn visit(&self, dir: &str, visit: &mut dyn FnMut(String)) -> io::Result<()> {
-        let entries = match fs::read_dir(self.root.join(dir)) {
+        let entries = match fs::read_dir(self.folder(dir)?) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
             entries => entries?,
         };
@@ -68,43 +92,40 @@ impl Disk for FsDisk {
 
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
         self.remove(path)?;
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create_new(true).mode(0o600);
-        Ok(Arc::new(FsFile(options.open(self.root.join(path))?)))
+        self.open_with(path, OpenOptions::new().read(true).write(true).create_new(true).mode(0o600))
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        let file = OpenOptions::new().read(true).write(self.opens_for_writing).open(self.root.join(path));
-        Ok(Arc::new(FsFile(file?)))
+        self.open_with(path, OpenOptions::new().read(true).write(self.opens_for_writing))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.root.join(from), self.root.join(to))
+        fs::rename(self.file(from)?, self.file(to)?)
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
-        match fs::hard_link(self.root.join(from), self.root.join(to)) {
+        match fs::hard_link(self.file(from)?, self.file(to)?) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 // Go round by a third name, so that a crash never leaves `to` with no file.
                 let third = format!("{to}.new");
                 self.remove(&third)?;
-                fs::hard_link(self.root.join(from), self.root.join(&third))?;
+                fs::hard_link(self.file(from)?, self.file(&third)?)?;
                 self.rename(&third, to)?;
                 self.remove(&third)
             }
-            linked => linked,
+            linked => linked.map_err(lacking("hard links")),
         }
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        match fs::remove_file(self.root.join(path)) {
+        match fs::remove_file(self.file(path)?) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             removed => removed,
         }
     }
 
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
-        fs::File::open(self.root.join(dir))?.sync_all()
+        fs::File::open(self.folder(dir)?)?.sync_all().map_err(lacking("fsync"))
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
@@ -115,26 +136,51 @@ impl Disk for FsDisk {
     fn nonce(&self) -> io::Result<u64> {
         getrandom::u64().map_err(|error| io::Error::other(error.to_string()))
     }
+
+    fn check_in_place(&self) -> io::Result<()> {
+        self.folders.check()
+    }
 }
 
-struct FsFile(fs::File);
+/// For `map_err`: if an error means that the file system has no such `feature`, says so, and what to do.
+pub fn lacking(feature: &'static str) -> impl Fn(io::Error) -> io::Error {
+    const UNSUPPORTED: [Errno; 5] = [Errno::INVAL, Errno::NOSYS, Errno::OPNOTSUPP, Errno::NOLCK, Errno::PERM];
+    move |error| {
+        if Errno::from_io_error(&error).is_none_or(|errno| !UNSUPPORTED.contains(&errno)) {
+            return error;
+        }
+        let advice = "put the folder on a local disk, with a file system such as ext4";
+        io::Error::new(
+            ErrorKind::Unsupported,
+            format!("this file system has no {feature}: {advice} ({error})"),
+        )
+    }
+}
+
+struct FsFile {
+    file: fs::File,
+    path: PathBuf,
+}
 
 impl File for FsFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes> {
         let mut buffer = vec![0; len];
-        let mut filled = 0;
+        let (mut filled, mut tries_left) = (0, READ_TRIES);
         while filled < len {
-            match self.0.read_at(&mut buffer[filled..], offset + filled as u64) {
+            match self.file.read_at(&mut buffer[filled..], offset + filled as u64) {
                 Ok(0) => break,
                 Ok(read) => filled += read,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 // A bad sector is rot like any other: it costs what lay on it, and sync repairs that.
                 Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
-                    return Err(io::Error::new(ErrorKind::InvalidData, error));
+                    tries_left -= 1;
+                    if tries_left == 0 {
+                        return Err(io::Error::new(ErrorKind::InvalidData, error));
+                    }
                 }
                 Err(error) => return Err(error),
             }
@@ -147,7 +193,7 @@ impl File for FsFile {
         let mut slices: Vec<_> = parts.iter().filter(|p| !p.is_empty()).map(|p| IoSlice::new(p)).collect();
         let mut rest = &mut slices[..];
         while !rest.is_empty() {
-            match rustix::io::pwritev(&self.0, &rest[..rest.len().min(MAX_SLICES)], offset) {
+            match rustix::io::pwritev(&self.file, &rest[..rest.len().min(MAX_SLICES)], offset) {
                 Ok(0) => return Err(ErrorKind::WriteZero.into()),
                 Ok(written) => {
                     offset += written as u64;
@@ -161,14 +207,18 @@ impl File for FsFile {
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
-        self.0.set_len(len)
+        self.file.set_len(len)
     }
 
     fn sync(&self) -> io::Result<()> {
         if planted::active("skip-fsync") {
             return Ok(());
         }
-        self.0.sync_data().inspect_err(|_| self.drop_cache())
+        self.file.sync_data().inspect_err(|_| self.drop_cache()).map_err(lacking("fsync"))
+    }
+
+    fn check_in_place(&self) -> io::Result<()> {
+        identity::check_in_place(&self.file, &self.path)
     }
 }
 
@@ -177,7 +227,7 @@ impl FsFile {
     /// fsync succeed. Once they are dropped, this process and the next read what the disk really has.
     fn drop_cache(&self) {
         #[cfg(target_os = "linux")]
-        if let Err(error) = rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed) {
+        if let Err(error) = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed) {
             tracing::error!(%error, "an fsync failed, and its pages are still cached: reboot");
         }
     }

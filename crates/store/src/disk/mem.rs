@@ -312,6 +312,10 @@ impl Disk for MemDisk {
     fn nonce(&self) -> io::Result<u64> {
         Ok(self.0.lock().nonces.next())
     }
+
+    fn check_in_place(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 fn name_in<'a>(dir: &str, path: &'a str) -> Option<&'a str> {
@@ -383,6 +387,10 @@ impl File for MemFile {
             inode.undo.clear();
             inode.durable_len = inode.bytes.len();
         })
+    }
+
+    fn check_in_place(&self) -> io::Result<()> {
+        Ok(())
     }
 }
 

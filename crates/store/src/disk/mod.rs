@@ -4,6 +4,7 @@
 //! file's bytes by [`File::sync`], and its name by [`Disk::sync_dir`].
 
 mod fs;
+mod identity;
 mod mem;
 mod random;
 
@@ -12,7 +13,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub use fs::FsDisk;
+pub use fs::{FsDisk, lacking};
+pub use identity::Gone;
 pub use mem::{MemDisk, Snapshot};
 
 /// A folder of files.
@@ -43,6 +45,9 @@ pub trait Disk: Send + Sync {
     fn nonce(&self) -> io::Result<u64>;
     /// Says that a file is durable and will never change, so that it may move to slower storage.
     fn finish(&self, _path: &str) {}
+    /// Fails with [`Gone`] if a folder that was asked of [`create_dir`](Self::create_dir) has since been
+    /// deleted, moved or replaced. So does all other work there: its files do not merely seem to be missing.
+    fn check_in_place(&self) -> io::Result<()>;
 }
 
 /// An open file.
@@ -60,4 +65,6 @@ pub trait File: Send + Sync {
     fn truncate(&self, len: u64) -> io::Result<()>;
     /// Makes its bytes and length durable.
     fn sync(&self) -> io::Result<()>;
+    /// Fails with [`Gone`] unless the path at which it was opened still leads to it.
+    fn check_in_place(&self) -> io::Result<()>;
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use blindmesh_seal::{BatchId, MAX_POSITION};
 use bytes::{Buf, BufMut};
 
-use super::reach::{Reach, ReachNote};
+use super::notes::{Losses, Notes, Reach};
 use super::{DIR, OutboxCursor};
 use crate::{Disk, Error, File, Result};
 
@@ -43,7 +43,8 @@ impl CursorFile {
             Some(_) => file.0.sync()?,
             None => {
                 // The positions may be starting afresh, and then an old note would count a gap as lost.
-                file.reach_note().write(Reach::default())?;
+                file.notes().set_reach(Reach::default())?;
+                file.notes().set_losses(Losses::default())?;
                 file.write(&fallback)?;
             }
         }
@@ -51,8 +52,8 @@ impl CursorFile {
         Ok((file, found.unwrap_or(fallback)))
     }
 
-    pub fn reach_note(&self) -> ReachNote {
-        ReachNote(self.0.clone())
+    pub fn notes(&self) -> Notes {
+        Notes(self.0.clone())
     }
 
     pub fn write(&mut self, checkpoint: &Checkpoint) -> Result<()> {

@@ -43,7 +43,7 @@ impl Outbox {
         }
         let mut scan = self.take_bookmark(from).unwrap_or_else(|| Scan::starting_at(from));
         let cut = self.next_cut(&mut scan, max_bytes)?;
-        self.view.lock().lose(from..cut.as_ref().map_or(end, |cut| cut.draft.first));
+        self.lose(from..cut.as_ref().map_or(end, |cut| cut.draft.first));
         self.leave_bookmark(scan);
         Ok(cut)
     }

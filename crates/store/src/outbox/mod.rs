@@ -1,7 +1,7 @@
 //! What this machine has saved, and has not yet seen replicated.
 //!
 //! ```text
-//! outbox/cursor            the first position that is not yet released, and how far the logs reach
+//! outbox/cursor            the first position that is not yet released, how far the logs reach, and what is lost
 //! outbox/written-off       how many losses the operator knows of
 //! outbox/NUMBER-MARKER     a log of objects, named for its first position
 //! outbox/large-POSITION    the body of a large object
@@ -14,7 +14,7 @@
 mod cursor;
 mod cut;
 pub(crate) mod entry;
-mod reach;
+mod notes;
 mod scan;
 mod staged;
 mod tail;
@@ -23,6 +23,7 @@ mod tests;
 mod view;
 mod written_off;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
@@ -32,7 +33,7 @@ use parking_lot::Mutex;
 
 use cursor::{Checkpoint, CursorFile};
 pub use cut::{Cut, CutBodies};
-use reach::ReachNote;
+use notes::{Losses, Notes};
 use scan::Scan;
 pub use staged::{StagedFile, StagedWriter};
 use tail::Tail;
@@ -53,7 +54,7 @@ pub struct Outbox {
     cursor_file: Mutex<CursorFile>,
     tail: Mutex<Tail>,
     view: Mutex<View>,
-    reach_note: ReachNote,
+    notes: Notes,
     /// Where recent cuts ended, so that the next need not search.
     bookmarks: Mutex<Vec<Scan>>,
     latest_time_ns: AtomicU64,
@@ -109,10 +110,9 @@ impl Outbox {
         logs.retain(|log| log.number <= MAX_POSITION);
         let start = logs.first().map_or_else(|| random_start(entropy), |log| log.number);
         let (cursor_file, checkpoint) = CursorFile::open(&*disk, Checkpoint::starting_at(start))?;
-        let reach_note = cursor_file.reach_note();
-        let noted = reach_note.read().unwrap_or_default();
-        let (tail, recovered) = Tail::recover(&*disk, logs.last().copied(), noted)?;
-        let view = View::load(&*disk, &logs, &checkpoint, recovered.end)?;
+        let notes = cursor_file.notes();
+        let (tail, recovered) = Tail::recover(&*disk, logs.last().copied(), notes.reach())?;
+        let view = View::load(&*disk, &logs, &checkpoint, recovered.end, notes.losses())?;
         let outbox = Self {
             written_off: written_off::load(&*disk).into(),
             has_failed: false.into(),
@@ -121,12 +121,16 @@ impl Outbox {
             cursor_file: Mutex::new(cursor_file),
             tail: Mutex::new(tail),
             view: Mutex::new(view),
-            reach_note,
+            notes,
             bookmarks: Mutex::default(),
             latest_time_ns: checkpoint.time_ns.max(recovered.time_ns).into(),
         };
         outbox.remove_unsaved()?;
         outbox.remove_released()?;
+        // From here on the objects that a kill left unconfirmed are counted and sent like the rest.
+        outbox.note_reach();
+        // This counts a damaged end as lost now, and not only when the link returns.
+        outbox.cut(recovered.intact_end, 0)?;
         Ok(outbox)
     }
 
@@ -147,16 +151,8 @@ impl Outbox {
         let written = tail.write(&*self.disk, capsule, first, objects, self.latest_time_ns());
         self.has_failed.store(matches!(written, Err(Error::Failed)), Relaxed);
         self.view.lock().extend(written?, objects);
+        self.note_reach();
         Ok(())
-    }
-
-    /// Notes how far saves have come, so that a restart can count the last ones if they rot. Call it
-    /// between saves, when nobody is waiting. It does not sync.
-    pub fn note_end(&self) {
-        let reach = self.view.lock().reach();
-        if let Some(Err(error)) = reach.map(|reach| self.reach_note.write(reach)) {
-            tracing::debug!(%error, "cannot note where the outbox ends");
-        }
     }
 
     /// Forgets, durably, everything before `cursor`. A cursor that is not ahead of the last is ignored.
@@ -221,7 +217,7 @@ impl Outbox {
 
     /// Says that a large body has turned out to be damaged, so that later cuts step over it.
     pub fn mark_lost(&self, position: u64) {
-        self.view.lock().lose(position..position.saturating_add(1));
+        self.lose(position..position.saturating_add(1));
     }
 
     /// Has the next save remember a label's time, so that a clock set back by a restart is noticed.
@@ -237,6 +233,24 @@ impl Outbox {
     /// Begins the file of a large object.
     pub fn large_writer(&self) -> Result<StagedWriter> {
         StagedWriter::create(self.disk.clone())
+    }
+
+    /// Without the note, only a log that is cut short can pass for torn. So its failure refuses no save.
+    fn note_reach(&self) {
+        let reach = self.view.lock().reach();
+        reach.map(|reach| self.notes.set_reach(reach));
+    }
+
+    /// Counts positions as lost. If that cannot be noted, a restart forgets them until they are next read.
+    fn lose(&self, positions: Range<u64>) {
+        let mut view = self.view.lock();
+        let known = view.lost();
+        view.lose(positions);
+        let losses = Losses { before: view.end, objects: view.lost() };
+        drop(view);
+        if losses.objects > known {
+            self.notes.set_losses(losses).ok();
+        }
     }
 
     /// Removes the bodies that a crash left with no record.

@@ -3,7 +3,7 @@
 use blindmesh_seal::{Capsule, CapsuleId, MAX_POSITION};
 
 use super::entry::{self, CAPSULE, COMMIT, CapsulePlace, Commit, LEAST_OBJECT_BYTES, OBJECT};
-use super::reach::Reach;
+use super::notes::Reach;
 use super::{DIR, Saved, SavedBody};
 use crate::log::{Log, LogName};
 use crate::{Disk, Error, Result};
@@ -30,40 +30,50 @@ pub struct Written {
     pub len: u64,
 }
 
+/// What a start found at the end of the newest log.
+pub struct Recovered {
+    /// The position after the last that can be read.
+    pub intact_end: u64,
+    /// The position after the last that may have been given out.
+    pub end: u64,
+    pub time_ns: u64,
+}
+
 impl Tail {
     /// Cuts off whatever a crash tore, makes the rest durable, and says how far that goes.
     ///
-    /// An end that was `noted` as saved, or that cannot be read, was not torn. It is left as it is, its
-    /// positions stay taken, and the next save begins a new log.
-    pub fn recover(disk: &dyn Disk, newest: Option<LogName>, noted: Reach) -> Result<(Self, Commit)> {
-        let Some(name) = newest else { return Ok((Self::default(), Commit { end: noted.end, time_ns: 0 })) };
+    /// Only a log that stops in the middle of a record, beyond what was `noted` as saved, was torn. Any other
+    /// fault at its end may be rot in confirmed objects. Then it is left as it is, every position that it
+    /// could hold stays taken, and the next save begins a new log.
+    pub fn recover(disk: &dyn Disk, newest: Option<LogName>, noted: Reach) -> Result<(Self, Recovered)> {
+        let Some(name) = newest else {
+            return Ok((Self::default(), Recovered { intact_end: 0, end: noted.end, time_ns: 0 }));
+        };
         let log = Log::open(disk, DIR, name)?;
         let size = log.file().size()?;
         let (mut len, mut reached) = (0, Commit { end: name.number, time_ns: 0 });
-        let mut reader = log.reader(0, size);
-        for record in &mut reader {
+        let mut intact_end = name.number;
+        for record in log.reader(0, size) {
             let record = record?;
             len = record.end();
             match entry::position(&record) {
-                Some(position) => reached.end = position + 1,
+                Some(position) => (reached.end, intact_end) = (position + 1, position + 1),
                 None => reached = Commit::decode(&record).unwrap_or(reached),
             }
         }
-        let is_unreadable = reader.met_unreadable_from(len);
-        let is_damaged = is_unreadable || noted.end > reached.end;
+        let is_spoilt = !log.is_cut_short(len, size)?;
+        let is_damaged = is_spoilt || noted.end > reached.end;
         if is_damaged {
-            tracing::warn!(log = %name, "the end of the outbox is damaged");
             let is_note_later = noted.end > name.number && noted.end >= reached.end;
             let known = if is_note_later { noted } else { Reach { end: reached.end, len } };
-            // It may be readable another day, so every position that it could hold is left to it.
-            let unknown_bytes = if is_unreadable { size.saturating_sub(known.len) } else { 0 };
-            reached.end = (known.end + unknown_bytes.div_ceil(LEAST_OBJECT_BYTES)).min(MAX_POSITION);
+            let unknown_bytes = if is_spoilt { size.saturating_sub(known.len) } else { 0 };
+            reached.end = (known.end + unknown_bytes / LEAST_OBJECT_BYTES).min(MAX_POSITION);
         } else if len < size {
             log.file().truncate(len)?;
         }
         log.file().sync()?;
         let open = (!is_damaged).then_some(OpenLog { log, len, capsule: None });
-        Ok((Self { open }, reached))
+        Ok((Self { open }, Recovered { intact_end, end: reached.end, time_ns: reached.time_ns }))
     }
 
     /// Lets go of a log that is about to be removed. One that a refused save began after it stays open,
@@ -82,7 +92,7 @@ impl Tail {
         time_ns: u64,
     ) -> Result<Written> {
         let mut has_new_names = false;
-        let open = match self.open.take().filter(|open| open.len < LOG_BYTES) {
+        let open = match self.open.take().filter(|open| open.len < LOG_BYTES && open.log.is_in_place()) {
             Some(open) => self.open.insert(open),
             None => {
                 has_new_names = true;
@@ -109,7 +119,7 @@ impl OpenLog {
     fn append(&mut self, capsule: &Capsule, first: u64, objects: &[Saved], time_ns: u64) -> Result<Written> {
         let written = self.write(capsule, first, objects, time_ns);
         let synced =
-            written.and_then(|written| self.log.file().sync().map(|()| written).or(Err(Error::Failed)));
+            written.and_then(|written| self.log.sync_in_place().map(|()| written).or(Err(Error::Failed)));
         // What was not acknowledged may be in the page cache, where a restart would take it for durable.
         let (len, place) = synced.inspect_err(|_| drop(self.log.file().truncate(self.len)))?;
         (self.len, self.capsule) = (len, Some((capsule.id(), place)));

@@ -209,7 +209,6 @@ fn rot_over_the_last_objects_and_their_commit_is_counted() {
         let mut ids = producer.save(&[10]).unwrap();
         let (path, intact) = producer.files().remove(0);
         producer.save(&[5000, 5000]).unwrap();
-        producer.outbox.note_end();
         let end = producer.outbox.end();
         if is_read_error {
             producer.disk.fail_reads(&path, Some((intact, ErrorKind::InvalidData)));
@@ -231,6 +230,7 @@ fn an_end_that_cannot_be_read_is_neither_cut_off_nor_given_to_other_objects() {
     let mut ids = producer.save(&[10]).unwrap();
     let (path, intact) = producer.files().remove(0);
     ids.extend(producer.save(&[0; 100]).unwrap());
+    producer.disk.crash(0);
     producer.disk.fail_reads(&path, Some((intact, ErrorKind::InvalidData)));
 
     let mut producer = producer.restart(1);
@@ -244,12 +244,54 @@ fn an_end_that_cannot_be_read_is_neither_cut_off_nor_given_to_other_objects() {
 fn a_torn_save_is_not_counted_as_lost() {
     let mut producer = Producer::new();
     let ids = producer.save(&[10]).unwrap();
-    producer.outbox.note_end();
     let (path, intact) = producer.files().remove(0);
     producer.save(&[5000]).unwrap();
+    producer.disk.crash(0);
     producer.disk.open(&path).unwrap().truncate(intact + 1000).unwrap();
     let producer = producer.restart(1);
     assert_eq!((producer.ids(), producer.outbox.lost()), (ids, 0));
+}
+
+#[test]
+fn whatever_happens_to_the_last_group_after_a_kill_or_a_power_cut_is_counted_at_the_start() {
+    type Harm = fn(&MemDisk, &str, Range<u64>);
+    let zero: Harm = |disk, path, bytes| {
+        let zeros = vec![0; (bytes.end - bytes.start) as usize];
+        disk.open(path).unwrap().write_at(bytes.start, &[&zeros]).unwrap();
+    };
+    let cut_short: Harm = |disk, path, bytes| disk.open(path).unwrap().truncate(bytes.start).unwrap();
+    let delete: Harm = |disk, path, _| disk.remove(path).unwrap();
+    let kill: fn(&MemDisk) = MemDisk::revive;
+    let cut_power: fn(&MemDisk) = |disk| disk.crash(0);
+    let cut_power_and_start: fn(&MemDisk) = |disk| {
+        disk.crash(0);
+        Producer::on(disk.clone(), 1);
+    };
+    let cases = [kill, cut_power_and_start]
+        .into_iter()
+        .flat_map(|stop| [zero, cut_short, delete].map(|it| (stop, it)));
+    for (case, (stop, harm)) in cases.chain([(cut_power, zero)]).enumerate() {
+        let mut producer = Producer::new();
+        producer.save(&[10]).unwrap();
+        let (path, intact) = producer.files().remove(0);
+        producer.save(&[10, 10]).unwrap();
+        stop(&producer.disk);
+        harm(&producer.disk, &path, intact..producer.files()[0].1);
+        assert!(producer.restart(2).outbox.lost() >= 2, "case {case}");
+    }
+}
+
+#[test]
+fn a_loss_that_was_found_is_known_after_a_restart_and_counts_once() {
+    let mut producer = Producer::new();
+    producer.save(&[LARGE, LARGE, 1]).unwrap();
+    let end = producer.outbox.end();
+    producer.outbox.mark_lost(end - 3);
+    let producer = producer.restart(1);
+    assert_eq!(producer.outbox.lost(), 1);
+    [end - 3, end - 2].into_iter().for_each(|position| producer.outbox.mark_lost(position));
+    producer.release(end).unwrap();
+    assert_eq!((producer.outbox.lost(), producer.restart(2).outbox.lost()), (2, 2));
 }
 
 #[test]

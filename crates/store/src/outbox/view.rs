@@ -6,7 +6,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 
 use super::cursor::Checkpoint;
-use super::reach::Reach;
+use super::notes::{Losses, Reach};
 use super::tail::Written;
 use super::{DIR, OutboxCursor, Saved, SavedBody, staged};
 use crate::log::LogName;
@@ -22,6 +22,8 @@ pub struct View {
     /// Unreleased positions that were found damaged.
     lost: RangeSet<u64>,
     lost_before_cursor: u64,
+    /// What had been found before the last restart. Where it lies is known only once it is found again.
+    noted: Losses,
 }
 
 impl View {
@@ -30,6 +32,7 @@ impl View {
         logs: &[LogName],
         checkpoint: &Checkpoint,
         written_end: u64,
+        noted: Losses,
     ) -> Result<Self> {
         let end = written_end.max(checkpoint.cursor.position);
         let logs = logs.iter().map(|&name| Ok((name, disk.open(&name.path(DIR))?.size()?)));
@@ -42,6 +45,7 @@ impl View {
             large: large.filter(|&at| at < end).map(|at| (at, size_of(at))).collect(),
             lost: RangeSet::new(),
             lost_before_cursor: checkpoint.lost,
+            noted,
         })
     }
 
@@ -89,7 +93,7 @@ impl View {
     }
 
     pub fn lost(&self) -> u64 {
-        self.lost_before_cursor + self.lost_unreleased()
+        self.lost_before(self.end)
     }
 
     pub fn lost_unreleased(&self) -> u64 {
@@ -112,14 +116,12 @@ impl View {
         if position > self.end {
             return Err(Error::Invalid("cannot release what was never saved"));
         }
-        let released = self.cursor.position..position;
-        Ok((!released.is_empty()).then(|| self.lost_before_cursor + self.lost_within(released)))
+        Ok((position > self.cursor.position).then(|| self.lost_before(position)))
     }
 
     pub fn release(&mut self, cursor: OutboxCursor) {
-        let released = self.cursor.position..cursor.position;
-        self.lost_before_cursor += self.lost_within(released.clone());
-        self.lost.remove(released);
+        self.lost_before_cursor = self.lost_before(cursor.position);
+        self.lost.remove(self.cursor.position..cursor.position);
         self.cursor = cursor;
     }
 
@@ -135,6 +137,13 @@ impl View {
 
     pub fn take_last_if_drained(&mut self) -> Option<LogName> {
         self.is_drained().then(|| self.logs.pop_last())?.map(|(name, _)| name)
+    }
+
+    fn lost_before(&self, position: u64) -> u64 {
+        let found = |position| self.lost_before_cursor + self.lost_within(self.cursor.position..position);
+        let Losses { before, objects } = self.noted;
+        let is_covered = self.cursor.position < before && before <= position;
+        found(position) + if is_covered { objects.saturating_sub(found(before)) } else { 0 }
     }
 
     fn lost_within(&self, positions: Range<u64>) -> u64 {

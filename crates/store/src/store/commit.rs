@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{BatchId, MachineId};
 
 use super::Store;
+use super::rotten::RottenFiles;
 use crate::index::Checkpoint;
 use crate::index::rows::{Place, Tag};
 use crate::key_record::{ERASED, KEYS};
 use crate::log::{Log, LogName};
 use crate::log_set::Unsynced;
-use crate::segment::{LARGE, SEGMENTS};
+use crate::segment::{LARGE, SEGMENTS, large_path, uncommitted_path};
 use crate::{Disk, Error, Result, Run, Shelf};
 
 /// Bounds what a restart must read again.
@@ -35,8 +36,8 @@ pub(super) struct Progress {
     needs_checkpoint: bool,
     committing: bool,
     pub failed: bool,
-    /// Large files whose names are not durable yet.
-    pub linked: Vec<String>,
+    /// The batches whose large files the next commit is to move into place.
+    pub linked: Vec<BatchId>,
     /// Records to overwrite, with their lengths.
     pub blanks: Vec<(Place, usize)>,
 }
@@ -90,6 +91,9 @@ struct Flush {
     disk: Arc<dyn Disk>,
     logs: Vec<Unsynced>,
     dirs: Vec<&'static str>,
+    linked: Vec<BatchId>,
+    /// Until it is saved.
+    rotten_files: Option<RottenFiles>,
     blanks: BTreeMap<LogName, Vec<(u64, usize)>>,
     checkpoint: Option<Checkpoint>,
     /// Leaves the checkpoint unwritten, for the index to write once this has ended.
@@ -99,8 +103,10 @@ struct Flush {
 
 impl Flush {
     fn run(&mut self) -> Result<()> {
-        self.logs.iter().try_for_each(|unsynced| unsynced.log.file().sync())?;
+        self.logs.iter().try_for_each(Unsynced::sync)?;
         self.dirs.iter().try_for_each(|dir| self.disk.sync_dir(dir))?;
+        self.place_large_files()?;
+        self.rotten_files.take_if(|list| list.save(&*self.disk));
         // If erasing fails halfway, the rewraps that take the place of what is gone must not be taken back.
         self.logs.clear();
         self.blanks.iter().try_for_each(|(&name, records)| self.erase(name, records))?;
@@ -109,6 +115,21 @@ impl Flush {
         }
         self.finished.iter().for_each(|path| self.disk.finish(path));
         Ok(())
+    }
+
+    fn place_large_files(&mut self) -> Result<()> {
+        for &batch in &self.linked {
+            let (from, to) = (uncommitted_path(batch), large_path(batch));
+            match self.disk.rename(&from, &to).map_err(Error::from) {
+                // It was put twice, or has been dropped for the budget.
+                Err(Error::Missing) => continue,
+                renamed => renamed?,
+            }
+            // A rename does nothing if both names are of one file.
+            self.disk.remove(&from)?;
+            self.finished.push(to);
+        }
+        if self.linked.is_empty() { Ok(()) } else { Ok(self.disk.sync_dir(LARGE)?) }
     }
 
     /// Overwrites records of a key log, given their offsets and lengths.
@@ -148,9 +169,7 @@ impl Store {
         if self.progress.committing || self.progress.failed {
             return None;
         }
-        if let Err(error) = self.maintain() {
-            tracing::debug!(%error, "the store's upkeep must wait");
-        }
+        self.upkeep_error = self.maintain().err().filter(|error| !matches!(error, Error::Cold));
         let Progress { written, durable, needs_checkpoint, failed, .. } = self.progress;
         let index = &mut self.ledger.index;
         index.collect(
@@ -213,10 +232,7 @@ impl Store {
     }
 
     fn begin_flush(&mut self, with_checkpoint: bool) -> Flush {
-        let (mut logs, mut dirs, mut finished) = (Vec::new(), Vec::new(), take(&mut self.progress.linked));
-        if !finished.is_empty() {
-            dirs.push(LARGE);
-        }
+        let (mut logs, mut dirs, mut finished) = (Vec::new(), Vec::new(), Vec::new());
         for set in [&mut self.key_logs, &mut self.segments] {
             logs.extend(take(&mut set.unsynced).into_values());
             dirs.extend(take(&mut set.has_unsynced_names).then_some(set.dir));
@@ -229,7 +245,18 @@ impl Store {
             blanks.entry(place.log).or_default().push((place.offset, len));
         }
         let checkpoint = (with_checkpoint && !self.ledger.index.is_broken()).then(|| self.begin_checkpoint());
-        Flush { disk: self.disk.clone(), logs, dirs, blanks, checkpoint, defers_checkpoint: false, finished }
+        let (linked, rotten_files) = (take(&mut self.progress.linked), self.rotten_files.take_unsaved());
+        Flush {
+            disk: self.disk.clone(),
+            logs,
+            dirs,
+            linked,
+            rotten_files,
+            blanks,
+            checkpoint,
+            defers_checkpoint: false,
+            finished,
+        }
     }
 
     fn begin_checkpoint(&mut self) -> Checkpoint {
@@ -249,6 +276,9 @@ impl Store {
             self.progress.failed = true;
             self.take_back(&flush.logs);
             return Err(Error::Failed);
+        }
+        if flush.rotten_files.is_some() {
+            self.rotten_files.save_again();
         }
         if let Some(checkpoint) = flush.checkpoint {
             self.ledger.index.end_checkpoint(checkpoint);

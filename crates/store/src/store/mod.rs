@@ -9,6 +9,7 @@ mod keys;
 mod open;
 mod put;
 mod read;
+mod rotten;
 mod scrub;
 mod spool;
 
@@ -79,6 +80,8 @@ pub struct Store {
     progress: Progress,
     /// How often the index has proved wrong since a scrub last said so.
     rotten_indexes: u64,
+    rotten_files: rotten::RottenFiles,
+    upkeep_error: Option<Error>,
     /// A reader asks for a batch's objects one after another.
     last_read: Option<Batch>,
     /// The spools that someone is writing or checking, by path.
@@ -157,6 +160,11 @@ impl Store {
     /// Whether an fsync has failed. If so, every write is refused until the store is opened again.
     pub fn is_failed(&self) -> bool {
         self.progress.failed
+    }
+
+    /// Why the store could not look after itself at its last commit. Until it can, it may refuse batches.
+    pub fn upkeep_error(&self) -> Option<&Error> {
+        self.upkeep_error.as_ref()
     }
 
     /// Whether batches are refused for want of room. Asks the disk.

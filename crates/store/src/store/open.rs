@@ -10,15 +10,15 @@ use std::sync::Arc;
 use blindmesh_seal::{BatchId, BatchRef, MeshId};
 
 use super::read::is_rot;
+use super::rotten::RottenFiles;
 use super::{Options, Progress, Store};
 use crate::index::rows::{Condition, Head, Place, Tag};
 use crate::index::{Index, IndexLocation};
 use crate::key_record::{KEYS, KeyRecord};
-use crate::large::file_bytes;
 use crate::ledger::Ledger;
 use crate::log::LogName;
 use crate::log_set::{Extent, LogSet};
-use crate::segment::{Contents, Entries, Entry, LARGE, SEGMENTS, large_path};
+use crate::segment::{Contents, Entries, Entry, LARGE, SEGMENTS, UNCOMMITTED, large_path, open_large};
 use crate::{Disk, Error, Result};
 
 const INDEX_VERSION: u8 = 1;
@@ -30,9 +30,17 @@ impl Store {
         let mut store = Self::unread(disk, mesh, options, Index::create(&IndexLocation::Memory)?)?;
         // A process that was killed may have left names that are not durable.
         store.disk.sync_dir(LARGE)?;
+        // Nothing was signed for these, and their records may not have survived.
+        for name in store.disk.list(UNCOMMITTED)? {
+            store.disk.remove(&format!("{UNCOMMITTED}/{name}"))?;
+        }
         match store.resume().and_then(|()| store.check_large_files()) {
             Err(Error::Index) => store.rebuild().and_then(|()| store.check_large_files())?,
             resumed => resumed?,
+        }
+        // The list may be lost, or the folder older than such lists.
+        for batch in store.damaged() {
+            store.ledger.row(&batch).iter().flatten().for_each(|row| store.rotten_files.note(row));
         }
         store.checkpoint()?;
         store.ledger.unreported.clear();
@@ -42,7 +50,9 @@ impl Store {
     /// A store that has yet to compare its index with its logs.
     pub(super) fn unread(disk: Arc<dyn Disk>, mesh: MeshId, options: Options, index: Index) -> Result<Self> {
         disk.create_dir(LARGE)?;
+        disk.create_dir(UNCOMMITTED)?;
         Ok(Self {
+            rotten_files: RottenFiles::load(&*disk),
             segments: LogSet::open(disk.clone(), SEGMENTS, Tag::Segment)?,
             key_logs: LogSet::open(disk.clone(), KEYS, Tag::KeyLog)?,
             ledger: Ledger::load(index)?,
@@ -51,6 +61,7 @@ impl Store {
             options,
             progress: Progress::default(),
             rotten_indexes: 0,
+            upkeep_error: None,
             last_read: None,
             claims: BTreeMap::new(),
         })
@@ -175,14 +186,11 @@ impl Store {
             Contents::Absent => Condition::Absent,
             Contents::Rotten => Condition::Rotten,
             Contents::Small(_) => Condition::Intact,
-            Contents::Large => match self.disk.open(&large_path(batch.id())).and_then(|file| file.size()) {
-                Ok(size) if size >= file_bytes(batch.body_bytes()) => Condition::Intact,
-                Ok(_) => Condition::Rotten,
-                Err(error) => match error.into() {
-                    Error::Missing => Condition::Absent,
-                    Error::Damaged => Condition::Rotten,
-                    error => return Err(error),
-                },
+            Contents::Large => match open_large(&*self.disk, batch) {
+                Ok(_) if !self.rotten_files.contains(batch.id()) => Condition::Intact,
+                Ok(_) | Err(Error::Damaged) => Condition::Rotten,
+                Err(Error::Missing) => Condition::Absent,
+                Err(error) => return Err(error),
             },
         };
         let old = self.ledger.row(&batch.reference())?;

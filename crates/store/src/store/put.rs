@@ -6,7 +6,7 @@ use super::{Mark, Store};
 use crate::index::rows::{Condition, Filed, Place, Row};
 use crate::log::LogName;
 use crate::log_set::Extent;
-use crate::segment::{BODIES, LISTED_BATCH, WHOLE_BATCH, large_path};
+use crate::segment::{BODIES, LISTED_BATCH, WHOLE_BATCH, large_path, uncommitted_path};
 use crate::{Error, Result, VerifiedFile};
 
 /// A budget is split into this many segments, so that dropping one costs only a part of it.
@@ -67,7 +67,7 @@ impl Store {
         let is_full = |extent: &Extent| extent.size >= limit || extent.size + extent.large_bytes > share;
         let place = self.segments.append(records, is_full)?;
         self.progress.wrote(len);
-        // Last, since a record without its file only lists the batch, but nothing would name a file alone.
+        // Last, since a record without its file only lists the batch.
         if let Bodies::Large(large) = bodies {
             self.link(batch, large)?;
         }
@@ -75,9 +75,8 @@ impl Store {
     }
 
     fn link(&mut self, batch: &Batch, large: &VerifiedFile) -> Result<()> {
-        let path = large_path(batch.id());
-        self.disk.link(large.file.path(), &path)?;
-        self.progress.linked.push(path);
+        self.disk.link(large.file.path(), &uncommitted_path(batch.id()))?;
+        self.progress.linked.push(batch.id());
         self.progress.wrote(0);
         Ok(())
     }
@@ -133,6 +132,7 @@ impl Store {
         if let Some(Row { filed: Filed { place, body_bytes, .. }, .. }) = new.filter(has_file) {
             self.segments.update(place.log, |it| it.large_bytes += body_bytes);
         }
+        new.iter().for_each(|row| self.rotten_files.note(row));
         self.ledger.update(old, new)
     }
 
@@ -145,6 +145,7 @@ impl Store {
             }
             // Large files go first: without their segment, nothing would name them again.
             for row in self.rows_in(oldest)?.iter().filter(|row| row.filed.large) {
+                self.disk.remove(&uncommitted_path(row.batch.id))?;
                 self.disk.remove(&large_path(row.batch.id))?;
             }
             self.forget_segment(oldest)?;

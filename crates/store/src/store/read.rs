@@ -9,7 +9,7 @@ use super::Store;
 use crate::index::rows::{Condition, Filed, Row};
 use crate::large::clamp;
 use crate::log::HEADER_BYTES;
-use crate::segment::{bodies_offset, large_path};
+use crate::segment::{bodies_offset, open_large};
 use crate::{Error, LargeFile, Result};
 
 impl Store {
@@ -84,8 +84,7 @@ impl Store {
 
     pub(super) fn read_large<T>(&mut self, row: Row, read: impl FnOnce(LargeFile) -> Result<T>) -> Result<T> {
         let batch = self.recent_batch(&row.batch)?;
-        let item = batch.items().next().ok_or(Error::Missing)?;
-        let file = LargeFile::open(&*self.disk, &large_path(batch.id()), item.id, item.size);
+        let file = open_large(&*self.disk, &batch);
         self.noting_rot(row, file.and_then(read))
     }
 
@@ -121,7 +120,9 @@ impl Store {
         tracing::warn!(batch = %row.batch, now = ?bodies, "a batch's bodies are not as they were");
         self.progress.corrected();
         let keyed = self.has_capsules(row.batch.producer, row.capsules())?;
-        self.ledger.update(Some(row), Some(Row { filed: Filed { bodies, keyed, ..row.filed }, ..row }))
+        let new = Row { filed: Filed { bodies, keyed, ..row.filed }, ..row };
+        self.rotten_files.note(&new);
+        self.ledger.update(Some(row), Some(new))
     }
 
     /// Takes a batch off both shelves, because its own record has rotted.

@@ -186,3 +186,39 @@ fn a_disk_that_fills_at_the_last_moment_costs_no_upload_and_leaves_no_orphan() {
         log[0].assert_readable(&mut store);
     }
 }
+
+#[test]
+fn known_rot_in_a_large_object_outlives_the_index_and_so_does_its_repair() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let (log, mut store) = (producer.log(&[&[LARGE_BYTES]]), open(&disk, &options()));
+    producer.fill(&mut store, &log);
+    assert!(rot(&disk, &log[0].bodies[200_000..200_100]));
+    assert_eq!(scrub(&mut store).1, 1);
+    store.commit().unwrap();
+    disk.crash(0);
+
+    let mut store = open(&disk, &options());
+    assert_eq!(store.damaged(), [log[0].reference()]);
+    producer.fill(&mut store, &log);
+    disk.crash(0);
+    log[0].assert_readable(&mut open(&disk, &options()));
+}
+
+#[test]
+fn a_power_cut_at_any_moment_leaves_no_large_file_that_no_batch_names() {
+    let producer = Producer::new(0);
+    let parcel = producer.log(&[&[LARGE_BYTES]]).remove(0);
+    for (changes, seed) in (0..25).flat_map(|changes| (0..8).map(move |seed| (changes, seed))) {
+        let disk = MemDisk::new();
+        let mut store = open(&disk, &options());
+        disk.halt_after(changes);
+        let is_committed = parcel.put(&mut store).is_ok() && store.commit().is_ok();
+        assert!(is_committed || changes < 24, "the last cases must outlast the work");
+        disk.crash(seed);
+
+        let is_listed = open(&disk, &options()).contains(Shelf::Listed, &parcel.reference());
+        let files = [disk.list("large").unwrap(), disk.list("uncommitted").unwrap()].concat();
+        assert!(files.len() <= usize::from(is_listed), "{changes} changes, seed {seed}: {files:?}");
+        assert!(files.len() == 1 || !is_committed);
+    }
+}

@@ -47,6 +47,9 @@ faults! {
     DiskErrors = 8, "disk_errors",
         "the disk gives errors",
         "Check the disk, and who may write to the folder. This ends when the same work succeeds, or at a restart.";
+    StoreStuck = 13, "store_stuck",
+        "the index cannot be rebuilt, or old data cannot be dropped",
+        "Check that the disk has room and can be written. The node tries again by itself.";
     BatchRefused = 9, "batch_refused",
         "archives refuse this machine's objects, as they do once its folder has been put back to one image 32 times",
         "Keep its folder on a disk that outlives a boot. Then stop it, move `data` aside, and save again what was waiting.";
@@ -95,6 +98,12 @@ faults! {
     CatalogBehind = 20, "catalog_behind",
         "the catalog of names cannot be brought up to date",
         "Check that the disk has room and can be written. The node tries again by itself.";
+    CannotAccept = 12, "cannot_accept",
+        "connections cannot be accepted",
+        "Raise the node's limit on open files, or free some memory.";
+    KeysStuck = 27, "keys_stuck",
+        "this analyst cannot make or pass on keys, so others may be unable to read",
+        "Check that the disk has room and can be written, and restart the node.";
     SuspectCap = 21, "suspect_cap",
         "a removed machine's late objects are no longer taken",
         "If they are honest: blindmesh vouch NAME";
@@ -105,8 +114,8 @@ faults! {
         "this month's byte budget is spent, so until next month only roster news and alerts are exchanged",
         "Raise `monthly-budget`, or wait for the next month. Saving goes on.";
     ColdStoreDown = 23, "cold_store_down",
-        "the bucket is out of reach, so old objects cannot be served or new ones moved",
-        "Check the bucket and its credentials. Nothing is lost meanwhile.";
+        "objects cannot be moved to the bucket, or read from it",
+        "Check the bucket and its credentials, or this disk if a file is named. Nothing is lost meanwhile.";
     Stopped = 24, "stopped",
         "this node is not running, so it cannot tell whether all is well",
         "Start it: blindmesh run";

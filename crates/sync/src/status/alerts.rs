@@ -46,6 +46,10 @@ impl Engine {
             (Fault::RemovalUnstored, embargo(&[Embargo::Unstored, Embargo::Forgotten])),
             (Fault::RosterFlooded, embargo(&[Embargo::Flooded])),
             when(self.store.is_failed() || outbox.is_some_and(|it| it.is_failed()), Fault::DiskFailed),
+            (
+                Fault::StoreStuck,
+                self.store.upkeep_error().map(|it| format!("{}: {it}", Fault::StoreStuck.cause())),
+            ),
             when(self.store.is_full(), Fault::DiskFull),
             when(self.frugal, Fault::BudgetSpent),
             when(is_waiting && self.roster.archives().len() < COPIES, Fault::TooFewArchives),

@@ -190,15 +190,15 @@ fn what_the_bucket_loses_cuts_or_rots_is_found_and_repaired() {
 fn a_file_that_could_not_be_read_for_a_while_still_moves() {
     let archive = Archive::with(&[&[LARGE_BYTES], &[LARGE_BYTES]]);
     let [first, second] = [0, 1].map(|index| format!("large/{}", archive.log[index].batch.id()));
-    archive.local.fail_reads(&first, Some((0, ErrorKind::OutOfMemory)));
+    archive.local.fail_reads(&first, Some((0, ErrorKind::InvalidData)));
     let disk = archive.disk(Options { local_bytes: Some(0), ..Options::default() });
     disk.finish(&first);
     disk.finish(&second);
     wait_until(|| archive.local.open(&second).is_err());
-    assert!(disk.status().local_bytes > 0);
+    assert!(disk.status().local_bytes > 0 && disk.status().outage.unwrap().contains(&first));
 
     archive.local.fail_reads(&first, None);
-    wait_until(|| archive.local.open(&first).is_err());
+    wait_until(|| archive.local.open(&first).is_err() && disk.status().outage.is_none());
 }
 
 #[test]

@@ -22,6 +22,7 @@ fn no_receipt_is_signed_for_a_large_object_that_has_rotted_near_its_end() {
         ring.write(line, &forged.parcel(Lane::Bulk));
         ring.settle();
         ring.hang_up(line);
+        ring.engine(ARCHIVE).flush();
         if is_rotten {
             assert!(ring.disk(ARCHIVE).flip_bit(&format!("large/{}", forged.batch.id()), 8 * 2_999_000));
         }

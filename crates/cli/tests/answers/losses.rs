@@ -1,0 +1,187 @@
+//! What was confirmed as saved is kept, or else is known to be lost, whatever happens to the disk.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use blindmesh_lab::harness::{Id, copy_folder};
+
+use crate::field::*;
+
+#[test]
+fn rot_in_what_was_confirmed_just_before_a_kill_is_not_taken_for_a_torn_write() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.set_flags(OFFLINE);
+    gateway.start()?;
+    let (mut saved, rows) = (Vec::new(), (0..).map(|number| (format!("row-{number}"), b"1.42")));
+    let outcome = gateway.put_many(&[], rows, |object| {
+        saved.push(object.id);
+        if saved.len() == 200 {
+            gateway.kill();
+        }
+    });
+    assert!(outcome.is_err());
+    let counted = gateway.status()?.objects.unreplicated;
+
+    // The last 100 that were confirmed, and any after them.
+    let (log, size) = (outbox_log(gateway), outbox_log(gateway).metadata()?.len());
+    let bytes = fs::read(&log)?;
+    let start = memchr::memmem::find(&bytes, &saved[saved.len() - 100].0).unwrap() as u64;
+    fs::File::options().write(true).open(&log)?.write_all_at(&vec![0; (size - start) as usize], start)?;
+
+    assert!(gateway.status()?.has_alert("saved_lost"));
+    assert_eq!((exit_code(gateway, &["verify"])?, exit_code(gateway, &["sync"])?), (UNHEALTHY, 1));
+    analyst.sync()?;
+    assert_eq!(listed(analyst)?, saved[..saved.len() - 100].iter().copied().collect());
+    assert_eq!(lost(gateway)?, counted - (saved.len() as u64 - 100));
+    assert!(analyst.status()?.has_alert("gateway_saved_lost"));
+    Ok(())
+}
+
+#[test]
+fn rot_in_the_last_save_before_a_power_cut_is_not_taken_for_a_torn_write() -> Result<()> {
+    let mesh = mesh()?;
+    let gateway = &mesh["gateway-0"];
+    let Some(mut card) = own_disk(&gateway.data_dir(), 64 * MIB) else { return Ok(()) };
+    gateway.set_flags(OFFLINE);
+    gateway.start()?;
+    gateway.put("first", b"1.42")?;
+    let intact = outbox_log(gateway).metadata()?.len();
+    gateway.put("last", b"1.57")?;
+    gateway.kill();
+    card.cut_power().unwrap();
+
+    let log = outbox_log(gateway);
+    spoil(&log, intact, (log.metadata()?.len() - intact) as usize)?;
+    let status = gateway.status()?;
+    assert!(status.has_alert("saved_lost"), "{status:?}");
+    // Nothing says how many those bytes held, so all that they could count.
+    assert!((1..=2).contains(&lost(gateway)?));
+    Ok(())
+}
+
+#[test]
+fn rot_that_was_found_earlier_fails_every_sync_and_export_until_it_is_written_off() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, stick) = (&mesh["gateway-0"], mesh.root().join("stick"));
+    let export = ["export", stick.to_str().unwrap()];
+    gateway.put("rotten", &noise_bytes(0, 50_000))?;
+    let intact = gateway.put("intact", b"1.42")?.id;
+    spoil(&outbox_log(gateway), 30_000, 1)?;
+
+    let exported = attempt(gateway, &export)?;
+    assert_eq!(exported.status.code(), Some(UNHEALTHY));
+    assert!(String::from_utf8_lossy(&exported.stderr).contains("rotted"), "{exported:?}");
+    assert!(gateway.status()?.has_alert("saved_lost"), "a restart forgot the loss");
+    assert_eq!(exit_code(&mesh["analyst-0"], &["import", export[1]])?, 0);
+    assert_eq!(listed(&mesh["archive-0"])?, [intact].into());
+
+    assert_eq!([exit_code(gateway, &["sync"])?, exit_code(gateway, &["sync"])?], [1, 1]);
+    assert_eq!(exit_code(gateway, &["write-off"])?, 0);
+    assert_eq!([exit_code(gateway, &["sync"])?, exit_code(gateway, &export)?], [0, 0]);
+    Ok(())
+}
+
+#[test]
+fn rot_that_was_found_is_no_copy_after_the_indexes_are_rebuilt() -> Result<()> {
+    let mesh = mesh()?;
+    let analyst = &mesh["analyst-0"];
+    mesh["gateway-0"].put_replicated("big", &noise_bytes(0, 2 * MIB))?;
+    analyst.sync()?;
+    for archive in mesh.of(Role::Archive) {
+        spoil(&files_under(&archive.data_dir().join("large"))[0], MIB as u64, 4096)?;
+    }
+    for archive in mesh.of(Role::Archive) {
+        assert_eq!(exit_code(archive, &["verify"])?, UNHEALTHY);
+    }
+    for archive in mesh.of(Role::Archive) {
+        archive.stop();
+        let is_index = |path: &&std::path::PathBuf| path.to_string_lossy().contains("/index.db");
+        files_under(&archive.data_dir()).iter().filter(is_index).try_for_each(fs::remove_file)?;
+        archive.start()?;
+        let status = archive.status()?;
+        assert!(status.objects.held == 0 && status.has_alert("damaged"), "{status:?}");
+    }
+    analyst.start()?;
+    analyst.sync()?;
+    assert_eq!(analyst.ls()?[0].copies, Some(0));
+
+    // The gateway still has it.
+    mesh["gateway-0"].start()?;
+    mesh.of(Role::Archive).try_for_each(|archive| wait_for_no_alert(archive, "damaged"))
+}
+
+#[test]
+fn a_gateway_whose_data_is_moved_away_confirms_nothing_more_and_tells_of_it() -> Result<()> {
+    for is_on_another_disk in [true, false] {
+        let mesh = mesh()?;
+        let (gateway, analyst, moved) = (&mesh["gateway-0"], &mesh["analyst-0"], mesh.root().join("moved"));
+        mesh.of(Role::Archive).for_each(|archive| _ = archive.stop());
+        gateway.start()?;
+        let before = gateway.put("before", b"1.42")?.id;
+        if is_on_another_disk {
+            copy_folder(&gateway.data_dir(), &moved)?;
+            fs::remove_dir_all(gateway.data_dir())?;
+        } else {
+            fs::rename(gateway.data_dir(), &moved)?;
+        }
+        assert!(
+            gateway.put("after", b"1.57").unwrap_err().to_string().contains("deleted, moved or replaced")
+        );
+        assert!(gateway.status()?.has_alert("folder_gone"));
+
+        mesh.start_all()?;
+        attempt(gateway, &["sync", "--timeout", "1s"])?;
+        wait_for_alert(analyst, "gateway_folder_gone")?;
+        gateway.stop();
+        fs::rename(&moved, gateway.data_dir())?;
+        gateway.sync()?;
+        analyst.sync()?;
+        assert_eq!(listed(analyst)?, [before].into());
+        wait_for_no_alert(analyst, "gateway_folder_gone")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_archive_whose_data_is_deleted_signs_nothing_more_and_stops_counting() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst, archive) = (&mesh["gateway-0"], &mesh["analyst-0"], &mesh["archive-0"]);
+    mesh.start_all()?;
+    gateway.put_replicated("before", b"1.42")?;
+    wait_until("the folder to go", || Ok(fs::remove_dir_all(archive.data_dir()).is_ok()))?;
+    gateway.put("after", b"1.57")?;
+
+    wait_for_alert(analyst, "below_three")?;
+    assert_eq!(gateway.status()?.objects.unreplicated, 1);
+    assert!(archive.status()?.has_alert("folder_gone"));
+
+    archive.stop();
+    archive.start()?;
+    gateway.sync()?;
+    archive.wait_for("the refill", |status| status.objects.held == 2).map(drop)
+}
+
+#[test]
+fn saves_go_on_in_a_new_log_when_the_open_one_is_deleted_and_its_objects_are_counted() -> Result<()> {
+    let mesh = mesh()?;
+    let gateway = &mesh["gateway-0"];
+    gateway.set_flags(OFFLINE);
+    gateway.start()?;
+    gateway.put("before", b"1.42")?;
+    fs::remove_file(outbox_log(gateway))?;
+    let after = gateway.put("after", b"1.57")?.id;
+    gateway.kill();
+    assert_eq!((exit_code(gateway, &["sync"])?, lost(gateway)?), (1, 1));
+    assert_eq!(listed(&mesh["archive-0"])?, [after].into());
+    Ok(())
+}
+
+fn listed(node: &Node) -> Result<BTreeSet<Id>> {
+    Ok(node.ls()?.iter().map(|object| object.id).collect())
+}
+
+fn lost(gateway: &Node) -> Result<u64> {
+    Ok(gateway.json::<serde_json::Value>(&["status"])?["saved_lost"].as_u64().unwrap())
+}

@@ -1,0 +1,57 @@
+//! Telling whether a path still leads to the file or folder that was opened there.
+//!
+//! An open file takes writes and fsyncs as well as ever after it has been deleted.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use parking_lot::RwLock;
+
+/// The error of any work in a folder that is no longer where it was.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} was deleted, moved or replaced while it was in use")]
+pub struct Gone(PathBuf);
+
+/// The folders that are in use. Each is held open, so that no new one can get its number.
+#[derive(Debug, Default)]
+pub(super) struct Folders(RwLock<BTreeMap<PathBuf, File>>);
+
+impl Folders {
+    /// Takes a folder into use, unless it is in use already.
+    pub fn hold(&self, path: &Path) -> io::Result<()> {
+        if !self.0.read().contains_key(path) {
+            self.0.write().insert(path.to_owned(), File::open(path)?);
+        }
+        Ok(())
+    }
+
+    /// Fails if any has gone.
+    pub fn check(&self) -> io::Result<()> {
+        self.0.read().iter().try_for_each(|(path, folder)| check_in_place(folder, path))
+    }
+
+    /// Fails if this one is in use, and has gone.
+    pub fn check_one(&self, path: &Path) -> io::Result<()> {
+        self.0.read().get(path).map_or(Ok(()), |folder| check_in_place(folder, path))
+    }
+}
+
+pub(super) fn check_in_place(file: &File, path: &Path) -> io::Result<()> {
+    let there = match fs::metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        there => Some(there?),
+    };
+    let ours = file.metadata()?;
+    let is_same = there.is_some_and(|there| (there.dev(), there.ino()) == (ours.dev(), ours.ino()));
+    if is_same { Ok(()) } else { Err(io::Error::other(Gone(path.to_owned()))) }
+}
+
+impl Gone {
+    /// Whether an error is one.
+    pub fn is(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
+}

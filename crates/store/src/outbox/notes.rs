@@ -1,0 +1,68 @@
+//! What is known of the logs, noted apart from them, so that damage to a log cannot hide itself.
+//!
+//! A note is written after the fact that it states, and gets no fsync of its own. So it outlives a kill,
+//! and after a power cut it may be behind the truth, but never ahead.
+
+use std::io;
+use std::sync::Arc;
+
+use blindmesh_seal::MAX_POSITION;
+use bytes::Buf;
+
+use crate::File;
+
+/// In the cursor's file, between its two copies, so that they need no room on a full disk.
+const REACH_AT: u64 = 2048;
+const LOSSES_AT: u64 = 3072;
+/// A position and another number. A CRC follows.
+const FIELDS_BYTES: usize = 8 + 8;
+
+/// How far saves have been confirmed.
+#[derive(Clone, Copy, Default)]
+pub struct Reach {
+    /// The position after the last object.
+    pub end: u64,
+    /// The length of its log.
+    pub len: u64,
+}
+
+/// At least `objects` of all that were ever saved before the position `before` are lost.
+#[derive(Clone, Copy, Default)]
+pub struct Losses {
+    pub before: u64,
+    pub objects: u64,
+}
+
+pub struct Notes(pub Arc<dyn File>);
+
+impl Notes {
+    pub fn reach(&self) -> Reach {
+        self.read(REACH_AT).map(|(end, len)| Reach { end, len }).unwrap_or_default()
+    }
+
+    pub fn set_reach(&self, Reach { end, len }: Reach) -> io::Result<()> {
+        self.write(REACH_AT, end, len)
+    }
+
+    pub fn losses(&self) -> Losses {
+        let possible = self.read(LOSSES_AT).filter(|(before, objects)| objects <= before);
+        possible.map(|(before, objects)| Losses { before, objects }).unwrap_or_default()
+    }
+
+    pub fn set_losses(&self, Losses { before, objects }: Losses) -> io::Result<()> {
+        self.write(LOSSES_AT, before, objects)
+    }
+
+    fn read(&self, at: u64) -> Option<(u64, u64)> {
+        let bytes = self.0.read_at(at, FIELDS_BYTES + 4).ok()?;
+        let (mut fields, crc) = bytes.split_at_checked(FIELDS_BYTES)?;
+        let is_intact = crc == crc32fast::hash(fields).to_le_bytes();
+        let (position, number) = (fields.get_u64_le(), fields.get_u64_le());
+        (is_intact && position <= MAX_POSITION).then_some((position, number))
+    }
+
+    fn write(&self, at: u64, position: u64, number: u64) -> io::Result<()> {
+        let fields = [position.to_le_bytes(), number.to_le_bytes()].concat();
+        self.0.write_at(at, &[&fields, &crc32fast::hash(&fields).to_le_bytes()])
+    }
+}
