@@ -73,7 +73,7 @@ type Standing = BTreeMap<(Fault, String), String>;
 impl Alerts {
     /// Raises an alert, or replaces its detail. It is logged when it begins.
     ///
-    /// The detail may name files, because it never leaves this machine.
+    /// The detail may name files, because only `status` on this machine shows it. It is never logged.
     pub fn raise(&self, fault: Fault, detail: impl Display) {
         self.raise_about(fault, "", detail);
     }
@@ -84,10 +84,10 @@ impl Alerts {
     }
 
     /// For a fault that several things can have at once, such as folders. It stands while any has it.
+    /// The subject is logged, so it must name no object.
     pub fn raise_about(&self, fault: Fault, subject: &str, detail: impl Display) {
-        let detail = detail.to_string();
-        if self.lock().insert((fault, subject.to_owned()), detail.clone()).is_none() {
-            tracing::warn!(alert = fault.code(), "{}: {detail}", fault.cause());
+        if self.lock().insert((fault, subject.to_owned()), detail.to_string()).is_none() {
+            tracing::warn!(alert = fault.code(), subject, "{}: see `blindmesh status`", fault.cause());
         }
     }
 
