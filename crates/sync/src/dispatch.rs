@@ -109,6 +109,9 @@ impl Engine {
             Welcome { summary, has_room } if from_archive => {
                 self.publisher.on_welcome(cx!(self), conn, summary, has_room)
             }
+            Answers { answers, is_last } if from_archive => {
+                self.publisher.on_answers(cx!(self), conn, answers, is_last)
+            }
             Crowded if from_archive => self.publisher.on_crowded(cx!(self), conn),
             Queue(length) if from_archive => self.publisher.on_queue(conn, length),
             Busy if from_archive => self.follower.on_busy(cx!(self)),

@@ -54,9 +54,10 @@ pub use config::{Config, Keep};
 pub use engine::Engine;
 pub use job::{Done, Job};
 pub use membership::Embargo;
+pub use peers::affinity;
 pub use query::{Reach, Unlisted};
 pub use refusal::Refusal;
-pub use statement::{Answer, Nonce, Receipt};
+pub use statement::{Answer, BriefAnswer, Nonce, Receipt};
 pub use status::*;
 pub use wire::{Keyed, Query, Reply};
 

@@ -71,6 +71,10 @@ pub const CHALLENGES_PER_ARCHIVE: usize = 32;
 
 // Publishing.
 
+/// A gateway hears from every archive, or dials it, once in this many syncs.
+pub const TURNS: u32 = 6;
+/// The most archives whose answers one challenge asks for by name.
+pub const WITNESSES: usize = 64;
 /// The least time between an archive's reports to a busy publisher.
 pub const PROGRESS: Duration = millis(1_000);
 /// How long three receipts may take once an archive has the whole batch.

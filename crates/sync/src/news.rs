@@ -46,7 +46,7 @@ pub(crate) enum News {
     EmbargoLifted,
     // From the publisher.
     Dial(MachineId),
-    CancelDials,
+    CancelDial(MachineId),
     /// Its session has shown it the roster of three archives.
     RosterIsFresh,
 
@@ -136,7 +136,7 @@ impl Engine {
             News::EmbargoLifted => self.publisher.on_roster_changed(cx!(self)),
             // From the publisher.
             News::Dial(archive) => self.dial(archive),
-            News::CancelDials => self.cancel_dials(|_, _| true),
+            News::CancelDial(archive) => self.cancel_dials(|to, _| to == archive),
             News::RosterIsFresh => self.membership.set_quorum_reached(),
 
             // From transfer and the holder.

@@ -8,8 +8,9 @@ use crate::limits::RUNS_PER_PRODUCER;
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::transfer::{Stored, VerifiedParcel};
+use crate::wire::Challenge;
 use crate::wire::Lane;
-use crate::{ConnId, Engine, Nonce, Now};
+use crate::{ConnId, Engine, Now};
 
 /// Borrows what the holder reads of the other parts.
 macro_rules! holder_view {
@@ -66,7 +67,7 @@ impl Engine {
     pub(crate) fn on_visit(
         &mut self,
         visitor: Peer,
-        challenge: Option<Nonce>,
+        challenge: Option<Challenge>,
         mut runs: Vec<Run>,
         progress_ms: u16,
     ) -> Handled {

@@ -2,7 +2,7 @@
 //!
 //! Both name the signer's roster heads, so the archive that passes them on cannot hide a removal.
 
-use blindmesh_roster::Roster;
+use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchId, Domain, Heads, MachineId, MeshId, Signature, Signer};
 use minicbor::{Decode, Encode};
 
@@ -100,7 +100,43 @@ pub struct Answer {
     pub list: Option<[u8; 32]>,
 }
 
+/// An [`Answer`] on its way to a publisher, without what the publisher knows.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct BriefAnswer {
+    #[n(0)]
+    signer: u32,
+    #[n(1)]
+    signature: Signature,
+    /// The signer's heads, unless they are those that the sender last declared.
+    #[n(2)]
+    heads: Option<Heads>,
+}
+
+impl BriefAnswer {
+    /// Finds the archive, member or not, that gave this answer to `nonce`, and the heads that it signed.
+    pub(crate) fn verify(
+        self,
+        nonce: Nonce,
+        declared: &Heads,
+        roster: &Roster,
+    ) -> Option<(MachineId, Heads)> {
+        let heads = self.heads.unwrap_or_else(|| declared.clone());
+        let signed = Answer::signed_bytes(nonce, &heads, None);
+        let mut candidates =
+            roster.machines().filter(|it| it.role == Role::Archive && key_prefix(it.id) == self.signer);
+        let signer = candidates
+            .find(|it| self.signature.verify(roster.mesh(), it.id, Domain::Answer, &signed).is_ok());
+        signer.map(|signer| (signer.id, heads))
+    }
+}
+
 impl Answer {
+    /// The form for a publisher to whom we last declared these heads.
+    pub fn in_brief(self, declared: &Heads) -> BriefAnswer {
+        let heads = Some(self.heads).filter(|heads| heads != declared);
+        BriefAnswer { signer: key_prefix(self.signer), signature: self.signature, heads }
+    }
+
     pub(crate) fn sign(signer: &Signer, nonce: Nonce, heads: &Heads, list: Option<[u8; 32]>) -> Self {
         let signature = signer.sign(Domain::Answer, &Self::signed_bytes(nonce, heads, list));
         Self { nonce, signer: signer.id(), heads: heads.clone(), signature, list }
@@ -122,7 +158,8 @@ fn with_heads(subject: &[u8], heads: &Heads) -> Vec<u8> {
     bytes
 }
 
-fn key_prefix(id: MachineId) -> u32 {
+/// What stands for a key where radio bytes count. A signature settles any doubt.
+pub(crate) fn key_prefix(id: MachineId) -> u32 {
     (prefix(id.as_bytes()) >> 32) as u32
 }
 

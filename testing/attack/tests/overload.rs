@@ -8,7 +8,7 @@ use blindmesh_attack::*;
 use blindmesh_seal::ObjectId;
 use blindmesh_sync::Nonce;
 use blindmesh_sync::limits::{HEDGE, LIVE_FOR, QUEUE_WAIT, RECEIPTS_DUE};
-use blindmesh_sync::wire::Message;
+use blindmesh_sync::wire::{Challenge, Message};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -134,7 +134,12 @@ fn answers_that_a_busy_partner_gives_late_still_reach_the_gateway() {
     let guest = ring.break_in(GATEWAY, host);
     ring.say(
         guest,
-        &Message::Visit { challenge: Some(Nonce([7; 16])), runs: Vec::new(), progress_ms: 0, report: None },
+        &Message::Visit {
+            challenge: Some(Challenge { nonce: Nonce([7; 16]), witnesses: vec![] }),
+            runs: Vec::new(),
+            progress_ms: 0,
+            report: None,
+        },
     );
     ring.run_for(2 * LIVE_FOR);
 
@@ -144,6 +149,7 @@ fn answers_that_a_busy_partner_gives_late_still_reach_the_gateway() {
         ring.say(line, &answer);
     }
     ring.settle();
-    let answers = ring.overhear(guest).into_iter().filter(|heard| matches!(heard, Message::Answer(_)));
-    assert_eq!(answers.count(), 3);
+    let count = |heard| if let Message::Answers { answers, .. } = heard { answers.len() } else { 0 };
+    // The host's own welcome is the third.
+    assert_eq!(ring.overhear(guest).into_iter().map(count).sum::<usize>(), 2);
 }

@@ -3,6 +3,7 @@
 mod attacker;
 mod commands;
 mod couriers;
+mod eclipse;
 #[allow(dead_code, unused_imports, reason = "it is shared with other tests")]
 #[path = "../answers/field.rs"]
 mod field;

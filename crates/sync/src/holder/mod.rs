@@ -4,6 +4,7 @@
 //! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives.
 //! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
 
+mod gathering;
 mod partners;
 mod receipts;
 mod relay;

@@ -1,21 +1,16 @@
 //! An archive as host to a publisher: answering its visits, and letting it know that we are still here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindmesh_seal::MachineId;
-
+use super::gathering::Gathering;
 use super::{Holder, View};
 use crate::cx::Cx;
-use crate::limits::{COPIES, PROGRESS, QUEUE_WAIT};
-use crate::membership::quorum_of;
-use crate::news::News;
-use crate::peers::{Conn, affinity};
-use crate::wire::{Message, Summary};
+use crate::limits::{COPIES, PROGRESS};
+use crate::peers::Conn;
+use crate::wire::{Challenge, Message, Summary};
 use crate::{Answer, ConnId, Nonce, Now};
 
-/// How long archives get to answer a publisher's challenge before more are asked.
-const ASK_MORE_AFTER: Duration = Duration::from_millis(500);
 /// The least time between two summaries, for each machine of the roster.
 const WELCOME_PER_MACHINE: Duration = Duration::from_micros(15);
 /// A shorter queue is not worth radio bytes to speak of: the usual deadlines leave room for it.
@@ -57,15 +52,6 @@ pub(super) struct Visitor {
     progress_every: Duration,
 }
 
-/// A publisher's challenge, while we gather answers to it.
-struct Gathering {
-    nonce: Nonce,
-    since: Now,
-    asked_at: Option<Now>,
-    asked: BTreeSet<ConnId>,
-    answered: BTreeSet<MachineId>,
-}
-
 impl Holder {
     /// Whether we owe a publisher receipts.
     pub fn owes_receipts(&self, conn: ConnId) -> bool {
@@ -75,15 +61,14 @@ impl Holder {
     /// Whether we are still gathering answers to this challenge of a publisher's.
     pub fn awaits_answers(&self, conn: ConnId, nonce: Nonce) -> bool {
         let gathering = self.visits.visitors.get(&conn).and_then(|visitor| visitor.challenge.as_ref());
-        gathering.is_some_and(|gathering| gathering.nonce == nonce)
+        gathering.is_some_and(|gathering| gathering.nonce() == nonce)
     }
 
-    pub fn on_visit(&mut self, cx: &Cx, conn: ConnId, challenge: Option<Nonce>, progress_ms: u16) {
+    pub fn on_visit(&mut self, cx: &Cx, conn: ConnId, challenge: Option<Challenge>, progress_ms: u16) {
         let Some(visitor) = self.visits.visitor(cx, conn) else { return };
         visitor.progress_every = Duration::from_millis(progress_ms.into());
-        if let Some(nonce) = challenge {
-            let (asked_at, asked, answered) = Default::default();
-            visitor.challenge = Some(Gathering { nonce, since: cx.now, asked_at, asked, answered });
+        if let Some(challenge) = challenge {
+            visitor.challenge = Some(Gathering::new(cx, conn, challenge));
         }
         *self.visits.ungreeted.entry(conn).or_default() += 1;
     }
@@ -109,41 +94,18 @@ impl Holder {
         }
     }
 
-    /// Answers a visitor's challenge, and puts it to as many other archives as it still needs.
     fn gather_answers(&mut self, cx: &mut Cx, conn: ConnId) {
-        let (Some(open), Some(visitor)) = (cx.conns.get(conn), self.visits.visitors.get_mut(&conn)) else {
-            return;
-        };
-        let Some(gathering) = &mut visitor.challenge else { return };
-        let (now, nonce, is_first) = (cx.now, gathering.nonce, gathering.asked_at.is_none());
-        if gathering.asked_at.is_none_or(|at| now > at + ASK_MORE_AFTER) {
-            gathering.asked_at = Some(now);
-            let missing = quorum_of(cx.roster).saturating_sub(gathering.answered.len().max(1));
-            let fresh = cx.conns.archives().filter(|(id, _)| !gathering.asked.contains(id));
-            let mut ranked: Vec<_> =
-                fresh.map(|(id, c)| (now < c.shunned_until, affinity(open.peer, c.peer), id)).collect();
-            ranked.sort_unstable();
-            // The first ones were not enough, so this time there is a spare for each.
-            for (.., archive) in ranked.into_iter().take(if is_first { missing } else { 2 * missing }) {
-                gathering.asked.insert(archive);
-                cx.tell(News::Challenge { asker: conn, to: archive, nonce });
-            }
-        }
-        visitor.challenge.take_if(|gathering| now >= gathering.since + QUEUE_WAIT);
-        if is_first {
-            self.on_answer(cx, conn, Answer::sign(cx.signer, nonce, cx.roster.heads(), None));
+        if let Some(visitor) = self.visits.visitors.get_mut(&conn) {
+            visitor.challenge.take_if(|gathering| !gathering.advance(cx));
         }
     }
 
-    /// Passes on no more answers than the visitor needs: each costs it radio bytes.
+    /// Another archive has answered the challenge of the visitor at `conn`.
     pub fn on_answer(&mut self, cx: &mut Cx, conn: ConnId, answer: Answer) {
-        let Some(Visitor { challenge, .. }) = self.visits.visitors.get_mut(&conn) else { return };
-        if let Some(gathering) = challenge.as_mut().filter(|gathering| gathering.nonce == answer.nonce)
-            && cx.roster.knows(&answer.heads)
-            && gathering.answered.insert(answer.signer)
-        {
-            challenge.take_if(|gathering| gathering.answered.len() >= quorum_of(cx.roster));
-            cx.send(conn, &Message::Answer(answer));
+        let gathering = self.visits.visitors.get_mut(&conn).and_then(|visitor| visitor.challenge.as_mut());
+        if let Some(gathering) = gathering.filter(|gathering| gathering.nonce() == answer.nonce) {
+            gathering.on_answer(cx, answer);
+            self.gather_answers(cx, conn);
         }
     }
 
@@ -155,7 +117,8 @@ impl Holder {
         let challengers: Vec<_> = challengers.map(|(&conn, _)| conn).collect();
         // A queue is an excuse only if it can move, and would be as long elsewhere.
         let is_excuse = cx.conns.archives().count() >= COPIES - 1 && !view.is_lagging;
-        let queue = if is_excuse { self.relays.len() + challengers.len() } else { 0 };
+        let uncleared = self.visits.visitors.values().filter(|visitor| visitor.lacks_quorum()).count();
+        let queue = if is_excuse { self.relays.len() + uncleared } else { 0 };
         challengers.into_iter().for_each(|conn| self.gather_answers(cx, conn));
         for (conn, open) in cx.conns.iter().filter(|(_, open)| open.role.is_some() && !open.is_archive()) {
             let visitor = self.visits.visitors.entry(conn).or_default();
@@ -168,10 +131,14 @@ impl Holder {
 }
 
 impl Visitor {
+    fn lacks_quorum(&self) -> bool {
+        self.challenge.as_ref().is_some_and(Gathering::lacks_quorum)
+    }
+
     /// What it is due to hear, if it is waiting for us or sending to us.
     fn word(&mut self, now: Now, view: View, (conn, open): (ConnId, &Conn), queue: usize) -> Option<Message> {
         let told_at = self.told_at.max(open.sent_at);
-        let is_queued = self.relays > 0 || self.challenge.is_some();
+        let is_queued = self.relays > 0 || self.lacks_quorum();
         let is_arriving = || open.heard_at > open.framed_at || view.transfer.is_receiving(conn);
         if !(is_queued || open.heard_at > told_at && is_arriving()) {
             return None;

@@ -103,7 +103,7 @@ impl Engine {
             _ if self.follower.has_probed(answer.nonce) => self.follower.on_answer(cx!(self), conn, answer),
             Some(asker) if answer.list.is_some() => self.follower.pass_on_heartbeat(cx!(self), asker, answer),
             Some(asker) => self.holder.on_answer(cx!(self), asker, answer),
-            None => self.publisher.on_answer(cx!(self), conn, &answer),
+            None => {}
         }
         Ok(())
     }

@@ -53,7 +53,7 @@ impl Engine {
         self.now = now;
         let Some((peer, _)) = self.dialler.dials.remove(&dial) else { return };
         if self.role == Role::Gateway {
-            self.publisher.on_dial_failed(cx!(self), self.dialler.is_idle());
+            self.publisher.on_dial_failed(cx!(self), peer, self.dialler.is_idle());
         } else if self.role_of(peer).is_some() {
             self.dialler.back_off(peer, now);
             self.dialler.schedule.entry(peer).or_default().failed_at = Some(now);
@@ -73,8 +73,7 @@ impl Engine {
     /// Calls off the dials that this one makes needless, and says how long it took.
     pub(super) fn dial_succeeded(&mut self, dial: DialId, peer: MachineId) -> Duration {
         let began = self.dialler.dials.remove(&dial).map_or(self.now, |(_, began)| began);
-        let needs_only_one = self.role == Role::Gateway && self.role_of(peer).is_some();
-        self.cancel_dials(|to, _| to == peer || needs_only_one);
+        self.cancel_dials(|to, _| to == peer);
         self.now - began
     }
 

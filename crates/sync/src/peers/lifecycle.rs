@@ -104,7 +104,7 @@ impl Engine {
         self.follower.on_closed(cx!(self), id, conn.peer);
         self.redial_later(&conn);
         self.transfer.on_closed(cx!(self), id);
-        self.publisher.on_closed(cx!(self), id);
+        self.publisher.on_closed(cx!(self), id, conn.peer);
         self.holder.on_closed(cx!(self), holder_view!(self), id);
         self.fail_queries_on(id);
         self.membership.on_closed(id);

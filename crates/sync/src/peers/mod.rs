@@ -30,7 +30,7 @@ impl Engine {
 ///
 /// A gateway dials its first choice, which relays to the second and third. So load is spread with no
 /// coordinator, and when the first fails, the gateway turns to one that has its latest batches.
-pub(crate) fn affinity(producer: MachineId, archive: MachineId) -> u64 {
+pub fn affinity(producer: MachineId, archive: MachineId) -> u64 {
     let mixed =
         (prefix(producer.as_bytes()) ^ prefix(archive.as_bytes())).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (mixed ^ (mixed >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93)

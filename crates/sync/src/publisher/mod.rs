@@ -10,6 +10,7 @@
 //! Where it goes:
 //! - `route` picks an archive, and another when that one fails.
 //! - `session` is the dealings with one archive, `upload` what is sent to it, and `watch` judges it.
+//! - `witnesses` sees that every other archive is heard too, now and then.
 //!
 //! `task` is every use of the outbox's disk, which is done outside the engine.
 
@@ -27,11 +28,12 @@ mod task;
 mod tests;
 mod upload;
 mod watch;
+mod witnesses;
 
 use std::sync::Arc;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{BatchId, MachineId};
+use blindmesh_seal::{BatchId, Heads, MachineId};
 use blindmesh_store::Outbox;
 
 use self::flights::Flights;
@@ -39,19 +41,22 @@ use self::route::{Route, Wanted};
 use self::session::Session;
 pub(crate) use self::task::{Finished, Task};
 use self::watch::{Debt, Doubt, Verdict};
+use self::witnesses::Witnesses;
 use crate::alerts::{Reporter, Setbacks};
 use crate::cx::Cx;
-use crate::limits::COPIES;
+use crate::limits::{COPIES, WITNESSES};
 use crate::news::News;
 use crate::refusal::Handled;
 use crate::wire::{Contents, Reply, Report, Summary};
-use crate::{Answer, ConnId, Fault, Faults, LinkCosts, Receipt, Refusal};
+use crate::{BriefAnswer, ConnId, Fault, Faults, LinkCosts, Receipt, Refusal};
 
 /// Publishes a gateway's or an analyst's objects, through one archive at a time.
+#[derive(Default)]
 pub(crate) struct Publisher {
     flights: Flights,
     route: Route,
     session: Option<Session>,
+    witnesses: Witnesses,
     /// What an archive last told us of the whole set.
     summary: Summary,
     /// The latest visit that was welcomed, by the engine's counter.
@@ -65,8 +70,7 @@ pub(crate) struct Publisher {
 /// What others may ask.
 impl Publisher {
     pub fn new(outbox: Option<Arc<Outbox>>) -> Self {
-        let (route, session, summary, welcomed, setbacks, reporter, faults) = Default::default();
-        Self { flights: Flights::new(outbox), route, session, summary, welcomed, setbacks, reporter, faults }
+        Self { flights: Flights::new(outbox), ..Self::default() }
     }
 
     /// The position after the last object saved.
@@ -99,10 +103,11 @@ impl Publisher {
         self.flights.landed().through(cx, position)
     }
 
-    /// Whether an archive has welcomed a visit that was made after `number`. If not, sees that one is made.
+    /// Whether an archive has welcomed a visit that was made after `number`, and the witnesses have had their
+    /// turn. If not, sees that a visit is made.
     pub fn is_visited_since(&mut self, cx: &mut Cx, number: u64) -> bool {
         if self.welcomed > number {
-            return cx.has_quorum;
+            return cx.has_quorum && self.witnesses.is_done();
         }
         self.visit_unless_since(cx, number);
         false
@@ -117,6 +122,7 @@ impl Publisher {
 impl Publisher {
     pub fn start(&mut self, cx: &mut Cx) {
         self.route.start(cx, self.flights.has_work());
+        self.witnesses.start(cx);
     }
 
     /// The outbox has grown.
@@ -149,6 +155,7 @@ impl Publisher {
     pub fn on_nudge(&mut self, cx: &mut Cx) {
         self.route.on_nudge(cx);
         if cx.role == Role::Gateway {
+            self.witnesses.on_sync();
             self.probe(cx);
         }
     }
@@ -208,7 +215,7 @@ impl Publisher {
     pub fn accepts(&mut self, cx: &mut Cx, rival: MachineId) -> bool {
         let Some(session) = &self.session else { return true };
         match session.doubt(cx) {
-            None => return false,
+            None => return self.witnesses.has_dialled(rival),
             Some(_) if rival == session.archive() || self.flights.has_half_sent_object() => {
                 session.give_up(cx)
             }
@@ -229,15 +236,20 @@ impl Publisher {
         }
     }
 
-    pub fn on_closed(&mut self, cx: &mut Cx, conn: ConnId) {
+    pub fn on_closed(&mut self, cx: &mut Cx, conn: ConnId, peer: MachineId) {
+        self.witnesses.on_lost(peer);
         if let Some(session) = self.session.take_if(|session| session.conn() == conn) {
             self.route.on_session_ended(cx, session.is_owed(), session.next_visit());
         }
     }
 
     /// A gateway's dial has failed outright. `is_last` if no other is under way.
-    pub fn on_dial_failed(&mut self, cx: &mut Cx, is_last: bool) {
-        self.route.on_dial_failed(cx, is_last);
+    pub fn on_dial_failed(&mut self, cx: &mut Cx, archive: MachineId, is_last: bool) {
+        if self.witnesses.has_dialled(archive) {
+            self.witnesses.on_lost(archive);
+        } else {
+            self.route.on_dial_failed(cx, is_last);
+        }
     }
 
     /// A gateway has traded records with an archive, while one of the two was out.
@@ -263,16 +275,44 @@ impl Publisher {
         let session = self.session_on(conn).ok_or(Refusal::Unexpected)?;
         self.welcomed = session.on_welcome(has_room).ok_or(Refusal::Unexpected)?;
         self.summary = summary;
+        // The TLS handshake was a challenge too, so what the archive declares needs no signature.
+        if let Some(open) = cx.conns.get(conn) {
+            self.on_answer(cx, open.peer, open.their_heads.clone().unwrap_or_default());
+        }
         self.recount(cx);
         Ok(())
     }
 
-    /// Takes an answer whose signature has been checked.
-    pub fn on_answer(&mut self, cx: &mut Cx, conn: ConnId, answer: &Answer) {
-        if let Some(session) = self.session_on(conn) {
-            session.on_answer(cx.roster, answer);
-            self.recount(cx);
+    pub fn on_answers(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        answers: Vec<BriefAnswer>,
+        is_last: bool,
+    ) -> Handled {
+        if answers.len() > WITNESSES + COPIES {
+            return Err(Refusal::TooMuch);
         }
+        let Some((session, open)) = self.session_on(conn).zip(cx.conns.get(conn)) else { return Ok(()) };
+        let (nonce, declared) = (session.nonce(), open.their_heads.clone().unwrap_or_default());
+        // One that does not verify may be to an earlier challenge.
+        for (archive, heads) in
+            answers.into_iter().filter_map(|answer| answer.verify(nonce, &declared, cx.roster))
+        {
+            self.on_answer(cx, archive, heads);
+        }
+        if is_last {
+            self.witnesses.on_hearsay_over();
+        }
+        self.recount(cx);
+        Ok(())
+    }
+
+    fn on_answer(&mut self, cx: &Cx, archive: MachineId, heads: Heads) {
+        if cx.roster.has_caught_up_with(&heads) {
+            self.witnesses.on_heard(archive);
+        }
+        self.session.iter_mut().for_each(|session| session.on_answer(cx.roster, archive, heads.clone()));
     }
 
     pub fn on_resume(&mut self, conn: ConnId, contents: Contents, offset: u64) {
@@ -377,8 +417,10 @@ impl Publisher {
     /// Checks in, unless a visit that was made after `number` awaits its welcome.
     fn visit_unless_since(&mut self, cx: &mut Cx, number: u64) {
         if self.session.as_ref().is_some_and(|session| !session.is_visiting_since(number)) {
-            let report = self.report(cx);
-            self.session.iter_mut().for_each(|session| session.visit(cx, report));
+            let (report, witnesses) = (self.report(cx), self.witnesses.begin(cx));
+            if let Some(session) = &mut self.session {
+                session.visit(cx, report, witnesses);
+            }
         }
     }
 
@@ -419,7 +461,7 @@ impl Publisher {
         let debt = session.debt(self.flights.debt(session.received()).filter(|_| is_publishing));
         match session.judge(cx, debt, self.route.patience()) {
             Verdict::Unchanged => {}
-            Verdict::Spoke => self.route.call_off_rivals(cx),
+            Verdict::Spoke => self.route.call_off_dials(cx),
             Verdict::Doubted(doubt) => self.doubt_archive(cx, doubt),
             // No rival has answered either, so it is the link that is down, and home stays home.
             Verdict::Hopeless => cx.close(session.conn(), false),
@@ -478,7 +520,11 @@ impl Publisher {
     /// A gateway checks in now and then, and dials when it has no archive, or doubts the one that it has.
     fn keep_in_touch(&mut self, cx: &mut Cx) {
         let has_work = self.wants_to_publish(cx) && cx.roster.member(cx.me()).is_some();
-        if self.session.as_ref().is_some_and(|session| cx.is_due(session.next_visit())) {
+        if self
+            .session
+            .as_ref()
+            .is_some_and(|session| cx.is_due(session.next_visit()) || self.witnesses.is_due(cx))
+        {
             self.probe(cx);
         }
         let Some(session) = &self.session else {
@@ -487,6 +533,7 @@ impl Publisher {
             }
             return;
         };
+        self.witnesses.tick(cx, session.archive(), session.rtt(), has_work);
         // The connection may be all that has died, and home has whatever was cut short.
         let is_home_better = session.is_probing() || self.flights.has_half_sent_object();
         match session.doubt(cx) {

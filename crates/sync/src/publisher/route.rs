@@ -11,7 +11,7 @@ use blindmesh_seal::MachineId;
 
 use super::watch::Patience;
 use crate::cx::Cx;
-use crate::limits::{DIAL_STAGGER, GATEWAY_BACKOFF};
+use crate::limits::{COPIES, DIAL_STAGGER, GATEWAY_BACKOFF};
 use crate::news::News;
 use crate::peers::affinity;
 use crate::{ConnId, Now};
@@ -53,6 +53,8 @@ pub(super) struct Route {
     /// Those that this round has still to dial.
     round: VecDeque<MachineId>,
     round_began: Now,
+    /// Those that were dialled since there last was no need to.
+    dialled: BTreeSet<MachineId>,
     /// The round trip of the last session.
     rtt: Option<Duration>,
     next_dial: Now,
@@ -101,12 +103,17 @@ impl Route {
         self.has_retried_home = cx.role == Role::Gateway && is_astray && !self.has_retried_home;
         if self.has_retried_home {
             cx.close(conn, false);
+            self.call_off_dials(cx);
             self.start_afresh(cx);
             return None;
         }
         (self.home, self.rtt) = (Some(open.peer), Some(open.rtt));
-        self.round.clear();
+        self.call_off_dials(cx);
         Some((conn, open.peer))
+    }
+
+    fn is_shunned(&self, archive: MachineId) -> bool {
+        self.home != Some(archive) && self.shunned.contains(&archive)
     }
 
     pub fn shun(&mut self, archive: MachineId) {
@@ -207,9 +214,9 @@ impl Route {
         cx.wake_by(cx.now);
     }
 
-    pub fn call_off_rivals(&mut self, cx: &mut Cx) {
+    pub fn call_off_dials(&mut self, cx: &mut Cx) {
         self.round.clear();
-        cx.tell(News::CancelDials);
+        std::mem::take(&mut self.dialled).into_iter().for_each(|archive| cx.tell(News::CancelDial(archive)));
     }
 
     pub fn on_dial_failed(&mut self, cx: &Cx, is_last: bool) {
@@ -234,15 +241,24 @@ impl Route {
         self.next_dial = cx.now + stagger.max(DIAL_STAGGER.min((cx.now - self.round_began) / 4));
         cx.wake_by(self.next_dial);
         if let Some(archive) = self.round.pop_front() {
+            self.dialled.insert(archive);
             cx.tell(News::Dial(archive));
         }
     }
 
     /// Archives that are out come last. They are there for their records, so that no split is permanent.
-    fn plan_round(&self, cx: &Cx, wanted: Wanted) -> VecDeque<MachineId> {
+    fn plan_round(&self, cx: &mut Cx, wanted: Wanted) -> VecDeque<MachineId> {
         let dialable = cx.roster.machines().filter(|it| it.role == Role::Archive && it.address.is_some());
         let mut archives: Vec<_> = dialable.map(|archive| archive.id).collect();
         archives.sort_by_cached_key(|&id| (cx.roster.member(id).is_none(), self.rank(cx.me(), id)));
+        // Only the first few have our latest batches. The rest go by chance, which no thief can grind keys for.
+        let untried = archives
+            .iter()
+            .take_while(|&id| cx.roster.member(*id).is_some() && !self.is_shunned(*id))
+            .count();
+        for place in COPIES..untried {
+            archives.swap(place, place + cx.random_below((untried - place) as u64) as usize);
+        }
         match wanted {
             Wanted::Home => {}
             Wanted::Another => archives.retain(|&id| Some(id) != self.home),

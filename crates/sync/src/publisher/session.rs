@@ -3,17 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use blindmesh_roster::{Role, Roster};
+use blindmesh_roster::Roster;
 use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId};
 use blindmesh_store::Shelf;
 
 use super::pace::Pace;
 use super::watch::{Debt, Doubt, Patience, Verdict, Watch, progress_interval};
 use crate::cx::Cx;
-use crate::limits::{PROGRESS, REMEMBERED_CAPSULES, RESUME_HINTS, RUNS_PER_PRODUCER};
+use crate::limits::{PROGRESS, REMEMBERED_CAPSULES, RESUME_HINTS, RUNS_PER_PRODUCER, WITNESSES};
 use crate::membership::Quorum;
-use crate::wire::{Contents, Lane, Message, Report};
-use crate::{Answer, ConnId, Nonce, Now, Refusal};
+use crate::statement::key_prefix;
+use crate::wire::{Challenge, Contents, Lane, Message, Report};
+use crate::{ConnId, Nonce, Now, Refusal};
 
 /// Beyond this round trip we take the link for a radio, which is slow to wake and charges for a knock.
 const NEAR: Duration = Duration::from_millis(100);
@@ -29,6 +30,7 @@ pub(super) struct Session {
     rtt: Duration,
     watch: Watch,
 
+    /// That of the latest challenge.
     nonce: Nonce,
     quorum: Quorum,
     /// Heads that an archive signed and we have not been given.
@@ -57,7 +59,7 @@ impl Session {
             archive,
             rtt: cx.conns.get(conn).map_or(Duration::ZERO, |open| open.rtt),
             watch: Watch::new(cx.now),
-            nonce: cx.nonce(),
+            nonce: Nonce([0; 16]),
             quorum: Quorum::default(),
             withheld: Heads::default(),
             visits: VecDeque::new(),
@@ -75,6 +77,10 @@ impl Session {
         self.conn
     }
 
+    pub fn rtt(&self) -> Duration {
+        self.rtt
+    }
+
     pub fn archive(&self) -> MachineId {
         self.archive
     }
@@ -82,9 +88,16 @@ impl Session {
 
 /// Checking in.
 impl Session {
-    /// The first visit challenges the archive to show a fresh roster.
-    pub fn visit(&mut self, cx: &mut Cx, report: Option<Report>) {
-        let challenge = (self.has_room.is_none() && self.visits.is_empty()).then_some(self.nonce);
+    /// The first visit challenges the archive to show a fresh roster, and so does any that names `witnesses`.
+    pub fn visit(&mut self, cx: &mut Cx, report: Option<Report>, witnesses: Option<Vec<MachineId>>) {
+        let is_first = self.has_room.is_none() && self.visits.is_empty();
+        let challenge = witnesses.or(is_first.then(Vec::new)).map(|witnesses| {
+            self.nonce = cx.nonce();
+            Challenge {
+                nonce: self.nonce,
+                witnesses: witnesses.into_iter().take(WITNESSES).map(key_prefix).collect(),
+            }
+        });
         self.visits.push_back(cx.next_number());
         self.next_visit = cx.now + cx.config.sync_interval;
         // Without its seals, our copy could not mend anything.
@@ -130,12 +143,14 @@ impl Session {
         self.withheld.iter().next().is_some()
     }
 
-    pub fn on_answer(&mut self, roster: &Roster, answer: &Answer) {
-        let is_archive = roster.machine(answer.signer).is_some_and(|machine| machine.role == Role::Archive);
-        if is_archive && answer.nonce == self.nonce {
-            self.quorum.add(answer.signer, answer.heads.clone());
-            self.expect_heads(roster, &answer.heads);
-        }
+    pub fn nonce(&self) -> Nonce {
+        self.nonce
+    }
+
+    /// An archive has just signed these heads, or declared them in this session.
+    pub fn on_answer(&mut self, roster: &Roster, archive: MachineId, heads: Heads) {
+        self.expect_heads(roster, &heads);
+        self.quorum.add(archive, heads);
     }
 
     /// An archive signed these heads. Nothing more is published until we have them, and all before them:

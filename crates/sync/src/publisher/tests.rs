@@ -9,10 +9,10 @@ use blindmesh_store::{Saved, SavedBody};
 use super::*;
 use crate::job::Outcome;
 use crate::kit::{self, ADMIN, ARCHIVES, GATEWAYS, Kit};
-use crate::limits::RECEIPTS_DUE;
+use crate::limits::{RECEIPTS_DUE, TURNS};
 use crate::statement::{VerifiedReceipt, prefix};
 use crate::wire::{Frame, Message};
-use crate::{Event, Nonce};
+use crate::{Answer, Event, Nonce};
 
 const ME: &str = GATEWAYS[0];
 const SECOND: Duration = Duration::from_secs(1);
@@ -71,14 +71,15 @@ impl Gateway {
         let conn = self.kit.connect(archive);
         self.publisher.begin_session(&mut self.kit.cx());
         let challenge = |sent| if let Message::Visit { challenge, .. } = sent { challenge } else { None };
-        (conn, self.kit.sent(conn).into_iter().find_map(challenge).unwrap())
+        (conn, self.kit.sent(conn).into_iter().find_map(challenge).unwrap().nonce)
     }
 
     fn answer(&mut self, conn: ConnId, nonce: Nonce, archives: &[&str]) {
-        for archive in archives {
-            let answer = Answer::sign(&kit::signer(archive), nonce, self.kit.roster.heads(), None);
-            self.publisher.on_answer(&mut self.kit.cx(), conn, &answer);
-        }
+        let heads = self.kit.roster.heads().clone();
+        let sign = |name: &&str| Answer::sign(&kit::signer(name), nonce, &heads, None).in_brief(&heads);
+        self.publisher
+            .on_answers(&mut self.kit.cx(), conn, archives.iter().map(sign).collect(), true)
+            .unwrap();
     }
 
     fn welcome(&mut self, conn: ConnId) {
@@ -88,14 +89,15 @@ impl Gateway {
     /// Opens a session in which pages may leave.
     fn check_in(&mut self, archive: &str) -> ConnId {
         let (conn, nonce) = self.connect(archive);
-        self.answer(conn, nonce, &ARCHIVES[..3]);
+        self.answer(conn, nonce, &ARCHIVES);
         self.welcome(conn);
         conn
     }
 
     fn hang_up(&mut self, conn: ConnId) {
+        let peer = self.kit.conns.get(conn).unwrap().peer;
         self.kit.disconnect(conn);
-        self.publisher.on_closed(&mut self.kit.cx(), conn);
+        self.publisher.on_closed(&mut self.kit.cx(), conn, peer);
     }
 
     /// Transmits once, and does the tasks that this asks for. False if there was nothing to do.
@@ -281,7 +283,7 @@ fn silence_has_a_rival_dialled_and_one_word_calls_that_off() {
 
     let news = gateway.wait(4 * SECOND, None);
     assert!(!closes(&news) && dials(&news)[0] != kit::id(ARCHIVES[0]));
-    assert!(gateway.wait(SECOND, Some(conn)).iter().any(|news| matches!(news, News::CancelDials)));
+    assert!(gateway.wait(SECOND, Some(conn)).iter().any(|news| matches!(news, News::CancelDial(_))));
     assert!(!gateway.publisher.accepts(&mut gateway.kit.cx(), kit::id(ARCHIVES[1])));
 }
 
@@ -311,4 +313,38 @@ fn an_idle_gateway_has_no_doubts() {
     gateway.check_in(ARCHIVES[0]);
     let news = gateway.wait(600 * SECOND, None);
     assert!(!closes(&news) && dials(&news).is_empty());
+}
+
+/// Plays one sync with an archive that passes on no witness's answer, and gives those that are then dialled.
+fn sync_with_a_liar(gateway: &mut Gateway) -> Vec<MachineId> {
+    gateway.publisher.on_nudge(&mut gateway.kit.cx());
+    let (conn, nonce) = gateway.connect(ARCHIVES[0]);
+    gateway.answer(conn, nonce, &ARCHIVES[..3]);
+    gateway.welcome(conn);
+    assert!(!gateway.publisher.is_visited_since(&mut gateway.kit.cx(), 0), "the sync ended too soon");
+    let dialled = dials(&gateway.wait(60 * SECOND, None));
+    assert!(gateway.publisher.is_visited_since(&mut gateway.kit.cx(), 0));
+    dialled
+}
+
+#[test]
+fn every_archive_is_dialled_within_a_few_syncs_whatever_a_thief_admits_and_however_often_we_restart() {
+    let (mut gateway, mut dialled) = (Gateway::new(), Vec::new());
+    for sync in 0..TURNS {
+        let request = |number| kit::request(&format!("thief-{sync}-{number}"), Role::Archive);
+        gateway.kit.roster.admit(&kit::signer(ADMIN), &Vec::from_iter((0..31).map(request)), false).unwrap();
+        gateway.restart();
+        dialled.extend(sync_with_a_liar(&mut gateway));
+    }
+    assert!(ARCHIVES[3..].iter().all(|honest| dialled.contains(&kit::id(honest))));
+}
+
+#[test]
+fn witnesses_whose_answers_come_are_not_dialled() {
+    let mut gateway = Gateway::new();
+    for _ in 0..TURNS {
+        gateway.restart();
+        gateway.check_in(ARCHIVES[0]);
+        assert_eq!(dials(&gateway.wait(60 * SECOND, None)), []);
+    }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use super::{Keyed, NoteMessage, Query, RelayedReport, Reply, Report, blob};
-use crate::{Answer, Nonce, Receipt};
+use crate::{Answer, BriefAnswer, Nonce, Receipt};
 
 /// Every control message. A later version may add fields at the end of any of them.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -59,11 +59,13 @@ pub enum Message {
     /// Checks in. The archive gathers answers to the `challenge`. `runs` is what the publisher could send again.
     /// While it is busy, it wants word every `progress_ms`. A gateway with no `report` is well.
     #[n(11)] Visit {
-        #[n(0)] challenge: Option<Nonce>, #[n(1)] runs: Vec<Run>, #[n(2)] progress_ms: u16,
+        #[n(0)] challenge: Option<Challenge>, #[n(1)] runs: Vec<Run>, #[n(2)] progress_ms: u16,
         #[n(3)] report: Option<Report>,
     },
     /// Answers a `Visit`, after any `Resume`.
     #[n(12)] Welcome { #[n(0)] summary: Summary, #[n(1)] has_room: bool },
+    /// Other archives' answers to the latest challenge. After the last lot, no more will come.
+    #[n(60)] Answers { #[n(0)] answers: Vec<BriefAnswer>, #[n(1)] is_last: bool },
     /// Asks for `Progress` at once, to learn whether a connection that was idle is still alive.
     #[n(31)] Knock,
     /// The archive is still there, and has had this many bytes of data and batches on this connection.
@@ -141,6 +143,15 @@ pub enum Contents {
     #[n(0)] Small { #[n(0)] first: u64, #[n(1)] size: u64 },
     /// One large object.
     #[n(1)] Large { #[n(0)] id: ObjectId, #[n(1)] size: u64 },
+}
+
+/// Asks an archive for others' signed answers: enough for a quorum, and those of the `witnesses`.
+#[derive(Clone, Debug, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Challenge {
+    #[n(0)] pub nonce: Nonce,
+    /// The first bytes of their keys.
+    #[n(1)] pub witnesses: Vec<u32>,
 }
 
 /// All the runs of one producer in a have-list.

@@ -10,7 +10,7 @@ mod query;
 mod report;
 
 use bytes::{Buf, Bytes, BytesMut};
-pub use message::{Contents, Lane, Message, ProducerRuns, Sighting, Summary, Want};
+pub use message::{Challenge, Contents, Lane, Message, ProducerRuns, Sighting, Summary, Want};
 pub use notes::{Branch, Digest, KeyReport, NoteMessage, RewrapReport, Serial, Topic, Twig};
 pub use query::{Keyed, Query, Reply};
 pub use report::{Backlog, RelayedReport, Report};

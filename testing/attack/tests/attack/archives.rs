@@ -99,7 +99,8 @@ fn answer(archive: Who, nonce: Nonce, heads: &Heads) -> Message {
         nonce.0.into_iter().chain([0; 32]).chain(heads.iter().flat_map(|id| *id.as_bytes())).collect();
     let (signer, heads) = (&CAST.signers[archive], heads.clone());
     let signature = signer.sign(Domain::Answer, &signed);
-    Message::Answer(Answer { nonce, signer: signer.id(), heads, signature, list: None })
+    let answer = Answer { nonce, signer: signer.id(), heads, signature, list: None };
+    Message::Answers { answers: vec![answer.in_brief(CAST.roster.heads())], is_last: false }
 }
 
 #[test]
@@ -113,7 +114,7 @@ fn handing_over_a_harmless_record_does_not_make_a_gateway_forget_a_withheld_remo
     let line = ring.break_in(HOSTILE, GATEWAY);
     ring.settle();
     let challenge = |heard| if let Message::Visit { challenge, .. } = heard { challenge } else { None };
-    let nonce = ring.overhear(line).into_iter().find_map(challenge).unwrap();
+    let nonce = ring.overhear(line).into_iter().find_map(challenge).unwrap().nonce;
     ARCHIVES[1..].iter().for_each(|&archive| ring.say(line, &answer(archive, nonce, CAST.roster.heads())));
     ring.say(line, &Message::Welcome { summary: Summary::default(), has_room: true });
 

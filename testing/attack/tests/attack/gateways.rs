@@ -6,7 +6,7 @@ use std::rc::Rc;
 use blindmesh_seal::Batch;
 use blindmesh_sync::Nonce;
 use blindmesh_sync::limits::{RELAYED_CHALLENGES, RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
-use blindmesh_sync::wire::{Frame, Lane, Message};
+use blindmesh_sync::wire::{Challenge, Frame, Lane, Message};
 
 use crate::*;
 
@@ -23,7 +23,7 @@ fn a_flood_of_challenges_leaves_room_for_an_honest_gateways() {
                 ring.say(
                     line,
                     &Message::Visit {
-                        challenge: Some(Nonce(nonce.to_le_bytes())),
+                        challenge: Some(Challenge { nonce: Nonce(nonce.to_le_bytes()), witnesses: vec![] }),
                         runs: vec![],
                         progress_ms: 0,
                         report: None,

@@ -22,7 +22,9 @@ fn hanging_up_does_not_get_a_gateway_to_publish_on_one_archives_roster() {
     let (hostile, has_published) = (home(&mut ring).0, Rc::new(Cell::new(false)));
     let witness = has_published.clone();
     ring.tap = Box::new(move |from, sent| match Frame::decode(sent.clone()) {
-        Ok(Frame::Message(Message::Records { .. } | Message::Answer(_))) if from == hostile => Vec::new(),
+        Ok(Frame::Message(Message::Records { .. } | Message::Answers { .. })) if from == hostile => {
+            Vec::new()
+        }
         frame => {
             witness.set(witness.get() || from == GATEWAY && matches!(frame, Ok(Frame::Batch(..))));
             vec![sent]

@@ -1,0 +1,100 @@
+//! Gathering other archives' answers to a visitor's challenge.
+//!
+//! The visitor needs enough for a quorum before it can publish, and then those of the witnesses that it named.
+//! Every packet costs it radio bytes, so they go in two lots at most.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+
+use crate::cx::Cx;
+use crate::limits::{QUEUE_WAIT, WITNESSES};
+use crate::membership::quorum_of;
+use crate::news::News;
+use crate::peers::affinity;
+use crate::statement::key_prefix;
+use crate::wire::{Challenge, Message};
+use crate::{Answer, ConnId, Nonce, Now};
+
+/// How long archives get to answer before more are asked.
+const ASK_MORE_AFTER: Duration = Duration::from_millis(500);
+/// How long witnesses are waited for, beyond three times what the quorum took.
+const WITNESS_WAIT: Duration = Duration::from_secs(1);
+
+pub(super) struct Gathering {
+    visitor: ConnId,
+    challenge: Challenge,
+    since: Now,
+    asked_at: Option<Now>,
+    asked: BTreeSet<MachineId>,
+    answered: BTreeSet<MachineId>,
+    unsent: Vec<Answer>,
+    /// When there were enough answers for a quorum.
+    quorum_at: Option<Now>,
+}
+
+impl Gathering {
+    pub fn new(cx: &Cx, visitor: ConnId, mut challenge: Challenge) -> Self {
+        challenge.witnesses.truncate(WITNESSES);
+        let (asked_at, asked, answered, unsent, quorum_at) = Default::default();
+        Self { visitor, challenge, since: cx.now, asked_at, asked, answered, unsent, quorum_at }
+    }
+
+    pub fn nonce(&self) -> Nonce {
+        self.challenge.nonce
+    }
+
+    pub fn lacks_quorum(&self) -> bool {
+        self.quorum_at.is_none()
+    }
+
+    pub fn on_answer(&mut self, cx: &Cx, answer: Answer) {
+        let is_wanted = self.lacks_quorum() || self.is_witness(answer.signer);
+        // Heads that we cannot supply would make the visitor take us for the one who withholds them.
+        if is_wanted && cx.roster.knows(&answer.heads) && self.answered.insert(answer.signer) {
+            self.unsent.push(answer);
+        }
+    }
+
+    /// Asks whom it should, and passes on what it should. False once there is nothing more to do.
+    pub fn advance(&mut self, cx: &mut Cx) -> bool {
+        // Our own welcome counts as one.
+        let missing = quorum_of(cx.roster).saturating_sub(self.answered.len() + 1);
+        if self.asked_at.is_none_or(|at| missing > 0 && cx.now > at + ASK_MORE_AFTER) {
+            self.ask(cx, missing);
+        }
+        if missing > 0 {
+            return cx.now < self.since + QUEUE_WAIT;
+        }
+        let is_first = self.lacks_quorum();
+        let quorum_at = *self.quorum_at.get_or_insert(cx.now);
+        let is_last = self.asked.difference(&self.answered).all(|&archive| !self.is_witness(archive))
+            || cx.now > quorum_at + 3 * (quorum_at - self.since) + WITNESS_WAIT;
+        if let Some(open) = cx.conns.get(self.visitor).filter(|_| is_first || is_last) {
+            let answers = self.unsent.drain(..).map(|answer| answer.in_brief(&open.our_heads)).collect();
+            cx.send(self.visitor, &Message::Answers { answers, is_last });
+        }
+        !is_last
+    }
+
+    fn ask(&mut self, cx: &mut Cx, missing: usize) {
+        let Some(visitor) = cx.conns.get(self.visitor) else { return };
+        let fresh = cx.conns.archives().filter(|(_, open)| !self.asked.contains(&open.peer));
+        let mut ranked: Vec<_> = fresh.collect();
+        ranked.sort_by_cached_key(|(_, open)| {
+            (!self.is_witness(open.peer), cx.now < open.shunned_until, affinity(visitor.peer, open.peer))
+        });
+        let witnesses = ranked.iter().filter(|(_, open)| self.is_witness(open.peer)).count();
+        // If the first ones were not enough, there is now a spare for each.
+        let wanted = if self.asked_at.replace(cx.now).is_none() { missing } else { 2 * missing };
+        for (to, open) in ranked.into_iter().take(wanted.max(witnesses)) {
+            self.asked.insert(open.peer);
+            cx.tell(News::Challenge { asker: self.visitor, to, nonce: self.nonce() });
+        }
+    }
+
+    fn is_witness(&self, archive: MachineId) -> bool {
+        self.challenge.witnesses.contains(&key_prefix(archive))
+    }
+}
