@@ -78,6 +78,7 @@ impl Reader {
 
     /// Returns once the catalog lists all that the store does, by name wherever the keys are to be had.
     pub async fn sync(&self) -> Result<()> {
+        self.list_what_is_beyond_reach().await?;
         self.settle().await?;
         self.0.intake.retries.request().await
     }

@@ -196,6 +196,19 @@ impl Log {
         Ok(Record { offset, kind: header.kind, payload })
     }
 
+    /// Whether all that lies between `offset` and `size` is what a crash leaves of a write: nothing, a record
+    /// that runs past the end, or zeros.
+    pub fn ends_at(&self, offset: u64, size: u64) -> bool {
+        let left = size.saturating_sub(offset);
+        left < HEADER_BYTES
+            || self.file.read_at(offset, WINDOW_BYTES.min(left.try_into().unwrap_or(usize::MAX))).is_ok_and(
+                |bytes| match Header::decode(&bytes, self.name.marker, offset) {
+                    Some(header) => HEADER_BYTES + u64::from(header.len) > left,
+                    None => bytes.iter().all(|&byte| byte == 0),
+                },
+            )
+    }
+
     /// Walks the intact records that lie wholly between two offsets.
     pub fn reader(&self, from: u64, to: u64) -> Reader {
         Reader { log: self.clone(), offset: from, to, window: Bytes::new() }

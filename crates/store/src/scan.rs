@@ -56,19 +56,28 @@ pub struct Unsent {
     pub objects: Vec<(ObjectId, String, u64)>,
 }
 
-/// Hands over each intact batch, in the order in which they were written.
+/// Hands over each intact batch, in the order in which they were written. Returns how many stretches it had to
+/// step over, in which other batches may have lain. Rotten bodies, and writes that a crash cut short, are not counted.
 pub fn batches<E: From<Error>>(
     disk: &dyn Disk,
     mesh: MeshId,
     mut visit: impl FnMut(Found) -> Result<(), E>,
-) -> Result<(), E> {
+) -> Result<u64, E> {
+    let mut damaged = 0;
     for log in logs(disk, SEGMENTS)? {
-        let (log, size) = log?;
+        let ((log, size), mut reached) = (log?, 0);
         for entry in Entries::new(mesh, &log, 0, size) {
-            visit(found(disk, &log, entry?)?)?;
+            let entry = entry?;
+            damaged += u64::from(entry.place.offset > reached);
+            reached = match entry.contents {
+                Contents::Rotten => entry.end + HEADER_BYTES + entry.batch.body_bytes(),
+                _ => entry.end,
+            };
+            visit(found(disk, &log, entry)?)?;
         }
+        damaged += u64::from(!log.ends_at(reached, size));
     }
-    Ok(())
+    Ok(damaged)
 }
 
 /// Reads every intact capsule and note.

@@ -3,6 +3,7 @@
 
 mod alerts;
 mod losses;
+mod whole;
 
 #[allow(dead_code, unused_imports, reason = "each helper is for whichever tests need it")]
 mod field;

@@ -142,7 +142,10 @@ fn a_frozen_archive_with_rot_gives_up_all_that_is_intact_and_says_what_is_not() 
     let mesh = Mesh::enrolled(0, 0, 1)?;
     let (archive, out) = (vectors.join("archive"), mesh.root().join("dataset"));
     let read = ["read", "--from", archive.to_str().unwrap(), "-o", out.to_str().unwrap()];
-    let said = refusal(with_phrase(&mesh, &mesh["analyst-0"], expected["phrase"].as_str().unwrap(), &read));
+    let output =
+        with_phrase(&mesh, &mesh["analyst-0"], expected["phrase"].as_str().unwrap(), &read).output()?;
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(3), "{said}");
 
     let files = expected["files"].as_object().unwrap();
     for (name, file) in files {

@@ -18,7 +18,7 @@ use blindmesh_seal::MachineId;
 use tokio::runtime::Handle;
 
 pub use admit::Admitted;
-pub use blindmesh_reader::{Salvage, Salvaged};
+pub use blindmesh_reader::{Salvage, Salvaged, SalvagedFile};
 pub use blindmesh_unseal::RecoveryKey;
 pub use enrol::{Founded, Joined, init, join, request};
 pub use error::AdminError;

@@ -3,6 +3,7 @@
 //!
 //! Names go through a catalog of their own, so that a name reads here as it does on any laptop.
 
+mod chains;
 mod shelf;
 
 use std::cell::RefCell;
@@ -17,13 +18,14 @@ use blindmesh_store::{Disk, scan};
 use blindmesh_unseal::{Decryptor, RecoveryKey, Seed, object_key};
 use tempfile::TempDir;
 
+use self::chains::Chains;
 use self::shelf::Shelf;
 use crate::catalog::Catalog;
 use crate::file::Layout;
 use crate::intake::describe;
 use crate::object::Located;
 use crate::visibility::{Latest, Visibility};
-use crate::{Error, Result, Stat};
+use crate::{Doubts, Error, Result, Stat};
 
 /// Objects that share one transaction of the catalog.
 const PAGE_OBJECTS: usize = 1 << 16;
@@ -43,7 +45,7 @@ pub struct Salvage {
     catalog: Catalog,
     /// The trusted batches of machines that are out; `None` to trust them all.
     trusted: Option<BTreeSet<BatchId>>,
-    unopened: u64,
+    doubts: Doubts,
     /// Last, so that it is deleted after the databases in it are closed.
     _scratch: TempDir,
 }
@@ -77,20 +79,20 @@ impl Salvage {
             shelf: Shelf::create(scratch.path(), disk.clone(), roster.mesh())?,
             catalog: Catalog::new(scratch.path()),
             trusted: None,
-            unopened: 0,
+            doubts: Doubts::default(),
             roster: Arc::new(roster),
             recovery,
             _scratch: scratch,
         };
         scan::capsules(&*disk, salvage.roster.mesh(), |capsule| salvage.shelf.put_capsule(&capsule))?;
-        salvage.unopened = salvage.list(&*disk)?;
+        salvage.doubts = salvage.list(&*disk)?;
         salvage.trusted = (!trust_suspects).then(|| salvage.trusted_batches()).transpose()?;
         Ok(salvage)
     }
 
-    /// How many objects have no name, because their batch or its capsule is damaged.
-    pub fn unopened(&self) -> u64 {
-        self.unopened
+    /// What the folder lacks of the names that start with `prefix`.
+    pub fn check(&self, prefix: &str) -> Doubts {
+        self.doubts.under(prefix)
     }
 
     /// Visits every name that starts with `prefix`, in order.
@@ -122,13 +124,13 @@ impl Salvage {
         })
     }
 
-    /// Returns how many objects stayed without a name.
-    fn list(&self, disk: &dyn Disk) -> Result<u64> {
+    /// Fills the catalog, and returns what the folder lacks.
+    fn list(&self, disk: &dyn Disk) -> Result<Doubts> {
         let mut writer = self.catalog.writer()?;
-        let (mut page, mut page_objects, mut unopened) = (Vec::new(), 0, 0);
-        scan::batches(disk, self.roster.mesh(), |found| {
+        let (mut page, mut page_objects, mut chains, mut forged) = (Vec::new(), 0, Chains::default(), 0);
+        let damaged = scan::batches(disk, self.roster.mesh(), |found| {
             let Ok(batch) = Batch::verify(self.roster.mesh(), found.batch.bytes().clone()) else {
-                unopened += u64::from(found.batch.count());
+                forged += 1;
                 return Ok(());
             };
             if self.shelf.put(&found)? {
@@ -138,7 +140,12 @@ impl Salvage {
                     &batch,
                     seeds.as_ref().map(|(seed, cover)| (&**seed, cover.as_deref())),
                 );
-                unopened += arrival.objects.iter().filter(|object| object.label.is_none()).count() as u64;
+                chains.add(&batch);
+                for (position, _) in
+                    (batch.first()..).zip(&arrival.objects).filter(|(_, it)| it.label.is_none())
+                {
+                    chains.add_nameless(&self.roster, batch.producer(), position);
+                }
                 page_objects += arrival.objects.len();
                 page.push(arrival);
             }
@@ -150,7 +157,7 @@ impl Salvage {
         })?;
         writer.add(page, None)?;
         self.catalog.admit_readers();
-        Ok(unopened)
+        Ok(chains.doubts(&self.roster, damaged + forged))
     }
 
     fn trusted_batches(&self) -> Result<BTreeSet<BatchId>> {
@@ -213,6 +220,11 @@ impl SalvagedFile<'_> {
     /// Its name, size and time.
     pub fn stat(&self) -> &Stat {
         &self.layout.stat
+    }
+
+    /// Why it may not be the latest version of its name, or all of it.
+    pub fn doubts(&self) -> Doubts {
+        self.layout.doubts_among(&self.salvage.doubts)
     }
 
     /// Writes its plaintext. After an error, what was written is true but not all of it.

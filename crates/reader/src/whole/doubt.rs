@@ -9,6 +9,7 @@ use blindmesh_store::Run;
 use blindmesh_sync::limits::COPIES;
 
 use super::holes::ONE_OUTBOX;
+use super::may_hold;
 use crate::intake::folder_of;
 
 /// How many archives, or doubts, a message spells out.
@@ -38,7 +39,7 @@ pub enum Doubt {
 pub struct Absent {
     /// What their names start with, before the first slash.
     pub folder: String,
-    /// How many there are.
+    /// How many there are, at least.
     pub objects: u64,
     /// Why they are absent.
     pub why: Absence,
@@ -48,11 +49,11 @@ pub struct Absent {
 }
 
 /// Why objects are absent.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Absence {
     /// Their producer has sent later ones first.
     OnTheirWay,
-    /// They rotted on their producer before it could send them.
+    /// They rotted on their producer, or it was removed, before it could send them.
     Lost,
     /// They are lost, and this machine's operator has said that it is known.
     WrittenOff,
@@ -154,6 +155,13 @@ impl Doubts {
         self.iter().any(|doubt| doubt.is_lack() || matches!(doubt, Doubt::Dark(dark) if dark.len() >= COPIES))
     }
 
+    /// Those that bear on the names that start with `prefix`.
+    pub(crate) fn under(&self, prefix: &str) -> Self {
+        let bears =
+            |doubt: &&Doubt| !matches!(doubt, Doubt::Absent(absent) if !may_hold(&absent.folder, prefix));
+        self.iter().filter(bears).cloned().collect()
+    }
+
     /// Those that bear on one name, whose latest known object is at this place in its producer's log.
     pub(crate) fn about(&self, name: &str, place: Option<(MachineId, u64)>) -> Self {
         let folder = name.split_once('/').map_or(name, |(folder, _)| folder);
@@ -247,12 +255,12 @@ impl Display for Absent {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { folder, objects, why, .. } = self;
         let (noun, are) = if *objects == 1 { ("object", "is") } else { ("objects", "are") };
-        write!(f, "{objects} {noun} of {folder} {are} ")?;
+        write!(f, "At least {objects} {noun} of {folder} {are} ")?;
         match why {
             Absence::OnTheirWay => f.write_str("still on the way from it."),
             Absence::Lost => f.write_str(
-                "lost, having rotted there unsent. Any of its older files may be short, or an old version. \
-                 To accept that: `blindmesh write-off`.",
+                "lost, having never left it. Any of its older files may be short, or an old version. \
+                 On an analyst, `blindmesh write-off` accepts that.",
             ),
             Absence::WrittenOff => f.write_str("lost, and written off."),
             Absence::Unfetched => f.write_str(

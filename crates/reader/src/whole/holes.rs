@@ -4,13 +4,15 @@
 //! After objects that rotted in its outbox there is no such batch to name. So the batch after a hole says
 //! whether the hole is backlog or a loss.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf, Store};
+use blindmesh_sync::{Engine, Fault};
 
-use super::{Absence, Absent, Doubt};
+use super::{Absence, Absent, Doubt, producers_under};
 use crate::{Reader, Result};
 
 /// No outbox numbers this many objects. Each starts at a random one of 2^62 positions, so two positions that
@@ -28,46 +30,56 @@ pub(crate) struct Hole {
     pub is_loss: bool,
 }
 
-/// Each loss, by its producer and the position after it.
+/// Each loss, by its producer and its first position.
 type WrittenOff = BTreeSet<(MachineId, u64)>;
 
-/// The holes between runs that are in order of their starts.
+/// The holes before and between runs that are in order of their starts.
 pub(crate) fn holes_in(runs: &[Run]) -> impl Iterator<Item = Hole> {
     let mut reached: Option<u64> = None;
     runs.iter().filter_map(move |run| {
-        let before = reached.replace(run.end.max(reached.unwrap_or(0)))?;
-        let is_hole = before < run.start && run.start - before < ONE_OUTBOX;
-        is_hole.then(|| Hole { positions: before..run.start, is_loss: run.base.is_none() })
+        let before = reached.replace(run.end.max(reached.unwrap_or(0)));
+        let start = match before.filter(|before| run.start.saturating_sub(*before) < ONE_OUTBOX) {
+            Some(before) => before,
+            // Nothing says where an outbox began, so only the position before this run is known to be missing.
+            None => run.base.and(run.start.checked_sub(1))?,
+        };
+        (start < run.start).then(|| Hole { positions: start..run.start, is_loss: run.base.is_none() })
     })
+}
+
+/// The holes in a producer's log, as this node lists it.
+fn holes_of(engine: &mut Engine, producer: MachineId) -> Vec<Hole> {
+    // No archive takes any more from a machine that is out, so its backlog will never come.
+    let is_out = engine.roster().member(producer).is_none();
+    let has_reported = engine.has_reported(producer, Fault::SavedLost);
+    let runs = engine.store().runs(Shelf::Listed, producer);
+    let mut holes: Vec<_> =
+        holes_in(runs).map(|hole| Hole { is_loss: hole.is_loss || is_out, ..hole }).collect();
+    // Until it sends something later, only its report tells of a loss at the end of its log.
+    if has_reported && !holes.iter().any(|hole| hole.is_loss) {
+        let end = runs.iter().map(|run| run.end).max().unwrap_or(0);
+        holes.push(Hole { positions: end..end + 1, is_loss: true });
+    }
+    holes
 }
 
 impl Reader {
     pub(super) fn holes(&self, producers: &BTreeSet<MachineId>) -> Vec<Doubt> {
-        let holed: Vec<_> = self.0.host.with_engine(|engine, _| {
-            let store = &*engine.store();
-            let runs = producers.iter().map(|&producer| (producer, store.runs(Shelf::Listed, producer)));
-            runs.filter(|(_, runs)| holes_in(runs).next().is_some())
-                .map(|(id, runs)| (id, runs.to_vec()))
-                .collect()
+        let mut holed: Vec<_> = self.0.host.with_engine(|engine, _| {
+            producers.iter().map(|&producer| (producer, holes_of(engine, producer))).collect()
         });
-        if holed.is_empty() {
-            return Vec::new();
-        }
-        let (roster, mut doubts) = (self.0.host.roster(), Vec::new());
-        let written_off = self.0.host.with_engine(|engine, _| written_off(engine.store()));
-        for (producer, runs) in holed {
-            // No archive takes any more from a machine that is out.
-            let is_out = roster.member(producer).is_none();
-            let why = |hole: &Hole| match hole.is_loss || is_out {
+        holed.retain(|(_, holes)| !holes.is_empty());
+        let has_loss = holed.iter().flat_map(|(_, holes)| holes).any(|hole| hole.is_loss);
+        let written_off = has_loss.then(|| self.0.host.with_engine(|engine, _| written_off(engine.store())));
+        let (roster, written_off, mut doubts) =
+            (self.0.host.roster(), written_off.unwrap_or_default(), Vec::new());
+        for (producer, holes) in holed {
+            let why = |hole: &Hole| match hole.is_loss {
                 false => Absence::OnTheirWay,
-                true if written_off.contains(&(producer, hole.positions.end)) => Absence::WrittenOff,
+                true if written_off.contains(&(producer, hole.positions.start)) => Absence::WrittenOff,
                 true => Absence::Lost,
             };
-            for kind in [Absence::Lost, Absence::WrittenOff, Absence::OnTheirWay] {
-                let mut absent = Absent::new(&roster, producer, kind.clone());
-                holes_in(&runs).filter(|hole| why(hole) == kind).for_each(|hole| absent.add(hole.positions));
-                doubts.extend(absent.located_in(&runs).into_doubt());
-            }
+            doubts.extend(doubts_about(&roster, producer, &self.runs_of(producer), &holes, why));
         }
         doubts
     }
@@ -75,23 +87,37 @@ impl Reader {
     /// Lets the losses so far only warn, and no longer stop a read. Returns how many objects that writes off.
     pub fn write_off(&self) -> Result<u64> {
         self.0.intake.rotten.lock().clear();
-        let roster = self.0.host.roster();
+        let producers = producers_under(&self.0.host.roster(), "");
         self.0.host.with_engine(|engine, _| {
-            let store = engine.store();
-            let (mut known, mut objects) = (written_off(store), 0);
-            for producer in store.producers() {
-                let losses = holes_in(store.runs(Shelf::Listed, producer))
-                    .filter(|hole| hole.is_loss || roster.member(producer).is_none());
-                let fresh = losses.filter(|hole| known.insert((producer, hole.positions.end)));
+            let (mut known, mut objects) = (written_off(engine.store()), 0);
+            for producer in producers {
+                let losses = holes_of(engine, producer).into_iter().filter(|hole| hole.is_loss);
+                let fresh = losses.filter(|hole| known.insert((producer, hole.positions.start)));
                 objects += fresh.map(|hole| hole.positions.end - hole.positions.start).sum::<u64>();
             }
             if objects > 0 {
-                store
-                    .save_file(WRITTEN_OFF_FILE, &minicbor::to_vec(known).expect("a Vec takes any write"))?;
+                let known = minicbor::to_vec(known).expect("a Vec takes any write");
+                engine.store().save_file(WRITTEN_OFF_FILE, &known)?;
             }
             Ok(objects)
         })
     }
+}
+
+/// One doubt for each reason that `why` gives for a producer's holes.
+pub(crate) fn doubts_about(
+    roster: &Roster,
+    producer: MachineId,
+    runs: &[Run],
+    holes: &[Hole],
+    why: impl Fn(&Hole) -> Absence,
+) -> Vec<Doubt> {
+    let mut absent = BTreeMap::new();
+    for hole in holes {
+        let entry = absent.entry(why(hole)).or_insert_with(|| Absent::new(roster, producer, why(hole)));
+        entry.add(hole.positions.clone());
+    }
+    absent.into_values().filter_map(|absent| absent.located_in(runs).into_doubt()).collect()
 }
 
 /// A file that cannot be read only makes the losses stop reads again.
@@ -118,6 +144,11 @@ mod tests {
     #[test]
     fn the_batch_after_a_hole_says_whether_it_is_backlog_or_a_loss() {
         assert_eq!(holes(&[(0..5, None), (8..9, SOME), (11..12, None)]), [(5..8, false), (9..11, true)]);
+    }
+
+    #[test]
+    fn a_first_run_that_names_a_batch_before_it_has_backlog_behind_it() {
+        assert_eq!(holes(&[(7..9, SOME)]), [(6..7, false)]);
     }
 
     #[test]

@@ -20,11 +20,13 @@ use std::time::Duration;
 use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf};
+use blindmesh_sync::Reach;
 use futures_util::future::join;
 use tokio::time::timeout;
 
 pub use self::doubt::{Absence, Absent, Doubt, Doubts};
 pub(crate) use self::fetch::Fetching;
+pub(crate) use self::holes::{Hole, doubts_about, holes_in};
 pub(crate) use self::roll_call::RollCalls;
 use crate::intake::folder_of;
 use crate::{Error, Reader, Result};
@@ -62,6 +64,18 @@ impl Reader {
         doubts.extend(self.rotten_under(prefix));
         doubts.extend(self.unsent_under(prefix).await?);
         Ok(doubts)
+    }
+
+    /// Lists what only archives that we cannot dial have. The follower fetches nothing from those.
+    pub(crate) async fn list_what_is_beyond_reach(&self) -> Result<()> {
+        let reach = self.0.host.with_engine(|engine, now| engine.reach(now));
+        if [Reach::Followed, Reach::Unfollowed]
+            .iter()
+            .all(|kind| reach.iter().any(|(_, reach)| reach == kind))
+        {
+            self.hear_archives("").await?;
+        }
+        Ok(())
     }
 
     /// Passes on the doubts about an answer, unless they are more than this reader's user will accept.
@@ -179,10 +193,12 @@ impl Reader {
 
 /// The machines whose objects could have names that start with `prefix`.
 pub(crate) fn producers_under(roster: &Roster, prefix: &str) -> BTreeSet<MachineId> {
-    let may_match = |producer: &MachineId| {
-        let folder = folder_of(roster, *producer) + "/";
-        folder.starts_with(prefix) || prefix.starts_with(&folder)
-    };
+    let may_match = |producer: &MachineId| may_hold(&folder_of(roster, *producer), prefix);
     let writers = roster.machines().filter(|machine| machine.role != Role::Archive);
     writers.map(|machine| machine.id).filter(may_match).collect()
+}
+
+/// Whether a producer's folder could have names that start with `prefix`.
+fn may_hold(folder: &str, prefix: &str) -> bool {
+    folder.starts_with(prefix) || prefix.strip_prefix(folder).is_some_and(|rest| rest.starts_with('/'))
 }

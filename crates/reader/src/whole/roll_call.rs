@@ -175,7 +175,7 @@ impl Reader {
         let (mut answers, mut attempts) = (BTreeMap::<_, Answer>::new(), BTreeMap::<_, u8>::new());
         let (mut asking, mut asked) = (FuturesUnordered::new(), BTreeSet::new());
         host.with_engine(|engine, now| engine.dial_if_alone(now));
-        let late = loop {
+        let mut late = loop {
             let (mut tally, mut awaited) = (Tally::default(), BTreeSet::new());
             for (archive, reach) in host.with_engine(|engine, now| engine.reach(now)) {
                 let attempts = attempts.entry(archive).or_default();
@@ -183,7 +183,7 @@ impl Reader {
                     (Some(answer), _) => tally.dark += usize::from(!answer.is_caught_up),
                     _ if asked.contains(&archive) => drop(awaited.insert(archive)),
                     _ if *attempts >= ATTEMPTS => tally.dark += 1,
-                    (None, Reach::Followed | Reach::Unfollowed) => {
+                    (None, Reach::Followed | Reach::Unfollowed | Reach::Detour) => {
                         *attempts += 1;
                         asked.insert(archive);
                         awaited.insert(archive);
@@ -212,6 +212,8 @@ impl Reader {
             }
         };
         late.iter().for_each(|archive| self.0.canvasser.shun_as_slow(*archive));
+        let reach = host.with_engine(|engine, now| engine.reach(now));
+        late.retain(|&archive| !reach.contains(&(archive, Reach::Detour)));
         self.roll_of(answers, late, producers)
     }
 
@@ -265,5 +267,41 @@ impl Reader {
             }
             unanswered = rest;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many milliseconds a call takes if it has an answer after 50, and then stays as it is.
+    fn takes(tally: Tally) -> u64 {
+        let mut clock = Clock::default();
+        (50..60_000).find(|&ms| clock.is_over(Duration::from_millis(ms), true, tally)).unwrap()
+    }
+
+    fn tally(asked: usize, dark: usize) -> Tally {
+        Tally { asked, dark, ..Tally::default() }
+    }
+
+    #[test]
+    fn a_slow_archive_gets_a_moment_and_then_none() {
+        assert_eq!(takes(tally(0, 0)), 50);
+        for (asked, dark) in [(1, 0), (2, 0), (1, 1), (1, 10), (2, 10)] {
+            assert_eq!(takes(tally(asked, dark)), 200);
+            assert_eq!(takes(Tally { are_all_shunned: true, ..tally(asked, dark) }), 50);
+        }
+    }
+
+    #[test]
+    fn archives_that_could_be_the_last_holders_in_reach_are_waited_for() {
+        for (asked, dark) in [(3, 0), (2, 1), (1, 2), (3, 10)] {
+            assert_eq!(takes(Tally { are_all_shunned: true, ..tally(asked, dark) }), 5_200);
+        }
+    }
+
+    #[test]
+    fn dials_that_hang_are_soon_taken_for_dark() {
+        assert_eq!(takes(Tally { expected: 10, ..Tally::default() }), 1_550);
     }
 }

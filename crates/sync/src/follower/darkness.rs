@@ -36,6 +36,14 @@ impl Darkness {
         self.send_stranded(cx, &[conn], self.stranded.clone());
     }
 
+    /// Analysts pass their queries to an archive through us, so they are told at once that we can reach it.
+    pub fn on_opened(&mut self, cx: &mut Cx, archive: MachineId, followers: &[ConnId]) {
+        if self.deaf_to.contains(&archive) {
+            self.deaf_to.retain(|&other| other != archive);
+            cx.send_all(followers, &Message::Deaf(self.deaf_to.clone()));
+        }
+    }
+
     /// Hearsay. It can show that objects exist, and so raise the alarm, but never counts as a copy.
     pub fn on_stranded(
         &self,

@@ -141,6 +141,7 @@ impl Follower {
         if follows(cx) {
             cx.send(conn, &Message::Follow(self.claims.list_of(archive).map(HaveList::digest)));
         }
+        self.darkness.on_opened(cx, archive, &self.census_takers(cx));
         self.fetcher.reconsider_claims_by(cx, &self.claims, archive);
     }
 
@@ -152,12 +153,12 @@ impl Follower {
         self.fetcher.on_closed(conn);
     }
 
-    /// The node has caught up since its start.
     /// The connected archives that may be able to reach this one.
     pub fn hearers_of(&self, cx: &Cx, archive: MachineId) -> Vec<ConnId> {
         self.probes.hearers_of(cx, archive)
     }
 
+    /// The node has caught up since its start.
     pub fn on_caught_up(&mut self) {
         self.is_caught_up = true;
     }

@@ -20,6 +20,8 @@ pub enum Reach {
     Followed,
     /// It can, directly or through another archive, but its runs have to be asked for.
     Unfollowed,
+    /// We cannot dial it, though it has an address. Another archive may still reach it.
+    Detour,
     /// Not yet: this node has only just started, or the connection has only just ended.
     Expected,
     /// It is dark, and dials to it hang.
@@ -66,6 +68,7 @@ impl Engine {
             return Reach::Expected;
         }
         match (is_dialled, self.go_between(archive)) {
+            (_, Some(_)) if can_meet => Reach::Detour,
             (_, Some(_)) => Reach::Unfollowed,
             (true, None) => Reach::Silent,
             (false, None) => Reach::Gone,

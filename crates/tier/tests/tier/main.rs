@@ -266,7 +266,7 @@ fn recovery_waits_for_the_bucket_and_says_so_if_it_is_down() {
             });
             Ok(())
         })
-        .map(|()| bodies)
+        .map(|_| bodies)
     };
     let bodies: Result<_> = recover(&archive, Duration::from_secs(120));
     assert!(bodies.unwrap().iter().eq(archive.log.iter().map(|parcel| &parcel.bodies)));

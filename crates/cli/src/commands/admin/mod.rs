@@ -4,6 +4,7 @@
 pub mod recover;
 pub mod remove;
 pub mod retract;
+mod salvage;
 pub mod trust;
 
 use std::io::{self, IsTerminal, Write};

@@ -4,22 +4,19 @@ use std::fs;
 use std::io::{self, IsTerminal, Read as _, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result, ensure};
-use blindmesh_node::admin::{
-    self, Recovered, RecoveryKey, Restated, Restatement, RestatementOutline, Salvaged,
-};
+use anyhow::{Context as _, Result};
+use blindmesh_node::admin::{self, Recovered, RecoveryKey, Restated, Restatement, RestatementOutline};
 use blindmesh_node::{Folder, Node};
 use blindmesh_roster::{Roster, Ticket};
-use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use zeroize::Zeroizing;
 
+use super::salvage::Read;
 use super::{Consent, Patience, Report, Step, await_consent, show_every_machine, show_machines};
 use crate::commands::{Context, usage};
-use crate::destination::Destination;
 use crate::local::{Call, Caller};
-use crate::output::{self, BAD, COMMAND, GOOD, count, paint, printable, say, say_json, short, size};
+use crate::output::{COMMAND, GOOD, count, paint, say, say_json, short};
 
 /// Twenty-four words, however they are spaced.
 const MAX_PHRASE_BYTES: u64 = 4096;
@@ -43,22 +40,6 @@ enum Action {
     Restate(RestateFlags),
     /// Give analysts back the keys to objects that only the phrase can open
     Keys(Patience),
-}
-
-#[derive(clap::Args)]
-struct Read {
-    /// Only names that start with this
-    #[arg(default_value = "")]
-    prefix: String,
-    /// The archive's --dir, or a copy of it. It is not changed
-    #[arg(long, value_name = "DIR")]
-    from: PathBuf,
-    /// The folder to write the files into
-    #[arg(short, long, value_name = "PATH")]
-    output: PathBuf,
-    /// Also read what is suspect, as you must if a thief has removed every gateway
-    #[arg(long)]
-    suspect: bool,
 }
 
 #[derive(clap::Args)]
@@ -129,77 +110,6 @@ fn read_phrase(file: Option<&Path>) -> Result<Zeroizing<String>> {
     let mut phrase = Zeroizing::new(String::with_capacity(MAX_PHRASE_BYTES as usize));
     source.take(MAX_PHRASE_BYTES).read_to_string(&mut phrase).context("cannot read the recovery phrase")?;
     Ok(phrase)
-}
-
-/// What `recover read` has come across so far.
-#[derive(Default)]
-struct Tally {
-    files: u64,
-    bytes: u64,
-    hidden: u64,
-    failed: u64,
-}
-
-impl Read {
-    fn run(&self, recovery: RecoveryKey, json: bool) -> Result<()> {
-        let spinner = output::spinner("Listing the archive");
-        let salvage = admin::salvage(&Folder::new(&self.from), recovery, &self.output, self.suspect)?;
-        drop(spinner);
-
-        let (bar, mut tally) = (output::byte_bar("Reading", None), Tally::default());
-        let mut destination = Destination::new(&self.output);
-        salvage
-            .each_name(&self.prefix, |found| Self::take(found, &mut destination, &bar, json, &mut tally))?;
-        drop(bar);
-        if !json {
-            say!(
-                "Wrote {} ({}) under {}",
-                count(tally.files, "file"),
-                size(tally.bytes),
-                self.output.display()
-            )?;
-        }
-        if tally.hidden > 0 {
-            let hidden = count(tally.hidden, "name");
-            writeln!(
-                anstream::stderr(),
-                "Left out {hidden} with only suspect or retracted versions: see --suspect."
-            )?;
-        }
-        let lost = tally.failed + salvage.unopened();
-        ensure!(
-            lost == 0,
-            "{} could not be read or written: try another archive's folder",
-            count(lost, "object")
-        );
-        Ok(())
-    }
-
-    /// One file's failure stops no other.
-    fn take(
-        found: Salvaged<'_>,
-        to: &mut Destination<'_>,
-        bar: &ProgressBar,
-        json: bool,
-        tally: &mut Tally,
-    ) -> Result<()> {
-        let Salvaged::File(file) = found else {
-            tally.hidden += 1;
-            return Ok(());
-        };
-        let (name, size) = (&file.stat().name, file.stat().size);
-        let written = to.write(name, |out| Ok(file.write_to(&mut bar.wrap_write(out))?));
-        if let Err(error) = written {
-            tally.failed += 1;
-            let said = printable(&format!("{name}: {}", crate::describe(&error)));
-            return Ok(bar.suspend(|| writeln!(anstream::stderr(), "{} {said}", paint(BAD, "failed:")))?);
-        }
-        (tally.files, tally.bytes) = (tally.files + 1, tally.bytes + size);
-        if json {
-            say_json(&json!({"name": name, "size": size}))?;
-        }
-        Ok(())
-    }
 }
 
 impl Join {

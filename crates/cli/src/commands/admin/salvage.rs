@@ -1,0 +1,108 @@
+//! `recover read`: the dataset from one archive's folder, with no node and no network.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use blindmesh_node::admin::{self, RecoveryKey, Salvaged, SalvagedFile};
+use blindmesh_node::{Doubt, Folder};
+use indicatif::ProgressBar;
+use serde_json::json;
+
+use crate::destination::Destination;
+use crate::local::Failure;
+use crate::output::{self, BAD, count, paint, printable, remark, say, say_json, size};
+
+#[derive(clap::Args)]
+pub struct Read {
+    /// Only names that start with this
+    #[arg(default_value = "")]
+    prefix: String,
+    /// The archive's --dir, or a copy of it. It is not changed
+    #[arg(long, value_name = "DIR")]
+    from: PathBuf,
+    /// The folder to write the files into
+    #[arg(short, long, value_name = "PATH")]
+    output: PathBuf,
+    /// Also read what is suspect, as you must if a thief has removed every gateway
+    #[arg(long)]
+    suspect: bool,
+}
+
+/// Writes files, and counts what it comes across.
+struct Rescue<'a> {
+    destination: Destination<'a>,
+    bar: ProgressBar,
+    json: bool,
+    files: u64,
+    bytes: u64,
+    hidden: u64,
+    failed: u64,
+    is_damaged: bool,
+}
+
+impl Read {
+    /// Writes all that it can, even what may be out of date: this folder may be all that is left.
+    pub fn run(&self, recovery: RecoveryKey, json: bool) -> Result<()> {
+        let spinner = output::spinner("Listing the archive");
+        let salvage = admin::salvage(&Folder::new(&self.from), recovery, &self.output, self.suspect)?;
+        drop(spinner);
+
+        let (destination, bar) = (Destination::new(&self.output), output::byte_bar("Reading", None));
+        let mut rescue =
+            Rescue { destination, bar, json, files: 0, bytes: 0, hidden: 0, failed: 0, is_damaged: false };
+        salvage.each_name(&self.prefix, |found| match found {
+            Salvaged::File(file) => rescue.write(&file),
+            Salvaged::Hidden => {
+                rescue.hidden += 1;
+                Ok(())
+            }
+        })?;
+        rescue.bar.finish_and_clear();
+        let Rescue { files, bytes, hidden, failed, is_damaged, .. } = rescue;
+        if !json {
+            say!("Wrote {} ({}) under {}", count(files, "file"), size(bytes), self.output.display())?;
+        }
+        if hidden > 0 {
+            remark(format!(
+                "Left out {} with only suspect or retracted versions: see --suspect.",
+                count(hidden, "name")
+            ))?;
+        }
+        let doubts = salvage.check(&self.prefix);
+        doubts.iter().try_for_each(remark)?;
+        let message = match failed {
+            0 => "the folder is not whole, so files may be missing, short or out of date".to_owned(),
+            _ => format!(
+                "{} could not be read or written: try another archive's folder",
+                count(failed, "file")
+            ),
+        };
+        ensure!(
+            failed == 0 && !doubts.any_lack(),
+            Failure { message, is_lack: is_damaged || doubts.any_lack() }
+        );
+        Ok(())
+    }
+}
+
+impl Rescue<'_> {
+    /// One file's failure stops no other.
+    fn write(&mut self, file: &SalvagedFile<'_>) -> Result<()> {
+        let (name, size) = (&file.stat().name, file.stat().size);
+        let written = self.destination.write(name, |out| Ok(file.write_to(&mut self.bar.wrap_write(out))?));
+        if let Err(error) = written {
+            (self.failed, self.is_damaged) = (self.failed + 1, self.is_damaged || crate::is_lack(&error));
+            let said = printable(&format!("{name}: {}", crate::describe(&error)));
+            return Ok(self
+                .bar
+                .suspend(|| writeln!(anstream::stderr(), "{} {said}", paint(BAD, "failed:")))?);
+        }
+        (self.files, self.bytes) = (self.files + 1, self.bytes + size);
+        if self.json {
+            let doubts: Vec<_> = file.doubts().iter().map(Doubt::code).collect();
+            say_json(&json!({"name": name, "size": size, "id": file.stat().id, "doubts": doubts}))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,293 @@
+//! An answer is whole, or says what it lacks.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use blindmesh_links::{Kind, Network};
+
+use crate::field::*;
+
+/// What a command printed, and what it warned of. It must succeed.
+fn answer(node: &Node, args: &[&str]) -> Result<(String, String)> {
+    let output = attempt(node, args)?;
+    assert!(output.status.success(), "{args:?}: {output:?}");
+    Ok((String::from_utf8_lossy(&output.stdout).into(), String::from_utf8_lossy(&output.stderr).into()))
+}
+
+/// The bytes of a name, which must come with no warning.
+fn sure(node: &Node, name: &str) -> Result<String> {
+    let (text, warning) = answer(node, &["get", name])?;
+    assert_eq!(warning, "");
+    Ok(text)
+}
+
+/// Checks that a command exits 3, and says this.
+fn assert_not_whole(node: &Node, args: &[&str], what: &str) -> Result<()> {
+    let output = attempt(node, args)?;
+    assert_eq!(output.status.code(), Some(UNHEALTHY), "{args:?}: {output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains(what), "{args:?}: {output:?}");
+    assert!(args[0] != "get" || args.contains(&"-r") || output.stdout.is_empty(), "{output:?}");
+    Ok(())
+}
+
+fn last_segment(node: &Node) -> PathBuf {
+    files_under(&node.data_dir().join("segments")).into_iter().max().expect("it has a segment")
+}
+
+fn length(path: &Path) -> u64 {
+    path.metadata().expect("it exists").len()
+}
+
+#[test]
+fn a_read_just_after_a_put_has_that_version() -> Result<()> {
+    let mesh = mesh()?;
+    mesh.start_all()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    for number in 0..30 {
+        gateway.put_replicated("level", number.to_string().as_bytes())?;
+        assert_eq!(sure(analyst, "gateway-0/level")?, number.to_string());
+        let saved = gateway.put_replicated(&format!("{number}.csv"), b"")?;
+        assert!(analyst.ls()?.iter().any(|listed| listed.id == saved.id));
+    }
+    Ok(())
+}
+
+#[test]
+fn an_analyst_whose_link_has_died_silently_gives_no_old_version_unasked() -> Result<()> {
+    let (mesh, network) = (mesh()?, Network::start(Kind::Stream, 0).unwrap());
+    let (gateway, analyst, link) = (&mesh["gateway-0"], &mesh["analyst-0"], network.add_node().unwrap());
+    gateway.put_replicated("level", b"old")?;
+    // It keeps the bytes, so that only its knowledge of names is at stake.
+    analyst.set_flags(["--keep", "all", "--proxy", &format!("socks5://{}", link.proxy().unwrap())]);
+    analyst.start()?;
+    analyst.sync()?;
+    assert_eq!(sure(analyst, "gateway-0/level")?, "old");
+
+    link.disconnect();
+    gateway.put_replicated("level", b"new")?;
+    assert_not_whole(analyst, &["get", "gateway-0/level"], "no archive")?;
+    assert_not_whole(analyst, &["ls"], "no archive")?;
+    let (listing, warning) = answer(analyst, &["ls", "--stale"])?;
+    assert!(listing.contains("gateway-0/level") && warning.contains("no archive"), "{warning}");
+
+    link.connect();
+    assert_eq!(answer(analyst, &["get", "gateway-0/level"])?.0, "new");
+    Ok(())
+}
+
+#[test]
+fn frozen_and_dead_archives_cost_no_replicated_write_and_only_warn() -> Result<()> {
+    let mesh = Fleet::running(BINARY, 1, 9, 1)?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    mesh.converge()?;
+    mesh["archive-0"].pause();
+    for (version, dead) in [("a", "archive-1"), ("b", "archive-2"), ("c", "archive-3")] {
+        mesh[dead].kill();
+        gateway.put_replicated("level", version.as_bytes())?;
+        let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
+        assert!(text == version && warning.contains(dead), "{text} {warning}");
+    }
+    assert!(answer(analyst, &["ls", "gateway-0/nothing"])?.1.contains("dark"));
+    assert_not_whole(analyst, &["get", "gateway-0/nothing"], "may exist")
+}
+
+#[test]
+fn an_archive_that_claims_what_it_does_not_have_stops_no_read() -> Result<()> {
+    let mut mesh = mesh()?;
+    let liar = mesh.enrol(Role::Archive, 1)?.remove(0);
+    liar.set_env("BLINDMESH_PLANT", "invent-claims");
+    mesh["analyst-0"].sync()?;
+    mesh.start_all()?;
+    for version in ["a", "b", "c"] {
+        mesh["gateway-0"].put_replicated("level", version.as_bytes())?;
+        liar.wait_for("its copy", |status| {
+            status.objects.held == status.objects.known && status.objects.held > 0
+        })?;
+        assert_eq!(answer(&mesh["analyst-0"], &["get", "gateway-0/level"])?.0, version);
+    }
+    Ok(())
+}
+
+#[test]
+fn what_only_archives_that_dial_hold_is_listed_and_read() -> Result<()> {
+    let mut mesh = Fleet::found(BINARY)?;
+    let hubs = [mesh.add(Role::Archive), mesh.add(Role::Archive)];
+    let homes = [mesh.add_at(Role::Archive, None), mesh.add_at(Role::Archive, None)];
+    fs::create_dir_all(hubs[1].dir())?;
+    let Some(_disk) = own_disk(hubs[1].dir(), 64 * MIB) else { return Ok(()) };
+    mesh.admit(&mesh["analyst-0"], &[&hubs[..], &homes].concat(), false)?;
+    mesh.enrol(Role::Gateway, 1)?;
+    mesh.start_all()?;
+    let (gateway, analyst, large) = (&mesh["gateway-0"], &mesh["analyst-0"], noise_bytes(0, 3 * MIB));
+    gateway.put_replicated("level", b"old")?;
+    mesh.converge()?;
+
+    analyst.stop();
+    fill(&hubs[1].dir().join("syslog"))?;
+    wait_for_alert(&hubs[1], "disk_full")?;
+    let new = gateway.put_replicated("level", b"new")?;
+    gateway.put_replicated("photo", &large)?;
+    gateway.stop();
+    hubs[0].kill();
+
+    analyst.start()?;
+    assert_eq!(analyst.sync()?.objects.known, 3);
+    assert_eq!(analyst.ls()?.len(), 3);
+    assert_eq!((analyst.get("gateway-0/level")?, analyst.get(new.id)?), (b"new".into(), b"new".into()));
+    assert!(analyst.get("gateway-0/photo")? == large);
+    hubs[1].kill();
+    Ok(())
+}
+
+#[test]
+fn an_analyst_with_a_full_disk_says_so_and_recovers() -> Result<()> {
+    let mut mesh = mesh()?;
+    let laptop = mesh.add(Role::Analyst);
+    fs::create_dir_all(laptop.dir())?;
+    let Some(_disk) = own_disk(laptop.dir(), 64 * MIB) else { return Ok(()) };
+    mesh.admit(&mesh["analyst-0"], std::slice::from_ref(&laptop), false)?;
+    mesh["analyst-0"].sync()?;
+    mesh["gateway-0"].put_replicated("level", b"old")?;
+    laptop.start()?;
+    laptop.sync()?;
+    assert_eq!(sure(&laptop, "gateway-0/level")?, "old");
+
+    let film = laptop.dir().join("holiday.mov");
+    fill(&film)?;
+    mesh["gateway-0"].put_replicated("level", b"new")?;
+    assert_not_whole(&laptop, &["get", "gateway-0/level"], "full")?;
+    assert_not_whole(&laptop, &["ls", "gateway-0/"], "full")?;
+    let (text, warning) = answer(&laptop, &["get", "--stale", "gateway-0/level"])?;
+    assert!(text == "old" && warning.contains("full"), "{text} {warning}");
+
+    fs::remove_file(film)?;
+    wait_until("the right answer", || Ok(laptop.get("gateway-0/level").is_ok()))?;
+    assert_eq!(sure(&laptop, "gateway-0/level")?, "new");
+    laptop.kill();
+    Ok(())
+}
+
+#[test]
+fn a_batch_that_rotted_on_an_analyst_is_fetched_again_before_it_answers() -> Result<()> {
+    for loses_catalog in [true, false] {
+        let mesh = mesh()?;
+        let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+        analyst.start()?;
+        let mut starts = Vec::new();
+        for (name, text) in [("level", "old"), ("level", "new"), ("later", "")] {
+            gateway.put_replicated(name, text.as_bytes())?;
+            analyst.sync()?;
+            starts.push(length(&last_segment(analyst)));
+        }
+        analyst.stop();
+        spoil(&last_segment(analyst), starts[0] + 60, 8)?;
+        if loses_catalog {
+            fs::remove_dir_all(analyst.data_dir().join("catalog"))?;
+        }
+        assert_eq!(sure(analyst, "gateway-0/level")?, "new");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_analyst_that_keeps_only_its_own_objects_still_reads_every_name() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    analyst.set_flags(["--keep", "own", "--disk-budget", "10GB"]);
+    analyst.start()?;
+    for text in ["12", "13"] {
+        gateway.put_replicated("rain", text.as_bytes())?;
+        assert_eq!(sure(analyst, "gateway-0/rain")?, text);
+    }
+    assert_eq!(analyst.ls()?.len(), 2);
+    assert_eq!(exit_code(analyst, &["get", "gateway-0/snow"])?, 1);
+    Ok(())
+}
+
+#[test]
+fn a_file_whose_last_part_rotted_unsent_never_reads_short_unasked() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst, logger) = (&mesh["gateway-0"], &mesh["analyst-0"], mesh.root().join("logger"));
+    fs::create_dir(&logger)?;
+    gateway.set_flags(OFFLINE);
+    gateway.add_flags(["--watch", logger.to_str().unwrap(), "--watch-interval", "5ms"]);
+    gateway.start()?;
+    let mut file = fs::File::create(logger.join("level.csv"))?;
+    for (saved, rows) in (1..).zip(["first,1\n".to_owned(), hex::encode(noise_bytes(0, 4000)) + "\n"]) {
+        file.write_all(rows.as_bytes())?;
+        gateway.wait_for("the rows to be saved", |status| status.objects.unreplicated == saved)?;
+    }
+    gateway.stop();
+    fs::remove_dir_all(logger)?;
+    spoil(&outbox_log(gateway), length(&outbox_log(gateway)) - 1500, 16)?;
+
+    // At first only the gateway's report tells of the loss, and then the hole in its log.
+    analyst.start()?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    wait_for_alert(analyst, "gateway_saved_lost")?;
+    assert_not_whole(analyst, &["get", "gateway-0/level.csv"], "lost")?;
+    gateway.put("later", b"lives on")?;
+    exit_code(gateway, &["write-off"])?;
+    gateway.sync()?;
+    assert_not_whole(analyst, &["get", "gateway-0/level.csv"], "lost")?;
+    assert_eq!(sure(analyst, "gateway-0/later")?, "lives on");
+
+    let out = mesh.root().join("out");
+    assert_not_whole(analyst, &["get", "-r", "", "-o", out.to_str().unwrap()], "level.csv")?;
+    assert_eq!(files_under(&out), [out.join("gateway-0/later")]);
+    assert_eq!(answer(analyst, &["get", "--stale", "gateway-0/level.csv"])?.0, "first,1\n");
+    answer(analyst, &["write-off"])?;
+    let (text, warning) = answer(analyst, &["get", "gateway-0/level.csv"])?;
+    assert!(text == "first,1\n" && warning.contains("written off"), "{warning}");
+    Ok(())
+}
+
+/// The exit code of `recover read`, what it wrote, and what it said.
+fn rescue(mesh: &Fleet, flags: &[&str]) -> Result<(i32, BTreeMap<String, String>, String)> {
+    let (phrase, out) = (mesh.root().join("phrase"), tempfile::tempdir()?);
+    fs::write(&phrase, mesh.recovery_phrase())?;
+    let mut command = mesh["analyst-0"].plain_command(["recover", "read", "--from"]);
+    command.arg(mesh["archive-0"].dir()).arg("-o").arg(out.path()).arg("--phrase-file").arg(phrase);
+    let output = command.args(flags).output()?;
+    let read = |path: PathBuf| {
+        (path.file_name().unwrap().to_string_lossy().into(), fs::read_to_string(path).unwrap())
+    };
+    let files = files_under(out.path()).into_iter().map(read).collect();
+    Ok((output.status.code().unwrap(), files, String::from_utf8_lossy(&output.stderr).into()))
+}
+
+#[test]
+fn recover_read_finds_any_batch_that_has_rotted_and_writes_the_rest() -> Result<()> {
+    let mesh = mesh()?;
+    let (archive, mut starts) = (&mesh["archive-0"], vec![0]);
+    mesh["gateway-0"].start()?;
+    let saved = [("level", "old"), ("level", "new"), ("rain", "12 mm"), ("later", "3")];
+    for (name, text) in saved {
+        mesh["gateway-0"].put_replicated(name, text.as_bytes())?;
+        starts.push(length(&last_segment(archive)));
+    }
+    archive.kill();
+    let latest_without = |lost: usize| -> BTreeMap<_, _> {
+        let kept = saved.iter().enumerate().filter(|(index, _)| *index != lost);
+        kept.map(|(_, (name, text))| (name.to_string(), text.to_string())).collect()
+    };
+    let (code, files, _) = rescue(&mesh, &[])?;
+    assert_eq!((code, files), (0, latest_without(0)));
+
+    for (lost, start) in starts[..saved.len()].iter().enumerate() {
+        spoil(&last_segment(archive), start + 60, 8)?;
+        let (code, files, said) = rescue(&mesh, &[])?;
+        assert_eq!((code, files), (UNHEALTHY, latest_without(lost)), "{said}");
+        assert!(said.contains("damaged in 1 place"), "{said}");
+        assert_eq!(said.contains("1 object of gateway-0"), lost + 1 < saved.len(), "{said}");
+        spoil(&last_segment(archive), start + 60, 8)?;
+    }
+
+    // A write that a crash cut short was never acknowledged.
+    fs::File::options().write(true).open(last_segment(archive))?.set_len(starts[3] + 60)?;
+    let (code, files, said) = rescue(&mesh, &[])?;
+    assert_eq!((code, files), (0, latest_without(3)), "{said}");
+    Ok(())
+}
