@@ -2,28 +2,30 @@
 //!
 //! BLAKE3 is a tree, so a range and the hashes along its path are proof enough. A large object keeps
 //! the upper levels of its tree in an *outboard*: 64 bytes for each 64 KiB, in post-order.
+//!
+//! A proof is the part of the tree over the range, in pre-order: each parent as its two children's
+//! hashes, and as its bytes each subtree that is a single chunk, or is wholly wanted and at most a group.
+//! These are the bytes of the `bao-tree` crate. That cannot walk a tree of 4 GiB on a 32-bit machine, so
+//! the walk is done here, with every size in 64 bits.
 
 use std::{
     io::{self, Read, Write},
     ops::Range,
 };
 
-use bao_tree::{
-    BaoTree, BlockSize, ChunkNum, ChunkRanges,
-    io::{
-        BaoContentItem, EncodeError,
-        outboard::PostOrderOutboard,
-        sync::{self as bao, DecodeResponseIter},
-    },
-};
+use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
 use bytes::Bytes;
 
 use crate::{Error, MAX_OBJECT_BYTES, ObjectId};
 
 /// The unit in which a large object is checked when it is read from disk.
-pub const GROUP_BYTES: u64 = GROUP.bytes() as u64;
+pub const GROUP_BYTES: u64 = 64 << 10;
 
-const GROUP: BlockSize = BlockSize::from_chunk_log(6);
+const CHUNK_BYTES: u64 = blake3::CHUNK_LEN as u64;
+const PAIR_BYTES: u64 = 64;
+
+/// The hashes of a parent's children.
+type Pair = [ChainingValue; 2];
 
 /// Why a holder could not prove a range.
 #[derive(Debug, thiserror::Error)]
@@ -41,12 +43,13 @@ pub enum ProveError {
 
 /// The length of the outboard of an object of this size.
 pub fn outboard_len(size: u64) -> u64 {
-    tree(size).outboard_size()
+    size.div_ceil(GROUP_BYTES).saturating_sub(1) * PAIR_BYTES
 }
 
 /// Reads `size` bytes of `data`, writes their outboard as it goes, and returns their hash.
-pub fn outboard(data: impl Read, size: u64, out: impl Write) -> io::Result<ObjectId> {
-    bao::outboard_post_order(data, tree(size), out).map(|hash| ObjectId::from_bytes(hash.into()))
+pub fn outboard(mut data: impl Read, size: u64, mut out: impl Write) -> io::Result<ObjectId> {
+    let mut group = vec![0; size.min(GROUP_BYTES) as usize];
+    write_outboard(Subtree::root(size), &mut data, &mut group, &mut out).map(ObjectId::from_bytes)
 }
 
 /// Proves `range` of a large object, checking it on the way. `data` and `outboard` each fill a
@@ -58,16 +61,12 @@ pub fn prove(
     data: impl Fn(u64, &mut [u8]) -> io::Result<()>,
     outboard: impl Fn(u64, &mut [u8]) -> io::Result<()>,
 ) -> Result<Bytes, ProveError> {
-    let chunks = chunks(size, &range).map_err(|_| ProveError::BadRange)?;
-    let outboard = PostOrderOutboard { root: (*id.as_bytes()).into(), tree: tree(size), data: At(outboard) };
     let mut proof = Vec::new();
-    match bao::encode_ranges_validated(At(data), outboard, &chunks, &mut proof) {
-        Ok(()) => Ok(proof.into()),
-        Err(EncodeError::Io(error)) if error.kind() != io::ErrorKind::UnexpectedEof => {
-            Err(ProveError::Io(error))
-        }
-        Err(_) => Err(ProveError::Damaged),
-    }
+    Stored { data, outboard, range: &range }.walk_from_root(id, size, &mut |part| match part {
+        Part::Parent(pair) => proof.extend_from_slice(pair.as_flattened()),
+        Part::Group(group, bytes) => prove_in_memory(group, bytes, &range, &mut proof),
+    })?;
+    Ok(proof.into())
 }
 
 /// Proves `range` of an object that is in memory, and has no outboard.
@@ -86,44 +85,200 @@ pub fn read_checked(
     data: impl Fn(u64, &mut [u8]) -> io::Result<()>,
     outboard: impl Fn(u64, &mut [u8]) -> io::Result<()>,
 ) -> Result<Bytes, ProveError> {
-    let proof = prove(id, size, range.clone(), data, outboard)?;
-    check(id, size, range, &proof).map_err(|_| ProveError::Damaged)
+    let mut out = Vec::new();
+    Stored { data, outboard, range: &range }.walk_from_root(id, size, &mut |part| {
+        if let Part::Group(group, bytes) = part {
+            out.extend_from_slice(group.clip(bytes, &range));
+        }
+    })?;
+    Ok(out.into_boxed_slice().into())
 }
 
 /// Checks a proof, and returns exactly the bytes of `range`.
 pub fn check(id: ObjectId, size: u64, range: Range<u64>, mut proof: &[u8]) -> Result<Bytes, Error> {
-    let chunks = chunks(size, &range)?;
-    let mut out = Vec::with_capacity(proof.len());
-    for item in DecodeResponseIter::new((*id.as_bytes()).into(), tree(size), &mut proof, &chunks) {
-        if let BaoContentItem::Leaf(leaf) = item.map_err(|_| Error::BadHash)? {
-            let within =
-                |offset: u64| offset.saturating_sub(leaf.offset).min(leaf.data.len() as u64) as usize;
-            out.extend_from_slice(&leaf.data[within(range.start)..within(range.end)]);
-        }
+    if !is_inside(&range, size) {
+        return Err(Error::OutOfBounds("range"));
     }
+    let mut out = Vec::with_capacity(proof.len());
+    check_subtree(Subtree::root(size), *id.as_bytes(), &range, &mut proof, &mut out).ok_or(Error::BadHash)?;
     if proof.is_empty() { Ok(out.into()) } else { Err(Error::TrailingBytes) }
 }
 
 /// Reads from memory, in the shape that [`prove`] asks for.
 pub fn from_memory(bytes: &[u8]) -> impl Fn(u64, &mut [u8]) -> io::Result<()> {
-    move |offset, buffer| bao::ReadAt::read_exact_at(&bytes, offset, buffer)
-}
-
-fn tree(size: u64) -> BaoTree {
-    BaoTree::new(size, GROUP)
-}
-
-fn chunks(size: u64, range: &Range<u64>) -> Result<ChunkRanges, Error> {
-    if range.is_empty() || range.end > size || size > MAX_OBJECT_BYTES {
-        return Err(Error::OutOfBounds("range"));
+    move |offset, buffer| {
+        usize::try_from(offset).ok().and_then(|at| bytes.get(at..)).unwrap_or_default().read_exact(buffer)
     }
-    Ok(ChunkRanges::from(ChunkNum::full_chunks(range.start)..ChunkNum::chunks(range.end)))
 }
 
-struct At<F>(F);
+fn is_inside(range: &Range<u64>, size: u64) -> bool {
+    !range.is_empty() && range.end <= size && size <= MAX_OBJECT_BYTES
+}
 
-impl<F: Fn(u64, &mut [u8]) -> io::Result<()>> bao::ReadAt for At<F> {
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0(offset, buffer).map(|()| buffer.len())
+fn write_outboard(
+    tree: Subtree,
+    data: &mut impl Read,
+    group: &mut [u8],
+    out: &mut impl Write,
+) -> io::Result<ChainingValue> {
+    if tree.len <= GROUP_BYTES {
+        let bytes = &mut group[..tree.len as usize];
+        return data.read_exact(bytes).map(|()| tree.hash(bytes));
+    }
+    let [left, right] = tree.children();
+    let pair = [write_outboard(left, data, group, out)?, write_outboard(right, data, group, out)?];
+    out.write_all(pair.as_flattened())?;
+    Ok(tree.merge(&pair))
+}
+
+/// Below a group no hashes are stored, so they are worked out.
+fn prove_in_memory(tree: Subtree, bytes: &[u8], range: &Range<u64>, proof: &mut Vec<u8>) {
+    if tree.goes_as_bytes(range) {
+        return proof.extend_from_slice(bytes);
+    }
+    let [left, right] = tree.children();
+    let (first, second) = bytes.split_at(left.len as usize);
+    proof.extend_from_slice([left.hash(first), right.hash(second)].as_flattened());
+    for (child, bytes) in [(left, first), (right, second)] {
+        if child.overlaps(range) {
+            prove_in_memory(child, bytes, range, proof);
+        }
+    }
+}
+
+fn check_subtree(
+    tree: Subtree,
+    hash: ChainingValue,
+    range: &Range<u64>,
+    proof: &mut &[u8],
+    out: &mut Vec<u8>,
+) -> Option<()> {
+    if tree.goes_as_bytes(range) {
+        let bytes = proof.split_off(..tree.len as usize)?;
+        return (tree.hash(bytes) == hash).then(|| out.extend_from_slice(tree.clip(bytes, range)));
+    }
+    let mut pair = Pair::default();
+    proof.read_exact(pair.as_flattened_mut()).ok().filter(|()| tree.merge(&pair) == hash)?;
+    let mut wanted = tree.children().into_iter().zip(pair).filter(|(child, _)| child.overlaps(range));
+    wanted.try_for_each(|(child, hash)| check_subtree(child, hash, range, proof, out))
+}
+
+/// A range of an object on a disk.
+struct Stored<'a, D, O> {
+    data: D,
+    outboard: O,
+    range: &'a Range<u64>,
+}
+
+/// A part of the tree that has been read and checked.
+enum Part<'a> {
+    Parent(&'a Pair),
+    Group(Subtree, &'a [u8]),
+}
+
+impl<D, O> Stored<'_, D, O>
+where
+    D: Fn(u64, &mut [u8]) -> io::Result<()>,
+    O: Fn(u64, &mut [u8]) -> io::Result<()>,
+{
+    /// Visits the parts over the range, in pre-order.
+    fn walk_from_root(
+        &self,
+        id: ObjectId,
+        size: u64,
+        visit: &mut impl FnMut(Part),
+    ) -> Result<(), ProveError> {
+        if !is_inside(self.range, size) {
+            return Err(ProveError::BadRange);
+        }
+        let mut group = vec![0; size.min(GROUP_BYTES) as usize];
+        self.walk(Subtree::root(size), *id.as_bytes(), &mut group, visit)
+    }
+
+    fn walk(
+        &self,
+        tree: Subtree,
+        hash: ChainingValue,
+        group: &mut [u8],
+        visit: &mut impl FnMut(Part),
+    ) -> Result<(), ProveError> {
+        let intact = |found| if found == hash { Ok(()) } else { Err(ProveError::Damaged) };
+        if tree.len <= GROUP_BYTES {
+            let bytes = &mut group[..tree.len as usize];
+            (self.data)(tree.start, bytes).map_err(unread)?;
+            return intact(tree.hash(bytes)).map(|()| visit(Part::Group(tree, bytes)));
+        }
+        let mut pair = Pair::default();
+        (self.outboard)(tree.pair_offset(), pair.as_flattened_mut()).map_err(unread)?;
+        intact(tree.merge(&pair))?;
+        visit(Part::Parent(&pair));
+        let mut wanted =
+            tree.children().into_iter().zip(pair).filter(|(child, _)| child.overlaps(self.range));
+        wanted.try_for_each(|(child, hash)| self.walk(child, hash, group, visit))
+    }
+}
+
+fn unread(error: io::Error) -> ProveError {
+    if error.kind() == io::ErrorKind::UnexpectedEof { ProveError::Damaged } else { ProveError::Io(error) }
+}
+
+/// A node of BLAKE3's tree, as the bytes that lie under it.
+#[derive(Clone, Copy)]
+struct Subtree {
+    start: u64,
+    len: u64,
+    is_root: bool,
+    /// Where the pairs of its descendants begin in the outboard. Its own follows them.
+    outboard_start: u64,
+}
+
+impl Subtree {
+    fn root(size: u64) -> Self {
+        Self { start: 0, len: size, is_root: true, outboard_start: 0 }
+    }
+
+    /// It must be longer than a chunk.
+    fn children(self) -> [Self; 2] {
+        let left = Self { len: hazmat::left_subtree_len(self.len), is_root: false, ..self };
+        let outboard_start = self.outboard_start + outboard_len(left.len);
+        [
+            left,
+            Self { start: self.start + left.len, len: self.len - left.len, is_root: false, outboard_start },
+        ]
+    }
+
+    fn pair_offset(self) -> u64 {
+        self.outboard_start + outboard_len(self.len) - PAIR_BYTES
+    }
+
+    fn overlaps(self, range: &Range<u64>) -> bool {
+        self.start < range.end && range.start < self.start + self.len
+    }
+
+    /// Whether a proof has its bytes in place of its children: it is small, and every chunk is wanted.
+    fn goes_as_bytes(self, range: &Range<u64>) -> bool {
+        let has_first = range.start < self.start + CHUNK_BYTES;
+        let has_last = range.end.next_multiple_of(CHUNK_BYTES) >= self.start + self.len;
+        self.len <= GROUP_BYTES && has_first && has_last
+    }
+
+    /// Those of its `bytes` that are in `range`.
+    fn clip<'a>(self, bytes: &'a [u8], range: &Range<u64>) -> &'a [u8] {
+        let within = |offset: u64| offset.saturating_sub(self.start).min(self.len) as usize;
+        &bytes[within(range.start)..within(range.end)]
+    }
+
+    fn hash(self, bytes: &[u8]) -> ChainingValue {
+        if self.is_root {
+            return blake3::hash(bytes).into();
+        }
+        blake3::Hasher::new().set_input_offset(self.start).update(bytes).finalize_non_root()
+    }
+
+    fn merge(self, [left, right]: &Pair) -> ChainingValue {
+        if self.is_root {
+            return hazmat::merge_subtrees_root(left, right, Mode::Hash).into();
+        }
+        hazmat::merge_subtrees_non_root(left, right, Mode::Hash)
     }
 }

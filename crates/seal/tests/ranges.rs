@@ -2,8 +2,11 @@
 
 use std::ops::Range;
 
+use bao_tree::io::{outboard::PostOrderMemOutboard, sync::encode_ranges_validated};
+use bao_tree::{BlockSize, ChunkNum, ChunkRanges};
+use blake3::hazmat::{HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
 use blindmesh_seal::{
-    Entropy, Error, ObjectId, SeededEntropy,
+    Entropy, Error, MAX_OBJECT_BYTES, ObjectId, SeededEntropy,
     range::{self, GROUP_BYTES, ProveError, from_memory},
 };
 use bytes::Bytes;
@@ -52,6 +55,18 @@ proptest! {
         prop_assert!(range::check(held.id, size, range.clone(), &proof).unwrap() == expected);
         prop_assert!(range::prove_small(held.id, &held.data, range.clone()).unwrap() == proof);
         prop_assert!(held.read(range).unwrap() == expected);
+    }
+
+    #[test]
+    fn outboards_and_proofs_are_those_of_bao_tree((size, range) in size_and_range()) {
+        let held = Held::new(size);
+        let theirs = PostOrderMemOutboard::create(&held.data, BlockSize::from_chunk_log(6));
+        let chunks = ChunkRanges::from(ChunkNum::full_chunks(range.start)..ChunkNum::chunks(range.end));
+        let mut proof = Vec::new();
+        encode_ranges_validated(&held.data[..], &theirs, &chunks, &mut proof).unwrap();
+
+        prop_assert!(held.outboard == theirs.data);
+        prop_assert!(held.prove(range).unwrap() == proof);
     }
 
     #[test]
@@ -109,4 +124,27 @@ fn a_range_outside_the_object_is_the_askers_fault() {
 #[test]
 fn an_audit_of_a_few_bytes_costs_two_kilobytes() {
     assert!(Held::new(12_000_000).prove(7_000_000..7_000_016).unwrap().len() <= 2048);
+}
+
+/// Only the path to the last group is real. Whatever lies to its left is known by a made-up hash.
+#[test]
+fn the_end_of_an_object_too_large_for_32_bits_is_proved() {
+    const LEFT: [u8; 32] = [7; 32];
+    for size in [4 << 30, (4 << 30) + GROUP_BYTES, MAX_OBJECT_BYTES] {
+        let (group, start) = (vec![1; GROUP_BYTES as usize], size - GROUP_BYTES);
+        let mut hash = blake3::Hasher::new().set_input_offset(start).update(&group).finalize_non_root();
+        let mut pairs = [LEFT, hash].concat();
+        for _ in 1..start.count_ones() {
+            hash = merge_subtrees_non_root(&LEFT, &hash, Mode::Hash);
+            pairs.extend([LEFT, hash].concat());
+        }
+        let id = ObjectId::from_bytes(merge_subtrees_root(&LEFT, &hash, Mode::Hash).into());
+        let pairs_start = range::outboard_len(size) - pairs.len() as u64;
+        let data = |at, buffer: &mut [u8]| from_memory(&group)(at - start, buffer);
+        let outboard = |at, buffer: &mut [u8]| from_memory(&pairs)(at - pairs_start, buffer);
+
+        let proof = range::prove(id, size, size - 10..size, data, outboard).unwrap();
+        assert_eq!(range::check(id, size, size - 10..size, &proof).unwrap(), group[..10]);
+        assert_eq!(range::read_checked(id, size, start..size, data, outboard).unwrap(), group);
+    }
 }

@@ -88,7 +88,9 @@ impl Transfer {
         bytes: &[u8],
     ) -> Option<u64> {
         let mut spool = cx.is_writer(producer).then(|| cx.store.spool(producer, id, size))?.ok()?;
-        if let Some(news) = spool.len().checked_sub(offset).and_then(|held| bytes.get(held as usize..)) {
+        if let Some(news) =
+            spool.len().checked_sub(offset).and_then(|held| bytes.get(usize::try_from(held).ok()?..))
+        {
             spool.append(news).ok()?;
         }
         let (offset, contents) = (spool.len(), Contents::Large { id, size });
