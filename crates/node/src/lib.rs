@@ -32,8 +32,8 @@ mod verify;
 mod walk;
 
 pub use blindmesh_reader::{
-    Absence, Absent, Browse, Contents, Demand, Doubt, Doubts, Error as ReadError, File, Listed, Listing,
-    Page, Reader, Stat, Target,
+    Absence, Absent, Browse, Cause, Conflict, Contents, Demand, Doubt, Doubts, Error as ReadError, File,
+    Listed, Listing, Page, Reader, Stat, Target, Version, is_time_doubtful,
 };
 pub use blindmesh_roster::Role;
 pub use blindmesh_seal::{MachineId, Marks, MeshId, ObjectId, Part};

@@ -10,11 +10,10 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Object, Snapshot};
+use crate::catalog::Object;
+use crate::layout::Layout;
 use crate::object::{Located, Opened};
-use crate::stitch::{Part, Piece, stitch};
 use crate::tasks::ahead;
-use crate::visibility::{Latest, Visibility};
 use crate::{Doubt, Doubts, Error, Reader, Result};
 
 /// The most whole chunks that fit in one query, with their tags and the header.
@@ -30,6 +29,8 @@ pub enum Target {
     Id(ObjectId),
     /// The latest trusted version under this full name, such as `gauge-7/2027/01/04.csv`.
     Name(String),
+    /// One version of a full name, even a hidden one: that object, or the file up to the end of that part.
+    Version(String, ObjectId),
 }
 
 impl From<&str> for Target {
@@ -48,12 +49,14 @@ pub struct Stat {
     pub id: ObjectId,
     /// Of the plaintext.
     pub size: u64,
-    /// When it was last written, by its producer's clock.
+    /// When it was last written, by its producer's clock, which may be wrong: see [`crate::is_time_doubtful`].
     pub time_ns: u64,
     /// If its producer gave one.
     pub media_type: Option<String>,
     /// If it was saved through S3.
     pub md5: Option<[u8; 16]>,
+    /// If it is a file that grew, the id by which all its parts are retracted at once.
+    pub file: Option<ObjectId>,
 }
 
 impl Stat {
@@ -63,72 +66,13 @@ impl Stat {
         Self {
             name: key.name.clone(),
             id: key.id,
-            size: key.part_end().unwrap_or(details.size),
-            time_ns: latest.time_ns(),
+            size: latest.part_end().unwrap_or(details.size),
+            time_ns: details.time_ns,
             media_type: details.media_type.clone(),
-            md5: details.md5.filter(|_| key.part_end().is_none()),
+            md5: details.md5.filter(|_| latest.part_end().is_none()),
+            file: details.part.map(|part| ObjectId::of_file(latest.producer(), part.file)),
         }
     }
-}
-
-/// One version of a name, as the catalog has it.
-pub(crate) struct Layout {
-    pub stat: Stat,
-    pub pieces: Vec<Piece<Located>>,
-}
-
-impl Layout {
-    pub fn named(name: &str, snapshot: &Snapshot, visibility: &Visibility) -> Result<Option<Self>> {
-        snapshot.check_beside(name)?;
-        match visibility.latest(snapshot, name)? {
-            Latest::Visible(latest) => Self::ending_with(&latest, snapshot, visibility).map(Some),
-            Latest::Hidden => Err(Error::Hidden(name.to_owned())),
-            Latest::None => Ok(None),
-        }
-    }
-
-    /// Of the file that `latest` is, or that it is the last part of.
-    pub fn ending_with(latest: &Object, snapshot: &Snapshot, visibility: &Visibility) -> Result<Self> {
-        let stat = Stat::of(latest);
-        let Some(end) = latest.key.part_end() else { return Ok(Self::whole(stat, locate(latest))) };
-        let parts = snapshot.parts_beside(latest)?.into_iter().filter_map(|part| {
-            let offset = part.key.part_end()?.saturating_sub(part.details.size);
-            let (size, time_ns) = (part.details.size, part.time_ns());
-            Some(Part { object: locate(&part), offset, size, time_ns, hidden: visibility.is_hidden(&part) })
-        });
-        let pieces = stitch(parts.collect(), end);
-        Ok(Self { stat: Stat { size: pieces.last().map_or(0, Piece::end), ..stat }, pieces })
-    }
-
-    /// Those of a prefix's doubts that bear on this file, and its own gaps.
-    pub fn doubts_among(&self, doubts: &Doubts) -> Doubts {
-        let last = self.pieces.iter().rev().find_map(|piece| piece.object.as_ref()?.places.first());
-        let place = last.map(|(batch, index)| (batch.producer, batch.first + u64::from(*index)));
-        let mut doubts = doubts.about(&self.stat.name, place);
-        let gaps = self.pieces.iter().filter(|piece| piece.object.is_none());
-        doubts.extend(gaps.map(|piece| Doubt::Gap(piece.start..piece.end())));
-        doubts
-    }
-
-    fn objects_in(&self, range: &Range<u64>) -> Result<Vec<(Located, Range<u64>)>> {
-        let touched = self.pieces.iter().filter(|piece| !piece.clip(range).is_empty());
-        let gap = |piece: &Piece<_>| Error::Incomplete {
-            name: self.stat.name.clone(),
-            gap: piece.start..piece.end(),
-        };
-        touched
-            .map(|piece| Ok((piece.object.clone().ok_or_else(|| gap(piece))?, piece.clip(range))))
-            .collect()
-    }
-
-    pub fn whole(stat: Stat, object: Located) -> Self {
-        Self { pieces: vec![Piece { start: 0, object: Some(object), range: 0..stat.size }], stat }
-    }
-}
-
-fn locate(object: &Object) -> Located {
-    let places = object.batches.iter().map(|batch| (*batch, (object.position() - batch.first) as u32));
-    Located { id: object.key.id, places: places.collect() }
 }
 
 /// One version of a name, or one object. Later writes do not change it.

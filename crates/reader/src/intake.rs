@@ -16,7 +16,7 @@ use futures_util::future::try_join;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::catalog::{Arrival, Described, Writer};
+use crate::catalog::{Arrival, Described, Station, Writer};
 use crate::rounds::Rounds;
 use crate::seeds::Effort;
 use crate::tasks::blocking;
@@ -122,7 +122,8 @@ impl Reader {
     async fn saved_cursor(&self) -> Result<Cursor> {
         let roster = self.0.host.roster();
         let saved = self.write(move |writer| {
-            let renamed = writer.producers().any(|(producer, name)| name != folder_of(&roster, producer));
+            let renamed =
+                writer.producers().any(|(producer, station)| *station != station_of(&roster, producer));
             if renamed { Err(Error::CatalogDamaged) } else { writer.cursor() }
         });
         saved.await
@@ -275,8 +276,18 @@ pub(crate) fn describe(roster: &Roster, batch: &Batch, seeds: Option<(&Seed, Opt
         size: plaintext_len(item.size).unwrap_or_default(),
         label: keys.next().and_then(|key| open_label(roster.mesh(), producer, &key, &item).ok()),
     });
-    let producer_name = folder_of(roster, producer);
-    Arrival { batch: batch.reference(), producer_name, sealed: seeds.is_none(), objects: objects.collect() }
+    Arrival {
+        batch: batch.reference(),
+        era: batch.era(),
+        capsule: batch.capsule(),
+        station: station_of(roster, producer),
+        sealed: seeds.is_none(),
+        objects: objects.collect(),
+    }
+}
+
+fn station_of(roster: &Roster, producer: MachineId) -> Station {
+    Station { name: folder_of(roster, producer), place: 0 }
 }
 
 /// What the names of this producer's objects start with, before the first slash.

@@ -5,11 +5,13 @@
 
 mod canvass;
 mod catalog;
+mod conflict;
 mod error;
 mod file;
 mod host;
 mod intake;
 mod keys;
+mod layout;
 mod list;
 mod object;
 mod open;
@@ -18,17 +20,20 @@ mod reader;
 mod rounds;
 mod salvage;
 mod seeds;
-mod stitch;
 mod tasks;
+mod versions;
 mod visibility;
 mod whole;
 
 #[doc(hidden)]
 pub use catalog::fuzz;
+pub use conflict::Conflict;
 pub use error::{Error, Result};
 pub use file::{Contents, File, Stat, Target};
 pub use host::Host;
+pub use layout::Version;
 pub use list::{Browse, Listed, Listing, Page};
 pub use reader::Reader;
 pub use salvage::{Salvage, Salvaged, SalvagedFile};
+pub use versions::{Cause, is_time_doubtful};
 pub use whole::{Absence, Absent, Demand, Doubt, Doubts};

@@ -7,7 +7,7 @@ use blindmesh_store::Shelf;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot};
-use crate::file::Layout;
+use crate::layout::{Layout, Version, each_version};
 use crate::visibility::{Latest, Visibility};
 use crate::{Reader, Result, Stat};
 
@@ -75,6 +75,27 @@ impl Reader {
         Listing { reader: self.clone(), prefix: prefix.to_owned(), after: None }
     }
 
+    /// The versions of one full name, the latest first, as this node knows them.
+    pub async fn versions(&self, name: &str) -> Result<Vec<Version>> {
+        let name = name.to_owned();
+        self.query(move |snapshot, visibility| {
+            let mut versions = Vec::new();
+            each_version(&name, snapshot, visibility, |last| {
+                versions.push(Version::of(&last, visibility));
+                Ok(true)
+            })?;
+            Ok(versions)
+        })
+        .await
+    }
+
+    /// The first full name with this prefix that sorts after `after`, even one whose versions are all hidden.
+    pub async fn next_name(&self, prefix: &str, after: Option<&str>) -> Result<Option<String>> {
+        let from = after.map(just_after).unwrap_or_default().max(prefix.to_owned());
+        let name = self.query(move |snapshot, _| snapshot.first_name(&from)).await?;
+        Ok(name.filter(|name| name.starts_with(prefix)))
+    }
+
     /// Lists a page of files, as this node knows them. [`check`](Self::check) says whether that is whole.
     pub async fn browse(&self, request: Browse) -> Result<Page> {
         let prefix = request.prefix.clone();
@@ -92,7 +113,7 @@ impl Listing {
         let (reader, prefix) = (self.reader.clone(), self.prefix.clone());
         let after = self.after.clone().unwrap_or_else(|| Key::before(&prefix));
         let query = move |snapshot: &Snapshot, visibility: &Visibility| {
-            let objects = objects_after(snapshot, &after, &prefix)?;
+            let objects = objects_after(snapshot, visibility, &after, &prefix)?;
             Ok(objects
                 .last()
                 .map(|last| last.key.clone())
@@ -104,13 +125,22 @@ impl Listing {
     }
 }
 
-fn objects_after(snapshot: &Snapshot, after: &Key, prefix: &str) -> Result<Vec<Object>> {
+fn objects_after(
+    snapshot: &Snapshot,
+    visibility: &Visibility,
+    after: &Key,
+    prefix: &str,
+) -> Result<Vec<Object>> {
     let (mut objects, mut twins) = (Vec::new(), BTreeMap::new());
     snapshot.scan(after, |object| {
         if !object.key.name.starts_with(prefix) {
             return Ok(false);
         }
-        if object.key.is_named() || !has_opened_twin(snapshot, &object, &mut twins)? {
+        let is_listed = match object.key.is_named() {
+            true => visibility.counts(&object),
+            false => !has_opened_twin(snapshot, &object, &mut twins)?,
+        };
+        if is_listed {
             objects.push(object);
         }
         Ok(objects.len() < OBJECTS_PER_PAGE)
@@ -147,12 +177,12 @@ impl Reader {
             id: object.key.id,
             producer: object.producer(),
             size: object.details.size,
-            time_ns: object.key.is_named().then(|| object.time_ns()),
-            held: object.batches.iter().any(|batch| holding(batch).0),
-            copies: object.batches.iter().map(|batch| holding(batch).1).max().unwrap_or(0),
+            time_ns: object.key.is_named().then_some(object.details.time_ns),
+            held: object.all_batches().any(|batch| holding(batch).0),
+            copies: object.all_batches().map(|batch| holding(batch).1).max().unwrap_or(0),
             suspect: visibility.is_suspect(&object),
-            retracted: visibility.roster.is_retracted(&object.key.id),
-            name: object.key.is_named().then_some(object.key.name),
+            retracted: visibility.is_retracted(&object),
+            name: object.key.is_named().then(|| object.key.name.clone()),
         };
         objects.into_iter().map(describe).collect()
     }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use blindmesh_seal::{Label, ObjectId};
 use futures_util::future::join;
 
-use crate::file::{Layout, Source};
+use crate::file::Source;
 use crate::intake::folder_of;
+use crate::layout::Layout;
 use crate::object::{Located, Opened};
 use crate::{Contents, Doubts, Error, File, Reader, Result, Stat, Target};
 
@@ -20,6 +21,7 @@ impl Reader {
         match target {
             Target::Id(id) => self.open_id(*id).await,
             Target::Name(name) => self.open_checked(name, &self.check(name).await?).await,
+            Target::Version(name, id) => self.open_version(name, *id).await,
         }
     }
 
@@ -94,6 +96,15 @@ impl Reader {
         Ok(File::new(self, Source::Catalog(layout), Doubts::default()))
     }
 
+    async fn open_version(&self, name: &str, id: ObjectId) -> Result<File> {
+        let (doubts, wanted) = (self.check(name).await?, name.to_owned());
+        let found =
+            self.query(move |snapshot, visibility| Layout::version(&wanted, id, snapshot, visibility));
+        let layout = found.await?.ok_or_else(|| self.not_found(format!("version {id} of {name}"), doubts))?;
+        let gaps = layout.doubts_among(&Doubts::default());
+        Ok(File::new(self, Source::Catalog(layout), gaps))
+    }
+
     async fn locate(&self, id: ObjectId) -> Result<Located> {
         self.update_catalog().await?;
         Ok(Located { id, places: self.query(move |snapshot, _| snapshot.places(&id)).await? })
@@ -102,6 +113,6 @@ impl Reader {
     fn stat_of(&self, object: &Opened) -> Stat {
         let Label { name, time_ns, media_type, md5, .. } = object.label.clone();
         let name = format!("{}/{name}", folder_of(&self.0.host.roster(), object.producer));
-        Stat { name, id: object.id, size: object.plaintext_len(), time_ns, media_type, md5 }
+        Stat { name, id: object.id, size: object.plaintext_len(), time_ns, media_type, md5, file: None }
     }
 }

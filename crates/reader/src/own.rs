@@ -37,6 +37,7 @@ impl Reader {
     /// The last such object saved. A part is left to the catalog, which has the rest of its file.
     pub(crate) async fn find_in_outbox(&self, target: &Target) -> Result<Option<Opened>> {
         let (id, name) = match target {
+            Target::Version(..) => return Ok(None),
             Target::Id(id) => (Some(*id), None),
             Target::Name(name) => match name.strip_prefix(&self.own_folder()) {
                 Some(name) => (None, Some(name.to_owned())),

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use blindmesh_roster::{Roster, Standing};
-use blindmesh_seal::BatchRef;
+use blindmesh_seal::{BatchRef, ObjectId, planted};
 
 use crate::catalog::{Object, Snapshot};
 use crate::{Host, Result};
@@ -40,17 +40,42 @@ impl<'a> Visibility<'a> {
     pub fn latest(&self, snapshot: &Snapshot, name: &str) -> Result<Latest> {
         let mut latest = Latest::None;
         snapshot.versions(name, |object| {
-            if object.key.is_named() {
+            let is_named = object.key.is_named();
+            if is_named && self.counts(&object) {
                 latest =
                     if self.is_hidden(&object) { Latest::Hidden } else { Latest::Visible(object.into()) };
             }
-            Ok(matches!(latest, Latest::Hidden))
+            Ok(is_named && !matches!(latest, Latest::Visible(_)))
         })?;
         Ok(latest)
     }
 
+    /// Whether a read by name may see this row.
+    pub fn shows(&self, object: &Object) -> bool {
+        self.counts(object) && !self.is_hidden(object)
+    }
+
+    /// Whether this is the one row that stands for its object.
+    ///
+    /// A restored disk may sign again, in a new era, what it had saved long before. So an object belongs to
+    /// the least era in which it was signed; but a thief's batches cannot move it.
+    pub fn counts(&self, object: &Object) -> bool {
+        let is_out = || self.roster.standing(object.producer()) != Standing::Member;
+        let mut twins = object.twins.iter().filter(|_| !planted::active("twin-takes-new-era"));
+        twins.all(|(era, batch)| {
+            (self.is_suspect(object), object.era()) < (is_out() && self.is_suspect_batch(batch), *era)
+        })
+    }
+
     pub fn is_hidden(&self, object: &Object) -> bool {
-        self.roster.is_retracted(&object.key.id) || self.is_suspect(object)
+        self.is_retracted(object) || self.is_suspect(object)
+    }
+
+    /// Whether the object is, or the growing file that it is a part of.
+    pub fn is_retracted(&self, object: &Object) -> bool {
+        let part = object.details.part.filter(|_| self.roster.retracted().next().is_some());
+        let file = part.map(|part| ObjectId::of_file(object.producer(), part.file));
+        [object.key.id].iter().chain(&file).any(|id| self.roster.is_retracted(id))
     }
 
     /// Whether any object of the same producer could be hidden.

@@ -6,7 +6,8 @@ use bytes::Bytes;
 
 use crate::{
     AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Era, Error, LabelVersion, MAX_LINKS, MachineId,
-    MeshId, ObjectId, OwnedItem, SUITE, Signature, era::ERA_FLAGS, layout::Fields, plaintext_len, planted,
+    MeshId, ObjectId, OwnedItem, Point, SUITE, Signature, era::ERA_FLAGS, layout::Fields, plaintext_len,
+    planted,
 };
 
 /// An object with more ciphertext than this is alone in its batch. Any other batch's objects total no more.
@@ -188,6 +189,11 @@ impl Batch {
     /// The era in which it was signed. A batch of version 1 has none.
     pub fn era(&self) -> Option<Era> {
         self.0.header.era
+    }
+
+    /// Where it ends in its era, if it has one.
+    pub fn point(&self) -> Option<Point> {
+        self.era().map(|era| Point { era: era.id, end: self.end() })
     }
 
     /// Every capsule that a reader needs.

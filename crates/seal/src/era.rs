@@ -104,6 +104,13 @@ impl EraId {
 }
 
 impl Point {
+    /// Whether a disk that has signed as far as `tip` needs to hear of this, for its objects to rank above.
+    pub fn is_beyond(self, tip: Option<Self>) -> bool {
+        tip.is_none_or(|tip| {
+            if self.era == tip.era { self.end > tip.end } else { self.era.number >= tip.era.number }
+        })
+    }
+
     fn put(self, out: &mut Vec<u8>) {
         self.era.put(out);
         put_varint(out, self.end);

@@ -138,6 +138,12 @@ impl ObjectId {
     pub fn of(ciphertext: &[u8]) -> Self {
         Self(blake3::hash(ciphertext).into())
     }
+
+    /// What stands, in a retraction, for every part of one of a producer's growing files.
+    pub fn of_file(producer: MachineId, file: u64) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("blindmesh/2 file");
+        Self(hasher.update(producer.as_bytes()).update(&file.to_le_bytes()).finalize().into())
+    }
 }
 
 /// Hex on the stack: listings print millions of ids.

@@ -95,9 +95,9 @@ impl Engine {
                 self.on_challenge(conn, nonce, with_list)
             }
 
-            Visit { challenge, runs, progress_ms, report } if to_archive && !from_archive => {
+            Visit { challenge, runs, progress_ms, report, tip } if to_archive && !from_archive => {
                 self.reports.on_visit(cx!(self), conn, report);
-                self.on_visit(peer, challenge, runs, progress_ms)
+                self.on_visit(peer, challenge, runs, tip, progress_ms)
             }
             Knock if to_archive && !from_archive => {
                 self.send(conn, &Progress(self.transfer.received_bytes(conn)));
@@ -106,6 +106,7 @@ impl Engine {
             Attest(batch) if to_archive => {
                 self.holder.on_publisher_attest(cx!(self), holder_view!(self), conn, batch)
             }
+            Frontier(batch) if from_archive => self.publisher.on_frontier(cx!(self), batch),
             Welcome { summary, has_room } if from_archive => {
                 self.publisher.on_welcome(cx!(self), conn, summary, has_room)
             }

@@ -55,6 +55,7 @@ pub use engine::Engine;
 pub use job::{Done, Job};
 pub use membership::Embargo;
 pub use peers::affinity;
+pub use publisher::Eras;
 pub use query::{Reach, Unlisted};
 pub use refusal::Refusal;
 pub use statement::{Answer, BriefAnswer, Nonce, Receipt};

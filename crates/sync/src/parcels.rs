@@ -26,6 +26,11 @@ macro_rules! holder_view {
 pub(crate) use holder_view;
 
 impl Engine {
+    /// Ends the alert that this machine has a clone, until the next sign of one.
+    pub fn write_off_clone(&mut self) {
+        self.publisher.write_off_clone(cx!(self));
+    }
+
     /// The memory that a connection's unfinished parcels take.
     pub fn staged_bytes(&self, conn: ConnId) -> usize {
         self.transfer.staged_bytes(conn)
@@ -69,6 +74,7 @@ impl Engine {
         visitor: Peer,
         challenge: Option<Challenge>,
         mut runs: Vec<Run>,
+        tip: Option<blindmesh_seal::Point>,
         progress_ms: u16,
     ) -> Handled {
         runs.retain(|run| run.start < run.end);
@@ -76,8 +82,8 @@ impl Engine {
         let Some(open) = self.conns.get(visitor.conn) else { return Ok(()) };
         let heads = open.their_heads.clone().unwrap_or_default();
         self.sightings.sight(cx!(self), visitor.id, heads);
+        self.holder.on_visit(cx!(self), visitor.conn, challenge, (tip, &runs), progress_ms);
         self.follower.on_offer(cx!(self), visitor.conn, runs);
-        self.holder.on_visit(cx!(self), visitor.conn, challenge, progress_ms);
         self.welcome_visitors();
         Ok(())
     }

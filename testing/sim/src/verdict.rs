@@ -88,9 +88,25 @@ impl World {
             (known != held.len() && self.ledger.harmed.is_empty(), "it lists what no archive has or lost"),
             (has_same_digest != (known == held.len()), "the digest is wrong"),
             (status.objects.below_three != lost as u64, "the count below three is wrong"),
-            (!status.alerts.iter().all(is_grounded), "an alert stands"),
+            (
+                !status
+                    .alerts
+                    .iter()
+                    .all(|alert| is_grounded(alert) || self.is_true_of_clones(status, alert)),
+                "an alert stands",
+            ),
         ];
         complaints.into_iter().find_map(|(is_so, complaint)| is_so.then_some(complaint))
+    }
+
+    /// Whether an alert tells of clones, and only of gateways that have one.
+    fn is_true_of_clones(&self, status: &Status, alert: &Alert) -> bool {
+        let has_clone = |name: &String| self.machines.iter().any(|other| other.name == format!("{name}'"));
+        match alert.code.as_str() {
+            "cloned" => has_clone(&status.name),
+            "gateway_cloned" => alert.gateways.iter().all(has_clone),
+            _ => false,
+        }
     }
 
     fn check_nothing_lost(&self, held: &BTreeSet<ObjectId>) -> Result<(), Violation> {

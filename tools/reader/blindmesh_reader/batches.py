@@ -45,6 +45,7 @@ class Batch:
         self.prev = fields.take(32) if flags & 1 else None
         self.cover, self.cover_link = (fields.take(32), fields.uint(16)) if flags & 2 else (None, None)
         self.era = _era(fields, flags) if version == 2 else None
+        self.era_id = self.era.id if self.era else ()
         self.items = [_item(fields, 1 if self.has_old_labels else 2) for _ in range(count)]
         self.is_large = sum(item.size for item in self.items) > MOST_BYTES
         require(count == 1 or not self.is_large, "out-of-bounds")

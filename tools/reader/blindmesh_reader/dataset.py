@@ -8,7 +8,7 @@ from blake3 import blake3
 from . import labels, objects
 from .batches import Batch
 from .capsules import Capsule
-from .conventions import Refused
+from .conventions import Refused, derive
 from .folder import Place
 from .roster import Roster
 
@@ -27,6 +27,7 @@ class Object:
     bound: bytes
     label: labels.Label
     position: int
+    era: tuple
     hidden: bool = True
     places: list = field(default_factory=list)
 
@@ -36,7 +37,12 @@ class Object:
     def lateness(self):
         part = self.label.part
         time, end = (part.file, self.end()) if part else (self.label.time_ns, -1)
-        return min(time, _LATEST_TIME), end, self.position, self.id
+        return self.era or (-1, min(time, _LATEST_TIME), end), self.position, self.id
+
+    def ids(self):
+        """Its own id, and its file's."""
+        part = self.label.part
+        return {self.id, part and derive("blindmesh/2 file", self.producer + part.file.to_bytes(8, "little"))}
 
     def sound_place(self):
         return next((place for place in self.places if _hash_at(place, self.size) == self.id), None)
@@ -70,7 +76,7 @@ class Dataset:
         """Yields, piece by piece, the file whose latest object this is."""
         if latest.label.part:
             parts = self._parts[latest.producer, latest.label.part.file]
-            return _join(_unbroken_line(parts, latest.end()) or parts, latest.end())
+            return _marked(parts, latest) if _has_marks(latest) else _unmarked(parts, latest.end())
         place = latest.sound_place()
         if place is None:
             raise Unreadable("no folder has a sound copy")
@@ -130,14 +136,14 @@ class Dataset:
         return batches, places
 
     def _read_objects(self, chains, batches, places):
-        found, trusted, retracted = {}, self._trusted(batches), self.roster.retracted()
-        # Of an object's twins, the first that opens describes it: a trusted one, at the lowest position.
-        for batch in sorted(batches.values(), key=lambda b: (b.id not in trusted, b.first, b.id)):
+        found, trusted, retracted = {}, self._trusted(batches), set(self.roster.retracted())
+        # Of an object's twins, the first that opens describes it: a trusted one, of the least era.
+        for batch in sorted(batches.values(), key=lambda b: (b.id not in trusted, b.era_id, b.first, b.id)):
             for index, offset, item, bound, label in self._open(batch, chains):
-                new = Object(item.id, item.size, batch.producer, bound, label, batch.first + index)
+                new = Object(item.id, item.size, batch.producer, bound, label, batch.first + index, batch.era_id)
                 known = found.setdefault((batch.producer, item.id), new)
                 known.places += [Place(place.path, place.offset + offset) for place in places[batch.id]]
-                if self._with_hidden or (batch.id in trusted and item.id not in retracted):
+                if self._with_hidden or (batch.id in trusted and not retracted & known.ids()):
                     known.hidden = False
         return list(found.values())
 
@@ -170,6 +176,37 @@ class Dataset:
                     name = self.roster.machines[machine].name
                     self._report(name, f"has no batch that ends at {end}, so trusted ones before it look suspect")
         return trusted
+
+
+def _has_marks(part):
+    return part.label.part.after is not None
+
+
+def _marked(parts, latest):
+    """Yields the file that ends with `latest`, by the way back that hides the fewest bytes."""
+    best = {(0, 0): (0, None)}
+    for part in sorted(filter(_has_marks, parts), key=Object.end):
+        at, end = part.label.part, (part.end(), part.label.part.after)
+        before = (0, None) if at.follows_unmarked else best.get((at.offset, at.before))
+        is_step = at.offset < part.end() or at.follows_unmarked
+        if before and is_step and (part.hidden or part.sound_place()):
+            hidden = before[0] + part.hidden * (part.end() - at.offset)
+            if end not in best or hidden < best[end][0]:
+                best[end] = hidden, part
+    line, joint = [], (latest.end(), latest.label.part.after)
+    while joint[0] and not (line and line[-1].label.part.follows_unmarked):
+        if joint not in best:
+            raise Unreadable(f"no folder has sound parts that lead to byte {joint[0]}")
+        line.append(best[joint][1])
+        joint = line[-1].label.part.offset, line[-1].label.part.before
+    yield from _unmarked(parts, joint[0])
+    for part in reversed(line):
+        yield from () if part.hidden else part.plaintext(part.sound_place())
+
+
+def _unmarked(parts, length):
+    parts = [part for part in parts if not _has_marks(part)]
+    return _join(_unbroken_line(parts, length) or parts, length)
 
 
 def _unbroken_line(parts, length):

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::vec;
 
 use anyhow::{Context as _, Result, ensure};
-use blindmesh_node::{Browse, Contents, Demand, Doubt, Doubts, File, Node, Reader, Stat, Target};
+use blindmesh_node::{Browse, Contents, Demand, Doubt, Doubts, File, Node, ObjectId, Reader, Stat, Target};
 use blindmesh_roster::Role;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
@@ -41,6 +41,9 @@ pub struct Args {
     /// Only these bytes, counted from 0: FIRST-LAST, FIRST- or, for the end of the file, -COUNT
     #[arg(long, value_name = "BYTES", allow_hyphen_values = true, conflicts_with_all = ["recursive", "raw"])]
     range: Option<ByteRange>,
+    /// This version of the name, and not the latest: see `ls --versions`
+    #[arg(long = "version", id = "which", value_name = "ID", conflicts_with_all = ["recursive", "raw"])]
+    version: Option<ObjectId>,
     /// Write the ciphertext that this node holds, whose BLAKE3 hash is the id
     #[arg(long, conflicts_with = "recursive")]
     raw: bool,
@@ -53,6 +56,7 @@ pub struct Read {
     raw: bool,
     stale: bool,
     range: Option<ByteRange>,
+    version: Option<ObjectId>,
 }
 
 /// Replies with a [`Heading`] and a stream of bytes for each file. One stream can fail, and the rest go on.
@@ -87,6 +91,7 @@ impl Args {
             raw: self.raw,
             stale: self.stale,
             range: self.range,
+            version: self.version,
         })?;
         let heading = replies.next()?.context("the node sent nothing")?;
         let Some(path) = path else {
@@ -167,7 +172,11 @@ impl Call for Read {
             }
             return Ok(());
         }
-        let (reader, target) = (node.reader()?.at_hand_if(self.stale), Target::from(self.target.as_str()));
+        let reader = node.reader()?.at_hand_if(self.stale);
+        let target = match self.version {
+            Some(id) => Target::Version(self.target.clone(), id),
+            None => Target::from(self.target.as_str()),
+        };
         let wanted =
             |file: &File| self.range.map_or(0..file.stat().size, |range| range.within(file.stat().size));
         let choose = |file: &File| stretches(&reader, file, wanted(file)).into_iter().next();
@@ -200,6 +209,10 @@ impl Call for ReadAll {
                 stream::iter(page.files).map(|stat| begin(&reader, stat, &doubts)).buffered(FILES_AHEAD);
             while let Some((heading, begun)) = output.flush_unless_ready(files.next()).await? {
                 let gaps: Vec<_> = begun.iter().flat_map(|begun| begun.file.gaps()).collect();
+                let doubts = begun.iter().flat_map(|begun| begun.file.doubts().iter());
+                let conflicts =
+                    Doubts::from_iter(doubts.filter(|it| matches!(it, Doubt::Conflict(_))).cloned());
+                output.warn(&conflicts.to_string()).await?;
                 for gap in gaps {
                     output.warn(&format!("{}: {}", heading.name, Doubt::Gap(gap))).await?;
                 }

@@ -9,6 +9,7 @@ use blindmesh_node::{KnownObject, Node, Role};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
+use super::versions::Versions;
 use crate::local::{Call, Caller, Output};
 use crate::output::{BAD, DIM, WARN, paint, printable, remark, size};
 
@@ -20,6 +21,9 @@ pub struct Args {
     /// List what is at hand, with a warning, if that cannot be known to be whole
     #[arg(long)]
     stale: bool,
+    /// List each name's versions, the latest first, with a file that grew as one
+    #[arg(long)]
+    versions: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +47,9 @@ impl Args {
             }
         } else if !client.is_running() && !context.json {
             remark("Not running: this is as of the last `blindmesh sync`, and copies are not counted.")?;
+        }
+        if self.versions {
+            return Versions { prefix: self.prefix, stale: self.stale }.print(&client, context.json);
         }
         let mut is_first = true;
         client.call(&self)?.print(context.json, |line, out| {

@@ -15,6 +15,7 @@ mod s3_credentials;
 mod status;
 mod sync;
 mod verify;
+mod versions;
 mod write_off;
 
 use anyhow::{Result, bail};
@@ -141,6 +142,7 @@ macro_rules! with_every_call {
             get::Read,
             get::ReadAll,
             ls::Args,
+            versions::Versions,
             members::Members,
             put::Save,
             s3_credentials::S3Credentials,

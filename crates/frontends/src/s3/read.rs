@@ -20,7 +20,7 @@ impl Bucket {
         let file = self.node.reader().map_err(to_s3)?.open(&target).await.map_err(to_s3)?;
         let stat = expect_named(file.stat(), &input.key)?;
         expect_unchanged(stat, input.if_match, input.if_unmodified_since)?;
-        expect_changed(stat, input.if_none_match, input.if_modified_since)?;
+        expect_changed(stat, input.if_none_match)?;
         let output = HeadObjectOutput {
             content_length: Some(signed(stat.size)),
             content_type: Some(media_type(stat)),
@@ -74,7 +74,7 @@ fn expect_named<'a>(stat: &'a Stat, key: &str) -> S3Result<&'a Stat> {
 /// The range that a request asks for, if it is for less than all; or why it gets no bytes.
 fn wanted_range(input: &GetObjectInput, stat: &Stat) -> S3Result<Option<std::ops::Range<u64>>> {
     expect_unchanged(stat, input.if_match.clone(), input.if_unmodified_since.clone())?;
-    expect_changed(stat, input.if_none_match.clone(), input.if_modified_since.clone())?;
+    expect_changed(stat, input.if_none_match.clone())?;
     Ok(input.range.map(|range| range.check(stat.size)).transpose()?.filter(|range| !range.is_empty()))
 }
 
@@ -96,12 +96,10 @@ fn expect_unchanged(stat: &Stat, from: Option<ETagCondition>, since: Option<Time
     if is_changed { Err(s3_error!(PreconditionFailed)) } else { Ok(()) }
 }
 
-fn expect_changed(stat: &Stat, from: Option<ETagCondition>, since: Option<Timestamp>) -> S3Result<()> {
-    let is_unchanged = match from {
-        Some(condition) => matches(stat, &condition),
-        None => since.is_some_and(|since| modified(stat) <= since),
-    };
-    if is_unchanged { Err(s3_error!(NotModified)) } else { Ok(()) }
+/// Only a tag shows that a file is the same. A later version can have an earlier time, by a wrong clock, so
+/// `If-Modified-Since` is ignored.
+fn expect_changed(stat: &Stat, from: Option<ETagCondition>) -> S3Result<()> {
+    if from.is_some_and(|condition| matches(stat, &condition)) { Err(s3_error!(NotModified)) } else { Ok(()) }
 }
 
 fn matches(stat: &Stat, condition: &ETagCondition) -> bool {

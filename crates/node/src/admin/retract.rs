@@ -1,5 +1,7 @@
 //! Hiding wrong objects from reads by name, and undoing that. No byte is ever deleted.
 
+use std::collections::BTreeSet;
+
 use blindmesh_seal::ObjectId;
 
 use super::AdminError;
@@ -8,13 +10,13 @@ use crate::{Node, Result, Target};
 
 impl Node {
     /// Retracts objects: each by its id, or by a name, which means its latest version. The version
-    /// before it is then what that name reads.
+    /// before it is then what that name reads. Of a file that grows, all parts go, even those still to come.
     pub async fn retract(&self, targets: &[String]) -> Result<Vec<ObjectId>> {
         let mut roster = self.roster_as_admin()?;
         let mut objects = Vec::new();
         for target in targets {
-            objects
-                .push(self.reader()?.at_hand_if(true).open(&Target::from(target.as_str())).await?.stat().id);
+            let file = self.reader()?.at_hand_if(true).open(&Target::from(target.as_str())).await?;
+            objects.push(file.stat().file.unwrap_or(file.stat().id));
         }
         let node = self.clone();
         blocking(move || {
@@ -29,9 +31,9 @@ impl Node {
         let mut roster = self.roster_as_admin()?;
         let mut objects = Vec::new();
         for target in targets {
-            let mut found = match Target::from(target.as_str()) {
-                Target::Id(id) => vec![id],
-                Target::Name(name) => self.versions_of(&name).await?,
+            let mut found = match target.parse() {
+                Ok(id) => vec![id],
+                Err(_) => self.ids_under(target).await?,
             };
             found.retain(|object| roster.is_retracted(object));
             if found.is_empty() {
@@ -47,13 +49,15 @@ impl Node {
         .await
     }
 
-    async fn versions_of(&self, name: &str) -> Result<Vec<ObjectId>> {
-        let (mut listing, mut versions) = (self.reader()?.objects(name), Vec::new());
+    /// Every id by which something with this name can have been retracted.
+    async fn ids_under(&self, name: &str) -> Result<Vec<ObjectId>> {
+        let (mut listing, mut versions) = (self.reader()?.objects(name), BTreeSet::new());
         while let Some(page) = listing.next_page().await? {
             versions.extend(
                 page.iter().filter(|object| object.name.as_deref() == Some(name)).map(|object| object.id),
             );
         }
-        Ok(versions)
+        versions.extend(self.reader()?.versions(name).await?.iter().filter_map(|version| version.stat.file));
+        Ok(versions.into_iter().collect())
     }
 }

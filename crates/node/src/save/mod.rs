@@ -40,7 +40,7 @@ pub struct Saved {
     pub name: String,
     /// The length of its plaintext.
     pub size: u64,
-    /// Nanoseconds since 1970. Each object's is later than the last's, whatever the clock does.
+    /// Nanoseconds since 1970. It is only information: no order rests on it.
     pub time_ns: u64,
 }
 

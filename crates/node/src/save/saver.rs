@@ -2,7 +2,6 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
@@ -31,7 +30,6 @@ pub(crate) struct Saver {
     room: Semaphore,
     /// Only the thread that is draining the queue takes this.
     chain: Mutex<Option<DatedChain>>,
-    last_time_ns: AtomicU64,
 }
 
 /// An object that is queued for the disk. Await it to learn that it is saved; it is saved regardless.
@@ -64,20 +62,12 @@ struct DatedChain {
 impl Saver {
     pub fn new(outbox: Arc<Outbox>) -> Self {
         Self {
-            last_time_ns: outbox.latest_time_ns().into(),
             outbox,
             grew: Notify::new(),
             queue: Mutex::default(),
             room: Semaphore::new(QUEUE_BYTES),
             chain: Mutex::default(),
         }
-    }
-
-    /// The clock, unless that has gone back: a later version of a name must never lose to an earlier one.
-    pub(super) fn next_time_ns(&self) -> u64 {
-        let clock = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
-        let after = |last: u64| clock.max(last / 1_000_000) * 1_000_000;
-        after(self.last_time_ns.update(Relaxed, Relaxed, after))
     }
 
     pub(super) async fn queue(
@@ -130,7 +120,6 @@ impl Saver {
         };
         let (objects, waiters): (Vec<_>, Vec<_>) = group.into_iter().map(wrap).unzip();
 
-        self.outbox.note_time_ns(self.last_time_ns.load(Relaxed));
         let outcome = self.outbox.save(chain.capsule(), &objects).map_err(Arc::new);
         drop(objects);
         self.grew.notify_one();

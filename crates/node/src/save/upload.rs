@@ -1,6 +1,7 @@
 //! One object on its way in. Only ciphertext ever leaves memory.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use blindmesh_seal::{Encryptor, LARGE_OBJECT_BYTES, Label, OsEntropy};
 use blindmesh_store::outbox::{SavedBody, StagedWriter};
@@ -58,7 +59,7 @@ impl Upload {
     pub async fn finish(self, meta: Meta) -> Result<Saving> {
         let Self { node, saver, encryptor, size, mut ciphertext, mut file } = self;
         let Meta { name, media_type, part, md5 } = meta;
-        let label = Label { name, time_ns: saver.next_time_ns(), media_type, part, md5, ..Label::default() };
+        let label = Label { name, time_ns: now_ns(), media_type, part, md5, ..Label::default() };
         let sealed = encryptor.finish(&label, &mut ciphertext)?;
         planted::scribble(&node, "name-on-disk", label.name.as_bytes());
         planted::scribble(&node, "key-on-disk", sealed.key.as_bytes());
@@ -74,6 +75,12 @@ impl Upload {
         let saved = Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns };
         saver.queue(&node, sealed, body, saved).await
     }
+}
+
+/// The clock as it is, right or wrong, in the whole milliseconds that a label keeps.
+fn now_ns() -> u64 {
+    let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+    time_ms.saturating_mul(1_000_000)
 }
 
 impl Spill {

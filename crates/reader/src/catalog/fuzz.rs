@@ -10,6 +10,7 @@ use super::hashes::{self, Entry, Merge};
 use super::row::{Key, checksum};
 use super::{Snapshot, create};
 use crate::Result;
+use crate::versions::Rank;
 
 const PRODUCER: MachineId = MachineId::from_bytes([1; 32]);
 const BATCH: BatchId = BatchId::from_bytes([2; 32]);
@@ -18,15 +19,15 @@ const OBJECT: ObjectId = ObjectId::from_bytes([3; 32]);
 /// The columns that are read, by table.
 const COLUMNS: [(&str, &[&str]); 5] = [
     ("producers", &["id"]),
-    ("batches", &["producer", "first", "count", "id", "sealed"]),
-    ("objects", &["name", "version", "part", "position", "id", "batch", "details"]),
+    ("batches", &["producer", "first", "count", "id", "sealed", "era", "overlaps"]),
+    ("objects", &["name", "tier", "major", "minor", "position", "id", "batch", "file", "details"]),
     ("hashes", &["prefix", "batch", "item", "crc"]),
     ("runs", &["level", "entries"]),
 ];
 
 /// What a catalog of one object holds. Its rows are given good checksums.
 pub struct Rows<'a> {
-    /// The batch's first position and count; the object's version, part, position and index.
+    /// The batch's first position and count; the object's major and minor rank, position and index.
     pub numbers: [i64; 6],
     /// The object's name.
     pub name: &'a str,
@@ -55,19 +56,19 @@ fn empty() -> Result<Connection> {
     let db = Connection::open_in_memory()?;
     db.set_prepared_statement_cache_capacity(64);
     create(&db)?;
-    db.execute("INSERT INTO producers VALUES (1, ?, 'gauge')", [PRODUCER.as_bytes()])?;
+    db.execute("INSERT INTO producers VALUES (1, ?, 'gauge', 0)", [PRODUCER.as_bytes()])?;
     db.execute("INSERT INTO runs VALUES (1, 0, 0)", [])?;
     Ok(db)
 }
 
 fn insert(db: &Connection, rows: &Rows) -> Result<BatchRef> {
-    let [first, count, version, part, position, item] = rows.numbers;
+    let [first, count, major, minor, position, item] = rows.numbers;
     let batch = BatchRef { producer: PRODUCER, first: first as u64, count: count as u32, id: BATCH };
-    let key = Key { name: rows.name.to_owned(), version, part, position, id: OBJECT };
+    let key = Key { name: rows.name.to_owned(), rank: Rank { tier: 1, major, minor }, position, id: OBJECT };
     let details = [rows.details, &checksum(&key, &batch, rows.details)].concat();
-    execute(db, "INSERT INTO batches VALUES (1, 1, ?, ?, ?, 1)", (first, count, BATCH.as_bytes()))?;
-    let object = params![key.name, version, part, position, OBJECT.as_bytes(), details];
-    execute(db, "INSERT INTO objects VALUES (?, ?, ?, ?, ?, 1, ?)", object)?;
+    execute(db, "INSERT INTO batches VALUES (1, 1, ?, ?, ?, 1, 0, 0, 1)", (first, count, BATCH.as_bytes()))?;
+    let object = params![key.name, major, minor, position, OBJECT.as_bytes(), details];
+    execute(db, "INSERT INTO objects VALUES (?, 1, ?, ?, ?, ?, 1, NULL, ?)", object)?;
     hashes::insert(db, vec![Entry { prefix: hashes::prefix(&OBJECT), batch: 1, item: item as u32 }])?;
 
     let columns = COLUMNS.iter().flat_map(|(table, columns)| columns.iter().map(move |it| (table, it)));
@@ -89,8 +90,8 @@ fn query(catalog: &Snapshot, name: &str, batch: &BatchRef, question: u8) -> Resu
         // Far slower than the others, so it is asked seldom.
         _ if question == u8::MAX => catalog.check(),
         0 => catalog.scan(&Key::before(""), |object| {
-            _ = (object.position(), object.time_ns(), object.key.is_named(), object.key.part_end());
-            catalog.parts_beside(&object).map(|_| true)
+            _ = (object.position(), object.era(), object.key.is_named(), object.part_end());
+            catalog.parts_beside(&object, drop).map(|_| true)
         }),
         1 => catalog.versions(name, |object| twins(&object.batches[0]).map(|()| true)),
         2 => catalog.first_name(name).and_then(|_| catalog.check_beside("")),

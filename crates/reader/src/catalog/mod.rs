@@ -3,6 +3,7 @@
 //! It holds nothing that cannot be derived again from the store's batches, and no key. So it is never
 //! synced or repaired: at the first doubt it is thrown away and rebuilt.
 
+mod eras;
 pub mod fuzz;
 mod hashes;
 mod query;
@@ -20,12 +21,12 @@ use rusqlite::Connection;
 
 pub(crate) use query::Snapshot;
 pub(crate) use row::{Key, Object};
-pub(crate) use writer::{Arrival, Described, Writer};
+pub(crate) use writer::{Arrival, Described, Station, Writer};
 
 use crate::{Error, Result};
 
 /// A catalog of any other version is rebuilt.
-const SCHEMA_VERSION: i64 = 2;
+const SCHEMA_VERSION: i64 = 3;
 
 /// Connections beyond these are closed after their query.
 const MAX_IDLE_CONNECTIONS: usize = 4;

@@ -2,11 +2,12 @@
 
 use std::num::Wrapping;
 
-use blindmesh_seal::{BatchRef, MAX_BATCH_OBJECTS, MachineId, ObjectId};
+use blindmesh_seal::{BatchRef, EraId, MAX_BATCH_OBJECTS, MachineId, ObjectId};
 use rusqlite::{OptionalExtension, Params, Transaction, params};
 
-use super::hashes;
 use super::row::{Key, Object, parse_batch};
+use super::{eras, hashes};
+use crate::versions::{History, Rank};
 use crate::{Error, Result};
 
 const SELECT_BATCH: &str = "SELECT p.id, b.first, b.count, b.id, b.number
@@ -24,19 +25,37 @@ impl<'a> Snapshot<'a> {
 
     /// Visits the objects after `key`, in order, for as long as `visit` returns true.
     pub fn scan(&self, key: &Key, visit: impl FnMut(Object) -> Result<bool>) -> Result<()> {
-        let clauses = "WHERE (o.name, o.version, o.part, o.position, o.id) > (?, ?, ?, ?, ?)
-            ORDER BY o.name, o.version, o.part, o.position, o.id";
+        let clauses = "WHERE (o.name, o.tier, o.major, o.minor, o.position, o.id) > (?, ?, ?, ?, ?, ?)
+            ORDER BY o.name, o.tier, o.major, o.minor, o.position, o.id";
+        let Key { name, rank, position, id } = key;
         self.objects(
             clauses,
-            params![key.name, key.version, key.part, key.position, key.id.as_bytes()],
+            params![name, rank.tier, rank.major, rank.minor, position, id.as_bytes()],
             visit,
         )
     }
 
     /// Visits the objects with this name, the latest first, for as long as `visit` returns true.
     pub fn versions(&self, name: &str, visit: impl FnMut(Object) -> Result<bool>) -> Result<()> {
-        let clauses = "WHERE o.name = ? ORDER BY o.version DESC, o.part DESC, o.position DESC, o.id DESC";
-        self.objects(clauses, [name], visit)
+        self.versions_below(name, Rank::GREATEST, 0, visit)
+    }
+
+    /// The same, from below some position of some rank.
+    pub fn versions_below(
+        &self,
+        name: &str,
+        rank: Rank,
+        position: u64,
+        visit: impl FnMut(Object) -> Result<bool>,
+    ) -> Result<()> {
+        let clauses = "WHERE o.name = ? AND (o.tier, o.major, o.minor, o.position) < (?, ?, ?, ?)
+            ORDER BY o.tier DESC, o.major DESC, o.minor DESC, o.position DESC, o.id DESC";
+        self.objects(clauses, params![name, rank.tier, rank.major, rank.minor, position], visit)
+    }
+
+    /// The eras of one producer.
+    pub fn history(&self, producer: MachineId) -> Result<History> {
+        eras::history(&self.db, producer)
     }
 
     /// A row whose key has rotted is not found by it. But the search that it misled ends beside it.
@@ -45,15 +64,15 @@ impl<'a> Snapshot<'a> {
         self.objects("WHERE o.name < ? ORDER BY o.name DESC LIMIT 1", [name], |_| Ok(false))
     }
 
-    /// The parts of the appended file that began when `part`'s did, whatever it was called at the time.
-    pub fn parts_beside(&self, part: &Object) -> Result<Vec<Object>> {
-        let clauses = "WHERE o.version = ? AND o.part >= 0 ORDER BY o.part, o.name, o.position, o.id";
-        let mut parts = Vec::new();
-        self.objects(clauses, [part.key.version], |other| {
-            parts.extend((other.producer() == part.producer()).then_some(other));
+    /// Visits every part of the same growing file as this one, whatever it was called at the time.
+    pub fn parts_beside(&self, part: &Object, mut visit: impl FnMut(Object)) -> Result<()> {
+        let clauses = "WHERE o.file = ? ORDER BY o.name, o.tier, o.major, o.minor, o.position, o.id";
+        self.objects(clauses, [part.details.file()], |other| {
+            if other.producer() == part.producer() {
+                visit(other);
+            }
             Ok(true)
-        })?;
-        Ok(parts)
+        })
     }
 
     /// The first name that is not below `from`.
@@ -72,15 +91,37 @@ impl<'a> Snapshot<'a> {
     ) -> Result<()> {
         let mut select = self.db.prepare_cached(&[Object::SELECT, clauses].join(" "))?;
         let mut rows = select.query(params)?;
-        let Some(mut object) = rows.next()?.map(Object::parse).transpose()? else { return Ok(()) };
-        while let Some(next) = rows.next()?.map(Object::parse).transpose()? {
-            if next.key == object.key && next.producer() == object.producer() {
-                object.batches.extend(next.batches);
-            } else if !visit(std::mem::replace(&mut object, next))? {
-                return Ok(());
+        let mut next = rows.next()?.map(Object::parse).transpose()?;
+        while let Some((mut object, may_have_twins)) = next {
+            next = rows.next()?.map(Object::parse).transpose()?;
+            let is_same =
+                |other: &Object, it: &Object| other.key == it.key && other.producer() == it.producer();
+            while let Some((same, _)) = next.take_if(|(other, _)| is_same(other, &object)) {
+                object.batches.extend(same.batches);
+                next = rows.next()?.map(Object::parse).transpose()?;
+            }
+            if may_have_twins && object.key.is_named() {
+                object.twins = self.twins_in_other_eras(&object)?;
+            }
+            if !visit(object)? {
+                break;
             }
         }
-        visit(object).map(drop)
+        Ok(())
+    }
+
+    fn twins_in_other_eras(&self, object: &Object) -> Result<Vec<(Option<EraId>, BatchRef)>> {
+        let select = "SELECT p.id, b.first, b.count, b.id, b.era
+            FROM batches b CROSS JOIN producers p ON p.number = b.producer WHERE b.number = ? AND NOT b.sealed";
+        let (mut select, mut twins) = (self.db.prepare_cached(select)?, Vec::new());
+        for entry in hashes::find(&self.db, hashes::prefix(&object.key.id))? {
+            let parse = |row: &rusqlite::Row| Ok((eras::era_from(row.get(4)?), parse_batch(row)?));
+            twins.extend(select.query_row([entry.batch], parse).optional()?.filter(|(era, batch)| {
+                let is_there = batch.first.checked_add(entry.item.into()) == Some(object.position());
+                *era != object.era() && batch.producer == object.producer() && is_there
+            }));
+        }
+        Ok(twins)
     }
 
     /// The batches that may hold this object, and at which index. Any that does is among them.

@@ -1,7 +1,10 @@
 -- How far the store's arrivals have been taken in. It changes in the same transaction as the rows.
 CREATE TABLE progress (only INTEGER PRIMARY KEY CHECK (only = 1), cursor BLOB NOT NULL);
 
-CREATE TABLE producers (number INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, name TEXT NOT NULL);
+CREATE TABLE producers (number INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, name TEXT NOT NULL, place INTEGER NOT NULL);
+
+-- See eras.rs.
+CREATE TABLE eras (producer INTEGER, era INTEGER, epoch BLOB NOT NULL, PRIMARY KEY (producer, era)) WITHOUT ROWID;
 
 CREATE TABLE batches (
     number   INTEGER PRIMARY KEY,
@@ -9,27 +12,32 @@ CREATE TABLE batches (
     first    INTEGER NOT NULL,
     count    INTEGER NOT NULL,
     id       BLOB NOT NULL,
-    sealed   INTEGER NOT NULL -- Its labels could not be opened yet.
+    sealed   INTEGER NOT NULL, -- Its labels could not be opened yet.
+    era      INTEGER,
+    capsule  INTEGER NOT NULL, -- The start of its id.
+    overlaps INTEGER NOT NULL  -- Another batch has one of its positions.
 );
 CREATE UNIQUE INDEX batches_by_position ON batches (producer, first, id);
 CREATE INDEX sealed_batches ON batches (number) WHERE sealed;
 CREATE INDEX sealed_batches_by_producer ON batches (producer) WHERE sealed;
 
 -- A name starts with its producer's, so a batch lands in one stretch of this table. Within a name,
--- the last row is the latest version, and twins are neighbours. An object whose label is not known
--- is filed under its producer's bare folder, `gauge-7/`.
+-- the last row is the latest version, and twins in one era are neighbours. An object whose label is not
+-- known is filed under its producer's bare folder, `gauge-7/`.
 CREATE TABLE objects (
     name       TEXT NOT NULL,
-    version    INTEGER NOT NULL, -- When it was saved; for a part, when its file began.
-    part       INTEGER NOT NULL, -- Where it ends in an appended file, or -1.
+    tier       INTEGER NOT NULL, -- These three are its rank. See versions/rank.rs.
+    major      INTEGER NOT NULL,
+    minor      INTEGER NOT NULL,
     position   INTEGER NOT NULL,
     id         BLOB NOT NULL,
     batch      INTEGER NOT NULL,
+    file       INTEGER,          -- The growing file that it is a part of.
     details    BLOB NOT NULL,    -- The rest of the label, and a checksum of the whole row.
-    PRIMARY KEY (name, version, part, position, id, batch)
+    PRIMARY KEY (name, tier, major, minor, position, id, batch)
 ) WITHOUT ROWID;
--- A file that is renamed goes on under its new name, so its parts are found by when it began.
-CREATE INDEX parts ON objects (version, part) WHERE part >= 0;
+-- A file that is renamed goes on under its new name, so its parts are found by its number.
+CREATE INDEX parts ON objects (file) WHERE file IS NOT NULL;
 
 -- Where to find the ids that start with these eight bytes. See hashes.rs.
 CREATE TABLE hashes (

@@ -1,4 +1,4 @@
-use blindmesh_seal::{BatchId, BatchRef, Label, MachineId, ObjectId};
+use blindmesh_seal::{BatchId, BatchRef, CapsuleId, Label, MachineId, ObjectId};
 use tempfile::TempDir;
 
 use super::*;
@@ -17,7 +17,8 @@ fn arrival(first: u64, cut: u8, labels: &[(&str, u64)]) -> Arrival {
         let label = Label::new(name, time_ns);
         Described { id: id(position), size: 5, label: Some(label) }
     });
-    Arrival { batch, producer_name: "gauge".to_owned(), sealed: false, objects: objects.collect() }
+    let (station, capsule) = (Station { name: "gauge".to_owned(), place: 0 }, CapsuleId::from_bytes([0; 32]));
+    Arrival { batch, era: None, capsule, station, sealed: false, objects: objects.collect() }
 }
 
 fn sealed(mut arrival: Arrival) -> Arrival {

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use blindmesh_seal::{BatchRef, Label, MachineId, ObjectId};
+use blindmesh_seal::{BatchRef, CapsuleId, Era, Label, MachineId, ObjectId};
 use blindmesh_store::Cursor;
 use rusqlite::{Connection, OptionalExtension, params};
 
+use super::eras;
 use super::hashes::{self, Entry, Merge};
 use super::row::{Details, Key};
+use crate::versions::Rank;
 use crate::{Error, Result};
 
 /// Room for the pages that one storm keeps dirtying: the last leaf of every producer, and a run.
@@ -16,10 +18,28 @@ const CACHE_KIB: i64 = 96 << 10;
 /// A batch, as far as it could be opened.
 pub(crate) struct Arrival {
     pub batch: BatchRef,
-    pub producer_name: String,
+    pub era: Option<Era>,
+    pub capsule: CapsuleId,
+    pub station: Station,
     /// Its seeds were not to be had, so it is worth another try.
     pub sealed: bool,
     pub objects: Vec<Described>,
+}
+
+impl Arrival {
+    /// Enough of its capsule's id to tell it from another of the same producer.
+    pub(super) fn capsule_prefix(&self) -> i64 {
+        i64::from_le_bytes(*self.capsule.as_bytes().first_chunk().expect("an id has 32 bytes"))
+    }
+}
+
+/// What a producer's objects are filed under.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Station {
+    /// What their names start with, before the first slash.
+    pub name: String,
+    /// How many gateways had that name before this one. A later one's objects are the later versions.
+    pub place: u32,
 }
 
 /// One object of an [`Arrival`].
@@ -37,8 +57,8 @@ pub(crate) struct Writer {
     merge: Option<Merge>,
 }
 
-/// The `producers` table: each one's number, and the name that its objects are filed under.
-type Producers = BTreeMap<MachineId, (i64, String)>;
+/// The `producers` table: each one's number, and its station.
+type Producers = BTreeMap<MachineId, (i64, Station)>;
 
 impl Writer {
     pub(super) fn new(db: Connection) -> Result<Self> {
@@ -48,8 +68,11 @@ impl Writer {
         db.pragma_update(None, "journal_size_limit", 16 << 20)?;
         db.pragma_update(None, "temp_store", "MEMORY")?;
         let producers = db
-            .prepare("SELECT id, number, name FROM producers")?
-            .query_map([], |row| Ok((MachineId::from_bytes(row.get(0)?), (row.get(1)?, row.get(2)?))))?
+            .prepare("SELECT id, number, name, place FROM producers")?
+            .query_map([], |row| {
+                let station = Station { name: row.get(2)?, place: row.get(3)? };
+                Ok((MachineId::from_bytes(row.get(0)?), (row.get(1)?, station)))
+            })?
             .collect::<Result<_, _>>()?;
         Ok(Self { db, producers, merge: None })
     }
@@ -61,9 +84,9 @@ impl Writer {
         saved.map_or(Ok(Cursor::default()), |bytes| minicbor::decode(&bytes).or(Err(Error::CatalogDamaged)))
     }
 
-    /// The name that each producer's objects are filed under.
-    pub fn producers(&self) -> impl Iterator<Item = (MachineId, &str)> {
-        self.producers.iter().map(|(producer, (_, name))| (*producer, name.as_str()))
+    /// What each producer's objects are filed under.
+    pub fn producers(&self) -> impl Iterator<Item = (MachineId, &Station)> {
+        self.producers.iter().map(|(producer, (_, station))| (*producer, station))
     }
 
     /// Adds new batches, names the objects of those that had been sealed, and ignores the rest. All
@@ -74,10 +97,10 @@ impl Writer {
         for arrival in arrivals {
             let id = arrival.batch.producer;
             if !self.producers.contains_key(&id) && !new_producers.contains_key(&id) {
-                new_producers.insert(id, add_producer(&db, id, &arrival.producer_name)?);
+                new_producers.insert(id, add_producer(&db, id, &arrival.station)?);
             }
-            let (producer, name) = self.producers.get(&id).unwrap_or_else(|| &new_producers[&id]);
-            if *name != arrival.producer_name {
+            let (producer, station) = self.producers.get(&id).unwrap_or_else(|| &new_producers[&id]);
+            if *station != arrival.station {
                 return Err(Error::CatalogDamaged);
             }
             add_batch(&db, *producer, arrival, &mut new_hashes)?;
@@ -105,16 +128,14 @@ impl Writer {
 }
 
 fn add_batch(db: &Connection, producer: i64, arrival: Arrival, new_hashes: &mut Vec<Entry>) -> Result<()> {
-    let BatchRef { first, count, id, .. } = arrival.batch;
+    let BatchRef { first, id, .. } = arrival.batch;
     let known = db
         .prepare_cached("SELECT number, sealed FROM batches WHERE producer = ? AND first = ? AND id = ?")?
         .query_row(params![producer, first, id.as_bytes()], |row| row.try_into())
         .optional()?;
     let number = match known {
         None => {
-            let number = db
-                .prepare_cached("INSERT INTO batches VALUES (NULL, ?, ?, ?, ?, ?)")?
-                .insert(params![producer, first, count, id.as_bytes(), arrival.sealed])?;
+            let number = insert_batch(db, producer, &arrival)?;
             let prefixes = arrival.objects.iter().map(|object| hashes::prefix(&object.id));
             new_hashes.extend((0..).zip(prefixes).map(|(item, prefix)| Entry {
                 prefix,
@@ -132,21 +153,29 @@ fn add_batch(db: &Connection, producer: i64, arrival: Arrival, new_hashes: &mut 
     add_objects(db, number, arrival)
 }
 
-fn add_producer(db: &Connection, id: MachineId, name: &str) -> Result<(i64, String)> {
-    let mut insert = db.prepare_cached("INSERT INTO producers VALUES (NULL, ?, ?)")?;
-    Ok((insert.insert(params![id.as_bytes(), name])?, name.to_owned()))
+fn insert_batch(db: &Connection, producer: i64, arrival: &Arrival) -> Result<i64> {
+    let Arrival { batch: BatchRef { first, count, id, .. }, sealed, .. } = arrival;
+    let overlaps = eras::note_batch(db, producer, arrival)?;
+    let (era, capsule) = (arrival.era.map(|era| eras::era_column(era.id)), arrival.capsule_prefix());
+    let mut insert = db.prepare_cached("INSERT INTO batches VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?)")?;
+    Ok(insert.insert(params![producer, first, count, id.as_bytes(), sealed, era, capsule, overlaps])?)
+}
+
+fn add_producer(db: &Connection, id: MachineId, station: &Station) -> Result<(i64, Station)> {
+    let mut insert = db.prepare_cached("INSERT INTO producers VALUES (NULL, ?, ?, ?)")?;
+    Ok((insert.insert(params![id.as_bytes(), station.name, station.place])?, station.clone()))
 }
 
 /// Takes out the nameless rows that stood in for a batch's objects.
-fn unseal_batch(db: &Connection, number: i64, arrival: &Arrival) -> Result<()> {
-    let Arrival { batch, producer_name, .. } = arrival;
-    let key = Key::nameless(producer_name);
+fn unseal_batch(db: &Connection, number: i64, Arrival { batch, station, .. }: &Arrival) -> Result<()> {
+    let (name, Rank { tier, major, minor }) = (format!("{}/", station.name), Rank::NAMELESS);
     let delete = "DELETE FROM objects
-        WHERE name = ? AND version = ? AND part = ? AND position >= ? AND position < ? AND batch = ?";
+        WHERE name = ? AND tier = ? AND major = ? AND minor = ? AND position >= ? AND position < ? AND batch = ?";
     db.prepare_cached(delete)?.execute(params![
-        key.name,
-        key.version,
-        key.part,
+        name,
+        tier,
+        major,
+        minor,
         batch.first,
         batch.end(),
         number
@@ -156,20 +185,19 @@ fn unseal_batch(db: &Connection, number: i64, arrival: &Arrival) -> Result<()> {
 }
 
 fn add_objects(db: &Connection, number: i64, arrival: Arrival) -> Result<()> {
-    let mut insert = db.prepare_cached("INSERT OR IGNORE INTO objects VALUES (?, ?, ?, ?, ?, ?, ?)")?;
-    let mut details = Vec::new();
-    for (position, object) in arrival.batch.positions().zip(arrival.objects) {
-        let key = Key::new(&arrival.producer_name, position, &object);
-        Details::new(object.size, object.label).encode(&key, &arrival.batch, &mut details);
-        insert.execute(params![
-            key.name,
-            key.version,
-            key.part,
-            key.position,
-            key.id.as_bytes(),
-            number,
-            details
-        ])?;
+    let Arrival { batch, era, station, objects, .. } = arrival;
+    let mut insert = db.prepare_cached("INSERT OR IGNORE INTO objects VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
+    let mut encoded = Vec::new();
+    for (position, Described { id, size, label }) in batch.positions().zip(objects) {
+        let ranked = |label| Rank::new(station.place, era.map(|era| era.id), label, size);
+        let rank @ Rank { tier, major, minor } = label.as_ref().map_or(Rank::NAMELESS, ranked);
+        let label = label.unwrap_or_default();
+        let name = [&station.name, "/", &label.name].concat();
+        let (key, details) =
+            (Key { name, rank, position: position.cast_signed(), id }, Details::new(size, label));
+        details.encode(&key, &batch, &mut encoded);
+        let (id, file) = (id.as_bytes(), details.file());
+        insert.execute(params![key.name, tier, major, minor, position, id, number, file, encoded])?;
     }
     Ok(())
 }

@@ -21,8 +21,8 @@ use tempfile::TempDir;
 use self::chains::Chains;
 use self::shelf::Shelf;
 use crate::catalog::Catalog;
-use crate::file::Layout;
 use crate::intake::describe;
+use crate::layout::Layout;
 use crate::object::Located;
 use crate::visibility::{Latest, Visibility};
 use crate::{Doubts, Error, Result, Stat};
@@ -116,7 +116,7 @@ impl Salvage {
         let visibility = Visibility::judging(self.roster.clone(), is_suspect);
         self.catalog.read(|snapshot| match visibility.latest(snapshot, name)? {
             Latest::Visible(latest) => {
-                let layout = Layout::ending_with(&latest, snapshot, &visibility)?;
+                let layout = Layout::latest(&latest, snapshot, &visibility)?;
                 Ok(Some(Salvaged::File(SalvagedFile { salvage: self, layout })))
             }
             Latest::Hidden => Ok(Some(Salvaged::Hidden)),

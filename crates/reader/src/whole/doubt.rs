@@ -10,6 +10,7 @@ use blindmesh_sync::limits::COPIES;
 
 use super::holes::ONE_OUTBOX;
 use super::may_hold;
+use crate::Conflict;
 use crate::intake::folder_of;
 
 /// How many archives, or doubts, a message spells out.
@@ -30,6 +31,8 @@ pub enum Doubt {
     Absent(Absent),
     /// These bytes of an appended file have not arrived. The rest of it can be read.
     Gap(Range<u64>),
+    /// The latest version is not known to have replaced this other one.
+    Conflict(Conflict),
     /// A store's files have this many stretches that cannot be read, and nothing says what lay there.
     Damaged(u64),
 }
@@ -78,6 +81,7 @@ impl Doubt {
             self,
             Self::Dark(_)
                 | Self::Gap(_)
+                | Self::Conflict(_)
                 | Self::Absent(Absent { why: Absence::OnTheirWay | Absence::WrittenOff, .. })
         )
     }
@@ -87,6 +91,7 @@ impl Doubt {
         match self {
             Self::Removed | Self::Offline | Self::Dark(_) | Self::Unindexed(_) => "behind",
             Self::Gap(_) => "gap",
+            Self::Conflict(_) => "conflict",
             Self::Damaged(_) => "damaged",
             Self::Absent(absent) => match absent.why {
                 Absence::OnTheirWay => "unsent",
@@ -239,6 +244,7 @@ impl Display for Doubt {
                 write!(f, "The catalog of names is behind, and cannot be updated: {why}.")
             }
             Self::Absent(absent) => absent.fmt(f),
+            Self::Conflict(conflict) => conflict.fmt(f),
             Self::Gap(Range { start, end }) => {
                 write!(f, "There is a gap: bytes {start} to {end} have not arrived.")
             }

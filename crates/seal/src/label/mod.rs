@@ -7,6 +7,8 @@ mod name;
 pub use cipher::LabelCipher;
 pub use name::{MAX_NAME_BYTES, escape_name, unescape_name};
 
+use minicbor::{Decode, Encode};
+
 use crate::{Error, MAX_OBJECT_BYTES};
 
 /// No sealed label is longer, of either version.
@@ -63,13 +65,16 @@ pub struct Label {
 }
 
 /// Where an object belongs in a file that grows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Part {
     /// Which file: a random number, which stays when the file is renamed and changes when it is rewritten.
+    #[n(0)]
     pub file: u64,
     /// Where in the file the object's plaintext begins.
+    #[n(1)]
     pub offset: u64,
     /// What it follows, and what it makes. Only a label of version 1 has none.
+    #[n(2)]
     pub marks: Option<Marks>,
 }
 
@@ -77,13 +82,16 @@ pub struct Part {
 pub type Mark = u64;
 
 /// What ties a part to the bytes before it, so that two histories of one file can never be mixed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Marks {
     /// Of the file up to the part's start. At offset 0 it is 0.
+    #[n(0)]
     pub before: Mark,
     /// Of the file up to the part's end.
+    #[n(1)]
     pub after: Mark,
     /// Whether the bytes before it were saved in parts without marks, under the same `file`.
+    #[n(2)]
     pub follows_unmarked: bool,
 }
 

@@ -33,6 +33,22 @@ pub enum CutBodies {
     Large(LargeFile),
 }
 
+impl Cut {
+    /// Keeps only its first `count` objects.
+    pub fn truncate(&mut self, count: usize) {
+        if count >= self.draft.items.len() {
+            return;
+        }
+        self.draft.items.truncate(count);
+        self.draft.records.truncate(count);
+        if let CutBodies::Small(bytes) = &mut self.bodies {
+            // A copy, so that a window of cuts does not count little while it holds much.
+            let size = self.draft.items.iter().map(|item| item.size as usize).sum();
+            *bytes = Bytes::copy_from_slice(&bytes[..size]);
+        }
+    }
+}
+
 impl Outbox {
     /// The longest legal batch that starts at the first intact position from `from` on, and takes at most
     /// `max_bytes` with its bodies. It has at least one object, however big.

@@ -71,6 +71,9 @@ faults! {
     SavedLost = 1, "saved_lost",
         "saved objects rotted before they were sent",
         "Replace the card, and save again what you still have. Then: blindmesh write-off";
+    Cloned = 32, "cloned",
+        "two copies of this machine's folder are publishing in turn",
+        "Find the other, delete its folder, and enrol it afresh. Then: blindmesh write-off";
     WatchGone = 2, "watch_gone",
         "the watched folder cannot be read",
         "Mount the logger's card again, or correct the `watch` setting.";

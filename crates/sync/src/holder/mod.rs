@@ -1,9 +1,11 @@
 //! An archive as the holder of first copies: getting a batch three receipts, and signing its own.
 //!
+//! - `frontier` shows a publisher what its disk has forgotten.
 //! - `visits` faces the publisher: it welcomes it, and lets it know that we are still here.
 //! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives.
 //! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
 
+mod frontier;
 mod gathering;
 mod partners;
 mod receipts;

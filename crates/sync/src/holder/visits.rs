@@ -3,6 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use blindmesh_seal::Point;
+use blindmesh_store::Run;
+
+use super::frontier::Frontier;
 use super::gathering::Gathering;
 use super::{Holder, View};
 use crate::cx::Cx;
@@ -19,8 +23,9 @@ const SHORT_QUEUE: usize = 32;
 #[derive(Default)]
 pub(super) struct Visits {
     visitors: BTreeMap<ConnId, Visitor>,
-    /// Visits that wait for us to have a quorum, and then those that wait for their `Welcome`.
+    /// Visits that wait for us to have a quorum, then for their frontier, and then for their `Welcome`.
     ungreeted: BTreeMap<ConnId, usize>,
+    unshown: BTreeMap<ConnId, usize>,
     unwelcomed: BTreeMap<ConnId, usize>,
     next_welcome: Now,
 }
@@ -34,7 +39,19 @@ impl Visits {
     pub fn forget(&mut self, conn: ConnId) {
         self.visitors.remove(&conn);
         self.ungreeted.remove(&conn);
+        self.unshown.remove(&conn);
         self.unwelcomed.remove(&conn);
+    }
+
+    fn show_frontiers(&mut self, cx: &mut Cx, view: View) {
+        for (conn, visits) in std::mem::take(&mut self.unshown) {
+            let Some((open, visitor)) = cx.conns.get(conn).zip(self.visitors.get_mut(&conn)) else {
+                continue;
+            };
+            let is_shown = visitor.frontier.show(cx, view.claims, conn, open.peer);
+            *if is_shown { &mut self.unwelcomed } else { &mut self.unshown }.entry(conn).or_default() +=
+                visits;
+        }
     }
 }
 
@@ -44,6 +61,7 @@ pub(super) struct Visitor {
     /// Its batches that we are relaying.
     pub relays: usize,
     challenge: Option<Gathering>,
+    frontier: Frontier,
     /// We have told it that it would do better elsewhere.
     is_warned: bool,
     /// How long we last told it that our queue is.
@@ -64,8 +82,17 @@ impl Holder {
         gathering.is_some_and(|gathering| gathering.nonce() == nonce)
     }
 
-    pub fn on_visit(&mut self, cx: &Cx, conn: ConnId, challenge: Option<Challenge>, progress_ms: u16) {
+    /// `signed` is how far the visitor has signed, and the runs that it has itself.
+    pub fn on_visit(
+        &mut self,
+        cx: &Cx,
+        conn: ConnId,
+        challenge: Option<Challenge>,
+        signed: (Option<Point>, &[Run]),
+        progress_ms: u16,
+    ) {
         let Some(visitor) = self.visits.visitor(cx, conn) else { return };
+        visitor.frontier.on_visit(cx, signed.0, signed.1);
         visitor.progress_every = Duration::from_millis(progress_ms.into());
         if let Some(challenge) = challenge {
             visitor.challenge = Some(Gathering::new(cx, conn, challenge));
@@ -78,10 +105,11 @@ impl Holder {
         while cx.has_quorum
             && let Some((conn, visits)) = self.visits.ungreeted.pop_first()
         {
-            *self.visits.unwelcomed.entry(conn).or_default() += visits;
+            *self.visits.unshown.entry(conn).or_default() += visits;
             self.gather_answers(cx, conn);
             view.transfer.hint_publisher(cx, conn);
         }
+        self.visits.show_frontiers(cx, view);
         !self.visits.unwelcomed.is_empty() && cx.is_due(self.visits.next_welcome)
     }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_seal::Batch;
-use blindmesh_store::{Cut, CutBodies};
+use blindmesh_store::Cut;
 
 use super::flight::{Flight, Signed};
 use crate::cx::Cx;
@@ -130,12 +130,6 @@ pub(super) fn trim_to(cut: &mut Cut, batch: &Batch) -> bool {
     let Some(skipped) = cut.draft.first.checked_sub(batch.first()) else { return false };
     let pairs = cut.draft.items.iter().zip(batch.items().skip(skipped as usize));
     let shared = pairs.take_while(|(ours, theirs)| ours.id == theirs.id).count();
-    cut.draft.items.truncate(shared);
-    cut.draft.records.truncate(shared);
-    if let CutBodies::Small(bytes) = &mut cut.bodies {
-        // A copy, so that the window does not count little while it holds much.
-        let size = cut.draft.items.iter().map(|item| item.size as usize).sum();
-        *bytes = bytes::Bytes::copy_from_slice(&bytes[..size]);
-    }
+    cut.truncate(shared);
     shared > 0
 }

@@ -1,6 +1,6 @@
 //! Signing a batch as it leaves, by radio or in a courier's file. The promise on removals is kept here.
 
-use blindmesh_seal::{BatchId, Chain, planted};
+use blindmesh_seal::{BatchId, Chain, Draft, Era, planted};
 use blindmesh_store::Cut;
 
 use super::flight::Signed;
@@ -12,7 +12,7 @@ pub(super) struct Cover(Option<Chain>);
 
 impl Cover {
     /// Signs `cut`, and covers it if a machine that is out could open its capsule.
-    pub fn sign(&mut self, cx: &mut Cx, cut: &Cut, prev: Option<BatchId>) -> Signed {
+    pub fn sign(&mut self, cx: &mut Cx, cut: &Cut, era: Era, prev: Option<BatchId>) -> Signed {
         let (roster, signer) = (cx.roster, cx.signer);
         let needs_cover = !roster.is_usable(&cut.capsule) && !planted::active("skip-reseal");
         let chain = needs_cover.then(|| {
@@ -22,6 +22,10 @@ impl Cover {
             })
         });
         let cover = chain.as_ref().map(|chain| chain.capsule().clone());
-        Signed { batch: cut.draft.sign(signer, prev, chain), cover, is_adopted: false }
+        Signed {
+            batch: Draft { era, ..cut.draft.clone() }.sign(signer, prev, chain),
+            cover,
+            is_adopted: false,
+        }
     }
 }

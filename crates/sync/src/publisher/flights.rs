@@ -14,6 +14,7 @@ use super::adopt::Adoption;
 use super::cover::Cover;
 use super::flight::{Flight, Signed, Stage};
 use super::landed::Landed;
+use super::lineage::Lineage;
 use super::pace::Pace;
 use super::task::{Next, Task};
 use super::watch::Debt;
@@ -27,7 +28,7 @@ use crate::{ConnId, Event, Now};
 /// How long the outbox is left alone after it could not be read.
 const RETRY: Duration = Duration::from_secs(1);
 
-/// None of this is written to disk. After a crash, what was in flight is found again by adoption.
+/// Only the lineage is written to disk. After a crash, what was in flight is found again by adoption.
 #[derive(Default)]
 pub(super) struct Flights {
     outbox: Option<Arc<Outbox>>,
@@ -38,6 +39,7 @@ pub(super) struct Flights {
     reading: Reading,
     adoption: Adoption,
     cover: Cover,
+    lineage: Lineage,
     landed: Landed,
     pace: Pace,
 }
@@ -61,6 +63,15 @@ impl Flights {
 
     pub fn outbox(&self) -> Option<&Arc<Outbox>> {
         self.outbox.as_ref()
+    }
+
+    pub fn lineage(&self) -> &Lineage {
+        &self.lineage
+    }
+
+    /// The lineage, and the outbox that it is of.
+    pub fn lineage_mut(&mut self) -> Option<(&mut Lineage, &Arc<Outbox>)> {
+        Some((&mut self.lineage, self.outbox.as_ref()?))
     }
 
     pub fn landed(&self) -> &Landed {
@@ -180,7 +191,8 @@ impl Flights {
         match cut {
             // A courier's export or import has come between.
             _ if from != self.next_cut => {}
-            Ok(Next::Objects(cut)) => {
+            Ok(Next::Objects(mut cut)) => {
+                self.lineage.trim(&mut cut);
                 if let Some(flight) = self.adoption.consider(cx, conn, *cut) {
                     self.next_cut = flight.positions().end;
                     self.queue.push_back(flight);
@@ -262,7 +274,7 @@ impl Flights {
         let is_sound = |signed: &Signed| !signed.is_adopted && signed.batch.prev() == prev;
         let can_leave = flight.signed.as_ref().is_some_and(is_sound) && flight.is_safe(cx.roster);
         if !can_leave && !flight.is_cargo {
-            flight.sign(self.cover.sign(cx, &flight.cut, prev));
+            flight.sign(self.cover.sign(cx, &flight.cut, self.lineage.sign(&flight.cut), prev));
         }
     }
 
@@ -318,6 +330,7 @@ impl Flights {
     /// Moves the replicated flights at the front into the store.
     pub fn land(&mut self, cx: &mut Cx) {
         while let Some(flight) = self.queue.pop_front_if(|flight| flight.stage == Stage::Replicated) {
+            self.lineage.note_signed(flight.positions().end);
             self.landed.push(cx, flight);
         }
         if self.queue.is_empty() {
@@ -376,6 +389,6 @@ impl Flights {
     }
 
     pub fn sign_for_export(&mut self, cx: &mut Cx, cut: &Cut, prev: Option<BatchId>) -> Signed {
-        self.cover.sign(cx, cut, prev)
+        self.cover.sign(cx, cut, self.lineage.sign(cut), prev)
     }
 }

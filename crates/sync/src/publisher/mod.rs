@@ -4,6 +4,7 @@
 //! - `flights` are the batches on their way, each a `flight`, cut as large as `pace` says.
 //! - `adopt` finds those that an earlier life of this disk has published already.
 //! - `cover` signs each as it leaves, and seals its page again if a removed analyst could open it.
+//! - `eras` are what rank them above all that other disks published, and `lineage` keeps those.
 //! - `landed` moves what is replicated from the outbox to the store.
 //! - `carried` lets batches leave, and receipts arrive, in a courier's file.
 //!
@@ -17,9 +18,11 @@
 mod adopt;
 mod carried;
 mod cover;
+mod eras;
 mod flight;
 mod flights;
 mod landed;
+mod lineage;
 mod pace;
 mod route;
 mod session;
@@ -35,7 +38,9 @@ use std::sync::Arc;
 use blindmesh_roster::Role;
 use blindmesh_seal::{BatchId, Heads, MachineId};
 use blindmesh_store::Outbox;
+use bytes::Bytes;
 
+pub use self::eras::Eras;
 use self::flights::Flights;
 use self::route::{Route, Wanted};
 use self::session::Session;
@@ -107,7 +112,7 @@ impl Publisher {
     /// turn. If not, sees that a visit is made.
     pub fn is_visited_since(&mut self, cx: &mut Cx, number: u64) -> bool {
         if self.welcomed > number {
-            return cx.has_quorum && self.witnesses.is_done();
+            return cx.has_quorum && self.witnesses.is_done() && self.flights.lineage().may_sign();
         }
         self.visit_unless_since(cx, number);
         false
@@ -121,8 +126,16 @@ impl Publisher {
 /// What happens on this machine.
 impl Publisher {
     pub fn start(&mut self, cx: &mut Cx) {
+        if let Some((lineage, outbox)) = self.flights.lineage_mut() {
+            lineage.start(cx, outbox);
+        }
         self.route.start(cx, self.flights.has_work());
         self.witnesses.start(cx);
+    }
+
+    /// The operator has dealt with a clone of this machine.
+    pub fn write_off_clone(&mut self, cx: &mut Cx) {
+        self.flights.lineage_mut().into_iter().for_each(|(lineage, _)| lineage.write_off(cx));
     }
 
     /// The outbox has grown.
@@ -176,6 +189,11 @@ impl Publisher {
                 }
             }
             Finished::Released { cursor, result } => self.flights.on_released(cx, cursor, result),
+            Finished::Weighed { frontier, is_own } => {
+                if let Some((lineage, outbox)) = self.flights.lineage_mut() {
+                    lineage.on_weighed(cx, outbox, &frontier, is_own);
+                }
+            }
         }
         self.stir(cx);
     }
@@ -281,6 +299,11 @@ impl Publisher {
         }
         self.recount(cx);
         Ok(())
+    }
+
+    pub fn on_frontier(&mut self, cx: &mut Cx, batch: Bytes) -> Handled {
+        let (lineage, outbox) = self.flights.lineage_mut().ok_or(Refusal::Unexpected)?;
+        lineage.on_frontier(cx, outbox, batch)
     }
 
     pub fn on_answers(
@@ -419,7 +442,7 @@ impl Publisher {
         if self.session.as_ref().is_some_and(|session| !session.is_visiting_since(number)) {
             let (report, witnesses) = (self.report(cx), self.witnesses.begin(cx));
             if let Some(session) = &mut self.session {
-                session.visit(cx, report, witnesses);
+                session.visit(cx, self.flights.lineage().tip(), report, witnesses);
             }
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId};
+use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId, Point};
 use blindmesh_store::Shelf;
 
 use super::pace::Pace;
@@ -89,7 +89,13 @@ impl Session {
 /// Checking in.
 impl Session {
     /// The first visit challenges the archive to show a fresh roster, and so does any that names `witnesses`.
-    pub fn visit(&mut self, cx: &mut Cx, report: Option<Report>, witnesses: Option<Vec<MachineId>>) {
+    pub fn visit(
+        &mut self,
+        cx: &mut Cx,
+        tip: Option<Point>,
+        report: Option<Report>,
+        witnesses: Option<Vec<MachineId>>,
+    ) {
         let is_first = self.has_room.is_none() && self.visits.is_empty();
         let challenge = witnesses.or(is_first.then(Vec::new)).map(|witnesses| {
             self.nonce = cx.nonce();
@@ -105,7 +111,7 @@ impl Session {
         let held = if can_mend { cx.store.runs(Shelf::Held, cx.me()) } else { &[] };
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
         let progress_ms = progress_interval(self.rtt).as_millis() as u16;
-        cx.send(self.conn, &Message::Visit { challenge, runs, progress_ms, report });
+        cx.send(self.conn, &Message::Visit { challenge, runs, progress_ms, report, tip });
         cx.wake_by(cx.now);
     }
 

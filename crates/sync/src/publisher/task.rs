@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use blindmesh_seal::ObjectId;
+use blindmesh_seal::{Batch, ObjectId};
 use blindmesh_store::{Cut, LargeFile, Outbox, OutboxCursor, Result};
 use bytes::Bytes;
 
@@ -16,12 +16,14 @@ pub(crate) enum Task {
     Cut { outbox: Arc<Outbox>, from: u64, max_bytes: usize },
     Read { file: LargeFile, offset: u64 },
     Release { outbox: Arc<Outbox>, cursor: OutboxCursor },
+    Weigh { outbox: Arc<Outbox>, frontier: Batch },
 }
 
 pub(crate) enum Finished {
     Cut { from: u64, cut: Result<Next> },
     Read { object: ObjectId, offset: u64, bytes: Result<Bytes> },
     Released { cursor: OutboxCursor, result: Result<()> },
+    Weighed { frontier: Batch, is_own: bool },
 }
 
 /// What the outbox has next.
@@ -48,6 +50,16 @@ impl Task {
                 Finished::Read { object: file.id(), offset, bytes: file.read(offset, READ_BYTES) }
             }
             Self::Release { outbox, cursor } => Finished::Released { cursor, result: outbox.release(cursor) },
+            Self::Weigh { outbox, frontier } => {
+                Finished::Weighed { is_own: has_last_of(&outbox, &frontier), frontier }
+            }
         }
     }
+}
+
+/// Whether the outbox has a batch's last object, at the same position.
+fn has_last_of(outbox: &Outbox, batch: &Batch) -> bool {
+    let (position, last) = (batch.end() - 1, batch.items().last().map(|item| item.id));
+    let ours = outbox.cut(position, 0).ok().flatten().filter(|cut| cut.draft.first == position);
+    ours.is_some_and(|cut| Some(cut.draft.items[0].id) == last)
 }

@@ -44,7 +44,7 @@ pub(super) fn step(
         session.on_sent(bytes.len());
     }
     if flight.stage == Stage::Sending(contents.size()) {
-        if session.is_cleared() {
+        if session.is_cleared() && flights.lineage().may_sign() {
             publish(cx, session, flights, index, out);
         }
     } else if bytes.is_none() {

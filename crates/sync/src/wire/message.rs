@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::{BatchId, BatchRef, Heads, MachineId, MeshId, ObjectId, RecordId};
+use blindmesh_seal::{BatchId, BatchRef, Heads, MachineId, MeshId, ObjectId, Point, RecordId};
 use blindmesh_store::Run;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
@@ -60,8 +60,10 @@ pub enum Message {
     /// While it is busy, it wants word every `progress_ms`. A gateway with no `report` is well.
     #[n(11)] Visit {
         #[n(0)] challenge: Option<Challenge>, #[n(1)] runs: Vec<Run>, #[n(2)] progress_ms: u16,
-        #[n(3)] report: Option<Report>,
+        #[n(3)] report: Option<Report>, #[n(4)] tip: Option<Point>,
     },
+    /// Comes before a `Welcome`: the visitor's greatest batch, if that is beyond the `tip` to which it has signed.
+    #[n(80)] Frontier(#[cbor(n(0), with = "blob")] Bytes),
     /// Answers a `Visit`, after any `Resume`.
     #[n(12)] Welcome { #[n(0)] summary: Summary, #[n(1)] has_room: bool },
     /// Other archives' answers to the latest challenge. After the last lot, no more will come.

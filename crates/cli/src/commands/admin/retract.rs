@@ -12,7 +12,7 @@ use crate::output::{COMMAND, GOOD, paint, say};
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Retract {
     /// The objects. A name means its latest version, and the one before then takes its place. Of a watched
-    /// file that grew, it means only the last part
+    /// file that grew, it means all of that file, even rows still to come
     #[arg(value_name = "ID|NAME", required = true)]
     objects: Vec<String>,
     /// Bring retracted objects back

@@ -1,0 +1,114 @@
+//! Finding the versions of a name that its latest is not known to have replaced.
+
+use std::fmt::{self, Display};
+
+use blindmesh_seal::{ObjectId, planted};
+
+use crate::Result;
+use crate::catalog::{Object, Snapshot};
+use crate::layout::stretch;
+use crate::object::Located;
+use crate::versions::{Cause, Place, Rank, Stitched};
+use crate::visibility::Visibility;
+
+/// A read names no more than this many.
+const MAX_CONFLICTS: usize = 3;
+
+/// Another version of a name, which may matter as much as the one that was read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Conflict {
+    /// The full name.
+    pub name: String,
+    /// The other version: its object, or its last part.
+    pub version: ObjectId,
+    /// Why it is not simply an older one.
+    pub cause: Cause,
+}
+
+impl Display for Conflict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { name, version, cause } = self;
+        let why = match cause {
+            Cause::Unordered => "Another disk of its machine saved it too, and nothing shows which was last",
+            Cause::Clone => "Two copies of its machine were running, and both saved it",
+            Cause::Branch => "Another disk of its machine went on with this file, and may have other rows",
+        };
+        write!(f, "{name} has a conflicting version. {why}. To read that: `get {name} --version {version}`.")
+    }
+}
+
+/// A search for what conflicts with `latest`.
+pub(crate) struct Rivals<'a> {
+    pub latest: &'a Object,
+    /// The file that it ends, if it is a part.
+    pub file: Option<&'a Stitched<Located>>,
+    pub snapshot: &'a Snapshot<'a>,
+    pub visibility: &'a Visibility<'a>,
+}
+
+impl Rivals<'_> {
+    /// Looks at one version in each era, so the cost does not follow the number of versions.
+    pub fn conflicts(&self) -> Result<Vec<Conflict>> {
+        let Some(era) = self.latest.era().filter(|_| !planted::active("hide-conflicts")) else {
+            return Ok(Vec::new());
+        };
+        let history = self.snapshot.history(self.latest.producer())?;
+        let mut found =
+            Vec::from_iter(self.file.and_then(|file| Some((file.ambiguous.as_ref()?.id, Cause::Branch))));
+        if let Some(forked) = history.forked(era) {
+            found.extend(self.across_fork(forked)?.map(|other| (other.key.id, Cause::Unordered)));
+        }
+        let past = history.past_of(Place { era, position: self.latest.position() });
+        let mut rank = self.latest.key.rank;
+        while let Some((other, place)) = self.latest_below(rank)?.filter(|_| found.len() < MAX_CONFLICTS) {
+            let is_branch = self.is_same_file(&other) && !past.is_own(place);
+            let cause = past.conflict_with(place).or(is_branch.then_some(Cause::Branch));
+            found.extend(cause.filter(|_| !self.has_all_of(&other)).map(|cause| (other.key.id, cause)));
+            rank = other.key.rank;
+        }
+        let name = &self.latest.key.name;
+        Ok(found
+            .into_iter()
+            .map(|(version, cause)| Conflict { name: name.clone(), version, cause })
+            .collect())
+    }
+
+    /// A version of the same era that the other side of a fork may have saved.
+    fn across_fork(&self, forked: std::ops::Range<u64>) -> Result<Option<Object>> {
+        let (latest, mut found) = (self.latest, None);
+        let end = forked.end.min(latest.position() + 1);
+        self.snapshot.versions_below(&latest.key.name, latest.key.rank, end, |other| {
+            if other.key.rank != latest.key.rank || other.position() < forked.start {
+                return Ok(false);
+            }
+            let is_same_disk = other.batches.iter().any(|batch| latest.batches.contains(batch));
+            found =
+                Some(other).filter(|it| !is_same_disk && self.visibility.shows(it) && !self.has_all_of(it));
+            Ok(found.is_none())
+        })?;
+        Ok(found)
+    }
+
+    /// The latest version in the same producer's earlier eras.
+    fn latest_below(&self, rank: Rank) -> Result<Option<(Object, Place)>> {
+        let mut found = None;
+        self.snapshot.versions_below(&self.latest.key.name, rank, 0, |other| {
+            let Some(era) = other.era().filter(|_| other.key.rank.tier == rank.tier) else {
+                return Ok(false);
+            };
+            let place = Place { era, position: other.position() };
+            found = self.visibility.shows(&other).then_some((other, place));
+            Ok(found.is_none())
+        })?;
+        Ok(found)
+    }
+
+    fn is_same_file(&self, other: &Object) -> bool {
+        other.details.part.is_some() && other.details.file() == self.latest.details.file()
+    }
+
+    /// Whether what was read is known to begin with all the bytes of this other version.
+    fn has_all_of(&self, other: &Object) -> bool {
+        self.file.zip(stretch(other, (), false)).is_some_and(|(file, other)| file.descends_from(&other))
+    }
+}

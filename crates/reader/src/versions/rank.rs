@@ -1,0 +1,41 @@
+use blindmesh_seal::{EraId, Label};
+
+/// Orders the versions of one name, ahead of their positions. Its numbers are signed, as SQLite's are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    /// Twice the producer's place among its station's gateways, and one more if the batch has an era.
+    pub tier: i64,
+    /// The era's number. Without one, the object's time or, for a part, the number of its file.
+    pub major: i64,
+    /// The era's tag. Without one, where a part ends, or -1.
+    pub minor: i64,
+}
+
+impl Rank {
+    /// Of an object whose label is not known.
+    pub const NAMELESS: Self = Self { tier: 0, major: 0, minor: -1 };
+    /// Below that of any object.
+    pub const LEAST: Self = Self { tier: -1, major: 0, minor: 0 };
+    /// Above that of any object.
+    pub const GREATEST: Self = Self { tier: i64::MAX, major: 0, minor: 0 };
+
+    /// Of an object with `size` bytes of plaintext, whose producer is at `place` in its station's succession.
+    pub fn new(place: u32, era: Option<EraId>, label: &Label, size: u64) -> Self {
+        let (major, minor) = match (era, label.part) {
+            (Some(era), _) => (era.number.into(), era.tag.into()),
+            (None, Some(part)) => (clamp(part.file), clamp(part.offset.saturating_add(size))),
+            (None, None) => (clamp(label.time_ns), -1),
+        };
+        Self { tier: 2 * i64::from(place) + i64::from(era.is_some()), major, minor }
+    }
+
+    /// The era, unless the batch is of the first format.
+    pub fn era(self) -> Option<EraId> {
+        (self.tier % 2 == 1).then_some(EraId { number: self.major as u32, tag: self.minor as u32 })
+    }
+}
+
+/// No honest time or offset comes near the limit.
+fn clamp(number: u64) -> i64 {
+    number.try_into().unwrap_or(i64::MAX)
+}

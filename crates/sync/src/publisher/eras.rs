@@ -1,0 +1,168 @@
+//! Which era each of this disk's objects is signed in.
+//!
+//! Positions order one disk's objects. But a disk that was wiped, or put back from an image, cannot know
+//! what its predecessor published, and no clock can be trusted to tell. So each visit says how far this
+//! disk has signed, and an archive that has more shows its *frontier*: the producer's greatest batch. If
+//! that is another disk's, all that is still unsigned here goes into a new and greater era.
+
+use blindmesh_seal::{Era, EraId, Heard, Point, planted};
+use minicbor::{Decode, Encode};
+
+/// One disk's eras. If this is lost, the next frontier puts it right.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Eras {
+    /// Those that objects in the outbox may still be signed in, oldest first, each with its first position.
+    #[n(0)]
+    earlier: Vec<(u64, Era)>,
+    #[n(1)]
+    present: (u64, Era),
+    /// The position after the last object known to be signed. It is saved only when something else is.
+    #[n(2)]
+    signed_end: u64,
+}
+
+impl Eras {
+    /// The eras of a disk that has heard from nobody, and whose outbox begins at `start`.
+    pub fn first(start: u64, tag: u32) -> Self {
+        let era = Era { id: EraId { number: 0, tag }, ..Era::default() };
+        Self { earlier: Vec::new(), present: (start, era), signed_end: start }
+    }
+
+    /// Takes up saved eras again, with an outbox that has let go of all before `released`.
+    pub fn resumed(mut self, released: u64) -> Self {
+        self.signed_end = released;
+        self
+    }
+
+    /// The era of the object at this position.
+    pub fn at(&self, position: u64) -> Era {
+        let latest_first = || std::iter::once(&self.present).chain(self.earlier.iter().rev());
+        let begun = latest_first().find(|(start, _)| *start <= position);
+        begun.or(self.earlier.first()).unwrap_or(&self.present).1
+    }
+
+    /// The first position after this one at which an era begins, and so a batch must.
+    pub fn next_start(&self, position: u64) -> Option<u64> {
+        let starts = self.earlier.iter().chain([&self.present]).skip(1).map(|(start, _)| *start);
+        starts.filter(|&start| start > position).min()
+    }
+
+    /// Notes that a batch which ends here has been signed.
+    pub fn note_signed(&mut self, end: u64) {
+        self.signed_end = self.signed_end.max(end);
+    }
+
+    /// What a visit says of this disk. `None` if it has neither signed nor heard anything.
+    pub fn tip(&self) -> Option<Point> {
+        let (_, era) = self.present;
+        (self.has_signed() || era.heard.is_some()).then_some(Point { era: era.id, end: self.signed_end })
+    }
+
+    /// Whether this frontier is more than this disk knew of.
+    pub fn is_news(&self, frontier: Point) -> bool {
+        let is_heard = self.present.1.heard.is_some_and(|heard| heard.frontier == frontier);
+        frontier.is_beyond(self.tip()) && !is_heard && !planted::active("ignore-frontier")
+    }
+
+    /// The frontier is a batch of this very disk, which a crash made it forget.
+    pub fn recognise(&mut self, era: Era, end: u64) {
+        if era.id > self.present.1.id || self.tip().is_none() {
+            let start = era.parent.map_or(self.present.0.min(end - 1), |parent| parent.end);
+            self.begin(start, era);
+        }
+        self.note_signed(end);
+    }
+
+    /// The frontier is another disk's batch, which ends at `end`. This disk's outbox now ends at `saved_end`.
+    ///
+    /// Returns whether this disk had lost nothing, so that the two must be taking turns.
+    pub fn succeed(&mut self, theirs: Era, end: u64, saved_end: u64, tag: u32) -> bool {
+        let ours = self.present.1;
+        let left = self.has_signed().then_some(Point { era: ours.id, end: self.signed_end });
+        let knew_no_more =
+            |heard: Heard| heard.frontier.era == ours.id && heard.frontier.end <= self.signed_end;
+        let is_shared = left.is_some() && theirs.heard.is_some_and(knew_no_more);
+        let era = Era {
+            id: EraId { number: theirs.id.number.max(ours.id.number).saturating_add(1), tag },
+            parent: left.or(ours.parent),
+            heard: Some(Heard { frontier: Point { era: theirs.id, end }, at: saved_end }),
+            is_shared: is_shared || left.is_none() && ours.is_shared,
+        };
+        self.begin(self.signed_end, era);
+        is_shared
+    }
+
+    /// Forgets the eras that end at or before `released`.
+    pub fn release(&mut self, released: u64) {
+        while self.earlier.get(1).unwrap_or(&self.present).0 <= released && !self.earlier.is_empty() {
+            self.earlier.remove(0);
+        }
+    }
+
+    fn begin(&mut self, start: u64, era: Era) {
+        self.earlier.push(std::mem::replace(&mut self.present, (start, era)));
+        self.earlier.retain(|(earlier, _)| *earlier < start);
+    }
+
+    fn has_signed(&self) -> bool {
+        self.signed_end > self.present.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn published(start: u64, end: u64, tag: u32) -> Eras {
+        let mut eras = Eras::first(start, tag);
+        eras.note_signed(end);
+        eras
+    }
+
+    /// `ours` visits an archive whose frontier is the last batch of `theirs`, and then publishes one object.
+    fn visit(ours: &mut Eras, theirs: &Eras) -> bool {
+        let (tip, end) = (theirs.tip().unwrap(), ours.signed_end);
+        assert!(ours.is_news(tip));
+        let is_shared = ours.succeed(theirs.at(tip.end - 1), tip.end, end, 7);
+        assert!(!ours.is_news(tip));
+        ours.note_signed(end + 1);
+        is_shared
+    }
+
+    #[test]
+    fn a_wiped_disk_outranks_its_predecessor_wherever_its_log_starts() {
+        let (dead, mut wiped) = (published(500, 510, 9), Eras::first(3, 1));
+        assert!(!visit(&mut wiped, &dead));
+        assert!(wiped.at(3).id > dead.at(509).id);
+        assert_eq!(wiped.at(3).parent, None);
+    }
+
+    #[test]
+    fn what_was_signed_keeps_its_era() {
+        let (dead, mut restored) = (published(0, 50, 9), published(0, 10, 9));
+        visit(&mut restored, &dead);
+        assert_eq!([9, 10].map(|position| restored.at(position).id.number), [0, 1]);
+        assert_eq!([5, 10].map(|position| restored.next_start(position)), [Some(10), None]);
+        restored.release(10);
+        assert!(restored.earlier.is_empty());
+    }
+
+    #[test]
+    fn clones_are_noticed_when_the_first_comes_back_and_an_image_that_is_put_back_is_not() {
+        let image = published(0, 10, 9);
+        let (mut first, mut second) = (published(0, 11, 9), image.clone());
+        assert!(!visit(&mut second, &first));
+        assert!(!visit(&mut image.clone(), &second));
+        assert!(visit(&mut first, &second));
+        assert!(visit(&mut second, &first));
+    }
+
+    #[test]
+    fn an_era_that_was_forgotten_is_taken_up_again() {
+        let (dead, mut wiped) = (published(500, 510, 9), Eras::first(3, 1));
+        visit(&mut wiped, &dead);
+        let mut forgetful = Eras::first(3, 2);
+        forgetful.recognise(wiped.at(3), 4);
+        assert_eq!((forgetful.at(4), forgetful.tip()), (wiped.at(4), wiped.tip()));
+    }
+}

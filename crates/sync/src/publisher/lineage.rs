@@ -1,0 +1,121 @@
+//! Keeping this disk's [`Eras`]: weighing the frontier that an archive shows, and remembering the outcome.
+
+use std::sync::Arc;
+
+use blindmesh_seal::{Batch, Era, Point};
+use blindmesh_store::{Cut, Outbox};
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+
+use super::eras::Eras;
+use super::task::Task;
+use crate::cx::Cx;
+use crate::refusal::Handled;
+use crate::{Fault, Refusal};
+
+const FILE: &str = "eras";
+
+#[derive(Default)]
+pub(super) struct Lineage {
+    saved: Saved,
+    /// Whether a frontier is being compared with the outbox. Nothing is signed meanwhile.
+    is_weighing: bool,
+}
+
+#[derive(Default, Encode, Decode)]
+struct Saved {
+    #[n(0)]
+    eras: Eras,
+    /// Whether a clone was noticed, and the operator has yet to write that off.
+    #[n(1)]
+    is_cloned: bool,
+}
+
+impl Lineage {
+    pub fn start(&mut self, cx: &mut Cx, outbox: &Outbox) {
+        let released = outbox.cursor().position;
+        match cx.load_state::<Option<Saved>>(FILE) {
+            Some(saved) => self.saved = Saved { eras: saved.eras.resumed(released), ..saved },
+            None => {
+                self.saved.eras = Eras::first(released, random_tag(cx));
+                cx.save_state(FILE, &self.saved);
+            }
+        }
+        self.alert(cx);
+    }
+
+    pub fn tip(&self) -> Option<Point> {
+        self.saved.eras.tip()
+    }
+
+    pub fn may_sign(&self) -> bool {
+        !self.is_weighing
+    }
+
+    /// Ends a cut where the next era begins.
+    pub fn trim(&self, cut: &mut Cut) {
+        if let Some(start) = self.saved.eras.next_start(cut.draft.first) {
+            cut.truncate((start - cut.draft.first).try_into().unwrap_or(usize::MAX));
+        }
+    }
+
+    /// The era of a cut that is being signed.
+    pub fn sign(&mut self, cut: &Cut) -> Era {
+        self.note_signed(cut.draft.first + cut.draft.items.len() as u64);
+        self.saved.eras.at(cut.draft.first)
+    }
+
+    /// The objects before `end` are in a batch, if only one that was signed before this process began.
+    pub fn note_signed(&mut self, end: u64) {
+        self.saved.eras.note_signed(end);
+    }
+
+    /// The signature keeps an archive from making up a greater era than there is.
+    pub fn on_frontier(&mut self, cx: &mut Cx, outbox: &Arc<Outbox>, bytes: Bytes) -> Handled {
+        let batch = Batch::verify(cx.roster.mesh(), bytes).ok().filter(|batch| batch.producer() == cx.me());
+        let batch = batch.ok_or(Refusal::BadStatement)?;
+        if self.is_weighing || batch.point().is_none_or(|frontier| !self.saved.eras.is_news(frontier)) {
+            return Ok(());
+        }
+        self.is_weighing = true;
+        if batch.end() == outbox.cursor().position && outbox.cursor().prev == Some(batch.id()) {
+            self.on_weighed(cx, outbox, &batch, true);
+        } else {
+            Task::Weigh { outbox: outbox.clone(), frontier: batch }.start(cx);
+        }
+        Ok(())
+    }
+
+    /// `is_own` if the outbox has the frontier's last object, at the same position.
+    pub fn on_weighed(&mut self, cx: &mut Cx, outbox: &Outbox, frontier: &Batch, is_own: bool) {
+        self.is_weighing = false;
+        let (Some(era), Saved { eras, is_cloned }) = (frontier.era(), &mut self.saved) else { return };
+        // Adoption may have landed it meanwhile, and then the outbox no longer has it.
+        if is_own || !eras.is_news(Point { era: era.id, end: frontier.end() }) {
+            eras.recognise(era, frontier.end());
+        } else {
+            *is_cloned |= eras.succeed(era, frontier.end(), outbox.end(), random_tag(cx));
+        }
+        eras.release(outbox.cursor().position);
+        cx.save_state(FILE, &self.saved);
+        self.alert(cx);
+    }
+
+    /// The operator has dealt with the clone.
+    pub fn write_off(&mut self, cx: &mut Cx) {
+        if std::mem::take(&mut self.saved.is_cloned) {
+            cx.save_state(FILE, &self.saved);
+            cx.config.alerts.clear(Fault::Cloned);
+        }
+    }
+
+    fn alert(&self, cx: &Cx) {
+        if self.saved.is_cloned {
+            cx.config.alerts.raise(Fault::Cloned, "names that both have saved read with a warning");
+        }
+    }
+}
+
+fn random_tag(cx: &mut Cx) -> u32 {
+    cx.random_below(1 << 32) as u32
+}
