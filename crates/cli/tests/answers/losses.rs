@@ -178,6 +178,28 @@ fn saves_go_on_in_a_new_log_when_the_open_one_is_deleted_and_its_objects_are_cou
     Ok(())
 }
 
+/// Such an analyst shows an archive's count in place of its own, and has to keep asking for it.
+#[test]
+fn an_analyst_that_lists_a_lost_object_keeps_counting_new_ones_however_often_it_is_asked() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("lost", b"1.42")?;
+    analyst.sync()?;
+    mesh.nodes().iter().filter(|node| node.role() != Role::Analyst).try_for_each(|node| node.wipe())?;
+    mesh.start_all()?;
+    analyst.wait_for("the loss", |status| status.holders.live == 3 && status.objects.known == 0)?;
+
+    // The saves are made while it is being asked, so that it is never left to take a census unasked.
+    let mut saves = 0;
+    analyst.wait_for("the new objects", |status| {
+        if saves < 5 {
+            saves += u64::from(gateway.put("new", b"1.57").is_ok());
+        }
+        status.objects.known == 5
+    })?;
+    Ok(())
+}
+
 fn listed(node: &Node) -> Result<BTreeSet<Id>> {
     Ok(node.ls()?.iter().map(|object| object.id).collect())
 }

@@ -429,6 +429,9 @@ impl Follower {
             // We may be the only witness, so the evidence is saved before anyone can see the alarm.
             self.announce_darkness(cx);
         }
+        if cx.role == Role::Analyst && Snapshot::of(cx, &self.claims, &self.lost).lists_the_lost(&census) {
+            cx.tell(News::ListsTheLost);
+        }
         (census, is_alarming)
     }
 
@@ -438,11 +441,7 @@ impl Follower {
             self.announce_darkness(cx);
         }
         if self.alarm.wants_census(&self.claims, cx.now) {
-            let (census, _) = self.take_census(cx);
-            if cx.role == Role::Analyst && Snapshot::of(cx, &self.claims, &self.lost).lists_the_lost(&census)
-            {
-                cx.tell(News::ListsTheLost);
-            }
+            self.take_census(cx);
         }
     }
 
