@@ -78,9 +78,7 @@ impl Stage {
         }
         *self.record.damaged.lock() += damaged.len();
         match machine.name.role {
-            Role::Gateway => {
-                self.record.update(machine.name.number, |book| book.lose(|save| damaged.contains(&save.id)))
-            }
+            Role::Gateway => self.record.update(machine.name.number, |book| book.rot(damaged)),
             Role::Archive if running => self.record.custody(machine.name.number).runs_again(Instant::now()),
             _ => {}
         }

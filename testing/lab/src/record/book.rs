@@ -1,6 +1,6 @@
 //! One gateway's part of the record: what it saved, and what it said was replicated.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use crate::dataset::Phase;
@@ -78,6 +78,8 @@ pub struct Book {
     /// When the link came up (`true`) and went down.
     link_changes: Vec<(Instant, bool)>,
     last_loss: Option<Instant>,
+    /// What the lab damaged. An object is on the disk before its `put` has answered, so this may come first.
+    rotted: HashSet<Id>,
     out: bool,
     waiting: usize,
     backlog_waiting: usize,
@@ -93,7 +95,7 @@ impl Book {
             return self.decide(index, Fate::Replicated { at, claim });
         }
         self.open.insert(id, index);
-        if !self.out {
+        if !self.out && !self.rotted.contains(&id) {
             self.decide(index, Fate::Waiting);
         }
     }
@@ -122,6 +124,12 @@ impl Book {
     pub fn lose(&mut self, is_lost: impl Fn(&Save) -> bool) {
         self.last_loss = Some(Instant::now());
         self.waiting_where(is_lost).into_iter().for_each(|index| self.decide(index, Fate::Excused));
+    }
+
+    /// Notes that the lab damaged these objects on the gateway's disk, while it may have been saving.
+    pub fn rot(&mut self, ids: HashSet<Id>) {
+        self.lose(|save| ids.contains(&save.id));
+        self.rotted.extend(ids);
     }
 
     /// Notes that the gateway is out of the mesh, so that nothing more is owed for it.
@@ -210,6 +218,18 @@ mod tests {
         book.claimed(Claim { at: now, ids: vec![id], holders: Vec::new() });
         book.saved(0, id, Phase::Live, now);
         assert_eq!((book.waiting(), book.replicated().count()), (0, 1));
+    }
+
+    #[test]
+    fn rot_that_overtakes_a_save_excuses_that_object_and_no_other() {
+        let (mut book, now) = (Book::default(), Instant::now());
+        book.rot([Id([1; 32])].into());
+        book.saved(0, Id([1; 32]), Phase::Live, now);
+        book.saved(1, Id([2; 32]), Phase::Live, now);
+        assert_eq!(
+            book.saves().iter().map(|save| save.fate).collect::<Vec<_>>(),
+            [Fate::Excused, Fate::Waiting]
+        );
     }
 
     #[test]
