@@ -10,7 +10,7 @@ use blindmesh_reader::Reader;
 use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::{MachineId, MeshId, OsEntropy, Signer};
 use blindmesh_store::{FsDisk, Outbox, Store};
-use blindmesh_sync::{Alerts, Config, Engine, Now, SyncId};
+use blindmesh_sync::{Alerts, Config, Engine, Keep, Now, SyncId};
 use blindmesh_tier::TieredDisk;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -51,6 +51,7 @@ pub(crate) struct Shared {
     pub reader: Mutex<Option<Reader>>,
     /// See [`Options::stale`].
     pub reads_stale: bool,
+    pub keeps_all: bool,
     pub network: SetOnce<Network>,
     pub budget: Budget,
     pub alerts: Alerts,
@@ -264,6 +265,7 @@ impl Shared {
             disk: local,
             reader: Mutex::default(),
             reads_stale: options.stale,
+            keeps_all: options.keep == Some(Keep::All),
             network: SetOnce::new(),
             refused: AtomicU64::new(0),
             synced: watch::Sender::new(None),

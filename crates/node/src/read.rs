@@ -25,9 +25,9 @@ impl Node {
         if let Some(reader) = &*slot {
             return Ok(reader.clone());
         }
-        let (key, catalog) = (self.folder().opening_key()?, self.folder().data_dir().join("catalog"));
-        let reader = Reader::new(Lent(self.clone()), self.0.signer.clone(), key, &catalog)
-            .at_hand_if(self.0.reads_stale);
+        let (key, data) = (self.folder().opening_key()?, self.folder().data_dir());
+        let reader =
+            Reader::new(Lent(self.clone()), self.0.signer.clone(), key, &data).at_hand_if(self.0.reads_stale);
         self.spawn(reader.run());
         Ok(slot.insert(reader).clone())
     }
@@ -55,6 +55,10 @@ impl Host for Lent {
 
     fn is_online(&self) -> bool {
         self.0.is_started()
+    }
+
+    fn keeps_all(&self) -> bool {
+        self.0.0.keeps_all
     }
 
     fn sync(&self) -> BoxFuture<'_, bool> {

@@ -75,7 +75,7 @@ impl Node {
         self.0.disk.check_in_place().ok();
         let mut engine = self.with_engine(|engine, now| engine.status(now));
         if !self.is_started() && engine.state != State::Removed {
-            engine.state = State::Stopped;
+            (engine.state, engine.offline) = (State::Stopped, false);
         }
         let meter = self.0.network.get().map(|network| &network.meter);
         let (sent, received) = meter.map_or((0, 0), |meter| (meter.sent(), meter.received()));

@@ -34,6 +34,12 @@ pub enum Error {
     Incomplete { name: String, gap: Range<u64> },
     #[error("no archive that can be reached has {0} intact: `blindmesh status` shows which are dark")]
     Unreachable(ObjectId),
+    #[error("there is no archive in reach, and {0} is not kept here: see `blindmesh pin`")]
+    NotHere(ObjectId),
+    #[error("{batches} batches have yet to be fetched, or cannot be opened")]
+    NotAllPinned { batches: u64 },
+    #[error("{0:?} is not pinned: `blindmesh pin` lists what is")]
+    NotPinned(String),
     #[error("this analyst has no key that opens {0} yet: any other analyst grants it once both are running")]
     NoKey(ObjectId),
     #[error("this folder does not hold {0} intact")]
@@ -76,6 +82,8 @@ impl Error {
                 | Unlisted(_)
                 | Incomplete { .. }
                 | Unreachable(_)
+                | NotHere(_)
+                | NotAllPinned { .. }
                 | NoKey(_)
                 | NotIntact(_)
                 | Offline

@@ -23,6 +23,9 @@ pub trait Host: Send + Sync + 'static {
     /// Whether the node has been started, and so may have archives to ask.
     fn is_online(&self) -> bool;
 
+    /// Whether it was told to keep every byte.
+    fn keeps_all(&self) -> bool;
+
     /// Tries the network now. True once the store has all that the archives had; false if it cannot.
     fn sync(&self) -> BoxFuture<'_, bool>;
 

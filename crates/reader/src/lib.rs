@@ -1,7 +1,8 @@
 //! What only an analyst does: it keeps a catalog of names, reads objects, and looks after the keys.
 //!
 //! A [`Reader`] writes names to disk, and never a seed or an object's key: a laptop that kept those
-//! would make the rewrap pointless once it is stolen. It asks an archive for them each time.
+//! would make the rewrap pointless once it is stolen. It asks an archive for them each time, but for what
+//! its user has pinned.
 
 mod canvass;
 mod catalog;
@@ -16,6 +17,7 @@ mod list;
 mod object;
 mod open;
 mod own;
+mod pins;
 mod reader;
 mod rounds;
 mod salvage;
@@ -33,6 +35,7 @@ pub use file::{Contents, File, Stat, Target};
 pub use host::Host;
 pub use layout::Version;
 pub use list::{Browse, Listed, Listing, Page};
+pub use pins::Pinned;
 pub use reader::Reader;
 pub use salvage::{Salvage, Salvaged, SalvagedFile};
 pub use versions::{Cause, is_time_doubtful};

@@ -16,7 +16,7 @@ use crate::canvass::Verdict;
 use crate::intake::folder_of;
 use crate::keys::Shut;
 use crate::seeds::Effort;
-use crate::{Error, Reader, Result};
+use crate::{Demand, Error, Reader, Result};
 
 /// How long a read waits for what it needs: for an archive to restart, or for a key to be granted.
 const READ_PATIENCE: Duration = Duration::from_secs(10);
@@ -28,6 +28,15 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) struct Located {
     pub id: ObjectId,
     pub places: Vec<(BatchRef, u32)>,
+}
+
+/// An object's bytes, in one of its batches.
+#[derive(Clone, Copy)]
+pub(crate) struct Ciphertext {
+    pub id: ObjectId,
+    pub size: u64,
+    pub batch: BatchRef,
+    pub index: u32,
 }
 
 /// An object whose key is known.
@@ -147,8 +156,12 @@ impl Reader {
             Body::Large(file) => return Ok(file.read(start, len)?),
         };
         self.patiently(|| async {
-            for place in places {
-                if let Some(bytes) = self.fetch_from(object, *place, &range).await {
+            if let Some(bytes) = self.pinned_range(object.id, range.clone()).await {
+                return Ok(bytes);
+            }
+            for &(batch, index) in places {
+                let ciphertext = Ciphertext { id: object.id, size: object.size, batch, index };
+                if let Some(bytes) = self.fetch_from(ciphertext, &range).await {
                     return Ok(bytes);
                 }
             }
@@ -157,9 +170,10 @@ impl Reader {
         .await
     }
 
-    async fn fetch_from(&self, object: &Opened, place: (BatchRef, u32), range: &Range<u64>) -> Option<Bytes> {
-        let (host, (batch, index)) = (&self.0.host, place);
-        let check = |proof: Bytes| range::check(object.id, object.size, range.clone(), &proof).ok();
+    /// Tries this node's store, and then each archive once.
+    pub(crate) async fn fetch_from(&self, object: Ciphertext, range: &Range<u64>) -> Option<Bytes> {
+        let (host, Ciphertext { id, size, batch, index }) = (&self.0.host, object);
+        let check = |proof: Bytes| range::check(id, size, range.clone(), &proof).ok();
         let local = host.with_engine(|engine, _| {
             let store = engine.store();
             store.contains(Shelf::Held, &batch).then(|| store.prove(&batch, index, range.clone()).ok())?
@@ -184,6 +198,9 @@ impl Reader {
         loop {
             match attempt().await {
                 Err(Error::Unreachable(_)) if !self.0.host.is_online() => return Err(Error::Offline),
+                Err(Error::Unreachable(id)) if self.demand() == Demand::AtHand && self.is_offline() => {
+                    return Err(Error::NotHere(id));
+                }
                 Err(Error::Unreachable(_) | Error::NoKey(_) | Error::Unlisted(_))
                     if Instant::now() < deadline => {}
                 result => return result,

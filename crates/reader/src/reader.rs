@@ -11,6 +11,7 @@ use crate::canvass::Canvasser;
 use crate::catalog::{Catalog, Snapshot};
 use crate::intake::Intake;
 use crate::keys::Keyring;
+use crate::pins::Pins;
 use crate::seeds::SeedCache;
 use crate::tasks::blocking;
 use crate::visibility::Visibility;
@@ -29,13 +30,14 @@ pub(crate) struct Shared {
     pub seeds: Mutex<SeedCache>,
     pub canvasser: Canvasser,
     pub catalog: Catalog,
+    pub pins: Pins,
     pub intake: Intake,
     pub roll_calls: RollCalls,
     pub fetching: Fetching,
 }
 
 impl Reader {
-    /// Makes a reader that keeps its catalog in `folder`. It answers only while [`run`](Self::run) runs.
+    /// Makes a reader that keeps its catalog and its pins in `folder`. It answers only while [`run`](Self::run) runs.
     pub fn new(host: impl Host, signer: Signer, key: OpeningKey, folder: &Path) -> Self {
         let shared = Shared {
             host: Box::new(host),
@@ -44,7 +46,8 @@ impl Reader {
             signer,
             seeds: Mutex::default(),
             canvasser: Canvasser::default(),
-            catalog: Catalog::new(folder),
+            catalog: Catalog::new(&folder.join("catalog")),
+            pins: Pins::new(&folder.join("pins")),
             intake: Intake::default(),
             roll_calls: RollCalls::default(),
             fetching: Fetching::default(),
@@ -71,20 +74,27 @@ impl Reader {
                 reader.follow_arrivals(),
                 reader.retry_sealed(),
                 reader.forget_seeds(),
-                reader.keep_keys()
+                reader.keep_keys(),
+                reader.keep_pins()
             );
         }
     }
 
-    /// Returns once the catalog lists all that the store does, by name wherever the keys are to be had.
+    /// Returns once the catalog lists all that the store does, by name wherever the keys are to be had, and
+    /// what is pinned has been fetched.
     pub async fn sync(&self) -> Result<()> {
         self.list_what_is_beyond_reach().await?;
         self.settle().await?;
-        self.0.intake.retries.request().await
+        self.0.intake.retries.request().await?;
+        self.sync_pins().await
     }
 
-    /// Checks the whole catalog, and rebuilds it if it is damaged. Returns whether it was intact.
+    /// Checks the whole catalog and all that is pinned, and mends them. Returns whether they were intact.
     pub async fn verify(&self) -> Result<bool> {
+        Ok(self.verify_catalog().await? & self.verify_pins().await?)
+    }
+
+    async fn verify_catalog(&self) -> Result<bool> {
         self.settle().await?;
         let reader = self.clone();
         match blocking(move || reader.0.catalog.read(|snapshot| snapshot.check())).await {
@@ -130,5 +140,6 @@ impl Drop for Running {
     fn drop(&mut self) {
         self.0.0.intake.arrivals.close();
         self.0.0.intake.retries.close();
+        self.0.0.pins.rounds.close();
     }
 }

@@ -41,11 +41,15 @@ pub(crate) enum Effort<'a> {
 
 /// What was learned about some capsules. One that no archive produced is absent.
 #[derive(Default)]
-pub(crate) struct Seeds(BTreeMap<CapsuleId, Result<Arc<Seed>, Shut>>);
+pub(crate) struct Seeds {
+    opened: BTreeMap<CapsuleId, Result<Arc<Seed>, Shut>>,
+    /// What each was opened from, unless its seed was in memory.
+    pub openers: BTreeMap<CapsuleId, Keyed>,
+}
 
 impl Seeds {
     pub fn get(&self, capsule: CapsuleId) -> Option<&Seed> {
-        self.0.get(&capsule)?.as_deref().ok()
+        self.opened.get(&capsule)?.as_deref().ok()
     }
 
     /// The seeds of the batch's capsule and of its cover, if all that it needs are here.
@@ -56,7 +60,7 @@ impl Seeds {
 
     /// Why a capsule of the batch stayed shut, if one was fetched and did.
     pub fn shut(&self, batch: &Batch) -> Option<Shut> {
-        batch.capsules().find_map(|capsule| self.0.get(&capsule)?.as_ref().err().copied())
+        batch.capsules().find_map(|capsule| self.opened.get(&capsule)?.as_ref().err().copied())
     }
 }
 
@@ -91,21 +95,39 @@ type Wanted = BTreeMap<CapsuleId, usize>;
 impl Reader {
     /// The seeds that these batches need, as far as they are to be had now.
     pub(crate) async fn seeds_for(&self, batches: &[Batch], effort: Effort<'_>) -> Seeds {
-        let capsules = batches.iter().flat_map(|batch| batch.capsules().map(|id| (id, batch.reference())));
-        let (mut seeds, mut missing) = (Seeds::default(), Vec::new());
-        for (capsule, batch) in capsules.collect::<BTreeMap<_, _>>() {
-            match self.0.seeds.lock().seeds.get(&capsule) {
-                Some(seed) => drop(seeds.0.insert(capsule, Ok(seed.clone()))),
-                None => missing.push((capsule, batch)),
-            }
+        let (mut cached, mut missing) = (BTreeMap::new(), capsules_of(batches));
+        missing.retain(|capsule, _| {
+            let seed = self.0.seeds.lock().seeds.get(capsule).cloned();
+            seed.map(|seed| cached.insert(*capsule, Ok(seed))).is_none()
+        });
+        let mut seeds = self.open_afresh(missing, effort).await;
+        seeds.opened.append(&mut cached);
+        seeds
+    }
+
+    /// Opens capsules from what a pin has kept, or else from what archives send.
+    pub(crate) async fn open_afresh(
+        &self,
+        mut capsules: BTreeMap<CapsuleId, BatchRef>,
+        effort: Effort<'_>,
+    ) -> Seeds {
+        let (mut seeds, kept) =
+            (Seeds::default(), self.kept_capsules(capsules.keys().copied().collect()).await);
+        if !kept.is_empty() {
+            self.refresh_keyring();
+            let mut wanted = kept.keys().map(|capsule| (*capsule, 0)).collect();
+            self.open_capsules(kept.into_values().collect(), effort, &mut wanted, &mut seeds);
+            capsules.retain(|capsule, _| seeds.get(*capsule).is_none());
         }
+        let missing = Vec::from_iter(capsules);
         let fetches: Vec<_> =
             missing.chunks(QUERY_CAPSULES).map(|chunk| self.fetch_seeds(chunk, effort)).collect();
         let mut fetched = stream::iter(fetches).buffer_unordered(PARALLEL_QUERIES);
-        while let Some(more) = fetched.next().await {
-            more.0.values().flatten().for_each(|seed| self.0.seeds.lock().insert(seed.clone()));
-            seeds.0.extend(more.0);
+        while let Some(mut more) = fetched.next().await {
+            seeds.opened.append(&mut more.opened);
+            seeds.openers.append(&mut more.openers);
         }
+        seeds.opened.values().flatten().for_each(|seed| self.0.seeds.lock().insert(seed.clone()));
         seeds
     }
 
@@ -148,10 +170,12 @@ impl Reader {
         wanted: &mut Wanted,
         seeds: &mut Seeds,
     ) -> Verdict {
-        let parsed = found.into_iter().map(|keyed| parse_keyed(self.0.mesh, keyed));
+        let parsed = found
+            .into_iter()
+            .map(|keyed| parse_keyed(self.0.mesh, keyed.clone()).map(|(id, parsed)| (id, (parsed, keyed))));
         let Some(parsed) = parsed.collect::<Option<BTreeMap<_, _>>>() else { return Verdict::False };
         let roster = self.0.host.roster();
-        for (id, (capsule, rewraps)) in parsed {
+        for (id, ((capsule, rewraps), keyed)) in parsed {
             let Some(witnesses) = wanted.get_mut(&id).filter(|_| roster.knows(capsule.heads())) else {
                 continue;
             };
@@ -164,7 +188,8 @@ impl Reader {
             if opened.is_ok() || *witnesses >= ENOUGH_WITNESSES {
                 wanted.remove(&id);
             }
-            seeds.0.insert(id, opened.map(Arc::new));
+            seeds.openers.extend(opened.is_ok().then_some((id, keyed)));
+            seeds.opened.insert(id, opened.map(Arc::new));
         }
         if wanted.is_empty() { Verdict::Enough } else { Verdict::Lacking }
     }
@@ -176,6 +201,11 @@ impl Reader {
             self.0.seeds.lock().expire();
         }
     }
+}
+
+/// The capsules that some batches need, each with one of its batches.
+pub(crate) fn capsules_of<'a>(batches: impl IntoIterator<Item = &'a Batch>) -> BTreeMap<CapsuleId, BatchRef> {
+    batches.into_iter().flat_map(|batch| batch.capsules().map(|id| (id, batch.reference()))).collect()
 }
 
 /// A rewrap's signature is not checked: the capsule's commitment says all that matters about it.

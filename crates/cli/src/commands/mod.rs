@@ -9,6 +9,7 @@ mod ls;
 mod manual;
 mod members;
 mod passphrase;
+mod pin;
 mod put;
 mod run;
 mod s3_credentials;
@@ -46,6 +47,10 @@ pub enum Command {
     Ls(ls::Args),
     /// Read an object, or every file under a prefix
     Get(get::Args),
+    /// Keep a prefix readable with no link, or list the pins
+    Pin(pin::Pin),
+    /// Erase what a pin has kept
+    Unpin(pin::Unpin),
     /// Say whether the data is safe, and what is wrong
     Status(status::Args),
     /// Follow the running node as things happen
@@ -105,6 +110,8 @@ impl Command {
             Self::Put(args) => args.run(context),
             Self::Ls(args) => args.run(context),
             Self::Get(args) => args.run(context),
+            Self::Pin(args) => args.run(context),
+            Self::Unpin(args) => args.run(context),
             Self::Status(args) => args.run(context),
             Self::Events => events::run(context),
             Self::Members => members::run(context),
@@ -144,6 +151,8 @@ macro_rules! with_every_call {
             ls::Args,
             versions::Versions,
             members::Members,
+            pin::Pin,
+            pin::Unpin,
             put::Save,
             s3_credentials::S3Credentials,
             status::Report,

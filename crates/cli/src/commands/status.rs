@@ -56,7 +56,7 @@ pub fn print(status: &Status, json: bool) -> Result<()> {
         say!("  {}", printable(&alert.cure))?;
     }
     let too_few = too_few_archives(status).filter(|_| !status.has_alert(Fault::TooFewArchives));
-    let warnings: Vec<_> = too_few.into_iter().chain(not_ready(status.state)).collect();
+    let warnings: Vec<_> = too_few.into_iter().chain(not_ready(status)).collect();
     for warning in &warnings {
         say!("{} {warning}", paint(WARN, "!"))?;
     }
@@ -76,9 +76,13 @@ pub fn too_few_archives(status: &Status) -> Option<String> {
         .then(|| format!("The mesh has {archives}, and replicating takes three. See: blindmesh admit --help"))
 }
 
-fn not_ready(state: State) -> Option<String> {
-    let warning = match state {
+fn not_ready(status: &Status) -> Option<String> {
+    let warning = match status.state {
+        _ if status.has_alert(Fault::Offline) => return None,
         State::Stopped => "Not running, so it cannot count live copies. Start it: blindmesh run",
+        State::CatchingUp | State::Ready if status.offline => {
+            "This machine is offline: no archive has answered yet."
+        }
         State::CatchingUp => {
             "Catching up: it must hear from the archives first. Its log names any that it cannot dial."
         }

@@ -1,7 +1,5 @@
 //! One honest archive is enough for a read.
 
-use blindmesh_lab::harness::Role;
-
 use crate::{Result, complaint, mesh, noise_bytes};
 
 #[test]
@@ -30,24 +28,5 @@ fn reads_pass_over_dead_frozen_and_lying_archives() -> Result {
     fleet["archive-4"].kill();
     fleet["archive-3"].kill();
     assert!(complaint(&fleet["analyst-0"], "gateway-0/small").contains("no archive"));
-    Ok(())
-}
-
-#[test]
-fn an_analyst_that_keeps_everything_needs_archives_only_for_seeds() -> Result {
-    let fleet = mesh(1, 3, 1)?;
-    let (analyst, bytes) = (&fleet["analyst-0"], noise_bytes(4, 1 << 20));
-    analyst.stop();
-    analyst.add_flags(["--keep", "all"]);
-    analyst.start()?;
-    fleet["gateway-0"].put_replicated("kept", &bytes)?;
-    let before = analyst.sync()?.link.received;
-    assert_eq!(analyst.get("gateway-0/kept")?, bytes);
-    assert!(analyst.status()?.link.received - before < bytes.len() as u64 / 4);
-
-    analyst.stop();
-    fleet.of(Role::Archive).for_each(|archive| archive.kill());
-    analyst.start()?;
-    assert!(complaint(analyst, "gateway-0/kept").contains("no archive"));
     Ok(())
 }

@@ -4,6 +4,7 @@ mod catalog;
 mod failover;
 mod files;
 mod keys;
+mod offline;
 
 use blindmesh_lab::harness::{Error, Fleet, Node, copy_folder, noise_bytes};
 

@@ -149,7 +149,7 @@ impl Reader {
     }
 
     /// Whether there is no archive to ask, and none is about to connect.
-    pub(super) fn is_offline(&self) -> bool {
+    pub(crate) fn is_offline(&self) -> bool {
         let reach = self.0.host.with_engine(|engine, now| engine.reach(now));
         !self.0.host.is_online()
             || reach.iter().all(|(_, reach)| matches!(reach, Reach::Silent | Reach::Gone))

@@ -65,6 +65,9 @@ faults! {
     RosterFlooded = 45, "roster_flooded",
         "a stolen admin has flooded the roster, so nothing is published or exported",
         "On an admin's laptop: blindmesh recover restate --without NAME";
+    Offline = 38, "offline",
+        "this machine is offline: it reaches no archive, and so cannot count copies",
+        "Check its link. If that works, look at the archives. Meanwhile: blindmesh get --stale";
     BelowThree = 17, "below_three",
         "objects have fewer than three live copies",
         "Bring dark archives back. For what is gone for good: blindmesh write-off";
@@ -107,6 +110,9 @@ faults! {
     KeysStuck = 27, "keys_stuck",
         "this analyst cannot make or pass on keys, so others may be unable to read",
         "Check that the disk has room and can be written, and restart the node.";
+    PinsBehind = 39, "pins_behind",
+        "not all that is pinned can be read with no link yet",
+        "Run `blindmesh sync` with a link, and check that the disk has room.";
     SuspectCap = 21, "suspect_cap",
         "a removed machine's late objects are no longer taken",
         "If they are honest: blindmesh vouch NAME";

@@ -21,7 +21,9 @@ impl Engine {
     /// This node's own, the worst first, and then those of gateways.
     pub(super) fn list_alerts(&mut self, status: &Status, is_alarming: bool) -> Vec<Alert> {
         let mut messages = self.own_alerts();
+        let has_given_up = self.follower.claims().iter().all(|(_, holder)| holder.is_dark(self.now));
         messages.extend(standing([
+            when(status.offline && has_given_up && status.state != State::Removed, Fault::Offline),
             when(status.state == State::Removed, Fault::Removed),
             (Fault::BelowThree, below_three(status).filter(|_| is_alarming)),
             (Fault::HoldersDark, self.holders_dark(&status.archives)),

@@ -18,6 +18,14 @@ impl Engine {
         self.follower.refresh_liveness(cx!(self));
         let mut status = self.status_without_census();
         let is_alarming = self.role != Role::Gateway && self.add_census(&mut status);
+        // A laptop on a train has not seen copies go. It cannot see them at all.
+        let is_alone = status.holders.live == 0 && self.conns.archives().next().is_none();
+        status.offline = self.role == Role::Analyst && status.holders.total > 0 && is_alone;
+        if status.offline {
+            status.objects.below_three = 0;
+            status.copies.fill(0);
+            status.below_three_by_producer.clear();
+        }
         status.alerts = self.list_alerts(&status, is_alarming);
         status
     }
@@ -55,6 +63,7 @@ impl Engine {
             name: self.name_of(self.me()),
             role: self.role,
             state: self.state(),
+            offline: false,
             roster: self.roster_status(),
             objects: self.objects(),
             holders: self.holders(),

@@ -19,6 +19,9 @@ pub struct Status {
     pub name: String,
     pub role: Role,
     pub state: State,
+    /// An analyst that reaches no archive. It counts no copies.
+    #[serde(default)]
+    pub offline: bool,
     pub roster: RosterStatus,
     pub objects: Objects,
     pub holders: Holders,

@@ -1,0 +1,89 @@
+//! `pin` and `unpin`: what an analyst can read with no link.
+
+use anyhow::Result;
+use blindmesh_node::{Node, Pinned};
+use serde::{Deserialize, Serialize};
+
+use super::Context;
+use crate::local::{Call, Caller};
+use crate::output::{self, COMMAND, count, paint, printable, remark, say, size};
+
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Pin {
+    /// Keep the names that start with this, and all that come later [default: only list the pins]
+    prefix: Option<String>,
+}
+
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Unpin {
+    /// A prefix that `blindmesh pin` lists
+    #[arg(required_unless_present = "all")]
+    prefix: Option<String>,
+    /// Every pin, and also the keys that `--keep all` has left on this disk
+    #[arg(long, conflicts_with = "prefix")]
+    all: bool,
+}
+
+impl Pin {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let client = context.client()?;
+        if self.prefix.is_some() {
+            client.go_online()?;
+        }
+        let spinner = output::spinner("Fetching");
+        client.call(&self)?.print(context.json, |Pinned { prefix, objects, bytes }, out| {
+            spinner.finish_and_clear();
+            writeln!(out, "{:>10}  {:>16}  {}", size(bytes), count(objects, "object"), printable(&prefix))
+        })?;
+        if self.prefix.is_some() && !context.json {
+            say!("With no link, read it with {}", paint(COMMAND, "blindmesh get --stale"))?;
+            remark(
+                "A thief of this laptop can read it too, even after the laptop is removed. See: blindmesh passphrase",
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl Unpin {
+    pub fn run(self, context: &Context) -> Result<()> {
+        context.client()?.call(&self)?.next()?;
+        if !context.json {
+            say!("Unpinned, and erased from this disk.")?;
+        }
+        Ok(())
+    }
+}
+
+impl Call for Pin {
+    const NAME: &str = "pin";
+    type Reply = Pinned;
+
+    async fn serve(self, node: &Node, Caller { input, output }: &mut Caller) -> Result<()> {
+        let reader = node.reader()?;
+        if let Some(prefix) = &self.prefix {
+            tokio::select! {
+                pinned = reader.pin(prefix) => pinned?,
+                () = input.hung_up() => return Ok(()),
+            }
+        }
+        for pinned in reader.pins().await? {
+            if self.prefix.as_ref().is_none_or(|prefix| *prefix == pinned.prefix) {
+                output.message(&pinned).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Call for Unpin {
+    const NAME: &str = "unpin";
+    type Reply = ();
+
+    async fn serve(self, node: &Node, _: &mut Caller) -> Result<()> {
+        match self.prefix {
+            Some(prefix) => Ok(node.reader()?.unpin(&prefix).await?),
+            None => Ok(node.reader()?.unpin_all().await?),
+        }
+    }
+}

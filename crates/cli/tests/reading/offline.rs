@@ -1,0 +1,111 @@
+//! What an analyst can read with no link, and what it leaves on its disk for that.
+
+use std::fs;
+
+use blindmesh_lab::harness::{Fleet, Node, Role, files_under, wait_until};
+use serde_json::Value;
+
+use crate::{Result, complaint, mesh, noise_bytes};
+
+/// Restarts an analyst with no link, and so with no seed in its memory.
+fn board_the_train(fleet: &Fleet) -> Result {
+    fleet["analyst-0"].stop();
+    fleet.of(Role::Archive).for_each(|archive| archive.kill());
+    Ok(fleet["analyst-0"].start()?)
+}
+
+fn at_hand(node: &Node, name: &str) -> Option<Vec<u8>> {
+    node.output(node.plain_command(["get", "--stale", name])).ok()
+}
+
+fn kept_bytes(node: &Node) -> Vec<u8> {
+    files_under(&node.data_dir().join("pins")).iter().flat_map(fs::read).flatten().collect()
+}
+
+#[test]
+fn an_analyst_that_keeps_everything_reads_it_all_with_no_link_until_it_erases_the_seals() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    let (analyst, bytes) = (&fleet["analyst-0"], noise_bytes(4, 1 << 20));
+    fleet["gateway-0"].put_replicated("before", b"1.42")?;
+    analyst.sync()?;
+    analyst.stop();
+    analyst.set_flags(["--keep", "all"]);
+    analyst.start()?;
+    fleet["gateway-0"].put_replicated("kept", &bytes)?;
+    let before = analyst.sync()?.link.received;
+    assert_eq!(analyst.get("gateway-0/kept")?, bytes);
+    assert!(analyst.status()?.link.received - before < bytes.len() as u64 / 4);
+
+    board_the_train(&fleet)?;
+    assert!(complaint(analyst, "gateway-0/kept").contains("--stale"));
+    assert_eq!(at_hand(analyst, "gateway-0/kept"), Some(bytes));
+    analyst.stop();
+    assert_eq!(at_hand(analyst, "gateway-0/before"), Some(b"1.42".into()));
+    analyst.output(analyst.command(["unpin", "--all"]))?;
+    assert_eq!(at_hand(analyst, "gateway-0/before"), None);
+    Ok(())
+}
+
+#[test]
+fn a_pin_keeps_its_prefix_as_it_grows_and_nothing_else() -> Result {
+    let fleet = mesh(2, 3, 1)?;
+    let (gateway, analyst, photo) = (&fleet["gateway-0"], &fleet["analyst-0"], noise_bytes(1, 700_000));
+    let old = gateway.put("2027/level", b"old")?;
+    gateway.put("2026/level", b"last year")?;
+    gateway.put("2027/photo", &photo)?;
+    gateway.put_replicated("2027/level", b"new")?;
+    fleet["gateway-1"].put_replicated("2027/level", b"elsewhere")?;
+    analyst.sync()?;
+    assert!(!analyst.data_dir().join("pins").exists());
+
+    assert_eq!(analyst.json::<Value>(&["pin", "gateway-0/2027/"])?["objects"], 3);
+    gateway.put_replicated("2027/rain", b"12")?;
+    wait_until("the pin to follow", || Ok(analyst.json::<Value>(&["pin"])?["objects"] == 4))?;
+    analyst.sync()?;
+
+    board_the_train(&fleet)?;
+    for (name, bytes) in [("2027/level", &b"new"[..]), ("2027/photo", &photo), ("2027/rain", b"12")] {
+        assert!(at_hand(analyst, &format!("gateway-0/{name}")).is_some_and(|read| read == bytes), "{name}");
+    }
+    assert_eq!(analyst.get(old.id)?, b"old");
+    assert_eq!(
+        ["gateway-0/2026/level", "gateway-1/2027/level"].map(|name| at_hand(analyst, name)),
+        [None, None]
+    );
+
+    let status = analyst.wait_for("it to give up", |status| status.has_alert("offline"))?;
+    assert!(!status.has_alert("below_three") && status.objects.below_three == 0, "{status:?}");
+    Ok(())
+}
+
+#[test]
+fn unpinning_erases_and_rot_is_fetched_again() -> Result {
+    let fleet = mesh(2, 3, 1)?;
+    let (analyst, bytes) = (&fleet["analyst-0"], noise_bytes(1, 3_000));
+    let mut samples = Vec::new();
+    for gateway in ["gateway-0", "gateway-1"] {
+        let saved = fleet[gateway].put_replicated("level", &bytes)?;
+        samples.push(fleet["archive-0"].get_raw(saved.id)?[1_000..1_032].to_vec());
+        analyst.json::<Value>(&["pin", &format!("{gateway}/")])?;
+    }
+    let find = |sample: &[u8], kept: &[u8]| kept.windows(sample.len()).position(|window| window == sample);
+    assert!(samples.iter().all(|sample| find(sample, &kept_bytes(analyst)).is_some()));
+    analyst.output(analyst.command(["unpin", "gateway-1/"]))?;
+    assert_eq!(find(&samples[1], &kept_bytes(analyst)), None);
+
+    analyst.stop();
+    let file = analyst.data_dir().join("pins/pins.sqlite");
+    let mut kept = fs::read(&file)?;
+    let at = find(&samples[0], &kept).expect("the other pin stays");
+    kept[at] ^= 1;
+    fs::write(&file, kept)?;
+    assert_eq!(analyst.command(["verify"]).output()?.status.code(), Some(3));
+    analyst.sync()?;
+
+    board_the_train(&fleet)?;
+    assert_eq!(
+        ["gateway-0/level", "gateway-1/level"].map(|name| at_hand(analyst, name)),
+        [Some(bytes), None]
+    );
+    Ok(())
+}

@@ -1,0 +1,210 @@
+//! Following the store's arrivals, and fetching what is to be kept of each.
+//!
+//! A batch is first written down as owed, and struck off once it is kept. So one that cannot be fetched holds
+//! up no other, and a restart goes on where it was.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use blindmesh_seal::{Batch, BatchRef, CapsuleId};
+use blindmesh_store::Shelf;
+use blindmesh_sync::{Fault, Keyed};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
+
+use super::Walk;
+use super::locker::BLOCK_BYTES;
+use crate::intake::describe;
+use crate::object::Ciphertext;
+use crate::seeds::{Effort, Seeds, capsules_of};
+use crate::tasks::blocking;
+use crate::whole::producers_under;
+use crate::{Error, Reader, Result};
+
+/// Arrivals that nobody is waiting for gather this long.
+const GATHER: Duration = Duration::from_secs(1);
+/// How often what could not be fetched is tried again, unasked.
+const RETRY: Duration = Duration::from_secs(60);
+
+const ARRIVALS_AT_ONCE: usize = 256;
+const BATCHES_AT_ONCE: usize = 64;
+const BLOCKS_AHEAD: usize = 64;
+
+/// For each walk, the number of the last batch that it has tried.
+type Tried = [i64; 2];
+
+/// An object that is pinned.
+struct Wanted {
+    name: String,
+    ciphertext: Ciphertext,
+}
+
+impl Reader {
+    pub(crate) async fn keep_pins(&self) {
+        let (pins, mut changes) = (&self.0.pins, self.0.host.changes());
+        let (mut tried, mut retry_at) = (Tried::default(), Instant::now() + RETRY);
+        loop {
+            let gathered = async {
+                changes.changed().await.ok()?;
+                sleep(GATHER).await;
+                Some(())
+            };
+            tokio::select! {
+                () = pins.rounds.wanted() => tried = Tried::default(),
+                () = tokio::time::sleep_until(retry_at) => (tried, retry_at) = (Tried::default(), Instant::now() + RETRY),
+                Some(()) = gathered => {}
+            }
+            changes.mark_unchanged();
+            let round = pins.rounds.begin();
+            let result = tokio::select! {
+                biased;
+                () = pins.changed.notified() => continue,
+                result = self.keep_all_owed(&mut tried) => result,
+            };
+            if matches!(result, Err(Error::CatalogDamaged)) && self.discard_locker().await.is_ok() {
+                tried = Tried::default();
+            }
+            self.0.host.alerts().track(Fault::PinsBehind, result);
+            pins.rounds.end(round, None);
+        }
+    }
+
+    async fn keep_all_owed(&self, tried: &mut Tried) -> Result<()> {
+        let (prefixes, mut batches) = (self.prefixes()?, 0);
+        for (walk, prefixes) in
+            [(Walk::All, Vec::from_iter(self.0.host.keeps_all().then(String::new))), (Walk::Pinned, prefixes)]
+        {
+            if prefixes.is_empty() {
+                continue;
+            }
+            self.note_arrivals(walk, &prefixes).await?;
+            while self.0.host.is_online()
+                && self.keep_some(walk, &prefixes, &mut tried[walk as usize]).await?
+            {}
+            batches += self.in_locker(move |shelves| shelves.count_owed(walk)).await?;
+        }
+        if batches == 0 { Ok(()) } else { Err(Error::NotAllPinned { batches }) }
+    }
+
+    async fn note_arrivals(&self, walk: Walk, prefixes: &[String]) -> Result<()> {
+        let (reader, prefixes) = (self.clone(), prefixes.to_vec());
+        blocking(move || {
+            let (host, locker) = (&reader.0.host, &reader.0.pins.locker);
+            let mut cursor = locker.with(|shelves| shelves.resume(walk, &prefixes))?;
+            loop {
+                let (mut batches, next) =
+                    host.with_engine(|engine, _| engine.store().arrivals(cursor, ARRIVALS_AT_ONCE))?;
+                if batches.is_empty() {
+                    return Ok(());
+                }
+                let roster = host.roster();
+                let producers: BTreeSet<_> =
+                    prefixes.iter().flat_map(|prefix| producers_under(&roster, prefix)).collect();
+                batches.retain(|batch| producers.contains(&batch.producer));
+                locker.with(|shelves| shelves.advance(walk, &prefixes, next, &batches))?;
+                cursor = next;
+            }
+        })
+        .await
+    }
+
+    /// Tries the next few batches that are owed. False if there are none.
+    async fn keep_some(&self, walk: Walk, prefixes: &[String], tried: &mut i64) -> Result<bool> {
+        let after = *tried;
+        let owed = self.in_locker(move |shelves| shelves.owed(walk, after, BATCHES_AT_ONCE)).await?;
+        let Some(&(last, _)) = owed.last() else { return Ok(false) };
+        let (batches, mut settled) = self.read_owed(owed)?;
+        let seeds = self.open_afresh(capsules_of(batches.values()), Effort::Thorough).await;
+        let mut wanted = Vec::new();
+        for (&number, batch) in batches.iter().filter(|(_, batch)| seeds.of(batch).is_some()) {
+            let objects =
+                if walk == Walk::All { Vec::new() } else { self.wanted_of(batch, &seeds, prefixes) };
+            if walk == Walk::All || !objects.is_empty() {
+                self.keep_seals(walk, batch, &seeds.openers, &objects).await?;
+            }
+            settled.insert(number);
+            let is_held = || {
+                self.0.host.with_engine(|engine, _| engine.store().contains(Shelf::Held, &batch.reference()))
+            };
+            if !(self.0.host.keeps_all() && is_held()) {
+                wanted.extend(objects.into_iter().map(|object| (number, object.ciphertext)));
+            }
+        }
+        self.keep_blocks(wanted).await?.iter().for_each(|number| _ = settled.remove(number));
+        self.in_locker(move |shelves| settled.into_iter().try_for_each(|number| shelves.settle(number)))
+            .await?;
+        *tried = last;
+        Ok(true)
+    }
+
+    /// The batches by their numbers, and the numbers of those that are owed no longer. One that has rotted
+    /// arrives anew.
+    fn read_owed(&self, owed: Vec<(i64, BatchRef)>) -> Result<(BTreeMap<i64, Batch>, BTreeSet<i64>)> {
+        use blindmesh_store::Error::{Damaged, Missing};
+        let (mut batches, mut gone) = (BTreeMap::new(), BTreeSet::new());
+        for (number, batch) in owed {
+            let read = |engine: &mut blindmesh_sync::Engine, _| {
+                if engine.is_written_off(&batch) { Err(Missing) } else { engine.store().batch(&batch) }
+            };
+            match self.0.host.with_engine(read) {
+                Err(Damaged | Missing) => _ = gone.insert(number),
+                batch => _ = batches.insert(number, batch?),
+            }
+        }
+        Ok((batches, gone))
+    }
+
+    fn wanted_of(&self, batch: &Batch, seeds: &Seeds, prefixes: &[String]) -> Vec<Wanted> {
+        let arrival = describe(&self.0.host.roster(), batch, seeds.of(batch));
+        let objects = (0..).zip(batch.items()).zip(arrival.objects).filter_map(|((index, item), object)| {
+            let name = format!("{}/{}", arrival.station.name, object.label?.name);
+            let ciphertext = Ciphertext { id: item.id, size: item.size, batch: arrival.batch, index };
+            prefixes.iter().any(|prefix| name.starts_with(prefix)).then_some(Wanted { name, ciphertext })
+        });
+        objects.collect()
+    }
+
+    async fn keep_seals(
+        &self,
+        walk: Walk,
+        batch: &Batch,
+        openers: &BTreeMap<CapsuleId, Keyed>,
+        objects: &[Wanted],
+    ) -> Result<()> {
+        let capsules: Vec<_> =
+            batch.capsules().filter_map(|id| Some((id, openers.get(&id)?.clone()))).collect();
+        let rows: Vec<_> =
+            objects.iter().map(|it| (it.name.clone(), it.ciphertext.id, it.ciphertext.size)).collect();
+        let batch = batch.clone();
+        self.in_locker(move |shelves| {
+            capsules.iter().try_for_each(|(id, keyed)| shelves.put_capsule(*id, keyed, walk))?;
+            rows.iter().try_for_each(|(name, id, size)| shelves.put_object(name, *id, *size, &batch))
+        })
+        .await
+    }
+
+    /// Returns the numbers of the batches of which some block could not be fetched.
+    async fn keep_blocks(&self, objects: Vec<(i64, Ciphertext)>) -> Result<BTreeSet<i64>> {
+        let blocks = objects.into_iter().flat_map(|(number, object)| {
+            (0..object.size).step_by(BLOCK_BYTES as usize).map(move |start| (number, object, start))
+        });
+        let kept = stream::iter(blocks).map(|(number, object, start)| async move {
+            Ok::<_, Error>((!self.keep_block(object, start).await?).then_some(number))
+        });
+        let failed =
+            kept.boxed().buffer_unordered(BLOCKS_AHEAD).try_filter_map(|failed| async move { Ok(failed) });
+        failed.try_collect().await
+    }
+
+    async fn keep_block(&self, object: Ciphertext, start: u64) -> Result<bool> {
+        let id = object.id;
+        if self.in_locker(move |shelves| shelves.has_block(id, start)).await? {
+            return Ok(true);
+        }
+        let Some(bytes) = self.fetch_from(object, &(start..object.size.min(start + BLOCK_BYTES))).await
+        else {
+            return Ok(false);
+        };
+        self.in_locker(move |shelves| shelves.put_block(id, start, &bytes)).await.map(|()| true)
+    }
+}

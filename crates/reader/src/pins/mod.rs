@@ -1,0 +1,186 @@
+//! Reading with no link: what `pin` and `--keep all` keep on the disk.
+//!
+//! This is the one exception to the rule that an analyst stores nothing that opens an object. A pin keeps the
+//! ciphertext under a prefix, and the seals of its capsules. A node that keeps every byte has the ciphertext in
+//! its store already, and keeps every seal. No rewrap takes those back from a thief.
+//!
+//! `keeper` follows the store's arrivals and fetches what is to be kept, and `locker` holds it.
+
+mod keeper;
+mod locker;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+
+use blindmesh_seal::{CapsuleId, ObjectId};
+use blindmesh_sync::Keyed;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use self::locker::{Locker, Shelves};
+use crate::rounds::Rounds;
+use crate::tasks::blocking;
+use crate::{Error, Reader, Result};
+
+/// The store's file of the pinned prefixes. Unlike what they cover, they cannot be fetched again.
+const PREFIXES_FILE: &str = "pins";
+
+/// A pinned prefix, and how much is under it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pinned {
+    /// What the names start with.
+    pub prefix: String,
+    /// Every version, and every part of a file that grew.
+    pub objects: u64,
+    /// Of ciphertext.
+    pub bytes: u64,
+}
+
+/// One pass through the store's arrivals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Walk {
+    /// For the seals of every batch.
+    All,
+    /// For the seals and the ciphertext of what is pinned.
+    Pinned,
+}
+
+pub(crate) struct Pins {
+    locker: Locker,
+    /// In order. `None` until they have been read from the store.
+    prefixes: Mutex<Option<Vec<String>>>,
+    /// Ends the round that is under way, when the prefixes change.
+    changed: Notify,
+    /// Each round that is asked for tries all that is owed.
+    pub rounds: Rounds,
+}
+
+impl Pins {
+    pub fn new(folder: &Path) -> Self {
+        let (prefixes, changed, rounds) = Default::default();
+        Self { locker: Locker::new(folder), prefixes, changed, rounds }
+    }
+}
+
+impl Reader {
+    /// Keeps every name that starts with `prefix` readable with no link, from now on. Returns once all that
+    /// exists so far is here. If that fails, the pin stays, and the node goes on trying.
+    pub async fn pin(&self, prefix: &str) -> Result<()> {
+        self.change_prefixes(|prefixes| prefixes.push(prefix.to_owned()))?;
+        let doubts = self.check(prefix).await?;
+        self.0.pins.rounds.request().await?;
+        self.accept(doubts)?;
+        match self.in_locker(|shelves| shelves.count_owed(Walk::Pinned)).await? {
+            0 => Ok(()),
+            batches => Err(Error::NotAllPinned { batches }),
+        }
+    }
+
+    /// Drops a pin, and erases what only it had kept.
+    pub async fn unpin(&self, prefix: &str) -> Result<()> {
+        if !self.prefixes()?.iter().any(|pinned| pinned == prefix) {
+            return Err(Error::NotPinned(prefix.to_owned()));
+        }
+        self.change_prefixes(|prefixes| prefixes.retain(|pinned| pinned != prefix))?;
+        let (reader, prefixes) = (self.clone(), self.prefixes()?);
+        self.in_locker(move |shelves| shelves.resume(Walk::Pinned, &prefixes)).await?;
+        blocking(move || reader.0.pins.locker.scour()).await
+    }
+
+    /// Drops every pin, and erases all that was kept, the seals of `--keep all` too.
+    pub async fn unpin_all(&self) -> Result<()> {
+        self.change_prefixes(Vec::clear)?;
+        self.discard_locker().await
+    }
+
+    /// The pins, in order.
+    pub async fn pins(&self) -> Result<Vec<Pinned>> {
+        let prefixes = self.prefixes()?;
+        if prefixes.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.in_locker(|shelves| prefixes.into_iter().map(|prefix| shelves.total(prefix)).collect()).await
+    }
+
+    /// Fetches what has been written under the pins since, as far as it can.
+    pub(crate) async fn sync_pins(&self) -> Result<()> {
+        for prefix in self.prefixes()? {
+            self.check(&prefix).await?;
+        }
+        self.0.pins.rounds.request().await
+    }
+
+    /// Checks all that is kept, and returns whether it was intact. What was not is fetched again.
+    pub(crate) async fn verify_pins(&self) -> Result<bool> {
+        if !self.0.pins.locker.exists() {
+            return Ok(true);
+        }
+        let is_intact = match self.in_locker(|shelves| shelves.verify()).await {
+            Err(Error::CatalogDamaged) => self.discard_locker().await.map(|()| false),
+            verified => verified,
+        };
+        self.0.pins.rounds.nudge();
+        is_intact
+    }
+
+    /// A range of an object's ciphertext, if it is pinned.
+    pub(crate) async fn pinned_range(&self, id: ObjectId, range: Range<u64>) -> Option<Bytes> {
+        self.0.pins.locker.exists().then_some(())?;
+        self.in_locker(move |shelves| shelves.read(id, range)).await.ok()?
+    }
+
+    /// Those of these capsules that are kept, with what opens them.
+    pub(crate) async fn kept_capsules(&self, ids: Vec<CapsuleId>) -> BTreeMap<CapsuleId, Keyed> {
+        if ids.is_empty() || !self.0.pins.locker.exists() {
+            return BTreeMap::new();
+        }
+        let find = |shelves: Shelves<'_>| {
+            ids.into_iter()
+                .filter_map(|id| Some(shelves.capsule(id).transpose()?.map(|it| (id, it))))
+                .collect()
+        };
+        self.in_locker(find).await.unwrap_or_default()
+    }
+
+    async fn in_locker<R: Send + 'static>(
+        &self,
+        work: impl FnOnce(Shelves<'_>) -> Result<R> + Send + 'static,
+    ) -> Result<R> {
+        let reader = self.clone();
+        blocking(move || reader.0.pins.locker.with(work)).await
+    }
+
+    async fn discard_locker(&self) -> Result<()> {
+        let reader = self.clone();
+        blocking(move || reader.0.pins.locker.discard()).await
+    }
+
+    fn prefixes(&self) -> Result<Vec<String>> {
+        self.loaded_prefixes(&mut self.0.pins.prefixes.lock())
+    }
+
+    fn loaded_prefixes(&self, slot: &mut Option<Vec<String>>) -> Result<Vec<String>> {
+        if slot.is_none() {
+            let saved = self.0.host.with_engine(|engine, _| engine.store().load_file(PREFIXES_FILE))?;
+            *slot = Some(saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default());
+        }
+        Ok(slot.clone().unwrap_or_default())
+    }
+
+    fn change_prefixes(&self, change: impl FnOnce(&mut Vec<String>)) -> Result<()> {
+        let mut slot = self.0.pins.prefixes.lock();
+        let mut prefixes = self.loaded_prefixes(&mut slot).unwrap_or_default();
+        change(&mut prefixes);
+        prefixes.sort();
+        prefixes.dedup();
+        let bytes = minicbor::to_vec(&prefixes).expect("a Vec takes any write");
+        self.0.host.with_engine(|engine, _| engine.store().save_file(PREFIXES_FILE, &bytes))?;
+        *slot = Some(prefixes);
+        self.0.pins.changed.notify_waiters();
+        self.0.pins.rounds.nudge();
+        Ok(())
+    }
+}
