@@ -29,7 +29,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [The census](census.md) | Counting runs, on heartbeats that answer our own question |
 | [Audits](audits.md) | Checking claims, scrubbing, and salvaging what rotted everywhere |
 | [Storage](storage.md) | Segments are the truth, and the index is a hint |
-| [The outbox's end](damaged-outbox-end.md) | Telling rot from a torn write |
+| [The outbox's end](damaged-outbox-end.md) | Telling rot from a torn write, and other ways to lose what was confirmed |
 | [Cold store](cold-store.md) | Object storage under the store, where "not found" needs a witness |
 
 ## Keys and members
@@ -52,6 +52,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Threads and memory](threads-and-memory.md) | Four threads on a gateway, and where the bytes go |
 | [The engine's lock](engine-lock.md) | Signatures are checked outside it, and a catch-up is paced |
 | [The command line](command-line.md) | How a command reaches its node; the dashboard |
+| [Alerts](alerts.md) | Raised where faults come from, and carried in a bit each |
 | [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |
 | [The watched folder](watched-folder.md) | A file is known by its bytes |
 
@@ -60,6 +61,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | | |
 |---|---|
 | [The checker](checker.md) | How the lab knows that a promise held |
+| [A flaky fault test](flaky-convergence.md) | Asking for a status kept it from being refreshed |
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |
 | [The simulator](simulation.md) | A seed replays a run; what 100,000 of them found |

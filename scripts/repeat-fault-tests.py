@@ -113,19 +113,21 @@ def names_in(program, *flags):
 
 def run_once(test, number, args):
     """Returns whether it passed, and how long it took."""
-    log, started = args.failures / f"{test}-{number}.log".replace("::", "-"), time.monotonic()
     command, env = [test.program, "--exact", test.name], {**os.environ, "CI": "true"}
-    with log.open("w") as output:
-        process = subprocess.Popen(command, env=env, stdout=output, stderr=output, start_new_session=True)
+    started = time.monotonic()
+    with tempfile.TemporaryFile("w+", errors="replace") as log:
+        process = subprocess.Popen(command, env=env, stdout=log, stderr=log, start_new_session=True)
         try:
             process.wait(args.timeout)
         except subprocess.TimeoutExpired:
             os.killpg(process.pid, signal.SIGKILL)
             process.wait()
-            print(f"\nKilled after {args.timeout} s.", file=output)
-    has_passed = process.returncode == 0 and " 1 passed;" in log.read_text(errors="replace")
-    if has_passed:
-        log.unlink()
+            print(f"\nKilled after {args.timeout} s.", file=log)
+        log.seek(0)
+        output = log.read()
+    has_passed = process.returncode == 0 and " 1 passed;" in output
+    if not has_passed:
+        (args.failures / f"{test}-{number}.log".replace("::", "-")).write_text(output)
     return has_passed, time.monotonic() - started
 
 
