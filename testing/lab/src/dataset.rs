@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, Exp1, StandardNormal, Zipf};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use crate::sensor::Set;
 use crate::workload::{Size, Workload};
 
 const WORD_BYTES: usize = 8;
@@ -68,6 +69,8 @@ pub struct Dataset {
     phases: [(Phase, usize, Size); 3],
     folder: String,
     word_key: u64,
+    /// Empty if the bytes are random.
+    sets: Vec<Set>,
 }
 
 impl Dataset {
@@ -92,6 +95,7 @@ impl Dataset {
             live,
             folder: (0..FOLDER_LETTERS).map(|_| disguise.random_range('a'..='z')).collect(),
             word_key: disguise.random(),
+            sets: objects.sensor_sets(),
         }
     }
 
@@ -139,11 +143,24 @@ impl Dataset {
     }
 
     /// An object's bytes.
-    ///
-    /// They are random to any compressor, yet each word follows from the one before. So a piece of
-    /// any object can be recognised on a disk without a table of two million of them.
     pub fn bytes(&self, object: usize) -> Vec<u8> {
         let size = self.size(object) as usize;
+        let Some(nth) = object.checked_div(self.sets.len()) else { return self.random_bytes(object, size) };
+        let first = u64::from(self.word_key as u16);
+        self.sets[object % self.sets.len()].excerpt(first + nth as u64, size)
+    }
+
+    /// Where `haystack` holds plaintext.
+    pub fn find_plaintext(&self, haystack: &[u8]) -> Option<usize> {
+        match &self.sets[..] {
+            [] => self.find_random_bytes(haystack),
+            sets => sets.iter().find_map(|set| set.find(haystack)),
+        }
+    }
+
+    /// They are random to any compressor, yet each word follows from the one before. So a piece of
+    /// any object can be recognised on a disk without a table of two million of them.
+    fn random_bytes(&self, object: usize, size: usize) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(size + WORD_BYTES);
         let mut word: u64 = self.rng(Draw::Bytes, object).random();
         while bytes.len() < size {
@@ -154,8 +171,8 @@ impl Dataset {
         bytes
     }
 
-    /// Where `haystack` holds plaintext. It finds any object's first 16 bytes, and any other 23 in a row.
-    pub fn find_plaintext(&self, haystack: &[u8]) -> Option<usize> {
+    /// Finds any object's first 16 bytes, and any other 23 in a row.
+    fn find_random_bytes(&self, haystack: &[u8]) -> Option<usize> {
         haystack.array_windows::<{ 2 * WORD_BYTES }>().position(|pair| {
             let pair = u128::from_le_bytes(*pair);
             self.word_after(pair as u64) == (pair >> u64::BITS) as u64

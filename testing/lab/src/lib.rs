@@ -12,4 +12,5 @@ pub mod measure;
 pub mod play;
 pub mod record;
 pub mod report;
+pub mod sensor;
 pub mod workload;

@@ -15,6 +15,7 @@ pub use nodes::{Name, Nodes};
 pub use units::{Bytes, Rate, Share, Span};
 
 use crate::harness::Role;
+use crate::sensor::Set;
 
 /// Why a file is no workload.
 #[derive(Debug, thiserror::Error)]
@@ -67,6 +68,31 @@ pub struct Objects {
     pub size: Size,
     #[serde(default)]
     pub skew: f64,
+    #[serde(default)]
+    pub data: Data,
+    pub sets: Option<Vec<Set>>,
+}
+
+/// What objects' bytes are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Data {
+    /// No compressor can shrink them.
+    #[default]
+    Random,
+    /// Real rows from data loggers.
+    Sensor,
+}
+
+impl Objects {
+    /// The sets that objects are drawn from in turn. None means that their bytes are random.
+    pub fn sensor_sets(&self) -> Vec<Set> {
+        match self.data {
+            Data::Random => Vec::new(),
+            // These two are as their loggers wrote them, and are the hardest to shrink.
+            Data::Sensor => self.sets.clone().unwrap_or(vec![Set::Schwingbach, Set::Toa5]),
+        }
+    }
 }
 
 /// A log-normal distribution of sizes.

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use super::{Action, Error, Trigger, Workload};
+use super::{Action, Data, Error, Trigger, Workload};
 use crate::harness::Role;
 
 pub(super) fn validate(workload: &Workload) -> Result<(), Error> {
@@ -31,6 +31,10 @@ fn counts(Workload { fleet, history, backlog, .. }: &Workload) -> Result<(), Err
 }
 
 fn distributions(Workload { objects, history, backlog, live, .. }: &Workload) -> Result<(), Error> {
+    require(
+        objects.sets.as_ref().is_none_or(|sets| !sets.is_empty() && objects.data == Data::Sensor),
+        "`sets` names at least one, and goes with `data = \"sensor\"`",
+    )?;
     let sizes = history.iter().flat_map(|it| it.size).chain(backlog.iter().flat_map(|it| it.size));
     let mut numbers = sizes
         .map(|size| size.sigma)
