@@ -31,6 +31,9 @@ pub struct Settings {
     /// On an analyst, let every read take what is at hand, with a warning, if it cannot be known to be whole
     #[arg(long)]
     stale: bool,
+    /// Save objects as they are. That costs several times the bytes, but their sizes tell archives less
+    #[arg(long)]
+    no_compress: bool,
 
     /// Serve the dashboard, /metrics and /healthz here. A bare port is on loopback
     #[arg(long, value_name = "ADDR", value_parser = local_address, help_heading = "Front ends")]
@@ -124,6 +127,7 @@ impl Settings {
             scrub_interval: self.scrub_interval,
             audit_interval: self.audit_interval,
             retire_after: self.retire_after,
+            no_compress: self.no_compress,
             disk_budget_bytes: self.disk_budget,
             cold_store: self
                 .cold_store

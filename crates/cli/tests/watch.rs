@@ -8,7 +8,9 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
-use blindmesh_lab::harness::{Error, Fleet, Node, Result, Role, copy_folder, files_under, wait_until};
+use blindmesh_lab::harness::{
+    Error, Fleet, Node, Result, Role, copy_folder, files_under, noise_bytes, wait_until,
+};
 
 struct Site {
     fleet: Fleet,
@@ -163,7 +165,7 @@ fn once_files_are_saved_and_deleted_a_stolen_gateway_holds_no_name_and_no_plaint
     let site = Site::new(&["--watch-delete", "--watch-finished-after=0s"])?;
     site.fleet.of(Role::Archive).for_each(|archive| archive.kill());
     let (staging, table) = (site.fleet.root().join("staging"), rows("telltale", 100) + "unended");
-    let photo = b"telltale\0".repeat(100_000);
+    let photo = [b"telltale\0".repeat(100_000), noise_bytes(0, 900_000)].concat();
     fs::create_dir(&staging)?;
     fs::write(staging.join("telltale.csv"), &table)?;
     fs::write(staging.join("telltale.raw"), &photo)?;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use blindmesh_seal::{Batch, Item, ObjectId, plaintext_len};
+use blindmesh_seal::{Batch, Item, ObjectId};
 use blindmesh_store::{self as store, Cut, Shelf, Store};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ pub struct KnownObject {
     pub id: ObjectId,
     /// The name of the machine that saved it.
     pub producer: String,
-    /// The length of its plaintext.
+    /// The length of its payload, which is less than its plaintext's if that was packed.
     pub size: u64,
     /// Whether its ciphertext is on this machine.
     pub held: bool,
@@ -96,7 +96,7 @@ impl Known {
 
 impl KnownObject {
     fn new(item: Item<'_>, producer: &str) -> Self {
-        let size = plaintext_len(item.size).unwrap_or_default();
+        let size = item.payload_len().unwrap_or_default();
         Self { id: item.id, producer: producer.to_owned(), size, held: false, copies: 0, suspect: false }
     }
 }

@@ -47,6 +47,8 @@ pub(crate) struct Shared {
     pub driver: Driver,
     /// Archives have none.
     pub saver: Option<Arc<Saver>>,
+    /// How hard to pack what is saved, if at all.
+    pub packing: Option<blindmesh_pack::Effort>,
     /// An analyst's, once it has been needed. It holds the node, so a shutdown lets go of it.
     pub reader: Mutex<Option<Reader>>,
     /// See [`Options::stale`].
@@ -264,6 +266,7 @@ impl Shared {
             alerts,
             disk: local,
             reader: Mutex::default(),
+            packing: options.packing(role),
             reads_stale: options.stale,
             keeps_all: options.keep == Some(Keep::All),
             network: SetOnce::new(),

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use blindmesh_pack::Effort;
 use blindmesh_roster::Role;
 use blindmesh_store::{self as store, IndexLocation};
 use blindmesh_sync::{Config, Keep};
@@ -28,6 +29,8 @@ pub struct Options {
     pub cold_store: Option<ColdStore>,
     /// Whether an analyst's reads take what is at hand, when they cannot be known to be whole.
     pub stale: bool,
+    /// Whether to save objects as they are, so that their sizes say less about what is in them.
+    pub no_compress: bool,
     /// How long to wait for another process to let go of the folder.
     pub lock_patience: Duration,
 }
@@ -56,6 +59,11 @@ impl Options {
             audit_interval: self.audit_interval.unwrap_or(defaults.audit_interval),
             ..defaults
         }
+    }
+
+    /// A gateway's radio is far slower than the best packing. A laptop's link and disk are far faster.
+    pub(crate) fn packing(&self, role: Role) -> Option<Effort> {
+        (!self.no_compress).then_some(if role == Role::Gateway { Effort::Thorough } else { Effort::Quick })
     }
 
     pub(crate) fn store(&self, role: Role, folder: &Folder) -> Result<store::Options> {

@@ -20,6 +20,7 @@ pub enum Effort {
     /// A fast level of zstd, which keeps up with a disk.
     Quick,
     /// Columns, and zstd at its best: a few megabytes a second, which keeps up with any radio.
+    /// It frees all its memory after each block, since a gateway has little, and may be stolen running.
     Thorough,
 }
 
@@ -51,13 +52,18 @@ pub fn pack_block(block: &[u8], effort: Effort) -> Option<Vec<u8>> {
     }
     .map(|(method, body)| Some([&[method], &body?[..]].concat()));
     candidates.sort_by_key(|packed| packed.as_ref().map(Vec::len));
-    candidates.into_iter().flatten().filter(|packed| packed.len() + MIN_SAVING_BYTES <= block.len()).find(
-        |packed| {
-            let is_faithful = unpack_block(packed, block.len()).is_ok_and(|unpacked| unpacked == block);
-            debug_assert!(is_faithful, "method {} does not give back what it was given", packed[0]);
-            is_faithful
-        },
-    )
+    let saves_enough = |packed: &Vec<u8>| packed.len() + MIN_SAVING_BYTES <= block.len();
+    let best = candidates.into_iter().flatten().filter(saves_enough).find(|packed| gives_back(packed, block));
+    if effort == Effort::Thorough {
+        zstd::forget();
+    }
+    best
+}
+
+fn gives_back(packed: &[u8], block: &[u8]) -> bool {
+    let is_faithful = unpack_block(packed, block.len()).is_ok_and(|unpacked| unpacked == block);
+    debug_assert!(is_faithful, "method {} does not give back what it was given", packed[0]);
+    is_faithful
 }
 
 /// Unpacks a block that has `len` bytes of plaintext. Time and memory are bounded by [`BLOCK_BYTES`],
@@ -72,4 +78,10 @@ pub fn unpack_block(packed: &[u8], len: usize) -> Result<Vec<u8>> {
     };
     require(block.len() == len)?;
     Ok(block)
+}
+
+/// For fuzzing: makes of any bytes a block of columns that is likely to unpack, to whatever length.
+#[doc(hidden)]
+pub fn wild_block(bytes: &[u8]) -> Vec<u8> {
+    [vec![COLUMNS], columns::fuzz::wild(bytes)].concat()
 }

@@ -66,6 +66,7 @@ impl Layout {
 
     /// The blocks that hold a range of the plaintext, given the payload's [`Layout::index_range`].
     pub fn blocks(&self, plaintext: &Range<u64>, index: &[u8]) -> Result<Vec<Block>> {
+        require(plaintext.end <= self.size)?;
         let numbers = self.numbers(plaintext);
         let entries = index.as_chunks().0.iter().copied().map(u64::from_le_bytes);
         let mut bounds = (numbers.start == 0).then_some(0).into_iter().chain(entries).chain([self.index_at]);

@@ -8,17 +8,20 @@ use crate::{BadPacking, Result, require};
 
 const MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 
-/// Enough for a whole block at a fast level, or a few rows at the best.
-const MAX_KEPT_BYTES: usize = 1 << 20;
-
 /// The slowest level that needs no more than a few megabytes for a block.
 pub(crate) const BEST_LEVEL: i32 = 19;
 
 // Making a context asks the processor what it can do, which in a virtual machine takes as long as
-// decompressing 30 kB. So each thread keeps its own, unless it has grown large.
+// decompressing 30 kB. So each thread keeps its own.
 thread_local! {
     static COMPRESSOR: Cell<Option<CCtx<'static>>> = const { Cell::new(None) };
     static DECOMPRESSOR: Cell<Option<DCtx<'static>>> = const { Cell::new(None) };
+}
+
+/// Frees this thread's contexts, which hold scraps of the last plaintext.
+pub(crate) fn forget() {
+    COMPRESSOR.take();
+    DECOMPRESSOR.take();
 }
 
 /// Fails only for want of memory.
@@ -28,7 +31,7 @@ pub(crate) fn compress(bytes: &[u8], level: i32) -> Option<Vec<u8>> {
     context.set_parameter(CParameter::ContentSizeFlag(false)).ok()?;
     let mut frame = Vec::with_capacity(zstd_safe::compress_bound(bytes.len()));
     context.compress2(&mut frame, bytes).ok()?;
-    COMPRESSOR.set(Some(context).filter(|context| context.sizeof() <= MAX_KEPT_BYTES));
+    COMPRESSOR.set(Some(context));
     frame.drain(..MAGIC.len());
     Some(frame)
 }

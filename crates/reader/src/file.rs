@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use blindmesh_seal::ObjectId;
-use blindmesh_seal::object::CHUNK_BYTES;
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryStreamExt};
@@ -13,13 +12,12 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::Object;
 use crate::layout::Layout;
 use crate::object::{Located, Opened};
-use crate::tasks::ahead;
+use crate::slices::{Joiner, Portion, Slice, stretches};
+use crate::tasks::{ahead, blocking};
 use crate::{Doubt, Doubts, Error, Reader, Result};
 
-/// The most whole chunks that fit in one query, with their tags and the header.
-const SLICE_BYTES: u64 = 3 * CHUNK_BYTES as u64;
-
-/// A read keeps this many slices on their way, and opens as many objects ahead of those.
+/// A read keeps this many slices on their way, and opens as many objects ahead of those. It unpacks
+/// as many blocks at once.
 const WINDOW: usize = 16;
 
 /// What to read.
@@ -127,40 +125,55 @@ impl File {
         }
         let slices = match &self.source {
             Source::Catalog(layout) => self.open_ahead(layout.objects_in(&range)?).boxed(),
-            Source::Outbox(_, object) => slices(object.clone(), range).boxed(),
+            Source::Outbox(_, object) => slices(self.reader.clone(), object.clone(), range).boxed(),
         };
         let reader = self.reader.clone();
         let reads = slices.map_ok(move |(object, slice)| {
             let reader = reader.clone();
-            ahead(async move { reader.read_slice(&object, slice).await })
+            ahead(async move {
+                Ok((object.id, reader.read_payload(&object, slice.payload.clone()).await?, slice))
+            })
         });
-        Ok(Contents(reads.try_buffered(WINDOW).boxed()))
+        let mut joiner = Joiner::default();
+        let portions = reads.try_buffered(WINDOW).map_ok(move |(id, bytes, slice)| {
+            stream::iter(joiner.push(slice, bytes).into_iter().map(move |portion| Ok(unpack(id, portion))))
+        });
+        Ok(Contents(portions.try_flatten().try_buffered(WINDOW).boxed()))
     }
 
-    fn open_ahead(&self, objects: Vec<(Located, Range<u64>)>) -> impl Stream<Item = Result<Slice>> + use<> {
+    /// Opens each object, and plans the start of its read, while those before it are being fetched.
+    fn open_ahead(&self, objects: Vec<(Located, Range<u64>)>) -> impl Stream<Item = Result<Planned>> + use<> {
         let reader = self.reader.clone();
         let opened = stream::iter(objects).map(move |(located, range)| {
             let reader = reader.clone();
-            ahead(
-                async move { reader.open_object(&located).await.map(|object| slices(object.into(), range)) },
-            )
+            ahead(async move {
+                let object = reader.open_object(&located).await?;
+                let (first, rest) = slices(reader, object.into(), range).boxed().into_future().await;
+                Ok::<_, Error>(stream::iter(first).chain(rest))
+            })
         });
         opened.buffered(WINDOW).try_flatten()
     }
 }
 
-/// As much of an object's plaintext as one query fetches.
-type Slice = (Arc<Opened>, Range<u64>);
+type Planned = (Arc<Opened>, Slice);
 
-/// Cuts a range of an object where its chunks end, so that no chunk is fetched twice.
-fn slices(object: Arc<Opened>, range: Range<u64>) -> impl Stream<Item = Result<Slice>> {
-    let first = if range.is_empty() { range.end } else { range.start - range.start % CHUNK_BYTES as u64 };
-    let starts = (first..range.end).step_by(SLICE_BYTES as usize);
-    stream::iter(
-        starts.map(move |start| {
-            Ok((object.clone(), start.max(range.start)..range.end.min(start + SLICE_BYTES)))
-        }),
-    )
+fn slices(reader: Reader, object: Arc<Opened>, range: Range<u64>) -> impl Stream<Item = Result<Planned>> {
+    let plans = stream::iter(stretches(range)).then(move |stretch| {
+        let (reader, object) = (reader.clone(), object.clone());
+        async move {
+            let slices = reader.plan(&object, stretch).await?;
+            Ok::<_, Error>(stream::iter(slices.into_iter().map(move |slice| Ok((object.clone(), slice)))))
+        }
+    });
+    plans.try_flatten()
+}
+
+async fn unpack(id: ObjectId, portion: Portion) -> Result<Bytes> {
+    match portion {
+        Portion::Plain(bytes) => Ok(bytes),
+        packed => blocking(|| packed.into_plaintext()).await.map_err(|_| Error::Garbage(id)),
+    }
 }
 
 /// Plaintext on its way, in order. Every byte has been checked against its object's id.

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchRef, MachineId, plaintext_len};
+use blindmesh_seal::{Batch, BatchRef, MachineId};
 use blindmesh_store::{Cursor, Store};
 use blindmesh_sync::Fault;
 use blindmesh_unseal::{Seed, object_keys, open_label};
@@ -271,10 +271,10 @@ fn is_full(page: &[Batch]) -> bool {
 pub(crate) fn describe(roster: &Roster, batch: &Batch, seeds: Option<(&Seed, Option<&Seed>)>) -> Arrival {
     let producer = batch.producer();
     let mut keys = seeds.and_then(|(seed, cover)| object_keys(batch, seed, cover).ok()).into_iter().flatten();
-    let objects = batch.items().map(|item| Described {
-        id: item.id,
-        size: plaintext_len(item.size).unwrap_or_default(),
-        label: keys.next().and_then(|key| open_label(roster.mesh(), producer, &key, &item).ok()),
+    let objects = batch.items().map(|item| {
+        let label = keys.next().and_then(|key| open_label(roster.mesh(), producer, &key, &item).ok());
+        let size = label.as_ref().map(|label| item.plaintext_len(label)).or(item.payload_len());
+        Described { id: item.id, size: size.unwrap_or_default(), label }
     });
     Arrival {
         batch: batch.reference(),

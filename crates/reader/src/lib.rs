@@ -22,6 +22,7 @@ mod reader;
 mod rounds;
 mod salvage;
 mod seeds;
+mod slices;
 mod tasks;
 mod versions;
 mod visibility;

@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use blindmesh_seal::{Batch, BatchRef, Item, Label, MachineId, ObjectId, ObjectKey, plaintext_len, range};
+use blindmesh_seal::object::CHUNK_BYTES;
+use blindmesh_seal::{Batch, BatchRef, Item, Label, MachineId, ObjectId, ObjectKey, range};
 use blindmesh_store::{LargeFile, Shelf};
 use blindmesh_sync::{Query, Reply};
-use blindmesh_unseal::{HEADER_RANGE, RangeDecryptor, object_key, open_label};
+use blindmesh_unseal::{RangeDecryptor, object_key, open_label};
 use bytes::Bytes;
 use futures_util::future::try_join;
 use tokio::sync::OnceCell;
@@ -16,6 +17,7 @@ use crate::canvass::Verdict;
 use crate::intake::folder_of;
 use crate::keys::Shut;
 use crate::seeds::Effort;
+use crate::slices::{Shape, Slice};
 use crate::{Demand, Error, Reader, Result};
 
 /// How long a read waits for what it needs: for an archive to restart, or for a key to be granted.
@@ -46,9 +48,12 @@ pub(crate) struct Opened {
     pub label: Label,
     /// Of the ciphertext.
     size: u64,
+    payload_len: u64,
     key: ObjectKey,
     body: Body,
     decryptor: OnceCell<RangeDecryptor>,
+    /// The payload's last chunk, if a read needed that first for its index.
+    tail: OnceCell<Bytes>,
 }
 
 /// Where an object's ciphertext is.
@@ -63,11 +68,18 @@ pub(crate) enum Body {
 
 impl Opened {
     pub fn new(producer: MachineId, item: &Item, key: ObjectKey, label: Label, body: Body) -> Self {
-        Self { id: item.id, producer, label, size: item.size, key, body, decryptor: OnceCell::new() }
+        let (size, payload_len) = (item.size, item.payload_len().unwrap_or_default());
+        let (decryptor, tail) = Default::default();
+        Self { id: item.id, producer, label, size, payload_len, key, body, decryptor, tail }
     }
 
     pub fn plaintext_len(&self) -> u64 {
-        plaintext_len(self.size).unwrap_or_default()
+        self.label.packed.unwrap_or(self.payload_len)
+    }
+
+    /// Where the payload's last chunk begins.
+    fn tail_start(&self) -> u64 {
+        self.payload_len.saturating_sub(1) / CHUNK_BYTES as u64 * CHUNK_BYTES as u64
     }
 }
 
@@ -124,27 +136,58 @@ impl Reader {
         }
     }
 
-    /// Reads a range of plaintext whose ciphertext, with the header, fits in one query.
-    pub(crate) async fn read_slice(&self, object: &Opened, slice: Range<u64>) -> Result<Bytes> {
-        let needed = RangeDecryptor::ciphertext_range(object.size, &slice);
-        let (decryptor, ciphertext) = if needed.start == HEADER_RANGE.end {
-            let mut start = self.fetch(object, 0..needed.end).await?;
-            let header = start.split_to(HEADER_RANGE.end as usize);
-            (object.decryptor.get_or_try_init(|| async { self.check_header(object, &header) }).await?, start)
+    /// The slices to fetch for a stretch of the plaintext.
+    pub(crate) async fn plan(&self, object: &Opened, stretch: Range<u64>) -> Result<Vec<Slice>> {
+        let garbage = |_| Error::Garbage(object.id);
+        let shape = Shape::new(object.label.packed, object.payload_len).map_err(garbage)?;
+        let index = shape.index_range(&stretch);
+        if !index.is_empty() && index.end > object.tail_start() {
+            let fetch = || self.fetch_payload(object, object.tail_start()..object.payload_len);
+            object.tail.get_or_try_init(fetch).await?;
+        }
+        shape.slices(stretch, &self.read_payload(object, index).await?).map_err(garbage)
+    }
+
+    /// Reads a range of the payload whose ciphertext, with the header, fits in one query.
+    pub(crate) async fn read_payload(&self, object: &Opened, range: Range<u64>) -> Result<Bytes> {
+        let at = object.tail_start();
+        let Some(tail) = object.tail.get().filter(|_| range.end > at) else {
+            return self.fetch_payload(object, range).await;
+        };
+        let before = self.fetch_payload(object, range.start.min(at)..at).await?;
+        Ok([&before, &tail[range.start.saturating_sub(at) as usize..(range.end - at) as usize]]
+            .concat()
+            .into())
+    }
+
+    async fn fetch_payload(&self, object: &Opened, range: Range<u64>) -> Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let start_len = RangeDecryptor::start_range(object.size).end;
+        let needed = RangeDecryptor::ciphertext_range(object.size, &range);
+        let (decryptor, ciphertext) = if needed.is_empty() {
+            (self.decryptor(object).await?, Bytes::new())
+        } else if needed.start == start_len {
+            let mut chunks = self.fetch(object, 0..needed.end).await?;
+            let start = chunks.split_to(start_len as usize);
+            (object.decryptor.get_or_try_init(|| async { self.check_start(object, &start) }).await?, chunks)
         } else {
             try_join(self.decryptor(object), self.fetch(object, needed)).await?
         };
-        Ok(decryptor.decrypt(slice, &ciphertext).map_err(|_| Error::Garbage(object.id))?.into())
+        Ok(decryptor.decrypt(range, &ciphertext).map_err(|_| Error::Garbage(object.id))?.into())
     }
 
     async fn decryptor<'a>(&self, object: &'a Opened) -> Result<&'a RangeDecryptor> {
-        let fetch = || async { self.check_header(object, &self.fetch(object, HEADER_RANGE).await?) };
+        let start = RangeDecryptor::start_range(object.size);
+        let fetch = || async { self.check_start(object, &self.fetch(object, start).await?) };
         object.decryptor.get_or_try_init(fetch).await
     }
 
-    fn check_header(&self, object: &Opened, header: &[u8]) -> Result<RangeDecryptor> {
-        RangeDecryptor::new(self.0.mesh, object.producer, &object.key, object.size, header)
-            .map_err(|_| Error::Garbage(object.id))
+    fn check_start(&self, object: &Opened, start: &[u8]) -> Result<RangeDecryptor> {
+        let decryptor =
+            RangeDecryptor::new(self.0.mesh, object.producer, &object.key, object.size, start).ok();
+        decryptor.filter(|it| it.payload_len() == object.payload_len).ok_or(Error::Garbage(object.id))
     }
 
     /// Returns a range of ciphertext, checked against the object's id.

@@ -12,11 +12,11 @@ use crate::tasks::blocking;
 use crate::{Absence, Absent, Doubt, Reader, Result, Target};
 
 impl Reader {
-    /// The full names of the objects in the outbox, which the catalog may not have yet.
-    pub async fn unreplicated_names(&self) -> Result<BTreeMap<ObjectId, String>> {
+    /// The full names and the sizes of the objects in the outbox, which the catalog may not have yet.
+    pub async fn unreplicated_names(&self) -> Result<BTreeMap<ObjectId, (String, u64)>> {
         let folder = self.own_folder();
         self.fold_outbox(BTreeMap::new(), move |names, object| {
-            names.insert(object.id, format!("{folder}{}", object.label.name));
+            names.insert(object.id, (format!("{folder}{}", object.label.name), object.plaintext_len()));
         })
         .await
     }

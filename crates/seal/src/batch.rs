@@ -5,9 +5,9 @@ use std::{fmt, sync::Arc};
 use bytes::Bytes;
 
 use crate::{
-    AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Era, Error, LabelVersion, MAX_LINKS, MachineId,
-    MeshId, ObjectId, OwnedItem, Point, SUITE, Signature, era::ERA_FLAGS, layout::Fields, plaintext_len,
-    planted,
+    AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Era, Error, Label, LabelVersion, MAX_LINKS,
+    MachineId, MeshId, ObjectId, OwnedItem, Point, SUITE, Signature, era::ERA_FLAGS, layout::Fields, object,
+    planted, small,
 };
 
 /// An object with more ciphertext than this is alone in its batch. Any other batch's objects total no more.
@@ -40,6 +40,21 @@ pub struct Item<'a> {
 }
 
 impl Item<'_> {
+    /// The length of what its ciphertext holds, or `None` if no object has that size. This needs no key.
+    pub fn payload_len(&self) -> Option<u64> {
+        match self.label_version {
+            LabelVersion::Two if self.size <= small::MAX_SIZE => {
+                self.size.checked_sub(object::HEADER_BYTES as u64)
+            }
+            _ => object::chunked_payload_len(self.size),
+        }
+    }
+
+    /// The length of what was saved, given its opened label.
+    pub fn plaintext_len(&self, label: &Label) -> u64 {
+        label.packed.or(self.payload_len()).unwrap_or_default()
+    }
+
     /// A copy that outlives the batch.
     pub fn to_owned(&self) -> OwnedItem {
         OwnedItem {
@@ -291,7 +306,7 @@ fn check_items(fields: &mut Fields, &Header { count, label_version, .. }: &Heade
     let mut body_bytes = 0;
     for _ in 0..count {
         let (item, _) = read_entry(fields, label_version)?;
-        plaintext_len(item.size).ok_or(Error::OutOfBounds("object size"))?;
+        item.payload_len().ok_or(Error::OutOfBounds("object size"))?;
         body_bytes += item.size;
     }
     if count > 1 && body_bytes > LARGE_OBJECT_BYTES {

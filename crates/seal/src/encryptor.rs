@@ -5,6 +5,7 @@ use crate::{
     ObjectKey, OwnedItem,
     object::{CHUNK_BYTES, chunk_nonce},
     secret::{CIPHER_STACK_BYTES, leaving_no_trace},
+    small::{self, SmallCipher},
 };
 
 /// Encrypts one object under a new key, as a stream. It holds at most one chunk.
@@ -14,7 +15,9 @@ pub struct Encryptor {
     key: ObjectKey,
     /// Its key is derived afresh for each chunk, so that no copy of it moves about with this.
     cipher: Cipher,
-    /// A chunk waits here until more plaintext, or the end, shows whether it is the last.
+    /// Whether a short enough payload is sealed by the small suite, and not as a chunk.
+    may_be_small: bool,
+    /// A chunk waits here until more payload, or the end, shows whether it is the last.
     pending: Vec<u8>,
     chunks: u64,
     hasher: blake3::Hasher,
@@ -30,33 +33,40 @@ pub struct Sealed {
 }
 
 impl Encryptor {
-    /// Starts an object, with the cipher that suits this processor.
+    /// Starts an object, in the suite that best fits its size and this processor.
     pub fn new(mesh: MeshId, producer: MachineId, entropy: &mut dyn Entropy) -> Self {
-        Self::with_cipher(Cipher::fastest(), mesh, producer, entropy)
+        Self { may_be_small: true, ..Self::with_cipher(Cipher::fastest(), mesh, producer, entropy) }
     }
 
-    /// Starts an object with a chosen cipher.
+    /// Starts an object in chunks of a chosen cipher, however short, as suits a label of version 1.
     pub fn with_cipher(cipher: Cipher, mesh: MeshId, producer: MachineId, entropy: &mut dyn Entropy) -> Self {
         let key = leaving_no_trace::<CIPHER_STACK_BYTES, _>(|| ObjectKey::generate(entropy));
-        Self { mesh, producer, key, cipher, pending: Vec::new(), chunks: 0, hasher: blake3::Hasher::new() }
+        let hasher = blake3::Hasher::new();
+        Self { mesh, producer, key, cipher, may_be_small: false, pending: Vec::new(), chunks: 0, hasher }
     }
 
-    /// Takes more plaintext, and appends to `out` whatever ciphertext is now settled.
-    pub fn update(&mut self, mut plaintext: &[u8], out: &mut Vec<u8>) {
+    /// Takes more payload, and appends to `out` whatever ciphertext is now settled.
+    pub fn update(&mut self, mut payload: &[u8], out: &mut Vec<u8>) {
         let start = out.len();
-        while self.pending.len() + plaintext.len() > CHUNK_BYTES {
-            let (rest_of_chunk, later) = plaintext.split_at(CHUNK_BYTES - self.pending.len());
+        while self.pending.len() + payload.len() > CHUNK_BYTES {
+            let (rest_of_chunk, later) = payload.split_at(CHUNK_BYTES - self.pending.len());
             self.seal_chunk(rest_of_chunk, false, out);
-            plaintext = later;
+            payload = later;
         }
-        self.pending.extend_from_slice(plaintext);
+        self.pending.extend_from_slice(payload);
         self.hasher.update(&out[start..]);
     }
 
     /// Appends the last of the ciphertext to `out`, and seals the label.
     pub fn finish(mut self, label: &Label, out: &mut Vec<u8>) -> Result<Sealed, Error> {
         let start = out.len();
-        self.seal_chunk(&[], true, out);
+        if self.may_be_small && self.chunks == 0 && self.pending.len() <= small::MAX_PAYLOAD_BYTES {
+            let payload = std::mem::take(&mut self.pending);
+            let seal = || SmallCipher::new(&self.key, self.mesh, self.producer).seal(payload, out);
+            leaving_no_trace::<CIPHER_STACK_BYTES, _>(seal);
+        } else {
+            self.seal_chunk(&[], true, out);
+        }
         let id = ObjectId::from_bytes(self.hasher.update(&out[start..]).finalize().into());
         let size = self.hasher.count();
         if size > MAX_OBJECT_BYTES {

@@ -30,6 +30,7 @@ pub mod range;
 mod sealing_key;
 mod secret;
 mod signing;
+pub mod small;
 
 pub use audience::{Audience, Readers};
 pub use batch::{
@@ -52,6 +53,6 @@ pub use label::{
 };
 pub use locked::keys_are_locked_in_ram;
 pub use note::{Note, Subject};
-pub use object::{Cipher, MAX_OBJECT_BYTES, ObjectKey, ciphertext_len, plaintext_len};
+pub use object::{Cipher, MAX_OBJECT_BYTES, ObjectKey};
 pub use sealing_key::{SEALED_SECRET_BYTES, SealingKey};
 pub use signing::{MachineKey, Signature, Signer};

@@ -3,6 +3,9 @@
 //! The ciphertext is a header and then chunks, in the STREAM construction: a chunk's nonce is its
 //! index and whether it is the last, so chunks cannot be dropped or moved. The header commits to the
 //! key, which the ciphers alone do not: one AES-GCM ciphertext can open under two keys.
+//! A small object is laid out as in [`crate::small`] instead.
+//!
+//! What is encrypted is the object's *payload*: its plaintext, or that packed, as its label says.
 
 use ring::aead::{self, LessSafeKey, Nonce, UnboundKey};
 
@@ -13,7 +16,7 @@ use crate::{Entropy, Error, MachineId, MeshId, ObjectId, VERSION};
 
 /// The version, the cipher and the commitment.
 pub const HEADER_BYTES: usize = 34;
-/// The plaintext in each chunk but the last.
+/// The payload in each chunk but the last.
 pub const CHUNK_BYTES: usize = 64 * 1024;
 /// What sealing adds to a chunk.
 pub const TAG_BYTES: usize = 16;
@@ -122,19 +125,19 @@ pub fn label_nonce() -> Nonce {
     Nonce::assume_unique_for_key([0; 12])
 }
 
-/// How many chunks hold this much plaintext. An empty object has one, so that it too has a tag.
-pub fn chunk_count(plaintext_len: u64) -> u64 {
-    plaintext_len.div_ceil(CHUNK_BYTES as u64).max(1)
+/// How many chunks hold this much payload. An empty object has one, so that it too has a tag.
+pub fn chunk_count(payload_len: u64) -> u64 {
+    payload_len.div_ceil(CHUNK_BYTES as u64).max(1)
 }
 
-/// The length of the ciphertext of this much plaintext.
-pub fn ciphertext_len(plaintext_len: u64) -> u64 {
-    plaintext_len.saturating_add(HEADER_BYTES as u64 + chunk_count(plaintext_len) * TAG_BYTES as u64)
+/// The length of the ciphertext of this much payload, in chunks.
+pub fn chunked_size(payload_len: u64) -> u64 {
+    payload_len.saturating_add(HEADER_BYTES as u64 + chunk_count(payload_len) * TAG_BYTES as u64)
 }
 
-/// The length of the plaintext, or `None` if no object has a ciphertext of this length.
-pub fn plaintext_len(size: u64) -> Option<u64> {
+/// The length of the payload, or `None` if no object in chunks has a ciphertext of this length.
+pub fn chunked_payload_len(size: u64) -> Option<u64> {
     let chunks_len = size.checked_sub(HEADER_BYTES as u64)?;
     let len = chunks_len.checked_sub(chunks_len.div_ceil(SEALED_CHUNK_BYTES as u64) * TAG_BYTES as u64)?;
-    (size <= MAX_OBJECT_BYTES && ciphertext_len(len) == size).then_some(len)
+    (size <= MAX_OBJECT_BYTES && chunked_size(len) == size).then_some(len)
 }

@@ -4,7 +4,7 @@ use std::{error::Error, hint::black_box, time::Instant};
 
 use blindmesh_seal::{
     Audience, Batch, Chain, Cipher, Draft, Encryptor, Heads, LARGE_OBJECT_BYTES, Label, MAX_BATCH_OBJECTS,
-    MachineKey, OsEntropy, Readers, Signer, ciphertext_len, range,
+    MachineKey, OsEntropy, Readers, Signer, object::chunked_size, range,
 };
 use blindmesh_unseal::{RecoveryKey, decrypt, object_keys, open_label};
 use bytes::Bytes;
@@ -37,7 +37,7 @@ fn measure(cipher: Cipher, plaintext: &[u8]) -> Result<()> {
         recovery: recovery.sealing_key(),
         readers: Readers::Direct(vec![]),
     };
-    let size = ciphertext_len(plaintext.len() as u64);
+    let size = chunked_size(plaintext.len() as u64);
     let count = ((LARGE_OBJECT_BYTES / size) as usize).clamp(1, MAX_BATCH_OBJECTS);
 
     let mut chain = Chain::start(mesh, producer, &audience, &mut OsEntropy);

@@ -31,6 +31,9 @@ pub enum Error {
     /// A chunk was altered, moved or dropped.
     #[error("a chunk of the object does not open")]
     BadChunk,
+    /// The payload does not unpack to the plaintext that the label speaks of.
+    #[error(transparent)]
+    BadPacking(#[from] blindmesh_pack::BadPacking),
     /// The recovery phrase does not have 24 words.
     #[error("a recovery phrase has 24 words, and this has {0}")]
     PhraseLength(usize),

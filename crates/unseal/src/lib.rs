@@ -12,7 +12,7 @@ mod recovery;
 mod seed;
 
 pub use error::Error;
-pub use object::{Decryptor, HEADER_RANGE, RangeDecryptor, decrypt, open_label};
+pub use object::{Decryptor, RangeDecryptor, decrypt, open_label, open_plaintext};
 pub use opening_key::OpeningKey;
 pub use recovery::RecoveryKey;
 pub use seed::{Seed, object_key, object_keys};

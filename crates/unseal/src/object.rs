@@ -7,15 +7,15 @@ use std::ops::Range;
 
 use blindmesh_seal::{
     Cipher, Error as FormatError, Item, Label, LabelCipher, LabelVersion, MachineId, MeshId, ObjectKey,
-    object::{CHUNK_BYTES, HEADER_BYTES, SEALED_CHUNK_BYTES, chunk_count, chunk_nonce, label_nonce},
-    plaintext_len,
+    object::{
+        CHUNK_BYTES, HEADER_BYTES, SEALED_CHUNK_BYTES, chunk_count, chunk_nonce, chunked_payload_len,
+        label_nonce,
+    },
+    small::{self, SmallCipher},
 };
 use ring::aead::{Aad, LessSafeKey};
 
 use crate::Error;
-
-/// Where an object's header is in its ciphertext. Reading any range starts with this.
-pub const HEADER_RANGE: Range<u64> = 0..HEADER_BYTES as u64;
 
 /// Opens the label of a batch's item.
 pub fn open_label(mesh: MeshId, producer: MachineId, key: &ObjectKey, item: &Item) -> Result<Label, Error> {
@@ -32,31 +32,64 @@ fn open_first_version(key: &LessSafeKey, sealed: &[u8]) -> Option<Vec<u8>> {
     Some(key.open_in_place(label_nonce(), Aad::empty(), &mut sealed.to_vec()).ok()?.to_vec())
 }
 
-/// Decrypts an object that is all in memory.
+/// Gives back what was saved, for an object that is all in memory. The caller must be willing to hold as
+/// much as the label says.
+pub fn open_plaintext(
+    mesh: MeshId,
+    producer: MachineId,
+    key: &ObjectKey,
+    item: &Item,
+    ciphertext: &[u8],
+) -> Result<Vec<u8>, Error> {
+    let label = open_label(mesh, producer, key, item)?;
+    let payload = decrypt(mesh, producer, key, ciphertext)?;
+    if item.payload_len() != Some(payload.len() as u64) {
+        return Err(FormatError::OutOfBounds("object size").into());
+    }
+    Ok(match label.packed {
+        Some(size) => blindmesh_pack::unpack(&payload, size)?,
+        None => payload,
+    })
+}
+
+/// The payload of an object that is all in memory.
 pub fn decrypt(
     mesh: MeshId,
     producer: MachineId,
     key: &ObjectKey,
     ciphertext: &[u8],
 ) -> Result<Vec<u8>, Error> {
-    let object = RangeDecryptor::new(mesh, producer, key, ciphertext.len() as u64, ciphertext)?;
-    let mut plaintext = Vec::with_capacity(ciphertext.len());
-    for (chunk, index) in ciphertext[HEADER_BYTES..].chunks(SEALED_CHUNK_BYTES).zip(0..) {
-        object.open_chunk(index, chunk, &mut plaintext)?;
+    match RangeDecryptor::new(mesh, producer, key, ciphertext.len() as u64, ciphertext)?.0 {
+        Body::Opened(payload) => Ok(payload),
+        Body::Chunks(chunks) => chunks.open_all(0, &ciphertext[HEADER_BYTES..]),
     }
-    Ok(plaintext)
 }
 
-/// An object whose header has matched its key, and whose ranges can now be read in any order.
+/// An object whose start has matched its key, and whose ranges can now be read in any order.
 #[derive(Clone, Debug)]
-pub struct RangeDecryptor {
+pub struct RangeDecryptor(Body);
+
+#[derive(Clone, Debug)]
+enum Body {
+    /// The payload of an object so short that its start is all of it.
+    Opened(Vec<u8>),
+    Chunks(Box<Chunks>),
+}
+
+#[derive(Clone, Debug)]
+struct Chunks {
     cipher: LessSafeKey,
     size: u64,
-    plaintext_len: u64,
+    payload_len: u64,
 }
 
 impl RangeDecryptor {
-    /// `size` is the whole ciphertext's length, and `start` is at least its [`HEADER_RANGE`].
+    /// What any read needs of a ciphertext of `size` bytes: its header, or all of a short one.
+    pub fn start_range(size: u64) -> Range<u64> {
+        0..if size <= small::MAX_SIZE { size } else { HEADER_BYTES as u64 }
+    }
+
+    /// `size` is the whole ciphertext's length, and `start` is at least its [`RangeDecryptor::start_range`].
     pub fn new(
         mesh: MeshId,
         producer: MachineId,
@@ -64,48 +97,74 @@ impl RangeDecryptor {
         size: u64,
         start: &[u8],
     ) -> Result<Self, Error> {
+        let start = start.get(..Self::start_range(size).end as usize).ok_or(FormatError::Truncated)?;
         let header = start.first_chunk().ok_or(FormatError::Truncated)?;
+        let is_short = size <= small::MAX_SIZE;
+        if header.starts_with(&small::PREAMBLE) {
+            let whole = Some(start).filter(|_| is_short).ok_or(FormatError::OutOfBounds("object size"))?;
+            let payload = SmallCipher::new(key, mesh, producer).open(whole).ok_or(Error::WrongKey)?;
+            return Ok(Self(Body::Opened(payload)));
+        }
         let (expected, cipher) = key.body(mesh, producer, Cipher::of(header)?);
-        let plaintext_len = plaintext_len(size).ok_or(FormatError::OutOfBounds("object size"))?;
+        let payload_len = chunked_payload_len(size).ok_or(FormatError::OutOfBounds("object size"))?;
         if *header != expected {
             return Err(Error::WrongKey);
         }
-        Ok(Self { cipher, size, plaintext_len })
+        let chunks = Chunks { cipher, size, payload_len };
+        Ok(Self(match is_short {
+            true => Body::Opened(chunks.open_all(0, &start[HEADER_BYTES..])?),
+            false => Body::Chunks(chunks.into()),
+        }))
     }
 
-    /// The length of the whole plaintext.
-    pub fn plaintext_len(&self) -> u64 {
-        self.plaintext_len
+    /// The length of the whole payload. Check that it is what the object's item implies.
+    pub fn payload_len(&self) -> u64 {
+        match &self.0 {
+            Body::Opened(payload) => payload.len() as u64,
+            Body::Chunks(chunks) => chunks.payload_len,
+        }
     }
 
-    /// The whole chunks that hold `plaintext`, in an object whose ciphertext has `size` bytes.
-    /// An empty range needs none.
-    pub fn ciphertext_range(size: u64, plaintext: &Range<u64>) -> Range<u64> {
-        let offset =
-            |chunk: u64| chunk.saturating_mul(SEALED_CHUNK_BYTES as u64).saturating_add(HEADER_RANGE.end);
-        let start = offset(plaintext.start / CHUNK_BYTES as u64).min(size);
-        if plaintext.is_empty() { start..start } else { start..offset(chunk_count(plaintext.end)).min(size) }
+    /// The whole chunks that hold a range of the payload, in an object whose ciphertext has `size` bytes.
+    /// None are needed for an empty range, nor beyond a start that is the whole object.
+    pub fn ciphertext_range(size: u64, payload: &Range<u64>) -> Range<u64> {
+        let first = Self::start_range(size).end;
+        let offset = |chunk: u64| chunk.saturating_mul(SEALED_CHUNK_BYTES as u64).saturating_add(first);
+        let start = offset(payload.start / CHUNK_BYTES as u64).min(size);
+        if payload.is_empty() { start..start } else { start..offset(chunk_count(payload.end)).min(size) }
     }
 
-    /// Decrypts `range` of the plaintext, given exactly its [`RangeDecryptor::ciphertext_range`].
+    /// Decrypts `range` of the payload, given exactly its [`RangeDecryptor::ciphertext_range`].
     pub fn decrypt(&self, range: Range<u64>, ciphertext: &[u8]) -> Result<Vec<u8>, Error> {
-        if range.start > range.end || range.end > self.plaintext_len {
+        if range.start > range.end || range.end > self.payload_len() {
             return Err(FormatError::OutOfBounds("range").into());
         }
-        let needed = Self::ciphertext_range(self.size, &range);
+        let chunks = match &self.0 {
+            Body::Opened(payload) => return Ok(payload[range.start as usize..range.end as usize].to_vec()),
+            Body::Chunks(chunks) => chunks,
+        };
+        let needed = Self::ciphertext_range(chunks.size, &range);
         check_len(ciphertext.len() as u64, needed.end - needed.start)?;
-        let mut plaintext = Vec::with_capacity(ciphertext.len());
-        for (chunk, index) in ciphertext.chunks(SEALED_CHUNK_BYTES).zip(range.start / CHUNK_BYTES as u64..) {
-            self.open_chunk(index, chunk, &mut plaintext)?;
+        let mut payload = chunks.open_all(range.start / CHUNK_BYTES as u64, ciphertext)?;
+        payload.drain(..payload.len().min((range.start % CHUNK_BYTES as u64) as usize));
+        payload.truncate((range.end - range.start) as usize);
+        Ok(payload)
+    }
+}
+
+impl Chunks {
+    /// The payload of some chunks in a row, of which the first has the index `first`.
+    fn open_all(&self, first: u64, ciphertext: &[u8]) -> Result<Vec<u8>, Error> {
+        let mut payload = Vec::with_capacity(ciphertext.len());
+        for (chunk, index) in ciphertext.chunks(SEALED_CHUNK_BYTES).zip(first..) {
+            self.open(index, chunk, &mut payload)?;
         }
-        plaintext.drain(..plaintext.len().min((range.start % CHUNK_BYTES as u64) as usize));
-        plaintext.truncate((range.end - range.start) as usize);
-        Ok(plaintext)
+        Ok(payload)
     }
 
-    /// Appends one chunk's plaintext to `out`, or nothing.
-    fn open_chunk(&self, index: u64, chunk: &[u8], out: &mut Vec<u8>) -> Result<(), Error> {
-        let nonce = chunk_nonce(index, index + 1 == chunk_count(self.plaintext_len));
+    /// Appends one chunk's payload to `out`, or nothing.
+    fn open(&self, index: u64, chunk: &[u8], out: &mut Vec<u8>) -> Result<(), Error> {
+        let nonce = chunk_nonce(index, index + 1 == chunk_count(self.payload_len));
         let start = out.len();
         out.extend_from_slice(chunk);
         let opened =
@@ -122,7 +181,7 @@ pub struct Decryptor {
     producer: MachineId,
     key: ObjectKey,
     size: u64,
-    /// Set once the header has arrived.
+    /// Set once the start has arrived.
     object: Option<RangeDecryptor>,
     /// The ciphertext that has been opened. What has arrived beyond it is `pending`.
     opened: u64,
@@ -135,7 +194,7 @@ impl Decryptor {
         Self { mesh, producer, key, size, object: None, opened: 0, pending: Vec::new() }
     }
 
-    /// Takes more ciphertext, and appends to `out` the plaintext of each chunk that it completes.
+    /// Takes more ciphertext, and appends to `out` the payload of each chunk that it completes.
     pub fn update(&mut self, mut ciphertext: &[u8], out: &mut Vec<u8>) -> Result<(), Error> {
         while !ciphertext.is_empty() {
             let piece_len = self.next_piece_len().ok_or(FormatError::TrailingBytes)?;
@@ -158,18 +217,25 @@ impl Decryptor {
         }
     }
 
-    /// The length of the header or chunk that is due, if one is.
+    /// The length of the start or chunk that is due, if one is.
     fn next_piece_len(&self) -> Option<usize> {
-        let most = if self.object.is_some() { SEALED_CHUNK_BYTES } else { HEADER_BYTES };
-        Some((self.size - self.opened).min(most as u64) as usize).filter(|&len| len > 0)
+        let most = if self.object.is_some() {
+            SEALED_CHUNK_BYTES as u64
+        } else {
+            RangeDecryptor::start_range(self.size).end
+        };
+        Some((self.size - self.opened).min(most) as usize).filter(|&len| len > 0)
     }
 
     fn open_pending(&mut self, out: &mut Vec<u8>) -> Result<(), Error> {
-        if let Some(object) = &self.object {
-            object.open_chunk(self.opened / SEALED_CHUNK_BYTES as u64, &self.pending, out)?;
+        if let Some(RangeDecryptor(Body::Chunks(chunks))) = &self.object {
+            chunks.open(self.opened / SEALED_CHUNK_BYTES as u64, &self.pending, out)?;
         } else {
-            self.object =
-                Some(RangeDecryptor::new(self.mesh, self.producer, &self.key, self.size, &self.pending)?);
+            let object = RangeDecryptor::new(self.mesh, self.producer, &self.key, self.size, &self.pending)?;
+            if let Body::Opened(payload) = &object.0 {
+                out.extend_from_slice(payload);
+            }
+            self.object = Some(object);
         }
         self.opened += self.pending.len() as u64;
         self.pending.clear();

@@ -7,7 +7,7 @@ use blindmesh_seal::{
     Batch, Capsule, Era, Item, Label, LabelVersion, MachineId, MeshId, Note, ObjectId, ObjectKey, Point,
     SealingKey, Subject,
 };
-use blindmesh_unseal::{OpeningKey, RecoveryKey, decrypt, object_keys, open_label};
+use blindmesh_unseal::{OpeningKey, RecoveryKey, decrypt, object_keys, open_label, open_plaintext};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -21,7 +21,7 @@ type Outcome = Result<Value, Reason>;
 pub struct Judge(fn(Given) -> Outcome);
 
 /// Each kind of case, which is also the name of its file.
-pub const KINDS: [(&str, Judge); 11] = [
+pub const KINDS: [(&str, Judge); 14] = [
     ("phrases", Judge(phrase)),
     ("objects", Judge(object)),
     ("labels", Judge(first_version_label)),
@@ -33,6 +33,9 @@ pub const KINDS: [(&str, Judge); 11] = [
     ("lines", Judge(line)),
     ("labels-2", Judge(label)),
     ("batches-2", Judge(batch)),
+    ("objects-2", Judge(object)),
+    ("payloads", Judge(payload)),
+    ("reads-2", Judge(read)),
 ];
 
 impl Judge {
@@ -67,6 +70,13 @@ fn object(given: Given) -> Outcome {
     Ok(json!({ "id": ObjectId::of(&ciphertext), "plaintext_len": plaintext.len(), "plaintext_blake3": hash }))
 }
 
+fn payload(given: Given) -> Outcome {
+    let plaintext = blindmesh_pack::unpack(&given.bytes("payload"), given.get("size"));
+    Ok(
+        json!({ "plaintext_blake3": blake3::hash(&plaintext.map_err(blindmesh_unseal::Error::from)?).to_string() }),
+    )
+}
+
 fn open_given_label(given: &Given, label_version: LabelVersion) -> Result<Label, Reason> {
     let item = Item { id: given.get("id"), size: 0, label: &given.bytes("sealed"), label_version };
     Ok(open_label(given.mesh(), given.get("producer"), &ObjectKey::from_bytes(given.secret("key")), &item)?)
@@ -95,7 +105,6 @@ fn label(given: Given) -> Outcome {
         "part": part,
         "md5": label.md5.map(hex::encode),
         "packed": label.packed,
-        "is_small": label.is_small,
         "checksum": checksum,
         "headers": label.headers,
     }))
@@ -172,7 +181,8 @@ fn read(given: Given) -> Outcome {
     let keys = object_keys(&batch, seed, batch.cover().and_then(|cover| seeds.get(&cover)))?;
     let open = |(item, key): (Item, ObjectKey)| {
         let name = open_label(mesh, batch.producer(), &key, &item)?.name;
-        let plaintext = decrypt(mesh, batch.producer(), &key, &bodies.split_to(item.size as usize))?;
+        let plaintext =
+            open_plaintext(mesh, batch.producer(), &key, &item, &bodies.split_to(item.size as usize))?;
         Ok(json!({ "key": hex::encode(key.as_bytes()), "name": name, "plaintext": hex::encode(plaintext) }))
     };
     batch.items().zip(keys).map(open).collect()

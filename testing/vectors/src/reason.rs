@@ -35,6 +35,7 @@ impl From<Unseal> for Reason {
             Unseal::WrongKey => "wrong-key",
             Unseal::BadLabel => "bad-label",
             Unseal::BadChunk => "bad-chunk",
+            Unseal::BadPacking(_) => "bad-packing",
             Unseal::PhraseLength(_) => "phrase-length",
             Unseal::PhraseWord(_) => "phrase-word",
             Unseal::PhraseChecksum => "phrase-checksum",

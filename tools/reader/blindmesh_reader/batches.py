@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from .conventions import Fields, hashed, keyed, require, signed_id
-from .objects import plaintext_length
+from .objects import payload_length
 
 MOST_BYTES = 262144
 
@@ -100,7 +100,7 @@ def _position(fields):
 
 def _item(fields, label_version):
     object_id, access_record, size = fields.take(32), fields.take(32), fields.varint()
-    plaintext_length(size)
+    payload_length(size, label_version)
     label_length = fields.varint()
     require(label_length <= (1337 if label_version == 1 else 6144), "out-of-bounds")
     return Item(object_id, access_record, size, fields.take(label_length), label_version)

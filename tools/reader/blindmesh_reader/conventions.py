@@ -6,6 +6,7 @@ from blake3 import blake3
 from cryptography.exceptions import InvalidSignature, InvalidTag
 from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric import ed25519, mlkem, x25519
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
 
 SEAL_BYTES = 1168
 SEALING_KEY_BYTES = 1216
@@ -93,6 +94,11 @@ def derive(context, material, length=32):
 
 def digest(domain, mesh, data):
     return derive("blindmesh/1 " + domain, b"\x01\x01" + mesh + data)
+
+
+def chacha20(key, data):
+    """With a nonce and a first counter of zero."""
+    return Cipher(algorithms.ChaCha20(key, bytes(16)), mode=None).decryptor().update(data)
 
 
 class OpeningKey:

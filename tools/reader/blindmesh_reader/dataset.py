@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from blake3 import blake3
 
 from . import labels, objects
-from .batches import Batch
+from .batches import Batch, Item
 from .capsules import Capsule
 from .conventions import Refused, derive
 from .folder import Place
@@ -21,8 +21,7 @@ class Unreadable(Exception):
 
 @dataclass
 class Object:
-    id: bytes
-    size: int
+    item: Item
     producer: bytes
     bound: bytes
     label: labels.Label
@@ -31,8 +30,12 @@ class Object:
     hidden: bool = True
     places: list = field(default_factory=list)
 
+    @property
+    def id(self):
+        return self.item.id
+
     def end(self):
-        return self.label.part.offset + objects.plaintext_length(self.size)
+        return self.label.part.offset + objects.plaintext_length(self.item, self.label)
 
     def lateness(self):
         part = self.label.part
@@ -45,12 +48,12 @@ class Object:
         return {self.id, part and derive("blindmesh/2 file", self.producer + part.file.to_bytes(8, "little"))}
 
     def sound_place(self):
-        return next((place for place in self.places if _hash_at(place, self.size) == self.id), None)
+        return next((place for place in self.places if _hash_at(place, self.item.size) == self.id), None)
 
     def plaintext(self, place):
         with open(place.path, "rb") as file:
             file.seek(place.offset)
-            yield from objects.decrypt(self.bound, file, self.size)
+            yield from objects.plaintext(self.bound, self.item, self.label, file)
 
 
 class Dataset:
@@ -140,7 +143,7 @@ class Dataset:
         # Of an object's twins, the first that opens describes it: a trusted one, of the least era.
         for batch in sorted(batches.values(), key=lambda b: (b.id not in trusted, b.era_id, b.first, b.id)):
             for index, offset, item, bound, label in self._open(batch, chains):
-                new = Object(item.id, item.size, batch.producer, bound, label, batch.first + index, batch.era_id)
+                new = Object(item, batch.producer, bound, label, batch.first + index, batch.era_id)
                 known = found.setdefault((batch.producer, item.id), new)
                 known.places += [Place(place.path, place.offset + offset) for place in places[batch.id]]
                 if self._with_hidden or (batch.id in trusted and not retracted & known.ids()):

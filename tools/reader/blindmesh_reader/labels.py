@@ -4,10 +4,9 @@ import re
 from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
-from .conventions import Fields, Refused, keyed, require
+from .conventions import Fields, Refused, chacha20, keyed, require
 
 _CONTROL = re.compile("[\x00-\x1f\x7f-\x9f]")
 _TOKEN = re.compile("[a-z0-9!#$%&'*+.^_`|~-]+")
@@ -31,7 +30,6 @@ class Label(NamedTuple):
     md5: bytes | None
     name: str
     packed: int | None = None
-    is_small: bool = False
     checksum: bytes | None = None
     headers: tuple = ()
 
@@ -43,17 +41,15 @@ def open_label(bound, object_id, sealed, version):
 def _version_2(bound, object_id, sealed):
     ciphertext, check = sealed[:-4], sealed[-4:]
     require(check == keyed(keyed(bound, b"label check" + object_id), ciphertext)[:4], "bad-label")
-    stream = algorithms.ChaCha20(keyed(bound, b"label stream" + object_id), bytes(16))
-    fields = Fields(Cipher(stream, mode=None).decryptor().update(ciphertext))
+    fields = Fields(chacha20(keyed(bound, b"label stream" + object_id), ciphertext))
     flags = fields.varint()
-    require(flags < 256 and (flags & 2 or not flags & 128), "malformed")
+    require(flags < 128 and (flags & 2 or not flags & 16), "malformed")
     return Label(
         time_ns=min(fields.uint(48) * 10**6, 2**64 - 1),
         media_type=_media_type(fields.take(fields.varint())) if flags & 1 else None,
-        part=_marked_part(fields, bool(flags & 128)) if flags & 2 else None,
+        part=_marked_part(fields, bool(flags & 16)) if flags & 2 else None,
         md5=fields.take(16) if flags & 4 else None,
         packed=_at_most(fields.varint(), 2**44) if flags & 8 else None,
-        is_small=bool(flags & 16),
         checksum=_checksum(fields) if flags & 32 else None,
         headers=_headers(fields) if flags & 64 else (),
         name=_name(fields.rest()),

@@ -5,7 +5,7 @@ import json
 import unittest
 from pathlib import Path
 
-from blindmesh_reader import labels, lines, objects
+from blindmesh_reader import labels, lines, objects, packing
 from blindmesh_reader.batches import Batch
 from blindmesh_reader.capsules import Capsule, Note
 from blindmesh_reader.conventions import OpeningKey, Refused, hashed
@@ -13,7 +13,7 @@ from blindmesh_reader.phrase import RecoveryKey
 from blindmesh_reader.roster import Roster
 
 VECTORS = Path(__file__).parents[3] / "testing/vectors/frozen"
-NOT_HEXADECIMAL = {"phrase", "slices", "request", "ticket"}
+NOT_HEXADECIMAL = {"phrase", "slices", "size", "request", "ticket"}
 
 
 def as_bytes(value):
@@ -29,7 +29,7 @@ def pick(thing, names):
 
 
 def decrypt(bound, ciphertext):
-    return b"".join(objects.decrypt(bound, io.BytesIO(ciphertext), len(ciphertext)))
+    return b"".join(objects.Payload(bound, io.BytesIO(ciphertext), len(ciphertext)).pieces())
 
 
 def run_phrase(phrase):
@@ -42,6 +42,11 @@ def run_object(mesh, producer, key, ciphertext=b"", slices=()):
     ciphertext += b"".join((VECTORS / "three-chunks.bin").read_bytes()[start:end] for start, end in slices)
     plaintext = decrypt(objects.bind(key, mesh, producer), ciphertext)
     return {"id": hashed(ciphertext), "plaintext_blake3": hashed(plaintext), "plaintext_len": len(plaintext)}
+
+
+def run_payload(payload, size):
+    plaintext = b"".join(packing.unpack(lambda start, end: payload[start:end], len(payload), size))
+    return {"plaintext_blake3": hashed(plaintext)}
 
 
 def run_label(mesh, producer, key, id, sealed):
@@ -79,8 +84,9 @@ def run_read(phrase, capsules, batch, bodies):
     read = []
     for item, key, body in zip(batch.items, keys, bodies):
         bound = objects.bind(key, recovery.mesh, batch.producer)
-        name = labels.open_label(bound, item.id, item.label, item.label_version).name
-        read.append({"key": key, "name": name, "plaintext": decrypt(bound, body)})
+        label = labels.open_label(bound, item.id, item.label, item.label_version)
+        plaintext = b"".join(objects.plaintext(bound, item, label, io.BytesIO(body)))
+        read.append({"key": key, "name": label.name, "plaintext": plaintext})
     return read
 
 
@@ -129,6 +135,9 @@ RUNNERS = {
     "lines": run_line,
     "labels-2": run_label_2,
     "batches-2": run_batch,
+    "objects-2": run_object,
+    "payloads": run_payload,
+    "reads-2": run_read,
 }
 
 

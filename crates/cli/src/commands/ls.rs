@@ -94,7 +94,8 @@ impl Args {
             }
         }
         for object in unlisted.into_values() {
-            let name = own_names.remove(&object.id);
+            let (name, size) = own_names.remove(&object.id).unzip();
+            let object = KnownObject { size: size.unwrap_or(object.size), ..object };
             if name.as_ref().map_or(self.matches(&me), |name| name.starts_with(&self.prefix)) {
                 output.message(&Line { object, name, retracted: false }).await?;
             }

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Output, Stdio};
 
-use blindmesh_lab::harness::{Fleet, Role, Saved};
+use blindmesh_lab::harness::{Fleet, Role, Saved, noise_bytes};
 
 use crate::{BINARY, assert_fails, run};
 
@@ -34,7 +34,8 @@ fn a_folder_comes_back_as_it_went_in_with_neither_end_running() {
     let (gateway, analyst, logger) = (&fleet["gateway-0"], &fleet["analyst-0"], fleet.root().join("logger"));
     gateway.stop();
     analyst.stop();
-    let files = [("a/empty", vec![]), ("a/größe 1.csv", b"1.42".to_vec()), ("large", vec![7; 1_000_000])];
+    let files =
+        [("a/empty", vec![]), ("a/größe 1.csv", b"1.42".to_vec()), ("large", noise_bytes(7, 1_000_000))];
     fs::create_dir_all(logger.join("a")).unwrap();
     files.iter().for_each(|(name, bytes)| fs::write(logger.join(name), bytes).unwrap());
     std::os::unix::fs::symlink("/etc/passwd", logger.join("link")).unwrap();
@@ -85,7 +86,7 @@ fn a_put_that_is_killed_saves_no_part_of_its_object() {
     gateway.start().unwrap();
     let mut put = gateway.command(["put", "--name", "half", "-"]).stdin(Stdio::piped()).spawn().unwrap();
     // Far more than the pipe and the socket hold, so the node has begun on it.
-    put.stdin.as_ref().unwrap().write_all(&vec![7; 8 << 20]).unwrap();
+    put.stdin.as_ref().unwrap().write_all(&noise_bytes(7, 8 << 20)).unwrap();
     put.kill().unwrap();
     put.wait().unwrap();
 
@@ -98,7 +99,7 @@ fn a_put_that_is_killed_saves_no_part_of_its_object() {
 fn a_get_that_fails_leaves_the_old_file_and_nothing_else() {
     let fleet = lone_gateway();
     let (gateway, out) = (&fleet["gateway-0"], fleet.root().join("out"));
-    let id = gateway.put("large", &vec![7; 4 << 20]).unwrap().id.to_string();
+    let id = gateway.put("large", &noise_bytes(7, 4 << 20)).unwrap().id.to_string();
     fs::create_dir(&out).unwrap();
     fs::write(out.join("file"), "old").unwrap();
     let get = |flags: &[&str]| {

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 
-use blindmesh_lab::harness::{Fleet, Launcher, Role, State, side_by_side, wait_until};
+use blindmesh_lab::harness::{Fleet, Launcher, Role, State, noise_bytes, side_by_side, wait_until};
 use serde_json::Value;
 
 use crate::{BINARY, assert_fails, run};
@@ -51,7 +51,7 @@ fn a_run_waits_for_a_command_that_has_the_folder() {
     let node = &fleet["analyst-0"];
     let mut put = node.command(["put", "--name", "slow", "-"]);
     let mut put = put.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
-    put.stdin.as_ref().unwrap().write_all(&vec![7; 1 << 20]).unwrap();
+    put.stdin.as_ref().unwrap().write_all(&noise_bytes(7, 1 << 20)).unwrap();
 
     std::thread::scope(|scope| {
         let started = scope.spawn(|| node.start());

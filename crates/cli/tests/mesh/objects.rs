@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 use std::process::Stdio;
 
-use blindmesh_lab::harness::{Fleet, Node, Result, Role, Saved};
+use blindmesh_lab::harness::{Fleet, Node, Result, Role, Saved, noise_bytes};
 
 use crate::support::*;
 
@@ -90,7 +90,7 @@ fn no_gateway_or_archive_holds_a_name_or_plaintext() -> Result<()> {
         }
     };
     gateway.put("otter-holt/small", b"otter-holt")?;
-    gateway.put("otter-holt/large", &b"otter-holt".repeat(100_000))?;
+    gateway.put("otter-holt/large", &[b"otter-holt".repeat(100_000), noise_bytes(0, 1_000_000)].concat())?;
     assert_blind();
     fleet.start_all()?;
     fleet.converge()?;

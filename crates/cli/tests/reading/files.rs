@@ -8,14 +8,14 @@ use blindmesh_node::{Browse, Folder, Marks, Meta, NetOptions, Node, Options, Par
 use crate::{Result, mesh, noise_bytes};
 
 /// Moves a node into this process.
-async fn adopt(process: &harness::Node) -> Result<Node> {
+pub async fn adopt(process: &harness::Node) -> Result<Node> {
     process.stop();
     let node = Node::open(&Folder::new(process.dir()), Options::default()).await?;
     node.start(NetOptions::default()).await?;
     Ok(node)
 }
 
-async fn read(reader: &Reader, name: &str, range: Option<Range<u64>>) -> Result<Vec<u8>> {
+pub async fn read(reader: &Reader, name: &str, range: Option<Range<u64>>) -> Result<Vec<u8>> {
     let file = reader.open(&name.into()).await?;
     let (mut contents, mut bytes) = (file.read(range.unwrap_or(0..file.stat().size))?, Vec::new());
     while let Some(more) = contents.next().await? {

@@ -5,6 +5,7 @@ mod failover;
 mod files;
 mod keys;
 mod offline;
+mod packing;
 
 use blindmesh_lab::harness::{Error, Fleet, Node, copy_folder, noise_bytes};
 

@@ -15,7 +15,7 @@ use blindmesh_seal::{Batch, Capsule, CapsuleId, ChainSeed, Link, MachineId, Note
 use blindmesh_store::{FsDisk, scan};
 use blindmesh_sync::courier::{Entry, Found, Scanner};
 use blindmesh_sync::wire::{self, Frame, Message};
-use blindmesh_unseal::{OpeningKey, Seed, decrypt, object_key};
+use blindmesh_unseal::{OpeningKey, Seed, object_key, open_plaintext};
 use bytes::{Bytes, BytesMut};
 
 use crate::mesh::Written;
@@ -114,8 +114,9 @@ impl Attacker {
         self.places(object).any(|(batch, index)| {
             let mut keys =
                 keys_from(&seeds, batch, index).into_iter().chain(self.keys_lying_about(batch, index));
+            let (mesh, item) = (self.roster.mesh(), batch.items().nth(index as usize).unwrap());
             let opened =
-                keys.find_map(|key| decrypt(self.roster.mesh(), batch.producer(), &key, &ciphertext).ok());
+                keys.find_map(|key| open_plaintext(mesh, batch.producer(), &key, &item, &ciphertext).ok());
             opened.is_some_and(|plaintext| plaintext == object.plaintext)
         })
     }

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use blindmesh_lab::harness::{Node, Result, wait_until};
+use blindmesh_lab::harness::{Node, Result, noise_bytes, wait_until};
 use memchr::memmem;
 
 use crate::attacker::Attacker;
@@ -43,9 +43,17 @@ fn past_and_memory(mesh: &Mesh) -> Result<(Vec<Written>, Vec<Mapping>)> {
     let gateway = &mesh["gateway-0"];
     let sizes = [300, 5_000, 70_000, 900_000].into_iter().cycle().take(14).enumerate();
     let past = sizes.map(|(number, size)| write(gateway, &format!("past/{number}"), size));
-    let past = past.collect::<Result<_>>()?;
+    let texts =
+        [70_000, 900, 5_000].into_iter().map(|size| write_text(gateway, &format!("text/{size}"), size));
+    let past = past.chain(texts).collect::<Result<_>>()?;
     wait_until("all to be replicated", || Ok(gateway.status()?.objects.unreplicated == 0))?;
     Ok((past, memory_of(gateway)?))
+}
+
+/// Letters that shrink and never repeat, so that they pass through a compressor's buffers as they are.
+fn write_text(node: &Node, name: &str, size: usize) -> Result<Written> {
+    let plaintext: Vec<u8> = noise_bytes(size as u64, size).iter().map(|byte| b'A' + byte % 58).collect();
+    Ok(Written { saved: node.put(name, &plaintext)?, plaintext })
 }
 
 fn has_plaintext(memory: &[Mapping], object: &Written) -> bool {

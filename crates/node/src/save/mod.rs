@@ -1,8 +1,9 @@
 //! Saving: from plaintext to a durable record in the outbox.
 //!
-//! An [`Upload`] encrypts on its caller's task. The [`Saver`] then wraps the keys of all that is waiting
-//! and writes it under one fsync. Neither touches the network, nor the engine's lock.
+//! An [`Upload`] packs and encrypts. The [`Saver`] then wraps the keys of all that is waiting and writes
+//! it under one fsync. Neither touches the network, nor the engine's lock.
 
+mod packer;
 mod planted;
 mod saver;
 #[cfg(test)]

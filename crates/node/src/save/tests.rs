@@ -69,7 +69,9 @@ async fn a_chain_ends_at_a_restart_when_spent_and_at_a_removal() {
 #[tokio::test]
 async fn an_object_that_is_refused_at_its_end_leaves_nothing() {
     let (node, _dir) = founder().await;
-    let outcome = node.save(Meta::named("../outside"), &vec![0; 2 << 20]).await;
+    let mut large = vec![0; 2 << 20];
+    blindmesh_seal::Entropy::fill(&mut blindmesh_seal::OsEntropy, &mut large);
+    let outcome = node.save(Meta::named("../outside"), &large).await;
     assert!(matches!(outcome, Err(Error::Seal(_))));
     let outbox = node.folder().data_dir().join("outbox");
     let is_empty = async {

@@ -7,6 +7,7 @@ use blindmesh_seal::{Encryptor, LARGE_OBJECT_BYTES, Label, OsEntropy};
 use blindmesh_store::outbox::{SavedBody, StagedWriter};
 use tokio::task::JoinHandle;
 
+use super::packer::Packer;
 use super::{Meta, Saved, Saver, Saving, planted};
 use crate::threads::{blocking, joined};
 use crate::{Error, Node, Result};
@@ -19,47 +20,57 @@ const _: () = assert!(SPILL_BYTES as u64 > LARGE_OBJECT_BYTES);
 pub struct Upload {
     node: Node,
     saver: Arc<Saver>,
+    packer: Packer,
     encryptor: Encryptor,
     size: u64,
     ciphertext: Vec<u8>,
     file: Spill,
+    /// Stays set if a write fails or is cancelled, since the object can then no longer be finished.
+    is_writing: bool,
 }
 
-/// The file of a large object.
-enum Spill {
-    Unneeded,
-    Writing(JoinHandle<blindmesh_store::Result<StagedWriter>>),
-    /// A write failed or was cancelled, so the object can no longer be finished.
-    Broken,
-}
+/// The file of a large object, once there is one.
+#[derive(Default)]
+struct Spill(Option<JoinHandle<blindmesh_store::Result<StagedWriter>>>);
 
 impl Upload {
     pub(super) fn new(node: Node, saver: Arc<Saver>) -> Self {
-        let encryptor = Encryptor::new(node.mesh(), node.id(), &mut OsEntropy);
-        Self { node, saver, encryptor, size: 0, ciphertext: Vec::new(), file: Spill::Unneeded }
+        Self {
+            packer: Packer::new(node.0.packing),
+            encryptor: Encryptor::new(node.mesh(), node.id(), &mut OsEntropy),
+            node,
+            saver,
+            size: 0,
+            ciphertext: Vec::new(),
+            file: Spill::default(),
+            is_writing: false,
+        }
     }
 
     /// Adds to the plaintext. After an error, the object cannot be finished.
     pub async fn write(&mut self, plaintext: &[u8]) -> Result<()> {
         planted::scribble(&self.node, "plaintext-on-disk", plaintext);
-        for piece in plaintext.chunks(SPILL_BYTES) {
-            self.encryptor.update(&planted::garbled(piece), &mut self.ciphertext);
-            self.size += piece.len() as u64;
-            if self.ciphertext.len() >= SPILL_BYTES {
-                let full = std::mem::take(&mut self.ciphertext);
-                self.file.append(&self.saver, full).await?;
-            }
+        self.begin_writing()?;
+        self.size += plaintext.len() as u64;
+        let mut rest = &*planted::garbled(plaintext);
+        while self.packer.fill(&mut rest) {
+            self.end_block().await?;
         }
+        self.is_writing = false;
         Ok(())
     }
 
     /// Ends the object, and queues it for the disk. It is saved once what this returns says so.
     ///
     /// This waits only while the queue is full, so that a stream of small objects can share fsyncs.
-    pub async fn finish(self, meta: Meta) -> Result<Saving> {
-        let Self { node, saver, encryptor, size, mut ciphertext, mut file } = self;
+    pub async fn finish(mut self, meta: Meta) -> Result<Saving> {
+        self.begin_writing()?;
+        self.end_block().await?;
+        let Self { node, saver, packer, mut encryptor, size, mut ciphertext, mut file, .. } = self;
+        let index = packer.finish().inspect(|index| encryptor.update(index, &mut ciphertext));
         let Meta { name, media_type, part, md5 } = meta;
-        let label = Label { name, time_ns: now_ns(), media_type, part, md5, ..Label::default() };
+        let packed = index.map(|_| size);
+        let label = Label { name, time_ns: now_ns(), media_type, part, md5, packed, ..Label::default() };
         let sealed = encryptor.finish(&label, &mut ciphertext)?;
         planted::scribble(&node, "name-on-disk", label.name.as_bytes());
         planted::scribble(&node, "key-on-disk", sealed.key.as_bytes());
@@ -75,6 +86,20 @@ impl Upload {
         let saved = Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns };
         saver.queue(&node, sealed, body, saved).await
     }
+
+    fn begin_writing(&mut self) -> Result<()> {
+        if std::mem::replace(&mut self.is_writing, true) { Err(Error::Unfinished) } else { Ok(()) }
+    }
+
+    async fn end_block(&mut self) -> Result<()> {
+        self.packer
+            .end_block(&self.node, |payload| self.encryptor.update(payload, &mut self.ciphertext))
+            .await;
+        if self.ciphertext.len() >= SPILL_BYTES {
+            self.file.append(&self.saver, std::mem::take(&mut self.ciphertext)).await?;
+        }
+        Ok(())
+    }
 }
 
 /// The clock as it is, right or wrong, in the whole milliseconds that a label keeps.
@@ -86,7 +111,7 @@ fn now_ns() -> u64 {
 impl Spill {
     async fn append(&mut self, saver: &Saver, ciphertext: Vec<u8>) -> Result<()> {
         let (writer, outbox) = (self.take().await?, saver.outbox.clone());
-        *self = Self::Writing(tokio::task::spawn_blocking(move || {
+        self.0 = Some(tokio::task::spawn_blocking(move || {
             let mut writer = writer.map_or_else(|| outbox.large_writer(), Ok)?;
             writer.append(&ciphertext)?;
             Ok(writer)
@@ -96,10 +121,7 @@ impl Spill {
 
     /// Waits for the write that is under way.
     async fn take(&mut self) -> Result<Option<StagedWriter>> {
-        match std::mem::replace(self, Self::Broken) {
-            Self::Unneeded => Ok(None),
-            Self::Writing(write) => joined(write).await.map(Some).map_err(Error::not_saved),
-            Self::Broken => Err(Error::Unfinished),
-        }
+        let Some(write) = self.0.take() else { return Ok(None) };
+        joined(write).await.map(Some).map_err(Error::not_saved)
     }
 }

@@ -115,8 +115,8 @@ impl Decimal {
 
 /// Rounds a fraction to a mantissa of `bits` bits over a power of two, from 1 to 2^72.
 fn to_float(above: u64, below: u128, bits: u32) -> Option<(u64, u128)> {
-    let mut shift = (bits - 1 + (u128::BITS - below.leading_zeros())).checked_sub(bit_length(above))?;
-    shift += u32::from(u128::from(above) << shift < below << (bits - 1));
+    let most = (bits + u128::BITS - below.leading_zeros()).checked_sub(bit_length(above))?;
+    let shift = most.checked_sub((u128::from(above) << most >= below << bits).into())?;
     (shift <= 72).then(|| (divide(u128::from(above) << shift, below) as u64, 1 << shift))
 }
 

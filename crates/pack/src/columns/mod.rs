@@ -10,6 +10,7 @@
 mod ans;
 mod find;
 mod form;
+pub(crate) mod fuzz;
 mod header;
 mod model;
 mod odds;

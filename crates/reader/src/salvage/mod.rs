@@ -9,21 +9,23 @@ mod shelf;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchId, BatchRef, CapsuleId};
+use blindmesh_seal::{Batch, BatchId, BatchRef, CapsuleId, ObjectId};
 use blindmesh_store::{Disk, scan};
-use blindmesh_unseal::{Decryptor, RecoveryKey, Seed, object_key};
+use blindmesh_unseal::{RangeDecryptor, RecoveryKey, Seed, object_key, open_label};
 use tempfile::TempDir;
 
 use self::chains::Chains;
-use self::shelf::Shelf;
+use self::shelf::{Ciphertext, Shelf};
 use crate::catalog::Catalog;
 use crate::intake::describe;
 use crate::layout::Layout;
 use crate::object::Located;
+use crate::slices::{Joiner, Shape, stretches};
 use crate::visibility::{Latest, Visibility};
 use crate::{Doubts, Error, Result, Stat};
 
@@ -197,22 +199,53 @@ impl Salvage {
         Ok(seeds.get(&id).cloned())
     }
 
-    /// Decrypts a whole object, and hands over its plaintext a piece at a time.
-    fn decrypt(&self, object: &Located, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+    fn open_object(&self, object: &Located) -> Result<Intact> {
         let mut intact =
             object.places.iter().filter_map(|(batch, index)| self.shelf.object(batch.id, *index).transpose());
-        let (batch, index, mut ciphertext) = intact.next().ok_or(Error::NotIntact(object.id))??;
-        let garbage = |_| Error::NotIntact(object.id);
+        let (batch, index, ciphertext) = intact.next().ok_or(Error::NotIntact(object.id))??;
         let (seed, cover) = self.seeds_of(&batch)?.ok_or(Error::NotIntact(object.id))?;
-        let key = object_key(&batch, index, &seed, cover.as_deref()).map_err(garbage)?;
-        let mut decryptor = Decryptor::new(self.roster.mesh(), batch.producer(), key, ciphertext.size());
-        let mut plaintext = Vec::new();
-        while let Some(bytes) = ciphertext.next()? {
-            plaintext.clear();
-            decryptor.update(&bytes, &mut plaintext).map_err(garbage)?;
-            take(&plaintext)?;
+        let item = batch.items().nth(index as usize).ok_or(Error::NotIntact(object.id))?;
+        let start = ciphertext.read(RangeDecryptor::start_range(item.size))?;
+        let (mesh, producer) = (self.roster.mesh(), batch.producer());
+        let open = || {
+            let key = object_key(&batch, index, &seed, cover.as_deref()).ok()?;
+            let decryptor = RangeDecryptor::new(mesh, producer, &key, item.size, &start).ok()?;
+            let payload_len = item.payload_len().filter(|&len| len == decryptor.payload_len())?;
+            let shape = Shape::new(open_label(mesh, producer, &key, &item).ok()?.packed, payload_len).ok()?;
+            Some(Intact { id: item.id, size: item.size, ciphertext, decryptor, shape })
+        };
+        open().ok_or(Error::NotIntact(object.id))
+    }
+}
+
+/// An object whose key is known, and whose start has matched it.
+struct Intact {
+    id: ObjectId,
+    size: u64,
+    ciphertext: Ciphertext,
+    decryptor: RangeDecryptor,
+    shape: Shape,
+}
+
+impl Intact {
+    /// Writes a range of its plaintext.
+    fn write(&self, range: Range<u64>, out: &mut dyn Write) -> Result<()> {
+        let (mut joiner, garbage) = (Joiner::default(), |_| Error::NotIntact(self.id));
+        for stretch in stretches(range) {
+            let index = self.payload(self.shape.index_range(&stretch))?;
+            for slice in self.shape.slices(stretch, &index).map_err(garbage)? {
+                let bytes = self.payload(slice.payload.clone())?;
+                for portion in joiner.push(slice, bytes.into()) {
+                    out.write_all(&portion.into_plaintext().map_err(garbage)?)?;
+                }
+            }
         }
-        decryptor.finish().map_err(garbage)
+        Ok(())
+    }
+
+    fn payload(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        let ciphertext = self.ciphertext.read(RangeDecryptor::ciphertext_range(self.size, &range))?;
+        self.decryptor.decrypt(range, &ciphertext).map_err(|_| Error::NotIntact(self.id))
     }
 }
 
@@ -231,13 +264,9 @@ impl SalvagedFile<'_> {
     pub fn write_to(&self, out: &mut dyn Write) -> Result<()> {
         for piece in &self.layout.pieces {
             let gap = || Error::Incomplete { name: self.stat().name.clone(), gap: piece.start..piece.end() };
-            let mut offset = 0;
-            self.salvage.decrypt(piece.object.as_ref().ok_or_else(gap)?, |bytes| {
-                let within = |at: u64| at.saturating_sub(offset).min(bytes.len() as u64) as usize;
-                out.write_all(&bytes[within(piece.range.start)..within(piece.range.end)])?;
-                offset += bytes.len() as u64;
-                Ok(())
-            })?;
+            self.salvage
+                .open_object(piece.object.as_ref().ok_or_else(gap)?)?
+                .write(piece.range.clone(), out)?;
         }
         Ok(())
     }

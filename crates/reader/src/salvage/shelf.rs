@@ -1,18 +1,17 @@
 //! Where in an archive's files each batch's bodies lie, and its capsules. There may be too many to keep in memory.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId, MeshId, ObjectId, range};
+use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId, MeshId, ObjectId};
 use blindmesh_store::scan::{Found, FoundBodies};
 use blindmesh_store::{Disk, LargeFile};
 use bytes::Bytes;
 use rusqlite::{Connection, OptionalExtension, params};
 
 use crate::{Error, Result};
-
-const READ_BYTES: usize = 16 * range::GROUP_BYTES as usize;
 
 pub(super) struct Shelf {
     db: Connection,
@@ -32,7 +31,7 @@ struct Placed {
 /// An object's bytes, checked against its id before they are handed over.
 pub(super) enum Ciphertext {
     Small(Bytes),
-    Large { file: LargeFile, offset: u64 },
+    Large(LargeFile),
 }
 
 impl Shelf {
@@ -82,8 +81,7 @@ impl Shelf {
         let Some(Placed { batch, path, offset }) = self.placed(id)? else { return Ok(None) };
         let Some(item) = batch.items().nth(index as usize) else { return Ok(None) };
         let ciphertext = if batch.is_large() {
-            let file = LargeFile::open(&*self.disk, &path, item.id, item.size).ok();
-            file.map(|file| Ciphertext::Large { file, offset: 0 })
+            LargeFile::open(&*self.disk, &path, item.id, item.size).ok().map(Ciphertext::Large)
         } else {
             let before: u64 = batch.items().take(index as usize).map(|earlier| earlier.size).sum();
             let bytes =
@@ -110,22 +108,11 @@ impl Shelf {
 }
 
 impl Ciphertext {
-    /// Its whole length. Ask before reading.
-    pub fn size(&self) -> u64 {
+    pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
         match self {
-            Self::Small(bytes) => bytes.len() as u64,
-            Self::Large { file, .. } => file.size(),
+            _ if range.is_empty() => Ok(Bytes::new()),
+            Self::Small(bytes) => Ok(bytes.slice(range.start as usize..range.end as usize)),
+            Self::Large(file) => Ok(file.read(range.start, (range.end - range.start) as usize)?),
         }
-    }
-
-    pub fn next(&mut self) -> Result<Option<Bytes>> {
-        let bytes = match self {
-            Self::Small(bytes) => std::mem::take(bytes),
-            Self::Large { file, offset } if *offset < file.size() => {
-                file.read(*offset, READ_BYTES).inspect(|bytes| *offset += bytes.len() as u64)?
-            }
-            Self::Large { .. } => Bytes::new(),
-        };
-        Ok(Some(bytes).filter(|bytes| !bytes.is_empty()))
     }
 }

@@ -8,11 +8,10 @@ const HAS_MEDIA_TYPE: u64 = 1;
 const HAS_PART: u64 = 2;
 const HAS_MD5: u64 = 4;
 const IS_PACKED: u64 = 8;
-const IS_SMALL: u64 = 16;
+const FOLLOWS_UNMARKED: u64 = 16;
 const HAS_CHECKSUM: u64 = 32;
 const HAS_HEADERS: u64 = 64;
-const FOLLOWS_UNMARKED: u64 = 128;
-const ALL_FLAGS: u64 = 255;
+const ALL_FLAGS: u64 = 127;
 
 const TIME_BYTES: usize = 6;
 const NS_PER_MS: u64 = 1_000_000;
@@ -44,7 +43,6 @@ impl Label {
             | flag(HAS_PART, self.part.is_some())
             | flag(HAS_MD5, self.md5.is_some())
             | flag(IS_PACKED, self.packed.is_some())
-            | flag(IS_SMALL, self.is_small)
             | flag(HAS_CHECKSUM, self.checksum.is_some())
             | flag(HAS_HEADERS, !self.headers.is_empty())
             | flag(FOLLOWS_UNMARKED, marks.is_some_and(|marks| marks.follows_unmarked))
@@ -75,7 +73,6 @@ fn read(fields: &mut Fields) -> Result<Label, Error> {
         part: fields.optional(has(HAS_PART), |fields| read_part(fields, has(FOLLOWS_UNMARKED)))?,
         md5: fields.optional(has(HAS_MD5), Fields::array)?,
         packed: fields.optional(has(IS_PACKED), Fields::varint)?,
-        is_small: has(IS_SMALL),
         checksum: fields.optional(has(HAS_CHECKSUM), Checksum::read)?,
         headers: fields.optional(has(HAS_HEADERS), read_headers)?.unwrap_or_default(),
         name: read_name(fields)?,

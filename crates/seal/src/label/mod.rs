@@ -56,8 +56,6 @@ pub struct Label {
     pub md5: Option<[u8; 16]>,
     /// Set if the object's chunks hold packed blocks: the length of the plaintext that those unpack to.
     pub packed: Option<u64>,
-    /// Whether the object is of the small suite, whose size gives its payload's in another way.
-    pub is_small: bool,
     /// The checksum that an S3 client gave. Nothing trusts it.
     pub checksum: Option<Checksum>,
     /// HTTP headers to give back with the object: lower-case names, and their values.

@@ -13,7 +13,6 @@
 
 use blindmesh_seal::{
     AccessRecord, LARGE_OBJECT_BYTES, LabelVersion, MAX_LINKS, MAX_POSITION, ObjectId, OwnedItem,
-    plaintext_len,
 };
 use bytes::{Buf, BufMut, Bytes};
 
@@ -74,7 +73,7 @@ pub fn check(Saved { item, link, body, .. }: &Saved) -> Result<()> {
 }
 
 fn fits_a_batch(item: &OwnedItem, link: u32) -> bool {
-    plaintext_len(item.size).is_some()
+    item.as_item().payload_len().is_some()
         && item.label.len() <= item.label_version.max_sealed_bytes()
         && link < MAX_LINKS
 }

@@ -1,8 +1,8 @@
 use blindmesh_seal::{
-    Checksum, Cipher, Encryptor, Entropy, Error as FormatError, Label, MachineId, Marks, MeshId, ObjectId,
-    Part, Sealed, SeededEntropy, ciphertext_len, object::CHUNK_BYTES, plaintext_len,
+    Checksum, Cipher, Encryptor, Entropy, Error as FormatError, Item, Label, LabelVersion, MachineId, Marks,
+    MeshId, ObjectId, Part, Sealed, SeededEntropy, object::CHUNK_BYTES, small,
 };
-use blindmesh_unseal::{Decryptor, Error, RangeDecryptor, decrypt, open_label};
+use blindmesh_unseal::{Decryptor, Error, RangeDecryptor, decrypt, open_label, open_plaintext};
 use proptest::{prelude::*, sample::Index};
 
 const MESH: MeshId = MeshId::from_bytes([1; 32]);
@@ -15,17 +15,20 @@ struct Object {
 }
 
 impl Object {
-    fn new(cipher: Cipher, len: usize, piece: usize, label: &Label) -> Self {
+    fn new(cipher: Option<Cipher>, len: usize, piece: usize, label: &Label) -> Self {
         let mut entropy = SeededEntropy::new([3; 32]);
         let (mut plaintext, mut ciphertext) = (vec![0; len], Vec::new());
         entropy.fill(&mut plaintext);
-        let mut encryptor = Encryptor::with_cipher(cipher, MESH, PRODUCER, &mut entropy);
+        let mut encryptor = match cipher {
+            Some(cipher) => Encryptor::with_cipher(cipher, MESH, PRODUCER, &mut entropy),
+            None => Encryptor::new(MESH, PRODUCER, &mut entropy),
+        };
         plaintext.chunks(piece).for_each(|piece| encryptor.update(piece, &mut ciphertext));
         let sealed = encryptor.finish(label, &mut ciphertext).unwrap();
         Self { plaintext, ciphertext, sealed }
     }
 
-    fn of(cipher: Cipher, len: usize) -> Self {
+    fn of(cipher: Option<Cipher>, len: usize) -> Self {
         Self::new(cipher, len, usize::MAX, &Label::new("a", 0))
     }
 
@@ -37,14 +40,20 @@ impl Object {
     }
 }
 
-fn cipher() -> impl Strategy<Value = Cipher> {
-    prop_oneof![Just(Cipher::Aes256Gcm), Just(Cipher::ChaCha20Poly1305)]
+/// `None` leaves the choice to the encryptor, which may take the small suite.
+fn cipher() -> impl Strategy<Value = Option<Cipher>> {
+    prop_oneof![Just(None), Just(Some(Cipher::Aes256Gcm)), Just(Some(Cipher::ChaCha20Poly1305))]
 }
 
 fn len() -> impl Strategy<Value = usize> {
     let near_a_chunk =
         (0..4usize, 0..3usize).prop_map(|(n, extra)| (n * CHUNK_BYTES + extra).saturating_sub(1));
-    prop_oneof![0..300usize, 0..4 * CHUNK_BYTES, near_a_chunk]
+    prop_oneof![
+        0..300usize,
+        0..4 * CHUNK_BYTES,
+        near_a_chunk,
+        small::MAX_PAYLOAD_BYTES - 20..small::MAX_PAYLOAD_BYTES + 3
+    ]
 }
 
 fn piece() -> impl Strategy<Value = usize> {
@@ -67,12 +76,12 @@ prop_compose! {
         time_ms in 0..1u64 << 44,
         media_type in prop::option::of("[ -~]{1,255}"),
         part in prop::option::of(part()),
-        (md5, is_small) in any::<(Option<[u8; 16]>, bool)>(),
+        md5 in any::<Option<[u8; 16]>>(),
         packed in prop::option::of(0..1u64 << 44),
         checksum in prop::option::of(any::<[u8; 20]>().prop_map(Checksum::Sha1)),
         headers in prop::collection::vec(("[a-z-]{1,200}", "[ -~é]{0,200}"), 0..6),
     ) -> Label {
-        Label { name, time_ns: time_ms * 1_000_000, media_type, part, md5, packed, is_small, checksum, headers }
+        Label { name, time_ns: time_ms * 1_000_000, media_type, part, md5, packed, checksum, headers }
     }
 }
 
@@ -84,7 +93,8 @@ proptest! {
 
         prop_assert!(object.ciphertext == Object::of(cipher, len).ciphertext);
         prop_assert_eq!(item.id, ObjectId::of(&object.ciphertext));
-        prop_assert_eq!((item.size, plaintext_len(item.size)), (ciphertext_len(len as u64), Some(len as u64)));
+        let label_version = if cipher.is_some() { LabelVersion::One } else { LabelVersion::Two };
+        prop_assert_eq!(Item { label_version, ..item.as_item() }.payload_len(), Some(len as u64));
         prop_assert!(decrypt(MESH, PRODUCER, &object.sealed.key, &object.ciphertext)? == object.plaintext);
         prop_assert!(object.stream(&object.ciphertext, b)? == object.plaintext);
     }
@@ -117,9 +127,22 @@ proptest! {
 
     #[test]
     fn a_label_opens_without_the_body(label in label()) {
-        let Sealed { key, item } = Object::new(Cipher::fastest(), 10, 10, &label).sealed;
+        let Sealed { key, item } = Object::new(None, 10, 10, &label).sealed;
         prop_assert_eq!(open_label(MESH, PRODUCER, &key, &item.as_item()), Ok(label));
     }
+}
+
+#[test]
+fn a_small_object_is_34_bytes_longer_than_its_payload() {
+    assert_eq!([0, 95].map(|len| Object::of(None, len).ciphertext.len()), [34, 129]);
+}
+
+/// Or a listing, which goes by the item, would give another size than a read.
+#[test]
+fn an_object_of_another_suite_than_its_item_implies_is_refused() {
+    let Object { ciphertext, sealed, .. } = Object::of(Some(Cipher::Aes256Gcm), 95);
+    let opened = open_plaintext(MESH, PRODUCER, &sealed.key, &sealed.item.as_item(), &ciphertext);
+    assert_eq!(opened, Err(FormatError::OutOfBounds("object size").into()));
 }
 
 #[test]

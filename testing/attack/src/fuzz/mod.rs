@@ -12,6 +12,7 @@ mod local;
 mod network;
 pub mod numbers;
 mod objects;
+mod packing;
 mod rosters;
 mod samples;
 mod state;
@@ -32,6 +33,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "state", run: state::restart, seeds: state::seeds },
     Target { name: "index", run: index::rows, seeds: index::row_seeds },
     Target { name: "store", run: disks::store, seeds: disks::seeds },
+    Target { name: "pack", run: packing::text, seeds: packing::text_seeds },
     Target { name: "deeds", run: rosters::deeds, seeds: rosters::deed_seeds },
     Target { name: "catalog", run: catalog::rows, seeds: catalog::seeds },
     Target { name: "table", run: index::table, seeds: index::table_seeds },
@@ -49,6 +51,8 @@ pub const TARGETS: &[Target] = &[
     Target { name: "watch", run: files::watch, seeds: files::watch_seeds },
     Target { name: "stubs", run: files::stubs, seeds: files::stub_seeds },
     Target { name: "phrase", run: files::phrase, seeds: files::phrase_seeds },
+    Target { name: "unpack", run: packing::payload, seeds: packing::payload_seeds },
+    Target { name: "columns", run: packing::columns, seeds: packing::column_seeds },
     Target { name: "range", run: objects::range, seeds: objects::range_seeds },
     Target { name: "object", run: objects::object, seeds: objects::object_seeds },
     Target { name: "batch", run: objects::batch, seeds: samples::batches },

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use anyhow::Result;
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, Capsule, CapsuleId, ChainSeed, Item, Link, Note, ObjectKey, Subject};
-use blindmesh_unseal::{OpeningKey, decrypt, open_label};
+use blindmesh_unseal::{OpeningKey, open_label, open_plaintext};
 
 use super::needles::{Needle, Needles, Secret};
 use super::{Case, Promise, cores};
@@ -121,7 +121,8 @@ impl Case<'_> {
     fn is_as_written(&self, batch: &Batch, item: &Item, key: &ObjectKey, body: &[u8], object: usize) -> bool {
         let (mesh, producer) = (self.recovery.mesh_id(), batch.producer());
         open_label(mesh, producer, key, item).is_ok_and(|label| label.name == self.dataset.name(object))
-            && decrypt(mesh, producer, key, body).is_ok_and(|bytes| bytes == self.dataset.bytes(object))
+            && open_plaintext(mesh, producer, key, item, body)
+                .is_ok_and(|bytes| bytes == self.dataset.bytes(object))
     }
 }
 

@@ -16,7 +16,6 @@ fn with_every_field() -> Label {
         part: Some(Part { file: 0xfedc_ba98_7654_3210, offset: 4096, marks: Some(marks) }),
         md5: Some([0x5d; 16]),
         packed: Some(29_000),
-        is_small: true,
         checksum: Some(Checksum::Crc64Nvme([0x64; 8])),
         headers: headers.map(|(name, value)| (name.into(), value.into())).into(),
         ..Label::new("2027/01/Gießen.csv", 1_799_064_000_123_000_000)
@@ -51,8 +50,8 @@ pub(super) fn labels() -> Cases {
     let many_headers = [varint(129), b"\x01a\0".repeat(129)].concat();
     for (reason, name, flags, fields) in [
         ("truncated", "half a part", 2, &[0; 4][..]),
-        ("malformed", "an unknown flag", 256, b""),
-        ("malformed", "follows unmarked parts, and is no part", 128, b""),
+        ("malformed", "an unknown flag", 128, b""),
+        ("malformed", "follows unmarked parts, and is no part", 16, b""),
         ("malformed", "a media type that would split an HTTP header", 1, b"\x03a\r\n"),
         ("malformed", "an unknown checksum", 32, b"\x06"),
         ("malformed", "an empty list of headers", 64, b"\0"),

@@ -6,6 +6,7 @@ mod first_version;
 mod keys;
 mod labels;
 mod objects;
+mod packing;
 mod rosters;
 
 use blindmesh_seal::{
@@ -20,7 +21,7 @@ pub use objects::three_chunks;
 use crate::{Case, Judge, Verdict};
 
 /// What makes each kind of case, in the order of [`crate::KINDS`].
-pub const MAKERS: [fn() -> Cases; 11] = [
+pub const MAKERS: [fn() -> Cases; 14] = [
     keys::phrases,
     objects::objects,
     objects::labels,
@@ -32,6 +33,9 @@ pub const MAKERS: [fn() -> Cases; 11] = [
     rosters::lines,
     labels::labels,
     batches::batches_with_eras,
+    packing::small_objects,
+    packing::payloads,
+    packing::reads,
 ];
 
 const OTHER_MESH: MeshId = MeshId::from_bytes([0xaa; 32]);
@@ -40,7 +44,7 @@ const GENERATION: GenerationId = GenerationId::from_bytes([0x11; 32]);
 /// Cases of one kind, each given as its changes to the same inputs.
 pub struct Cases {
     base: Value,
-    cases: Vec<(&'static str, Option<&'static str>, Value)>,
+    cases: Vec<(String, Option<&'static str>, Value)>,
 }
 
 impl Cases {
@@ -48,19 +52,19 @@ impl Cases {
         Self { base, cases: Vec::new() }
     }
 
-    fn accept(&mut self, name: &'static str, changes: Value) {
+    fn accept(&mut self, name: &str, changes: Value) {
         self.add(name, None, changes);
     }
 
-    fn refuse(&mut self, reason: &'static str, name: &'static str, changes: Value) {
+    fn refuse(&mut self, reason: &'static str, name: &str, changes: Value) {
         self.add(name, Some(reason), changes);
     }
 
-    fn add(&mut self, name: &'static str, reason: Option<&'static str>, changes: Value) {
+    fn add(&mut self, name: &str, reason: Option<&'static str>, changes: Value) {
         let fields = [&self.base, &changes].into_iter().filter_map(Value::as_object).flat_map(Clone::clone);
         let mut given: serde_json::Map<_, _> = fields.collect();
         given.retain(|_, value| !value.is_null());
-        self.cases.push((name, reason, given.into()));
+        self.cases.push((name.to_owned(), reason, given.into()));
     }
 
     /// Fills in what each accepted case gives.
@@ -68,11 +72,11 @@ impl Cases {
     /// # Panics
     /// If the product does not accept or refuse a case as its maker said.
     pub fn into_cases(self, judge: Judge) -> Vec<Case> {
-        let judged = |(name, reason, given): (&str, Option<&str>, Value)| {
+        let judged = |(name, reason, given): (String, Option<&str>, Value)| {
             let verdict = judge.verdict(&given);
             let refused = if let Verdict::Refused(reason) = &verdict { Some(reason.as_str()) } else { None };
             assert_eq!(refused, reason, "{name}");
-            Case { name: name.to_owned(), verdict, given }
+            Case { name, verdict, given }
         };
         self.cases.into_iter().map(judged).collect()
     }

@@ -51,7 +51,7 @@ pub(super) fn objects() -> Cases {
     for (reason, name, bytes) in [
         ("truncated", "half a header", good[..20].to_vec()),
         ("unknown-version", "version 2", patched(&good, 0, &[2])),
-        ("unknown-suite", "cipher 3", patched(&good, 1, &[3])),
+        ("unknown-suite", "cipher 4", patched(&good, 1, &[4])),
         ("out-of-bounds", "a header and no chunk", good[..HEADER_BYTES].to_vec()),
         ("out-of-bounds", "a chunk shorter than a tag", good[..HEADER_BYTES + 15].to_vec()),
         ("wrong-key", "the other cipher named", patched(&good, 1, &[2])),

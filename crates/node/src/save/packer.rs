@@ -1,0 +1,57 @@
+//! Turning an object's plaintext into its payload, a block at a time.
+
+use blindmesh_pack::{BLOCK_BYTES, Effort, Index, looks_packable, pack_block};
+
+use crate::Node;
+use crate::threads::blocking;
+
+/// Even thorough packing takes only a millisecond or two for this much, so it need not wait for a thread.
+const BRIEF_BYTES: usize = 2 << 10;
+
+pub(super) struct Packer {
+    /// `None` leaves everything as it is.
+    effort: Option<Effort>,
+    block: Vec<u8>,
+    index: Index,
+}
+
+impl Packer {
+    pub fn new(effort: Option<Effort>) -> Self {
+        Self { effort, block: Vec::new(), index: Index::default() }
+    }
+
+    /// Takes what the present block has room for, and says whether that has filled it.
+    pub fn fill(&mut self, plaintext: &mut &[u8]) -> bool {
+        let (now, later) = plaintext.split_at(plaintext.len().min(BLOCK_BYTES - self.block.len()));
+        self.block.extend_from_slice(now);
+        *plaintext = later;
+        self.block.len() == BLOCK_BYTES
+    }
+
+    /// Ends the present block, and hands its payload to `take`.
+    pub async fn end_block(&mut self, node: &Node, take: impl FnOnce(&[u8])) {
+        if !self.block.is_empty() {
+            let packed = self.pack(node).await;
+            take(self.index.add(&self.block, packed.as_deref()));
+            self.block.clear();
+        }
+    }
+
+    /// What ends the payload, if anything was packed.
+    pub fn finish(self) -> Option<Vec<u8>> {
+        self.index.finish()
+    }
+
+    async fn pack(&mut self, node: &Node) -> Option<Vec<u8>> {
+        let effort = self.effort.filter(|_| looks_packable(&self.block))?;
+        if effort == Effort::Quick || self.block.len() <= BRIEF_BYTES {
+            return pack_block(&self.block, effort);
+        }
+        // Taking turns bounds the memory too: a block needs several megabytes.
+        let _turn = node.long_turn().await;
+        let block = std::mem::take(&mut self.block);
+        let packed;
+        (packed, self.block) = blocking(move || (pack_block(&block, effort), block)).await;
+        packed
+    }
+}

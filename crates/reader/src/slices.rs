@@ -1,0 +1,101 @@
+//! From a range of an object's plaintext to the slices of its payload that hold it, and back again.
+//!
+//! A slice is what one query fetches. Slices end where chunks do, so that no chunk is fetched twice. A
+//! packed object's blocks end anywhere, so a [`Joiner`] puts them together again as the slices arrive.
+
+use std::ops::Range;
+
+use blindmesh_pack::{BadPacking, Block, Layout};
+use blindmesh_seal::object::CHUNK_BYTES;
+use bytes::{Bytes, BytesMut};
+
+/// The most whole chunks that fit in one query, with their tags and the header.
+const SLICE_BYTES: u64 = 3 * CHUNK_BYTES as u64;
+/// A read is planned this much at a time, which needs no more of the index than one query fetches.
+const STRETCH_BYTES: u64 = 1 << 29;
+
+/// How an object's plaintext lies in its payload.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Shape(Option<Layout>);
+
+/// A range of a payload, and what to make of it.
+pub(crate) struct Slice {
+    pub payload: Range<u64>,
+    /// If the object is packed: the blocks that end in this slice, and the plaintext that is wanted.
+    packed: Option<(Vec<Block>, Range<u64>)>,
+}
+
+/// Cuts a range into those that can be planned at once.
+pub(crate) fn stretches(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    cut(range, STRETCH_BYTES, STRETCH_BYTES)
+}
+
+impl Shape {
+    /// `packed` is as the label has it.
+    pub fn new(packed: Option<u64>, payload_len: u64) -> Result<Self, BadPacking> {
+        packed.map(|size| Layout::new(size, payload_len)).transpose().map(Self)
+    }
+
+    /// The part of the payload that [`Shape::slices`] needs. It is often empty.
+    pub fn index_range(self, stretch: &Range<u64>) -> Range<u64> {
+        self.0.map_or(0..0, |layout| layout.index_range(stretch))
+    }
+
+    pub fn slices(self, stretch: Range<u64>, index: &[u8]) -> Result<Vec<Slice>, BadPacking> {
+        let slices = |payload| cut(payload, CHUNK_BYTES as u64, SLICE_BYTES);
+        let Some(layout) = self.0 else {
+            return Ok(slices(stretch).map(|payload| Slice { payload, packed: None }).collect());
+        };
+        let blocks = layout.blocks(&stretch, index)?;
+        let all = blocks.first().zip(blocks.last()).map_or(0..0, |(a, z)| a.payload.start..z.payload.end);
+        let mut blocks = blocks.into_iter().peekable();
+        let slice = |payload: Range<u64>| {
+            let ending = std::iter::from_fn(|| blocks.next_if(|block| block.payload.end <= payload.end));
+            Slice { packed: Some((ending.collect(), stretch.clone())), payload }
+        };
+        Ok(slices(all).map(slice).collect())
+    }
+}
+
+/// Cuts `range` every `step` bytes, counting from a multiple of `unit`.
+fn cut(range: Range<u64>, unit: u64, step: u64) -> impl Iterator<Item = Range<u64>> {
+    let first = if range.is_empty() { range.end } else { range.start - range.start % unit };
+    (first..range.end).step_by(step as usize).map(move |at| at.max(range.start)..range.end.min(at + step))
+}
+
+/// Takes slices in order, and holds the start of a block until its end has come.
+#[derive(Default)]
+pub(crate) struct Joiner(BytesMut);
+
+/// Plaintext, or all that is needed to make some.
+pub(crate) enum Portion {
+    Plain(Bytes),
+    Packed { block: Block, bytes: Bytes, wanted: Range<u64> },
+}
+
+impl Joiner {
+    /// `bytes` are the slice's range of the payload.
+    pub fn push(&mut self, slice: Slice, bytes: Bytes) -> Vec<Portion> {
+        let Some((blocks, wanted)) = slice.packed else { return vec![Portion::Plain(bytes)] };
+        self.0.extend_from_slice(&bytes);
+        let portion = |block: Block| {
+            let bytes = self.0.split_to((block.payload.end - block.payload.start) as usize).freeze();
+            Portion::Packed { block, bytes, wanted: wanted.clone() }
+        };
+        blocks.into_iter().map(portion).collect()
+    }
+}
+
+impl Portion {
+    /// Takes up to a few milliseconds.
+    pub fn into_plaintext(self) -> Result<Bytes, BadPacking> {
+        match self {
+            Self::Plain(bytes) => Ok(bytes),
+            Self::Packed { block, bytes, wanted } => {
+                let Range { start, end } = block.plaintext;
+                let within = |at: u64| (at.clamp(start, end) - start) as usize;
+                Ok(Bytes::from(block.unpack(&bytes)?).slice(within(wanted.start)..within(wanted.end)))
+            }
+        }
+    }
+}
