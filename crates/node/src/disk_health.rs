@@ -161,6 +161,10 @@ impl File for AlertingFile {
         self.watch.note("reading", &self.path, self.file.read_at(offset, len))
     }
 
+    fn read_if_cached(&self, offset: u64, len: usize) -> Option<Bytes> {
+        self.file.read_if_cached(offset, len)
+    }
+
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
         self.watch.note("writing", &self.path, self.file.write_at(offset, parts))
     }

@@ -22,6 +22,8 @@ pub(crate) struct Driver {
     /// Rung when the engine wants a tick sooner than the timer had planned.
     sooner: Notify,
     long_jobs: Semaphore,
+    /// Rung when reads of the store that were cold are worth trying again.
+    pub warmed: Notify,
 }
 
 struct State {
@@ -54,7 +56,13 @@ impl Driver {
             timer_set_for: Now::ZERO,
             has_hung_up: false,
         });
-        Self { state, epoch: Instant::now(), sooner: Notify::new(), long_jobs: Semaphore::new(long_jobs) }
+        Self {
+            state,
+            epoch: Instant::now(),
+            sooner: Notify::new(),
+            warmed: Notify::new(),
+            long_jobs: Semaphore::new(long_jobs),
+        }
     }
 }
 
@@ -211,6 +219,7 @@ impl Node {
                 self.tell(Event::Replicated { ids, holders });
             }
             sync::Event::Stored | sync::Event::Delivered => self.announce_change(),
+            sync::Event::Warmed => self.0.driver.warmed.notify_waiters(),
             sync::Event::RosterChanged => self.roster_changed(engine.roster()),
             sync::Event::Connected(peer) => {
                 self.announce_change();

@@ -10,6 +10,9 @@ use blindmesh_sync::{Config, Keep};
 
 use crate::{ColdStore, Error, Folder, Result};
 
+/// The most of its logs that an archive reads before it serves. A crash leaves less than this unindexed.
+const START_BYTES: u64 = 128 << 20;
+
 /// How a node keeps its folder. What is unset has the default for the node's role.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -31,6 +34,8 @@ pub struct Options {
     pub stale: bool,
     /// Whether to save objects as they are, so that their sizes say less about what is in them.
     pub no_compress: bool,
+    /// Whether an archive that has to rebuild its index does so while it runs, and not before it opens.
+    pub serves_while_indexing: bool,
     /// How long to wait for another process to let go of the folder.
     pub lock_patience: Duration,
 }
@@ -77,6 +82,11 @@ impl Options {
             index: IndexLocation::File(folder.data_dir().join("index.db")),
             // A gateway has no thread to spare, and nobody waits for its commits.
             checkpoint_in_background: role != Role::Gateway,
+            start_bytes: if self.serves_while_indexing && role == Role::Archive {
+                START_BYTES
+            } else {
+                u64::MAX
+            },
             ..store::Options::default()
         })
     }

@@ -1,6 +1,6 @@
 //! Checking every byte that a node holds, now.
 
-use blindmesh_store::{self as store, CutBodies, LargeFile, Scrub};
+use blindmesh_store::{self as store, CutBodies, LargeFile, Scrub, ScrubStep};
 use serde::{Deserialize, Serialize};
 
 use crate::threads::blocking;
@@ -27,9 +27,18 @@ impl Node {
         if let Some(outbox) = OutboxWalk::new(self) {
             found = self.verify_outbox(outbox, &mut progress).await?;
         }
+        // What the store has lately read is to be read again.
+        self.with_engine(|engine, _| (0..2).for_each(|_| engine.store().age()));
         let mut scrub = Scrub::default();
         loop {
-            let step = self.read_store(|store| store.scrub(&mut scrub, STEP_BYTES as u64)).await?;
+            let step = self
+                .read_store(|store| match store.scrub(&mut scrub, STEP_BYTES as u64)? {
+                    step if step == (ScrubStep { waiting: true, ..ScrubStep::default() }) => {
+                        Err(store::Error::Cold)
+                    }
+                    step => Ok(step),
+                })
+                .await?;
             let damaged = step.damaged + step.rotten_indexes;
             self.with_engine(|engine, _| engine.note_damage(damaged));
             found.checked += step.checked;
@@ -40,9 +49,6 @@ impl Node {
                     found.damaged += u64::from(!reader.verify().await?);
                 }
                 return Ok(found);
-            }
-            if step.waiting {
-                self.wait_for_store().await;
             }
             tokio::task::yield_now().await;
         }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use blindmesh_seal::{Batch, MachineId};
 use blindmesh_store::{self as store, Cut, Outbox, Run, Shelf, Store};
+use tokio::time::{Instant, timeout};
 
 use crate::threads::blocking;
 use crate::{Node, Result};
@@ -16,9 +17,9 @@ use crate::{Node, Result};
 const STEP_BATCHES: usize = 64;
 const STEP_POSITIONS: u64 = 4096;
 
-/// How bytes that are on their way from object storage, or an index that is being rebuilt, are waited for.
+/// How bytes that are on their way from the disk or object storage, or an index that is being rebuilt, are waited for.
 const COLD_RETRY: Duration = Duration::from_millis(20);
-const COLD_RETRIES: usize = 3000;
+const COLD_PATIENCE: Duration = Duration::from_secs(60);
 
 /// The listed batches, producer by producer and run by run.
 pub(crate) struct StoreWalk {
@@ -125,21 +126,31 @@ impl Node {
         &self,
         mut read: impl FnMut(&mut Store) -> store::Result<T>,
     ) -> store::Result<T> {
-        for _ in 0..COLD_RETRIES {
-            match self.with_engine(|engine, _| read(engine.store())) {
-                Err(store::Error::Cold | store::Error::Index) => self.wait_for_store().await,
+        let mut deadline = Instant::now() + COLD_PATIENCE;
+        let mut unread_bytes = None;
+        loop {
+            let warmed = self.0.driver.warmed.notified();
+            let (outcome, unread) = self.with_engine(|engine, _| {
+                let store = engine.store();
+                (
+                    if store.is_indexing() { Err(store::Error::Index) } else { read(store) },
+                    store.unread_bytes(),
+                )
+            });
+            if unread_bytes.replace(unread) != Some(unread) {
+                deadline = Instant::now() + COLD_PATIENCE;
+            }
+            match outcome {
+                Err(store::Error::Cold | store::Error::Index) if Instant::now() < deadline => {}
                 outcome => return outcome,
             }
+            // The store mends its index as it commits, which a node that is not started does only when told.
+            if !self.is_started() {
+                self.with_engine(|engine, _| engine.flush());
+            }
+            // Either way, it is time to try again.
+            timeout(COLD_RETRY, warmed).await.ok();
         }
-        Err(store::Error::Cold)
-    }
-
-    /// The store mends its index as it commits, which a node that is not started does only when told.
-    pub(crate) async fn wait_for_store(&self) {
-        if !self.is_started() {
-            self.with_engine(|engine, _| engine.flush());
-        }
-        tokio::time::sleep(COLD_RETRY).await;
     }
 }
 

@@ -20,8 +20,8 @@ pub enum Error {
     /// An fsync failed, so what the disk holds is unknown until the store is opened again.
     #[error("the disk failed to make a write durable; check it, then restart")]
     Failed,
-    /// It is in object storage and is being fetched. Ask again.
-    #[error("in object storage, and being fetched")]
+    /// It is being fetched, from the disk or from object storage. Ask again.
+    #[error("being fetched from the disk, or from object storage")]
     Cold,
     /// The caller handed over something that does not fit, such as bodies of another batch.
     #[error("refused: {0}")]

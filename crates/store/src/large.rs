@@ -3,6 +3,7 @@
 use std::io::{self, BufWriter, ErrorKind, Read, Write};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use blindmesh_seal::ObjectId;
 use blindmesh_seal::range::{self, ProveError};
@@ -23,10 +24,9 @@ impl LargeWriter {
         Ok(Self { path: path.to_owned(), file: disk.create(path)?, size: 0 })
     }
 
-    /// Goes on with a file that holds the start of an object of at most `max_size` bytes.
-    pub(crate) fn resume(disk: &dyn Disk, path: &str, max_size: u64) -> Result<Self> {
-        let file = disk.open(path)?;
-        Ok(Self { path: path.to_owned(), size: file.size()?.min(max_size), file })
+    /// Goes on with a file that holds the first `size` bytes of an object.
+    pub(crate) fn resume(disk: &dyn Disk, path: &str, size: u64) -> Result<Self> {
+        Ok(Self { path: path.to_owned(), file: disk.open(path)?, size })
     }
 
     /// Where it is on the disk.
@@ -37,6 +37,11 @@ impl LargeWriter {
     /// The bytes written so far.
     pub fn size(&self) -> u64 {
         self.size
+    }
+
+    /// Fails if a write has failed, or the file has been deleted.
+    pub(crate) fn check_in_place(&self) -> io::Result<()> {
+        self.file.check_in_place()
     }
 
     /// Adds bytes at the end.
@@ -135,8 +140,8 @@ impl LargeFile {
 /// A large object that was hashed after it was written, and is durable.
 pub struct VerifiedFile {
     pub(crate) file: LargeFile,
-    /// Set if it came from a spool, which nobody else may write to until this is dropped.
-    pub(crate) claim: Option<Arc<()>>,
+    /// The length of its spool, if it came from one. Nobody else may write to that until this is dropped.
+    pub(crate) claim: Option<Arc<AtomicU64>>,
 }
 
 /// The length of the file for an object of this size.

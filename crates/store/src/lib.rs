@@ -11,7 +11,8 @@
 //! ```
 //!
 //! The logs are the truth. The index only says where things are in them, and is rebuilt whenever it
-//! is in doubt. A [`Store`] has one owner and never waits: it hands out its fsyncs as a [`Commit`].
+//! is in doubt. A [`Store`] has one owner, and hands out its fsyncs as a [`Commit`]. After
+//! [`Store::set_blocking`], it hands out its reads and writes too, as a [`Backlog`].
 
 pub mod disk;
 mod error;
@@ -27,7 +28,7 @@ pub mod scan;
 mod segment;
 mod store;
 
-pub use disk::{Disk, File, FsDisk, MemDisk};
+pub use disk::{Backlog, Disk, File, FsDisk, MemDisk};
 pub use error::{Error, Result};
 pub use index::IndexLocation;
 pub use large::{LargeFile, LargeWriter, VerifiedFile};
@@ -37,5 +38,6 @@ pub use store::files;
 #[doc(hidden)]
 pub use store::fuzz;
 pub use store::{
-    Bodies, CapsuleSummary, Commit, Committed, Cursor, Durable, Mark, Options, Scrub, ScrubStep, Spool, Store,
+    Bodies, CapsuleSummary, Commit, Committed, Cursor, Durable, LargeRead, Mark, Options, Scrub, ScrubStep,
+    Spool, Store,
 };

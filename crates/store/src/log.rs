@@ -98,7 +98,10 @@ impl Log {
 
     /// Opens a log that exists.
     pub fn open(disk: &dyn Disk, dir: &str, name: LogName) -> Result<Self> {
-        Ok(Self { name, file: disk.open(&name.path(dir))? })
+        let file = disk.open(&name.path(dir))?;
+        // A disk that does not block says only now whether the file is there.
+        file.size()?;
+        Ok(Self { name, file })
     }
 
     /// Its name.

@@ -113,6 +113,13 @@ impl LogSet {
         }
     }
 
+    /// Goes on through another view of the same disk, in a new log.
+    pub fn switch_to(&mut self, disk: Arc<dyn Disk>) {
+        self.retire_active();
+        self.recent.clear();
+        self.disk = disk;
+    }
+
     /// Counts every log as unread again.
     pub fn rewind(&mut self) {
         self.retire_active();
@@ -127,7 +134,7 @@ impl LogSet {
         &self.extents
     }
 
-    pub fn unread(&self) -> impl Iterator<Item = (LogName, Extent)> {
+    pub fn unread(&self) -> impl DoubleEndedIterator<Item = (LogName, Extent)> {
         self.unread.iter().map(|name| (*name, self.extents[name]))
     }
 
@@ -162,7 +169,8 @@ impl LogSet {
     pub fn reopen(&mut self, name: LogName) -> Result<Log> {
         self.recent.retain(|log| log.name() != name);
         let log = Log::open(&*self.disk, self.dir, name);
-        if log.is_err() && self.active_name() == Some(name) {
+        if log.as_ref().is_err_and(|error| !matches!(error, Error::Cold)) && self.active_name() == Some(name)
+        {
             self.retire_active();
         }
         log

@@ -71,6 +71,8 @@ pub enum Event {
     Delivered,
     /// A commit made batches or notes durable.
     Stored,
+    /// Reads of the store that were cold are worth trying again.
+    Warmed,
     /// The roster gained records.
     RosterChanged,
     /// A member connected.

@@ -6,8 +6,8 @@
 //! the roster do not change while one runs.
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{BatchRef, Entropy, LARGE_OBJECT_BYTES, MachineId, Signer};
-use blindmesh_store::{Shelf, Store};
+use blindmesh_seal::{Entropy, MachineId, Signer};
+use blindmesh_store::Store;
 use minicbor::{Decode, Encode};
 
 use crate::job::{Job, Work};
@@ -182,20 +182,12 @@ impl Cx<'_> {
         !self.store.is_full() && !self.store.is_failed()
     }
 
-    /// Whether we hold a batch. Small bodies are read back, but of a large object only the start.
-    pub fn holds_intact(&mut self, batch: &BatchRef) -> bool {
-        let store = &mut *self.store;
-        store.contains(Shelf::Held, batch)
-            && store.batch(batch).is_ok_and(|signed| signed.capsules().all(|id| store.has_capsule(&id)))
-            && store.bodies(batch, 0, LARGE_OBJECT_BYTES as usize).is_ok()
-    }
-
     /// Whether a machine may have batches, as a member or not. An archive has none.
     pub fn is_writer(&self, machine: MachineId) -> bool {
         self.roster.machine(machine).is_some_and(|machine| machine.role != Role::Archive)
     }
 
-    /// What a part saved before the last restart. The default, if the file is missing or damaged.
+    /// What a part saved before the last restart. It blocks, so it is for a start. The default, if the file is missing or damaged.
     pub fn load_state<T: Default + for<'b> Decode<'b, ()>>(&self, file: &str) -> T {
         let saved = self.store.load_file(file).ok().flatten();
         saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default()
@@ -204,8 +196,7 @@ impl Cx<'_> {
     /// Remembers something across a restart. No promise may rest on it, since a crash can undo it.
     pub fn save_state(&mut self, file: &'static str, state: &impl Encode<()>) {
         let bytes = minicbor::to_vec(state).expect("a Vec takes any write");
-        if let Err(error) = self.store.save_file(file, &bytes) {
-            tracing::warn!(%error, file, "a file could not be saved");
-        }
+        self.store.save_file_soon(file, bytes);
+        self.commit_now();
     }
 }

@@ -8,9 +8,9 @@ use blindmesh_seal::{Entropy, MachineId, Signer};
 use blindmesh_store::{Outbox, Store};
 
 use crate::alerts::Reports;
-use crate::commit::Commits;
 use crate::courier::Deliveries;
 use crate::cx::cx;
+use crate::disk::DiskJobs;
 use crate::follower::Follower;
 use crate::goal::Goals;
 use crate::holder::Holder;
@@ -56,12 +56,14 @@ pub struct Engine {
     pub(crate) publisher: Publisher,
     pub(crate) transfer: Transfer,
     pub(crate) holder: Holder,
-    pub(crate) commits: Commits,
+    pub(crate) disk_jobs: DiskJobs,
     pub(crate) deliveries: Deliveries,
 
     pub(crate) follower: Follower,
     pub(crate) goals: Goals,
     pub(crate) queries: Queries,
+    /// Others' queries that wait for the disk: whose, its number, and until when.
+    pub(crate) cold_queries: Vec<(ConnId, u64, crate::Query, Now)>,
     pub(crate) notes: NoteState,
 }
 
@@ -80,7 +82,7 @@ impl Engine {
         let membership = Membership::load(&mut roster, &**store.disk());
         let mut engine = Self {
             publisher: Publisher::new(outbox),
-            commits: Commits::default(),
+            disk_jobs: DiskJobs::default(),
             transfer: Transfer::new(&store),
             config,
             signer,
@@ -105,6 +107,7 @@ impl Engine {
             follower: Follower::default(),
             goals: Goals::default(),
             queries: Queries::default(),
+            cold_queries: Vec::new(),
             notes: NoteState::default(),
         };
         engine.out.sleep_until(now);
@@ -193,15 +196,17 @@ impl Engine {
     pub(crate) fn route_outcome(&mut self, outcome: Outcome) -> Handled {
         match outcome {
             Outcome::Aside(sequel) => return sequel(self),
-            Outcome::Committed(committed) => self.commits.on_committed(cx!(self), committed),
+            Outcome::Committed(committed) => self.disk_jobs.on_committed(cx!(self), committed),
+            Outcome::BacklogRun(has_warmed) => self.disk_jobs.on_backlog_run(cx!(self), has_warmed),
             Outcome::VerifiedParcel(parcel) => self.on_verified_parcel(parcel?)?,
             Outcome::RosterSaved(saved) => self.membership.on_saved(cx!(self), saved),
             Outcome::Hashed(hashed) => self.transfer.on_hashed(cx!(self), hashed),
             Outcome::PartnerReceipt(receipt) => {
                 self.holder.on_partner_receipt(cx!(self), holder_view!(self), receipt?)
             }
+            Outcome::Salvaged(salvaged) => self.follower.on_salvaged(cx!(self), salvaged),
             Outcome::Signed(signed) => self.holder.on_signed(cx!(self), signed),
-            Outcome::Reread(failed_at) => self.holder.on_reread(cx!(self), holder_view!(self), failed_at),
+            Outcome::Reread(outcome) => self.holder.on_reread(cx!(self), holder_view!(self), outcome),
             Outcome::Publisher(finished) => self.publisher.on_finished(cx!(self), finished),
         }
         Ok(())
@@ -212,22 +217,25 @@ impl Engine {
         self.now = now;
         self.route_news();
         if !self.out.has_actions() {
-            self.commits.start_if_due(cx!(self));
+            self.disk_jobs.start_due_jobs(cx!(self));
         }
         self.out.next_action()
     }
 
     /// Makes everything durable, and blocks until it is. For a clean shutdown.
     pub fn flush(&mut self) {
+        self.store.set_blocking(true);
         self.membership.flush(cx!(self));
+        self.follower.save(cx!(self));
+        self.reports.save(cx!(self));
         self.store.checkpoint_next();
-        if let Some(commit) = self.store.begin_commit() {
-            self.commits.on_committed(cx!(self), commit.run());
+        // The first may be one that was put off for want of room.
+        for _ in 0..2 {
+            let Some(commit) = self.store.begin_commit() else { break };
+            self.disk_jobs.on_committed(cx!(self), commit.run());
             self.route_news();
         }
         self.publisher.flush(cx!(self));
-        self.follower.save(cx!(self));
-        self.reports.save(cx!(self));
     }
 
     /// When to call [`tick`](Self::tick). Any other call may bring it forward.
@@ -235,9 +243,10 @@ impl Engine {
         self.out.next_tick()
     }
 
-    /// Lets time pass.
+    /// Lets time pass. From the first tick until [`flush`](Self::flush), no call waits for the disk.
     pub fn tick(&mut self, now: Now) {
         self.now = now;
+        self.store.set_blocking(self.role == Role::Analyst);
         if now >= self.next_housekeeping {
             self.next_housekeeping = now + self.housekeeping_interval();
             self.housekeeping();
@@ -266,11 +275,11 @@ impl Engine {
         self.expire_conns();
         self.membership.tick(cx!(self));
         self.expire_queries();
-        self.transfer.retry(cx!(self));
+        // Waits for cold bytes run out here, and a question that found no room is put again.
+        self.on_warmed();
         self.follower.keep_house(cx!(self), self.holder.usual_wait());
         self.route_news();
-        // Reads by the driver may have found rot, which only a commit reports.
-        self.commit_soon();
+        self.disk_jobs.keep_house(cx!(self));
         if self.role != Role::Gateway {
             self.challenges.expire(self.now, |asker, nonce| self.holder.awaits_answers(asker, nonce));
             self.holder.housekeeping(cx!(self), holder_view!(self));

@@ -58,6 +58,7 @@ impl Engine {
             }
         }
         self.has_quorum()
+            && !self.store.is_indexing()
             && self.roster.member(self.me()).is_some()
             && self.notes_are_shared()
             && self.follower.has_fetched(cx!(self), &self.dialler, &mut goal.catch_up)

@@ -1,9 +1,10 @@
 //! Work that blocks for too long to be done while the engine is held.
 
-use blindmesh_store::{Commit, Committed};
+use blindmesh_store::{Backlog, Commit, Committed};
 
 use crate::aside::Sequel;
-use crate::holder::{PartnerReceipt, Reread, SignReceipts, Signed, VerifyReceipt};
+use crate::follower::{FinishSalvage, Salvaged};
+use crate::holder::{PartnerReceipt, Reread, RereadOutcome, SignReceipts, Signed, VerifyReceipt};
 use crate::membership::{RosterSave, RosterSaved};
 use crate::transfer::{HashLarge, Hashed, VerifiedParcel, VerifyParcel};
 use crate::{ConnId, Refusal, publisher};
@@ -24,24 +25,29 @@ pub struct Done {
 pub(crate) enum Work {
     Aside(Box<dyn FnOnce() -> Sequel + Send>),
     Commit(Commit),
+    Backlog(Backlog),
     SaveRoster(RosterSave),
     VerifyParcel(VerifyParcel),
     HashLarge(HashLarge),
     VerifyReceipt(VerifyReceipt),
     SignReceipts(SignReceipts),
     Reread(Reread),
+    FinishSalvage(FinishSalvage),
     Publisher(publisher::Task),
 }
 
 pub(crate) enum Outcome {
     Aside(Sequel),
     Committed(Committed),
+    /// Whether reads that were cold are worth trying again.
+    BacklogRun(bool),
     RosterSaved(RosterSaved),
     VerifiedParcel(Result<VerifiedParcel, Refusal>),
     Hashed(Hashed),
     PartnerReceipt(Result<PartnerReceipt, Refusal>),
     Signed(Signed),
-    Reread(Option<u64>),
+    Reread(RereadOutcome),
+    Salvaged(Salvaged),
     Publisher(publisher::Finished),
 }
 
@@ -51,12 +57,14 @@ impl Job {
         let outcome = match self.work {
             Work::Aside(work) => Outcome::Aside(work()),
             Work::Commit(commit) => Outcome::Committed(commit.run()),
+            Work::Backlog(backlog) => Outcome::BacklogRun(backlog.run()),
             Work::SaveRoster(save) => Outcome::RosterSaved(save.run()),
             Work::VerifyParcel(job) => Outcome::VerifiedParcel(job.run()),
             Work::HashLarge(job) => Outcome::Hashed(job.run()),
             Work::VerifyReceipt(job) => Outcome::PartnerReceipt(job.run()),
             Work::SignReceipts(job) => Outcome::Signed(job.run()),
             Work::Reread(job) => Outcome::Reread(job.run()),
+            Work::FinishSalvage(job) => Outcome::Salvaged(job.run()),
             Work::Publisher(task) => Outcome::Publisher(task.run()),
         };
         Done { outcome, holds: self.holds }
@@ -75,7 +83,10 @@ impl Job {
     pub fn is_long(&self) -> bool {
         matches!(
             self.work,
-            Work::Reread(_) | Work::HashLarge(_) | Work::Publisher(publisher::Task::Release { .. })
+            Work::Reread(_)
+                | Work::FinishSalvage(_)
+                | Work::HashLarge(_)
+                | Work::Publisher(publisher::Task::Release { .. })
         )
     }
 }

@@ -17,11 +17,11 @@
 mod action;
 mod alerts;
 mod aside;
-mod commit;
 mod config;
 pub mod courier;
 #[allow(dead_code, reason = "parts are still being moved onto it")]
 mod cx;
+mod disk;
 mod dispatch;
 mod engine;
 mod follower;

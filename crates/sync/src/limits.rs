@@ -109,6 +109,17 @@ pub const ARCHIVE_RESUME_HINTS: usize = 1_024;
 /// How long bytes that nobody is waiting for stay unsynced.
 pub const LAZY_COMMIT: Duration = millis(250);
 
+// The disk.
+
+/// With this much written that the disk has yet to be given, no connection is read.
+pub const UNWRITTEN_PAUSE_BYTES: u64 = 4 << 20;
+/// The longest that one write holds them up so.
+pub const UNWRITTEN_PAUSE: Duration = millis(1_000);
+/// How long an answer waits for bytes from the disk, or from object storage.
+pub const COLD_WAIT: Duration = millis(2_000);
+/// Queries that may wait so, and also notes.
+pub const COLD_WAITERS: usize = 1_024;
+
 // Copies.
 
 /// The least time between two announcements of changes to a have-list.
@@ -123,7 +134,7 @@ pub const RUNS_PER_LIST: usize = 65_536;
 pub const MIRRORED_RUNS: usize = 4 * RUNS_PER_LIST;
 /// Runs of one producer that are passed on, or taken as hearsay, for one dark archive.
 pub const STRANDED_RUNS: usize = 16;
-/// Large objects that may wait to be read back for a receipt.
+/// Batches that may wait to be read back for a receipt.
 pub const REREADS: usize = 1_024;
 /// Requests for batches that we have open, in all.
 pub const WANTS: usize = 48;

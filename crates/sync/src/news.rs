@@ -13,7 +13,7 @@ use crate::query::Asker;
 use crate::statement::VerifiedReceipt;
 use crate::transfer::Stored;
 use crate::wire::Query;
-use crate::{ConnId, Engine, Nonce, Now};
+use crate::{ConnId, Engine, Event, Nonce, Now};
 
 /// One part's output, and other parts' input. Grouped by the part that tells it.
 pub(crate) enum News {
@@ -71,6 +71,10 @@ pub(crate) enum News {
     /// A commit has ended, and these producers' durable runs have changed.
     Committed(Vec<(MachineId, Vec<Run>)>),
     CommitFailed,
+    /// Reads that were cold are worth trying again.
+    Warmed,
+    /// The index has been rebuilt, and the store lists all that it has again.
+    Indexed,
     /// A batch of this producer came in an answer, and we chose not to take it.
     Declined {
         conn: ConnId,
@@ -109,6 +113,16 @@ impl Engine {
         while let Some(news) = self.out.next_news() {
             self.route(news);
         }
+    }
+
+    pub(crate) fn on_warmed(&mut self) {
+        self.disk_jobs.go_on_indexing(cx!(self));
+        self.transfer.on_warmed(cx!(self));
+        self.holder.on_warmed(cx!(self), holder_view!(self));
+        self.follower.on_warmed(cx!(self));
+        self.answer_cold_queries();
+        self.notes_on_warmed();
+        self.emit(Event::Warmed);
     }
 
     fn after_commit(&mut self) {
@@ -155,6 +169,12 @@ impl Engine {
                 self.after_commit();
             }
             News::Declined { conn, producer } => self.follower.on_declined(conn, producer),
+            News::Warmed => self.on_warmed(),
+            News::Indexed => {
+                self.recount_notes();
+                self.follower.reconsider(cx!(self));
+                self.wake_by(self.now);
+            }
             News::CommitFailed => {
                 self.holder.on_commit_failed(cx!(self));
                 self.after_commit();

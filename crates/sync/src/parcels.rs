@@ -18,7 +18,7 @@ macro_rules! holder_view {
         $crate::holder::View {
             claims: $engine.follower.claims(),
             transfer: &$engine.transfer,
-            committing_for: $engine.commits.running_for($engine.now),
+            committing_for: $engine.disk_jobs.committing_for($engine.now),
             is_lagging: $engine.follower.is_lagging(),
         }
     };
@@ -39,8 +39,7 @@ impl Engine {
     /// Bytes that were cold have been fetched, so what waited for them need not wait for housekeeping.
     pub fn warmed(&mut self, now: Now) {
         self.now = now;
-        self.transfer.retry(cx!(self));
-        self.commit_soon();
+        self.on_warmed();
     }
 
     pub(crate) fn on_verified_parcel(&mut self, verified: VerifiedParcel) -> Handled {

@@ -75,6 +75,17 @@ impl Disk {
         self.mount().map_err(during("mount a disk after its power cut"))
     }
 
+    /// Makes every write to the disk hang, as a dying one does, until the result is dropped.
+    pub fn stall(&self) -> Result<Stall<'_>, Error> {
+        // Without the mount, it would be the machine's own disk that stalled.
+        if !self.is_mounted() {
+            return Err(during("find a disk's mount")(io::ErrorKind::NotFound));
+        }
+        tool::run(Command::new("fsfreeze").arg("--freeze").arg(&self.path))
+            .map_err(during("stall a disk"))?;
+        Ok(Stall(self))
+    }
+
     fn format(&self, size_bytes: u64) -> io::Result<()> {
         File::create_new(&self.image)?.set_len(size_bytes)?;
         tool::run(Command::new("mkfs.ext4").args(FORMAT_OPTIONS.split(' ')).arg(&self.image))
@@ -118,6 +129,15 @@ impl Disk {
 impl Drop for Disk {
     fn drop(&mut self) {
         self.discard();
+    }
+}
+
+/// A disk that finishes no write while this lasts.
+pub struct Stall<'a>(&'a Disk);
+
+impl Drop for Stall<'_> {
+    fn drop(&mut self) {
+        let _ = tool::run(Command::new("fsfreeze").arg("--unfreeze").arg(&self.0.path));
     }
 }
 

@@ -20,7 +20,7 @@ mod stream;
 mod threads;
 mod tool;
 
-pub use disk::Disk;
+pub use disk::{Disk, Stall};
 pub use error::Error;
 pub use link::{Link, Traffic};
 pub use network::{Kind, Network, Node};

@@ -33,6 +33,8 @@ pub enum Violation {
     Slander(String),
     #[error("{0} will not start on a healthy disk")]
     WillNotStart(String),
+    #[error("{0} waited for its disk inside the engine")]
+    Waited(String),
     #[error("the mesh never goes quiet")]
     Livelock,
 }
@@ -50,6 +52,8 @@ pub struct Ledger {
     /// Machines whose disk may have spoiled half an object: it rotted, or lost power.
     pub torn: BTreeSet<usize>,
     pub has_garbled_bodies: bool,
+    /// A machine whose engine has made a call that a disk could hold up.
+    pub waited: Option<usize>,
     pub removed: BTreeSet<MachineId>,
     pub failed_disks: BTreeSet<usize>,
     pub nudged: BTreeMap<usize, SyncId>,

@@ -40,6 +40,8 @@ pub struct Node {
     started_at: Now,
     /// When its next tick is on the agenda.
     pub tick_at: Option<Now>,
+    /// Before its first tick, an engine may wait for its disk.
+    pub has_ticked: bool,
 }
 
 impl Machine {
@@ -91,6 +93,8 @@ impl Machine {
             keep_reader_seals: self.config.keeps_reader_seals(self.role),
             segment_bytes: 256 << 10,
             reserve_bytes: 64 << 10,
+            // The index is in memory, so each start rebuilds it. Every other one serves meanwhile.
+            start_bytes: if self.role == Role::Archive && self.life % 2 == 1 { 64 << 10 } else { u64::MAX },
             ..Options::default()
         };
         let store = Store::open(disk.clone(), mesh, options)?;
@@ -102,7 +106,8 @@ impl Machine {
         let engine =
             Engine::new(config, signer, roster, store, outbox.clone(), Box::new(entropy(dice)), Now::ZERO);
         self.life += 1;
-        self.node = Some(Node { engine, outbox, chain: None, started_at: now, tick_at: None });
+        self.node =
+            Some(Node { engine, outbox, chain: None, started_at: now, tick_at: None, has_ticked: false });
         Ok(())
     }
 

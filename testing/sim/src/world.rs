@@ -33,6 +33,8 @@ pub struct World {
     pub erasure: Erasure,
     pub tally: Tally,
     pub verbose: bool,
+    /// Whether a third of the starts find no read in the cache, so that each has to wait for a job.
+    has_cold_disks: bool,
     agenda: BTreeMap<(Now, u64), (Process, Happening)>,
     happenings: u64,
 }
@@ -53,7 +55,9 @@ impl World {
     pub fn found(seed: u64, verbose: bool) -> Self {
         let mut dice = Rng::with_seed(seed);
         let cast = Cast::draw(&mut dice);
-        Self::of(cast, dice, verbose)
+        let mut world = Self { has_cold_disks: true, ..Self::of(cast, dice, verbose) };
+        world.machines.iter().for_each(|machine| machine.disk.set_cached(world.dice.u8(..3) > 0));
+        world
     }
 
     pub fn of(cast: Cast, mut dice: Rng, verbose: bool) -> Self {
@@ -71,6 +75,7 @@ impl World {
             erasure,
             tally,
             verbose,
+            has_cold_disks: false,
             agenda,
             happenings: 0,
         };
@@ -92,6 +97,7 @@ impl World {
         if self.process(machine).is_some() {
             return;
         }
+        self.machines[machine].disk.set_cached(!self.has_cold_disks || self.dice.u8(..3) > 0);
         match self.machines[machine].start(self.now, &mut self.dice) {
             Ok(()) => self.schedule(Duration::ZERO, (machine, self.machines[machine].life), Happening::Tick),
             Err(error) => self.tell(machine, format_args!("cannot start: {error}")),
@@ -158,7 +164,9 @@ impl World {
                     .node
                     .iter_mut()
                     .for_each(|node| _ = node.tick_at.take_if(|at| *at <= now));
-                self.drive(process, |engine, now| _ = (now >= engine.next_tick()).then(|| engine.tick(now)))
+                self.drive(process, |engine, now| _ = (now >= engine.next_tick()).then(|| engine.tick(now)))?;
+                self.machines[process.0].node.iter_mut().for_each(|node| node.has_ticked = true);
+                Ok(())
             }
             Happening::Answer(dial, to) => self.answer_dial(process, dial, to),
             Happening::Transmit(conn) => self.transmit(process, conn).and_then(|()| self.carry_out(process)),
@@ -184,7 +192,13 @@ impl World {
     pub fn call<R>(&mut self, process: Process, call: impl FnOnce(&mut Engine, Now) -> R) -> R {
         let machine = &mut self.machines[process.0];
         let now = machine.clock(self.now);
-        call(&mut machine.node.as_mut().expect("the process is running").engine, now)
+        let (node, waits) = (machine.node.as_mut().expect("the process is running"), machine.disk.waits());
+        let result = call(&mut node.engine, now);
+        if node.has_ticked && machine.disk.waits() != waits && machine.role != blindmesh_roster::Role::Analyst
+        {
+            self.ledger.waited = Some(process.0);
+        }
+        result
     }
 
     pub fn drive(&mut self, process: Process, call: impl FnOnce(&mut Engine, Now)) -> Result<(), Violation> {
@@ -217,7 +231,7 @@ impl World {
             }
         }
         self.set_timer(process);
-        Ok(())
+        self.ledger.waited.map_or(Ok(()), |it| Err(Violation::Waited(self.machines[it].name.clone())))
     }
 
     fn set_timer(&mut self, process: Process) {
@@ -232,7 +246,7 @@ impl World {
     }
 
     fn observe(&mut self, process: Process, event: Event) -> Result<(), Violation> {
-        if !matches!(event, Event::Stored | Event::Replicated { .. }) {
+        if !matches!(event, Event::Stored | Event::Warmed | Event::Replicated { .. }) {
             self.tell(process.0, format_args!("{event:?}"));
         }
         match event {

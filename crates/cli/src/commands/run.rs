@@ -48,7 +48,11 @@ impl Args {
     }
 
     async fn run_node(&self, folder: &Folder, claim: &Claim) -> Result<()> {
-        let options = Options { lock_patience: COMMAND_PATIENCE, ..self.settings.options() };
+        let options = Options {
+            lock_patience: COMMAND_PATIENCE,
+            serves_while_indexing: true,
+            ..self.settings.options()
+        };
         let node = Node::open(folder, options).await?;
         let outcome = self.serve(&node, claim).await;
         let _ = sd_notify::notify(false, &[NotifyState::Stopping]);

@@ -219,3 +219,38 @@ fn a_save_whose_fsync_fails_is_not_acknowledged_and_loses_nothing() -> Result<()
 fn says_clearly(error: Error, words: &str) -> bool {
     matches!(error, Error::Failed { code: Some(1), stderr, .. } if stderr.contains(words))
 }
+
+#[test]
+fn an_archive_whose_disk_stalls_still_has_heartbeats_roster_news_and_status() -> Result<()> {
+    let fleet = enrolled(2, 4)?;
+    let (archive, analyst, gateway) = (&fleet["archive-0"], &fleet["analyst-0"], &fleet["gateway-0"]);
+    let disk = match Disk::create(&archive.data_dir(), 256 * MIB as u64) {
+        Ok(disk) => disk,
+        Err(error) => {
+            blindmesh_links::skip_test(error);
+            return Ok(());
+        }
+    };
+    fleet.start_all()?;
+    let mut ids = put_many(gateway, "before", 100, KIB)?;
+    fleet.converge()?;
+
+    let stall = disk.stall().expect("a mounted disk can be frozen");
+    ids.extend(put_many(gateway, "during", 2_000, 10 * KIB)?);
+    ids.push(gateway.put_replicated("radar", &bytes(0, 3 * MIB))?.id);
+    archive.wait_for("it to take batches", |status| status.objects.held > 100)?;
+    analyst.remove("gateway-1", &[])?;
+    let roster = analyst.status()?.roster.digest;
+    archive.wait_for("it to hear of the removal", |status| status.roster.digest == roster)?;
+    // A process that has just started counts an archive as live only for a new heartbeat.
+    analyst.kill();
+    analyst.start()?;
+    analyst.wait_for("every archive's heartbeat", |status| status.holders.live == 4)?;
+    assert_holds(archive, ids[0])?;
+
+    drop(stall);
+    archive.wait_for("it to catch up", |status| status.objects.held == ids.len() as u64)?;
+    assert!(held(archive)?.is_superset(&ids.into_iter().collect()));
+    archive.kill();
+    Ok(())
+}

@@ -189,6 +189,14 @@ impl File for FsFile {
         Ok(buffer.into())
     }
 
+    #[cfg(target_os = "linux")]
+    fn read_if_cached(&self, offset: u64, len: usize) -> Option<Bytes> {
+        let mut buffer = vec![0; len];
+        let slices = &mut [io::IoSliceMut::new(&mut buffer)];
+        let read = rustix::io::preadv2(&self.file, slices, offset, rustix::io::ReadWriteFlags::NOWAIT);
+        (read == Ok(len)).then(|| buffer.into())
+    }
+
     fn write_at(&self, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {
         let mut slices: Vec<_> = parts.iter().filter(|p| !p.is_empty()).map(|p| IoSlice::new(p)).collect();
         let mut rest = &mut slices[..];

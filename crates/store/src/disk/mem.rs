@@ -31,6 +31,9 @@ struct State {
     capacity: Option<u64>,
     /// How many more syncs succeed, if not all do.
     syncs_left: Option<u64>,
+    is_uncached: bool,
+    /// How many calls a real disk could have made wait.
+    waits: u64,
     changes: u64,
     power_lasts_until: Option<u64>,
 }
@@ -98,6 +101,16 @@ impl MemDisk {
     /// How many writes, syncs and changes of name there have been.
     pub fn changes(&self) -> u64 {
         self.0.lock().changes
+    }
+
+    /// How many calls there have been that a real disk could have made wait.
+    pub fn waits(&self) -> u64 {
+        self.0.lock().waits
+    }
+
+    /// Says whether reads find their bytes in the operating system's cache. At first, all do.
+    pub fn set_cached(&self, is_cached: bool) {
+        self.0.lock().is_uncached = !is_cached;
     }
 
     /// Limits the bytes that all files together may hold.
@@ -170,7 +183,8 @@ impl State {
         self.image.collect_garbage();
     }
 
-    fn check_power(&self) -> io::Result<()> {
+    fn check_power(&mut self) -> io::Result<()> {
+        self.waits += 1;
         match self.power_lasts_until {
             Some(last) if self.changes > last => Err(io::Error::other("the disk has halted")),
             _ => Ok(()),
@@ -252,7 +266,7 @@ impl Disk for MemDisk {
     }
 
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
-        let state = self.0.lock();
+        let mut state = self.0.lock();
         state.check_power()?;
         Ok(state.image.names.keys().filter_map(|path| name_in(dir, path)).map(str::to_owned).collect())
     }
@@ -306,7 +320,9 @@ impl Disk for MemDisk {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        Ok(self.0.lock().free_bytes())
+        let mut state = self.0.lock();
+        state.waits += 1;
+        Ok(state.free_bytes())
     }
 
     fn nonce(&self) -> io::Result<u64> {
@@ -358,6 +374,14 @@ impl File for MemFile {
             }
         };
         self.with(|state| state.check_power(), read)?
+    }
+
+    fn read_if_cached(&self, offset: u64, len: usize) -> Option<Bytes> {
+        let read = |inode: &mut Inode, is_uncached: bool| {
+            let bytes = inode.bytes.get(offset as usize..)?.get(..len)?;
+            (!is_uncached && inode.unreadable.is_none()).then(|| Bytes::copy_from_slice(bytes))
+        };
+        self.with(|state| Ok(state.is_uncached), read).ok()?
     }
 
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {

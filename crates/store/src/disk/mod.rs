@@ -6,6 +6,7 @@
 mod fs;
 mod identity;
 mod mem;
+mod nonblocking;
 mod random;
 
 use std::io;
@@ -16,6 +17,8 @@ use bytes::Bytes;
 pub use fs::{FsDisk, lacking};
 pub use identity::Gone;
 pub use mem::{MemDisk, Snapshot};
+pub use nonblocking::Backlog;
+pub(crate) use nonblocking::NonBlocking;
 
 /// A folder of files.
 pub trait Disk: Send + Sync {
@@ -59,6 +62,10 @@ pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Reads `len` bytes, or fewer if the file ends first.
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes>;
+    /// Exactly `len` bytes, if they can be had without waiting for the medium.
+    fn read_if_cached(&self, _offset: u64, _len: usize) -> Option<Bytes> {
+        None
+    }
     /// Writes all the parts, one after another. After an error, any prefix may have been written.
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
     /// Cuts the file short.

@@ -90,6 +90,17 @@ impl Index {
         start(location).or_else(|_: Error| start(&IndexLocation::Memory))
     }
 
+    /// Closes this index, and starts an empty one in its place.
+    pub fn replace(self, location: &IndexLocation) -> Result<Self> {
+        drop(self);
+        Self::create(location)
+    }
+
+    pub fn into_broken(self) -> Self {
+        self.broken.store(true, Ordering::Relaxed);
+        self
+    }
+
     /// Notes that the index cannot be trusted, so that the store rebuilds it.
     pub fn distrust(&self, why: impl Display) -> Error {
         if !self.broken.swap(true, Ordering::Relaxed) {
@@ -157,19 +168,20 @@ impl Index {
     }
 
     /// Takes a copy of the changes so far.
-    pub fn begin_checkpoint(&self) -> Checkpoint {
+    pub fn begin_checkpoint(&mut self) -> Checkpoint {
         let changes = self.pending.iter().map(|(key, value)| (key.clone(), value.clone())).collect();
-        Checkpoint { table: self.writer.clone(), changes, outcome: None }
+        Checkpoint { table: self.writer.clone(), changes, earlier: self.writing.take(), outcome: None }
     }
 
     pub fn is_writing(&self) -> bool {
         self.writing.is_some()
     }
 
-    /// Ends the checkpoint that a thread is writing, if it has finished or `wait` is set.
-    pub fn collect(&mut self, wait: bool) {
-        let finished = self.writing.take_if(|thread| wait || thread.is_finished());
-        if let Some(Ok(checkpoint)) = finished.map(JoinHandle::join) {
+    /// Ends the checkpoint that a thread is writing, if it has finished.
+    pub fn collect(&mut self) {
+        if let Some(Ok(checkpoint)) =
+            self.writing.take_if(|thread| thread.is_finished()).map(JoinHandle::join)
+        {
             self.end_checkpoint(checkpoint);
         }
     }
@@ -228,7 +240,7 @@ impl Index {
 
 impl Drop for Index {
     fn drop(&mut self) {
-        self.collect(true);
+        self.writing.take().map(JoinHandle::join);
     }
 }
 
@@ -236,12 +248,15 @@ impl Drop for Index {
 pub(crate) struct Checkpoint {
     table: Table,
     changes: Vec<Change>,
+    /// The one before, which was still being written. This one has all its changes too.
+    earlier: Option<JoinHandle<Checkpoint>>,
     outcome: Option<Result<(), Fault>>,
 }
 
 impl Checkpoint {
     /// Call only once all that the changes describe is durable.
     pub fn write(&mut self) {
+        self.earlier.take().map(JoinHandle::join);
         self.outcome = Some(self.table.apply(&self.changes));
     }
 }

@@ -16,6 +16,10 @@ impl Store {
     /// Up to `max` listed batches that came after a cursor, and the cursor after them. A batch comes
     /// again when it gains its bodies. A cursor that is not [current](Self::is_current) starts over.
     pub fn arrivals(&self, after: Cursor, max: usize) -> Result<(Vec<BatchRef>, Cursor)> {
+        if self.is_indexing() {
+            // The cursor would pass batches that have yet to be found.
+            return Err(crate::Error::Index);
+        }
         let last = after.0.filter(|_| self.is_current(after));
         let from = last.map_or(Place::START, |place| Place { offset: place.offset + 1, ..place });
         let rows: Vec<_> = self.ledger.rows_from(from).take(max).collect::<Result<_>>()?;

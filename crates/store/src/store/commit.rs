@@ -2,19 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::mem::take;
-use std::sync::Arc;
+use std::ops::Range;
 
 use blindmesh_seal::{BatchId, MachineId};
 
 use super::Store;
-use super::rotten::RottenFiles;
+use super::flush::Flush;
 use crate::index::Checkpoint;
 use crate::index::rows::{Place, Tag};
-use crate::key_record::{ERASED, KEYS};
-use crate::log::{Log, LogName};
+use crate::log::LogName;
 use crate::log_set::Unsynced;
-use crate::segment::{LARGE, SEGMENTS, large_path, uncommitted_path};
-use crate::{Disk, Error, Result, Run, Shelf};
+use crate::segment::SEGMENTS;
+use crate::{Error, Result, Run, Shelf};
 
 /// Bounds what a restart must read again.
 const CHECKPOINT_BYTES: u64 = 64 << 20;
@@ -40,6 +39,12 @@ pub(super) struct Progress {
     pub linked: Vec<BatchId>,
     /// Records to overwrite, with their lengths.
     pub blanks: Vec<(Place, usize)>,
+    /// What lies between records in key logs, and is to be wiped.
+    pub remnants: Vec<(LogName, Range<u64>)>,
+    /// Small files to replace.
+    pub files: BTreeMap<&'static str, Vec<u8>>,
+    /// A commit for which the disk had no room. It is the next to run.
+    postponed: Option<Commit>,
 }
 
 impl Progress {
@@ -57,7 +62,7 @@ impl Progress {
 /// The fsyncs for everything written before it began. It may run on any thread.
 #[must_use = "no other commit can begin until this one has run and ended"]
 pub struct Commit {
-    flush: Flush,
+    flush: Box<Flush>,
     durable: Durable,
     bytes: u64,
 }
@@ -86,65 +91,6 @@ impl Commit {
     }
 }
 
-/// The disk's part of a commit.
-struct Flush {
-    disk: Arc<dyn Disk>,
-    logs: Vec<Unsynced>,
-    dirs: Vec<&'static str>,
-    linked: Vec<BatchId>,
-    /// Until it is saved.
-    rotten_files: Option<RottenFiles>,
-    blanks: BTreeMap<LogName, Vec<(u64, usize)>>,
-    checkpoint: Option<Checkpoint>,
-    /// Leaves the checkpoint unwritten, for the index to write once this has ended.
-    defers_checkpoint: bool,
-    finished: Vec<String>,
-}
-
-impl Flush {
-    fn run(&mut self) -> Result<()> {
-        self.logs.iter().try_for_each(Unsynced::sync)?;
-        self.dirs.iter().try_for_each(|dir| self.disk.sync_dir(dir))?;
-        self.place_large_files()?;
-        self.rotten_files.take_if(|list| list.save(&*self.disk));
-        // If erasing fails halfway, the rewraps that take the place of what is gone must not be taken back.
-        self.logs.clear();
-        self.blanks.iter().try_for_each(|(&name, records)| self.erase(name, records))?;
-        if let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| !self.defers_checkpoint) {
-            checkpoint.write();
-        }
-        self.finished.iter().for_each(|path| self.disk.finish(path));
-        Ok(())
-    }
-
-    fn place_large_files(&mut self) -> Result<()> {
-        for &batch in &self.linked {
-            let (from, to) = (uncommitted_path(batch), large_path(batch));
-            match self.disk.rename(&from, &to).map_err(Error::from) {
-                // It was put twice, or has been dropped for the budget.
-                Err(Error::Missing) => continue,
-                renamed => renamed?,
-            }
-            // A rename does nothing if both names are of one file.
-            self.disk.remove(&from)?;
-            self.finished.push(to);
-        }
-        if self.linked.is_empty() { Ok(()) } else { Ok(self.disk.sync_dir(LARGE)?) }
-    }
-
-    /// Overwrites records of a key log, given their offsets and lengths.
-    fn erase(&self, name: LogName, records: &[(u64, usize)]) -> Result<()> {
-        let log = match Log::open(&*self.disk, KEYS, name) {
-            Err(Error::Missing) => return Ok(()),
-            log => log?,
-        };
-        let size = log.file().size()?;
-        let mut present = records.iter().filter(|&&(offset, _)| offset < size);
-        present.try_for_each(|&(offset, len)| log.blank(offset, len, ERASED))?;
-        Ok(log.file().sync()?)
-    }
-}
-
 impl Store {
     /// The latest write of any kind.
     pub fn mark(&self) -> Mark {
@@ -169,35 +115,49 @@ impl Store {
         if self.progress.committing || self.progress.failed {
             return None;
         }
+        if let Some(postponed) = self.progress.postponed.take() {
+            // Dropping old segments may be what makes room for it.
+            self.upkeep_error = self.keep_budget().err();
+            self.progress.committing = true;
+            return Some(postponed);
+        }
         self.upkeep_error = self.maintain().err().filter(|error| !matches!(error, Error::Cold));
         let Progress { written, durable, needs_checkpoint, failed, .. } = self.progress;
         let index = &mut self.ledger.index;
-        index.collect(
-            needs_checkpoint || index.pending_rows() / MAX_CHECKPOINT_LAG > self.options.checkpoint_rows,
-        );
-        let may_checkpoint = !index.is_writing();
-        if failed || (written == durable && !needs_checkpoint && self.ledger.unreported.is_empty()) {
+        index.collect();
+        let is_lagging = index.pending_rows() / MAX_CHECKPOINT_LAG > self.options.checkpoint_rows;
+        let (is_writing, is_broken) = (index.is_writing(), index.is_broken() && !self.is_blocking);
+        let is_idle =
+            written == durable && !needs_checkpoint && !is_broken && self.ledger.unreported.is_empty();
+        if failed || is_idle {
             return None;
         }
         self.progress.committing = true;
         let changed = take(&mut self.ledger.unreported).into_iter();
         let held = changed.map(|producer| (producer, self.runs(Shelf::Held, producer).to_vec())).collect();
-        let flush = self.begin_flush(needs_checkpoint || (may_checkpoint && self.is_checkpoint_due()));
         // Rot that has been reported must not be forgotten by a restart.
-        let defers_checkpoint = self.options.checkpoint_in_background && !needs_checkpoint;
-        let flush = Flush { defers_checkpoint, ..flush };
+        let is_awaited = needs_checkpoint || is_lagging;
+        let mut flush = self.begin_flush(is_awaited || (!is_writing && self.is_checkpoint_due()));
+        flush.defers_checkpoint = self.options.checkpoint_in_background && !is_awaited;
+        flush.index =
+            is_broken.then(|| self.take_index().ok()).flatten().map(|it| (it, self.options.index.clone()));
         Some(Commit {
-            flush,
+            flush: Box::new(flush),
             durable: Durable { through: written, held },
             bytes: self.progress.unsynced_bytes,
         })
     }
 
-    /// Ends a commit. If it failed, nothing that it covered may be acknowledged, and the store has failed.
+    /// Ends a commit. After an error, nothing that it covered may be acknowledged. [`Error::Full`] only puts
+    /// it off; after any other, the store has failed.
     pub fn end_commit(&mut self, committed: Committed) -> Result<Durable> {
-        let Committed { commit: Commit { flush, durable, bytes }, outcome } = committed;
         self.progress.committing = false;
-        self.end_flush(flush, outcome)?;
+        if matches!(committed.outcome, Err(Error::Cold)) {
+            self.progress.postponed = Some(committed.commit);
+            return Err(Error::Full);
+        }
+        let Committed { commit: Commit { flush, durable, bytes }, outcome } = committed;
+        self.end_flush(*flush, outcome)?;
         self.progress.durable = durable.through;
         self.progress.unsynced_bytes -= bytes;
         Ok(durable)
@@ -225,7 +185,6 @@ impl Store {
 
     /// Syncs everything and saves the index, on this thread. No commit may be running.
     pub(super) fn checkpoint(&mut self) -> Result<()> {
-        self.ledger.index.collect(true);
         let mut flush = self.begin_flush(true);
         let outcome = flush.run();
         self.end_flush(flush, outcome)
@@ -248,6 +207,10 @@ impl Store {
         let (linked, rotten_files) = (take(&mut self.progress.linked), self.rotten_files.take_unsaved());
         Flush {
             disk: self.disk.clone(),
+            queue: self.queue.clone(),
+            remnants: take(&mut self.progress.remnants),
+            files: take(&mut self.progress.files),
+            index: None,
             logs,
             dirs,
             linked,
@@ -283,7 +246,7 @@ impl Store {
         if let Some(checkpoint) = flush.checkpoint {
             self.ledger.index.end_checkpoint(checkpoint);
         }
-        Ok(())
+        flush.index.map_or(Ok(()), |(index, _)| self.start_afresh(index))
     }
 
     /// After a failed fsync, Linux goes on serving the pages that it could not write, and the next

@@ -8,7 +8,6 @@ use super::Store;
 use super::keys::{KeyRow, Kind};
 use crate::Result;
 use crate::index::rows::Tag;
-use crate::key_record::CAPSULE;
 use crate::log::LogName;
 
 /// More than this is no torn record, and may be all that an operator has to work with.
@@ -43,14 +42,12 @@ impl Store {
         Ok(is_rewrap && self.capsule(&id)?.is_none_or(|capsule| capsule.has_reader_seal()))
     }
 
-    /// Wipes what lies between two intact records. No row will name it, so it could never be erased later,
-    /// and a seal that lost only its header to a power cut, or one bit to rot, still serves a thief.
+    /// Has the next commit wipe what lies between two intact records. No row will name it, so it could never
+    /// be erased later, and a seal that lost only its header to a power cut, or one bit to rot, still serves a thief.
     pub(super) fn wipe_remnants(&mut self, name: LogName, gap: Range<u64>) {
-        if !gap.is_empty()
-            && gap.end - gap.start <= MAX_REMNANT_BYTES
-            && let Err(error) = self.key_logs.adopt(name).and_then(|log| log.wipe(gap, CAPSULE))
-        {
-            tracing::warn!(%error, log = %name, "what is left of a damaged seal or note could not be erased");
+        if !gap.is_empty() && gap.end - gap.start <= MAX_REMNANT_BYTES {
+            self.progress.remnants.push((name, gap));
+            self.progress.wrote(0);
         }
     }
 

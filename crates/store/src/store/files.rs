@@ -21,7 +21,18 @@ impl Store {
         save(&*self.disk, name, contents)
     }
 
-    /// What was last saved under a name, or `None` if nothing was.
+    /// Replaces a file: at once if the store blocks, and otherwise with the next commit. A failure is only logged.
+    pub fn save_file_soon(&mut self, name: &'static str, contents: Vec<u8>) {
+        if self.is_blocking {
+            self.progress.files.remove(name);
+            save_or_warn(&*self.disk, name, &contents);
+        } else {
+            self.progress.files.insert(name, contents);
+            self.progress.wrote(0);
+        }
+    }
+
+    /// What was last saved under a name, or `None` if nothing was. Blocks.
     pub fn load_file(&self, name: &str) -> Result<Option<Bytes>> {
         load(&*self.disk, name)
     }
@@ -34,7 +45,13 @@ pub fn save(disk: &dyn Disk, name: &str, contents: &[u8]) -> Result<()> {
     replace(disk, name, (&draft, &*disk.create(&draft)?), &[contents])
 }
 
-/// The same, for a file that a full disk must not refuse. It is written over blocks that the last save
+pub(super) fn save_or_warn(disk: &dyn Disk, name: &str, contents: &[u8]) {
+    if let Err(error) = save(disk, name, contents) {
+        tracing::warn!(%error, name, "a file could not be saved");
+    }
+}
+
+/// Like [`save`], for a file that a full disk must not refuse. It is written over blocks that the last save
 /// set aside, and then sets aside as many again as the disk has room for.
 pub fn save_into_reserve(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> Result<()> {
     let reserve = reserve_path(name)?;

@@ -128,6 +128,7 @@ impl Store {
 
     /// A page of the capsules, by id.
     pub fn capsules(&self, after: Option<CapsuleId>, max: usize) -> Result<Vec<CapsuleSummary>> {
+        self.check_keys_are_indexed()?;
         let rows = self.key_rows(Tag::Capsule, after.as_ref().map(CapsuleId::as_bytes));
         rows.take(max).map(|row| self.summarise(row?)).collect()
     }
@@ -147,23 +148,41 @@ impl Store {
 
     /// A page of the notes' ids, in order.
     pub fn note_ids(&self, after: Option<NoteId>, max: usize) -> Result<Vec<NoteId>> {
+        self.check_keys_are_indexed()?;
         let rows = self.key_rows(Tag::Note, after.as_ref().map(NoteId::as_bytes));
         rows.take(max).filter_map(|row| row.map(|row| Some(row.kind.alias()?.1)).transpose()).collect()
     }
 
     /// The rewraps of a capsule.
     pub fn rewraps(&mut self, capsule: &CapsuleId) -> Result<Vec<Note>> {
+        self.check_keys_are_indexed()?;
         self.notes_under(Tag::Rewrap.key(&[capsule.as_bytes()]))
     }
 
     /// Every envelope.
-    pub fn envelopes(&mut self) -> Result<Vec<Note>> {
-        self.notes_under(Tag::Envelope.key(&[]))
+    pub fn envelopes(&self) -> Result<Vec<Note>> {
+        self.check_keys_are_indexed()?;
+        Ok(self.envelopes.values().cloned().collect())
+    }
+
+    /// Reads the envelopes that the index names. Blocks.
+    pub(super) fn load_envelopes(&mut self) -> Result<()> {
+        let envelopes = self.notes_under(Tag::Envelope.key(&[]))?;
+        self.envelopes = envelopes.into_iter().map(|note| (note.id(), note)).collect();
+        Ok(())
     }
 
     fn notes_under(&mut self, prefix: Vec<u8>) -> Result<Vec<Note>> {
         let ids: Vec<NoteId> = self.ledger.index.values(prefix).collect::<Result<_>>()?;
-        ids.iter().filter_map(|id| self.note(id).transpose()).collect()
+        // All are asked for before any error is given, so that those that are cold are fetched together.
+        let notes: Vec<_> = ids.iter().map(|id| self.note(id)).collect();
+        notes.into_iter().filter_map(Result::transpose).collect()
+    }
+
+    /// While the key logs are being indexed, what is not in the index may yet be here.
+    pub(super) fn check_keys_are_indexed(&self) -> Result<()> {
+        let is_partial = self.ledger.index.is_broken() || self.key_logs.unread().next().is_some();
+        if is_partial { Err(Error::Index) } else { Ok(()) }
     }
 
     pub(super) fn key_rows(
@@ -227,6 +246,9 @@ impl Store {
             self.blank(earlier);
         }
         self.ledger.index.set(row.kind.key(), &row);
+        if let (Kind::Envelope(id), KeyRecord::Note(note)) = (row.kind, record) {
+            self.envelopes.insert(id, note.clone());
+        }
         if let Some((alias, id)) = row.kind.alias() {
             self.ledger.index.set(alias, &id);
         }
@@ -243,6 +265,9 @@ impl Store {
         self.progress.corrected();
         self.blank(row);
         self.ledger.index.delete(row.kind.key());
+        if let Kind::Envelope(id) = row.kind {
+            self.envelopes.remove(&id);
+        }
         if let Some((alias, _)) = row.kind.alias() {
             self.ledger.index.delete(alias);
         }
@@ -263,7 +288,9 @@ impl Store {
 
     /// Reads the record under a key. If it has rotted, it is forgotten.
     pub(super) fn read_key(&mut self, key: &[u8]) -> Result<Option<KeyRecord>> {
-        let Some(row) = self.ledger.index.get::<KeyRow>(key)? else { return Ok(None) };
+        let Some(row) = self.ledger.index.get::<KeyRow>(key)? else {
+            return self.check_keys_are_indexed().map(|()| None);
+        };
         let read = self.key_logs.log(row.place.log).and_then(|log| {
             let record = KeyRecord::parse(self.mesh, &log.read(row.place.offset, row.len)?);
             record.filter(|record| Kind::of(record) == row.kind).ok_or(Error::Damaged)

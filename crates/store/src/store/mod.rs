@@ -1,10 +1,13 @@
 //! The [`Store`], and the questions that it answers from its runs and its index.
 
 mod arrivals;
+mod backlog;
 mod commit;
 mod erase;
 pub mod files;
+mod flush;
 pub mod fuzz;
+mod indexing;
 mod keys;
 mod open;
 mod put;
@@ -15,10 +18,11 @@ mod spool;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use blindmesh_seal::{Batch, BatchRef, MachineId, MeshId};
+use blindmesh_seal::{Batch, BatchRef, MachineId, MeshId, Note, NoteId};
 
+use crate::disk::NonBlocking;
 use crate::index::IndexLocation;
 use crate::index::rows::Tag;
 use crate::ledger::Ledger;
@@ -30,6 +34,7 @@ use commit::Progress;
 pub use commit::{Commit, Committed, Durable, Mark};
 pub use keys::CapsuleSummary;
 pub use put::Bodies;
+pub use read::LargeRead;
 pub use scrub::{Scrub, ScrubStep};
 pub use spool::Spool;
 
@@ -50,6 +55,8 @@ pub struct Options {
     pub checkpoint_rows: usize,
     /// Whether to write those changes on a short-lived thread. Otherwise they lengthen one commit.
     pub checkpoint_in_background: bool,
+    /// The most of the logs that a start reads into the index. The rest is left to the commits that follow.
+    pub start_bytes: u64,
 }
 
 impl Default for Options {
@@ -62,6 +69,7 @@ impl Default for Options {
             reserve_bytes: 16 << 20,
             checkpoint_rows: 4096,
             checkpoint_in_background: false,
+            start_bytes: u64::MAX,
         }
     }
 }
@@ -72,6 +80,10 @@ impl Default for Options {
 /// cannot fail answer "not here" if they find the index wrong; the next commit rebuilds it.
 pub struct Store {
     disk: Arc<dyn Disk>,
+    queue: NonBlocking,
+    /// One of those two.
+    owners_disk: Arc<dyn Disk>,
+    is_blocking: bool,
     mesh: MeshId,
     options: Options,
     ledger: Ledger,
@@ -84,12 +96,13 @@ pub struct Store {
     upkeep_error: Option<Error>,
     /// A reader asks for a batch's objects one after another.
     last_read: Option<Batch>,
-    /// The spools that someone is writing or checking, by path.
-    claims: BTreeMap<String, Weak<()>>,
+    spools: spool::Spools,
+    /// There are few, and they are wanted at every change of the roster.
+    envelopes: BTreeMap<NoteId, Note>,
 }
 
 impl Store {
-    /// The disk that it is on.
+    /// The disk that it is on. Any use of that may block.
     pub fn disk(&self) -> &Arc<dyn Disk> {
         &self.disk
     }
@@ -167,23 +180,19 @@ impl Store {
         self.upkeep_error.as_ref()
     }
 
-    /// Whether batches are refused for want of room. Asks the disk.
+    /// Whether batches are refused for want of room.
     pub fn is_full(&self) -> bool {
         !self.has_room(0)
     }
 
     fn has_room(&self, bytes: u64) -> bool {
         // A disk that cannot say is left to refuse the write itself.
-        self.disk.free_bytes().map_or(true, |free| free >= self.options.reserve_bytes.saturating_add(bytes))
+        self.owners_disk
+            .free_bytes()
+            .map_or(true, |free| free >= self.options.reserve_bytes.saturating_add(bytes))
     }
 
     fn check_writable(&self) -> Result<()> {
-        if self.is_failed() {
-            Err(Error::Failed)
-        } else if self.ledger.index.is_broken() {
-            Err(Error::Index)
-        } else {
-            Ok(())
-        }
+        if self.is_failed() { Err(Error::Failed) } else { self.check_keys_are_indexed() }
     }
 }

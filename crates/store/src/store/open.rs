@@ -1,24 +1,22 @@
-//! Opening a store, and bringing the index level with the logs.
+//! Opening a store.
 //!
 //! A start costs a look at each file's name, each producer's runs, and the logs' tails since the last
-//! checkpoint. The same code, with every log counted as tail, rebuilds the index.
+//! checkpoint.
 
 use std::collections::BTreeMap;
-use std::mem::replace;
 use std::sync::Arc;
 
 use blindmesh_seal::{BatchId, BatchRef, MeshId};
 
-use super::read::is_rot;
 use super::rotten::RottenFiles;
-use super::{Options, Progress, Store};
-use crate::index::rows::{Condition, Head, Place, Tag};
+use super::{Options, Progress, Store, spool};
+use crate::disk::NonBlocking;
+use crate::index::rows::{Condition, Head, Tag};
 use crate::index::{Index, IndexLocation};
-use crate::key_record::{KEYS, KeyRecord};
+use crate::key_record::KEYS;
 use crate::ledger::Ledger;
-use crate::log::LogName;
-use crate::log_set::{Extent, LogSet};
-use crate::segment::{Contents, Entries, Entry, LARGE, SEGMENTS, UNCOMMITTED, large_path, open_large};
+use crate::log_set::LogSet;
+use crate::segment::{LARGE, SEGMENTS, UNCOMMITTED, large_path};
 use crate::{Disk, Error, Result};
 
 const INDEX_VERSION: u8 = 1;
@@ -35,7 +33,11 @@ impl Store {
             store.disk.remove(&format!("{UNCOMMITTED}/{name}"))?;
         }
         match store.resume().and_then(|()| store.check_large_files()) {
-            Err(Error::Index) => store.rebuild().and_then(|()| store.check_large_files())?,
+            Err(Error::Index) => {
+                store.replace_index()?;
+                store.read_tails()?;
+                store.check_large_files()?;
+            }
             resumed => resumed?,
         }
         // The list may be lost, or the folder older than such lists.
@@ -56,6 +58,10 @@ impl Store {
             segments: LogSet::open(disk.clone(), SEGMENTS, Tag::Segment)?,
             key_logs: LogSet::open(disk.clone(), KEYS, Tag::KeyLog)?,
             ledger: Ledger::load(index)?,
+            spools: spool::load(&*disk),
+            owners_disk: disk.clone(),
+            queue: NonBlocking::new(disk.clone()),
+            is_blocking: true,
             disk,
             mesh,
             options,
@@ -63,28 +69,12 @@ impl Store {
             rotten_indexes: 0,
             upkeep_error: None,
             last_read: None,
-            claims: BTreeMap::new(),
+            envelopes: BTreeMap::new(),
         })
-    }
-
-    /// How much of the segments the index has yet to see, because they are in object storage.
-    pub fn unread_bytes(&self) -> u64 {
-        self.segments.unread().map(|(_, extent)| extent.size - extent.indexed).sum()
     }
 
     pub(super) fn head(&self) -> Head {
         Head { version: INDEX_VERSION, mesh: self.mesh, keep_reader_seals: self.options.keep_reader_seals }
-    }
-
-    /// Does what cannot be done while a commit runs.
-    pub(super) fn maintain(&mut self) -> Result<()> {
-        if self.ledger.index.is_broken() {
-            self.rebuild()?;
-        }
-        self.keep_budget()?;
-        self.read_key_logs()?;
-        let oldest = self.segments.unread().next();
-        oldest.map_or(Ok(()), |(name, extent)| self.read_segment(name, extent))
     }
 
     /// Goes on from the index's last checkpoint.
@@ -108,97 +98,16 @@ impl Store {
             tracing::warn!(%segment, "a segment is missing or cut short");
             self.forget_segment(segment)?;
         }
+        self.load_envelopes()?;
         self.read_tails()
     }
 
-    fn rebuild(&mut self) -> Result<()> {
-        self.rotten_indexes += u64::from(self.ledger.index.is_broken());
-        let mut unreported = std::mem::take(&mut self.ledger.unreported);
-        unreported.extend(self.ledger.producers());
-        // The old files must be closed before new ones take their names.
-        self.ledger = Ledger::load(Index::create(&IndexLocation::Memory)?)?;
-        self.ledger.index = Index::create(&self.options.index)?;
-        self.ledger.unreported = unreported;
-        self.segments.rewind();
-        self.key_logs.rewind();
-        self.progress.corrected();
-        self.read_tails()
-    }
-
-    /// Indexes all that is unread, but for segments that are cold: those wait for [`Store::maintain`].
+    /// What is cold, or beyond the start's allowance, is left to [`Store::maintain`].
     fn read_tails(&mut self) -> Result<()> {
-        self.read_key_logs()?;
-        for (name, extent) in self.segments.unread().collect::<Vec<_>>() {
-            match self.read_segment(name, extent) {
-                Err(Error::Cold) => {}
-                read => read?,
-            }
+        match self.index_logs(self.options.start_bytes) {
+            Err(Error::Cold) => Ok(()),
+            read => read,
         }
-        Ok(())
-    }
-
-    fn read_key_logs(&mut self) -> Result<()> {
-        let unread: Vec<_> = self.key_logs.unread().collect();
-        unread.into_iter().try_for_each(|(name, extent)| self.read_key_log(name, extent))
-    }
-
-    fn read_key_log(&mut self, name: LogName, extent: Extent) -> Result<()> {
-        let log = self.key_logs.adopt(name);
-        if !is_rot(&log) {
-            let mut intact_to = extent.indexed;
-            for record in log?.reader(extent.indexed, extent.size) {
-                let record = record?;
-                self.wipe_remnants(name, replace(&mut intact_to, record.end())..record.offset);
-                if let Some(key) = KeyRecord::parse(self.mesh, &record) {
-                    self.file_key(&key, Place { log: name, offset: record.offset }, record.payload.len())?;
-                }
-                self.key_logs.update(name, |extent| extent.indexed = record.end());
-                self.checkpoint_if_due()?;
-            }
-            self.wipe_remnants(name, intact_to..extent.size);
-        }
-        self.key_logs.update(name, |extent| extent.indexed = extent.size);
-        Ok(())
-    }
-
-    fn read_segment(&mut self, name: LogName, extent: Extent) -> Result<()> {
-        let log = self.segments.adopt(name);
-        if !is_rot(&log) {
-            for entry in Entries::new(self.mesh, &log?, extent.indexed, extent.size) {
-                let entry = entry?;
-                self.adopt(&entry)?;
-                self.segments.update(name, |extent| extent.indexed = entry.end);
-                self.checkpoint_if_due()?;
-            }
-        }
-        self.segments.update(name, |extent| extent.indexed = extent.size);
-        Ok(())
-    }
-
-    fn checkpoint_if_due(&mut self) -> Result<()> {
-        if self.is_checkpoint_due() { self.checkpoint() } else { Ok(()) }
-    }
-
-    /// Files an entry that was found in a segment, unless the index knows of a better copy.
-    pub(super) fn adopt(&mut self, entry: &Entry) -> Result<()> {
-        let batch = &entry.batch;
-        let condition = match entry.contents {
-            Contents::Absent => Condition::Absent,
-            Contents::Rotten => Condition::Rotten,
-            Contents::Small(_) => Condition::Intact,
-            Contents::Large => match open_large(&*self.disk, batch) {
-                Ok(_) if !self.rotten_files.contains(batch.id()) => Condition::Intact,
-                Ok(_) | Err(Error::Damaged) => Condition::Rotten,
-                Err(Error::Missing) => Condition::Absent,
-                Err(error) => return Err(error),
-            },
-        };
-        let old = self.ledger.row(&batch.reference())?;
-        if old.is_none_or(|old| old.filed.bodies < condition) {
-            self.learn_twins(batch)?;
-            self.file(batch, old, entry.place, condition)?;
-        }
-        Ok(())
     }
 
     /// Stops claiming large objects whose files are gone, and tells the disk that the rest are finished.

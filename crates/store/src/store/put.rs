@@ -1,5 +1,8 @@
 //! Taking batches in, and dropping the oldest when there is a budget.
 
+use std::borrow::Borrow;
+use std::sync::atomic::Ordering::Relaxed;
+
 use blindmesh_seal::{Batch, VerifiedBodies};
 
 use super::{Mark, Store};
@@ -27,26 +30,40 @@ impl Store {
     /// writes nothing. The batch is held once it has bodies and its capsules, in either order.
     ///
     /// A large file always takes the place of the one that is here, which may have rotted unseen.
-    pub fn put(&mut self, batch: &Batch, bodies: Bodies) -> Result<Mark> {
+    /// A fork has its twins read first, and so may give [`Error::Cold`]. Nothing has changed then.
+    pub fn put(&mut self, batch: &Batch, bodies: impl Borrow<Bodies>) -> Result<Mark> {
+        self.put_unless_intact(batch, bodies.borrow(), true)
+    }
+
+    /// The same, for a batch that is about to be signed for: a copy that is here counts only if it can be
+    /// read back just now.
+    pub fn put_afresh(&mut self, batch: &Batch, bodies: &Bodies) -> Result<Mark> {
+        // If it has rotted, this takes it off the shelf. A large file is replaced in any case.
+        let is_intact = self.read_back(&batch.reference()).is_ok() || batch.is_large();
+        self.put_unless_intact(batch, bodies, is_intact)
+    }
+
+    fn put_unless_intact(&mut self, batch: &Batch, bodies: &Bodies, trusts_index: bool) -> Result<Mark> {
         self.check_writable()?;
-        check_belong(batch, &bodies)?;
+        check_belong(batch, bodies)?;
         let condition = if matches!(bodies, Bodies::Absent) { Condition::Absent } else { Condition::Intact };
         let old = self.ledger.row(&batch.reference())?;
         let has_file = |old: &Row| old.filed.bodies != Condition::Absent;
-        if let (Some(old), Bodies::Large(large)) = (old.filter(has_file), &bodies) {
+        if let (Some(old), Bodies::Large(large)) = (old.filter(has_file), bodies) {
             // With no new record, only a checkpoint can say that it is mended, and that follows the fsyncs.
             self.link(batch, large)?;
             self.set_condition(old, Condition::Intact).map_err(|error| self.ledger.index.distrust(error))?;
-        } else if old
-            .is_none_or(|old| condition == Condition::Intact && old.filed.bodies != Condition::Intact)
-        {
+        } else if old.is_none_or(|old| {
+            condition == Condition::Intact && !(trusts_index && old.filed.bodies == Condition::Intact)
+        }) {
             self.learn_twins(batch)?;
-            let place = self.write(batch, &bodies)?;
+            let place = self.write(batch, bodies)?;
             self.file(batch, old, place, condition).map_err(|error| self.ledger.index.distrust(error))?;
         }
-        if let Bodies::Large(VerifiedFile { file, claim: Some(_) }) = &bodies {
+        if let Bodies::Large(VerifiedFile { file, claim: Some(len) }) = bodies {
+            len.store(0, Relaxed);
             // If this fails, the spool is only a spare name for the file.
-            self.disk.remove(file.path()).ok();
+            self.owners_disk.remove(file.path()).ok();
         }
         Ok(self.mark())
     }
@@ -75,7 +92,8 @@ impl Store {
     }
 
     fn link(&mut self, batch: &Batch, large: &VerifiedFile) -> Result<()> {
-        self.disk.link(large.file.path(), &uncommitted_path(batch.id()))?;
+        self.owners_disk.link(large.file.path(), &uncommitted_path(batch.id()))?;
+        self.queue.forget(&large_path(batch.id()));
         self.progress.linked.push(batch.id());
         self.progress.wrote(0);
         Ok(())
@@ -84,15 +102,20 @@ impl Store {
     /// If a batch shares positions with others, makes sure that the index knows the objects of all.
     pub(super) fn learn_twins(&mut self, batch: &Batch) -> Result<()> {
         let neighbours = self.ledger.neighbours(&batch.reference())?;
+        let mut is_cold = false;
         for neighbour in &neighbours {
             if !self.ledger.knows_objects(&neighbour.batch)? {
                 match self.batch(&neighbour.batch) {
                     Ok(other) => self.ledger.learn_objects(&other),
                     // Reading it has taken it off the shelves.
                     Err(Error::Damaged) => {}
+                    Err(Error::Cold) => is_cold = true,
                     Err(error) => return Err(error),
                 }
             }
+        }
+        if is_cold {
+            return Err(Error::Cold);
         }
         if !neighbours.is_empty() {
             self.ledger.learn_objects(batch);
@@ -145,8 +168,8 @@ impl Store {
             }
             // Large files go first: without their segment, nothing would name them again.
             for row in self.rows_in(oldest)?.iter().filter(|row| row.filed.large) {
-                self.disk.remove(&uncommitted_path(row.batch.id))?;
-                self.disk.remove(&large_path(row.batch.id))?;
+                self.owners_disk.remove(&uncommitted_path(row.batch.id))?;
+                self.owners_disk.remove(&large_path(row.batch.id))?;
             }
             self.forget_segment(oldest)?;
             self.segments.remove(oldest)?;

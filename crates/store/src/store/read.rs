@@ -1,16 +1,33 @@
 //! Reading batches and bodies. Nothing is returned unchecked, and rot that a read finds becomes a hole.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use blindmesh_seal::{Batch, BatchRef, ObjectId, range};
 use bytes::Bytes;
 
 use super::Store;
+use crate::disk::NonBlocking;
 use crate::index::rows::{Condition, Filed, Row};
 use crate::large::clamp;
 use crate::log::HEADER_BYTES;
 use crate::segment::{bodies_offset, open_large};
-use crate::{Error, LargeFile, Result};
+use crate::{Disk, Error, LargeFile, Result, Shelf};
+
+/// A large object, to be read on a thread that may block.
+pub struct LargeRead {
+    disk: Arc<dyn Disk>,
+    queue: NonBlocking,
+    batch: Batch,
+}
+
+impl LargeRead {
+    /// Blocks, and so does any read of the file.
+    pub fn open(&self) -> Result<LargeFile> {
+        self.queue.write_out()?;
+        open_large(&*self.disk, &self.batch)
+    }
+}
 
 impl Store {
     /// A listed batch.
@@ -47,11 +64,17 @@ impl Store {
         Ok(self.noting_rot(row, record)?.payload.slice(wanted.start as usize..wanted.end as usize))
     }
 
-    /// The file of a large batch, to be read on another thread. Rot that it shows is noted only once
-    /// [`bodies`](Self::bodies) has been asked for the same place.
-    pub fn large_file(&mut self, batch: &BatchRef) -> Result<Option<LargeFile>> {
-        let row = self.with_bodies(batch)?;
-        row.filed.large.then(|| self.read_large(row, Ok)).transpose()
+    /// Reads back a batch that is held, and its bodies if they are small. A large object is left for another
+    /// thread. Rot that it shows there is noted only once [`bodies`](Self::bodies) has met it too.
+    pub fn read_back(&mut self, batch: &BatchRef) -> Result<Option<LargeRead>> {
+        if !self.listed(batch)?.is_on(Shelf::Held) {
+            return Err(Error::Missing);
+        }
+        let batch = self.batch(batch)?;
+        if batch.is_large() {
+            return Ok(Some(LargeRead { disk: self.disk.clone(), queue: self.queue.clone(), batch }));
+        }
+        self.bodies(&batch.reference(), 0, 0).map(|_| None)
     }
 
     /// One small object. Rot in its neighbours does not matter.
@@ -84,7 +107,7 @@ impl Store {
 
     pub(super) fn read_large<T>(&mut self, row: Row, read: impl FnOnce(LargeFile) -> Result<T>) -> Result<T> {
         let batch = self.recent_batch(&row.batch)?;
-        let file = open_large(&*self.disk, &batch);
+        let file = open_large(&*self.owners_disk, &batch);
         self.noting_rot(row, file.and_then(read))
     }
 

@@ -51,7 +51,7 @@ fn nobody_can_write_to_an_object_between_its_check_and_its_put() {
 fn one_producer_cannot_pile_up_spools_or_push_out_anothers() {
     let (honest, hostile, mut store) =
         (Producer::new(0), Producer::new(1), open(&MemDisk::new(), &options()));
-    store.spool(honest.id(), ObjectId::of(b""), SIZE).unwrap();
+    store.spool(honest.id(), ObjectId::of(b""), SIZE).unwrap().append(b"s").unwrap();
     for number in 0..50 {
         store.spool(hostile.id(), ObjectId::of(&[number]), SIZE).unwrap().append(b"start").unwrap();
     }

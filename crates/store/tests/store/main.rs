@@ -1,5 +1,6 @@
 //! The store, through its public interface.
 
+mod backlog;
 mod crashes;
 mod fixture;
 mod index;

@@ -98,10 +98,8 @@ impl Engine {
             CutBodies::Small(bytes) => Bodies::Small(batch.check_bodies(bytes).ok()?),
             CutBodies::Large(file) => Bodies::Large(file.into_verified()),
         };
-        // If we have it already, and it has rotted, this takes it off the shelf so that the put mends it.
-        cx!(self).holds_intact(&batch.reference());
         self.store
-            .put(&batch, bodies)
+            .put_afresh(&batch, &bodies)
             .inspect_err(|error| tracing::warn!(%error, "a batch could not be stored"))
             .ok()?;
         batch.capsules().all(|id| self.store.has_capsule(&id)).then_some(())

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{BatchRef, MachineId, ObjectId, range};
-use blindmesh_store::{Run, Shelf};
+use blindmesh_store::{Error, Run, Shelf};
 
 use super::{Claims, Fetcher, HaveList};
 use crate::Now;
@@ -42,6 +42,8 @@ struct Record {
     open: Option<Sample>,
     /// What it last failed to produce. It is asked for that again.
     failed: Option<Sample>,
+    /// An object that was drawn, and whose batch is on its way from our own disk.
+    drawn: Option<(BatchRef, u32)>,
     /// Counted in silences.
     strikes: u32,
     passes: u32,
@@ -93,7 +95,14 @@ impl Audits {
         let failed =
             record.failed.take().filter(|sample| self.still_claims(cx, claims, archive, &sample.batch));
         let has_withdrawn = failed.is_none();
-        let sample = failed.or_else(|| self.sample(cx, claims, archive));
+        let sample = match failed.map_or_else(|| self.sample(cx, claims, archive), |failed| Ok(Some(failed)))
+        {
+            Ok(sample) => sample,
+            Err(drawn) => {
+                let record = self.records.entry(archive).or_default();
+                return (record.drawn, record.recheck_at) = (Some(drawn), Some(cx.now + RECHECK));
+            }
+        };
         let is_discounted = claims.is_discounted(archive);
         let record = self.records.entry(archive).or_default();
         if has_withdrawn {
@@ -128,15 +137,32 @@ impl Audits {
     }
 
     /// Every claimed object is as likely as any other.
-    fn sample(&self, cx: &mut Cx, claims: &Claims, archive: MachineId) -> Option<Sample> {
+    fn draw(&self, cx: &mut Cx, claims: &Claims, archive: MachineId) -> Option<(BatchRef, u32)> {
         let nth = cx.random_below(claims.list_of(archive)?.objects());
         let (producer, run, position) = nth_object(claims.list_of(archive)?, nth)?;
-        let batch = self.batch_in(cx, producer, &run, position)?;
-        let index = (position - batch.first) as u32;
-        let (id, size) =
-            cx.store.batch(&batch).ok()?.items().nth(index as usize).map(|item| (item.id, item.size))?;
-        let start = cx.random_below(size);
-        Some(Sample { batch, index, id, size, range: start..start + 1 })
+        self.batch_in(cx, producer, &run, position).map(|batch| (batch, (position - batch.first) as u32))
+    }
+
+    /// The error is an object to come back to, or only those in the cache would ever be audited.
+    fn sample(
+        &mut self,
+        cx: &mut Cx,
+        claims: &Claims,
+        archive: MachineId,
+    ) -> Result<Option<Sample>, (BatchRef, u32)> {
+        let earlier = self.records.get_mut(&archive).and_then(|record| record.drawn.take());
+        let earlier = earlier.filter(|(batch, _)| self.still_claims(cx, claims, archive, batch));
+        let Some((batch, index)) = earlier.or_else(|| self.draw(cx, claims, archive)) else {
+            return Ok(None);
+        };
+        let item = match cx.store.batch(&batch) {
+            Err(Error::Cold) if earlier.is_none() => return Err((batch, index)),
+            read => read.ok().and_then(|read| read.items().nth(index as usize).map(|it| (it.id, it.size))),
+        };
+        Ok(item.map(|(id, size)| {
+            let start = cx.random_below(size);
+            Sample { batch, index, id, size, range: start..start + 1 }
+        }))
     }
 
     pub fn on_reply(

@@ -49,6 +49,7 @@ use self::heartbeat::Heartbeats;
 use self::load::Load;
 use self::probe::Probes;
 use self::salvage::Salvager;
+pub(crate) use self::salvage::{FinishSalvage, Salvaged};
 use self::scrub::Scrubber;
 use self::suspect::SuspectBytes;
 use crate::cx::Cx;
@@ -129,6 +130,11 @@ impl Follower {
         self.load.tick(cx, &self.claims, relay_wait, self.is_caught_up);
         self.watch_copies(cx);
         self.audits.tick(cx, &mut self.claims, &self.fetcher);
+    }
+
+    pub fn on_warmed(&mut self, cx: &mut Cx) {
+        self.scrubber.go_on(cx);
+        self.salvager.on_warmed(cx);
     }
 
     pub fn on_roster_changed(&mut self, cx: &mut Cx) {
@@ -456,7 +462,9 @@ impl Follower {
     /// changes, unless this node has caught up and hears every archive.
     pub fn write_off(&mut self, cx: &mut Cx) -> bool {
         self.refresh_liveness(cx);
-        let is_sure = self.is_caught_up && self.claims.iter().all(|(_, holder)| holder.is_live);
+        let is_sure = self.is_caught_up
+            && !cx.store.is_indexing()
+            && self.claims.iter().all(|(_, holder)| holder.is_live);
         if is_sure {
             self.lost.write_off(cx, &self.claims);
             self.claims.touch();
@@ -466,6 +474,10 @@ impl Follower {
 
     pub fn on_audit_reply(&mut self, cx: &mut Cx, archive: MachineId, reply: Option<Reply>) {
         self.audits.on_reply(cx, &mut self.claims, &self.fetcher, archive, reply);
+    }
+
+    pub fn on_salvaged(&mut self, cx: &mut Cx, salvaged: Salvaged) {
+        self.salvager.on_finished(cx, salvaged);
     }
 
     pub fn on_salvage_reply(&mut self, cx: &mut Cx, reply: Option<Reply>) {

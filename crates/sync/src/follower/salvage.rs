@@ -8,10 +8,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_seal::{Batch, BatchRef, MachineId, ObjectId, range};
-use blindmesh_store::{Bodies, Shelf, Spool};
+use blindmesh_store::{Bodies, Error, Shelf, Spool};
 
 use super::Claims;
 use crate::cx::Cx;
+use crate::job::Work;
 use crate::limits::QUERY_RANGE_BYTES;
 use crate::news::News;
 use crate::query::Asker;
@@ -30,6 +31,9 @@ pub(crate) struct Salvager {
     /// The batch that was tried last, so that a hopeless one does not starve the rest.
     salvaged: Option<BatchRef>,
     next_salvage: Now,
+    /// The next batch was cold, and gets one more try.
+    was_cold: bool,
+    is_finishing: bool,
     /// Batches that failed, and until when they are left alone.
     resting: BTreeMap<BatchRef, Now>,
 }
@@ -42,7 +46,7 @@ struct Salvage {
     gathered: Gathered,
     /// Archives not yet asked for this piece.
     unasked: Vec<MachineId>,
-    /// It waits for housekeeping, and not for a reply.
+    /// It waits for housekeeping or for the disk, and not for a reply.
     is_paused: bool,
 }
 
@@ -77,13 +81,36 @@ impl Salvage {
     }
 }
 
+/// A job: checking all that a salvage has gathered.
+pub(crate) struct FinishSalvage(Batch, Gathered);
+
+pub(crate) struct Salvaged(Batch, Option<Bodies>);
+
+impl FinishSalvage {
+    pub fn run(self) -> Salvaged {
+        let bodies = match self.1 {
+            Gathered::Small(bytes) => self.0.check_bodies(bytes.into()).ok().map(Bodies::Small),
+            Gathered::Large(spool) => spool.finish().ok().map(Bodies::Large),
+        };
+        Salvaged(self.0, bodies)
+    }
+}
+
 impl Salvager {
     pub fn tick(&mut self, cx: &mut Cx, claims: &Claims) {
-        if self.salvage.as_mut().is_some_and(|salvage| std::mem::take(&mut salvage.is_paused)) {
-            self.go_on(cx, true);
-        } else if self.salvage.is_none() && cx.config.keep == Keep::All && cx.now >= self.next_salvage {
+        if self.salvage.is_none()
+            && !self.is_finishing
+            && cx.config.keep == Keep::All
+            && cx.now >= self.next_salvage
+        {
             self.next_salvage = cx.now + SALVAGE_EVERY;
             self.begin(cx, claims);
+        }
+    }
+
+    pub fn on_warmed(&mut self, cx: &mut Cx) {
+        if self.salvage.as_mut().is_some_and(|salvage| std::mem::take(&mut salvage.is_paused)) {
+            self.go_on(cx, true);
         }
     }
 
@@ -99,8 +126,13 @@ impl Salvager {
         else {
             return;
         };
-        self.salvaged = Some(next);
-        let Ok(batch) = cx.store.batch(&next) else { return };
+        let batch = cx.store.batch(&next);
+        if matches!(batch, Err(Error::Cold)) && !std::mem::replace(&mut self.was_cold, true) {
+            self.next_salvage = cx.now;
+            return;
+        }
+        (self.salvaged, self.was_cold) = (Some(next), false);
+        let Ok(batch) = batch else { return };
         let gathered = match batch.items().next().filter(|_| batch.is_large()) {
             None => Ok(Gathered::Small(Vec::new())),
             Some(item) => self.fresh_spool(cx, next.producer, item.id, item.size).map(Gathered::Large),
@@ -123,12 +155,10 @@ impl Salvager {
                 return;
             }
             if is_new_piece {
-                if cx
-                    .store
-                    .prove(&batch, salvage.index, range.clone())
-                    .is_ok_and(|proof| salvage.take(&proof))
-                {
-                    continue;
+                match cx.store.prove(&batch, salvage.index, range.clone()) {
+                    Ok(proof) if salvage.take(&proof) => continue,
+                    Err(Error::Cold) => return self.salvage = Some(Salvage { is_paused: true, ..salvage }),
+                    _ => {}
                 }
                 salvage.unasked = cx.conns.archives().map(|(_, conn)| conn.peer).collect();
                 is_new_piece = false;
@@ -148,7 +178,8 @@ impl Salvager {
                 return;
             }
         }
-        self.finish(cx, salvage);
+        self.is_finishing = true;
+        cx.run(Work::FinishSalvage(FinishSalvage(salvage.batch, salvage.gathered)));
     }
 
     pub fn on_reply(&mut self, cx: &mut Cx, reply: Option<Reply>) {
@@ -157,11 +188,8 @@ impl Salvager {
         self.go_on(cx, is_taken);
     }
 
-    fn finish(&mut self, cx: &mut Cx, Salvage { batch, gathered, .. }: Salvage) {
-        let bodies = match gathered {
-            Gathered::Small(bytes) => batch.check_bodies(bytes.into()).ok().map(Bodies::Small),
-            Gathered::Large(spool) => spool.finish().ok().map(Bodies::Large),
-        };
+    pub fn on_finished(&mut self, cx: &mut Cx, Salvaged(batch, bodies): Salvaged) {
+        self.is_finishing = false;
         if bodies.is_some_and(|bodies| cx.store.put(&batch, bodies).is_ok()) {
             cx.counters.salvaged += 1;
             self.next_salvage = cx.now;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindmesh_store::{Error, Scrub};
+use blindmesh_store::Scrub;
 
 use crate::cx::Cx;
 use crate::news::News;
@@ -22,6 +22,8 @@ pub(crate) struct Scrubber {
     /// What it may read now. A step ends on a whole record, so it can run into debt.
     allowance_bytes: f64,
     allowed_at: Now,
+    /// What is left of this round's step, which stops whenever its bytes have yet to be fetched.
+    step_bytes: f64,
     /// When the place first moved since it was saved.
     unsaved_since: Option<Now>,
 }
@@ -53,25 +55,27 @@ impl Scrubber {
         let waited = cx.now - std::mem::replace(&mut self.allowed_at, cx.now);
         let earned = pass_bytes * waited.div_duration_f64(interval.max(Duration::from_millis(1)));
         self.allowance_bytes = pass_bytes.min(self.allowance_bytes + earned);
-        if self.allowance_bytes > 0.0 {
-            self.step(cx);
-        }
+        self.step_bytes = self.allowance_bytes.min(STEP_BYTES);
+        self.go_on(cx);
         if self.unsaved_since.is_some_and(|since| cx.now >= since + SAVE_EVERY.min(interval)) {
             self.save(cx);
         }
     }
 
-    fn step(&mut self, cx: &mut Cx) {
-        let max_bytes = self.allowance_bytes.min(STEP_BYTES) as u64;
-        match cx.store.scrub(&mut self.place, max_bytes) {
+    pub fn go_on(&mut self, cx: &mut Cx) {
+        let max_bytes = std::mem::take(&mut self.step_bytes);
+        if max_bytes <= 0.0 {
+            return;
+        }
+        match cx.store.scrub(&mut self.place, max_bytes as u64) {
             Ok(step) => {
+                self.step_bytes = if step.waiting { max_bytes - step.bytes as f64 } else { 0.0 };
                 self.allowance_bytes -= step.bytes as f64;
                 if step.bytes > 0 {
                     self.unsaved_since.get_or_insert(cx.now);
                 }
                 note_damage(cx, step.damaged + step.rotten_indexes);
             }
-            Err(Error::Cold) => {}
             Err(error) => {
                 tracing::warn!(%error, "the scrub was cut short, and starts again");
                 (self.place, self.allowance_bytes) = (Scrub::default(), -STEP_BYTES);

@@ -23,8 +23,8 @@ pub(crate) use partners::{PartnerReceipt, VerifyReceipt};
 use receipts::Unsigned;
 pub(crate) use receipts::{SignReceipts, Signed};
 use relay::Relay;
-pub(crate) use reread::Reread;
 use reread::Rereads;
+pub(crate) use reread::{Reread, RereadOutcome};
 use visits::Visits;
 
 use crate::ConnId;

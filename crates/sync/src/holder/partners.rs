@@ -99,9 +99,7 @@ impl Holder {
     }
 
     pub fn on_partner_attest(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef) -> Handled {
-        if !self.attest(cx, batch, Asker::Partner(conn)) {
-            cx.send(conn, &Message::Lack(batch.id));
-        }
+        self.attest(cx, batch, Asker::Partner(conn));
         Ok(())
     }
 

@@ -1,96 +1,130 @@
 //! Reading back what we already hold before signing for it, so that rot is not signed for.
 //!
-//! Small bodies are read at once. A large object is read by a job, one at a time.
+//! Small bodies are read as soon as the store has them at hand. A large object is read by a job, one at a time.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use blindmesh_seal::range::GROUP_BYTES;
 use blindmesh_seal::{BatchId, BatchRef};
-use blindmesh_store::{LargeFile, Shelf};
+use blindmesh_store::{Error, LargeRead, Shelf};
 
 use super::{Asker, Holder, View};
+use crate::Now;
 use crate::cx::Cx;
 use crate::job::Work;
-use crate::limits::REREADS;
+use crate::limits::{COLD_WAIT, REREADS};
 use crate::wire::Message;
 
 const STEP_BYTES: usize = 16 * GROUP_BYTES as usize;
 
-/// Large objects to read, with those who asked. The first is being read.
 #[derive(Default)]
-pub(super) struct Rereads(VecDeque<(BatchRef, BTreeSet<Asker>)>);
+pub(super) struct Rereads {
+    /// Those who asked for each batch that is being read, or waits to be.
+    askers: BTreeMap<BatchRef, BTreeSet<Asker>>,
+    /// Batches whose bytes are on their way from the disk, and since when.
+    cold: BTreeMap<BatchRef, Now>,
+    /// Large objects that wait for the one that is being read.
+    large: VecDeque<Reread>,
+    is_reading: bool,
+    /// Where large objects could not be read, and since when. The store must see that for itself, since
+    /// the file may have been mended meanwhile.
+    doubted: BTreeMap<BatchRef, (u64, Now)>,
+}
 
 impl Rereads {
     pub fn has(&self, id: BatchId) -> bool {
-        self.0.iter().any(|(batch, _)| batch.id == id)
+        self.askers.keys().any(|batch| batch.id == id)
+    }
+
+    fn start_next(&mut self, cx: &mut Cx) {
+        if let Some(next) = self.large.pop_front_if(|_| !self.is_reading) {
+            self.is_reading = true;
+            cx.run(Work::Reread(next));
+        }
+    }
+
+    fn show_doubts(&mut self, cx: &mut Cx) {
+        self.doubted.retain(|batch, &mut (offset, since)| {
+            cx.commit_soon();
+            matches!(cx.store.bodies(batch, offset, STEP_BYTES), Err(Error::Cold))
+                && cx.now < since + COLD_WAIT
+        });
     }
 }
 
-/// A job: reading all of a large object. `None` is a file that could not be opened.
-pub(crate) struct Reread(Option<LargeFile>);
+/// A job: reading all of a large object.
+pub(crate) struct Reread(BatchRef, LargeRead);
+
+pub(crate) struct RereadOutcome {
+    batch: BatchRef,
+    /// Where the first step begins that is rotten, or cannot be read just now.
+    failed_at: Option<u64>,
+}
 
 impl Reread {
-    /// Where the first step begins that is rotten, or cannot be read just now.
-    pub fn run(self) -> Option<u64> {
-        let Some(file) = self.0 else { return Some(0) };
-        (0..file.size()).step_by(STEP_BYTES).find(|&offset| file.read(offset, STEP_BYTES).is_err())
+    pub fn run(self) -> RereadOutcome {
+        let failed_at = self.1.open().map_or(Some(0), |file| {
+            (0..file.size()).step_by(STEP_BYTES).find(|&offset| file.read(offset, STEP_BYTES).is_err())
+        });
+        RereadOutcome { batch: self.0, failed_at }
     }
 }
 
 impl Holder {
-    /// Signs for a batch once it has been read back. False if it is plain already that we will not.
-    pub(super) fn attest(&mut self, cx: &mut Cx, batch: BatchRef, asker: Asker) -> bool {
-        let queue = &mut self.rereads.0;
-        if let Some((_, askers)) = queue.iter_mut().find(|(queued, _)| *queued == batch) {
-            askers.retain(|asker| !matches!(*asker, Asker::Partner(conn) if cx.conns.get(conn).is_none()));
-            askers.insert(asker);
-            return true;
+    /// Signs for a batch once it has been read back, or tells the asker that we will not.
+    pub(super) fn attest(&mut self, cx: &mut Cx, batch: BatchRef, asker: Asker) {
+        let is_crowded = self.rereads.askers.len() >= REREADS;
+        let askers = self.rereads.askers.entry(batch).or_default();
+        let is_first = askers.is_empty();
+        askers.retain(|asker| !matches!(*asker, Asker::Partner(conn) if cx.conns.get(conn).is_none()));
+        askers.insert(asker);
+        if is_first {
+            self.read_back(cx, batch, Some(cx.now).filter(|_| !is_crowded));
         }
-        if !cx.holds_intact(&batch) {
-            return false;
-        }
-        match cx.store.large_file(&batch) {
-            Ok(None) => self.sign_for(cx, batch, asker),
-            Ok(Some(file)) if queue.len() < REREADS => {
-                queue.push_back((batch, [asker].into()));
-                if queue.len() == 1 {
-                    cx.run(Work::Reread(Reread(Some(file))));
-                }
+    }
+
+    /// With no time `since` which it has been waiting, it does not wait.
+    fn read_back(&mut self, cx: &mut Cx, batch: BatchRef, since: Option<Now>) {
+        match (cx.store.read_back(&batch), since) {
+            (Ok(Some(large)), Some(_)) => {
+                self.rereads.large.push_back(Reread(batch, large));
+                self.rereads.start_next(cx);
             }
-            _ => return false,
-        }
-        true
-    }
-
-    fn sign_for(&mut self, cx: &mut Cx, batch: BatchRef, asker: Asker) {
-        if asker != Asker::OurRelay {
-            self.sign_when_durable(cx, batch, asker);
-        } else if self.relays.get(&batch.id).is_some_and(|relay| !relay.held && relay.batch == batch) {
-            self.hold_for_relay(cx, batch);
+            (Err(Error::Cold), Some(since)) if cx.now < since + COLD_WAIT => {
+                self.rereads.cold.insert(batch, since);
+            }
+            (read, _) => self.answer_askers(cx, batch, matches!(read, Ok(None))),
         }
     }
 
-    pub fn on_reread(&mut self, cx: &mut Cx, view: View, failed_at: Option<u64>) {
-        let Some((batch, askers)) = self.rereads.0.pop_front() else { return };
-        if let Some((next, _)) = self.rereads.0.front() {
-            let file = cx.store.large_file(next).ok().flatten();
-            cx.run(Work::Reread(Reread(file)));
-        }
-        if let Some(offset) = failed_at {
-            // The store must see the rot for itself, since the file may have been mended meanwhile.
-            cx.store.bodies(&batch, offset, STEP_BYTES).ok();
-            cx.commit_soon();
-        }
+    fn answer_askers(&mut self, cx: &mut Cx, batch: BatchRef, is_intact: bool) {
         let is_held = cx.store.contains(Shelf::Held, &batch);
-        for asker in askers {
-            if is_held && failed_at.is_none() {
-                self.sign_for(cx, batch, asker);
-            } else if let Asker::Partner(conn) = asker {
-                cx.send(conn, &Message::Lack(batch.id));
-            } else if let Some(relay) = self.relays.get_mut(&batch.id) {
-                relay.is_unreadable = is_held;
+        for asker in self.rereads.askers.remove(&batch).unwrap_or_default() {
+            let relay = self.relays.get_mut(&batch.id).filter(|relay| !relay.held && relay.batch == batch);
+            match (asker, relay, is_held && is_intact) {
+                (Asker::Partner(_), _, true) => self.sign_when_durable(cx, batch, asker),
+                (Asker::Partner(conn), _, false) => cx.send(conn, &Message::Lack(batch.id)),
+                (Asker::OurRelay, Some(_), true) => self.hold_for_relay(cx, batch),
+                (Asker::OurRelay, Some(relay), false) => relay.is_unreadable = is_held,
+                (Asker::OurRelay, None, _) => {}
             }
         }
+    }
+
+    pub fn on_warmed(&mut self, cx: &mut Cx, view: View) {
+        self.rereads.show_doubts(cx);
+        for (batch, since) in std::mem::take(&mut self.rereads.cold) {
+            self.read_back(cx, batch, Some(since));
+            self.advance(cx, view, batch.id);
+        }
+    }
+
+    pub fn on_reread(&mut self, cx: &mut Cx, view: View, RereadOutcome { batch, failed_at }: RereadOutcome) {
+        self.rereads.is_reading = false;
+        self.rereads.start_next(cx);
+        self.rereads.doubted.extend(failed_at.map(|offset| (batch, (offset, cx.now))));
+        self.rereads.show_doubts(cx);
+        self.answer_askers(cx, batch, failed_at.is_none());
         self.advance(cx, view, batch.id);
     }
 }

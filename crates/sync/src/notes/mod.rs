@@ -15,10 +15,10 @@ mod retire;
 mod take;
 mod tree;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{GenerationId, MachineId, Note, NoteId, Subject};
+use blindmesh_seal::{CapsuleId, GenerationId, MachineId, Note, NoteId, Subject};
 use blindmesh_store::Mark;
 
 use self::inbox::Inbox;
@@ -43,11 +43,20 @@ pub(crate) struct NoteState {
     early: BTreeMap<ConnId, Vec<Note>>,
     reports: BTreeMap<ConnId, Reports>,
     pulls: BTreeMap<ConnId, Pull>,
+    /// What waits for notes that are on their way from the disk: capsules to review, notes to store
+    /// beside them, and peers' requests.
+    unreviewed: BTreeSet<CapsuleId>,
+    unstored: Vec<Note>,
+    unanswered: BTreeMap<ConnId, (u64, Vec<NoteId>)>,
     inbox: Inbox,
     retirement: Retirement,
 }
 
 impl NoteState {
+    fn waits_for_disk(&self) -> bool {
+        !self.unreviewed.is_empty() || !self.unstored.is_empty()
+    }
+
     fn tree(&mut self, topic: Topic) -> &mut Tree {
         match topic {
             Topic::Envelopes => &mut self.envelopes,
@@ -124,6 +133,7 @@ impl Engine {
         self.notes.early.remove(&conn);
         self.notes.reports.remove(&conn);
         self.notes.pulls.remove(&conn);
+        self.notes.unanswered.remove(&conn);
         self.notes.inbox.forget(conn);
     }
 
@@ -131,6 +141,15 @@ impl Engine {
         if self.notes.written.take_if(|written| *written <= self.store.durable()).is_some() {
             self.send_reports();
             self.wake_by(self.now);
+        }
+    }
+
+    pub(crate) fn notes_on_warmed(&mut self) {
+        std::mem::take(&mut self.notes.unreviewed).into_iter().for_each(|capsule| self.review(capsule));
+        let unstored = std::mem::take(&mut self.notes.unstored);
+        self.store_live_notes(unstored);
+        for (conn, (step, ids)) in std::mem::take(&mut self.notes.unanswered) {
+            self.give_notes(conn, step, ids);
         }
     }
 

@@ -135,8 +135,17 @@ impl Engine {
         if ids.len() > NOTES_PER_MESSAGE {
             return Err(Refusal::TooMuch);
         }
-        let notes = ids.iter().filter_map(|id| Some(self.store.note(id).ok()??.bytes().clone())).collect();
-        self.send(conn, &Message::Notes(NoteMessage::Give { step, notes }));
+        self.give_notes(conn, step, ids);
         Ok(())
+    }
+
+    pub(super) fn give_notes(&mut self, conn: ConnId, step: u64, ids: Vec<NoteId>) {
+        let read: Vec<_> = ids.iter().map(|id| self.store.note(id)).collect();
+        if read.iter().any(|note| matches!(note, Err(blindmesh_store::Error::Cold))) {
+            self.notes.unanswered.insert(conn, (step, ids));
+        } else {
+            let notes = read.into_iter().flatten().flatten().map(|note| note.bytes().clone()).collect();
+            self.send(conn, &Message::Notes(NoteMessage::Give { step, notes }));
+        }
     }
 }

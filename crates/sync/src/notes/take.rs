@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::report::Reports;
 use super::{is_live, slot};
 use crate::cx::Cx;
-use crate::limits::{NOTES_PER_MESSAGE, REWRAPS_PER_CAPSULE};
+use crate::limits::{COLD_WAITERS, NOTES_PER_MESSAGE, REWRAPS_PER_CAPSULE};
 use crate::refusal::Handled;
 use crate::wire::{Keyed, Message, NoteMessage};
 use crate::{ConnId, Engine, Now, Refusal};
@@ -149,10 +149,19 @@ impl Engine {
         let mut new = Vec::new();
         for (capsule, notes) in by_capsule {
             let here = match &capsule {
-                Some(capsule) => self.store.rewraps(capsule)?,
-                None => self.store.envelopes()?,
+                Some(capsule) => self.store.rewraps(capsule),
+                None => self.store.envelopes(),
             };
-            let stored = self.store_beside(&here, notes, &mut new);
+            if matches!(here, Err(blindmesh_store::Error::Cold)) {
+                // What finds no room is pulled again.
+                let room = COLD_WAITERS.saturating_sub(self.notes.unstored.len());
+                if notes.len() > room {
+                    self.notes.reports.values_mut().for_each(Reports::forget_pulls);
+                }
+                self.notes.unstored.extend(notes.into_iter().take(room));
+                continue;
+            }
+            let stored = self.store_beside(&here?, notes, &mut new);
             match capsule {
                 Some(capsule) => self.review(capsule),
                 None => self.refile_envelopes(),

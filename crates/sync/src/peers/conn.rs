@@ -194,6 +194,7 @@ impl Engine {
         self.conns.get(conn).is_none_or(|open| {
             (open.is_archive() || self.out.queued_bytes(conn) < BACKLOG_PAUSE_BYTES)
                 && self.transfer.wants_input(conn)
+                && !self.disk_jobs.is_pausing()
         })
     }
 

@@ -84,9 +84,9 @@ impl Route {
     pub fn save_home(&mut self, cx: &mut Cx) {
         if let Some(home) = self.home
             && self.saved_home.replace(home) != Some(home)
-            && let Err(error) = cx.store.save_file(HOME_FILE, home.as_bytes())
         {
-            tracing::warn!(%error, "a restart may send part of an object again");
+            cx.store.save_file_soon(HOME_FILE, home.as_bytes().to_vec());
+            cx.commit_now();
         }
     }
 

@@ -8,10 +8,10 @@ use blindmesh_store::{Error, Run, Shelf};
 use bytes::Bytes;
 
 use crate::cx::cx;
-use crate::limits::{QUERY_CAPSULES, QUERY_RANGE_BYTES, REPLY_BYTES, WANT_BATCHES};
+use crate::limits::{COLD_WAIT, COLD_WAITERS, QUERY_CAPSULES, QUERY_RANGE_BYTES, REPLY_BYTES, WANT_BATCHES};
 use crate::refusal::Handled;
 use crate::wire::{Message, ProducerRuns, Query, Reply};
-use crate::{ConnId, Engine, Refusal, lies};
+use crate::{ConnId, Engine, Now, Refusal, lies};
 
 /// A reply with a producer's own batches crosses its radio, so it is kept short.
 const PUBLISHED_BYTES: usize = 64 << 10;
@@ -21,17 +21,32 @@ impl Engine {
         if !may_ask(asker, &query) {
             return Err(Refusal::TooMuch);
         }
-        let answer = match query {
+        self.answer(conn, number, query, self.now + COLD_WAIT);
+        Ok(())
+    }
+
+    pub(crate) fn answer_cold_queries(&mut self) {
+        for (conn, number, query, deadline) in std::mem::take(&mut self.cold_queries) {
+            self.answer(conn, number, query, deadline);
+        }
+    }
+
+    /// If the bytes are on their way from the disk, it waits for them until the deadline.
+    fn answer(&mut self, conn: ConnId, number: u64, query: Query, deadline: Now) {
+        let Some(asker) = self.conns.get(conn).map(|open| open.peer) else { return };
+        let answer = match query.clone() {
             Query::Capsules(ids) => self.answer_capsules(&ids),
             Query::Range { batch, index, range } => self.store.prove(&batch, index, range).map(Reply::Range),
-            Query::Published { position, id, end } => {
-                self.answer_published(self.conns[conn].peer, position, id, end)
-            }
+            Query::Published { position, id, end } => self.answer_published(asker, position, id, end),
             Query::Runs(producers) => Ok(self.answer_runs(producers)),
             Query::Batches { producer, run, positions } => self.answer_batches(producer, &run, positions),
             Query::Due(after) => Ok(self.due_capsules(after)),
-            Query::Rewrapped(after) => Ok(self.rewraps_to_check(after)),
+            Query::Rewrapped(after) => self.rewraps_to_check(after),
         };
+        if matches!(answer, Err(Error::Cold)) && self.now < deadline && self.cold_queries.len() < COLD_WAITERS
+        {
+            return self.cold_queries.push((conn, number, query, deadline));
+        }
         let reply = answer.unwrap_or_else(|error| match error {
             Error::Missing | Error::Damaged if self.is_caught_up() => Reply::Missing,
             _ => Reply::Behind,
@@ -40,15 +55,16 @@ impl Engine {
         // If that found rot, the claim is withdrawn before anyone asks again.
         self.commit_soon();
         self.send(conn, &Message::Reply { number, reply });
-        Ok(())
     }
 
     fn answer_capsules(&mut self, ids: &[CapsuleId]) -> Result<Reply, Error> {
         let (mut found, mut bytes) = (Vec::new(), 0);
-        for &id in ids {
-            if let Some(keyed) =
-                crate::notes::keyed(cx!(self), id, true).ok().flatten().filter(|_| bytes < REPLY_BYTES)
-            {
+        // All are asked for before any error is given, so that those that are cold are fetched together.
+        let read: Vec<_> = ids.iter().map(|&id| crate::notes::keyed(cx!(self), id, true)).collect();
+        for keyed in read {
+            let keyed = keyed
+                .or_else(|it| if matches!(it, Error::Cold | Error::Index) { Err(it) } else { Ok(None) })?;
+            if let Some(keyed) = keyed.filter(|_| bytes < REPLY_BYTES) {
                 bytes += keyed.capsule.len() + keyed.rewraps.iter().map(Bytes::len).sum::<usize>();
                 found.push(keyed);
             }
@@ -78,7 +94,11 @@ impl Engine {
     ) -> Result<Reply, Error> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         for (batch, _) in self.store.chain(Shelf::Listed, producer, run, positions, true, WANT_BATCHES)? {
-            let batch = self.store.batch(&batch)?.bytes().clone();
+            let batch = match self.store.batch(&batch) {
+                // The asker goes on from where a reply ends.
+                Err(Error::Cold) if !batches.is_empty() => break,
+                read => read?.bytes().clone(),
+            };
             bytes += batch.len();
             if bytes > REPLY_BYTES && !batches.is_empty() {
                 break;
@@ -110,7 +130,9 @@ impl Engine {
         }
         let is_elsewhere = self.follower.is_unsettled_at(producer, position);
         // A refill can take days, so this does not wait for all of it.
-        let has_heard = self.has_quorum() && (self.is_caught_up() || self.follower.claims().live() > 1);
+        let has_heard = self.has_quorum()
+            && !self.store.is_indexing()
+            && (self.is_caught_up() || self.follower.claims().live() > 1);
         Ok(if is_elsewhere || !has_heard { Reply::Behind } else { Reply::Missing })
     }
 

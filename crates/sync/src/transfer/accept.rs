@@ -13,11 +13,15 @@ use super::receive::{Capsules, check_sender};
 use super::staging::{Place, Staged};
 use crate::cx::Cx;
 use crate::job::Work;
+use crate::limits::COLD_WAIT;
 use crate::news::News;
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::wire::{Contents, Lane, Message};
-use crate::{Keep, Refusal};
+use crate::{Keep, Now, Refusal};
+
+/// Parcels that may wait in memory for the disk.
+const COLD_PARCELS: usize = 64;
 
 /// A job: checking a batch's signature and, if its bodies are in memory, their hashes.
 pub(crate) struct VerifyParcel {
@@ -63,7 +67,7 @@ impl Parcel {
 }
 
 /// A batch with a good signature, and where it came from.
-struct Arrival {
+pub(super) struct Arrival {
     batch: Batch,
     sender: Peer,
     lane: Lane,
@@ -139,8 +143,8 @@ impl Transfer {
             return self.ask_for_capsules(cx, &arrival, staged.map(|it| it.with_small_bodies(small)));
         }
         match (small, staged.map(|staged| (staged.place, staged.contents))) {
-            (Some(small), _) => self.store(cx, &arrival, Bodies::Small(small)),
-            (None, None) => self.store(cx, &arrival, Bodies::Absent),
+            (Some(small), _) => self.store(cx, arrival, Bodies::Small(small)),
+            (None, None) => self.store(cx, arrival, Bodies::Absent),
             (None, Some((Place::Spool(spool), Contents::Large { id, .. }))) => {
                 self.staging.finishing.insert(arrival.batch.id(), (arrival.batch.producer(), id));
                 self.inbound.entry(arrival.sender.conn).or_default().finishing += 1;
@@ -171,7 +175,7 @@ impl Transfer {
             cx.wake(sender.conn);
         }
         match file {
-            Ok(file) => self.store(cx, &arrival, Bodies::Large(file)),
+            Ok(file) => self.store(cx, *arrival, Bodies::Large(file)),
             Err(Error::Damaged) => {
                 // An earlier sender may have written the bad part, so this one gets to start again.
                 if arrival.is_all_its_own {
@@ -188,16 +192,39 @@ impl Transfer {
         cx.tell(News::Hashed(id));
     }
 
-    fn store(&mut self, cx: &mut Cx, arrival: &Arrival, bodies: Bodies) {
-        let (&Arrival { sender, lane, .. }, batch) = (arrival, arrival.batch.reference());
-        if lane != Lane::Bulk {
-            // If we have it already, and it has rotted, this takes it off the shelf so that the put mends it.
-            cx.holds_intact(&batch);
+    /// Tries again to store the parcels that waited for the disk.
+    pub(super) fn store_cold_parcels(&mut self, cx: &mut Cx) {
+        for (arrival, bodies, deadline) in std::mem::take(&mut self.cold) {
+            self.store_by(cx, arrival, bodies, deadline);
         }
+    }
+
+    fn store(&mut self, cx: &mut Cx, arrival: Arrival, bodies: Bodies) {
         let bodies = if planted::active("drop-bodies") { Bodies::Absent } else { bodies };
-        if let Err(error) = cx.store.put(&arrival.batch, bodies) {
-            tracing::warn!(%error, "a batch could not be stored");
-            return self.decline_unstored(cx, arrival);
+        self.store_by(cx, arrival, bodies, cx.now + COLD_WAIT);
+    }
+
+    fn store_by(&mut self, cx: &mut Cx, arrival: Arrival, bodies: Bodies, deadline: Now) {
+        let (sender, lane, batch) = (arrival.sender, arrival.lane, arrival.batch.reference());
+        let stored = if lane == Lane::Bulk {
+            cx.store.put(&arrival.batch, &bodies)
+        } else {
+            cx.store.put_afresh(&arrival.batch, &bodies)
+        };
+        match stored {
+            Ok(_) => {}
+            // A fork's twins have to be read first.
+            Err(Error::Cold) if cx.now < deadline && self.cold.len() < COLD_PARCELS => {
+                if lane == Lane::Bulk {
+                    // The answer may end first, and its sender must not seem to have left this out.
+                    self.tell_declined(cx, &arrival);
+                }
+                return self.cold.push((arrival, bodies, deadline));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "a batch could not be stored");
+                return self.decline_unstored(cx, &arrival);
+            }
         }
         cx.counters.batches_received += 1;
         cx.counters.objects_received += u64::from(batch.count);

@@ -5,6 +5,7 @@
 //! standby they are an upload that was cut, which the gateway, or the relay of the whole object, resumes.
 
 use blindmesh_seal::{LARGE_OBJECT_BYTES, MachineId, ObjectId};
+use blindmesh_store::Error;
 
 use super::staging::{Place, Staged};
 use super::{ResumePoint, Transfer};
@@ -46,14 +47,15 @@ impl Transfer {
                 continue;
             };
             let offset = outbound.hinted(contents, producer);
-            // What cannot be read just now goes with a later turn, or with the whole object.
-            if let (Contents::Large { id, size }, Ok(bytes)) =
-                (contents, spool.read(offset, DATA_FRAME_BYTES))
-                && !bytes.is_empty()
-            {
-                let point = ResumePoint { offset: offset + bytes.len() as u64, owner: Some(producer) };
-                outbound.hint(standby, contents, point, cx.now);
-                wire::put_message(out, &Message::Forward { producer, id, size, offset, bytes });
+            match (contents, spool.read(offset, DATA_FRAME_BYTES)) {
+                (Contents::Large { id, size }, Ok(bytes)) if !bytes.is_empty() => {
+                    let point = ResumePoint { offset: offset + bytes.len() as u64, owner: Some(producer) };
+                    outbound.hint(standby, contents, point, cx.now);
+                    wire::put_message(out, &Message::Forward { producer, id, size, offset, bytes });
+                }
+                (_, Err(Error::Cold)) => return outbound.turns.push_front(upload),
+                // What cannot be read goes later, with the whole object.
+                _ => {}
             }
         }
     }

@@ -17,17 +17,19 @@ mod tests;
 
 use std::collections::BTreeMap;
 
+use accept::Arrival;
 pub(crate) use accept::{HashLarge, Hashed, Stored, VerifiedParcel, VerifyParcel};
 use blindmesh_seal::Batch;
+use blindmesh_store::Bodies;
 use precedence::Precedence;
 use receive::Inbound;
 use send::Outbound;
 pub(crate) use send::ResumePoint;
 use staging::Staging;
 
-use crate::ConnId;
 use crate::cx::Cx;
 use crate::wire::{Contents, Lane};
+use crate::{ConnId, Now};
 
 /// The parcels that are arriving and leaving. A connection has an entry once it has carried one.
 pub(crate) struct Transfer {
@@ -35,13 +37,21 @@ pub(crate) struct Transfer {
     outbound: BTreeMap<ConnId, Outbound>,
     staging: Staging,
     precedence: Precedence,
+    /// Parcels that cannot be stored until the disk has been read, and how long they may wait.
+    cold: Vec<(Arrival, Bodies, Now)>,
 }
 
 impl Transfer {
     /// `store` is asked which large objects had begun to arrive before the restart.
     pub fn new(store: &blindmesh_store::Store) -> Self {
-        let (inbound, outbound, precedence) = Default::default();
-        Self { inbound, outbound, staging: Staging::new(store.spools()), precedence }
+        let (inbound, outbound, precedence, cold) = Default::default();
+        Self { inbound, outbound, staging: Staging::new(store.spools()), precedence, cold }
+    }
+
+    /// Goes on with whatever was waiting for the disk.
+    pub fn on_warmed(&mut self, cx: &mut Cx) {
+        self.store_cold_parcels(cx);
+        self.retry(cx);
     }
 
     /// Keeps what had arrived of the connection's parcels, for their senders to resume from.

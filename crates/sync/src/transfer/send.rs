@@ -18,6 +18,8 @@ use crate::refusal::Handled;
 use crate::wire::{self, Contents, Lane, Message, Want};
 use crate::{ConnId, Now, Refusal, lies};
 
+const READ_AHEAD_BATCHES: usize = 8;
+
 /// The sending side of a connection.
 #[derive(Default)]
 pub(super) struct Outbound {
@@ -50,6 +52,18 @@ enum Item {
     /// The batch without its bodies.
     Listing(BatchRef),
     Served(u64),
+}
+
+impl Queue {
+    /// Asks the store for the next few batches too, so that it fetches them together.
+    fn read_ahead(&self, cx: &mut Cx) {
+        for item in self.items.iter().skip(1).take(READ_AHEAD_BATCHES) {
+            if let Item::Parcel(batch) | Item::Listing(batch) = item {
+                // Whatever is wrong with it comes out when its turn comes.
+                cx.store.batch(batch).ok();
+            }
+        }
+    }
 }
 
 impl Transfer {
@@ -109,8 +123,11 @@ impl Transfer {
     }
 
     /// Has every connection try again that has parcels waiting, for cold bytes or behind a relay.
-    pub fn retry(&self, cx: &mut Cx) {
-        self.outbound.iter().filter(|(_, it)| it.is_sending()).for_each(|(&conn, _)| cx.wake(conn));
+    pub(super) fn retry(&self, cx: &mut Cx) {
+        self.outbound
+            .iter()
+            .filter(|(_, it)| it.is_sending() || !it.turns.is_empty())
+            .for_each(|(&conn, _)| cx.wake(conn));
     }
 
     /// Appends parcels until `out` reaches `limit`.
@@ -184,7 +201,11 @@ impl Outbound {
             Ok(false) => return true,
             Ok(true) => queue.open = None,
             // The bytes are on their way, and `retry` follows.
-            Err(Error::Cold | Error::Index) => return false,
+            Err(Error::Cold) => {
+                queue.read_ahead(cx);
+                return false;
+            }
+            Err(Error::Index) => return false,
             Err(_) if queue.open.take().is_some() => wire::put_message(out, &Message::Abort(lane)),
             Err(_) => {}
         }

@@ -70,6 +70,8 @@ impl Fetcher {
         let has_capacity =
             self.open.len() < self.window.requests() && cx.store.unsynced_bytes() < UNSYNCED_BYTES;
         has_capacity && self.pending.keys().any(|&id| self.spare_requests(id) > 0) && cx.has_room()
+// We may have it all already.
+ && !cx.store.is_indexing()
     }
 
     /// Fewest copies first, and among equals whoever has waited longest.

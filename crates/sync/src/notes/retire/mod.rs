@@ -12,6 +12,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{CapsuleId, GenerationId, Note, NoteId, planted};
+use blindmesh_store::Error;
 
 use self::grace::Grace;
 use self::survey::Survey;
@@ -77,18 +78,26 @@ impl Engine {
         sealed_to.is_none_or(|generation| !self.roster.is_usable_generation(generation))
     }
 
-    fn openers(&mut self, capsule: CapsuleId) -> Openers {
-        let rewraps = self.store.rewraps(&capsule).unwrap_or_default();
+    /// `None` if they cannot be read just now. The capsule is then reviewed when they can.
+    fn openers(&mut self, capsule: CapsuleId) -> Option<Openers> {
+        let rewraps = match self.store.rewraps(&capsule) {
+            Err(Error::Cold) => {
+                self.notes.unreviewed.insert(capsule);
+                return None;
+            }
+            // Any other failure is an alert of its own, and erases nothing.
+            rewraps => rewraps.unwrap_or_default(),
+        };
         refile(&mut self.notes.rewraps, &self.roster, &rewraps);
         let (live, stale) = rewraps.into_iter().partition(|note| is_live(&self.roster, note));
         let summary = self.store.capsule_summary(&capsule).ok().flatten();
         let has_stale_seal = summary.is_some_and(|it| it.has_reader_seal && self.is_stale(it.generation));
-        Openers { is_here: summary.is_some(), has_stale_seal, live, stale }
+        Some(Openers { is_here: summary.is_some(), has_stale_seal, live, stale })
     }
 
     /// Puts a capsule on the list where it now belongs, if on any.
     pub(super) fn review(&mut self, capsule: CapsuleId) {
-        let Openers { is_here, has_stale_seal, live, stale } = self.openers(capsule);
+        let Some(Openers { is_here, has_stale_seal, live, stale }) = self.openers(capsule) else { return };
         let is_exposed = has_stale_seal || !stale.is_empty();
         let lists = &mut self.notes.retirement;
         let before = lists.take_rewrapped(capsule);
@@ -116,11 +125,12 @@ impl Engine {
         let deadlines = self.notes.retirement.by_deadline.iter().take_while(|(at, _)| *at <= self.now);
         let ripe: Vec<_> = deadlines.map(|(_, capsule)| *capsule).take(ERASED_AT_ONCE).collect();
         for capsule in ripe {
-            let Openers { has_stale_seal, live, stale, .. } = self.openers(capsule);
+            let Some(Openers { has_stale_seal, live, stale, .. }) = self.openers(capsule) else { continue };
             if !live.is_empty() && !planted::active("keep-old-seals") {
                 let stale: Vec<_> = stale.iter().map(Note::id).collect();
-                if let Err(error) = self.store.erase(has_stale_seal.then_some(capsule).as_slice(), &stale) {
-                    return tracing::warn!(%error, "old seals could not be erased");
+                match self.store.erase(has_stale_seal.then_some(capsule).as_slice(), &stale) {
+                    Ok(_) | Err(Error::Cold) => {}
+                    Err(error) => return tracing::warn!(%error, "old seals could not be erased"),
                 }
                 self.notes.retirement.grace.erasing = Some(self.store.mark());
                 self.commit_now();
@@ -165,10 +175,10 @@ impl Engine {
     }
 
     /// Answers [`Query::Rewrapped`](crate::Query::Rewrapped).
-    pub(crate) fn rewraps_to_check(&mut self, after: Serial) -> Reply {
+    pub(crate) fn rewraps_to_check(&mut self, after: Serial) -> Result<Reply, Error> {
         if self.is_surveying() {
             // The asker would go on from beyond rewraps that we have yet to find live again.
-            return Reply::Behind;
+            return Ok(Reply::Behind);
         }
         let Retirement { by_number, latest, .. } = &self.notes.retirement;
         let after = if after.session == latest.session { after.number } else { 0 };
@@ -178,12 +188,19 @@ impl Engine {
                 through.number = number - 1;
                 break;
             }
-            let rewraps = self.store.rewraps(capsule).unwrap_or_default();
+            let rewraps = match self.store.rewraps(capsule) {
+                Err(Error::Cold) if count == 0 => return Err(Error::Cold),
+                Err(Error::Cold) => {
+                    through.number = number - 1;
+                    break;
+                }
+                rewraps => rewraps.unwrap_or_default(),
+            };
             for note in rewraps.iter().filter(|note| self.notes.rewraps.contains(&note.id())) {
                 bytes += note.bytes().len();
                 notes.push(note.bytes().clone());
             }
         }
-        Reply::Rewrapped { notes, through }
+        Ok(Reply::Rewrapped { notes, through })
     }
 }

@@ -50,7 +50,7 @@ impl Engine {
     }
 
     pub(in crate::notes) fn is_surveying(&self) -> bool {
-        self.notes.retirement.survey.next.is_some()
+        self.notes.retirement.survey.next.is_some() || self.notes.waits_for_disk()
     }
 
     pub(crate) fn tick_survey(&mut self) {
@@ -69,6 +69,9 @@ impl Engine {
 
     /// False if the store could not be read, and the same step must be taken again.
     fn step_survey(&mut self) -> bool {
+        if self.notes.waits_for_disk() {
+            return false;
+        }
         let next = match self.notes.retirement.survey.next {
             Some(Step::CapsulesAfter(after)) => self.survey_capsules(after),
             Some(Step::NotesAfter(after)) => self.survey_notes(after),
@@ -89,8 +92,9 @@ impl Engine {
 
     fn survey_notes(&mut self, after: Option<NoteId>) -> blindmesh_store::Result<Option<Step>> {
         let page = self.store.note_ids(after, STEP_ROWS)?;
-        for id in &page {
-            if let Some(Subject::Rewrap { capsule }) = self.store.note(id)?.as_ref().map(Note::subject)
+        // All are asked for before any error is given, so that those that are cold are fetched together.
+        for note in page.iter().map(|id| self.store.note(id)).collect::<Vec<_>>() {
+            if let Some(Subject::Rewrap { capsule }) = note?.as_ref().map(Note::subject)
                 && !self.store.capsule_summary(&capsule)?.is_some_and(|it| self.is_stale(it.generation))
             {
                 self.review(capsule);

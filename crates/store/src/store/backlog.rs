@@ -1,0 +1,43 @@
+//! Keeping the store's owner from waiting for the disk.
+
+use std::sync::Arc;
+
+use super::Store;
+use crate::{Backlog, Disk};
+
+impl Store {
+    /// A store begins as blocking. One that is not keeps its writes in memory at first, and answers
+    /// [`Cold`](crate::Error::Cold) to a read that would wait. Its owner must then run each
+    /// [`backlog`](Self::backlog), and call [`age`](Self::age) every second or two.
+    ///
+    /// Lookups in the index are not covered: those that miss every cache still wait.
+    ///
+    /// Going back to blocking waits for the writes that are in memory.
+    pub fn set_blocking(&mut self, is_blocking: bool) {
+        // If the disk has no room for those, only the queue can show them to a read.
+        if is_blocking == self.is_blocking || is_blocking && self.queue.write_out().is_err() {
+            return;
+        }
+        let queue: Arc<dyn Disk> = Arc::new(self.queue.clone());
+        (self.owners_disk, self.is_blocking) =
+            (if is_blocking { self.disk.clone() } else { queue }, is_blocking);
+        self.segments.switch_to(self.owners_disk.clone());
+        self.key_logs.switch_to(self.owners_disk.clone());
+        self.age();
+    }
+
+    /// The reads and writes that are waiting, if they are worth a thread. Run one at a time.
+    pub fn backlog(&self) -> Option<Backlog> {
+        self.queue.backlog().filter(|_| !self.is_blocking)
+    }
+
+    /// How much has been written that the disk has yet to be given.
+    pub fn backlog_bytes(&self) -> u64 {
+        self.queue.queued_bytes()
+    }
+
+    /// Lets go of what backlogs read before the last call, and has the next one measure the free space.
+    pub fn age(&self) {
+        self.queue.age();
+    }
+}

@@ -1,0 +1,104 @@
+//! The disk's part of a commit, which runs on another thread.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use blindmesh_seal::BatchId;
+
+use super::files;
+use super::rotten::RottenFiles;
+use crate::disk::NonBlocking;
+use crate::index::{Checkpoint, Index, IndexLocation};
+use crate::key_record::{CAPSULE, ERASED, KEYS};
+use crate::log::{Log, LogName};
+use crate::log_set::Unsynced;
+use crate::segment::{LARGE, large_path, uncommitted_path};
+use crate::{Disk, Error, Result};
+
+pub(super) struct Flush {
+    pub disk: Arc<dyn Disk>,
+    pub queue: NonBlocking,
+    pub logs: Vec<Unsynced>,
+    pub dirs: Vec<&'static str>,
+    pub linked: Vec<BatchId>,
+    /// Until it is saved.
+    pub rotten_files: Option<RottenFiles>,
+    pub blanks: BTreeMap<LogName, Vec<(u64, usize)>>,
+    pub remnants: Vec<(LogName, Range<u64>)>,
+    pub files: BTreeMap<&'static str, Vec<u8>>,
+    /// An index that is broken, and then the empty one that takes its place.
+    pub index: Option<(Index, IndexLocation)>,
+    pub checkpoint: Option<Checkpoint>,
+    /// Leaves the checkpoint unwritten, for the index to write once this has ended.
+    pub defers_checkpoint: bool,
+    pub finished: Vec<String>,
+}
+
+impl Flush {
+    /// [`Error::Cold`] means that nothing was done, for want of room, and that it can be run again.
+    pub fn run(&mut self) -> Result<()> {
+        self.queue.write_out().map_err(|_| Error::Cold)?;
+        self.sync().map_err(|error| if matches!(error, Error::Cold) { Error::Failed } else { error })
+    }
+
+    fn sync(&mut self) -> Result<()> {
+        self.queue.check_links()?;
+        self.logs.iter().try_for_each(Unsynced::sync)?;
+        self.dirs.iter().try_for_each(|dir| self.disk.sync_dir(dir))?;
+        self.place_large_files()?;
+        self.rotten_files.take_if(|list| list.save(&*self.disk));
+        // If erasing fails halfway, the rewraps that take the place of what is gone must not be taken back.
+        self.logs.clear();
+        self.blanks.iter().try_for_each(|(&name, records)| self.erase(name, records))?;
+        self.tidy();
+        if let Some((broken, location)) = self.index.take() {
+            self.index = Some((broken.replace(&location)?, location));
+        }
+        if let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| !self.defers_checkpoint) {
+            checkpoint.write();
+        }
+        self.finished.iter().for_each(|path| self.disk.finish(path));
+        Ok(())
+    }
+
+    /// Does what no promise rests on, and so must not fail a commit.
+    fn tidy(&self) {
+        for (name, gap) in &self.remnants {
+            let log = Log::open(&*self.disk, KEYS, *name);
+            if let Err(error) =
+                log.and_then(|log| log.wipe(gap.clone(), CAPSULE).and(log.file().sync().map_err(Error::from)))
+            {
+                tracing::warn!(%error, log = %name, "what is left of a damaged seal or note could not be erased");
+            }
+        }
+        self.files.iter().for_each(|(name, contents)| files::save_or_warn(&*self.disk, name, contents));
+    }
+
+    fn place_large_files(&mut self) -> Result<()> {
+        for &batch in &self.linked {
+            let (from, to) = (uncommitted_path(batch), large_path(batch));
+            match self.disk.rename(&from, &to).map_err(Error::from) {
+                // It was put twice, or has been dropped for the budget.
+                Err(Error::Missing) => continue,
+                renamed => renamed?,
+            }
+            // A rename does nothing if both names are of one file.
+            self.disk.remove(&from)?;
+            self.finished.push(to);
+        }
+        if self.linked.is_empty() { Ok(()) } else { Ok(self.disk.sync_dir(LARGE)?) }
+    }
+
+    /// Overwrites records of a key log, given their offsets and lengths.
+    fn erase(&self, name: LogName, records: &[(u64, usize)]) -> Result<()> {
+        let log = match Log::open(&*self.disk, KEYS, name) {
+            Err(Error::Missing) => return Ok(()),
+            log => log?,
+        };
+        let size = log.file().size()?;
+        let mut present = records.iter().filter(|&&(offset, _)| offset < size);
+        present.try_for_each(|&(offset, len)| log.blank(offset, len, ERASED))?;
+        Ok(log.file().sync()?)
+    }
+}

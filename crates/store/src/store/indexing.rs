@@ -1,0 +1,154 @@
+//! Bringing the index level with the logs: their tails after a start, and all of them in a rebuild.
+//!
+//! A store that does not block does it in steps, one with each commit, and serves what it has found so far.
+
+use std::mem::{replace, take};
+
+use super::Store;
+use super::read::is_rot;
+use crate::index::rows::{Condition, Place};
+use crate::index::{Index, IndexLocation};
+use crate::key_record::KeyRecord;
+use crate::ledger::Ledger;
+use crate::log::LogName;
+use crate::log_set::Extent;
+use crate::segment::{Contents, Entries, Entry, open_large};
+use crate::{Error, Result};
+
+/// What one step reads, which takes a few milliseconds.
+const STEP_BYTES: u64 = 4 << 20;
+/// What any record counts for, since filing it takes as long as reading this.
+const LEAST_RECORD_BYTES: u64 = 16 << 10;
+
+impl Store {
+    /// Whether the store has more than it lists, because its index is being rebuilt. Commits see to that.
+    pub fn is_indexing(&self) -> bool {
+        self.check_keys_are_indexed().is_err() || self.segments.unread().next().is_some()
+    }
+
+    /// How much of the logs the index has yet to see.
+    pub fn unread_bytes(&self) -> u64 {
+        self.segments.unread().chain(self.key_logs.unread()).map(|(_, it)| it.size - it.indexed).sum()
+    }
+
+    /// Does what cannot be done while a commit runs.
+    pub(super) fn maintain(&mut self) -> Result<()> {
+        if self.ledger.index.is_broken() {
+            if !self.is_blocking {
+                // The commit that is beginning makes the new index.
+                return Ok(());
+            }
+            self.replace_index()?;
+        }
+        self.index_logs(if self.is_blocking { self.options.start_bytes } else { STEP_BYTES })?;
+        // A segment cannot be dropped before it is known which large files are its own.
+        if self.is_indexing() { Ok(()) } else { self.keep_budget() }
+    }
+
+    /// Blocks.
+    pub(super) fn replace_index(&mut self) -> Result<()> {
+        let new = self.take_index()?.replace(&self.options.index)?;
+        self.start_afresh(new)
+    }
+
+    /// Leaves an empty index that counts as broken.
+    pub(super) fn take_index(&mut self) -> Result<Index> {
+        self.rotten_indexes += u64::from(self.ledger.index.is_broken());
+        Ok(replace(&mut self.ledger.index, Index::create(&IndexLocation::Memory)?.into_broken()))
+    }
+
+    /// Forgets all that the logs hold, so that they are read into a new index.
+    pub(super) fn start_afresh(&mut self, index: Index) -> Result<()> {
+        let mut old = replace(&mut self.ledger, Ledger::load(index)?);
+        self.ledger.unreported = take(&mut old.unreported).into_iter().chain(old.producers()).collect();
+        self.envelopes.clear();
+        self.segments.rewind();
+        self.key_logs.rewind();
+        self.progress.corrected();
+        Ok(())
+    }
+
+    /// Indexes about this much of what is unread. The newest segments are the most wanted, and the least
+    /// likely to be cold.
+    pub(super) fn index_logs(&mut self, mut allowance: u64) -> Result<()> {
+        while allowance > 0 {
+            let (key_log, segment) = (self.key_logs.unread().next(), self.segments.unread().next_back());
+            match (key_log, segment) {
+                (Some((name, extent)), _) => self.read_key_log(name, extent, &mut allowance)?,
+                (None, Some((name, extent))) => self.read_segment(name, extent, &mut allowance)?,
+                (None, None) => break,
+            }
+            // So that a commit follows, and with it the next step.
+            self.progress.wrote(0);
+        }
+        Ok(())
+    }
+
+    fn read_key_log(&mut self, name: LogName, extent: Extent, allowance: &mut u64) -> Result<()> {
+        let log = self.key_logs.adopt(name);
+        if !is_rot(&log) {
+            let mut intact_to = extent.indexed;
+            for record in log?.reader(extent.indexed, extent.size) {
+                let record = record?;
+                self.wipe_remnants(name, replace(&mut intact_to, record.end())..record.offset);
+                if let Some(key) = KeyRecord::parse(self.mesh, &record) {
+                    self.file_key(&key, Place { log: name, offset: record.offset }, record.payload.len())?;
+                }
+                self.key_logs.update(name, |extent| extent.indexed = record.end());
+                if !self.may_read_on(allowance, record.end() - record.offset)? {
+                    return Ok(());
+                }
+            }
+            self.wipe_remnants(name, intact_to..extent.size);
+        }
+        self.key_logs.update(name, |extent| extent.indexed = extent.size);
+        Ok(())
+    }
+
+    fn read_segment(&mut self, name: LogName, extent: Extent, allowance: &mut u64) -> Result<()> {
+        let log = self.segments.adopt(name);
+        if !is_rot(&log) {
+            for entry in Entries::new(self.mesh, &log?, extent.indexed, extent.size) {
+                let entry = entry?;
+                self.adopt(&entry)?;
+                self.segments.update(name, |extent| extent.indexed = entry.end);
+                if !self.may_read_on(allowance, entry.end - entry.place.offset)? {
+                    return Ok(());
+                }
+            }
+        }
+        self.segments.update(name, |extent| extent.indexed = extent.size);
+        Ok(())
+    }
+
+    /// Counts a record against the allowance. A store that blocks has no commit to save its index for it.
+    fn may_read_on(&mut self, allowance: &mut u64, record_bytes: u64) -> Result<bool> {
+        if self.is_blocking && self.is_checkpoint_due() {
+            self.checkpoint()?;
+        }
+        *allowance = allowance.saturating_sub(record_bytes.max(LEAST_RECORD_BYTES));
+        Ok(*allowance > 0)
+    }
+
+    /// Files an entry that was found in a segment, unless the index knows of a better copy.
+    pub(super) fn adopt(&mut self, entry: &Entry) -> Result<()> {
+        let batch = &entry.batch;
+        let condition = match entry.contents {
+            Contents::Absent => Condition::Absent,
+            Contents::Rotten => Condition::Rotten,
+            Contents::Small(_) => Condition::Intact,
+            Contents::Large => match open_large(&*self.owners_disk, batch) {
+                Ok(_) if !self.rotten_files.contains(batch.id()) => Condition::Intact,
+                Ok(_) | Err(Error::Damaged) => Condition::Rotten,
+                Err(Error::Missing) => Condition::Absent,
+                Err(error) => return Err(error),
+            },
+        };
+        let old = self.ledger.row(&batch.reference())?;
+        if old.is_none_or(|old| old.filed.bodies < condition) {
+            self.learn_twins(batch)?;
+            self.file(batch, old, entry.place, condition)?;
+        }
+        Ok(())
+    }
+}

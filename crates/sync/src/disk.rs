@@ -1,0 +1,110 @@
+//! The store's disk work, which jobs do: one commit at a time, and beside it one backlog of reads and writes.
+//!
+//! No handler waits for the disk. A write is kept in memory until a backlog or a commit makes it. A read that
+//! would wait gives [`Cold`](blindmesh_store::Error::Cold), and is worth trying again at [`News::Warmed`].
+
+use std::time::Duration;
+
+use blindmesh_store::{Committed, Error};
+
+use crate::cx::Cx;
+use crate::job::Work;
+use crate::limits::{UNWRITTEN_PAUSE, UNWRITTEN_PAUSE_BYTES};
+use crate::news::News;
+use crate::{Event, Now};
+
+/// What a backlog has read is kept for at least this long, for whoever asks again.
+const AGE_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct DiskJobs {
+    /// When the commit that is running began.
+    committing_since: Option<Now>,
+    backlog_since: Option<Now>,
+    next_ageing: Now,
+    is_pausing: bool,
+    was_indexing: bool,
+}
+
+impl DiskJobs {
+    /// For how long the disk has been at the present commit.
+    pub fn committing_for(&self, now: Now) -> Duration {
+        self.committing_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// Whether bytes are arriving faster than the disk takes them, so that no more should be read for now.
+    pub fn is_pausing(&self) -> bool {
+        self.is_pausing
+    }
+
+    pub fn start_due_jobs(&mut self, cx: &mut Cx) {
+        if self.committing_since.is_none()
+            && cx.out.take_due_commit(cx.now)
+            && let Some(commit) = cx.store.begin_commit()
+        {
+            self.committing_since = Some(cx.now);
+            cx.run(Work::Commit(commit));
+        }
+        if self.backlog_since.is_none()
+            && let Some(backlog) = cx.store.backlog()
+        {
+            self.backlog_since = Some(cx.now);
+            cx.run(Work::Backlog(backlog));
+        }
+        self.pace_input(cx);
+    }
+
+    /// A disk that is slow holds the senders back. One that has stalled must not silence their heartbeats
+    /// too, so then we read on, until the store counts as full and declines their batches.
+    fn pace_input(&mut self, cx: &mut Cx) {
+        let is_pausing = cx.store.backlog_bytes() > UNWRITTEN_PAUSE_BYTES
+            && self.backlog_since.is_some_and(|since| !cx.is_due(since + UNWRITTEN_PAUSE));
+        if std::mem::replace(&mut self.is_pausing, is_pausing) && !is_pausing {
+            cx.conns.iter().for_each(|(conn, _)| cx.wake(conn));
+        }
+    }
+
+    pub fn keep_house(&mut self, cx: &mut Cx) {
+        if self.backlog_since.is_none() && cx.now >= self.next_ageing {
+            self.next_ageing = cx.now + AGE_EVERY;
+            cx.store.age();
+        }
+        // Reads may have found rot, which only a commit reports.
+        cx.commit_soon();
+    }
+
+    pub fn on_backlog_run(&mut self, cx: &mut Cx, has_warmed: bool) {
+        self.backlog_since = None;
+        if has_warmed {
+            cx.tell(News::Warmed);
+        }
+    }
+
+    pub fn on_committed(&mut self, cx: &mut Cx, committed: Committed) {
+        self.committing_since = None;
+        match cx.store.end_commit(committed) {
+            Ok(durable) => {
+                cx.tell(News::Committed(durable.held));
+                cx.emit(Event::Stored);
+                self.go_on_indexing(cx);
+            }
+            // The store says so itself that it is full. Housekeeping tries the commit again.
+            Err(Error::Full) => cx.tell(News::CommitFailed),
+            Err(error) => {
+                tracing::error!(%error, "a commit failed, and nothing that it covered will be acknowledged");
+                cx.tell(News::CommitFailed);
+            }
+        }
+    }
+
+    /// The index is rebuilt a step with each commit.
+    pub fn go_on_indexing(&mut self, cx: &mut Cx) {
+        let is_indexing = cx.store.is_indexing();
+        if is_indexing {
+            cx.commit_now();
+        }
+        if std::mem::replace(&mut self.was_indexing, is_indexing) && !is_indexing {
+            cx.tell(News::Indexed);
+        }
+    }
+}
