@@ -48,16 +48,6 @@ impl Node {
     pub fn known(&self) -> Known {
         Known { node: self.clone(), outbox: OutboxWalk::new(self), from_outbox: Vec::new(), store: None }
     }
-
-    /// Lists what this node has saved, and has not yet seen replicated.
-    pub async fn unreplicated(&self) -> Result<Vec<KnownObject>> {
-        let (mut known, mut objects) = (self.known(), Vec::new());
-        let Some(mut outbox) = known.outbox.take() else { return Ok(objects) };
-        while let Some(cut) = outbox.next().await? {
-            objects.extend(known.list_cut(&cut));
-        }
-        Ok(objects)
-    }
 }
 
 impl Known {

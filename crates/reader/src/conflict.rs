@@ -49,7 +49,9 @@ pub(crate) struct Rivals<'a> {
 impl Rivals<'_> {
     /// Looks at one version in each era, so the cost does not follow the number of versions.
     pub fn conflicts(&self) -> Result<Vec<Conflict>> {
-        let Some(era) = self.latest.era().filter(|_| !planted::active("hide-conflicts")) else {
+        let Some(era) =
+            self.latest.era().filter(|_| !self.latest.is_unsent() && !planted::active("hide-conflicts"))
+        else {
             return Ok(Vec::new());
         };
         let history = self.snapshot.history(self.latest.producer())?;

@@ -9,7 +9,7 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Object;
+use crate::catalog::{Object, is_unsent};
 use crate::layout::Layout;
 use crate::object::{Located, Opened};
 use crate::slices::{Joiner, Portion, Slice, stretches};
@@ -76,29 +76,28 @@ impl Stat {
 /// One version of a name, or one object. Later writes do not change it.
 pub struct File {
     reader: Reader,
-    source: Source,
+    layout: Layout,
     doubts: Doubts,
 }
 
-pub(crate) enum Source {
-    Catalog(Layout),
-    Outbox(Stat, Arc<Opened>),
-}
-
 impl File {
-    pub(crate) fn new(reader: &Reader, source: Source, doubts: Doubts) -> Self {
-        Self { reader: reader.clone(), source, doubts }
+    pub(crate) fn new(reader: &Reader, layout: Layout, doubts: Doubts) -> Self {
+        Self { reader: reader.clone(), layout, doubts }
     }
 
     pub(crate) fn is_same_as(&self, other: &Self) -> bool {
-        matches!((&self.source, &other.source), (Source::Catalog(a), Source::Catalog(b)) if a.pieces == b.pieces)
+        self.layout.pieces == other.layout.pieces
+    }
+
+    /// Whether all of it is still in this machine's outbox.
+    pub(crate) fn is_unsent(&self) -> bool {
+        let is_here = |object: &Located| object.places.iter().any(|(batch, _)| is_unsent(batch));
+        self.layout.pieces.iter().all(|piece| piece.object.as_ref().is_some_and(is_here))
     }
 
     /// Its name, size and time.
     pub fn stat(&self) -> &Stat {
-        match &self.source {
-            Source::Catalog(Layout { stat, .. }) | Source::Outbox(stat, _) => stat,
-        }
+        &self.layout.stat
     }
 
     /// Why this may not be the latest version of the name that was asked for, or all of it.
@@ -123,10 +122,7 @@ impl File {
         if range.start > range.end || range.end > self.stat().size {
             return Err(Error::OutOfRange { size: self.stat().size });
         }
-        let slices = match &self.source {
-            Source::Catalog(layout) => self.open_ahead(layout.objects_in(&range)?).boxed(),
-            Source::Outbox(_, object) => slices(self.reader.clone(), object.clone(), range).boxed(),
-        };
+        let slices = self.open_ahead(self.layout.objects_in(&range)?);
         let reader = self.reader.clone();
         let reads = slices.map_ok(move |(object, slice)| {
             let reader = reader.clone();

@@ -104,6 +104,8 @@ impl Reader {
             reader.0.catalog.discard().inspect(|()| reader.0.intake.damaged.store(false, SeqCst))
         })
         .await?;
+        let reader = self.clone();
+        self.write(move |writer| reader.add_outbox(writer)).await?;
         self.take_in_arrivals().await
     }
 
@@ -171,7 +173,7 @@ impl Reader {
         Ok(())
     }
 
-    async fn write<R: Send + 'static>(
+    pub(crate) async fn write<R: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Writer) -> Result<R> + Send + 'static,
     ) -> Result<R> {

@@ -6,7 +6,7 @@ use blindmesh_seal::{BatchRef, MachineId, ObjectId};
 use blindmesh_store::Shelf;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Key, Object, Snapshot};
+use crate::catalog::{Key, Object, Snapshot, is_unsent};
 use crate::layout::{Layout, Version, each_version};
 use crate::visibility::{Latest, Visibility};
 use crate::{Reader, Result, Stat};
@@ -108,7 +108,7 @@ impl Listing {
     /// The next few thousand objects, or `None` at the end.
     pub async fn next_page(&mut self) -> Result<Option<Vec<Listed>>> {
         if self.after.is_none() {
-            self.reader.update_catalog().await?;
+            self.reader.update_catalog(&self.prefix).await?;
         }
         let (reader, prefix) = (self.reader.clone(), self.prefix.clone());
         let after = self.after.clone().unwrap_or_else(|| Key::before(&prefix));
@@ -164,6 +164,9 @@ fn has_opened_twin(
 
 impl Reader {
     fn describe(&self, objects: Vec<Object>, visibility: &Visibility) -> Vec<Listed> {
+        let unreleased = self.0.host.outbox().map_or(0..0, |outbox| outbox.cursor().position..outbox.end());
+        let is_in_outbox =
+            |it: &Object| it.producer() == self.0.signer.id() && unreleased.contains(&it.position());
         let mut batches = BTreeMap::new();
         let mut holding = |batch: &BatchRef| {
             *batches.entry(*batch).or_insert_with(|| {
@@ -178,8 +181,13 @@ impl Reader {
             producer: object.producer(),
             size: object.details.size,
             time_ns: object.key.is_named().then_some(object.details.time_ns),
-            held: object.all_batches().any(|batch| holding(batch).0),
-            copies: object.all_batches().map(|batch| holding(batch).1).max().unwrap_or(0),
+            held: is_in_outbox(&object) || object.all_batches().any(|batch| holding(batch).0),
+            copies: object
+                .all_batches()
+                .filter(|batch| !is_unsent(batch))
+                .map(|batch| holding(batch).1)
+                .max()
+                .unwrap_or(0),
             suspect: visibility.is_suspect(&object),
             retracted: visibility.is_retracted(&object),
             name: object.key.is_named().then(|| object.key.name.clone()),

@@ -14,6 +14,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
 use crate::canvass::Verdict;
+use crate::catalog::is_unsent;
 use crate::intake::folder_of;
 use crate::keys::Shut;
 use crate::seeds::Effort;
@@ -101,6 +102,15 @@ impl Reader {
 
     async fn open_at(&self, located: &Located, (batch, index): (BatchRef, u32)) -> Result<Opened> {
         let id = located.id;
+        if is_unsent(&batch) {
+            if let Some(opened) = self.open_in_outbox(id, batch.first).await? {
+                return Ok(opened);
+            }
+            let published = self.locate(id).await?;
+            let place =
+                published.places.iter().find(|(batch, _)| !is_unsent(batch)).ok_or(Error::Unlisted(id))?;
+            return Box::pin(self.open_at(&published, *place)).await;
+        }
         let batch = match self.listed_batch(&batch, id) {
             Err(Error::Unlisted(_)) => {
                 let folder = folder_of(&self.0.host.roster(), batch.producer) + "/";

@@ -1,26 +1,24 @@
 //! Finding what a name or an id stands for, while the archives are asked whether there is anything newer.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use blindmesh_seal::{Label, ObjectId};
 use futures_util::future::join;
 
-use crate::file::Source;
 use crate::intake::folder_of;
 use crate::layout::Layout;
 use crate::object::{Located, Opened};
-use crate::{Contents, Doubts, Error, File, Reader, Result, Stat, Target};
+use crate::{Absence, Contents, Doubts, Error, File, Reader, Result, Stat, Target};
 
 impl Reader {
     /// Finds a name or an id. A node that cannot be sure that it is missing says that it is behind.
     pub async fn open(&self, target: &Target) -> Result<File> {
-        if let Some(file) = self.open_unsent(target).await? {
-            return Ok(file);
-        }
         match target {
             Target::Id(id) => self.open_id(*id).await,
-            Target::Name(name) => self.open_checked(name, &self.check(name).await?).await,
+            Target::Name(name) => match self.open_unsent(name).await? {
+                Some(file) => Ok(file),
+                None => self.open_checked(name, &self.check(name).await?).await,
+            },
             Target::Version(name, id) => self.open_version(name, *id).await,
         }
     }
@@ -49,15 +47,8 @@ impl Reader {
         Ok((file, contents))
     }
 
-    /// Opens a file that has just been listed, given the listing's doubts.
-    pub async fn open_listed(&self, name: &str, doubts: &Doubts) -> Result<File> {
-        match self.open_unsent(&Target::Name(name.to_owned())).await? {
-            Some(file) => Ok(file),
-            None => self.open_checked(name, doubts).await,
-        }
-    }
-
-    async fn open_checked(&self, name: &str, doubts: &Doubts) -> Result<File> {
+    /// Opens the latest version of a name, given the doubts of a [`check`](Self::check) that covered it.
+    pub async fn open_checked(&self, name: &str, doubts: &Doubts) -> Result<File> {
         let wanted = name.to_owned();
         let found =
             self.query(move |snapshot, visibility| Layout::named(&wanted, snapshot, visibility)).await;
@@ -66,7 +57,7 @@ impl Reader {
         match found {
             Ok(Some(layout)) => {
                 let doubts = self.accept(layout.doubts_among(&doubts))?;
-                Ok(File::new(self, Source::Catalog(layout), doubts))
+                Ok(File::new(self, layout, doubts))
             }
             Ok(None) => Err(self.not_found(name.to_owned(), doubts)),
             Err(hidden @ Error::Hidden(_)) => self.accept(doubts).and(Err(hidden)),
@@ -74,12 +65,14 @@ impl Reader {
         }
     }
 
-    /// Objects move from the outbox to the store, so looking here first misses none. Nothing under this
-    /// machine's name is later than what it has yet to send, so no archive need be asked.
-    async fn open_unsent(&self, target: &Target) -> Result<Option<File>> {
-        let found = self.find_in_outbox(target).await?;
-        let source = found.map(|object| Source::Outbox(self.stat_of(&object), Arc::new(object)));
-        Ok(source.map(|source| File::new(self, source, Doubts::default())))
+    /// Nothing under this machine's name is later than what it has yet to send, so no archive need be asked.
+    async fn open_unsent(&self, name: &str) -> Result<Option<File>> {
+        let has_unsent =
+            self.may_be_own(name) && self.0.host.outbox().is_some_and(|outbox| outbox.pending() > 0);
+        if !has_unsent || self.update_catalog(name).await?.is_some() {
+            return Ok(None);
+        }
+        Ok(self.open_checked(name, &Doubts::default()).await.ok().filter(File::is_unsent))
     }
 
     /// An id stands for the same bytes for ever, so the archives are asked only if it is not known.
@@ -89,11 +82,14 @@ impl Reader {
             let doubts = self.check("").await?;
             located = self.locate(id).await?;
             if located.places.is_empty() {
-                return Err(self.not_found(id.to_string(), doubts.without_sealed()));
+                return Err(self.not_found(
+                    id.to_string(),
+                    doubts.without(&Absence::Sealed).without(&Absence::Reported).without(&Absence::Lost),
+                ));
             }
         }
         let layout = Layout::whole(self.stat_of(&self.open_object(&located).await?), located);
-        Ok(File::new(self, Source::Catalog(layout), Doubts::default()))
+        Ok(File::new(self, layout, Doubts::default()))
     }
 
     async fn open_version(&self, name: &str, id: ObjectId) -> Result<File> {
@@ -102,11 +98,11 @@ impl Reader {
             self.query(move |snapshot, visibility| Layout::version(&wanted, id, snapshot, visibility));
         let layout = found.await?.ok_or_else(|| self.not_found(format!("version {id} of {name}"), doubts))?;
         let gaps = layout.doubts_among(&Doubts::default());
-        Ok(File::new(self, Source::Catalog(layout), gaps))
+        Ok(File::new(self, layout, gaps))
     }
 
-    async fn locate(&self, id: ObjectId) -> Result<Located> {
-        self.update_catalog().await?;
+    pub(crate) async fn locate(&self, id: ObjectId) -> Result<Located> {
+        self.update_catalog("").await?;
         Ok(Located { id, places: self.query(move |snapshot, _| snapshot.places(&id)).await? })
     }
 

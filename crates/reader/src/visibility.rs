@@ -87,6 +87,7 @@ impl<'a> Visibility<'a> {
     /// One trusted batch clears an object, whatever its twins are.
     pub fn is_suspect(&self, object: &Object) -> bool {
         self.roster.standing(object.producer()) != Standing::Member
+            && !object.is_unsent()
             && object.batches.iter().all(|batch| self.is_suspect_batch(batch))
     }
 

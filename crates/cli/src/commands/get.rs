@@ -252,7 +252,7 @@ struct Begun {
 }
 
 async fn begin(reader: &Reader, listed: Stat, doubts: &Doubts) -> (Heading, Result<Begun>) {
-    match reader.open_listed(&listed.name, doubts).await {
+    match reader.open_checked(&listed.name, doubts).await {
         Ok(file) => {
             // It may have grown since it was listed.
             let stretches = stretches(reader, &file, 0..file.stat().size);

@@ -1,11 +1,10 @@
 //! `ls`: every object that the node knows of, streamed a page at a time.
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::mem;
 
 use anyhow::Result;
-use blindmesh_node::{KnownObject, Node, Role};
+use blindmesh_node::{Absence, KnownObject, Node, Role};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
@@ -66,7 +65,8 @@ impl Args {
         let doubts = reader.check(&self.prefix).await?;
         // Each object that cannot be opened gets a line, if the prefix takes in its whole folder.
         let shows_sealed = !self.prefix.trim_end_matches('/').contains('/');
-        let verdict = reader.accept(if shows_sealed { doubts.without_sealed() } else { doubts.clone() });
+        let lacks = doubts.clone().without(&Absence::Reported);
+        let verdict = reader.accept(if shows_sealed { lacks.without(&Absence::Sealed) } else { lacks });
         if verdict.is_ok() {
             output.warn(&doubts.to_string()).await?;
         }
@@ -75,29 +75,13 @@ impl Args {
     }
 
     async fn list_objects(&self, node: &Node, output: &mut Output) -> Result<()> {
-        // The catalog learns of this node's own objects only once they are published.
-        let me = node.name_of(node.id());
-        let may_be_own = self.matches(&me) || self.prefix.starts_with(&me);
-        let (own, mut own_names) = match may_be_own {
-            true => (node.unreplicated().await?, node.reader()?.unreplicated_names().await?),
-            false => Default::default(),
-        };
-        let mut unlisted: BTreeMap<_, _> = own.into_iter().map(|object| (object.id, object)).collect();
         let mut listing = node.reader()?.objects(&self.prefix);
         while let Some(page) = listing.next_page().await? {
             for listed in page {
                 let blindmesh_node::Listed { id, size, held, copies, suspect, name, retracted, .. } = listed;
                 let producer = node.name_of(listed.producer);
-                let held = unlisted.remove(&id).is_some() || held;
                 let object = KnownObject { id, producer, size, held, copies, suspect };
                 output.message(&Line { object, name, retracted }).await?;
-            }
-        }
-        for object in unlisted.into_values() {
-            let (name, size) = own_names.remove(&object.id).unzip();
-            let object = KnownObject { size: size.unwrap_or(object.size), ..object };
-            if name.as_ref().map_or(self.matches(&me), |name| name.starts_with(&self.prefix)) {
-                output.message(&Line { object, name, retracted: false }).await?;
             }
         }
         Ok(())

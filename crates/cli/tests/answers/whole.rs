@@ -273,8 +273,14 @@ fn recover_read_finds_any_batch_that_has_rotted_and_writes_the_rest() -> Result<
         let kept = saved.iter().enumerate().filter(|(index, _)| *index != lost);
         kept.map(|(_, (name, text))| (name.to_string(), text.to_string())).collect()
     };
-    let (code, files, _) = rescue(&mesh, &[])?;
+    let (code, files, said) = rescue(&mesh, &[])?;
     assert_eq!((code, files), (0, latest_without(0)));
+    assert!(said.contains("Left out 1 earlier version"), "{said}");
+    let (code, files, said) = rescue(&mesh, &["--versions"])?;
+    assert_eq!(
+        (code, Vec::from_iter(files.into_values()), &*said),
+        (0, ["3", "new", "old", "12 mm"].map(String::from).into(), "")
+    );
 
     for (lost, start) in starts[..saved.len()].iter().enumerate() {
         spoil(&last_segment(archive), start + 60, 8)?;

@@ -154,14 +154,20 @@ fn names_that_clash_or_would_lead_outside_cost_only_themselves() {
 }
 
 #[test]
-fn getting_a_folder_warns_of_files_that_were_saved_here_and_not_yet_sent() {
+fn a_folder_has_the_files_that_were_saved_here_and_not_yet_sent() {
     let fleet = Fleet::running(BINARY, 0, 3, 1).unwrap();
     let (analyst, out) = (&fleet["analyst-0"], fleet.root().join("out"));
-    analyst.put_replicated("sent/a", b"1.42").unwrap();
-    fleet["archive-0"].kill();
-    analyst.put("unsent/b", b"1.57").unwrap();
-    for (prefix, is_warned) in [("", true), ("analyst-0/", true), ("analyst-0/sent/", false)] {
-        let get = run(analyst.command(["get", "-r", prefix, "-o", out.to_str().unwrap()]), b"");
-        assert_eq!(String::from_utf8_lossy(&get.stderr).contains("on the way"), is_warned, "{get:?}");
+    analyst.put_replicated("level", b"1.42").unwrap();
+    ["archive-0", "archive-1"].iter().for_each(|archive| fleet[archive].kill());
+    for (version, text) in (2..).zip(["1.57", "1.61"]) {
+        analyst.put("level", text.as_bytes()).unwrap();
+        analyst.output(analyst.command(["get", "-r", "", "-o", out.to_str().unwrap()])).unwrap();
+        assert_eq!(fs::read_to_string(out.join("analyst-0/level")).unwrap(), text);
+        assert_eq!(analyst.ls().unwrap().len(), version);
     }
+
+    ["archive-0", "archive-1"].iter().for_each(|archive| fleet[archive].start().unwrap());
+    analyst.sync().unwrap();
+    assert_eq!((analyst.ls().unwrap().len(), analyst.get("analyst-0/level").unwrap()), (3, b"1.61".into()));
+    analyst.output(analyst.command(["verify"])).unwrap();
 }

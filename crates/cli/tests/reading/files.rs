@@ -123,5 +123,12 @@ async fn an_appended_file_reads_whole_through_repeats_and_rotation_but_never_acr
     let page = reader.browse(Browse { limit: 10, ..Browse::default() }).await?;
     assert_eq!(page.files.iter().map(|file| file.size).collect::<Vec<_>>(), [3, 6, 6]);
     tokio::join!(gateway.shutdown(), analyst.shutdown());
+    drop((reader, analyst));
+
+    for (flag, code, text) in [("--range=0-", 3, ""), ("--range=-2", 0, "ef"), ("--stale", 0, "abef")] {
+        let output = fleet["analyst-0"].plain_command(["get", "gateway-0/torn", flag]).output()?;
+        assert_eq!((output.status.code(), &output.stdout[..]), (Some(code), text.as_bytes()), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("gap: bytes 2 to 4"), "{output:?}");
+    }
     Ok(())
 }

@@ -283,7 +283,7 @@ def an_analyst_that_loses_touch_answers_only_if_told_to_take_what_is_at_hand():
         assert doubt(analyst.head_object(**level)) == "behind"
         analyst.put_object(Bucket=BUCKET, Key="analyst-0/notes", Body=b"dry")
         for listing in [analyst.list_objects, analyst.list_objects_v2]:
-            assert doubt(listing(Bucket=BUCKET)) == "behind, unsent"
+            assert [file["Key"] for file in listing(Bucket=BUCKET)["Contents"]] == ["analyst-0/notes", "gateway-0/level.csv"]
             assert doubt(listing(Bucket=BUCKET, Prefix="gateway-0/")) == "behind"
 
 

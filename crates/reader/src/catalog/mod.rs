@@ -10,6 +10,7 @@ mod query;
 mod row;
 #[cfg(test)]
 mod tests;
+mod unsent;
 mod writer;
 
 use std::path::{Path, PathBuf};
@@ -21,12 +22,13 @@ use rusqlite::Connection;
 
 pub(crate) use query::Snapshot;
 pub(crate) use row::{Key, Object};
+pub(crate) use unsent::is_unsent;
 pub(crate) use writer::{Arrival, Described, Station, Writer};
 
 use crate::{Error, Result};
 
 /// A catalog of any other version is rebuilt.
-const SCHEMA_VERSION: i64 = 3;
+const SCHEMA_VERSION: i64 = 4;
 
 /// Connections beyond these are closed after their query.
 const MAX_IDLE_CONNECTIONS: usize = 4;

@@ -6,7 +6,7 @@ use blindmesh_seal::{BatchRef, EraId, MAX_BATCH_OBJECTS, MachineId, ObjectId};
 use rusqlite::{OptionalExtension, Params, Transaction, params};
 
 use super::row::{Key, Object, parse_batch};
-use super::{eras, hashes};
+use super::{eras, hashes, is_unsent, unsent};
 use crate::versions::{History, Rank};
 use crate::{Error, Result};
 
@@ -130,7 +130,11 @@ impl<'a> Snapshot<'a> {
             let batch = self.batches("WHERE b.number = ?", [entry.batch])?.pop();
             Ok((batch.ok_or(Error::CatalogDamaged)?.1, entry.item))
         };
-        hashes::find(&self.db, hashes::prefix(id))?.into_iter().map(place).collect()
+        let entries = hashes::find(&self.db, hashes::prefix(id))?;
+        if entries.is_empty() {
+            return Ok(Vec::from_iter(unsent::find(&self.db, id)?.map(|batch| (batch, 0))));
+        }
+        entries.into_iter().map(place).collect()
     }
 
     /// The other batches that share a position with this one, and whose labels have been opened.
@@ -185,7 +189,8 @@ impl<'a> Snapshot<'a> {
     fn sum_of_objects(&self) -> Result<Wrapping<i64>> {
         let mut sum = Wrapping(0);
         self.scan(&Key::before(""), |Object { key, batches, .. }| {
-            sum += Wrapping(hashes::prefix(&key.id) ^ key.position) * Wrapping(batches.len() as i64);
+            let entries = batches.iter().filter(|batch| !is_unsent(batch)).count();
+            sum += Wrapping(hashes::prefix(&key.id) ^ key.position) * Wrapping(entries as i64);
             Ok(true)
         })?;
         Ok(sum)

@@ -4,6 +4,7 @@
 use blindmesh_seal::{BatchId, BatchRef, EraId, Label, MachineId, ObjectId, Part};
 use minicbor::{Decode, Encode};
 
+use super::unsent::{self, is_unsent};
 use crate::versions::Rank;
 use crate::{Error, Result};
 
@@ -111,11 +112,18 @@ impl Object {
         if details.file() != row.get(11)? {
             return Err(Error::CatalogDamaged);
         }
+        let batch =
+            if is_unsent(&batch) { unsent::at(batch.producer, key.position.unsigned_abs()) } else { batch };
         Ok((Self { key, details, batches: vec![batch], twins: Vec::new() }, row.get(12)?))
     }
 
     pub fn producer(&self) -> MachineId {
         self.batches[0].producer
+    }
+
+    /// Whether it is still in this machine's outbox.
+    pub fn is_unsent(&self) -> bool {
+        is_unsent(&self.batches[0])
     }
 
     pub fn position(&self) -> u64 {

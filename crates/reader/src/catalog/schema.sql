@@ -38,6 +38,8 @@ CREATE TABLE objects (
 ) WITHOUT ROWID;
 -- A file that is renamed goes on under its new name, so its parts are found by its number.
 CREATE INDEX parts ON objects (file) WHERE file IS NOT NULL;
+-- See unsent.rs.
+CREATE INDEX unsent ON objects (position) WHERE batch = 0;
 
 -- Where to find the ids that start with these eight bytes. See hashes.rs.
 CREATE TABLE hashes (

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use blindmesh_seal::{BatchRef, CapsuleId, Era, Label, MachineId, ObjectId};
+use blindmesh_seal::{BatchRef, CapsuleId, Era, EraId, Label, MAX_POSITION, MachineId, ObjectId};
 use blindmesh_store::Cursor;
 use rusqlite::{Connection, OptionalExtension, params};
 
-use super::eras;
 use super::hashes::{self, Entry, Merge};
 use super::row::{Details, Key};
+use super::{eras, unsent};
 use crate::versions::Rank;
 use crate::{Error, Result};
 
@@ -55,6 +55,8 @@ pub(crate) struct Writer {
     db: Connection,
     producers: Producers,
     merge: Option<Merge>,
+    /// This machine, if it has rows for what is in its outbox, and the position up to which it has.
+    unsent: Option<(MachineId, u64)>,
 }
 
 /// The `producers` table: each one's number, and its station.
@@ -74,7 +76,9 @@ impl Writer {
                 Ok((MachineId::from_bytes(row.get(0)?), (row.get(1)?, station)))
             })?
             .collect::<Result<_, _>>()?;
-        Ok(Self { db, producers, merge: None })
+        // The outbox may not be the one that they came from.
+        unsent::drop_within(&db, 0, MAX_POSITION)?;
+        Ok(Self { db, producers, merge: None, unsent: None })
     }
 
     /// The store's cursor, as of the last batch taken in.
@@ -103,6 +107,9 @@ impl Writer {
             if *station != arrival.station {
                 return Err(Error::CatalogDamaged);
             }
+            if self.unsent.is_some_and(|(own, _)| own == id) {
+                unsent::replace_by(&db, &arrival)?;
+            }
             add_batch(&db, *producer, arrival, &mut new_hashes)?;
         }
         hashes::insert(&db, new_hashes)?;
@@ -113,6 +120,29 @@ impl Writer {
         db.commit()?;
         self.producers.append(&mut new_producers);
         Ok(())
+    }
+
+    /// The position in the outbox from which it has yet to be added.
+    pub fn unsent_end(&self) -> u64 {
+        self.unsent.map_or(0, |(_, end)| end)
+    }
+
+    /// Adds a cut from the outbox. One that stayed sealed is left to be added again, with all after it.
+    pub fn add_unsent(&mut self, cut: Arrival, is_all_open: bool) -> Result<()> {
+        let (own, end) = (cut.batch.producer, if is_all_open { cut.batch.end() } else { self.unsent_end() });
+        if !self.producers.contains_key(&own) {
+            self.producers.insert(own, add_producer(&self.db, own, &cut.station)?);
+        }
+        let db = self.db.transaction()?;
+        unsent::add(&db, self.producers[&own].0, cut)?;
+        db.commit()?;
+        self.unsent = Some((own, end));
+        Ok(())
+    }
+
+    /// Drops what the outbox has let go of. All that was published must have been added.
+    pub fn drop_released(&mut self, released: u64) -> Result<()> {
+        self.unsent.map_or(Ok(()), |_| unsent::drop_within(&self.db, 0, released))
     }
 
     /// Does a little of the work that can wait. False if there is none.
@@ -186,18 +216,31 @@ fn unseal_batch(db: &Connection, number: i64, Arrival { batch, station, .. }: &A
 
 fn add_objects(db: &Connection, number: i64, arrival: Arrival) -> Result<()> {
     let Arrival { batch, era, station, objects, .. } = arrival;
-    let mut insert = db.prepare_cached("INSERT OR IGNORE INTO objects VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
+    let add = |(position, object)| {
+        add_object(db, (number, &batch), &station, era.map(|era| era.id), position, object)
+    };
+    batch.positions().zip(objects).try_for_each(add)
+}
+
+pub(super) fn add_object(
+    db: &Connection,
+    (number, batch): (i64, &BatchRef),
+    station: &Station,
+    era: Option<EraId>,
+    position: u64,
+    Described { id, size, label }: Described,
+) -> Result<()> {
+    let ranked = |label| Rank::new(station.place, era, label, size);
+    let rank @ Rank { tier, major, minor } = label.as_ref().map_or(Rank::NAMELESS, ranked);
+    let label = label.unwrap_or_default();
+    let name = [&station.name, "/", &label.name].concat();
+    let (key, details) =
+        (Key { name, rank, position: position.cast_signed(), id }, Details::new(size, label));
     let mut encoded = Vec::new();
-    for (position, Described { id, size, label }) in batch.positions().zip(objects) {
-        let ranked = |label| Rank::new(station.place, era.map(|era| era.id), label, size);
-        let rank @ Rank { tier, major, minor } = label.as_ref().map_or(Rank::NAMELESS, ranked);
-        let label = label.unwrap_or_default();
-        let name = [&station.name, "/", &label.name].concat();
-        let (key, details) =
-            (Key { name, rank, position: position.cast_signed(), id }, Details::new(size, label));
-        details.encode(&key, &batch, &mut encoded);
-        let (id, file) = (id.as_bytes(), details.file());
-        insert.execute(params![key.name, tier, major, minor, position, id, number, file, encoded])?;
-    }
-    Ok(())
+    details.encode(&key, batch, &mut encoded);
+    let row = params![key.name, tier, major, minor, position, id.as_bytes(), number, details.file(), encoded];
+    Ok(db
+        .prepare_cached("INSERT OR IGNORE INTO objects VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)")?
+        .execute(row)
+        .map(drop)?)
 }

@@ -23,7 +23,7 @@ use self::chains::Chains;
 use self::shelf::{Ciphertext, Shelf};
 use crate::catalog::Catalog;
 use crate::intake::describe;
-use crate::layout::Layout;
+use crate::layout::{Layout, each_version};
 use crate::object::Located;
 use crate::slices::{Joiner, Shape, stretches};
 use crate::visibility::{Latest, Visibility};
@@ -52,11 +52,13 @@ pub struct Salvage {
     _scratch: TempDir,
 }
 
-/// What one name stands for in a [`Salvage`].
+/// One version of a name in a [`Salvage`].
 pub enum Salvaged<'a> {
     /// Its latest trusted version.
     File(SalvagedFile<'a>),
-    /// All its versions are suspect or retracted.
+    /// Another trusted version, named by the id of its object or its last part.
+    Earlier(ObjectId),
+    /// A version that is suspect or retracted.
     Hidden,
 }
 
@@ -97,33 +99,51 @@ impl Salvage {
         self.doubts.under(prefix)
     }
 
-    /// Visits every name that starts with `prefix`, in order.
+    /// Visits every name that starts with `prefix`, in order: first its latest version, and then the others.
     pub fn each_name<E: From<Error>>(
         &self,
         prefix: &str,
-        mut visit: impl FnMut(Salvaged<'_>) -> Result<(), E>,
+        mut visit: impl FnMut(&str, Salvaged<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut from = prefix.to_owned();
         let next = |from: &str| self.catalog.read(|snapshot| snapshot.first_name(from));
         while let Some(name) = next(&from)?.filter(|name| name.starts_with(prefix)) {
-            self.resolve(&name)?.map_or(Ok(()), &mut visit)?;
+            self.resolve(&name)?.into_iter().try_for_each(|found| visit(&name, found))?;
             from = name + "\0";
         }
         Ok(())
     }
 
-    fn resolve(&self, name: &str) -> Result<Option<Salvaged<'_>>> {
+    /// A version that [`each_name`](Self::each_name) has named.
+    pub fn version(&self, name: &str, id: ObjectId) -> Result<SalvagedFile<'_>> {
+        let layout = self.catalog.read(|snapshot| Layout::version(name, id, snapshot, &self.visibility()))?;
+        Ok(SalvagedFile { salvage: self, layout: layout.ok_or(Error::NotIntact(id))? })
+    }
+
+    fn resolve(&self, name: &str) -> Result<Vec<Salvaged<'_>>> {
+        let visibility = self.visibility();
+        self.catalog.read(|snapshot| {
+            let latest = match visibility.latest(snapshot, name)? {
+                Latest::Visible(latest) => latest,
+                Latest::Hidden => return Ok(vec![Salvaged::Hidden]),
+                Latest::None => return Ok(Vec::new()),
+            };
+            let layout = Layout::latest(&latest, snapshot, &visibility)?;
+            let mut found = vec![Salvaged::File(SalvagedFile { salvage: self, layout })];
+            each_version(name, snapshot, &visibility, |last| {
+                let is_hidden = visibility.is_hidden(&last);
+                let version = if is_hidden { Salvaged::Hidden } else { Salvaged::Earlier(last.key.id) };
+                found.extend((last.key != latest.key).then_some(version));
+                Ok(true)
+            })?;
+            Ok(found)
+        })
+    }
+
+    fn visibility(&self) -> Visibility<'_> {
         let is_suspect =
             |batch: &BatchRef| self.trusted.as_ref().is_some_and(|trusted| !trusted.contains(&batch.id));
-        let visibility = Visibility::judging(self.roster.clone(), is_suspect);
-        self.catalog.read(|snapshot| match visibility.latest(snapshot, name)? {
-            Latest::Visible(latest) => {
-                let layout = Layout::latest(&latest, snapshot, &visibility)?;
-                Ok(Some(Salvaged::File(SalvagedFile { salvage: self, layout })))
-            }
-            Latest::Hidden => Ok(Some(Salvaged::Hidden)),
-            Latest::None => Ok(None),
-        })
+        Visibility::judging(self.roster.clone(), is_suspect)
     }
 
     /// Fills the catalog, and returns what the folder lacks.

@@ -49,6 +49,8 @@ pub struct Absent {
     producer: MachineId,
     /// From the first of their positions to the last, if that says what was written after them.
     span: Option<Range<u64>>,
+    /// Where an outbox begins that came after all of them.
+    pub(super) next_outbox: Option<u64>,
 }
 
 /// Why objects are absent.
@@ -56,8 +58,10 @@ pub struct Absent {
 pub enum Absence {
     /// Their producer has sent later ones first.
     OnTheirWay,
-    /// They rotted on their producer, or it was removed, before it could send them.
+    /// They rotted on their producer, or it was removed or wiped, before it could send them.
     Lost,
+    /// Archives say that their producer has reported them lost. Its log does not show that yet.
+    Reported,
     /// They are lost, and this machine's operator has said that it is known.
     WrittenOff,
     /// Archives claim them, and none of those has handed them over.
@@ -95,7 +99,7 @@ impl Doubt {
             Self::Damaged(_) => "damaged",
             Self::Absent(absent) => match absent.why {
                 Absence::OnTheirWay => "unsent",
-                Absence::Lost | Absence::WrittenOff => "lost",
+                Absence::Lost | Absence::Reported | Absence::WrittenOff => "lost",
                 Absence::Unfetched | Absence::Unstored(_) => "behind",
                 Absence::Sealed => "sealed",
                 Absence::NotInFolder => "damaged",
@@ -107,7 +111,7 @@ impl Doubt {
 impl Absent {
     /// None so far.
     pub(crate) fn new(roster: &Roster, producer: MachineId, why: Absence) -> Self {
-        Self { folder: folder_of(roster, producer), objects: 0, why, producer, span: None }
+        Self { folder: folder_of(roster, producer), objects: 0, why, producer, span: None, next_outbox: None }
     }
 
     pub(crate) fn add(&mut self, positions: Range<u64>) {
@@ -129,7 +133,9 @@ impl Absent {
     /// Whether all were written before the object at this place, so that none can be a later version of it.
     fn precedes(&self, (producer, position): (MachineId, u64)) -> bool {
         let is_before = |span: &Range<u64>| span.end <= position && position - span.start < ONE_OUTBOX;
-        producer == self.producer && self.span.as_ref().is_some_and(is_before)
+        let has_it = |start: u64| (start..start + ONE_OUTBOX).contains(&position);
+        producer == self.producer
+            && (self.span.as_ref().is_some_and(is_before) || self.next_outbox.is_some_and(has_it))
     }
 }
 
@@ -149,10 +155,10 @@ impl Doubts {
         self.iter().any(|doubt| matches!(doubt, Doubt::Removed | Doubt::Offline))
     }
 
-    /// Leaves out those about objects that could not be opened, for a listing that shows them as such.
-    pub fn without_sealed(&self) -> Self {
-        let is_sealed = |doubt: &&Doubt| matches!(doubt, Doubt::Absent(Absent { why: Absence::Sealed, .. }));
-        self.iter().filter(|doubt| !is_sealed(doubt)).cloned().collect()
+    /// Leaves out those about objects that are absent for this reason.
+    pub fn without(mut self, why: &Absence) -> Self {
+        self.0.retain(|doubt| !matches!(doubt, Doubt::Absent(absent) if absent.why == *why));
+        self
     }
 
     /// Whether something that was saved for good could exist, and not have been found.
@@ -264,7 +270,7 @@ impl Display for Absent {
         write!(f, "At least {objects} {noun} of {folder} {are} ")?;
         match why {
             Absence::OnTheirWay => f.write_str("still on the way from it."),
-            Absence::Lost => f.write_str(
+            Absence::Lost | Absence::Reported => f.write_str(
                 "lost, having never left it. Any of its older files may be short, or an old version. \
                  On an analyst, `blindmesh write-off` accepts that.",
             ),

@@ -15,9 +15,9 @@ use blindmesh_sync::{Engine, Fault};
 use super::{Absence, Absent, Doubt, producers_under};
 use crate::{Reader, Result};
 
-/// No outbox numbers this many objects. Each starts at a random one of 2^62 positions, so two positions that
-/// are closer than this are one outbox's, but for a chance in a billion.
-pub(super) const ONE_OUTBOX: u64 = 1 << 31;
+/// Each outbox starts at a random one of 2^48 positions. So two positions that are closer than this are one
+/// outbox's, but for one chance in eight million. A gateway takes thirty years to save so many.
+pub(super) const ONE_OUTBOX: u64 = 1 << 24;
 
 /// The store's file of the losses that this machine's operator knows of.
 const WRITTEN_OFF_FILE: &str = "holes-written-off";
@@ -28,6 +28,8 @@ pub(crate) struct Hole {
     pub positions: Range<u64>,
     /// Whether its producer went on without them, and so will never send them.
     pub is_loss: bool,
+    /// Where the outbox that its producer has now begins, if that is a later one.
+    next_outbox: Option<u64>,
 }
 
 /// Each loss, by its producer and its first position.
@@ -43,24 +45,49 @@ pub(crate) fn holes_in(runs: &[Run]) -> impl Iterator<Item = Hole> {
             // Nothing says where an outbox began, so only the position before this run is known to be missing.
             None => run.base.and(run.start.checked_sub(1))?,
         };
-        (start < run.start).then(|| Hole { positions: start..run.start, is_loss: run.base.is_none() })
+        (start < run.start).then(|| Hole {
+            positions: start..run.start,
+            is_loss: run.base.is_none(),
+            next_outbox: None,
+        })
     })
 }
 
 /// The holes in a producer's log, as this node lists it.
 fn holes_of(engine: &mut Engine, producer: MachineId) -> Vec<Hole> {
-    // No archive takes any more from a machine that is out, so its backlog will never come.
-    let is_out = engine.roster().member(producer).is_none();
     let has_reported = engine.has_reported(producer, Fault::SavedLost);
+    let mut holes: Vec<_> = holes_in(engine.store().runs(Shelf::Listed, producer)).collect();
+    if !holes.is_empty() {
+        // Backlog will never come from a machine that is out, or from a disk that has been wiped.
+        let (is_out, present) =
+            (engine.roster().member(producer).is_none(), present_outbox(engine.store(), producer));
+        for hole in &mut holes {
+            hole.next_outbox = present.filter(|start| start.abs_diff(hole.positions.end) >= ONE_OUTBOX);
+            hole.is_loss |= is_out || hole.next_outbox.is_some();
+        }
+    }
     let runs = engine.store().runs(Shelf::Listed, producer);
-    let mut holes: Vec<_> =
-        holes_in(runs).map(|hole| Hole { is_loss: hole.is_loss || is_out, ..hole }).collect();
     // Until it sends something later, only its report tells of a loss at the end of its log.
     if has_reported && !holes.iter().any(|hole| hole.is_loss) {
         let end = runs.iter().map(|run| run.end).max().unwrap_or(0);
-        holes.push(Hole { positions: end..end + 1, is_loss: true });
+        holes.push(Hole { positions: end..end + 1, is_loss: true, next_outbox: None });
     }
     holes
+}
+
+/// Where a producer's latest outbox begins, if it has had several.
+fn present_outbox(store: &mut Store, producer: MachineId) -> Option<u64> {
+    let runs = store.runs(Shelf::Listed, producer).to_vec();
+    let outboxes: Vec<_> = runs.chunk_by(|a, b| b.start.saturating_sub(a.end) < ONE_OUTBOX).collect();
+    let mut last_era = |runs: &[Run]| {
+        let batch = store.at(Shelf::Listed, producer, runs.last()?.end - 1).ok()?.pop()?;
+        Some(store.batch(&batch).ok()?.era()?.id)
+    };
+    let eras = outboxes
+        .iter()
+        .filter(|_| outboxes.len() > 1)
+        .filter_map(|runs| Some((last_era(runs)?, runs[0].start)));
+    eras.max().map(|(_, start)| start)
 }
 
 impl Reader {
@@ -74,12 +101,14 @@ impl Reader {
         let (roster, written_off, mut doubts) =
             (self.0.host.roster(), written_off.unwrap_or_default(), Vec::new());
         for (producer, holes) in holed {
+            let runs = self.runs_of(producer);
             let why = |hole: &Hole| match hole.is_loss {
                 false => Absence::OnTheirWay,
                 true if written_off.contains(&(producer, hole.positions.start)) => Absence::WrittenOff,
+                true if runs.iter().all(|run| run.end <= hole.positions.start) => Absence::Reported,
                 true => Absence::Lost,
             };
-            doubts.extend(doubts_about(&roster, producer, &self.runs_of(producer), &holes, why));
+            doubts.extend(doubts_about(&roster, producer, &runs, &holes, why));
         }
         doubts
     }
@@ -115,6 +144,7 @@ pub(crate) fn doubts_about(
     let mut absent = BTreeMap::new();
     for hole in holes {
         let entry = absent.entry(why(hole)).or_insert_with(|| Absent::new(roster, producer, why(hole)));
+        entry.next_outbox = hole.next_outbox.filter(|_| entry.objects == 0 || entry.next_outbox.is_some());
         entry.add(hole.positions.clone());
     }
     absent.into_values().filter_map(|absent| absent.located_in(runs).into_doubt()).collect()

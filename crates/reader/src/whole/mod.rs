@@ -52,7 +52,7 @@ impl Reader {
     /// an answer may still lack.
     pub async fn check(&self, prefix: &str) -> Result<Doubts> {
         let mut doubts = self.get_news(prefix).await?;
-        doubts.extend(self.update_catalog().await?);
+        doubts.extend(self.update_catalog(prefix).await?);
         let producers = producers_under(&self.0.host.roster(), prefix);
         let mut sealed = self.sealed(&producers).await?;
         if !sealed.is_empty() && !doubts.is_cut_off() {
@@ -62,7 +62,6 @@ impl Reader {
         doubts.extend(sealed);
         doubts.extend(self.holes(&producers));
         doubts.extend(self.rotten_under(prefix));
-        doubts.extend(self.unsent_under(prefix).await?);
         Ok(doubts)
     }
 
@@ -113,7 +112,7 @@ impl Reader {
         loop {
             let asked = producers_under(&self.0.host.roster(), prefix);
             // The catalog comes before the fetch, since it is in reading a batch that the store finds it rotten.
-            let (roll, settled) = join(self.roll_call(&asked), self.update_catalog()).await;
+            let (roll, settled) = join(self.roll_call(&asked), self.update_catalog(prefix)).await;
             settled?;
             let roster = self.0.host.roster();
             if roster.standing(self.0.signer.id()) != Standing::Member {
@@ -128,11 +127,18 @@ impl Reader {
         }
     }
 
-    pub(crate) async fn update_catalog(&self) -> Result<Option<Doubt>> {
-        match self.settle().await {
+    /// Has the catalog take in all that this machine has under a prefix.
+    pub(crate) async fn update_catalog(&self, prefix: &str) -> Result<Option<Doubt>> {
+        let updated =
+            if self.may_be_own(prefix) { self.list_own().await } else { self.settle().await.map(|()| None) };
+        match updated {
             Err(Error::CatalogStuck(why)) => Ok(Some(Doubt::Unindexed(why))),
-            settled => settled.map(|()| None),
+            updated => updated,
         }
+    }
+
+    pub(crate) fn may_be_own(&self, prefix: &str) -> bool {
+        may_hold(&folder_of(&self.0.host.roster(), self.0.signer.id()), prefix)
     }
 
     /// Tries sealed batches again. If they stay shut, a sync may bring the envelope that opens them.

@@ -55,7 +55,7 @@ struct Next {
 #[derive(Default)]
 pub(super) struct Roll {
     /// Each producer's runs, and who claims them. For an archive that did not answer, that is its last word.
-    pub claims: BTreeMap<MachineId, BTreeMap<Run, Vec<MachineId>>>,
+    pub claims: BTreeMap<MachineId, BTreeMap<Run, BTreeSet<MachineId>>>,
     pub answered: BTreeSet<MachineId>,
     /// Those that may have signed for something that they did not name: they are dark, or catching up.
     pub dark: BTreeSet<MachineId>,
@@ -66,8 +66,8 @@ pub(super) struct Roll {
 /// One archive's answer.
 struct Answer {
     is_caught_up: bool,
-    /// `None` if the engine has them.
-    runs: Option<Vec<(MachineId, Vec<Run>)>>,
+    /// None, if the engine follows them.
+    runs: Vec<(MachineId, Vec<Run>)>,
 }
 
 /// Where a call stands.
@@ -128,7 +128,7 @@ impl Roll {
 
     fn claim(&mut self, archive: MachineId, producer: MachineId, runs: &[Run]) {
         for run in runs.iter().filter(|run| run.start < run.end && run.end <= blindmesh_seal::MAX_POSITION) {
-            self.claims.entry(producer).or_default().entry(*run).or_default().push(archive);
+            self.claims.entry(producer).or_default().entry(*run).or_default().insert(archive);
         }
     }
 }
@@ -229,12 +229,14 @@ impl Reader {
             if !answer.is_some_and(|answer| answer.is_caught_up) && !roll.late.contains(&archive) {
                 roll.dark.insert(archive);
             }
-            match answer.and_then(|answer| answer.runs.as_ref()) {
-                Some(runs) => runs.iter().for_each(|(producer, runs)| roll.claim(archive, *producer, runs)),
-                None => self.0.host.with_engine(|engine, _| {
-                    producers.iter().for_each(|&id| roll.claim(archive, id, engine.claimed(archive, id)));
-                }),
-            }
+            answer
+                .iter()
+                .flat_map(|answer| &answer.runs)
+                .for_each(|(id, runs)| roll.claim(archive, *id, runs));
+            // An answer that was passed on is not signed, but the archive's last heartbeat was.
+            self.0.host.with_engine(|engine, _| {
+                producers.iter().for_each(|&id| roll.claim(archive, id, engine.claimed(archive, id)));
+            });
         }
         if roll.late.len() > spare(roll.dark.len()) {
             roll.dark.append(&mut roll.late);
@@ -263,7 +265,7 @@ impl Reader {
             }
             found.extend(runs.into_iter().map(|entry| (entry.producer, entry.runs)));
             if rest.is_empty() {
-                return Some(Answer { is_caught_up, runs: (!is_followed).then_some(found) });
+                return Some(Answer { is_caught_up, runs: found });
             }
             unanswered = rest;
         }

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::destination::Destination;
 use crate::local::Failure;
-use crate::output::{self, BAD, count, paint, printable, remark, say, say_json, size};
+use crate::output::{self, BAD, count, paint, printable, remark, say, say_json, short, size};
 
 #[derive(clap::Args)]
 pub struct Read {
@@ -27,6 +27,9 @@ pub struct Read {
     /// Also read what is suspect, as you must if a thief has removed every gateway
     #[arg(long)]
     suspect: bool,
+    /// Also write each name's earlier versions, as NAME@ID
+    #[arg(long)]
+    versions: bool,
 }
 
 /// Writes files, and counts what it comes across.
@@ -51,8 +54,16 @@ impl Read {
         let (destination, bar) = (Destination::new(&self.output), output::byte_bar("Reading", None));
         let mut rescue =
             Rescue { destination, bar, json, files: 0, bytes: 0, hidden: 0, failed: 0, is_damaged: false };
-        salvage.each_name(&self.prefix, |found| match found {
-            Salvaged::File(file) => rescue.write(&file),
+        let mut earlier = 0;
+        salvage.each_name(&self.prefix, |name, found| match found {
+            Salvaged::File(file) => rescue.write(name, &file),
+            Salvaged::Earlier(id) if self.versions => {
+                rescue.write(&format!("{name}@{}", short(id)), &salvage.version(name, id)?)
+            }
+            Salvaged::Earlier(_) => {
+                earlier += 1;
+                Ok(())
+            }
             Salvaged::Hidden => {
                 rescue.hidden += 1;
                 Ok(())
@@ -63,11 +74,11 @@ impl Read {
         if !json {
             say!("Wrote {} ({}) under {}", count(files, "file"), size(bytes), self.output.display())?;
         }
+        if earlier > 0 {
+            remark(format!("Left out {}: see --versions.", count(earlier, "earlier version")))?;
+        }
         if hidden > 0 {
-            remark(format!(
-                "Left out {} with only suspect or retracted versions: see --suspect.",
-                count(hidden, "name")
-            ))?;
+            remark(format!("Left out {}: see --suspect.", count(hidden, "suspect or retracted version")))?;
         }
         let doubts = salvage.check(&self.prefix);
         doubts.iter().try_for_each(remark)?;
@@ -88,8 +99,8 @@ impl Read {
 
 impl Rescue<'_> {
     /// One file's failure stops no other.
-    fn write(&mut self, file: &SalvagedFile<'_>) -> Result<()> {
-        let (name, size) = (&file.stat().name, file.stat().size);
+    fn write(&mut self, name: &str, file: &SalvagedFile<'_>) -> Result<()> {
+        let size = file.stat().size;
         let written = self.destination.write(name, |out| Ok(file.write_to(&mut self.bar.wrap_write(out))?));
         if let Err(error) = written {
             (self.failed, self.is_damaged) = (self.failed + 1, self.is_damaged || crate::is_lack(&error));
@@ -99,8 +110,11 @@ impl Rescue<'_> {
                 .suspend(|| writeln!(anstream::stderr(), "{} {said}", paint(BAD, "failed:")))?);
         }
         (self.files, self.bytes) = (self.files + 1, self.bytes + size);
+        let doubts = file.doubts();
+        let mut conflicts = doubts.iter().filter(|doubt| matches!(doubt, Doubt::Conflict(_)));
+        conflicts.try_for_each(|conflict| self.bar.suspend(|| remark(printable(&conflict.to_string()))))?;
         if self.json {
-            let doubts: Vec<_> = file.doubts().iter().map(Doubt::code).collect();
+            let doubts: Vec<_> = doubts.iter().map(Doubt::code).collect();
             say_json(&json!({"name": name, "size": size, "id": file.stat().id, "doubts": doubts}))?;
         }
         Ok(())
