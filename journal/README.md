@@ -54,6 +54,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [The command line](command-line.md) | How a command reaches its node; the dashboard |
 | [Alerts](alerts.md) | Raised where faults come from, and carried in a bit each |
 | [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |
+| [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
+| [Pins](pins.md) | Reading with no link, and what a thief gains by it |
 | [The watched folder](watched-folder.md) | A file is known by its bytes |
 
 ## Knowing that it works
