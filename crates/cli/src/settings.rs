@@ -91,8 +91,8 @@ pub struct Watch {
     /// Delete files once they are finished and saved
     #[arg(long)]
     watch_delete: bool,
-    /// Save new CSV and other files of lines as NAME.gz. Archives can tell more from compressed sizes
-    #[arg(long)]
+    /// No longer needed, and accepted so that old settings still work
+    #[arg(long, hide = true)]
     compress: bool,
 }
 
@@ -103,7 +103,6 @@ impl Watch {
             interval: self.watch_interval,
             finished_after: self.watch_finished_after,
             delete: self.watch_delete,
-            compress: self.compress,
         })
     }
 }

@@ -4,7 +4,6 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
@@ -117,7 +116,7 @@ fn a_file_rotated_while_the_gateway_is_off_keeps_its_last_lines_and_is_not_sent_
 
 #[test]
 fn kills_while_the_logger_writes_and_rotates_lose_no_row_and_repeat_none() -> Result<()> {
-    // With no pause between scans, some kills fall between a part's promise and its saving.
+    // With no pause between scans, some kills fall between a part's saving and its cursor's move.
     let site = Site::with_interval("0s", &[])?;
     let is_done = AtomicBool::new(false);
     let kill_again_and_again = || {
@@ -184,9 +183,9 @@ fn once_files_are_saved_and_deleted_a_stolen_gateway_holds_no_name_and_no_plaint
 fn the_cursor_of_a_live_file_holds_no_name_and_no_plaintext() -> Result<()> {
     let site = Site::new(&[])?;
     site.append("telltale.csv", "telltale\ntelltale, unended")?;
-    site.append("telltale\u{7}.csv", "a name that is refused, and logged\n")?;
+    site.append(&format!("telltale{}.csv", "\u{7}".repeat(240)), "a name that is refused\n")?;
     site.wait_to_read("telltale.csv", "telltale\n")?;
-    wait_until("the warning", || Ok(site.gateway().log().contains("control characters")))?;
+    wait_until("the warning", || Ok(site.gateway().log().contains("watch_unsaved")))?;
     site.gateway().kill();
     assert!(!files_under(&site.gateway().data_dir().join("watch")).is_empty());
     assert_no_telltale(site.gateway())
@@ -198,23 +197,6 @@ fn assert_no_telltale(node: &Node) -> Result<()> {
         let bytes = [path.as_os_str().as_encoded_bytes(), &fs::read(&path)?].concat();
         assert_eq!(memchr::memmem::find(&bytes, b"telltale"), None, "{}", path.display());
     }
-    Ok(())
-}
-
-#[test]
-fn a_compressed_file_that_grew_is_one_file_to_gzip() -> Result<()> {
-    let site = Site::new(&["--compress"])?;
-    let (copy, mut expected) = (site.fleet.root().join("copy.gz"), String::new());
-    for tag in ["first", "second", "third"] {
-        site.append("level.csv", &rows(tag, 5000))?;
-        expected += &rows(tag, 5000);
-        site.wait_for("level.csv.gz", |bytes| {
-            fs::write(&copy, bytes).unwrap();
-            let gzip = Command::new("gzip").arg("-dc").arg(&copy).output().unwrap();
-            gzip.status.success() && gzip.stdout == expected.as_bytes()
-        })?;
-    }
-    assert!(site.bytes_saved()? < expected.len() / 3);
     Ok(())
 }
 

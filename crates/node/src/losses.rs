@@ -23,9 +23,13 @@ impl Node {
         })
     }
 
+    /// Ends the `cloned` alert, until the next sign of a clone. Returns whether it stood.
+    pub fn write_off_clone(&self) -> bool {
+        self.with_engine(|engine, _| engine.write_off_clone())
+    }
+
     /// Ends the `saved_lost` alert, until the next loss. Returns how many objects that writes off.
     pub async fn write_off_saved(&self) -> Result<u64> {
-        self.with_engine(|engine, _| engine.write_off_clone());
         let Some(outbox) = self.0.saver.as_ref().map(|saver| saver.outbox.clone()) else { return Ok(0) };
         Ok(blocking(move || outbox.write_off()).await?)
     }

@@ -27,8 +27,8 @@ pub(crate) use holder_view;
 
 impl Engine {
     /// Ends the alert that this machine has a clone, until the next sign of one.
-    pub fn write_off_clone(&mut self) {
-        self.publisher.write_off_clone(cx!(self));
+    pub fn write_off_clone(&mut self) -> bool {
+        self.publisher.write_off_clone(cx!(self))
     }
 
     /// The memory that a connection's unfinished parcels take.

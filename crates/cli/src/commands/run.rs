@@ -63,6 +63,10 @@ impl Args {
     async fn serve(&self, node: &Node, claim: &Claim) -> Result<()> {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        match self.settings.watch.options() {
+            Some(options) => watch::start(node, options)?,
+            None => watch::check_cursors(node),
+        }
         let listen = self.settings.listen.or(advertised_port(node.folder())?);
         let listening = node.start(NetOptions { listen, ..self.settings.network() }).await?;
         self.start_front_ends(node).await?;
@@ -95,9 +99,6 @@ impl Args {
             let address =
                 s3::start(node, address).await.with_context(|| format!("cannot serve S3 on {address}"))?;
             tracing::info!(url = %format_args!("http://{address}"), bucket = s3::BUCKET, "serving S3");
-        }
-        if let Some(options) = self.settings.watch.options() {
-            watch::start(node, options)?;
         }
         Ok(())
     }

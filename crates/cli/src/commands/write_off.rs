@@ -36,9 +36,9 @@ impl Call for WriteOff {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let (before, own) = (node.status().objects.lost, node.write_off_saved().await?);
         let holes = node.reader().ok().map(|reader| reader.write_off()).transpose()?;
-        let own = own + holes.unwrap_or(0);
+        let (own, was_cloned) = (own + holes.unwrap_or(0), node.write_off_clone());
         ensure!(
-            node.write_off() || own > 0,
+            node.write_off() || own > 0 || was_cloned,
             "only a running archive or analyst that hears every archive can tell what is lost: \
              bring the dark ones back, or remove them"
         );

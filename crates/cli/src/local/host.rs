@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
 use anyhow::Result;
+use blindmesh_frontends::watch;
 use blindmesh_node::{Folder, NetOptions, Node};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -26,6 +27,7 @@ impl Host {
         let settings = Settings::from_file(folder)?;
         let runtime = blindmesh_node::runtime(folder.role()?)?;
         let node = runtime.block_on(Node::open(folder, settings.options()))?;
+        watch::check_cursors(&node);
 
         let (handle, driven) = (runtime.handle().clone(), node.clone());
         let (stop, stopped) = oneshot::channel();

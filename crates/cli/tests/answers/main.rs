@@ -3,7 +3,10 @@
 
 mod alerts;
 mod losses;
+mod order;
+mod watching;
 mod whole;
 
 #[allow(dead_code, unused_imports, reason = "each helper is for whichever tests need it")]
 mod field;
+mod station;

@@ -130,6 +130,16 @@ def boto3_writes_on_a_gateway_and_reads_on_an_analyst():
     assert get("analyst-0/notes") == b"wet"
 
 
+def only_an_etag_shows_that_a_file_has_not_changed():
+    """A client may hold a time that came from a gateway's clock when that was years ahead."""
+    level, analyst = {"Bucket": BUCKET, "Key": "gateway-0/level"}, client("analyst-0")
+    tags = [client("gateway-0").put_object(Bucket=BUCKET, Key="level", Body=it)["ETag"] for it in (b"1.42", b"9.99")]
+    settle()
+    assert analyst.get_object(IfModifiedSince="2099-01-01", **level)["Body"].read() == b"9.99"
+    assert analyst.get_object(IfNoneMatch=tags[0], **level)["Body"].read() == b"9.99"
+    assert refusal(analyst.head_object, IfNoneMatch=tags[1], **level) == "304"
+
+
 def boto3_lists_with_prefixes_delimiters_and_pages():
     names = ["2027/01/a b+c%.csv", "2027/01/b.csv", "2027/02/é&<.csv", "readme"]
     for gateway in ["gateway-0", "gateway-1"]:

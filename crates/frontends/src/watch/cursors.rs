@@ -1,24 +1,23 @@
 //! How far each file has been saved. Cursors hold only numbers and hashes: no name, no plaintext.
+//!
+//! A cursor moves only after its part is durable, and it does no harm to save bytes twice. So cursors are
+//! seldom synced: each has a sector of one file, which is overwritten in place and wears a card little.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io;
-use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::io::{self, BufReader, Read};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
 
-use blindmesh_node::replace_file;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
 use super::files::Stamp;
 use super::fingerprint::Fingerprint;
 
-/// Cursors are spread over this many files, so that one growing file among thousands of finished ones
-/// does not wear out a memory card.
-const SHARDS: u64 = 61;
-
-/// The names that a cursor remembers: its first, and its latest.
-const MAX_NAMES: usize = 8;
+const FILE: &str = "cursors";
+pub const SLOT_BYTES: usize = 512;
+const CHECKSUM_BYTES: usize = 8;
 
 pub type NameHash = ByteArray<32>;
 
@@ -26,173 +25,207 @@ pub fn hash_name(name: &str) -> NameHash {
     blake3::derive_key("blindmesh/1 watched name", name.as_bytes()).into()
 }
 
-/// One incarnation of a file, which lasts for as long as the file only grows.
+/// One file, for as long as it only grows.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Cursor {
-    /// Every name that it has had, the present one last.
+    /// Its name, until another file takes that.
     #[n(0)]
-    pub names: Vec<NameHash>,
-    /// Whether a part has been saved under the present name.
+    pub name: Option<NameHash>,
+    /// Whether the latest thing saved under that name is this file, as far as it is saved.
     #[n(1)]
     pub is_announced: bool,
-    #[n(2)]
-    pub is_compressed: bool,
     /// The file, as it was when it last matched.
-    #[n(3)]
+    #[n(2)]
     pub stamp: Stamp,
     /// What has been saved.
-    #[n(4)]
+    #[n(3)]
     pub saved: Fingerprint,
-    /// What may have been. No other bytes may ever be saved at those offsets of this incarnation.
-    #[n(5)]
-    pub promised: Fingerprint,
-    /// Where the next part begins for a reader. Compression makes it less than `saved.len`.
-    #[n(6)]
-    pub offset: u64,
-    /// Whether the file has changed since all that was promised of it was last compared.
-    #[cbor(n(7), default)]
+    /// Whether the file has yet to be compared with that, after it came to rest.
+    #[n(4)]
     pub is_unchecked: bool,
-    /// Its parts all lie before this position of the outbox.
-    #[cbor(n(8), default)]
-    pub outbox_end: u64,
-    /// Whether one of them may have rotted there. No file carries on such a cursor.
-    #[cbor(n(9), default)]
-    pub may_have_gap: bool,
+    /// The position after its last part, until that is known to be replicated.
+    #[n(5)]
+    pub unsent_until: Option<u64>,
+    #[n(6)]
+    pub origin: Origin,
+}
+
+/// How the start of a file was saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Origin {
+    /// Like the rest.
+    #[n(0)]
+    Marked,
+    /// This many bytes are in parts of the first format.
+    #[n(1)]
+    Unmarked(#[n(0)] u64),
+    /// The first format saved it as gzip, under another name. Nothing can be added to that.
+    #[n(2)]
+    Gzipped,
 }
 
 impl Cursor {
-    pub fn new(name: NameHash, stamp: Stamp, is_compressed: bool) -> Self {
-        let (saved, promised) = (Fingerprint::EMPTY, Fingerprint::EMPTY);
-        let (is_announced, is_unchecked) = (false, false);
-        Self {
-            names: vec![name],
-            is_announced,
-            is_compressed,
-            stamp,
-            saved,
-            promised,
-            offset: 0,
-            is_unchecked,
-            outbox_end: 0,
-            may_have_gap: false,
-        }
+    pub fn new(name: NameHash, stamp: Stamp) -> Self {
+        let (name, saved, origin) = (Some(name), Fingerprint::EMPTY, Origin::Marked);
+        Self { name, is_announced: false, stamp, saved, is_unchecked: true, unsent_until: None, origin }
     }
 
-    pub fn is_named(&self, name: &NameHash) -> bool {
-        self.names.last() == Some(name)
-    }
-
-    pub fn rename(&mut self, name: NameHash) {
-        if self.names.len() == MAX_NAMES {
-            self.names.remove(1);
-        }
-        self.names.push(name);
-        self.is_announced = false;
+    /// Has the whole file saved again.
+    pub fn start_over(&mut self) {
+        *self = Self { name: self.name, ..Self::new([0; 32].into(), self.stamp) };
     }
 }
 
-/// The highest number ever given out, and some of the cursors.
-type Shard = (u64, BTreeMap<u64, Cursor>);
+#[derive(Encode, Decode)]
+pub enum Slot {
+    /// How many objects the outbox had lost when the cursors were last checked against it.
+    #[n(0)]
+    Losses(#[n(0)] u64),
+    #[n(1)]
+    Cursor(#[n(0)] u64, #[n(1)] Cursor),
+}
 
-/// Every cursor, by the number of its incarnation.
-#[derive(Default)]
+/// Every cursor, by the number of its file.
 pub struct Cursors {
-    dir: PathBuf,
-    all: BTreeMap<u64, Cursor>,
-    highest: u64,
-    dirty_shards: BTreeSet<u64>,
+    file: File,
+    /// Each with its slot. Slot 0 is for the losses.
+    all: BTreeMap<u64, (u64, Cursor)>,
+    losses: u64,
+    free_slots: BTreeSet<u64>,
+    slots: u64,
+    /// The slots to write, each with its file's number unless it is free.
+    dirty: BTreeMap<u64, Option<u64>>,
+    needs_sync: bool,
 }
 
 impl Cursors {
-    /// A damaged shard costs only radio bytes: its files are saved again, as new versions.
+    /// A damaged slot costs only radio bytes: its file is saved again, as a new version.
     pub fn load(dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
-        dir.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())?;
-        let mut cursors = Self { dir: dir.to_owned(), ..Self::default() };
-        for shard in 0..SHARDS {
-            match fs::read(cursors.path(shard)).map(|bytes| cursors.add_shard(&bytes)) {
-                Ok(true) => {}
-                Ok(false) => tracing::warn!(shard, "damaged cursors: some watched files will be saved again"),
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) => return Err(error),
-            }
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .open(dir.join(FILE))?;
+        for folder in dir.ancestors().take(2) {
+            File::open(folder)?.sync_all()?;
+        }
+        let (mut reader, mut bytes) = (BufReader::new(file.try_clone()?), [0; SLOT_BYTES]);
+        let (all, free_slots, dirty) = Default::default();
+        let slots = (file.metadata()?.len() / SLOT_BYTES as u64).max(1);
+        let mut cursors = Self { file, all, losses: 0, free_slots, slots, dirty, needs_sync: false };
+        for slot in 0..slots {
+            let read = reader.read_exact(&mut bytes).ok();
+            cursors.take(slot, read.and_then(|()| Slot::decode(&bytes)));
         }
         Ok(cursors)
     }
 
-    /// Takes in the cursors of one file, and says whether it was intact.
-    pub fn add_shard(&mut self, bytes: &[u8]) -> bool {
-        let Some((highest, some)) = decode(bytes).filter(is_possible) else { return false };
-        self.highest = self.highest.max(highest);
-        self.all.extend(some);
-        true
-    }
-
-    pub fn get(&self, number: u64) -> Option<&Cursor> {
-        self.all.get(&number)
-    }
-
-    /// Oldest first.
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (u64, &Cursor)> {
-        self.all.iter().map(|(number, cursor)| (*number, cursor))
-    }
-
-    /// Readers order a name's versions by this number, so it is the time, but never goes back.
-    pub fn next_number(&mut self) -> u64 {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
-        self.highest = now.max(self.highest + 1);
-        self.highest
-    }
-
-    pub fn set(&mut self, number: u64, cursor: Cursor) {
-        if self.get(number) != Some(&cursor) {
-            self.all.insert(number, cursor);
-            self.dirty_shards.insert(number % SHARDS);
+    fn take(&mut self, slot: u64, contents: Option<Slot>) {
+        match (slot, contents) {
+            (0, Some(Slot::Losses(losses))) => self.losses = losses,
+            (0, _) => {}
+            (_, Some(Slot::Cursor(number, cursor))) => {
+                // A power cut can leave a cursor in the slot that it once had, too.
+                self.remove(number);
+                self.all.insert(number, (slot, cursor));
+            }
+            _ => _ = self.free_slots.insert(slot),
         }
     }
 
+    pub fn get(&self, number: u64) -> Option<&Cursor> {
+        self.all.get(&number).map(|(_, cursor)| cursor)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &Cursor)> + Clone {
+        self.all.iter().map(|(number, (_, cursor))| (*number, cursor))
+    }
+
+    pub fn insert(&mut self, number: u64, cursor: Cursor) {
+        self.remove(number);
+        let slot = self.free_slots.pop_first().unwrap_or(self.slots);
+        self.slots = self.slots.max(slot + 1);
+        self.all.insert(number, (slot, cursor));
+        self.dirty.insert(slot, Some(number));
+    }
+
+    pub fn update(&mut self, number: u64, change: impl FnOnce(&mut Cursor)) {
+        let Some((slot, cursor)) = self.all.get_mut(&number) else { return };
+        let before = cursor.clone();
+        change(cursor);
+        if *cursor != before {
+            self.dirty.insert(*slot, Some(number));
+        }
+    }
+
+    pub fn update_where(
+        &mut self,
+        is_wanted: impl Fn(&Cursor) -> bool,
+        change: impl Fn(&mut Cursor),
+    ) -> usize {
+        let wanted: Vec<_> =
+            self.iter().filter(|(_, cursor)| is_wanted(cursor)).map(|(number, _)| number).collect();
+        wanted.iter().for_each(|&number| self.update(number, &change));
+        wanted.len()
+    }
+
+    /// Its hashes are overwritten, since they would let a thief test guesses at what the file held.
     pub fn remove(&mut self, number: u64) {
-        self.all.remove(&number);
-        self.dirty_shards.insert(number % SHARDS);
+        if let Some((slot, _)) = self.all.remove(&number) {
+            self.free_slots.insert(slot);
+            self.dirty.insert(slot, None);
+        }
     }
 
-    pub fn remove_named(&mut self, name: &NameHash) {
-        let named = self.all.extract_if(.., |_, cursor| cursor.is_named(name));
-        self.dirty_shards.extend(named.map(|(number, _)| number % SHARDS));
+    pub fn losses(&self) -> u64 {
+        self.losses
     }
 
-    /// Makes every change durable.
-    pub fn commit(&mut self) -> io::Result<()> {
-        self.dirty_shards.iter().try_for_each(|&shard| self.write(shard))?;
-        self.dirty_shards.clear();
+    /// Records that all changes so far allow for this many losses.
+    pub fn set_losses(&mut self, losses: u64) -> io::Result<()> {
+        self.sync_soon();
+        self.commit()?;
+        self.file.write_all_at(&Slot::Losses(losses).encode()?, 0)?;
+        self.losses = losses;
         Ok(())
     }
 
-    fn write(&self, shard: u64) -> io::Result<()> {
-        let some: BTreeMap<_, _> = self.iter().filter(|(number, _)| number % SHARDS == shard).collect();
-        write_checked(&self.path(shard), (self.highest, some))
+    /// Has the next commit wait for the disk.
+    pub fn sync_soon(&mut self) {
+        self.needs_sync = true;
     }
 
-    fn path(&self, shard: u64) -> PathBuf {
-        self.dir.join(format!("cursors-{shard:02}"))
+    /// Writes every change.
+    pub fn commit(&mut self) -> io::Result<()> {
+        for (&slot, &number) in &self.dirty {
+            let contents = number.and_then(|number| Some(Slot::Cursor(number, self.get(number)?.clone())));
+            let bytes = contents.map_or(Ok([0; SLOT_BYTES]), |contents| contents.encode())?;
+            self.file.write_all_at(&bytes, slot * SLOT_BYTES as u64)?;
+        }
+        if self.needs_sync {
+            self.file.sync_data()?;
+        }
+        (self.dirty, self.needs_sync) = Default::default();
+        Ok(())
     }
 }
 
-pub fn write_checked(path: &Path, value: impl Encode<()>) -> io::Result<()> {
-    let mut bytes = minicbor::to_vec(value).map_err(io::Error::other)?;
-    bytes.extend(blake3::hash(&bytes).as_bytes());
-    replace_file(path, &bytes)
-}
+impl Slot {
+    pub fn encode(&self) -> io::Result<[u8; SLOT_BYTES]> {
+        let mut bytes = [0; SLOT_BYTES];
+        let (checksum, cbor) = bytes.split_at_mut(CHECKSUM_BYTES);
+        minicbor::encode(self, &mut *cbor).map_err(io::Error::other)?;
+        checksum.copy_from_slice(&blake3::hash(cbor).as_bytes()[..CHECKSUM_BYTES]);
+        Ok(bytes)
+    }
 
-/// What [`write_checked`] wrote, if it is intact.
-pub fn decode<'a, T: Decode<'a, ()>>(bytes: &'a [u8]) -> Option<T> {
-    let (cbor, checksum) = bytes.split_last_chunk::<32>()?;
-    minicbor::decode(cbor).ok().filter(|_| blake3::hash(cbor) == *checksum)
-}
-
-/// Numbers are times and lengths are those of files, so all leave room to be added to.
-fn is_possible((highest, cursors): &Shard) -> bool {
-    let fits = |number: u64| i64::try_from(number).is_ok();
-    let lengths_fit = |it: &Cursor| [it.offset, it.saved.len, it.promised.len].into_iter().all(fits);
-    fits(*highest) && cursors.iter().all(|(number, cursor)| number <= highest && lengths_fit(cursor))
+    pub fn decode(bytes: &[u8; SLOT_BYTES]) -> Option<Self> {
+        let (checksum, cbor) = bytes.split_at(CHECKSUM_BYTES);
+        let slot =
+            blake3::hash(cbor).as_bytes().starts_with(checksum).then(|| minicbor::decode(cbor).ok())?;
+        slot.filter(|slot| !matches!(slot, Self::Cursor(_, cursor) if !cursor.saved.is_possible()))
+    }
 }

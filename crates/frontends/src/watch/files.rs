@@ -1,14 +1,18 @@
 //! What is in the watched folder now.
 
 use std::collections::HashSet;
+use std::ffi::OsString;
 use std::fs::{self, DirEntry, File, Metadata};
 use std::io;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use blindmesh_seal::Label;
+use blindmesh_seal::{Label, escape_name, unescape_name};
 use minicbor::{Decode, Encode};
 use rustix::fs::{Mode, OFlags};
+
+use super::trouble::Trouble;
 
 /// Files that a logger appends lines to. TOA5 files end in `.dat`.
 const LINE_FILES: [&str; 7] = ["csv", "tsv", "dat", "txt", "log", "jsonl", "ndjson"];
@@ -29,6 +33,9 @@ pub struct Stamp {
     /// The kernel's time of the last change, which unlike the modification time no program can set back.
     #[n(2)]
     changed: (i64, i64),
+    /// The modification time, which a faithful copy keeps. The first release did not record it.
+    #[n(3)]
+    written: Option<(i64, i64)>,
 }
 
 impl Stamp {
@@ -37,49 +44,81 @@ impl Stamp {
             inode: metadata.ino(),
             len: metadata.len(),
             changed: (metadata.ctime(), metadata.ctime_nsec()),
+            written: Some((metadata.mtime(), metadata.mtime_nsec())),
         }
+    }
+
+    /// Whether the file was written to, and not just moved, copied or mounted again.
+    pub fn was_written_since(self, earlier: Self) -> bool {
+        earlier.written.is_some() && earlier.written != self.written
     }
 }
 
-/// Every file to save, by name, and one reason why others were left out.
+/// Lists the watched folder.
 #[derive(Default)]
-pub struct Listing {
-    pub files: Vec<(String, Stamp)>,
-    pub trouble: Option<io::Error>,
+pub struct Lister {
+    was_mounted: bool,
+}
+
+impl Lister {
+    /// Every file to save, by name.
+    ///
+    /// Links are not followed: whoever can write to the folder could otherwise have any file saved.
+    pub fn list(&mut self, root: &Path, trouble: &mut Trouble) -> Vec<(String, Stamp)> {
+        trouble.gone = self.check(root).err().map(|error| format!("{}: {error}", root.display()));
+        let mut listing =
+            Listing { files: Vec::new(), folders: Vec::from_iter(trouble.gone.is_none().then(String::new)) };
+        while let Some(folder) = listing.folders.pop() {
+            let entries = trouble.attempt(&folder, fs::read_dir(path_of(root, &folder)).map(Some));
+            for entry in entries.into_iter().flatten() {
+                let Some(entry) = trouble.attempt(&folder, entry.map(Some)) else { continue };
+                let name = escape_name(entry.file_name().as_bytes());
+                if !is_left_alone(&name) {
+                    let name = format!("{folder}{name}");
+                    trouble.attempt(&name, listing.add(&name, &entry));
+                }
+            }
+        }
+        listing.files
+    }
+
+    /// A card that drops out leaves its mount point behind, and that is not just an empty folder.
+    fn check(&mut self, root: &Path) -> io::Result<()> {
+        fs::read_dir(root)?;
+        let device = fs::metadata(root)?.dev();
+        let is_mounted =
+            root.parent().and_then(|parent| fs::metadata(parent).ok()).is_some_and(|it| it.dev() != device);
+        self.was_mounted |= is_mounted;
+        if is_mounted == self.was_mounted { Ok(()) } else { Err(io::Error::other("it is no longer mounted")) }
+    }
+}
+
+struct Listing {
+    files: Vec<(String, Stamp)>,
+    /// Those still to be read, each ending in a slash.
+    folders: Vec<String>,
 }
 
 impl Listing {
-    /// Links are not followed: whoever can write to the folder could otherwise have any file saved.
-    pub fn of(root: &Path) -> Self {
-        let (mut listing, mut folders) = (Self::default(), vec![String::new()]);
-        while let Some(folder) = folders.pop() {
-            for entry in listing.attempt(fs::read_dir(root.join(&folder))).into_iter().flatten() {
-                let added = entry.and_then(|entry| listing.add(&folder, &entry, &mut folders));
-                listing.attempt(added.or_else(unless_gone));
-            }
-        }
-        listing.files.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        listing
-    }
-
-    fn add(&mut self, folder: &str, entry: &DirEntry, folders: &mut Vec<String>) -> io::Result<()> {
-        let name = entry.file_name().into_string().map_err(|_| io::Error::other("its name is not UTF-8"))?;
-        if name.starts_with('.') || name == "lost+found" || UNFINISHED.iter().any(|end| name.ends_with(end)) {
-            return Ok(());
-        }
-        let (name, metadata) = (format!("{folder}{name}"), entry.metadata()?);
-        Label::check_name(&name).map_err(io::Error::other)?;
+    fn add(&mut self, name: &str, entry: &DirEntry) -> io::Result<()> {
+        let metadata = entry.metadata()?;
+        Label::check_name(name).map_err(io::Error::other)?;
         if metadata.is_dir() {
-            folders.push(name + "/");
+            self.folders.push(format!("{name}/"));
         } else if metadata.is_file() {
-            self.files.push((name, Stamp::of(&metadata)));
+            self.files.push((name.to_owned(), Stamp::of(&metadata)));
         }
         Ok(())
     }
+}
 
-    fn attempt<T>(&mut self, outcome: io::Result<T>) -> Option<T> {
-        outcome.map_err(|error| self.trouble = Some(error)).ok()
-    }
+fn is_left_alone(name: &str) -> bool {
+    name.starts_with('.') || name == "lost+found" || UNFINISHED.iter().any(|end| name.ends_with(end))
+}
+
+/// Where the file with this listed name is.
+pub fn path_of(root: &Path, name: &str) -> PathBuf {
+    root.join(OsString::from_vec(unescape_name(name).unwrap_or_else(|| name.into())))
 }
 
 /// A file may be renamed or deleted at any moment, and that is no fault.

@@ -9,6 +9,9 @@ use minicbor::{Decode, Encode};
 
 const BLOCK_BYTES: u64 = 64 << 10;
 
+/// A secret of the machine's. Without it, a stolen catalog's marks would let a thief guess a file row by row.
+pub type MarkKey = [u8; 32];
+
 /// A hash of a file's first `len` bytes, chained block by block so that it can be extended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Fingerprint {
@@ -46,11 +49,19 @@ impl Fingerprint {
         Ok(Some(walk.reached))
     }
 
-    /// What a part's label says of these bytes, in the file with this number.
-    pub fn mark(&self, file: u64) -> Mark {
-        let input = [&file.to_le_bytes()[..], &self.at_end].concat();
-        let hash = blake3::derive_key("blindmesh/2 mark", &input);
-        Mark::from_le_bytes(std::array::from_fn(|index| hash[index]))
+    /// What a part's label says of these bytes.
+    pub fn mark(&self, key: &MarkKey) -> Mark {
+        let hash = blake3::keyed_hash(key, &self.at_end);
+        if self.len == 0 {
+            0
+        } else {
+            Mark::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+        }
+    }
+
+    /// Whether one that was read from a disk leaves room to be added to.
+    pub fn is_possible(&self) -> bool {
+        i64::try_from(self.len).is_ok()
     }
 
     /// A block boundary that is at least a block before the end, where there is one.

@@ -2,20 +2,22 @@
 
 use std::fs::File;
 
-use super::cursors::{Cursors, decode, hash_name};
+use super::cursors::{SLOT_BYTES, Slot};
+use super::upgrade;
 
-/// Loads a file of cursors, and tries each against `watched`. Says how many there were.
-pub fn cursors(shard: &[u8], watched: &File) -> usize {
-    // The file of the last check for gaps is kept in the same way.
-    decode::<(u64, u64)>(shard);
-    let mut cursors = Cursors::default();
-    cursors.add_shard(shard);
-    let number = cursors.next_number();
-    assert!(cursors.get(number).is_none(), "a new file took the number of an old one");
-    for (_, cursor) in cursors.iter() {
-        _ = cursor.saved.extend(watched, cursor.promised.len);
-        cursor.clone().rename(hash_name("renamed"));
-        assert!(cursor.offset.checked_add(cursor.promised.len).is_some(), "the next part has no offset");
-    }
-    cursors.iter().count()
+/// Reads a file of the first release's cursors, and says how many there were.
+pub fn old_cursors(shard: &[u8]) -> usize {
+    upgrade::shard(shard).len()
+}
+
+/// Gives the bytes of a slot a good checksum, reads it, and tries it against `watched`. Says whether it had a cursor.
+pub fn cursor(cbor: &[u8], watched: &File) -> bool {
+    let mut slot = [0; SLOT_BYTES];
+    let (checksum, rest) = slot.split_at_mut(8);
+    rest.iter_mut().zip(cbor).for_each(|(byte, given)| *byte = *given);
+    checksum.copy_from_slice(&blake3::hash(rest).as_bytes()[..8]);
+    let Some(decoded @ Slot::Cursor(_, cursor)) = &Slot::decode(&slot) else { return false };
+    _ = cursor.saved.extend(watched, cursor.saved.len + 1);
+    assert!(decoded.encode().is_ok(), "a cursor has outgrown its slot");
+    true
 }

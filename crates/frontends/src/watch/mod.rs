@@ -1,30 +1,36 @@
 //! The watched folder: whatever a logger writes there is saved, and each byte only once.
 //!
 //! Every file is taken to be one that may grow. Each scan saves what is new in it as a *part*, and a
-//! reader stitches the parts together. A scan promises its parts on disk before it saves them, so
-//! after a crash it can at worst save the very same part again, which a reader reads once.
+//! reader stitches the parts together. Each part's marks tie it to the bytes before it, so after a crash
+//! a scan can at worst save some bytes again, which a reader reads once.
 //!
 //! The folder is polled, since loggers write to cards and shares that send no notifications.
 
 mod cursors;
 mod files;
 mod fingerprint;
+mod found;
 #[doc(hidden)]
 pub mod fuzz;
-mod gaps;
+mod losses;
+mod matching;
 mod piece;
 #[cfg(test)]
 mod tests;
 mod tracker;
+mod trouble;
+mod upgrade;
 
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use blindmesh_node::{Node, Saving, blocking};
+use blindmesh_seal::OsEntropy;
 
-use self::piece::{Piece, Sent};
+use self::piece::Piece;
 use self::tracker::Tracker;
+use self::trouble::Trouble;
 
 /// What to watch, and how.
 #[derive(Clone, Debug)]
@@ -37,8 +43,6 @@ pub struct Options {
     pub finished_after: Duration,
     /// Whether to delete files once they are finished and saved.
     pub delete: bool,
-    /// Whether to save new files of lines as gzip, under their name and `.gz`.
-    pub compress: bool,
 }
 
 /// Why the folder cannot be watched, or one file could not be saved. None of these names a watched file.
@@ -51,7 +55,7 @@ pub enum Error {
     Overlaps(PathBuf),
     #[error("cannot keep the watched folder's cursors: {0}")]
     Cursors(io::Error),
-    #[error("cannot read a watched file: {0}")]
+    #[error("cannot read it: {0}")]
     File(#[from] io::Error),
     #[error(transparent)]
     Node(#[from] blindmesh_node::Error),
@@ -62,9 +66,22 @@ pub fn start(node: &Node, mut options: Options) -> Result<(), Error> {
     // An archive is told now that it cannot save, and not at every scan.
     drop(node.upload()?);
     options.folder = check_folder(node, &options.folder)?;
-    let tracker = Tracker::open(&node.folder().data_dir().join("watch"), options).map_err(Error::Cursors)?;
+    let tracker = Tracker::open(&state_dir(node), options, node.outbox_marks(), Box::new(OsEntropy));
+    let tracker = tracker.map_err(Error::Cursors)?;
     node.spawn(watch(node.clone(), tracker));
     Ok(())
+}
+
+/// For a node that does not watch now, and may have before. It must be called before anything is saved.
+pub fn check_cursors(node: &Node) {
+    if state_dir(node).exists() {
+        // Cursors that cannot be written must not stop a command. The next watcher raises the alert.
+        let _ = Tracker::take_up_cursors(&state_dir(node), node.outbox_marks());
+    }
+}
+
+fn state_dir(node: &Node) -> PathBuf {
+    node.folder().data_dir().join("watch")
 }
 
 fn check_folder(node: &Node, folder: &Path) -> Result<PathBuf, Error> {
@@ -81,56 +98,46 @@ fn check_folder(node: &Node, folder: &Path) -> Result<PathBuf, Error> {
 }
 
 async fn watch(node: Node, mut tracker: Tracker) {
-    let mut last_trouble = None;
     loop {
         let outbox = node.outbox_marks();
         let pieces;
         (tracker, pieces) = lend(tracker, move |tracker| tracker.scan(Instant::now(), outbox)).await;
-        let (sent, unsaved) = save_all(&node, pieces).await;
-        let outbox_end = node.outbox_marks().end;
-        (tracker, ()) = lend(tracker, move |tracker| tracker.settle(&sent, outbox_end)).await;
-
-        // A fault that lasts is logged once, and not at every scan.
-        let trouble = tracker.take_trouble().or(unsaved).map(|error| error.to_string());
-        if let Some(error) = trouble.as_ref().filter(|_| trouble != last_trouble) {
-            tracing::warn!(error, "the watched folder is not wholly saved; trying again at each scan");
-        }
-        last_trouble = trouble;
+        let saved = save_all(&node, pieces, tracker.trouble()).await;
+        (tracker, ()) = lend(tracker, move |tracker| tracker.settle(&saved)).await;
+        std::mem::take(tracker.trouble()).report(node.alerts());
         tokio::time::sleep(tracker.pause()).await;
     }
 }
 
-/// Queues every piece before it waits for any, so that they share fsyncs. Returns those that were
-/// saved, and what went wrong with one that was not.
-async fn save_all(node: &Node, pieces: Vec<Piece>) -> (Vec<Sent>, Option<Error>) {
-    let (mut queued, mut saved, mut trouble) = (Vec::new(), Vec::new(), None);
+/// Queues every piece before it waits for any, so that they share fsyncs. Returns those that were saved,
+/// each with its position.
+async fn save_all(node: &Node, pieces: Vec<Piece>, trouble: &mut Trouble) -> Vec<(Piece, u64)> {
+    let (mut queued, mut saved) = (Vec::new(), Vec::new());
     for piece in pieces {
-        match queue(node, piece).await {
-            Ok(saving) => queued.extend(saving),
-            Err(error) => trouble = Some(error),
+        match queue(node, &piece).await {
+            Ok(saving) => queued.extend(saving.map(|saving| (piece, saving))),
+            Err(error) => trouble.note(&piece.name, error),
         }
     }
-    for (saving, sent) in queued {
+    for (piece, saving) in queued {
         match saving.await {
-            Ok(_) => saved.push(sent),
-            Err(error) => trouble = Some(error.into()),
+            Ok(object) => saved.push((piece, object.position)),
+            Err(error) => trouble.note(&piece.name, error),
         }
     }
-    (saved, trouble)
+    saved
 }
 
 /// `None` if the file was rotated or rewritten since the scan, which the next scan will sort out.
-async fn queue(node: &Node, piece: Piece) -> Result<Option<(Saving, Sent)>, Error> {
-    let mut upload = node.upload()?;
-    let mut reader = piece.into_reader();
+async fn queue(node: &Node, piece: &Piece) -> Result<Option<Saving>, Error> {
+    let (mut upload, mut reader) = (node.upload()?, piece.reader());
     while !reader.is_done() {
         let bytes;
         (reader, bytes) = lend(reader, |reader| reader.next()).await;
         let Some(bytes) = bytes? else { return Ok(None) };
         upload.write(&bytes).await?;
     }
-    let (meta, sent) = reader.finish();
-    Ok(Some((upload.finish(meta).await?, sent)))
+    Ok(Some(upload.finish(piece.meta(&node.mark_key())).await?))
 }
 
 /// Lends `state` to a thread that may wait for a disk.

@@ -1,18 +1,16 @@
 //! The tracker against a real folder, with a list of parts in place of a node and a clock of our own.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use blindmesh_node::OutboxMarks;
-use blindmesh_seal::Part;
+use blindmesh_node::{Alerts, OutboxMarks};
+use blindmesh_seal::{OsEntropy, Part};
 use tempfile::TempDir;
 
-use super::cursors::{Cursor, hash_name};
-use super::files::Stamp;
-use super::piece::{Piece, Sent};
+use super::piece::Piece;
 use super::{Options, Tracker};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -35,10 +33,9 @@ impl Logger {
         let dir = tempfile::tempdir().unwrap();
         let folder = dir.path().canonicalize().unwrap().join("in");
         fs::create_dir(&folder).unwrap();
-        let mut options =
-            Options { folder, interval: HOUR, finished_after: HOUR, delete: false, compress: false };
+        let mut options = Options { folder, interval: HOUR, finished_after: HOUR, delete: false };
         change(&mut options);
-        let tracker = Tracker::open(&dir.path().join("state"), options.clone()).unwrap();
+        let tracker = open(&dir, &options, OutboxMarks::default());
         Self { dir, options, tracker, now: Instant::now(), saved: Vec::new(), outbox: OutboxMarks::default() }
     }
 
@@ -56,7 +53,7 @@ impl Logger {
     }
 
     fn restart(&mut self) {
-        self.tracker = Tracker::open(&self.dir.path().join("state"), self.options.clone()).unwrap();
+        self.tracker = open(&self.dir, &self.options, self.outbox);
     }
 
     fn scan(&mut self) -> Vec<Piece> {
@@ -64,23 +61,24 @@ impl Logger {
         self.tracker.scan(self.now, self.outbox)
     }
 
-    fn save(&mut self, piece: Piece) -> Option<Sent> {
-        let (mut reader, mut bytes) = (piece.into_reader(), Vec::new());
+    fn save(&mut self, piece: Piece) -> Option<(Piece, u64)> {
+        let (mut reader, mut bytes, meta) = (piece.reader(), Vec::new(), piece.meta(&[7; 32]));
         while !reader.is_done() {
             bytes.extend(reader.next().unwrap()?);
         }
-        let (meta, sent) = reader.finish();
         self.saved.push((meta.name, meta.part.unwrap(), bytes));
         self.outbox.end += 1;
-        Some(sent)
+        Some((piece, self.outbox.end - 1))
     }
 
     /// One whole round. Returns how many bytes it saved.
     fn round(&mut self) -> usize {
-        let sent: Vec<_> = self.scan().into_iter().filter_map(|piece| self.save(piece)).collect();
-        self.tracker.settle(&sent, self.outbox.end);
-        assert!(self.tracker.take_trouble().is_none());
-        sent.iter().map(|sent| sent.len as usize).sum()
+        let saved: Vec<_> = self.scan().into_iter().filter_map(|piece| self.save(piece)).collect();
+        self.tracker.settle(&saved);
+        let alerts = Alerts::default();
+        self.tracker.trouble().report(&alerts);
+        assert_eq!(alerts.standing(), [].into());
+        saved.iter().map(|(piece, _)| piece.len() as usize).sum()
     }
 
     fn crash_after_saving(&mut self) {
@@ -90,23 +88,28 @@ impl Logger {
         self.restart();
     }
 
-    /// The latest version of a name, as a reader lays it out. A gap or a disagreement fails the test.
+    /// The last thing saved under a name, and the parts that its marks lead back through. A gap fails the test.
     fn read_bytes(&self, name: &str) -> Vec<u8> {
-        let own = self.saved.iter().filter(|saved| saved.0 == name);
-        let (file, len) =
-            own.map(|(_, part, bytes)| (part.file, part.offset as usize + bytes.len())).max().unwrap();
-        let mut whole = Vec::new();
-        for (_, part, bytes) in self.saved.iter().filter(|saved| saved.1.file == file) {
-            let repeated = whole.split_off(part.offset as usize);
-            assert!(repeated.is_empty() || repeated == *bytes);
-            whole.extend(bytes);
+        let mut last = self.saved.iter().rfind(|saved| saved.0 == name).unwrap();
+        let mut parts = vec![&last.2[..]];
+        while last.1.offset > 0 {
+            let is_before = |(_, part, bytes): &&(_, Part, Vec<u8>)| {
+                let end = (part.file, part.offset + bytes.len() as u64, part.marks.unwrap().after);
+                !bytes.is_empty() && end == (last.1.file, last.1.offset, last.1.marks.unwrap().before)
+            };
+            last = self.saved.iter().find(is_before).unwrap();
+            parts.insert(0, &last.2);
         }
-        whole[..len].to_vec()
+        parts.concat()
     }
 
     fn read(&self, name: &str) -> String {
         String::from_utf8(self.read_bytes(name)).unwrap()
     }
+}
+
+fn open(dir: &TempDir, options: &Options, outbox: OutboxMarks) -> Tracker {
+    Tracker::open(&dir.path().join("state"), options.clone(), outbox, Box::new(OsEntropy)).unwrap()
 }
 
 fn rows(tag: &str, count: usize) -> String {
@@ -203,7 +206,7 @@ fn an_older_file_moved_onto_a_name_becomes_its_latest_version() {
 }
 
 #[test]
-fn a_crash_repeats_at_most_the_very_same_part() {
+fn a_crash_repeats_only_what_was_saved_since_the_last_round() {
     let mut logger = Logger::new();
     logger.append("a.csv", "1\n");
     logger.crash_after_saving();
@@ -253,7 +256,7 @@ fn a_file_is_deleted_only_once_it_is_finished_saved_and_closed() {
     logger.round();
     logger.now += HOUR;
     drop(logger.scan());
-    logger.tracker.settle(&[], logger.outbox.end);
+    logger.tracker.settle(&[]);
     assert!(logger.path("a.csv").exists(), "its last line could not be saved");
 
     let held = File::open(logger.path("a.csv")).unwrap();
@@ -334,7 +337,7 @@ fn damaged_cursors_cost_a_second_saving_and_nothing_else() {
     logger.append("a.csv", "1\n");
     logger.round();
     for shard in fs::read_dir(logger.dir.path().join("state")).unwrap() {
-        File::options().write(true).open(shard.unwrap().path()).unwrap().write_all_at(b"rot", 30).unwrap();
+        File::options().write(true).open(shard.unwrap().path()).unwrap().write_all_at(b"rot", 530).unwrap();
     }
     logger.append("a.csv", "2\n");
     logger.restart();
@@ -342,28 +345,30 @@ fn damaged_cursors_cost_a_second_saving_and_nothing_else() {
 }
 
 #[test]
-fn a_cursor_from_before_its_last_field_still_reads() {
-    let stamp = Stamp::of(&fs::metadata(".").unwrap());
-    let cursor = Cursor::new(hash_name("a.csv"), stamp, false);
-    let old =
-        minicbor::to_vec((&cursor.names, false, false, stamp, cursor.saved, cursor.promised, 0)).unwrap();
-    assert_eq!(minicbor::decode::<Cursor>(&old).unwrap(), cursor);
+fn a_file_that_goes_back_to_what_its_cursor_says_after_a_crash_is_the_latest_version_again() {
+    let mut logger = Logger::new();
+    for text in ["OK\n", "FAIL\n", "OK\n"] {
+        fs::write(logger.path("state.txt"), text).unwrap();
+        match text {
+            "FAIL\n" => logger.crash_after_saving(),
+            _ => _ = logger.round(),
+        }
+        assert_eq!(logger.read("state.txt"), text);
+    }
 }
 
 #[test]
-fn compressed_parts_join_into_one_gzip_file_even_after_a_crash() {
-    let mut logger = Logger::with(|options| options.compress = true);
-    let (first, second) = (rows("first", 20_000), rows("second", 20_000));
-    logger.append("a.csv", &first);
-    logger.crash_after_saving();
-    logger.append("a.csv", &second);
-    assert!(logger.round() + logger.round() < (first.len() + second.len()) / 3);
-
-    let mut unzipped = String::new();
-    flate2::read::MultiGzDecoder::new(&logger.read_bytes("a.csv.gz")[..])
-        .read_to_string(&mut unzipped)
-        .unwrap();
-    assert!(unzipped == first + &second);
+fn cursors_that_are_ahead_of_their_outbox_are_not_believed() {
+    let mut logger = Logger::new();
+    for row in ["1\n", "2\n"] {
+        logger.append("a.csv", row);
+        logger.round();
+    }
+    logger.saved.pop();
+    logger.outbox.end -= 1;
+    logger.restart();
+    logger.round();
+    assert_eq!(logger.read("a.csv"), "1\n2\n");
 }
 
 #[test]
@@ -382,10 +387,6 @@ fn rot_in_the_outbox_saves_again_once_the_files_that_had_a_part_there_and_no_oth
     assert_eq!(logger.round(), level.len());
     assert_eq!(logger.read("rotated.csv"), level);
 
-    // A restarted outbox may take a while to find the same rot.
-    for lost in [0, 1] {
-        logger.restart();
-        logger.outbox.lost = lost;
-        assert_eq!(logger.round(), 0);
-    }
+    logger.restart();
+    assert_eq!(logger.round(), 0);
 }

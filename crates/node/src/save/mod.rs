@@ -43,6 +43,8 @@ pub struct Saved {
     pub size: u64,
     /// Nanoseconds since 1970. It is only information: no order rests on it.
     pub time_ns: u64,
+    /// Where it is in this machine's log.
+    pub position: u64,
 }
 
 impl Meta {
@@ -63,6 +65,11 @@ impl Node {
     /// Begins an object of any size. Dropping it unfinished leaves nothing behind.
     pub fn upload(&self) -> Result<Upload> {
         Ok(Upload::new(self.clone(), self.0.saver.clone().ok_or(Error::CannotWrite)?))
+    }
+
+    /// The secret under which the parts of this machine's growing files are marked. It outlasts a wiped disk.
+    pub fn mark_key(&self) -> [u8; 32] {
+        blake3::derive_key("blindmesh/2 marks", &*self.0.signer.key().to_seed())
     }
 
     /// Waits until something has been saved since it last returned.

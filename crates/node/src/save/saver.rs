@@ -20,7 +20,8 @@ const QUEUE_BYTES: usize = 3 << 20;
 const QUEUED_BYTES: usize = 384;
 const CHAIN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 
-type Outcome = Result<(), Arc<blindmesh_store::Error>>;
+/// An object's position.
+type Outcome = Result<u64, Arc<blindmesh_store::Error>>;
 
 /// The one way into the outbox.
 pub(crate) struct Saver {
@@ -124,7 +125,9 @@ impl Saver {
         drop(objects);
         self.grew.notify_one();
         self.room.add_permits(weight_bytes);
-        waiters.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));
+        for (index, waiter) in (0..).zip(waiters) {
+            let _ = waiter.send(outcome.clone().map(|first| first + index));
+        }
     }
 }
 
@@ -152,6 +155,7 @@ impl Future for Saving {
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
         let outcome = ready!(Pin::new(&mut self.outcome).poll(cx)).map_err(|_| Error::Stopped)?;
-        Poll::Ready(outcome.map_err(Error::NotSaved).and(self.saved.take().ok_or(Error::Stopped)))
+        let (position, saved) = (outcome.map_err(Error::NotSaved)?, self.saved.take().ok_or(Error::Stopped)?);
+        Poll::Ready(Ok(Saved { position, ..saved }))
     }
 }

@@ -83,7 +83,7 @@ impl Upload {
         } else {
             SavedBody::Small(ciphertext.into_boxed_slice().into())
         };
-        let saved = Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns };
+        let saved = Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns, position: 0 };
         saver.queue(&node, sealed, body, saved).await
     }
 

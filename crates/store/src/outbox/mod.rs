@@ -134,11 +134,12 @@ impl Outbox {
         Ok(outbox)
     }
 
-    /// Saves objects whose keys the chain of `capsule` wrapped, and returns once they are durable.
-    pub fn save(&self, capsule: &Capsule, objects: &[Saved]) -> Result<()> {
+    /// Saves objects whose keys the chain of `capsule` wrapped, and returns the first one's position once they
+    /// are durable.
+    pub fn save(&self, capsule: &Capsule, objects: &[Saved]) -> Result<u64> {
         objects.iter().try_for_each(entry::check)?;
         if objects.is_empty() {
-            return Ok(());
+            return Ok(self.end());
         }
         let mut tail = self.tail.lock();
         let first = self.end();
@@ -152,7 +153,7 @@ impl Outbox {
         self.has_failed.store(matches!(written, Err(Error::Failed)), Relaxed);
         self.view.lock().extend(written?, objects);
         self.note_reach();
-        Ok(())
+        Ok(first)
     }
 
     /// Forgets, durably, everything before `cursor`. A cursor that is not ahead of the last is ignored.

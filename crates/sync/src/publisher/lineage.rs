@@ -101,12 +101,14 @@ impl Lineage {
         self.alert(cx);
     }
 
-    /// The operator has dealt with the clone.
-    pub fn write_off(&mut self, cx: &mut Cx) {
-        if std::mem::take(&mut self.saved.is_cloned) {
+    /// The operator has dealt with the clone. Returns whether there was one.
+    pub fn write_off(&mut self, cx: &mut Cx) -> bool {
+        let was_cloned = std::mem::take(&mut self.saved.is_cloned);
+        if was_cloned {
             cx.save_state(FILE, &self.saved);
             cx.config.alerts.clear(Fault::Cloned);
         }
+        was_cloned
     }
 
     fn alert(&self, cx: &Cx) {

@@ -134,8 +134,8 @@ impl Publisher {
     }
 
     /// The operator has dealt with a clone of this machine.
-    pub fn write_off_clone(&mut self, cx: &mut Cx) {
-        self.flights.lineage_mut().into_iter().for_each(|(lineage, _)| lineage.write_off(cx));
+    pub fn write_off_clone(&mut self, cx: &mut Cx) -> bool {
+        self.flights.lineage_mut().is_some_and(|(lineage, _)| lineage.write_off(cx))
     }
 
     /// The outbox has grown.

@@ -44,17 +44,20 @@ pub fn phrase_seeds() -> Vec<Vec<u8>> {
     [CAST.recovery.phrase().as_str(), &FORGED.batch.id().to_string(), "analyst"].map(Vec::from).into()
 }
 
-/// A file of the watched folder's cursors, with and without a good checksum.
+/// One of the watched folder's cursors; and a file of the first release's, with and without a good checksum.
 pub fn watch(input: &[u8]) -> bool {
+    use blindmesh_frontends::watch::fuzz::{cursor, old_cursors};
     static WATCHED: LazyLock<File> = LazyLock::new(|| File::open("/dev/null").unwrap());
-    let load = |shard: &[u8]| blindmesh_frontends::watch::fuzz::cursors(shard, &WATCHED);
-    load(input) + load(&[input, blake3::hash(input).as_bytes()].concat()) > 0
+    let old = old_cursors(input) + old_cursors(&[input, blake3::hash(input).as_bytes()].concat());
+    cursor(input, &WATCHED) || old > 0
 }
 
 pub fn watch_seeds() -> Vec<Vec<u8>> {
-    let (hash, big) = (ByteArray::from([0; 32]), 1_u64 << 40);
-    let cursor = ([hash], true, false, (1, 2, (3, 4)), (0, hash, hash), (big, hash, hash), big);
-    vec![minicbor::to_vec((big, BTreeMap::from([(big, cursor)]))).unwrap()]
+    let (hash, big, stamp) = (ByteArray::from([0; 32]), 1_u64 << 40, (1, 2, (3, 4)));
+    let old = ([hash], true, false, stamp, (0, hash, hash), (big, hash, hash), big);
+    let cursor = (hash, true, stamp, (big, hash, hash), true, big, (1, [big]));
+    let seeds = [minicbor::to_vec((big, BTreeMap::from([(big, old)]))), minicbor::to_vec((1, (big, cursor)))];
+    seeds.map(Result::unwrap).into()
 }
 
 /// The stub of a file that has gone to a bucket, and the bucket's name.

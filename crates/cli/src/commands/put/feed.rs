@@ -159,9 +159,7 @@ fn object_name(path: &Path) -> Result<String> {
     let mut steps = Vec::new();
     for component in path.components() {
         match component {
-            Component::Normal(step) => {
-                steps.push(step.to_str().with_context(|| format!("{path:?} is not UTF-8"))?)
-            }
+            Component::Normal(step) => steps.push(blindmesh_seal::escape_name(step.as_encoded_bytes())),
             Component::ParentDir => bail!("{path:?} cannot be a name, because it has `..` in it"),
             _ => {}
         }

@@ -1,0 +1,212 @@
+//! What was written last on a machine wins, whatever its clock said, and two lives are never mixed.
+
+use std::fs;
+
+use blindmesh_lab::harness::copy_folder;
+
+use crate::field::*;
+use crate::station::*;
+
+const NO_CLOCK: &str = "@1970-01-01 00:00:30";
+
+#[test]
+fn a_wiped_gateway_that_boots_in_1970_writes_the_latest_version() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    gateway.put_replicated("latest.json", b"0")?;
+    set_clock(gateway, NO_CLOCK);
+    // Each new outbox starts at a random position, so once could be luck.
+    for life in ["1", "2", "3", "4", "5"] {
+        gateway.wipe()?;
+        gateway.sync()?;
+        gateway.put_replicated("latest.json", life.as_bytes())?;
+        assert_eq!(station.read("latest.json")?, Read::plainly(life));
+    }
+    let marks: Vec<_> =
+        station.versions("latest.json")?.iter().map(|it| (it.latest, it.time_doubtful)).collect();
+    assert_eq!((marks.len(), marks[0], marks[5]), (6, (true, true), (false, false)));
+    Ok(())
+}
+
+#[test]
+fn a_clock_that_was_once_years_ahead_hides_no_later_write() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    set_clock(gateway, "+3650d");
+    gateway.put("latest.json", b"from the future")?;
+    mend_clock(gateway);
+    gateway.put_replicated("latest.json", b"old")?;
+    assert_eq!(station.read("latest.json")?, Read::plainly("old"));
+
+    // It saves before it has heard of its last life, as a card that had lain in a drawer would have.
+    gateway.wipe()?;
+    gateway.put_replicated("latest.json", b"new")?;
+    assert_eq!(station.read("latest.json")?, Read::against("new", &["old"]));
+    gateway.put_replicated("latest.json", b"newer")?;
+    assert_eq!(station.read("latest.json")?, Read::plainly("newer"));
+    Ok(())
+}
+
+#[test]
+fn what_an_image_had_yet_to_send_does_not_come_back_as_the_latest() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    gateway.put("config", b"first")?;
+    let image = Image::of(gateway)?;
+    gateway.put_replicated("config", b"second")?;
+    image.restore(gateway)?;
+    gateway.put_replicated("other", b"")?;
+    assert_eq!(station.read("config")?, Read::plainly("second"));
+    Ok(())
+}
+
+#[test]
+fn a_write_that_leaves_by_courier_from_a_restored_card_is_never_passed_over_in_silence() -> Result<()> {
+    let station = Station::new()?;
+    let (gateway, file) = (station.gateway(), station.mesh.root().join("courier"));
+    gateway.put_replicated("config", b"first")?;
+    let image = Image::of(gateway)?;
+    gateway.put_replicated("other", b"")?;
+    image.restore(gateway)?;
+    gateway.sync()?;
+    gateway.put_replicated("config", b"second")?;
+
+    image.restore(gateway)?;
+    (0..3).try_for_each(|_| gateway.put("config", b"third").map(drop))?;
+    gateway.output(gateway.command(["export", &file.to_string_lossy()]))?;
+    station.analyst().output(station.analyst().command(["import", &file.to_string_lossy()]))?;
+    assert_eq!(station.read("config")?, Read::against("second", &["third"]));
+    Ok(())
+}
+
+#[test]
+fn files_of_two_restored_lives_with_no_clock_are_not_taken_for_each_other() -> Result<()> {
+    let station = Station::new()?;
+    let days = [("2027-01-05.csv", "2027-01-05,1.42\n"), ("2027-02-20.csv", "2027-02-20,9.99\n")];
+    station.watch(&[])?;
+    station.log("bench-test.csv", "in the office, with a right clock\n")?;
+    station.sync_and_kill()?;
+    let image = Image::of(station.gateway())?;
+    set_clock(station.gateway(), NO_CLOCK);
+    for (name, row) in days {
+        station.watch(&[])?;
+        station.log(name, row)?;
+        station.sync_and_kill()?;
+        image.restore(station.gateway())?;
+        fs::remove_file(station.logger.join(name))?;
+    }
+    for (name, row) in days {
+        assert_eq!(station.read(name)?, Read::plainly(row));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restored_gateway_whose_clock_resumes_from_the_image_is_read_alone_from_its_first_row() -> Result<()> {
+    let station = Station::new()?;
+    let log_at = |minute: u32, row: &str| {
+        set_clock(station.gateway(), &format!("@2027-01-05 10:{minute:02}:00"));
+        station.watch(&[])?;
+        station.log("level.csv", row)?;
+        station.sync_and_kill()
+    };
+    log_at(0, "life,row\n")?;
+    let image = Image::of(station.gateway())?;
+    (1..4).try_for_each(|row| log_at(10 * row + 2, &format!("old,{row}\n")))?;
+    let (old, mut new) = ("life,row\nold,1\nold,2\nold,3\n", "life,row\n".to_owned());
+    image.restore(station.gateway())?;
+    fs::write(station.logger.join("level.csv"), &new)?;
+    for row in 1..5 {
+        log_at(10 * row, &format!("new,{row}\n"))?;
+        new += &format!("new,{row}\n");
+        station.watch(&[])?;
+        assert_eq!(station.wait_to_read("level.csv", &new)?, Read::against(&new, &[old]));
+    }
+    assert_eq!(station.versions("level.csv")?.len(), 2);
+    Ok(())
+}
+
+#[test]
+fn a_wiped_gateway_that_saves_the_same_files_again_causes_no_conflict() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    station.sync_and_kill()?;
+    station.gateway().wipe()?;
+    station.watch(&OFFLINE)?;
+    station.gateway().wait_for("the file", |status| status.objects.unreplicated == 1)?;
+    station.watch(&[])?;
+    station.gateway().sync()?;
+    assert_eq!(station.read("level.csv")?, Read::plainly("1\n2\n"));
+    Ok(())
+}
+
+#[test]
+fn a_file_whose_cursor_rots_goes_on_being_read_though_the_clock_says_1970() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    station.log("level.csv", "row,1\n")?;
+    station.sync_and_kill()?;
+    spoil(&station.gateway().data_dir().join("watch/cursors"), 520, 1)?;
+    set_clock(station.gateway(), NO_CLOCK);
+    station.watch(&[])?;
+    station.log("level.csv", "row,2\n")?;
+    station.sync_and_kill()?;
+    mend_clock(station.gateway());
+    station.watch(&[])?;
+    station.log("level.csv", "row,3\n")?;
+    assert_eq!(station.wait_to_read("level.csv", "row,1\nrow,2\nrow,3\n")?.rivals, [""; 0]);
+    Ok(())
+}
+
+#[test]
+fn clones_are_never_spliced_and_raise_an_alert_once_they_take_turns() -> Result<()> {
+    let mut station = Station::new()?;
+    let (twin, other) = (station.mesh.add(Role::Gateway), station.mesh.root().join("other"));
+    station.watch(&[])?;
+    station.log("level.csv", "site,row\n")?;
+    station.sync_and_kill()?;
+    Image::of(station.gateway())?.restore(&twin)?;
+    copy_folder(&station.logger, &other)?;
+    let lives = [(station.gateway(), &station.logger, "AAAA"), (&*twin, &other, "BBBB")];
+    let file = |folder: &std::path::Path| fs::read_to_string(folder.join("level.csv"));
+
+    for (turn, (gateway, folder, site)) in lives.iter().cycle().take(4).enumerate() {
+        watch(gateway, folder, &OFFLINE)?;
+        (0..3)
+            .try_for_each(|row| log(gateway, &folder.join("level.csv"), &format!("{site},{turn}{row}\n")))?;
+        watch(gateway, folder, &[])?;
+        let read = station.wait_to_read_from(gateway, "level.csv", &file(folder)?)?;
+        let rival = (turn > 0).then(|| file(lives[(turn + 1) % 2].1)).transpose()?;
+        assert_eq!(read.rivals.first(), rival.as_ref());
+        assert_eq!(gateway.status()?.has_alert("cloned"), turn >= 2);
+        gateway.kill();
+    }
+    watch(&twin, &other, &[])?;
+    station.analyst().start()?;
+    wait_for_alert(station.analyst(), "gateway_cloned")?;
+    twin.output(twin.command(["write-off"]))?;
+    wait_for_no_alert(station.analyst(), "gateway_cloned")
+}
+
+#[test]
+fn retracting_a_watched_file_hides_all_of_it_until_that_is_undone() -> Result<()> {
+    let station = Station::new()?;
+    let retract =
+        |flags: &[&str]| exit_code(station.analyst(), &[&["retract", "gateway-0/level.csv"], flags].concat());
+    station.watch(&[])?;
+    ["wrong,1\n", "wrong,2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    station.wait_to_read("level.csv", "wrong,1\nwrong,2\n")?;
+
+    assert_eq!(retract(&[])?, 0);
+    station.log("level.csv", "wrong,3\n")?;
+    station.gateway().sync()?;
+    assert!(station.analyst().get("gateway-0/level.csv").unwrap_err().to_string().contains("retracted"));
+    let [version] = &station.versions("level.csv")?[..] else { panic!("it has one version") };
+    let hidden = attempt(station.analyst(), &["get", "gateway-0/level.csv", "--version", &version.id])?;
+    assert_eq!((version.latest, &hidden.stdout[..]), (false, &b"wrong,1\nwrong,2\nwrong,3\n"[..]));
+
+    assert_eq!(retract(&["--undo"])?, 0);
+    assert_eq!(station.read("level.csv")?, Read::plainly("wrong,1\nwrong,2\nwrong,3\n"));
+    Ok(())
+}

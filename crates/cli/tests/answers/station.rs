@@ -1,0 +1,124 @@
+//! A gateway that watches a logger's folder, and an analyst that reads it.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+
+use crate::field::*;
+
+pub struct Station {
+    pub mesh: Fleet,
+    pub logger: PathBuf,
+}
+
+/// What `get` gave, with exit 0.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Read {
+    pub text: String,
+    /// The text of each conflicting version that it warned of.
+    pub rivals: Vec<String>,
+}
+
+#[derive(Deserialize)]
+pub struct Version {
+    pub id: String,
+    pub latest: bool,
+    pub time_doubtful: bool,
+}
+
+impl Read {
+    /// With no warning.
+    pub fn plainly(text: &str) -> Self {
+        Self::against(text, &[])
+    }
+
+    pub fn against(text: &str, rivals: &[&str]) -> Self {
+        Self { text: text.to_owned(), rivals: rivals.iter().map(|&rival| rival.to_owned()).collect() }
+    }
+}
+
+impl Station {
+    pub fn new() -> Result<Self> {
+        let mesh = mesh()?;
+        let logger = mesh.root().join("logger");
+        fs::create_dir(&logger)?;
+        Ok(Self { mesh, logger })
+    }
+
+    pub fn gateway(&self) -> &Node {
+        &self.mesh["gateway-0"]
+    }
+
+    pub fn analyst(&self) -> &Node {
+        &self.mesh["analyst-0"]
+    }
+
+    /// Starts the gateway, or starts it again.
+    pub fn watch(&self, flags: &[&str]) -> Result<()> {
+        watch(self.gateway(), &self.logger, flags)
+    }
+
+    /// Appends to a file, and waits until the gateway has saved something more.
+    pub fn log(&self, name: &str, rows: &str) -> Result<()> {
+        log(self.gateway(), &self.logger.join(name), rows)
+    }
+
+    /// Replicates all that the gateway has saved, and then kills it.
+    pub fn sync_and_kill(&self) -> Result<()> {
+        self.gateway().sync()?;
+        self.gateway().kill();
+        Ok(())
+    }
+
+    pub fn read(&self, name: &str) -> Result<Read> {
+        let name = format!("gateway-0/{name}");
+        let got = attempt(self.analyst(), &["get", &name])?;
+        let said = String::from_utf8_lossy(&got.stderr);
+        assert!(got.status.success() && said.lines().all(|line| line.contains("conflicting")), "{said}");
+        let ids = said.split("--version ").skip(1).map(|rest| &rest[..64]);
+        let rivals =
+            ids.map(|id| Ok(text(attempt(self.analyst(), &["get", &name, "--version", id])?.stdout)));
+        Ok(Read { rivals: rivals.collect::<Result<_>>()?, text: text(got.stdout) })
+    }
+
+    /// Syncs the gateway until a name reads as `text`, and then reads it once more.
+    pub fn wait_to_read(&self, name: &str, text: &str) -> Result<Read> {
+        self.wait_to_read_from(self.gateway(), name, text)
+    }
+
+    /// The same, for the gateway or a clone of it.
+    pub fn wait_to_read_from(&self, gateway: &Node, name: &str, text: &str) -> Result<Read> {
+        wait_until(&format!("{name} to read {text:.80?}"), || {
+            gateway.sync()?;
+            Ok(attempt(self.analyst(), &["get", &format!("gateway-0/{name}")])?.stdout == text.as_bytes())
+        })?;
+        self.read(name)
+    }
+
+    pub fn versions(&self, name: &str) -> Result<Vec<Version>> {
+        let mut versions = Vec::new();
+        self.analyst()
+            .each_line(&["ls", "--versions", &format!("gateway-0/{name}")], |line| versions.push(line))?;
+        Ok(versions)
+    }
+}
+
+pub fn watch(gateway: &Node, folder: &Path, flags: &[&str]) -> Result<()> {
+    gateway.kill();
+    gateway.set_flags([format!("--watch={}", folder.display()), "--watch-interval=20ms".to_owned()]);
+    gateway.add_flags(flags.iter().copied());
+    gateway.start()
+}
+
+pub fn log(gateway: &Node, path: &Path, rows: &str) -> Result<()> {
+    let before = gateway.ls()?;
+    File::options().create(true).append(true).open(path)?.write_all(rows.as_bytes())?;
+    let is_new = |id| before.iter().all(|object| object.id != id);
+    wait_until("the rows to be saved", || Ok(gateway.ls()?.iter().any(|object| is_new(object.id))))
+}
+
+fn text(bytes: Vec<u8>) -> String {
+    String::from_utf8_lossy(&bytes).into_owned()
+}

@@ -1,0 +1,207 @@
+//! The watched folder saves every byte of every file, or says that it cannot.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use blindmesh_lab::harness::{Launcher, copy_folder};
+use blindmesh_links::skip_test;
+
+use crate::field::*;
+use crate::station::*;
+
+#[test]
+fn names_that_are_not_utf8_or_have_controls_are_saved_each_under_its_own() -> Result<()> {
+    let station = Station::new()?;
+    fs::create_dir(station.logger.join(OsStr::from_bytes(b"Temp\xe9rature")))?;
+    let files: [(&[u8], _); 3] = [
+        (b"Temp\xe9rature/level.csv", "Temp\u{fffd}E9rature/level.csv"),
+        (b"rain.csv\r", "rain.csv\u{fffd}0D"),
+        ("rain.csv\u{fffd}0D".as_bytes(), "rain.csv\u{fffd}EF\u{fffd}BF\u{fffd}BD0D"),
+    ];
+    for (path, name) in files {
+        fs::write(station.logger.join(OsStr::from_bytes(path)), format!("{name}\n"))?;
+    }
+    station.watch(&[])?;
+    files.iter().try_for_each(|(_, name)| station.wait_to_read(name, &format!("{name}\n")).map(drop))?;
+    assert_eq!(exit_code(station.gateway(), &["status", "--check"])?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_name_that_cannot_be_saved_and_a_folder_that_is_gone_are_alerts_that_reach_the_analyst() -> Result<()> {
+    let station = Station::new()?;
+    let deep = station.logger.join(vec!["telltale".repeat(30); 5].join("/"));
+    fs::create_dir_all(&deep)?;
+    station.watch(&[])?;
+    station.analyst().start()?;
+    assert!(wait_for_alert(station.gateway(), "watch_unsaved")?.contains("telltale"));
+    assert!(!wait_for_alert(station.analyst(), "gateway_watch_unsaved")?.contains("telltale"));
+
+    let elsewhere = station.mesh.root().join("elsewhere");
+    fs::rename(&station.logger, &elsewhere)?;
+    wait_for_alert(station.analyst(), "gateway_watch_gone")?;
+    assert_eq!(exit_code(station.gateway(), &["status", "--check"])?, UNHEALTHY);
+    fs::create_dir(&station.logger)?;
+    station.gateway().wait_for("all to be well", |status| status.alerts.is_empty()).map(drop)
+}
+
+/// A memory-backed file system never notes a store through a map, and others only the first to each page.
+#[test]
+fn a_file_that_is_changed_through_a_memory_map_is_saved_again() -> Result<()> {
+    const LOGGER: &str = "import mmap, sys
+file = open(sys.argv[1], 'r+b')
+memory = mmap.mmap(file.fileno(), 0)
+for at in (0, 8):
+    memory[at : at + 8] = sys.stdin.buffer.read(8)";
+    let station = Station::new()?;
+    let path = station.logger.join("level.rrd");
+    fs::write(&path, "-".repeat(16))?;
+    station.watch(&[])?;
+    let mut logger = Command::new("python3").args(["-c", LOGGER]).arg(&path).stdin(Stdio::piped()).spawn()?;
+    for (reading, whole) in [("reading1", "reading1--------"), ("reading2", "reading1reading2")] {
+        logger.stdin.as_mut().expect("it is piped").write_all(reading.as_bytes())?;
+        station.wait_to_read("level.rrd", whole)?;
+    }
+    Ok(logger.wait().map(drop)?)
+}
+
+/// A file system whose times are in whole seconds, as FAT's are in two.
+struct CoarseCard(PathBuf);
+
+impl CoarseCard {
+    fn mount(image: &Path, at: &Path) -> Option<Self> {
+        let run = |command: &mut Command| command.output().is_ok_and(|output| output.status.success());
+        let is_mounted = run(Command::new("mkfs.ext2").args(["-q", "-I", "128"]).arg(image).arg("4M"))
+            && run(Command::new("mount").args(["-o", "loop"]).arg(image).arg(at));
+        is_mounted.then(|| Self(at.to_owned())).ok_or("cannot mount an image").map_err(skip_test).ok()
+    }
+}
+
+impl Drop for CoarseCard {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+#[test]
+fn a_rewrite_within_one_tick_of_a_coarse_clock_is_saved_and_a_card_that_drops_out_is_an_alert() -> Result<()>
+{
+    let station = Station::new()?;
+    let Some(card) = CoarseCard::mount(&station.mesh.root().join("card"), &station.logger) else {
+        return Ok(());
+    };
+    station.watch(&[])?;
+    let mut attempts = (0..).map(|attempt| format!("{attempt}.csv"));
+    let mut name = String::new();
+    wait_until("a rewrite that leaves the file's times as they were", || {
+        name = attempts.next().expect("they are endless");
+        station.log(&name, "level,1.42\n")?;
+        let file = File::options().write(true).open(station.logger.join(&name))?;
+        let before = file.metadata()?.ctime();
+        file.write_all_at(b"level,9.99\n", 0)?;
+        Ok(file.metadata()?.ctime() == before)
+    })?;
+    station.wait_to_read(&name, "level,9.99\n")?;
+
+    drop(card);
+    assert!(wait_for_alert(station.gateway(), "watch_gone")?.contains("no longer mounted"));
+    Ok(())
+}
+
+#[test]
+fn compression_changes_no_name_so_no_file_hides_another() -> Result<()> {
+    let station = Station::new()?;
+    let files = [("level.csv", "today,1\n"), ("level.csv.gz", "yesterday")];
+    files.iter().try_for_each(|(name, text)| fs::write(station.logger.join(name), text))?;
+    station.watch(&["--compress"])?;
+    files.iter().try_for_each(|(name, text)| station.wait_to_read(name, text).map(drop))
+}
+
+#[test]
+fn a_file_renamed_onto_the_name_of_a_later_and_deleted_one_is_the_latest() -> Result<()> {
+    let station = Station::new()?;
+    let (current, event) = (station.logger.join("current.csv"), station.logger.join("event.csv"));
+    let wait_until_deleted = || wait_until("the file to be deleted", || Ok(!event.exists()));
+    let (mut held_open, rows) = (File::create(&current)?, "new,1\n".repeat(1000));
+    held_open.write_all(rows.as_bytes())?;
+    station.watch(&["--watch-delete", "--watch-finished-after=100ms"])?;
+    station.wait_to_read("current.csv", &rows)?;
+    station.log("event.csv", "old,1\n")?;
+    wait_until_deleted()?;
+
+    held_open.write_all(b"new,last\n")?;
+    fs::rename(current, &event)?;
+    drop(held_open);
+    wait_until_deleted()?;
+    station.sync_and_kill()?;
+    assert_eq!(station.read("event.csv")?, Read::plainly(&(rows + "new,last\n")));
+    Ok(())
+}
+
+#[test]
+fn a_backup_whose_cursors_are_later_than_its_outbox_loses_no_row() -> Result<()> {
+    let station = Station::new()?;
+    let (cursors, later) = (station.gateway().data_dir().join("watch"), station.mesh.root().join("later"));
+    station.watch(&OFFLINE)?;
+    station.log("level.csv", "row,1\n")?;
+    let backup = Image::of(station.gateway())?;
+    station.log("level.csv", "row,2\n")?;
+    station.log("other.csv", "by now the cursor has moved\n")?;
+    station.gateway().kill();
+    copy_folder(&cursors, &later)?;
+    backup.restore(station.gateway())?;
+    fs::remove_dir_all(&cursors)?;
+    fs::rename(later, cursors)?;
+
+    // These take the positions that the cursors count on.
+    (0..3).try_for_each(|_| station.gateway().put("boot.log", b"restored").map(drop))?;
+    station.watch(&["--watch-delete", "--watch-finished-after=100ms"])?;
+    wait_until("the file to be deleted", || Ok(!station.logger.join("level.csv").exists()))?;
+    station.sync_and_kill()?;
+    assert_eq!(station.read("level.csv")?, Read::plainly("row,1\nrow,2\n"));
+    Ok(())
+}
+
+/// The first release saved these while it was offline, and wrote the first five objects to `courier`:
+///
+/// ```text
+/// level.csv   time,level 1,1.25 | 2,1.31 | 3,1.28 | and an unended `4,1.`
+/// done.csv    finished
+/// state.txt   one, and then two in its place
+/// rain.csv and wind.csv, with `--compress`
+/// ```
+#[test]
+fn files_that_the_first_release_left_half_saved_go_on_with_nothing_lost_or_sent_again() -> Result<()> {
+    let mut mesh = Fleet::empty(Launcher::new(BINARY)?, &std::env::temp_dir())?;
+    let (analyst, gateway, root) = (mesh.add(Role::Analyst), mesh.add(Role::Gateway), mesh.root().to_owned());
+    let frozen = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/answers/first-release.tar.gz");
+    assert!(Command::new("tar").arg("-xf").arg(frozen).arg("-C").arg(&root).status()?.success());
+    mesh.enrol(Role::Archive, 3)?.iter().try_for_each(|archive| archive.start())?;
+    let carry =
+        |node: &Node, verb, file| node.output(node.command([verb, &*root.join(file).to_string_lossy()]));
+    carry(&analyst, "export", "roster")?;
+    carry(&gateway, "import", "roster")?;
+    carry(&analyst, "import", "courier")?;
+
+    let station = Station { mesh, logger: root.join("logger") };
+    File::options().append(true).open(station.logger.join("level.csv"))?.write_all(b"33\n")?;
+    File::options().append(true).open(station.logger.join("wind.csv"))?.write_all(b"more\n")?;
+    station.watch(&[])?;
+    let level = "time,level\n1,1.25\n2,1.31\n3,1.28\n4,1.33\n";
+    for (name, text) in [
+        ("level.csv", level),
+        ("wind.csv", "zipped\nmore\n"),
+        ("done.csv", "finished\n"),
+        ("state.txt", "two\n"),
+    ] {
+        assert_eq!(station.wait_to_read(name, text)?, Read::plainly(text));
+    }
+    assert_eq!(analyst.get("gateway-0/rain.csv.gz")?[..2], [0x1f, 0x8b]);
+    assert_eq!(analyst.ls()?.len(), 8 + 2);
+    Ok(())
+}

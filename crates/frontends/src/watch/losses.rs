@@ -1,0 +1,41 @@
+//! Noticing that parts which were saved are no longer in the outbox, while their files may still be here.
+
+use std::io;
+
+use blindmesh_node::OutboxMarks;
+use blindmesh_seal::planted;
+
+use super::cursors::{Cursor, Cursors};
+
+/// No outbox numbers this many objects, and a new one starts at a random position, far from the last.
+const ONE_OUTBOX: u64 = 1 << 31;
+
+/// Starts over on the files whose last part this outbox never had.
+///
+/// A folder that is copied while its node runs can get later cursors than its outbox. This must be done
+/// before anything more is saved, which would hide it.
+pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<()> {
+    let possible = outbox.released.saturating_sub(ONE_OUTBOX)..=outbox.end;
+    let is_ahead = |cursor: &Cursor| cursor.unsent_until.is_some_and(|end| !possible.contains(&end));
+    if !planted::active("trust-cursors") && cursors.update_where(is_ahead, Cursor::start_over) > 0 {
+        cursors.sync_soon();
+    }
+    if outbox.lost < cursors.losses() {
+        cursors.set_losses(outbox.lost)?;
+    }
+    cursors.commit()
+}
+
+/// Starts over on the files that may have had a part rot, and notes which are now safe from that.
+///
+/// What rotted has lost its name. So every file is suspected that had a part in the outbox when that was last
+/// seen to have lost nothing more.
+pub fn check(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<()> {
+    if outbox.lost > cursors.losses() {
+        cursors.update_where(|cursor| cursor.unsent_until.is_some(), Cursor::start_over);
+        cursors.set_losses(outbox.lost)?;
+    }
+    let is_replicated = |cursor: &Cursor| cursor.unsent_until.is_some_and(|end| end <= outbox.released);
+    cursors.update_where(is_replicated, |cursor| cursor.unsent_until = None);
+    Ok(())
+}

@@ -1,0 +1,166 @@
+//! Giving each of the folder's files its cursor.
+//!
+//! A file is known by its bytes. Inodes only give a hint: they are reused, a FAT card invents new ones
+//! at every mount, and rotation by copying and truncating moves the bytes to another.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::io;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use blindmesh_seal::{Entropy, planted};
+
+use super::cursors::{Cursor, Cursors, NameHash, Origin, hash_name};
+use super::files::{self, Stamp};
+use super::found::Found;
+use super::trouble::Trouble;
+
+/// A shorter file is followed only by its inode: it may be just a header that other files share.
+const FOLLOW_BYTES: u64 = 4096;
+/// How many lost cursors a file without one is compared with.
+const MAX_CANDIDATES: usize = 16;
+/// How long a cursor outlives its file, which may only be on a card that was taken out.
+const LOST_LIFE: Duration = Duration::from_secs(7 * 86_400);
+/// The same, if another file has taken its name. Only a copy that is under way could still bring it back.
+const NAMELESS_LIFE: Duration = Duration::from_secs(600);
+
+pub struct Matcher {
+    /// The cursors that match no file, and since when.
+    lost: BTreeMap<u64, Instant>,
+    /// If not, a cursor is erased as soon as its file has gone.
+    keeps_lost: bool,
+    is_first_scan: bool,
+    entropy: Box<dyn Entropy>,
+}
+
+/// What one scan works on.
+pub struct Scan<'a> {
+    pub folder: &'a Path,
+    pub cursors: &'a mut Cursors,
+    pub trouble: &'a mut Trouble,
+    pub now: Instant,
+}
+
+impl Matcher {
+    pub fn new(keeps_lost: bool, entropy: Box<dyn Entropy>) -> Self {
+        Self { lost: BTreeMap::new(), keeps_lost, is_first_scan: true, entropy }
+    }
+
+    /// Gives each file the cursor of its name if that still fits, or else a lost one that does, or a new one.
+    pub fn assign(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>) {
+        let named = scan.cursors.iter().filter_map(|(number, cursor)| Some((cursor.name?, number)));
+        let owners: HashMap<NameHash, u64> = named.collect();
+        let (mut claimed, mut unmatched, mut taken) = (HashSet::new(), Vec::new(), HashMap::new());
+        for (name, file) in found {
+            let owner = owners.get(&hash_name(name)).copied();
+            match owner.map_or(Ok(false), |number| self.still_fits(scan, number, name, file)) {
+                Ok(true) => file.number = owner,
+                Ok(false) => {
+                    unmatched.push((name, file));
+                    continue;
+                }
+                Err(error) => scan.trouble.attempt(name, Err(error)),
+            }
+            claimed.extend(owner);
+            taken.extend(owner.map(|number| (hash_name(name), number)));
+        }
+        self.note_lost(scan, &claimed);
+        for (name, file) in unmatched {
+            let number = self.follow_or_begin(scan, name, file.stamp);
+            file.number = scan.trouble.attempt(name, number.map(Some));
+            taken.extend(file.number.map(|number| (hash_name(name), number)));
+        }
+        self.retire_lost(scan, &taken);
+        self.is_first_scan = false;
+    }
+
+    fn still_fits(&self, scan: &mut Scan, number: u64, name: &str, found: &mut Found) -> io::Result<bool> {
+        let (Some(cursor), stamp) = (scan.cursors.get(number), found.stamp) else { return Ok(false) };
+        if cursor.origin == Origin::Gzipped && (stamp.len != cursor.saved.len || !cursor.is_announced) {
+            return Ok(false);
+        }
+        if cursor.stamp == stamp && !found.is_due(cursor.is_unchecked) {
+            return Ok(true);
+        }
+        let file = files::open(&files::path_of(scan.folder, name))?;
+        let has_grown = stamp.inode == cursor.stamp.inode && stamp.len > cursor.stamp.len;
+        let is_whole = !has_grown || found.is_worth_comparing();
+        if !found.has_lines && found.holds_still() {
+            // A store through a memory map moves the file's stamp only if its page was clean.
+            let _ = file.sync_data();
+        }
+        let fits =
+            if is_whole { cursor.saved.matches_all(&file)? } else { cursor.saved.matches_end(&file)? };
+        // Something else may have been saved under its name, and a crash or a restore have hidden that.
+        let may_have_been_replaced = self.is_first_scan && stamp.was_written_since(cursor.stamp);
+        if fits {
+            is_whole.then(|| found.note_compared());
+            scan.cursors.update(number, |cursor| {
+                cursor.is_announced &= !may_have_been_replaced;
+                (cursor.stamp, cursor.is_unchecked) = (stamp, !(is_whole && found.is_settled()));
+            });
+        }
+        Ok(fits)
+    }
+
+    fn note_lost(&mut self, scan: &Scan, claimed: &HashSet<u64>) {
+        let unclaimed =
+            scan.cursors.iter().map(|(number, _)| number).filter(|number| !claimed.contains(number));
+        self.lost =
+            unclaimed.map(|number| (number, self.lost.get(&number).copied().unwrap_or(scan.now))).collect();
+    }
+
+    /// The cursor for a file that was renamed, rewritten or just made.
+    fn follow_or_begin(&mut self, scan: &mut Scan, name: &str, stamp: Stamp) -> io::Result<u64> {
+        let (file, fresh) =
+            (files::open(&files::path_of(scan.folder, name))?, Cursor::new(hash_name(name), stamp));
+        for (number, cursor) in self.candidates(scan.cursors, stamp) {
+            if cursor.saved.matches_all(&file)? {
+                let is_announced = cursor.is_announced && planted::active("rename-unannounced");
+                let renamed =
+                    Cursor { name: fresh.name, is_announced, stamp, is_unchecked: true, ..cursor.clone() };
+                scan.cursors.update(number, |cursor| *cursor = renamed);
+                self.lost.remove(&number);
+                return Ok(number);
+            }
+        }
+        let mut random = [0; 8];
+        self.entropy.fill(&mut random);
+        scan.cursors.insert(u64::from_le_bytes(random), fresh);
+        Ok(u64::from_le_bytes(random))
+    }
+
+    /// The lost cursors that are likeliest to be this file's: the same inode first, then the latest to be lost.
+    fn candidates<'a>(&self, cursors: &'a Cursors, stamp: Stamp) -> Vec<(u64, &'a Cursor)> {
+        let is_moved = |cursor: &Cursor| cursor.stamp.inode == stamp.inode;
+        let lost =
+            self.lost.iter().filter_map(|(&number, &since)| Some((number, cursors.get(number)?, since)));
+        let mut possible: Vec<_> = lost
+            .filter(|(_, it, _)| it.origin != Origin::Gzipped)
+            .filter(|(_, it, _)| {
+                (if is_moved(it) { 1 } else { FOLLOW_BYTES }..=stamp.len).contains(&it.saved.len)
+            })
+            .collect();
+        possible.sort_by_key(|&(_, cursor, since)| std::cmp::Reverse((is_moved(cursor), since)));
+        possible.into_iter().take(MAX_CANDIDATES).map(|(number, cursor, _)| (number, cursor)).collect()
+    }
+
+    /// Takes from the lost cursors the names that other files now have, and erases those that are past hope.
+    fn retire_lost(&mut self, scan: &mut Scan, taken: &HashMap<NameHash, u64>) {
+        self.lost.retain(|&number, &mut since| {
+            let Some(cursor) = scan.cursors.get(number) else { return false };
+            let is_displaced = cursor.name.is_some_and(|name| taken.contains_key(&name));
+            let life = if is_displaced || cursor.name.is_none() { NAMELESS_LIFE } else { LOST_LIFE };
+            if is_displaced {
+                // Were this forgotten in a power cut, the old file could come back and pass for the latest.
+                scan.cursors.update(number, |cursor| cursor.name = None);
+                scan.cursors.sync_soon();
+            }
+            let is_kept = self.keeps_lost && scan.now - since <= life;
+            if !is_kept {
+                scan.cursors.remove(number);
+            }
+            is_kept
+        });
+    }
+}

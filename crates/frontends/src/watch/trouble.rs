@@ -1,0 +1,45 @@
+//! What kept one scan from saving everything.
+
+use std::fmt::{self, Display};
+use std::io;
+
+use blindmesh_node::{Alerts, Fault};
+
+use super::files;
+
+/// How many files an alert names.
+const NAMED: usize = 3;
+
+#[derive(Debug, Default)]
+pub struct Trouble {
+    /// Why the folder itself cannot be read.
+    pub gone: Option<String>,
+    /// The first few faults, and how many there were.
+    faults: Vec<String>,
+    count: usize,
+}
+
+impl Trouble {
+    pub fn note(&mut self, subject: &str, error: impl Display) {
+        self.count += 1;
+        self.faults.extend((self.count <= NAMED).then(|| format!("{subject}: {error}")));
+    }
+
+    /// Notes why one file is left for the next scan. It is no fault if it has been renamed or deleted.
+    pub fn attempt<T: Default>(&mut self, subject: &str, outcome: io::Result<T>) -> T {
+        outcome.or_else(files::unless_gone).map_err(|error| self.note(subject, error)).unwrap_or_default()
+    }
+
+    /// Raises the alerts that it calls for, and ends the others.
+    pub fn report(&self, alerts: &Alerts) {
+        alerts.track(Fault::WatchGone, self.gone.as_ref().map_or(Ok(()), Err));
+        alerts.track(Fault::WatchUnsaved, if self.count == 0 { Ok(()) } else { Err(self) });
+    }
+}
+
+impl Display for Trouble {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.faults.join("; "))?;
+        if self.count > NAMED { write!(f, "; and {} more", self.count - NAMED) } else { Ok(()) }
+    }
+}
