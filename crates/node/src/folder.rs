@@ -166,6 +166,12 @@ impl Folder {
         replace_file(&path, self.conceal(file, bytes).as_deref().unwrap_or(bytes)).map_err(Error::at(&path))
     }
 
+    /// The same for the roster, which is no secret, and may be too large to copy.
+    pub(crate) fn write_roster(&self, parts: &[&[u8]]) -> Result<()> {
+        let path = self.identity_path(IdentityFile::Roster);
+        replace_file_with(&path, parts).map_err(Error::at(&path))
+    }
+
     /// The error for an identity file that cannot be understood.
     pub(crate) fn damaged(&self, file: IdentityFile) -> Error {
         Error::DamagedIdentity(self.identity_path(file))
@@ -186,9 +192,13 @@ impl Folder {
 
 /// Durably gives a file these bytes, for its owner alone. After a crash it holds all the old or all the new.
 pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    replace_file_with(path, &[bytes])
+}
+
+fn replace_file_with(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
     let draft = path.with_added_extension("new");
     let mut file = private_file().truncate(true).open(&draft)?;
-    file.write_all(bytes)?;
+    parts.iter().try_for_each(|part| file.write_all(part))?;
     file.sync_all().map_err(lacking("fsync"))?;
     fs::rename(&draft, path)?;
     path.parent().map_or(Ok(()), sync_dir)

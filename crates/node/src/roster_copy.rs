@@ -36,6 +36,10 @@ pub struct Machine {
     pub address: Option<String>,
     /// Its site.
     pub site: Option<String>,
+    /// The name of the admin that first admitted it.
+    pub admitted_by: String,
+    /// The prefix of its objects' names. It is its own name, unless it replaced another gateway.
+    pub station: String,
 }
 
 impl RosterCopy {
@@ -57,13 +61,14 @@ impl RosterCopy {
     /// The store keeps the roster. This copy is for the day when the store is gone.
     fn save(&self, folder: &Folder, alerts: &Alerts) {
         let mut saved = self.saved.lock();
-        let roster = self.get();
-        if *saved == roster.record_count() {
+        // Only the records, or a slow disk would keep an older roster in memory beside the new one.
+        let records: Vec<_> = self.get().records().cloned().collect();
+        if *saved == records.len() {
             return;
         }
-        let written = folder.write_identity(IdentityFile::Roster, &roster.to_bytes());
+        let written = Roster::with_file_parts(&records, |parts| folder.write_roster(parts));
         if alerts.track_about(Fault::DiskErrors, "saving the roster's copy", written).is_some() {
-            *saved = roster.record_count();
+            *saved = records.len();
         }
     }
 }
@@ -98,6 +103,8 @@ impl Node {
             void: roster.standing(machine.id) == Standing::Void,
             address: machine.address.clone(),
             site: machine.site.clone(),
+            admitted_by: roster.name_of_admitter(machine.id).to_owned(),
+            station: roster.station_of(machine.id).map_or(machine.name.as_str(), |(name, _)| name).to_owned(),
         });
         machines.collect()
     }

@@ -289,10 +289,13 @@ pub(crate) fn describe(roster: &Roster, batch: &Batch, seeds: Option<(&Seed, Opt
 }
 
 fn station_of(roster: &Roster, producer: MachineId) -> Station {
-    Station { name: folder_of(roster, producer), place: 0 }
+    Station {
+        name: folder_of(roster, producer),
+        place: roster.station_of(producer).map_or(0, |(_, place)| place as _),
+    }
 }
 
 /// What the names of this producer's objects start with, before the first slash.
 pub(crate) fn folder_of(roster: &Roster, producer: MachineId) -> String {
-    roster.machine(producer).map_or_else(|| producer.to_string(), |machine| machine.name.clone())
+    roster.station_of(producer).map_or_else(|| producer.to_string(), |(name, _)| name.to_owned())
 }

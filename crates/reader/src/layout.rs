@@ -27,6 +27,8 @@ pub(crate) struct Layout {
     pub stat: Stat,
     pub pieces: Vec<Piece<Located>>,
     pub conflicts: Box<[Conflict]>,
+    /// Whether a later version of the name was passed over as suspect.
+    pub has_later_suspect: bool,
 }
 
 impl Layout {
@@ -44,7 +46,8 @@ impl Layout {
     pub fn latest(latest: &Object, snapshot: &Snapshot, visibility: &Visibility) -> Result<Self> {
         let file = file_ending_with(latest, snapshot, visibility)?;
         let conflicts = Rivals { latest, file: file.as_ref(), snapshot, visibility }.conflicts()?.into();
-        Ok(Self { conflicts, ..Self::of(latest, file) })
+        let has_later_suspect = visibility.has_later_suspect(snapshot, latest)?;
+        Ok(Self { conflicts, has_later_suspect, ..Self::of(latest, file) })
     }
 
     /// Any version of a name, even a hidden one: the object with this id, or the file up to that part's end.
@@ -70,12 +73,12 @@ impl Layout {
     fn of(last: &Object, file: Option<Stitched<Located>>) -> Self {
         let Some(Stitched { pieces, .. }) = file else { return Self::whole(Stat::of(last), locate(last)) };
         let stat = Stat { size: pieces.last().map_or(0, Piece::end), ..Stat::of(last) };
-        Self { stat, pieces, conflicts: Box::default() }
+        Self { stat, pieces, conflicts: Box::default(), has_later_suspect: false }
     }
 
     pub fn whole(stat: Stat, object: Located) -> Self {
         let pieces = vec![Piece { start: 0, object: Some(object), range: 0..stat.size }];
-        Self { pieces, stat, conflicts: Box::default() }
+        Self { pieces, stat, conflicts: Box::default(), has_later_suspect: false }
     }
 
     /// Those of a prefix's doubts that bear on this file, and its own gaps and conflicts.
@@ -86,6 +89,7 @@ impl Layout {
         let gaps = self.pieces.iter().filter(|piece| piece.object.is_none());
         doubts.extend(gaps.map(|piece| Doubt::Gap(piece.start..piece.end())));
         doubts.extend(self.conflicts.iter().cloned().map(Doubt::Conflict));
+        doubts.extend(self.has_later_suspect.then_some(Doubt::LaterSuspect));
         doubts
     }
 

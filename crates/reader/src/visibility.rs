@@ -50,6 +50,19 @@ impl<'a> Visibility<'a> {
         Ok(latest)
     }
 
+    /// Whether a suspect version comes after the latest that is shown. An admin that removes a machine while
+    /// it is behind makes honest objects suspect, and the name would otherwise fall back without a word.
+    pub fn has_later_suspect(&self, snapshot: &Snapshot, shown: &Object) -> Result<bool> {
+        let mut is_found = false;
+        if self.roster.standing(shown.producer()) != Standing::Member {
+            snapshot.versions(&shown.key.name, |object| {
+                is_found = self.counts(&object) && self.is_suspect(&object) && !self.is_retracted(&object);
+                Ok(!is_found && object.key.id != shown.key.id)
+            })?;
+        }
+        Ok(is_found)
+    }
+
     /// Whether a read by name may see this row.
     pub fn shows(&self, object: &Object) -> bool {
         self.counts(object) && !self.is_hidden(object)

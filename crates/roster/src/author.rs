@@ -9,7 +9,7 @@ use blindmesh_seal::{Heads, MAX_HEADS, MachineId, ObjectId, SealingKey, Signer};
 
 use crate::graph::Graph;
 use crate::limits::{MAX_ANALYSTS, MAX_EXTRA_TIPS, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
-use crate::{Deed, Error, Profile, Record, Request, Roster, Seat, Standing, Trust, merge};
+use crate::{Deed, Error, Member, Profile, Record, Request, Roster, Seat, Standing, Trust, merge};
 
 /// Even the longest profiles of gateways or archives fit one record, and analysts are few.
 const MACHINES_PER_ADMISSION: usize = 750;
@@ -32,38 +32,81 @@ impl Roster {
         requests: &[Request],
         admin: bool,
     ) -> Result<Vec<Record>, Error> {
-        let mut names = BTreeMap::new();
+        self.admit_profiles(signer, requests.iter().map(Request::profile), admin)
+    }
+
+    /// Admits a gateway that takes over the station of a removed one. It may have the same name.
+    pub fn replace(
+        &mut self,
+        signer: &Signer,
+        request: &Request,
+        old: MachineId,
+    ) -> Result<Vec<Record>, Error> {
+        let station = self.station_of(old).map(|(station, _)| self.machines_at(station)).unwrap_or_default();
+        if station.last().is_none_or(|last| last.id != old && last.id != request.id()) {
+            return Err(Error::CannotReplace(request.name().to_owned()));
+        }
+        self.admit_profiles(
+            signer,
+            [Profile { replaces: Some(old.into()), ..request.profile() }].into_iter(),
+            false,
+        )
+    }
+
+    fn admit_profiles(
+        &mut self,
+        signer: &Signer,
+        profiles: impl Iterator<Item = Profile>,
+        admin: bool,
+    ) -> Result<Vec<Record>, Error> {
         let mut new = BTreeMap::new();
-        for profile in requests.iter().map(Request::profile) {
-            let is_new = self.needs_admission(&profile, admin)?;
-            if *names.entry(profile.name.clone()).or_insert(profile.id) != profile.id {
-                return Err(Error::NameTaken(profile.name));
-            }
-            if is_new {
+        for mut profile in profiles {
+            let known = self.profile(profile.id);
+            profile.replaces = profile.replaces.or_else(|| known?.replaces.clone());
+            // Admitting a key again says which of its names it has, if that is contested.
+            let is_settled =
+                |member: &&Member| self.contestants(&profile.name).iter().all(|it| it.id != member.id);
+            let member = self.member(profile.id).filter(is_settled);
+            if known != Some(&profile) || member.is_none_or(|member| admin && !member.admin) {
                 new.insert(profile.id, profile);
             }
         }
         self.sign_all(signer, admissions(new.into_values().collect(), admin))
     }
 
-    fn needs_admission(&self, profile: &Profile, admin: bool) -> Result<bool, Error> {
-        let Some(known) = self.state().membership.get(profile.id) else {
-            let holder = self.state().membership.named(&profile.name);
-            // A void machine gives way: it may be a thief's.
-            return match holder.map(|holder| holder.standing) {
-                None | Some(Standing::Void) => Ok(true),
-                Some(_) => Err(Error::NameTaken(profile.name.clone())),
-            };
-        };
-        let before = self.graph().profile(&known.grant);
-        match known.standing {
-            Standing::Removed => Err(Error::Barred(profile.name.clone())),
-            _ if (before.role, &before.name) != (profile.role, &profile.name) => {
-                Err(Error::AlreadyMember(profile.name.clone()))
-            }
-            Standing::Member => Ok(before != profile || admin && !known.member.admin),
-            Standing::Void | Standing::Stranger => Ok(true),
+    /// Takes responsibility for members, by admitting them again as they are. That ends any doubt about them.
+    pub fn keep(&mut self, signer: &Signer, machines: &[MachineId]) -> Result<Vec<Record>, Error> {
+        let (mut admins, mut others) = (Vec::new(), Vec::new());
+        for &machine in machines.iter().collect::<BTreeSet<_>>() {
+            let profile = self.profile(machine).ok_or(Error::UnknownMachine(machine))?.clone();
+            // A void appointment must not come back.
+            let is_admin = self.view().valid_grants_to(machine).any(|grant| grant.admin);
+            if is_admin { &mut admins } else { &mut others }.push(profile);
         }
+        self.sign_all(signer, [admissions(admins, true), admissions(others, false)].concat())
+    }
+
+    /// Makes an analyst an admin, with a record even if it is one.
+    pub(crate) fn promote(&mut self, signer: &Signer, analyst: MachineId) -> Result<Record, Error> {
+        let profile = self.profile(analyst).ok_or(Error::UnknownMachine(analyst))?.clone();
+        self.sign(signer, Deed::Admit { admin: true, machines: vec![profile] })
+    }
+
+    /// Gives each of these machines the name that it asked for, for as long as the signer is an admin.
+    pub fn settle(&mut self, signer: &Signer, machines: &[MachineId]) -> Result<Vec<Record>, Error> {
+        let machines = ascending(machines);
+        let deeds = machines.chunks(MAX_MEMBERS).map(|machines| Deed::Settle { machines: machines.to_vec() });
+        self.sign_all(signer, deeds.collect())
+    }
+
+    /// Sets the allowance of these producers or, if there are none, of all that have none of their own.
+    pub fn allow(
+        &mut self,
+        signer: &Signer,
+        producers: &[MachineId],
+        monthly_bytes: u64,
+    ) -> Result<Record, Error> {
+        self.sign(signer, Deed::Allow { producers: ascending(producers), monthly_bytes })
     }
 
     /// Admits void machines again, as they first asked to be (rule 2).
@@ -83,7 +126,7 @@ impl Roster {
         self.sign_all(signer, admissions(void, admin))
     }
 
-    /// Removes exactly these machines; see [`Self::dependants`]. No generation is usable until the
+    /// Removes exactly these machines; see [`Self::plan_removal`]. No generation is usable until the
     /// next [`Self::mint`]. Of a target's runs, the longest [`MAX_TIPS`] are trusted.
     pub fn remove(&mut self, signer: &Signer, targets: Vec<Trust>) -> Result<Record, Error> {
         self.sign(signer, Deed::Remove { targets: tidy(targets) })
@@ -195,6 +238,10 @@ impl Roster {
         *self = next;
         Ok(records)
     }
+}
+
+fn ascending(machines: &[MachineId]) -> Vec<MachineId> {
+    BTreeSet::from_iter(machines).into_iter().copied().collect()
 }
 
 fn admissions(machines: Vec<Profile>, admin: bool) -> Vec<Deed> {

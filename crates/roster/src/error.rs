@@ -35,6 +35,22 @@ pub enum Error {
     /// Objects live under their producer's name, so a name is never given twice.
     #[error("the name {0} belongs, or once belonged, to another machine; make a request with a new name")]
     NameTaken(String),
+    /// Only a gateway replaces another, and only one that is removed.
+    #[error(
+        "{0} cannot replace that machine: both must be gateways, and the old one removed, and not replaced yet"
+    )]
+    CannotReplace(String),
+    /// No machine has this name or id.
+    #[error("there is no machine called {0}: `blindmesh members` lists them")]
+    UnknownName(String),
+    /// Several keys have asked for this name, and one may be a thief's decoy. Each is described.
+    #[error("more than one machine was admitted as {name}, so say which: {}", .machines.join("; "))]
+    AmbiguousName {
+        /// The name.
+        name: String,
+        /// Each machine's name with its id, its role, its standing and who admitted it.
+        machines: Vec<String>,
+    },
     /// The record names a machine that its past never admitted.
     #[error("no machine {0} was ever admitted; `blindmesh members` lists them")]
     UnknownMachine(MachineId),

@@ -17,6 +17,8 @@ pub(crate) struct Generations {
     pub barriers: Vec<Index>,
     usable: BTreeSet<GenerationId>,
     deepest: Option<GenerationId>,
+    /// The keys that have signed a record that is, or had seen, each barrier.
+    aware_authors: BTreeSet<MachineId>,
 }
 
 impl Generations {
@@ -31,7 +33,10 @@ impl Generations {
             .map(|(_, record)| record.id())
             .collect();
         let deepest = all().max_by_key(|&(index, _)| graph.rank(index)).map(|(_, record)| record.id());
-        Self { barriers, usable, deepest }
+        let is_aware = |index: Index| barriers.iter().all(|&it| it == index || graph.saw(index, it));
+        let aware_authors =
+            graph.records().filter(|&(index, _)| is_aware(index)).map(|(_, it)| it.author()).collect();
+        Self { barriers, usable, deepest, aware_authors }
     }
 }
 
@@ -57,6 +62,11 @@ impl Roster {
         let barriers = &self.state().generations.barriers;
         let seen = self.graph().closure_of(heads.iter());
         seen.is_ok_and(|seen| barriers.iter().all(|&barrier| seen.contains(barrier)))
+    }
+
+    /// Whether a machine's own records show that it has seen every standing removal and every restatement.
+    pub fn has_signed_after_removals(&self, machine: MachineId) -> bool {
+        self.state().generations.aware_authors.contains(&machine)
     }
 
     /// The latest removals and restatements that this copy has gained since its [`Self::record_count`]

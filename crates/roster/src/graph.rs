@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use blindmesh_seal::{MachineId, RecordId, SealingKey};
+use blindmesh_seal::{MachineId, RecordId, SealingKey, planted};
 
-use crate::limits::{MACHINE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES};
+use crate::limits::{MACHINE_OVERHEAD_BYTES, PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES};
 use crate::past::{Index, Past};
 use crate::{Deed, Error, Profile, Record, Role};
 
@@ -17,6 +17,20 @@ pub(crate) struct Grant {
     pub admin: bool,
     /// The admission that describes the machine, and where in it.
     pub profile: (Index, usize),
+}
+
+impl Grant {
+    pub(crate) fn is_admission(&self) -> bool {
+        self.record == self.profile.0
+    }
+}
+
+/// Whether a key was admitted before, and if so whether as the same machine.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Precedent {
+    None,
+    Same,
+    Other,
 }
 
 #[derive(Clone)]
@@ -36,6 +50,8 @@ pub(crate) struct Graph {
     pub weight_bytes: usize,
     pub recovery: Option<(MachineId, SealingKey)>,
     pub grants: BTreeMap<MachineId, Vec<Grant>>,
+    /// Each first admission of a key under a name, by the start of the name's hash.
+    names: BTreeSet<(u64, Index, u32)>,
     /// The removals that name each machine.
     pub removals: BTreeMap<MachineId, Vec<Index>>,
     pub restatements: Vec<Index>,
@@ -95,7 +111,15 @@ impl Graph {
     }
 
     pub(crate) fn profile(&self, grant: &Grant) -> &Profile {
-        let (record, position) = grant.profile;
+        self.admitted(grant.profile)
+    }
+
+    /// Who signed the admission that has this grant's profile.
+    pub(crate) fn admitter(&self, grant: &Grant) -> MachineId {
+        self.record(grant.profile.0).author()
+    }
+
+    fn admitted(&self, (record, position): (Index, usize)) -> &Profile {
         match self.record(record).deed() {
             Deed::Admit { machines, .. } => &machines[position],
             _ => unreachable!("a grant's profile is always in an admission"),
@@ -119,6 +143,27 @@ impl Graph {
             .max_by_key(|grant| self.rank(grant.record))
     }
 
+    /// The other keys that `past` admitted under this profile's name.
+    pub(crate) fn namesakes(&self, profile: &Profile, past: &Past) -> impl Iterator<Item = MachineId> {
+        let hash = name_hash(&profile.name);
+        let admissions = self.names.range((hash, 0, 0)..=(hash, Index::MAX, u32::MAX));
+        admissions
+            .filter(|(_, record, _)| past.contains(*record))
+            .map(|&(_, record, position)| self.admitted((record, position as usize)))
+            .filter(|other| other.name == profile.name && other.id != profile.id)
+            .map(|other| other.id)
+    }
+
+    /// How `past` has admitted this profile's key.
+    pub(crate) fn precedent(&self, profile: &Profile, past: &Past) -> Precedent {
+        let earlier = self.grants_to(profile.id).filter(|grant| past.contains(grant.record));
+        match earlier.map(|grant| self.profile(grant).is_same_machine(profile)).max() {
+            None => Precedent::None,
+            Some(true) => Precedent::Same,
+            Some(false) => Precedent::Other,
+        }
+    }
+
     /// Adds a record that [`crate::rights::check`] has passed on this past.
     pub(crate) fn push(&mut self, record: Record, past: Past) {
         let index = self.vertices.len();
@@ -138,11 +183,11 @@ impl Graph {
         match record.deed() {
             Deed::Found { recovery } => self.recovery = Some((record.author(), recovery.clone())),
             Deed::Admit { admin, machines } => {
-                self.weight_bytes += machines.len() * MACHINE_OVERHEAD_BYTES;
                 for (position, machine) in machines.iter().enumerate() {
-                    self.grant(
-                        machine.id,
+                    self.admit(
+                        machine,
                         Grant { record: index, admin: *admin, profile: (index, position) },
+                        past,
                     );
                 }
             }
@@ -159,8 +204,23 @@ impl Graph {
                     }
                 }
             }
-            Deed::Generation { .. } | Deed::Vouch { .. } | Deed::Retract { .. } | Deed::Restore { .. } => {}
+            _ => {}
         }
+    }
+
+    fn admit(&mut self, machine: &Profile, grant: Grant, past: &Past) {
+        self.weight_bytes += PROFILE_OVERHEAD_BYTES;
+        match self.precedent(machine, past) {
+            Precedent::Other if planted::active("allow-renaming") => {}
+            // Only a record of version 1 gets this far with it, and it grants nothing.
+            Precedent::Other => return,
+            Precedent::Same => {}
+            Precedent::None => {
+                self.weight_bytes += MACHINE_OVERHEAD_BYTES;
+                self.names.insert((name_hash(&machine.name), grant.record, grant.profile.1 as u32));
+            }
+        }
+        self.grant(machine.id, grant);
     }
 
     fn grant(&mut self, machine: MachineId, grant: Grant) {
@@ -170,4 +230,9 @@ impl Graph {
         // Nearly every machine has exactly one.
         self.grants.entry(machine).or_insert_with(|| Vec::with_capacity(1)).push(grant);
     }
+}
+
+fn name_hash(name: &str) -> u64 {
+    let hash = blake3::hash(name.as_bytes());
+    u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
 }

@@ -8,11 +8,13 @@
 //! |---|---|
 //! | 1 to 3: removals hold, unseen admissions are void, restatements | `view.rs` |
 //! | 4: which generations are usable | `generations.rs` |
-//! | 5: whom a removal takes with it | `theft.rs` |
+//! | 5: whom a removal takes with it | `account.rs`, `theft.rs` |
 //! | 6: which batches are trusted | `trust.rs` |
 //! | 7: what to take from whom, and what to send | `merge.rs` |
 //! | 8: no flood hides a removal | `flood.rs` |
+//! | 9: a name belongs to its first admission | `rights.rs`, `names.rs`, `stations.rs` |
 
+mod account;
 mod armor;
 mod author;
 mod cbor;
@@ -24,11 +26,13 @@ pub mod limits;
 mod member;
 mod membership;
 mod merge;
+mod names;
 mod past;
 mod record;
 mod request;
 mod rights;
 mod roster;
+mod stations;
 mod theft;
 mod ticket;
 mod trust;
@@ -39,4 +43,5 @@ pub use member::{Member, Role, Standing};
 pub use record::{Deed, Profile, Record, Seat, Tip, Trust};
 pub use request::Request;
 pub use roster::Roster;
+pub use theft::{RemovalPlan, RestatementPlan};
 pub use ticket::Ticket;

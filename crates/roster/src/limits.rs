@@ -18,8 +18,14 @@ pub const NAMED_HEADS: usize = MAX_ANALYSTS;
 /// What a record weighs beyond its bytes, for the memory that indexes it.
 pub const RECORD_OVERHEAD_BYTES: usize = 256;
 
-/// What each machine that a record admits weighs beyond its bytes, for the memory that describes it.
-pub const MACHINE_OVERHEAD_BYTES: usize = 600;
+/// What each profile in an admission weighs beyond its bytes.
+pub const PROFILE_OVERHEAD_BYTES: usize = 200;
+
+/// What each new machine weighs beyond that, for the memory that describes it.
+pub const MACHINE_OVERHEAD_BYTES: usize = 400;
+
+/// What archives take from a producer in a month, until an admin says otherwise. A river gateway saves 1.2 GB.
+pub const DEFAULT_MONTHLY_BYTES: u64 = 100_000_000_000;
 
 /// The most runs of one producer that one record can trust. It keeps a removal small on a radio link.
 pub const MAX_TIPS: usize = 128;

@@ -61,8 +61,8 @@ impl FromStr for Role {
 pub struct Member {
     /// Its signing key.
     pub id: MachineId,
-    /// Unique in the roster. Where concurrent admissions gave one name twice, all but one machine
-    /// carry a suffix: `gauge-7~3fa1c2d4`.
+    /// Unique in the roster. A machine that does not own the name that it asked for
+    /// carries a suffix: `gauge-7~3fa1c2d4`.
     pub name: String,
     /// What it does.
     pub role: Role,
@@ -82,10 +82,21 @@ pub struct Member {
 pub enum Standing {
     /// It belongs.
     Member,
-    /// Its admission is void (rule 2). An admin can readmit it.
+    /// Its admission is void (rule 2), or its removal is in doubt (rule 3). An admin can readmit it.
     Void,
     /// It was removed, or left out by a restatement. No admin can readmit it.
     Removed,
     /// It was never admitted.
     Stranger,
+}
+
+impl fmt::Display for Standing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Member => "a member",
+            Self::Void => "void",
+            Self::Removed => "removed",
+            Self::Stranger => "a stranger",
+        })
+    }
 }

@@ -112,15 +112,14 @@ impl Roster {
 
     /// Every record, parents first, each behind its length as four little-endian bytes.
     pub fn to_bytes(&self) -> Vec<u8> {
-        self.with_file_parts(|parts| parts.concat())
+        Self::with_file_parts(&self.beyond(std::iter::empty()), |parts| parts.concat())
     }
 
-    /// Lends [`Self::to_bytes`] in parts, which take no second copy of the roster.
-    pub fn with_file_parts<T>(&self, with: impl FnOnce(&[&[u8]]) -> T) -> T {
+    /// Lends what [`Self::to_bytes`] would give for these records, in parts that take no second copy of them.
+    pub fn with_file_parts<T>(records: &[Record], with: impl FnOnce(&[&[u8]]) -> T) -> T {
         let lengths: Vec<_> =
-            self.records().map(|record| (record.bytes().len() as u32).to_le_bytes()).collect();
-        let parts =
-            lengths.iter().zip(self.records()).flat_map(|(length, record)| [&length[..], record.bytes()]);
+            records.iter().map(|record| (record.bytes().len() as u32).to_le_bytes()).collect();
+        let parts = lengths.iter().zip(records).flat_map(|(length, record)| [&length[..], record.bytes()]);
         with(&Vec::from_iter(parts))
     }
 

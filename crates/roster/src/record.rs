@@ -5,13 +5,16 @@ use std::sync::Arc;
 
 use blindmesh_seal::{
     BatchId, Domain, Heads, MachineId, MeshId, ObjectId, RecordId, SUITE, SealingKey, Signature, Signer,
-    VERSION,
 };
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use crate::limits::MAX_RECORD_BYTES;
 use crate::{Error, Role};
+
+/// The version that is written. A first version still holds for what was signed under it.
+const VERSION: u8 = 2;
+const FIRST_VERSION: u8 = 1;
 
 /// What a record does.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
@@ -79,6 +82,23 @@ pub enum Deed {
         #[n(0)]
         objects: Vec<ObjectId>,
     },
+    /// Gives each of these machines the name that it asked for, which others asked for too.
+    #[n(8)]
+    Settle {
+        /// The machines, in order of id.
+        #[n(0)]
+        machines: Vec<MachineId>,
+    },
+    /// Sets how much archives take from a producer.
+    #[n(9)]
+    Allow {
+        /// The producers, in order of id. With none, it is for all that have no allowance of their own.
+        #[n(0)]
+        producers: Vec<MachineId>,
+        /// Bytes a month.
+        #[n(1)]
+        monthly_bytes: u64,
+    },
 }
 
 /// What a machine asked to be.
@@ -106,6 +126,20 @@ pub struct Profile {
     /// an address under another's id. Gateways have neither, and records leave theirs out.
     #[n(6)]
     pub consent: Option<Box<Signature>>,
+    /// The removed gateway whose station this gateway takes over. The admin adds it: no request has one.
+    #[n(7)]
+    pub replaces: Option<Box<MachineId>>,
+}
+
+impl Profile {
+    /// Whether both say the same of all that a machine's first admission fixes.
+    pub(crate) fn is_same_machine(&self, other: &Self) -> bool {
+        self.has_same_powers(other) && (&self.name, &self.replaces) == (&other.name, &other.replaces)
+    }
+
+    pub(crate) fn has_same_powers(&self, other: &Self) -> bool {
+        (self.role, &self.sealing_key) == (other.role, &other.sealing_key)
+    }
 }
 
 /// A machine's place in a restatement. The rest of its profile is in an earlier admission.
@@ -171,8 +205,17 @@ impl Record {
     /// Signs `deed` on any past. Honest code uses the [`crate::Roster`]'s builders, which sign on all
     /// that is known; tests use this to act as a thief.
     pub fn sign(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
+        Self::sign_as(VERSION, signer, parents, deed)
+    }
+
+    /// Signs as the first release did, which a thief in a mesh of that time still can. For tests.
+    pub fn sign_version_1(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
+        Self::sign_as(FIRST_VERSION, signer, parents, deed)
+    }
+
+    fn sign_as(version: u8, signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
         let body = Body { author: signer.id(), parents, deed };
-        let mut bytes = vec![VERSION, SUITE];
+        let mut bytes = vec![version, SUITE];
         bytes.extend(encode(&body));
         if bytes.len() + Signature::BYTES > MAX_RECORD_BYTES {
             return Err(Error::Full("in one record"));
@@ -216,6 +259,10 @@ impl Record {
         &self.0.bytes
     }
 
+    pub(crate) fn is_version_1(&self) -> bool {
+        self.bytes()[0] == FIRST_VERSION
+    }
+
     /// Who signed it.
     pub fn author(&self) -> MachineId {
         self.0.body.author
@@ -248,7 +295,7 @@ fn split(bytes: &[u8]) -> Result<(&[u8], Signature), Error> {
 
 fn parse(signed: &[u8]) -> Result<Body, Error> {
     match signed {
-        [VERSION, SUITE, cbor @ ..] => {
+        [FIRST_VERSION | VERSION, SUITE, cbor @ ..] => {
             decode(cbor).filter(|_| crate::cbor::is_well_formed(cbor)).ok_or(Error::Malformed("bad encoding"))
         }
         [_, _, ..] => Err(Error::UnknownVersion),

@@ -36,6 +36,7 @@ impl Request {
             address: address.map(str::to_owned),
             sealing_key,
             consent: None,
+            replaces: None,
         };
         profile.check_shape()?;
         let consent = Signer::new(key.clone(), ANY_MESH).sign(Domain::Request, &encode(&profile));
@@ -79,7 +80,8 @@ impl FromStr for Request {
             return Err(Error::DamagedRequest);
         }
         let bytes = armor::unwrap(PREFIX, line).ok_or(Error::DamagedRequest)?;
-        let profile = decode(&bytes).filter(Profile::has_consent).ok_or(Error::DamagedRequest)?;
+        let profile = decode(&bytes).filter(|it: &Profile| it.has_consent() && it.replaces.is_none());
+        let profile = profile.ok_or(Error::DamagedRequest)?;
         profile.check_shape()?;
         Ok(Self(profile))
     }

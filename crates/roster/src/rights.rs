@@ -1,13 +1,15 @@
 //! Whether a record's author had the right to sign it. Only the record's own past is consulted, so
 //! every node gives the same answer, whenever the record reaches it.
 
-use blindmesh_seal::{MachineId, MeshId, SealingKey};
+use std::collections::BTreeSet;
 
-use crate::graph::Graph;
+use blindmesh_seal::{MachineId, MeshId, SealingKey, planted};
+
+use crate::graph::{Graph, Precedent};
 use crate::limits::{MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
 use crate::past::Past;
 use crate::view::View;
-use crate::{Deed, Error, Profile, Record, Role, Seat, Trust};
+use crate::{Deed, Error, Profile, Record, Role, Seat, Standing, Trust};
 
 pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -> Result<(), Error> {
     let view = View::new(graph, past);
@@ -15,16 +17,34 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
     match record.deed() {
         Deed::Found { recovery } => check_founding(mesh, author, recovery, past),
         _ if past.len() == 0 => Err(Error::Malformed("it has no past")),
+        _ if record.is_version_1() && !fits_version_1(graph, record) => {
+            Err(Error::Malformed("it is of version 1, and has or follows what that lacks"))
+        }
         Deed::Restate { .. } if !graph.is_recovery_key(author) => Err(Error::NotRecoveryKey),
         _ if !view.has_authority(author) => Err(Error::NotAdmin(author)),
         Deed::Restate { seats, trusted } => check_seats(graph, seats, past).and(check_trust(&view, trusted)),
-        Deed::Admit { admin, machines } => check_admission(&view, machines, *admin),
+        Deed::Admit { admin, machines } if record.is_version_1() => check_admission(&view, machines, *admin),
+        Deed::Admit { admin, machines } => {
+            check_admission(&view, machines, *admin).and_then(|()| check_names(&view, machines, past))
+        }
+        Deed::Settle { machines } | Deed::Allow { producers: machines, .. } => {
+            check_known(&view, machines.iter().copied())
+        }
         Deed::Remove { targets: trusted } | Deed::Vouch { trusted } => check_trust(&view, trusted),
         Deed::Retract { objects } | Deed::Restore { objects } if objects.len() > MAX_RETRACTED => {
             Err(Error::Malformed("too many objects"))
         }
         Deed::Generation { .. } | Deed::Retract { .. } | Deed::Restore { .. } => Ok(()),
     }
+}
+
+fn fits_version_1(graph: &Graph, record: &Record) -> bool {
+    let is_old_deed = match record.deed() {
+        Deed::Admit { machines, .. } => machines.iter().all(|machine| machine.replaces.is_none()),
+        deed => !matches!(deed, Deed::Settle { .. } | Deed::Allow { .. }),
+    };
+    let mut parents = record.parents().iter().filter_map(|parent| graph.index(&parent));
+    is_old_deed && parents.all(|parent| graph.record(parent).is_version_1())
 }
 
 fn check_founding(mesh: MeshId, author: MachineId, recovery: &SealingKey, past: &Past) -> Result<(), Error> {
@@ -54,6 +74,42 @@ fn check_admission(view: &View<'_>, machines: &[Profile], admin: bool) -> Result
     Ok(())
 }
 
+/// Rule 9: a machine's first admission fixes what it is, and takes its name for good.
+fn check_names(view: &View<'_>, machines: &[Profile], past: &Past) -> Result<(), Error> {
+    let mut new_names = BTreeSet::new();
+    for machine in machines.iter().filter(|_| !planted::active("allow-renaming")) {
+        match view.graph.precedent(machine, past) {
+            Precedent::Same => continue,
+            Precedent::Other => return Err(Error::AlreadyMember(machine.name.clone())),
+            Precedent::None => {}
+        }
+        let replaced = predecessors(view, machine)?;
+        // A void machine gives way: it may be a thief's.
+        let holds_name = |other| view.standing(other) != Standing::Void && !replaced.contains(&other);
+        if view.graph.namesakes(machine, past).any(holds_name) || !new_names.insert(&machine.name) {
+            return Err(Error::NameTaken(machine.name.clone()));
+        }
+    }
+    Ok(())
+}
+
+/// The gateway that a new one replaces, the one that that replaced, and so on.
+fn predecessors(view: &View<'_>, machine: &Profile) -> Result<BTreeSet<MachineId>, Error> {
+    let Some(&replaced) = machine.replaces.as_deref() else { return Ok(BTreeSet::new()) };
+    let profiles = |machine| view.grants_to(machine).map(|grant| view.graph.profile(grant));
+    let are_gateways = profiles(replaced).chain([machine]).all(|profile| profile.role == Role::Gateway);
+    if !are_gateways || view.standing(replaced) != Standing::Removed {
+        return Err(Error::CannotReplace(machine.name.clone()));
+    }
+    let (mut found, mut waiting) = (BTreeSet::new(), vec![replaced]);
+    while let Some(next) = waiting.pop() {
+        if found.insert(next) {
+            waiting.extend(profiles(next).filter_map(|profile| profile.replaces.as_deref()));
+        }
+    }
+    Ok(found)
+}
+
 fn check_seats(graph: &Graph, seats: &[Seat], past: &Past) -> Result<(), Error> {
     if seats.len() > MAX_MEMBERS {
         return Err(Error::Full("members"));
@@ -69,16 +125,20 @@ fn check_seats(graph: &Graph, seats: &[Seat], past: &Past) -> Result<(), Error> 
 }
 
 fn check_trust(view: &View<'_>, trusted: &[Trust]) -> Result<(), Error> {
-    check_ascending(trusted.iter().map(|trust| trust.machine))?;
-    for Trust { machine, tips } in trusted {
-        if view.grants_to(*machine).next().is_none() {
-            return Err(Error::UnknownMachine(*machine));
-        }
+    check_known(view, trusted.iter().map(|trust| trust.machine))?;
+    for Trust { tips, .. } in trusted {
         if tips.len() > MAX_TIPS || tips.iter().any(|tip| tip.start >= tip.end) {
             return Err(Error::Malformed("bad trusted runs"));
         }
     }
     Ok(())
+}
+
+fn check_known(view: &View<'_>, mut machines: impl Iterator<Item = MachineId> + Clone) -> Result<(), Error> {
+    check_ascending(machines.clone())?;
+    machines
+        .find(|&machine| view.grants_to(machine).next().is_none())
+        .map_or(Ok(()), |it| Err(Error::UnknownMachine(it)))
 }
 
 fn check_ascending(machines: impl Iterator<Item = MachineId>) -> Result<(), Error> {

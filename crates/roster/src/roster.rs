@@ -10,7 +10,7 @@ use crate::graph::Graph;
 use crate::membership::Membership;
 use crate::trust::Verdicts;
 use crate::view::View;
-use crate::{Error, Member, Record, Standing};
+use crate::{Error, Member, Profile, Record, Standing};
 
 /// A mesh's membership and generations. Clones are cheap, and so is every getter.
 #[derive(Clone)]
@@ -128,12 +128,17 @@ impl Roster {
 
     /// The machines that have this standing, in order of id.
     pub fn with_standing(&self, standing: Standing) -> impl Iterator<Item = &Member> {
-        self.0.membership.entries().filter(move |entry| entry.standing == standing).map(|entry| &entry.member)
+        self.0
+            .membership
+            .entries()
+            .iter()
+            .filter(move |entry| entry.standing == standing)
+            .map(|entry| &entry.member)
     }
 
     /// Every machine that was ever admitted, in order of id.
     pub fn machines(&self) -> impl Iterator<Item = &Member> {
-        self.0.membership.entries().map(|entry| &entry.member)
+        self.0.membership.entries().iter().map(|entry| &entry.member)
     }
 
     /// The current archives, in order of id.
@@ -151,18 +156,16 @@ impl Roster {
         self.member(machine).is_some_and(|member| member.admin)
     }
 
-    /// A machine that was ever admitted, by its name or its id in hex.
-    pub fn find(&self, name_or_id: &str) -> Option<&Member> {
-        match name_or_id.parse() {
-            Ok(id) => self.machine(id),
-            Err(_) => self.0.membership.named(name_or_id).map(|entry| &entry.member),
-        }
+    /// Who first admitted the machine as what it is.
+    pub fn admitted_by(&self, machine: MachineId) -> Option<MachineId> {
+        let (graph, described) = (self.graph(), self.profile(machine)?);
+        let grants = graph.grants_to(machine).filter(|grant| graph.profile(grant).is_same_machine(described));
+        Some(graph.admitter(grants.min_by_key(|grant| graph.rank(grant.record))?))
     }
 
-    /// Who signed the admission that describes the machine.
-    pub fn admitted_by(&self, machine: MachineId) -> Option<MachineId> {
-        let (admission, _) = self.0.membership.get(machine)?.grant.profile;
-        Some(self.graph().record(admission).author())
+    /// The profile that describes the machine.
+    pub(crate) fn profile(&self, machine: MachineId) -> Option<&Profile> {
+        Some(self.graph().profile(&self.0.membership.get(machine)?.grant))
     }
 }
 

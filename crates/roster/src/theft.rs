@@ -1,32 +1,114 @@
-//! What to propose to an operator after a theft. None of this decides who belongs: records do.
+//! The answers to a theft: whom a removal or a restatement should name, and all that is signed with it.
+//!
+//! Each is planned first, for the operator to read. None of this decides who belongs: records do.
 
-use std::collections::BTreeSet;
+use blindmesh_seal::{MachineId, Signer, planted};
 
-use blindmesh_seal::MachineId;
-
-use crate::graph::Grant;
+use crate::account::{Admissions, Machines};
+use crate::limits::MAX_MEMBERS;
 use crate::past::{Index, Past};
-use crate::view::View;
-use crate::{Role, Roster};
+use crate::view::{Effect, View};
+use crate::{Error, Role, Roster, Standing, Trust};
+
+/// What removing some machines comes to.
+#[derive(Clone, Debug, Default)]
+pub struct RemovalPlan {
+    /// Those of the named machines that no admin whom the remover trusts has removed yet.
+    pub targets: Vec<MachineId>,
+    /// The analysts that owe their place to the named machines, in depth. They go too, since any of them
+    /// may be the thief's second key.
+    pub dependants: Vec<MachineId>,
+    /// The gateways and archives that do. They stay, and raise an alert until they are kept or removed.
+    pub staying: Vec<MachineId>,
+    /// The machines that the operator has asked to keep.
+    pub kept: Vec<MachineId>,
+}
+
+/// Whom a restatement is to list.
+#[derive(Clone, Debug)]
+pub struct RestatementPlan {
+    /// In order of id.
+    pub stay: Vec<MachineId>,
+    /// Those of them that are out, and that the operator did not name. Nothing tells a thief's removals from
+    /// those that the laptop made before it was stolen, so only the operator can say that these are to return.
+    pub returning: Vec<MachineId>,
+    admin: MachineId,
+}
 
 impl Roster {
-    /// Rule 5: the members among the analysts that `stolen` admitted, in depth. Any of them may be
-    /// the thief's own second key. The search stops at the machines in `keep`.
-    pub fn dependants(&self, stolen: &[MachineId], keep: &[MachineId]) -> Vec<MachineId> {
-        let view = self.view();
-        let tainted = self.tainted(stolen, keep, |analyst| view.valid_grants_to(analyst));
-        tainted.into_iter().filter(|id| !stolen.contains(id) && self.member(*id).is_some()).collect()
+    /// Rule 5: plans for `admin` to remove `stolen`, even if those are out already.
+    pub fn plan_removal(&self, admin: MachineId, stolen: &[MachineId], keep: &[MachineId]) -> RemovalPlan {
+        let (admissions, view) = (Admissions::of(self), self.view());
+        let is_believed = |key| self.member(key).is_some() && !stolen.contains(&key);
+        let accounted = admissions.accounted_for(&[keep, &[admin]].concat(), is_believed);
+        let was_removed = |machine| {
+            self.graph().removals_of(machine).any(|removal| {
+                let author = self.graph().record(removal).author();
+                let is_ours = accounted.contains(&author) && view.has_authority(author);
+                view.effect(removal, machine) == Effect::Removes
+                    && (is_ours || planted::active("trust-any-removal"))
+            })
+        };
+        let targets: Vec<_> =
+            Machines::from_iter(stolen.iter().copied()).into_iter().filter(|&it| !was_removed(it)).collect();
+        let roots = if planted::active("trust-any-removal") { &targets } else { stolen };
+
+        let (mut dependants, mut staying) = (Vec::new(), Vec::new());
+        let owing = admissions.descended_from(roots).into_iter();
+        for id in owing.filter(|id| !accounted.contains(id) && !stolen.contains(id)) {
+            match (self.machine(id).map(|machine| machine.role), self.standing(id)) {
+                (Some(Role::Analyst), Standing::Member | Standing::Void) => dependants.push(id),
+                (_, Standing::Member) => staying.push(id),
+                _ => {}
+            }
+        }
+        RemovalPlan { targets, dependants, staying, kept: keep.to_vec() }
     }
 
-    /// Rule 3: whom a restatement should list, to undo the work of whoever has the `stolen` keys.
+    /// Signs a plan: keeps whom it keeps, removes the machines in `trusted`, and gives back the names that
+    /// those had contested. No generation is usable until the next [`Self::mint`].
+    pub fn remove_as_planned(
+        &mut self,
+        signer: &Signer,
+        plan: &RemovalPlan,
+        trusted: Vec<Trust>,
+    ) -> Result<(), Error> {
+        let mut next = self.clone();
+        let kept: Vec<_> = plan.kept.iter().copied().filter(|&id| self.member(id).is_some()).collect();
+        let leaving: Machines = trusted.iter().map(|trust| trust.machine).collect();
+        unless_full(next.keep(signer, &kept))?;
+        next.remove(signer, trusted)?;
+        let owners: Vec<_> = next
+            .disputed_names()
+            .filter_map(|(_, owner, machines)| {
+                let mut left =
+                    machines.iter().filter(|id| !leaving.contains(id) && next.member(**id).is_some());
+                let was_disturbed = owner.is_none() && machines.iter().any(|id| leaving.contains(id));
+                left.next()
+                    .copied()
+                    .filter(|id| was_disturbed && left.next().is_none() && !plan.staying.contains(id))
+            })
+            .collect();
+        if next.is_admin(signer.id()) {
+            unless_full(next.settle(signer, &owners))?;
+        }
+        *self = next;
+        Ok(())
+    }
+
+    /// Rule 3: plans a restatement, on the laptop `admin`, that undoes the work of whoever has `stolen`.
     ///
-    /// These are the members that there would be without the thief's removals, less the stolen
-    /// machines and the analysts that they admitted, plus `keep`. A removal signed by a stolen key
-    /// is believed only if an honest admin had seen it when it removed that key. So the list may have
-    /// machines that were rightly removed before the theft: the operator must confirm each.
-    pub fn survivors(&self, stolen: &[MachineId], keep: &[MachineId]) -> Vec<MachineId> {
-        let graph = self.graph();
-        let tainted = self.tainted(stolen, keep, |analyst| graph.grants_to(analyst));
+    /// It lists the members that there would be without the thief's removals, less the stolen machines and
+    /// the analysts that owe their place to them, plus `keep`. A removal signed by a stolen key is believed
+    /// only if an honest admin had seen it when it removed that key.
+    pub fn plan_restatement(
+        &self,
+        admin: MachineId,
+        stolen: &[MachineId],
+        keep: &[MachineId],
+    ) -> RestatementPlan {
+        let (graph, keep) = (self.graph(), [keep, &[admin]].concat());
+        let tainted = self.tainted(stolen, &keep);
         let is_honest = |record: Index| !tainted.contains(&graph.record(record).author());
         let mut forged = Past::default();
         for &removal in graph.removals.values().flatten().filter(|&&removal| !is_honest(removal)) {
@@ -37,27 +119,74 @@ impl Roster {
         }
         let view = View::ignoring(graph, &graph.all, forged);
         let stays = |id: &MachineId| keep.contains(id) || !tainted.contains(id) && view.is_member(*id);
-        self.machines().map(|machine| machine.id).filter(stays).collect()
+        let stay =
+            self.those_that_fit(self.machines().map(|machine| machine.id).filter(stays), stolen, &keep);
+        let doubted = self.doubted(admin);
+        let returns = |id: &MachineId| self.standing(*id) == Standing::Removed || doubted.contains(id);
+        let returning = stay.iter().copied().filter(|id| returns(id) && !keep.contains(id)).collect();
+        RestatementPlan { stay, returning, admin }
     }
 
-    /// `stolen`, and every analyst that owes a grant to one of them, in depth. Analysts that are out
-    /// are walked too, because those whom they admitted may still be in.
-    fn tainted<'a, Grants: Iterator<Item = &'a Grant>>(
+    /// Signs a plan, with the recovery key. Its laptop becomes an admin, and each name stays with a machine
+    /// that it can account for. See [`Self::restate`] for `trusted`.
+    pub fn restate_as_planned(
+        &mut self,
+        recovery: &Signer,
+        plan: &RestatementPlan,
+        trusted: Vec<Trust>,
+    ) -> Result<(), Error> {
+        let mut next = self.clone();
+        next.restate(recovery, &plan.stay, trusted)?;
+        next.promote(recovery, plan.admin)?;
+        let accounted = next.accounted_for(plan.admin);
+        let owners = self.disputed_names().filter_map(|(_, owner, _)| owner);
+        let moved =
+            |id: &MachineId| self.machine(*id).map(|it| &it.name) != next.machine(*id).map(|it| &it.name);
+        let owners: Vec<_> = owners.filter(|id| accounted.contains(id) && moved(id)).collect();
+        next.settle(recovery, &owners)?;
+        *self = next;
+        Ok(())
+    }
+
+    /// A thief can admit more machines than a restatement can list. The last that it admitted are left out.
+    fn those_that_fit(
         &self,
+        machines: impl Iterator<Item = MachineId>,
         stolen: &[MachineId],
         keep: &[MachineId],
-        grants_to: impl Fn(MachineId) -> Grants,
-    ) -> BTreeSet<MachineId> {
-        let analysts = self.machines().filter(|machine| machine.role == Role::Analyst);
-        let mut clean: Vec<_> = analysts.map(|machine| machine.id).filter(|id| !keep.contains(id)).collect();
-        let mut tainted: BTreeSet<_> = stolen.iter().copied().collect();
-        loop {
-            let is_tainted = |grant: &Grant| tainted.contains(&self.graph().record(grant.record).author());
-            let found: Vec<_> = clean.extract_if(.., |analyst| grants_to(*analyst).any(is_tainted)).collect();
-            if found.is_empty() {
-                return tainted;
-            }
-            tainted.extend(found);
-        }
+    ) -> Vec<MachineId> {
+        let (graph, admissions) = (self.graph(), Admissions::of(self));
+        let accounted = admissions.accounted_for(keep, |key| !stolen.contains(&key));
+        let admitted = |id| graph.grants_to(id).map(|grant| graph.rank(grant.record)).min();
+        let mut machines: Vec<_> = machines.collect();
+        machines.sort_by_cached_key(|&id| (!accounted.contains(&id), admitted(id)));
+        machines.truncate(MAX_MEMBERS);
+        machines.sort_unstable();
+        machines
+    }
+
+    /// `stolen`, and every analyst that owes its place to them, in depth.
+    fn tainted(&self, stolen: &[MachineId], keep: &[MachineId]) -> Machines {
+        let (graph, admissions) = (self.graph(), Admissions::of(self));
+        let suspects = admissions.descended_from(stolen);
+        let is_honest = |removal| {
+            let author = graph.record(removal).author();
+            !suspects.contains(&author) || keep.contains(&author)
+        };
+        let view = self.view();
+        let is_believed = |key| !stolen.contains(&key) && !view.standing_removals(key).any(is_honest);
+        let accounted = admissions.accounted_for(keep, is_believed);
+        let is_analyst =
+            |id: MachineId| self.machine(id).is_some_and(|machine| machine.role == Role::Analyst);
+        let owing = suspects.iter().copied().filter(|id| is_analyst(*id) && !accounted.contains(id));
+        owing.chain(stolen.iter().copied()).collect()
+    }
+}
+
+/// A roster that a thief has all but filled still takes the removal itself.
+fn unless_full<T>(signed: Result<T, Error>) -> Result<(), Error> {
+    match signed {
+        Ok(_) | Err(Error::Full(_) | Error::Flooded) => Ok(()),
+        Err(error) => Err(error),
     }
 }

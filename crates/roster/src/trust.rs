@@ -1,5 +1,5 @@
 //! What admins have said about objects: which batches of a machine that is out are trusted (rule 6),
-//! and which objects are retracted.
+//! which objects are retracted, and how much each producer may send.
 //!
 //! Such a statement counts only where an admission in its place would not be void. So a thief's
 //! backdated removal holds, but the thief does not get to say what is trusted.
@@ -9,6 +9,7 @@ use std::sync::OnceLock;
 
 use blindmesh_seal::{MachineId, ObjectId};
 
+use crate::limits::DEFAULT_MONTHLY_BYTES;
 use crate::past::Index;
 use crate::view::View;
 use crate::{Deed, Roster, Standing, Tip, Trust};
@@ -19,6 +20,8 @@ pub(crate) struct Verdicts {
     tips: BTreeMap<MachineId, Vec<(Index, Tip)>>,
     /// In order. There may be hundreds of thousands, and only a reader asks, so they are found then.
     retracted: OnceLock<Vec<ObjectId>>,
+    /// Each producer's own allowance, and under `None` that of the rest, with the record that sets it.
+    allowances: BTreeMap<Option<MachineId>, (Index, u64)>,
 }
 
 impl Verdicts {
@@ -33,10 +36,21 @@ impl Verdicts {
                 Deed::Vouch { trusted } | Deed::Restate { trusted, .. } => {
                     trusted.iter().for_each(|trust| verdicts.add(index, trust));
                 }
+                // A thief's allowances end with its removal.
+                Deed::Allow { producers, monthly_bytes } if view.has_authority(record.author()) => {
+                    let whom =
+                        producers.iter().copied().map(Some).chain(producers.is_empty().then_some(None));
+                    whom.for_each(|producer| verdicts.allow(view, producer, (index, *monthly_bytes)));
+                }
                 _ => {}
             }
         }
         verdicts
+    }
+
+    fn allow(&mut self, view: &View<'_>, producer: Option<MachineId>, said: (Index, u64)) {
+        let latest = self.allowances.entry(producer).or_insert(said);
+        *latest = std::cmp::max_by_key(*latest, said, |&(record, _)| view.graph.rank(record));
     }
 
     fn add(&mut self, record: Index, trust: &Trust) {
@@ -87,6 +101,13 @@ impl Roster {
         tips.sort_unstable();
         tips.dedup();
         Some(tips)
+    }
+
+    /// How many bytes a month the archives take from a producer.
+    pub fn allowance(&self, producer: MachineId) -> u64 {
+        let allowances = &self.state().verdicts.allowances;
+        let said = allowances.get(&Some(producer)).or(allowances.get(&None));
+        said.map_or(DEFAULT_MONTHLY_BYTES, |&(_, monthly_bytes)| monthly_bytes)
     }
 
     /// Whether the object is hidden from reads by name.

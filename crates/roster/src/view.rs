@@ -2,11 +2,23 @@
 //!
 //! `experiments/model/roster_model.py` states the same rules, and a test holds the two to each other.
 
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, planted};
 
-use crate::Standing;
 use crate::graph::{Grant, Graph};
 use crate::past::{Index, Past};
+use crate::{Role, Standing};
+
+/// What a removal does to one of its targets.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effect {
+    Removes,
+    /// A restatement left its author out, and had not seen it. It may be honest, and its target can read, so
+    /// that is out until an admin has looked.
+    Suspends,
+    /// The same, but its target stays meanwhile.
+    CastsDoubt,
+    Nothing,
+}
 
 /// The rules, applied to a causally closed part of the graph. Making one costs a step for each
 /// appointment of an admin, and none for each member, so every record is judged on its own past.
@@ -45,17 +57,49 @@ impl<'a> View<'a> {
         self.graph.is_recovery_key(machine) || self.restatements.iter().all(spares)
     }
 
-    /// Rule 1: a removal holds whatever became of its author, unless a restatement says otherwise.
-    pub(crate) fn standing_removals(&self, target: MachineId) -> impl Iterator<Item = Index> {
-        self.graph.removals_of(target).filter(move |&removal| {
-            let undoes = |&restatement: &Index| {
-                self.graph.saw(restatement, removal) && self.graph.lists(restatement, target)
-            };
-            self.seen.contains(removal)
-                && !self.ignored_removals.contains(removal)
-                && self.survives(removal, self.graph.record(removal).author())
-                && !self.restatements.iter().any(undoes)
+    /// Rules 1 and 3: a removal holds whatever became of its author, unless a restatement says otherwise.
+    pub(crate) fn effect(&self, removal: Index, target: MachineId) -> Effect {
+        let graph = self.graph;
+        let undoes =
+            |&restatement: &Index| graph.saw(restatement, removal) && graph.lists(restatement, target);
+        if !self.seen.contains(removal)
+            || self.ignored_removals.contains(removal)
+            || self.restatements.iter().any(undoes)
+        {
+            return Effect::Nothing;
+        }
+        if self.survives(removal, graph.record(removal).author()) {
+            return Effect::Removes;
+        }
+        let mut unaware = self.restatements.iter().filter(|&&restatement| !graph.saw(removal, restatement));
+        if !unaware.clone().all(|&it| graph.lists(it, target)) || planted::active("undo-unseen-removals") {
+            return Effect::Nothing;
+        }
+        let can_read = self.grants_to(target).any(|grant| graph.profile(grant).role == Role::Analyst);
+        if can_read && unaware.all(|&it| !graph.record(it).is_version_1()) && !self.was_confirmed(target) {
+            Effect::Suspends
+        } else {
+            Effect::CastsDoubt
+        }
+    }
+
+    /// Whether a machine was let in by someone who knew of a removal of it, or was named by the recovery key
+    /// after a restatement. So a thief can suspend an analyst only once, and never the one that restates.
+    fn was_confirmed(&self, machine: MachineId) -> bool {
+        let graph = self.graph;
+        self.grants_to(machine).any(|grant| {
+            let is_by_recovery = grant.is_admission() && graph.is_recovery_key(graph.admitter(grant));
+            graph.removals_of(machine).any(|removal| graph.saw(grant.record, removal))
+                || is_by_recovery && self.restatements.iter().any(|&it| graph.saw(grant.record, it))
         })
+    }
+
+    /// The removals that keep a machine out.
+    pub(crate) fn standing_removals(&self, target: MachineId) -> impl Iterator<Item = Index> {
+        let stands = move |&removal: &Index| {
+            matches!(self.effect(removal, target), Effect::Removes | Effect::Suspends)
+        };
+        self.graph.removals_of(target).filter(stands)
     }
 
     /// Rule 2: every removal of the record's author had seen it, and what made the author an admin
@@ -100,13 +144,15 @@ impl<'a> View<'a> {
         self.graph.is_recovery_key(key) || !self.is_removed(key) && self.was_appointed(key, self.seen)
     }
 
-    /// Rule 1: no admission may name a key that was ever removed, or left out by a restatement.
+    /// Rule 1: no admission may name a key that was removed, or left out by a restatement, unless a
+    /// restatement has brought it back.
     pub(crate) fn is_barred(&self, machine: MachineId) -> bool {
-        let is_admission = |grant: &Grant| grant.record == grant.profile.0;
-        self.graph.removals_of(machine).any(|removal| self.seen.contains(removal))
-            || self
-                .grants_to(machine)
-                .any(|grant| is_admission(grant) && !self.survives(grant.record, machine))
+        let mut removals = self.graph.removals_of(machine).filter(|&removal| self.seen.contains(removal));
+        if self.valid_grants_to(machine).next().is_some() {
+            return removals.any(|removal| self.effect(removal, machine) == Effect::Removes);
+        }
+        let is_left_out = |grant: &Grant| grant.is_admission() && !self.survives(grant.record, machine);
+        removals.next().is_some() || self.grants_to(machine).any(is_left_out)
     }
 
     pub(crate) fn standing(&self, machine: MachineId) -> Standing {

@@ -69,21 +69,31 @@ fn has_aes_instructions() -> bool {
 
 /// The random key of one object. Wiped on drop.
 #[derive(Clone, Debug)]
-pub struct ObjectKey(LockedSecret);
+pub struct ObjectKey(Place);
+
+/// A producer's keys must leave no trace. A reader could open them all again, and handles millions.
+#[derive(Clone, Debug)]
+enum Place {
+    Locked(LockedSecret),
+    Inline(Secret),
+}
 
 impl ObjectKey {
     pub(crate) fn generate(entropy: &mut dyn Entropy) -> Self {
-        Self(LockedSecret::new(&random_secret(entropy)))
+        Self(Place::Locked(LockedSecret::new(&random_secret(entropy))))
     }
 
     /// The key with these bytes.
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
-        Self(LockedSecret::new(&bytes))
+        Self(Place::Inline(Secret::new(bytes)))
     }
 
     /// Its bytes.
     pub fn as_bytes(&self) -> &[u8; 32] {
-        self.0.as_bytes()
+        match &self.0 {
+            Place::Locked(key) => key.as_bytes(),
+            Place::Inline(key) => &key.0,
+        }
     }
 
     /// The header that the object must have, and the key of its chunks.
@@ -108,7 +118,7 @@ impl ObjectKey {
 
     /// Everything hangs from this, so that no one can pass off another's ciphertext as their own.
     pub(crate) fn bound(&self, mesh: MeshId, producer: MachineId) -> Secret {
-        self.0.load().derive(&[b"object", mesh.as_bytes(), producer.as_bytes()])
+        Secret::new(*self.as_bytes()).derive(&[b"object", mesh.as_bytes(), producer.as_bytes()])
     }
 }
 

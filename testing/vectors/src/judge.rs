@@ -21,7 +21,7 @@ type Outcome = Result<Value, Reason>;
 pub struct Judge(fn(Given) -> Outcome);
 
 /// Each kind of case, which is also the name of its file.
-pub const KINDS: [(&str, Judge); 14] = [
+pub const KINDS: [(&str, Judge); 15] = [
     ("phrases", Judge(phrase)),
     ("objects", Judge(object)),
     ("labels", Judge(first_version_label)),
@@ -36,6 +36,7 @@ pub const KINDS: [(&str, Judge); 14] = [
     ("objects-2", Judge(object)),
     ("payloads", Judge(payload)),
     ("reads-2", Judge(read)),
+    ("rosters-2", Judge(roster_with_stations)),
 ];
 
 impl Judge {
@@ -226,6 +227,14 @@ fn roster(given: Given) -> Outcome {
         "generation": roster.current_generation(),
         "retracted": roster.retracted().collect::<Vec<_>>(),
     }))
+}
+
+fn roster_with_stations(given: Given) -> Outcome {
+    let records = given.list("records");
+    let taken = Roster::from_records(given.mesh(), records.iter().map(|record| &record[..]))?;
+    let mut state = roster(given)?;
+    state["stations"] = taken.machines().map(|machine| json!(taken.station_of(machine.id))).collect();
+    Ok(state)
 }
 
 fn line(given: Given) -> Outcome {

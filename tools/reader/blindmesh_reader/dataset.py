@@ -62,7 +62,7 @@ class Dataset:
     def __init__(self, recovery_key, folders, report, with_hidden=False, only=None):
         self._key, self._folders, self._report, self._with_hidden = recovery_key, folders, report, with_hidden
         self.roster = self._read_roster()
-        self._producers = {id for id, machine in self.roster.machines.items() if only in (None, machine.name)}
+        self._producers = {id for id, machine in self.roster.machines.items() if only in (None, machine.station)}
         if only and not self._producers:
             raise Unreadable(f"no machine is called {only}")
         self.objects = self._read_objects(self._open_capsules(), *self._read_batches())
@@ -72,8 +72,8 @@ class Dataset:
 
     def files(self):
         """The latest object under each full name."""
-        shown = sorted((o for o in self.objects if not o.hidden), key=Object.lateness)
-        return {f"{self.roster.machines[o.producer].name}/{o.label.name}": o for o in shown}
+        shown = sorted((o for o in self.objects if not o.hidden), key=self._lateness)
+        return {f"{self.roster.machines[o.producer].station}/{o.label.name}": o for o in shown}
 
     def contents(self, latest):
         """Yields, piece by piece, the file whose latest object this is."""
@@ -84,6 +84,9 @@ class Dataset:
         if place is None:
             raise Unreadable("no folder has a sound copy")
         return latest.plaintext(place)
+
+    def _lateness(self, found):
+        return self.roster.machines[found.producer].place, found.lateness()
 
     def _each(self, what, found, read):
         for item in found:

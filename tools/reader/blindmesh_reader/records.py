@@ -9,20 +9,25 @@ import cbor2
 from .cbor import one_cbor_item
 from .conventions import SEALING_KEY_BYTES, Fields, Refused, ascending, require, signed_id
 
-Deed = IntEnum("Deed", "FOUND ADMIT REMOVE RESTATE GENERATION VOUCH RETRACT RESTORE", start=0)
+Deed = IntEnum("Deed", "FOUND ADMIT REMOVE RESTATE GENERATION VOUCH RETRACT RESTORE SETTLE ALLOW", start=0)
 Role = IntEnum("Role", "GATEWAY ARCHIVE ANALYST", start=0)
 
 
 class Profile(NamedTuple):
+    """All that a machine's first admission fixes."""
+
     id: bytes
     role: Role
     name: str
+    sealing_key: bytes | None
+    replaces: bytes | None
 
 
 class Grant(NamedTuple):
     role: Role
     admin: bool
-    profile: Profile | None  # A seat has none.
+    profile: Profile | None  # A seat has none, until the roster finds it.
+    admission: "Record | None" = None  # The record that has the profile.
 
 
 class Tip(NamedTuple):
@@ -37,13 +42,15 @@ class Record:
     def __init__(self, mesh, data):
         require(len(data) <= 524288, "out-of-bounds")
         fields = Fields(data)
-        fields.version_and_suite()
+        self.version = fields.uint(8)
+        require(self.version in (1, 2), "unknown-version")
+        require(fields.uint(8) == 1, "unknown-suite")
         require(len(data) >= 2 + 64, "truncated")
         author, parents, deed = array(one_cbor_item(data[2:-64]), 3)
         self.author = byte_string(author, 32)
         self.parents = _ids(parents, 1024)
         require(ascending(self.parents), "malformed")
-        self.sealing_key, self.grants, self.trusts, self.objects = None, {}, {}, []
+        self.sealing_key, self.grants, self.trusts, self.objects, self.machines = None, {}, {}, [], []
         self._read_deed(*array(deed, 3))
         self.id = signed_id("record", mesh, self.author, data[:-64], data[-64:])
 
@@ -53,13 +60,17 @@ class Record:
             case Deed.FOUND | Deed.GENERATION:
                 self.sealing_key = byte_string(first, SEALING_KEY_BYTES)
             case Deed.ADMIT:
-                self.grants = _by_id(second, lambda item: _admission(item, first))
+                self.grants = _by_id(second, lambda item: _admission(item, first, self))
             case Deed.REMOVE | Deed.VOUCH:
                 self.trusts = _by_id(first, _trust)
             case Deed.RESTATE:
                 self.grants, self.trusts = _by_id(first, _seat), _by_id(second, _trust)
             case Deed.RETRACT | Deed.RESTORE:
                 self.objects = _ids(first, 8192)
+            case Deed.SETTLE | Deed.ALLOW:
+                self.machines = [byte_string(item, 32) for item in typed(first, list)]
+                require(self.version == 2 and ascending(self.machines), "malformed")
+                require(self.deed == Deed.SETTLE or typed(second, int) >= 0, "malformed")
 
 
 def array(item, fields):
@@ -78,7 +89,7 @@ def byte_string(item, length):
 
 
 def profile(item, is_request=False):
-    machine, role, name, site, address, sealing_key, consent = fields = array(item, 7)
+    machine, role, name, site, address, sealing_key, consent, replaces = fields = array(item, 8)
     role = _one_of(Role, role)
     for text in [name] if site is None else [name, site]:
         require(re.fullmatch("[A-Za-z0-9][A-Za-z0-9._-]{0,62}", typed(text, str)), "bad-name")
@@ -88,8 +99,9 @@ def profile(item, is_request=False):
         byte_string(sealing_key, SEALING_KEY_BYTES)
     byte_string(machine, 32)
     if is_request or role != Role.GATEWAY:
-        _check_consent(fields[:6], byte_string(consent, 64))
-    return Profile(machine, role, name)
+        _check_consent([*fields[:6], None, replaces], byte_string(consent, 64))
+    require(replaces is None or not is_request, "malformed")
+    return Profile(machine, role, name, sealing_key, None if replaces is None else byte_string(replaces, 32))
 
 
 def _check_consent(fields, consent):
@@ -101,9 +113,10 @@ def _check_consent(fields, consent):
         raise Refused("malformed") from None
 
 
-def _admission(item, admin):
+def _admission(item, admin, record):
     admitted = profile(item)
-    return admitted.id, _grant(admitted.role, admin, admitted)
+    require(record.version == 2 or admitted.replaces is None, "malformed")
+    return admitted.id, _grant(admitted.role, admin, admitted)._replace(admission=record)
 
 
 def _seat(item):

@@ -4,6 +4,7 @@ from functools import cached_property
 from typing import NamedTuple
 
 from .conventions import require
+from .names import Names
 from .phrase import mesh_id
 from .records import Deed, Record, Role
 
@@ -12,6 +13,8 @@ class Machine(NamedTuple):
     name: str
     role: Role
     standing: str
+    station: str
+    place: int
 
 
 class Roster:
@@ -30,7 +33,10 @@ class Roster:
             self.recovery = record.author
         else:
             require(record.parents, "malformed")
-            self.state(past).check(record)
+            require(record.version == 2 or all(self.records[id].version == 1 for id in record.parents), "malformed")
+            before = self.state(past)
+            before.check(record)
+            record.grants = before.completed_grants(record)
         self.records[record.id], self.pasts[record.id] = record, past
 
     def past_of(self, heads):
@@ -61,31 +67,45 @@ class State:
         """Refuses a record that may not follow exactly these."""
         if record.author != self.recovery:
             require(record.deed != Deed.RESTATE, "not-recovery-key")
-            require(self._appointments(record.author) and not self._standing_removals(record.author), "not-admin")
+            require(self.has_authority(record.author), "not-admin")
         for machine, grant in record.grants.items():
             if record.deed == Deed.ADMIT:
                 require(machine != self.recovery and not self._is_barred(machine), "barred")
             else:
                 roles = [earlier.grants[machine].role for earlier in self.grants.get(machine, [])]
                 require(grant.role in roles, "unknown-machine")
-        require(all(machine in self.grants for machine in record.trusts), "unknown-machine")
+        require(all(machine in self.grants for machine in [*record.trusts, *record.machines]), "unknown-machine")
+        if record.deed == Deed.ADMIT and record.version == 2:
+            self._check_names([grant.profile for grant in record.grants.values()])
+
+    def completed_grants(self, record):
+        """A seat gets its profile, and an admission of a key as another machine is no grant."""
+        if record.deed == Deed.ADMIT:
+            return {id: grant for id, grant in record.grants.items() if not self._is_another(grant.profile)}
+
+        def last(id, role):
+            return max((r for r in self.grants[id] if r.grants[id].role == role), key=self.rank).grants[id]
+
+        return {id: last(id, seat.role)._replace(admin=seat.admin) for id, seat in record.grants.items()}
+
+    def has_authority(self, key):
+        return key == self.recovery or bool(self._appointments(key) and not self._standing_removals(key))
+
+    def profiles(self, machine):
+        return {record.grants[machine].profile for record in self.grants.get(machine, [])}
 
     def standing(self, machine):
-        if self._valid_grants(machine) and not self._standing_removals(machine):
+        if self.valid_grants(machine) and not self._standing_removals(machine):
             return "member"
         return "removed" if self._is_barred(machine) else "void"
 
     @cached_property
     def machines(self):
-        admissions = {machine: self._admission(machine) for machine in self.grants}
-        machines, taken = {}, set()
-        for machine in sorted(admissions, key=lambda m: (self.standing(m) != "member", self._rank(admissions[m]), m)):
-            profile = admissions[machine].grants[machine].profile
-            names = [profile.name, f"{profile.name}~{machine.hex()[:8]}", f"{profile.name}~{machine.hex()}"]
-            name = next(name for name in names if name not in taken)
-            taken.add(name)
-            machines[machine] = Machine(name, profile.role, self.standing(machine))
-        return machines
+        names = Names(self)
+        return {
+            id: Machine(names.name(id), names.profiles[id].role, self.standing(id), *names.station(id))
+            for id in self.grants
+        }
 
     def heads(self):
         parents = {parent for record in self.records for parent in record.parents}
@@ -104,7 +124,7 @@ class State:
             if record.deed == Deed.REMOVE:
                 if not self._stands(record, machine):
                     continue
-                kept = [earlier for earlier in kept if not self._seen(record, earlier)]
+                kept = [earlier for earlier in kept if not self.seen(record, earlier)]
             kept.append(record)
         return {tip for record in kept for tip in record.trusts[machine]}
 
@@ -116,50 +136,87 @@ class State:
                 if record.deed == Deed.RETRACT:
                     retractions[target] = earlier + [record]
                 else:
-                    retractions[target] = [other for other in earlier if not self._seen(record, other)]
+                    retractions[target] = [other for other in earlier if not self.seen(record, other)]
         return {target for target, records in retractions.items() if records}
 
     def _with(self, deed):
         return [record for record in self.records if record.deed == deed]
 
-    def _seen(self, record, other):
+    def seen(self, record, other):
         return other.id in self.pasts[record.id]
 
-    def _rank(self, record):
+    def rank(self, record):
         return len(self.pasts[record.id]), record.id
 
     def _survives(self, record, machine):
-        return machine == self.recovery or all(self._seen(record, r) or machine in r.grants for r in self.restatements)
+        return machine == self.recovery or all(self.seen(record, r) or machine in r.grants for r in self.restatements)
+
+    def _effect(self, removal, machine):
+        if any(self.seen(r, removal) and machine in r.grants for r in self.restatements):
+            return None
+        if self._survives(removal, removal.author):
+            return "removes"
+        unaware = [r for r in self.restatements if not self.seen(removal, r)]
+        can_read = any(profile.role == Role.ANALYST for profile in self.profiles(machine))
+        if can_read and all(r.version == 2 and machine in r.grants for r in unaware) and not self._is_confirmed(machine):
+            return "suspends"
+        return None
+
+    def _is_confirmed(self, machine):
+        return any(
+            any(machine in removal.trusts and self.seen(grant, removal) for removal in self.removals)
+            or (grant.deed, grant.author) == (Deed.ADMIT, self.recovery)
+            and any(self.seen(grant, restatement) for restatement in self.restatements)
+            for grant in self.grants[machine]
+        )
 
     def _stands(self, removal, machine):
-        undone = any(self._seen(r, removal) and machine in r.grants for r in self.restatements)
-        return self._survives(removal, removal.author) and not undone
+        return self._effect(removal, machine) is not None
 
     def _standing_removals(self, machine):
         return [removal for removal in self.removals if machine in removal.trusts and self._stands(removal, machine)]
 
-    def _valid_grants(self, machine):
+    def valid_grants(self, machine):
         return [r for r in self.grants.get(machine, []) if r.id in self.authorised and self._survives(r, machine)]
 
     def _appointments(self, machine):
-        return [record for record in self._valid_grants(machine) if record.grants[machine].admin]
+        return [record for record in self.valid_grants(machine) if record.grants[machine].admin]
 
     def _is_authorised(self, record):
         return record.author == self.recovery or (
-            all(self._seen(removal, record) for removal in self._standing_removals(record.author))
-            and any(self._seen(record, appointment) for appointment in self._appointments(record.author))
+            all(self.seen(removal, record) for removal in self._standing_removals(record.author))
+            and any(self.seen(record, appointment) for appointment in self._appointments(record.author))
         )
 
     def _is_barred(self, machine):
+        removals = [removal for removal in self.removals if machine in removal.trusts]
+        if self.valid_grants(machine):
+            return any(self._effect(removal, machine) == "removes" for removal in removals)
         admissions = [record for record in self.grants.get(machine, []) if record.deed == Deed.ADMIT]
-        named = any(machine in removal.trusts for removal in self.removals)
-        return named or not all(self._survives(admission, machine) for admission in admissions)
+        return bool(removals) or not all(self._survives(admission, machine) for admission in admissions)
 
-    def _admission(self, machine):
-        """The record that has the machine's profile."""
-        grants = self.grants[machine]
-        best = max(self._valid_grants(machine) or grants, key=lambda r: (r.grants[machine][:2], self._rank(r)))
-        role = best.grants[machine].role
-        while best.deed != Deed.ADMIT:
-            best = max((r for r in grants if self._seen(best, r) and r.grants[machine].role == role), key=self._rank)
-        return best
+    def _is_another(self, profile):
+        return profile.id in self.grants and profile not in self.profiles(profile.id)
+
+    def _check_names(self, profiles):
+        new_names = set()
+        for profile in profiles:
+            require(not self._is_another(profile), "already-member")
+            if profile.id in self.grants:
+                continue
+            replaced = self._predecessors(profile)
+            namesakes = {id for id in self.grants if any(other.name == profile.name for other in self.profiles(id))}
+            holders = [id for id in namesakes - replaced if self.standing(id) != "void"]
+            require(not holders and profile.name not in new_names, "name-taken")
+            new_names.add(profile.name)
+
+    def _predecessors(self, profile):
+        if profile.replaces is None:
+            return set()
+        roles = {other.role for other in self.profiles(profile.replaces) | {profile}}
+        require(roles == {Role.GATEWAY} and self.standing(profile.replaces) == "removed", "cannot-replace")
+        found, waiting = set(), {profile.replaces}
+        while waiting:
+            found |= waiting
+            waiting = {other.replaces for id in waiting for other in self.profiles(id)} - found - {None}
+        return found

@@ -115,6 +115,14 @@ def run_roster(mesh, records):
     return {"generation": state.generation(), "heads": state.heads(), "machines": machines, "retracted": retracted}
 
 
+def run_roster_2(mesh, records):
+    roster = Roster(mesh)
+    for record in records:
+        roster.take(record)
+    stations = [[machine.station, machine.place] for _, machine in sorted(roster.state().machines.items())]
+    return run_roster(mesh, records) | {"stations": stations}
+
+
 def run_line(request=None, ticket=None):
     if request:
         profile = lines.read_request(request)
@@ -138,6 +146,7 @@ RUNNERS = {
     "objects-2": run_object,
     "payloads": run_payload,
     "reads-2": run_read,
+    "rosters-2": run_roster_2,
 }
 
 

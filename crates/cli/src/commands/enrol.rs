@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use blindmesh_node::{Node, admin};
@@ -53,6 +54,12 @@ pub struct Admit {
     /// Let these analysts admit and remove machines
     #[arg(long)]
     admin: bool,
+    /// Let this one gateway go on under the prefix of a removed one, and under its name if it asks for that
+    #[arg(long, value_name = "NAME", conflicts_with = "admin")]
+    replaces: Option<String>,
+    /// How long to try to learn first what other admins have admitted. With 0s, do not touch the network
+    #[arg(long, value_name = "TIME", default_value = "2s", value_parser = crate::settings::duration)]
+    sync_timeout: Duration,
     /// Where to write the ticket, which holds no secret and serves all of them
     #[arg(long, value_name = "TICKET")]
     out: PathBuf,
@@ -69,9 +76,10 @@ pub struct Join {
 
 #[derive(Serialize, Deserialize)]
 pub struct Admission {
-    requests: String,
-    role: Role,
-    admin: bool,
+    #[serde(flatten)]
+    asked: admin::Admission,
+    #[serde(default)]
+    sync_timeout: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,8 +138,14 @@ impl Admit {
         let cannot_write = || format!("cannot write {}", self.out.display());
         let mut out = WholeFile::create(&self.out).with_context(cannot_write)?;
 
-        let admission = Admission { requests: requests.join("\n"), role: self.role, admin: self.admin };
-        let Admitted { names, ticket } = context.client()?.ask(&admission)?;
+        let Self { role, admin, sync_timeout, .. } = self;
+        let asked =
+            admin::Admission { requests: requests.join("\n"), role, admin, replaces: self.replaces.clone() };
+        let client = context.client()?;
+        if !sync_timeout.is_zero() {
+            client.go_online()?;
+        }
+        let Admitted { names, ticket } = client.ask(&Admission { asked, sync_timeout })?;
         out.write_all(ticket.as_bytes()).and_then(|()| out.commit()).with_context(cannot_write)?;
         if context.json {
             return Ok(say_json(&json!({"admitted": names}))?);
@@ -151,7 +165,9 @@ impl Call for Admission {
     type Reply = Admitted;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        let admitted = node.admit(&self.requests, self.role, self.admin).await?;
+        // It is no error to be offline: a name that is then given twice is contested, and raises an alert.
+        let _ = tokio::time::timeout(self.sync_timeout, node.catch_up_on_roster()).await;
+        let admitted = node.admit(self.asked).await?;
         caller.output.message(&Admitted { names: admitted.admitted, ticket: admitted.ticket }).await
     }
 }

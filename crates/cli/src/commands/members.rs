@@ -30,10 +30,10 @@ pub fn run(context: &Context) -> Result<()> {
         return Ok(machines.iter().try_for_each(say_json)?);
     }
     let rows: Vec<_> = machines.iter().map(|line| row(&line.machine)).collect();
-    Ok(output::table(["NAME", "ROLE", "STANDING", "ID", "ADDRESS", "SITE"], &rows)?)
+    Ok(output::table(["NAME", "ROLE", "STANDING", "ID", "ADMITTED BY", "ADDRESS", "SITE"], &rows)?)
 }
 
-fn row(machine: &Machine) -> [String; 6] {
+fn row(machine: &Machine) -> [String; 7] {
     let standing = match machine {
         Machine { void: true, .. } => paint(WARN, "void").to_string(),
         Machine { removed: true, .. } => paint(BAD, "removed").to_string(),
@@ -47,6 +47,7 @@ fn row(machine: &Machine) -> [String; 6] {
         machine.role.to_string(),
         standing,
         id,
+        machine.admitted_by.clone(),
         optional(&machine.address),
         optional(&machine.site),
     ]

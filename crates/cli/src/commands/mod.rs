@@ -59,6 +59,10 @@ pub enum Command {
     Members,
     /// Remove a stolen or retired machine, offline if need be
     Remove(admin::remove::Remove),
+    /// Keep machines that a removed admin admitted, or that are otherwise in doubt
+    Keep(admin::keep::Keep),
+    /// Set how much the archives take from a gateway or an analyst in a month
+    Allow(admin::keep::Allow),
     /// Admit again the machines whose admission a removal made void
     Readmit(admin::remove::Readmit),
     /// Trust the suspect objects of a machine that is out
@@ -116,6 +120,8 @@ impl Command {
             Self::Events => events::run(context),
             Self::Members => members::run(context),
             Self::Remove(args) => args.run(context),
+            Self::Keep(args) => args.run(context),
+            Self::Allow(args) => args.run(context),
             Self::Readmit(args) => args.run(context),
             Self::Vouch(args) => args.run(context),
             Self::Retract(args) => args.run(context),
@@ -136,6 +142,8 @@ impl Command {
 macro_rules! with_every_call {
     ($then:ident) => {
         $then![
+            admin::keep::Allow,
+            admin::keep::Keep,
             admin::recover::Keys,
             admin::recover::Restate,
             admin::retract::Retract,

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use blindmesh_lab::harness::Node;
 use blindmesh_lab::harness::files_under;
+use blindmesh_lab::harness::{Node, Result, Role};
 use blindmesh_node::{Folder, IdentityFile};
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, Capsule, CapsuleId, ChainSeed, Link, MachineId, Note, ObjectId, ObjectKey};
@@ -18,7 +18,7 @@ use blindmesh_sync::wire::{self, Frame, Message};
 use blindmesh_unseal::{OpeningKey, Seed, object_key, open_plaintext};
 use bytes::{Bytes, BytesMut};
 
-use crate::mesh::Written;
+use crate::mesh::{Mesh, Written, await_reads, publish};
 
 pub struct Attacker {
     roster: Roster,
@@ -45,7 +45,10 @@ impl Attacker {
         for laptop in laptops {
             let folder = Folder::new(laptop.dir());
             attacker.laptops.push((folder.machine_key().unwrap().id(), folder.opening_key().unwrap()));
-            attacker.stolen_files.extend(contents_under(laptop.dir()));
+            // After a flood, the roster is megabytes of public ids and signatures.
+            let is_roster = |path: &std::path::PathBuf| path.file_stem().is_some_and(|stem| stem == "roster");
+            let files = files_under(laptop.dir()).into_iter().filter(|path| !is_roster(path));
+            attacker.stolen_files.extend(files.filter_map(|path| fs::read(path).ok()));
             let envelopes = folder.read_identity(IdentityFile::Envelopes).unwrap().unwrap();
             for line in str::from_utf8(&envelopes).unwrap().lines() {
                 attacker
@@ -156,7 +159,7 @@ impl Attacker {
             let direct = self.laptops.iter().map(|(id, key)| key.open_direct_capsule(*id, capsule));
             let rewrapped =
                 keys.iter().flat_map(|key| self.notes.iter().map(|note| key.open_rewrap(note, capsule)));
-            sealed.chain(direct).chain(rewrapped).find_map(Result::ok)
+            sealed.chain(direct).chain(rewrapped).find_map(|opened| opened.ok())
         };
         self.capsules.iter().filter_map(|capsule| Some((capsule.id(), open(capsule)?))).collect()
     }
@@ -207,4 +210,14 @@ pub fn roster_of(node: &Node) -> Roster {
 /// The bytes of every file under a folder.
 pub fn contents_under(folder: &Path) -> Vec<Vec<u8>> {
     files_under(folder).into_iter().filter_map(|path| fs::read(path).ok()).collect()
+}
+
+/// Has `gateway-0` publish. `analyst-0` must read it, and these laptops must not, with every archive's disk.
+pub fn assert_new_objects_are_closed_to(mesh: &Mesh, laptops: &[&str]) -> Result<()> {
+    let later = publish(&mesh["gateway-0"], "later")?;
+    let mut thief = Attacker::stealing(&Vec::from_iter(laptops.iter().map(|&name| &mesh[name])));
+    mesh.of(Role::Archive).for_each(|archive| thief.read_disk(archive));
+    assert!(thief.has_seen(&later) && !thief.opens(&later, &mesh["gateway-0"]));
+    mesh["analyst-0"].start()?;
+    await_reads(&mesh["analyst-0"], [&later])
 }

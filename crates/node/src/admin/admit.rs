@@ -2,10 +2,32 @@
 
 use blindmesh_roster::{Request, Role, Roster, Standing, Ticket};
 use blindmesh_seal::{MachineId, Note};
+use blindmesh_sync::{Engine, Reach};
+use serde::{Deserialize, Serialize};
 
-use super::{AdminError, find_all, keys, names_of};
+use super::{AdminError, LOOK, find_all, keys, names_of};
 use crate::threads::blocking;
 use crate::{Node, Result};
+
+/// What an operator asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Admission {
+    /// The requests, one a line.
+    pub requests: String,
+    /// The role that each must ask for.
+    pub role: Role,
+    /// Whether they become admins.
+    pub admin: bool,
+    /// The removed gateway whose station the one new gateway takes over.
+    pub replaces: Option<String>,
+}
+
+impl Admission {
+    /// As ordinary members.
+    pub fn of(requests: impl Into<String>, role: Role) -> Self {
+        Self { requests: requests.into(), role, admin: false, replaces: None }
+    }
+}
 
 /// The outcome of an admission.
 #[derive(Debug)]
@@ -17,20 +39,34 @@ pub struct Admitted {
 }
 
 impl Node {
-    /// Admits every request, one a line, or none of them. New analysts are granted every generation
+    /// Admits every request, or none of them. New analysts are granted every generation
     /// that this machine holds.
-    pub async fn admit(&self, requests: &str, role: Role, admin: bool) -> Result<Admitted> {
-        let (node, requests) = (self.clone(), requests.to_owned());
+    pub async fn admit(&self, admission: Admission) -> Result<Admitted> {
+        let node = self.clone();
         blocking(move || {
             let mut roster = node.roster_as_admin()?;
-            let requests = parse_requests(&requests, role)?;
-            roster.admit(&node.0.signer, &requests, admin)?;
+            let requests = parse_requests(&admission.requests, admission.role)?;
+            match (&admission.replaces, &requests[..]) {
+                (None, _) => roster.admit(&node.0.signer, &requests, admission.admin)?,
+                (Some(old), [request]) => roster.replace(&node.0.signer, request, roster.identify(old)?)?,
+                (Some(_), _) => return Err(AdminError::ReplacingMany.into()),
+            };
             node.enact(&roster)?;
             let envelopes = node.grant_all(&roster, requests.iter().map(Request::id))?;
             let admitted = requests.iter().map(|request| request.name().to_owned()).collect();
             Ok(Admitted { admitted, ticket: Ticket { roster, envelopes }.to_string() })
         })
         .await
+    }
+
+    /// Waits until the roster counts as fresh, or no archive is left that could make it so. Give it a timeout.
+    pub async fn catch_up_on_roster(&self) {
+        let is_over = |engine: &mut Engine, now| {
+            engine.has_quorum() || engine.reach(now).iter().all(|(_, reach)| *reach != Reach::Expected)
+        };
+        while self.is_started() && !self.with_engine(is_over) {
+            tokio::time::sleep(LOOK).await;
+        }
     }
 
     /// Admits void machines again: those named, or else all. They need no new ticket, and learn of it
@@ -41,7 +77,12 @@ impl Node {
             let mut roster = node.roster_as_admin()?;
             let machines = match names {
                 Some(names) => find_all(&roster, &names)?,
-                None => roster.with_standing(Standing::Void).map(|machine| machine.id).collect(),
+                None => {
+                    // Somebody removed those, so each takes a decision of its own.
+                    let doubted = roster.doubted(node.id());
+                    let void = roster.with_standing(Standing::Void).map(|machine| machine.id);
+                    void.filter(|id| !doubted.contains(id)).collect()
+                }
             };
             roster.readmit(&node.0.signer, &machines, admin)?;
             node.enact(&roster)?;
@@ -51,7 +92,11 @@ impl Node {
         .await
     }
 
-    fn grant_all(&self, roster: &Roster, machines: impl Iterator<Item = MachineId>) -> Result<Vec<Note>> {
+    pub(super) fn grant_all(
+        &self,
+        roster: &Roster,
+        machines: impl Iterator<Item = MachineId>,
+    ) -> Result<Vec<Note>> {
         let secrets = self.secrets_of(self.id(), &self.folder().opening_key()?)?;
         let envelopes =
             keys::grant(roster, &self.0.signer, &secrets, machines.filter_map(|id| roster.member(id)));

@@ -18,8 +18,6 @@ pub enum AdminError {
 
     #[error("{0} is not an admin of this mesh: run this on an admin's laptop")]
     NotAdmin(String),
-    #[error("there is no machine called {0}: `blindmesh members` lists them")]
-    UnknownName(String),
     #[error("there are no requests in that: each machine prints its own with `blindmesh request`")]
     NoRequests,
     #[error("request {number}: {source}")]
@@ -35,6 +33,20 @@ pub enum AdminError {
         "that would leave only {0} of the three archives that replicating anything takes: admit another first, or add --force"
     )]
     TooFewArchives(usize),
+    #[error(
+        "{0} objects would be left with fewer than three live copies: keep those archives until the others have filled, which `blindmesh sync` on each waits for, or add --force"
+    )]
+    TooFewCopies(u64),
+    #[error(
+        "no archive can be reached, so copies cannot be counted, and these could have all three: remove at most two, or add --force"
+    )]
+    UncountedCopies,
+    #[error("no gateway or archive owes its place to that admin alone")]
+    NothingLeft,
+    #[error("only one gateway can replace another: admit it on its own")]
+    ReplacingMany,
+    #[error("{0} is out of the mesh, and only `blindmesh readmit` or a restatement can bring it back")]
+    NotKeepable(String),
     #[error(
         "{0} is already removed: to trust less of it, add --trust-before; to trust more, run `blindmesh vouch`"
     )]

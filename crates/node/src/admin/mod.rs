@@ -6,6 +6,7 @@
 pub(crate) mod admit;
 mod enrol;
 mod error;
+mod keep;
 pub(crate) mod keys;
 mod recover;
 mod remove;
@@ -13,21 +14,39 @@ mod restate;
 mod retract;
 mod trust;
 
-use blindmesh_roster::Roster;
+use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::MachineId;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
-pub use admit::Admitted;
+pub use admit::{Admission, Admitted};
 pub use blindmesh_reader::{Salvage, Salvaged, SalvagedFile};
 pub use blindmesh_unseal::RecoveryKey;
 pub use enrol::{Founded, Joined, init, join, request};
 pub use error::AdminError;
+pub use keep::{Keeping, KeepingPlan};
 pub use recover::{Recovered, rejoin, roster_in, salvage};
 pub use remove::{Removal, RemovalOutline, RemovalPlan, Removed};
 pub use restate::{Restated, Restatement, RestatementOutline, RestatementPlan};
 pub use trust::{Cutoff, Tally};
 
 use crate::{Node, Result};
+
+/// How often a command that waits for the archives looks again.
+const LOOK: std::time::Duration = std::time::Duration::from_millis(20);
+
+/// A machine as a plan shows it. A name proves nothing, so it comes with the id and who admitted it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Described {
+    /// What it does.
+    pub role: Role,
+    /// Its name.
+    pub name: String,
+    /// Its key.
+    pub id: MachineId,
+    /// The name of the admin that first admitted it.
+    pub admitted_by: String,
+}
 
 impl Node {
     /// A copy of the roster to sign on, if this machine has the right.
@@ -49,8 +68,7 @@ impl Node {
 
 /// The machines, present or past, that have these names or ids.
 fn find_all(roster: &Roster, names: &[String]) -> Result<Vec<MachineId>> {
-    let find = |name: &String| roster.find(name).ok_or_else(|| AdminError::UnknownName(name.clone()));
-    names.iter().map(|name| Ok(find(name)?.id)).collect()
+    names.iter().map(|name| Ok(roster.identify(name)?)).collect()
 }
 
 /// The machines' names, in order.
@@ -60,4 +78,15 @@ fn names_of(roster: &Roster, machines: impl IntoIterator<Item = MachineId>) -> V
     names.sort_unstable();
     names.dedup();
     names
+}
+
+/// The machines, by role and then by name.
+fn describe(roster: &Roster, machines: impl IntoIterator<Item = MachineId>) -> Vec<Described> {
+    let describe = |id| {
+        let (machine, admitted_by) = (roster.machine(id)?, roster.name_of_admitter(id).to_owned());
+        Some(Described { role: machine.role, name: machine.name.clone(), id, admitted_by })
+    };
+    let mut described: Vec<_> = machines.into_iter().filter_map(describe).collect();
+    described.sort_unstable();
+    described
 }

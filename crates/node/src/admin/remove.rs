@@ -1,11 +1,14 @@
 //! Removing machines: first a plan, for the operator to read, and then the records.
 
-use blindmesh_roster::{Role, Roster, Standing, Trust};
+use std::time::Duration;
+
+use blindmesh_roster::{Role, Roster, Trust};
 use blindmesh_seal::{GenerationId, MachineId};
 use blindmesh_sync::limits::COPIES;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
-use super::{AdminError, Cutoff, Tally, find_all, names_of};
+use super::{AdminError, Cutoff, Described, LOOK, Tally, describe, find_all, names_of};
 use crate::threads::blocking;
 use crate::{Node, Result};
 
@@ -14,12 +17,16 @@ use crate::{Node, Result};
 pub struct Removal {
     /// The machines, by name or id.
     pub targets: Vec<String>,
-    /// Analysts to spare, among those that the targets admitted. This machine is always spared.
+    /// Admins. What owes its place to them is removed, whatever its role.
+    pub admitted_by: Vec<String>,
+    /// Machines to keep, among those that the targets admitted. This machine is always spared.
     pub keep: Vec<String>,
     /// How much of what they wrote stays trusted.
     pub cutoff: Cutoff,
-    /// Go ahead even if no admin, or fewer than three archives, would be left.
+    /// Go ahead even if no admin, fewer than three archives, or too few copies would be left.
     pub force: bool,
+    /// How long to wait for objects that are on their way to the archives that stay.
+    pub patience: Duration,
 }
 
 /// What a removal would do.
@@ -31,6 +38,8 @@ pub struct RemovalOutline {
     pub dependants: Vec<Tally>,
     /// The members that any of those admitted, and that stay.
     pub staying: Vec<(Role, String)>,
+    /// Every machine in those lists, with its id and who admitted it.
+    pub machines: Vec<Described>,
 }
 
 /// A removal that is ready to be signed.
@@ -39,6 +48,7 @@ pub struct RemovalPlan {
     /// For the operator.
     pub outline: RemovalOutline,
     roster: Roster,
+    whom: blindmesh_roster::RemovalPlan,
     trusted: Vec<Trust>,
 }
 
@@ -55,39 +65,74 @@ impl Node {
     /// Works out what a removal would do, and changes nothing.
     pub async fn plan_removal(&self, removal: &Removal) -> Result<RemovalPlan> {
         let roster = self.roster_as_admin()?;
-        let targets = find_all(&roster, &removal.targets)?;
-        let keep = [find_all(&roster, &removal.keep)?, vec![self.id()]].concat();
-        let dependants = roster.dependants(&targets, &keep);
-        let leaving = [&targets[..], &dependants].concat();
-        check_is_news(&roster, &targets, removal.cutoff)?;
+        let named =
+            [find_all(&roster, &removal.targets)?, self.left_by(&roster, &removal.admitted_by)?].concat();
+        let whom = roster.plan_removal(self.id(), &named, &find_all(&roster, &removal.keep)?);
+        // Removing a machine again says afresh what is trusted, which must not happen by accident.
+        let targets = if removal.cutoff == Cutoff::Everything { &whom.targets } else { &named };
+        let leaving = [&targets[..], &whom.dependants].concat();
+        if leaving.is_empty() {
+            let name = names_of(&roster, named).pop();
+            return Err(name.map_or(AdminError::NothingLeft, AdminError::AlreadyRemoved).into());
+        }
         if !removal.force {
             check_what_is_left(&roster, &leaving)?;
+            self.check_copies(&roster, &leaving, removal.patience).await?;
         }
 
         let (mut trusted, mut tallies) = (Vec::new(), Vec::new());
         for &machine in &leaving {
             // An object marks a place in one log only. Vouching can add to the others later.
-            let is_other_log = matches!(removal.cutoff, Cutoff::Through(_)) && machine != targets[0];
+            let is_other_log = matches!(removal.cutoff, Cutoff::Through(_)) && machine != leaving[0];
             let tips =
                 self.tips(machine, if is_other_log { Cutoff::Nothing } else { removal.cutoff }).await?;
             tallies.push(self.tally(machine, &tips)?);
             trusted.push(Trust { machine, tips });
         }
         let dependants = tallies.split_off(targets.len());
-        let outline =
-            RemovalOutline { targets: tallies, dependants, staying: admitted_and_staying(&roster, &leaving) };
-        Ok(RemovalPlan { outline, roster, trusted })
+        let staying =
+            describe(&roster, whom.staying.clone()).into_iter().map(|it| (it.role, it.name)).collect();
+        let machines = describe(&roster, [&leaving[..], &whom.staying].concat());
+        let outline = RemovalOutline { targets: tallies, dependants, staying, machines };
+        Ok(RemovalPlan { outline, roster, whom, trusted })
+    }
+
+    /// Refuses to take an object below three copies. New objects always have few for a moment, so only those
+    /// count that were at risk when it began, and still are after `patience`.
+    async fn check_copies(&self, roster: &Roster, leaving: &[MachineId], patience: Duration) -> Result<()> {
+        let archives: Vec<_> =
+            roster.archives().map(|archive| archive.id).filter(|id| leaving.contains(id)).collect();
+        let count = || self.with_engine(|engine, now| engine.resting_on(now, &archives));
+        let Some(mut at_risk) = (!archives.is_empty()).then(count).flatten() else {
+            return if archives.len() < COPIES { Ok(()) } else { Err(AdminError::UncountedCopies.into()) };
+        };
+        let deadline = Instant::now() + patience;
+        while !at_risk.is_empty() && Instant::now() < deadline {
+            sleep(10 * LOOK).await;
+            let Some(now) = count() else { break };
+            at_risk.retain(|producer, positions| {
+                *positions = now
+                    .get(producer)
+                    .map(|still| positions.intersection(still).collect())
+                    .unwrap_or_default();
+                !positions.is_empty()
+            });
+        }
+        match at_risk.values().flat_map(|positions| positions.iter()).map(|it| it.end - it.start).sum() {
+            0 => Ok(()),
+            objects => Err(AdminError::TooFewCopies(objects).into()),
+        }
     }
 
     /// Signs the removal, and mints the generation that comes with it.
     pub async fn remove(&self, plan: RemovalPlan) -> Result<Removed> {
         let node = self.clone();
         blocking(move || {
-            let RemovalPlan { mut roster, trusted, .. } = plan;
+            let RemovalPlan { mut roster, whom, trusted, .. } = plan;
             let removed = names_of(&roster, trusted.iter().map(|trust| trust.machine));
             // Signed on the roster that the operator was shown. Whomever a thief has admitted
             // since is then unseen, and so void.
-            roster.remove(&node.0.signer, trusted)?;
+            roster.remove_as_planned(&node.0.signer, &whom, trusted)?;
             roster.absorb(&node.roster())?;
             // Both records travel together, so that no gateway is left without a generation in between.
             let generation = if roster.is_admin(node.id()) {
@@ -101,15 +146,6 @@ impl Node {
     }
 }
 
-/// Removing a machine again says afresh what is trusted, which must not happen by accident.
-fn check_is_news(roster: &Roster, targets: &[MachineId], cutoff: Cutoff) -> Result<(), AdminError> {
-    let removed = targets.iter().copied().filter(|&target| roster.standing(target) == Standing::Removed);
-    match names_of(roster, removed).pop() {
-        Some(name) if cutoff == Cutoff::Everything => Err(AdminError::AlreadyRemoved(name)),
-        _ => Ok(()),
-    }
-}
-
 fn check_what_is_left(roster: &Roster, leaving: &[MachineId]) -> Result<(), AdminError> {
     if roster.analysts().all(|analyst| !analyst.admin || leaving.contains(&analyst.id)) {
         return Err(AdminError::LastAdmin);
@@ -119,13 +155,4 @@ fn check_what_is_left(roster: &Roster, leaving: &[MachineId]) -> Result<(), Admi
         return Err(AdminError::TooFewArchives(left));
     }
     Ok(())
-}
-
-fn admitted_and_staying(roster: &Roster, leaving: &[MachineId]) -> Vec<(Role, String)> {
-    let owes_its_place = |machine| roster.admitted_by(machine).is_some_and(|admin| leaving.contains(&admin));
-    let staying =
-        roster.members().filter(|member| !leaving.contains(&member.id) && owes_its_place(member.id));
-    let mut staying: Vec<_> = staying.map(|member| (member.role, member.name.clone())).collect();
-    staying.sort_unstable();
-    staying
 }

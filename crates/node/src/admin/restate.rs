@@ -5,7 +5,7 @@ use blindmesh_seal::{GenerationId, MachineId};
 use blindmesh_unseal::RecoveryKey;
 use serde::{Deserialize, Serialize};
 
-use super::{AdminError, Cutoff, enrol, find_all};
+use super::{AdminError, Cutoff, Described, describe, find_all, names_of};
 use crate::threads::blocking;
 use crate::{Node, Result};
 
@@ -34,6 +34,8 @@ pub struct RestatementOutline {
     pub staying_out: Vec<(Role, String)>,
     /// Machines with more trusted runs than it can carry forward. The shortest become suspect.
     pub losing_trust: Vec<(Role, String)>,
+    /// Every machine in those lists, with its id and who admitted it.
+    pub machines: Vec<Described>,
 }
 
 /// A restatement that is ready to be signed.
@@ -43,7 +45,7 @@ pub struct RestatementPlan {
     pub outline: RestatementOutline,
     recovery: RecoveryKey,
     roster: Roster,
-    stay: Vec<MachineId>,
+    whom: blindmesh_roster::RestatementPlan,
     trusted: Vec<Trust>,
 }
 
@@ -71,57 +73,42 @@ impl Node {
         if let Some(&both) = without.iter().find(|machine| keep.contains(machine)) {
             return Err(AdminError::KeptAndLeftOut(self.name_of(both)).into());
         }
-        let stay = roster.survivors(&without, &keep);
-        if !asked.undo_removals {
-            check_none_returns(&roster, &stay, &keep)?;
+        let whom = roster.plan_restatement(self.id(), &without, &keep);
+        if !asked.undo_removals && !whom.returning.is_empty() {
+            return Err(AdminError::WouldReturn(names_of(&roster, whom.returning)).into());
         }
 
+        let stay = &whom.stay;
         let mut trusted = Vec::new();
         for member in roster.members().filter(|member| stay.binary_search(&member.id).is_err()) {
             trusted.push(Trust { machine: member.id, tips: self.tips(member.id, Cutoff::Everything).await? });
         }
         let mut after = roster.clone();
-        after.restate(&recovery.signer(), &stay, trusted.clone())?;
+        after.restate(&recovery.signer(), stay, trusted.clone())?;
         let losing_trust = losing_trust(&roster, &after, &trusted);
-        let outline = RestatementOutline { losing_trust, ..outline(&roster, &stay) };
-        Ok(RestatementPlan { outline, recovery, roster, stay, trusted })
+        let outline = RestatementOutline { losing_trust, ..outline(&roster, stay) };
+        Ok(RestatementPlan { outline, recovery, roster, whom, trusted })
     }
 
     /// Signs the restatement, makes this machine an admin, and mints a generation.
     pub async fn restate(&self, plan: RestatementPlan) -> Result<Restated> {
         let node = self.clone();
         blocking(move || {
-            let RestatementPlan { recovery, mut roster, stay, trusted, .. } = plan;
+            let RestatementPlan { recovery, mut roster, whom, trusted, .. } = plan;
             let signer = recovery.signer();
-            roster.restate(&signer, &stay, trusted)?;
-            // A key that was once removed can be listed, but never admitted again.
-            let _ = roster.admit(&signer, &[node.own_request()?], true);
+            roster.restate_as_planned(&signer, &whom, trusted)?;
             let generation = node.mint_on(roster, &signer)?;
             Ok(Restated { members: node.roster().members().count(), generation })
         })
         .await
     }
-
-    fn own_request(&self) -> Result<blindmesh_roster::Request> {
-        enrol::sign_request(&self.0.profile, self.0.signer.key(), Some(&self.folder().opening_key()?))
-    }
-}
-
-/// Nothing in the roster tells a thief's removals from those that the laptop made before it was stolen,
-/// so only the operator can say that a removed machine is to return.
-fn check_none_returns(roster: &Roster, stay: &[MachineId], keep: &[MachineId]) -> Result<(), AdminError> {
-    let is_unasked =
-        |machine: &&Member| stay.binary_search(&machine.id).is_ok() && !keep.contains(&machine.id);
-    let removed = roster.with_standing(Standing::Removed);
-    let mut names: Vec<_> = removed.filter(is_unasked).map(|machine| machine.name.clone()).collect();
-    names.sort_unstable();
-    if names.is_empty() { Ok(()) } else { Err(AdminError::WouldReturn(names)) }
 }
 
 fn outline(roster: &Roster, stay: &[MachineId]) -> RestatementOutline {
     let mut machines: Vec<&Member> = roster.machines().collect();
     machines.sort_unstable_by_key(|machine| (machine.role, &machine.name));
-    let mut outline = RestatementOutline::default();
+    let machines_described = describe(roster, machines.iter().map(|machine| machine.id));
+    let mut outline = RestatementOutline { machines: machines_described, ..RestatementOutline::default() };
     for machine in machines {
         let group = match (stay.binary_search(&machine.id).is_ok(), roster.standing(machine.id)) {
             (true, Standing::Member) => &mut outline.staying,

@@ -59,7 +59,7 @@ async fn a_chain_ends_at_a_restart_when_spent_and_at_a_removal() {
     let elsewhere = tempfile::tempdir().unwrap();
     let request =
         admin::request(&Folder::new(elsewhere.path()), Role::Gateway, "stolen", None, None).unwrap();
-    node.admit(&request.to_string(), Role::Gateway, false).await.unwrap();
+    node.admit(admin::Admission::of(request.to_string(), Role::Gateway)).await.unwrap();
     let removal = admin::Removal { targets: vec!["stolen".into()], force: true, ..Default::default() };
     node.remove(node.plan_removal(&removal).await.unwrap()).await.unwrap();
     save_many(&node, 1).await;

@@ -33,6 +33,15 @@ pub enum Doubt {
     Gap(Range<u64>),
     /// The latest version is not known to have replaced this other one.
     Conflict(Conflict),
+    /// There is a later version, by a machine that is out, which no admin has vouched for.
+    LaterSuspect,
+    /// Two machines were given one name at once, so their objects are under these names instead.
+    Contested {
+        /// The name.
+        name: String,
+        /// What each machine goes by.
+        machines: Vec<String>,
+    },
     /// A store's files have this many stretches that cannot be read, and nothing says what lay there.
     Damaged(u64),
 }
@@ -86,6 +95,7 @@ impl Doubt {
             Self::Dark(_)
                 | Self::Gap(_)
                 | Self::Conflict(_)
+                | Self::LaterSuspect
                 | Self::Absent(Absent { why: Absence::OnTheirWay | Absence::WrittenOff, .. })
         )
     }
@@ -94,6 +104,8 @@ impl Doubt {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Removed | Self::Offline | Self::Dark(_) | Self::Unindexed(_) => "behind",
+            Self::LaterSuspect => "suspect",
+            Self::Contested { .. } => "contested",
             Self::Gap(_) => "gap",
             Self::Conflict(_) => "conflict",
             Self::Damaged(_) => "damaged",
@@ -251,6 +263,14 @@ impl Display for Doubt {
             }
             Self::Absent(absent) => absent.fmt(f),
             Self::Conflict(conflict) => conflict.fmt(f),
+            Self::LaterSuspect => f.write_str(
+                "A later version is suspect, and was left out. If it is honest, an admin can run `blindmesh vouch`.",
+            ),
+            Self::Contested { name, machines } => write!(
+                f,
+                "The name {name} is contested. Until an admin settles it, read under {}.",
+                spell_out(machines, " or ")
+            ),
             Self::Gap(Range { start, end }) => {
                 write!(f, "There is a gap: bytes {start} to {end} have not arrived.")
             }

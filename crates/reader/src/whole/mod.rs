@@ -61,6 +61,7 @@ impl Reader {
         }
         doubts.extend(sealed);
         doubts.extend(self.holes(&producers));
+        doubts.extend(contest_over(&self.0.host.roster(), prefix));
         doubts.extend(self.rotten_under(prefix));
         Ok(doubts)
     }
@@ -207,4 +208,11 @@ pub(crate) fn producers_under(roster: &Roster, prefix: &str) -> BTreeSet<Machine
 /// Whether a producer's folder could have names that start with `prefix`.
 fn may_hold(folder: &str, prefix: &str) -> bool {
     folder.starts_with(prefix) || prefix.strip_prefix(folder).is_some_and(|rest| rest.starts_with('/'))
+}
+
+/// A wider listing shows each contestant's objects under a name of its own, and so lacks nothing.
+fn contest_over(roster: &Roster, prefix: &str) -> Option<Doubt> {
+    let (name, _) = prefix.split_once('/')?;
+    let machines: Vec<_> = roster.contestants(name).iter().map(|machine| machine.name.clone()).collect();
+    (!machines.is_empty()).then(|| Doubt::Contested { name: name.to_owned(), machines })
 }

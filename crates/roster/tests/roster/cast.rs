@@ -85,6 +85,28 @@ pub trait History {
         self.then(|roster| roster.restate(&signer(ROOT), &stay, Vec::new()))
     }
 
+    /// As `remove` does it on this laptop, but for the generation.
+    fn expels(&self, admin: &str, stolen: &str) -> Roster {
+        self.then(|roster| {
+            let plan = roster.plan_removal(id(admin), &[id(stolen)], &[]);
+            let leaving = plan.targets.iter().chain(&plan.dependants);
+            let trusted = leaving.map(|&machine| Trust { machine, tips: Vec::new() }).collect();
+            roster.remove_as_planned(&signer(admin), &plan, trusted)
+        })
+    }
+
+    /// As `recover restate` does it on this laptop, but for the generation.
+    fn restates_on(&self, admin: &str, stolen: &str) -> Roster {
+        self.then(|roster| {
+            let plan = roster.plan_restatement(id(admin), &[id(stolen)], &[]);
+            roster.restate_as_planned(&signer(ROOT), &plan, Vec::new())
+        })
+    }
+
+    fn keeps(&self, admin: &str, name: &str) -> Roster {
+        self.then(|roster| roster.keep(&signer(admin), &[id(name)]))
+    }
+
     fn and(&self, other: &Roster) -> Roster {
         self.then(|roster| roster.merge(&bytes(&other.beyond(roster.ids())), true))
     }

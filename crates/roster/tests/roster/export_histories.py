@@ -42,4 +42,4 @@ def export(history):
 
 for seed in range(int(sys.argv[1])):
     print(json.dumps(export(model.History(seed))))
-    model.members.cache_clear()
+    model.forget()

@@ -92,19 +92,6 @@ fn a_name_is_never_given_twice_knowingly() {
 }
 
 #[test]
-fn a_name_given_twice_concurrently_returns_to_the_member_when_the_other_is_removed() {
-    let admits = |author, owner| {
-        founded()
-            .then(|roster| roster.admit(&signer(author), &[request_as(owner, "weir", Role::Gateway)], false))
-    };
-    let merged = admits("a", "one").and(&admits("b", "two"));
-    let (holder, other) =
-        if merged.find("weir").unwrap().id == id("one") { ("one", "two") } else { ("two", "one") };
-    assert_eq!(merged.machine(id(other)).unwrap().name, format!("weir~{}", &id(other).to_string()[..8]));
-    assert_eq!(merged.removes("a", holder).find("weir").unwrap().id, id(other));
-}
-
-#[test]
 fn admitting_a_member_again_signs_nothing_unless_its_address_moved() {
     let at =
         |address| Request::new(&key("vault"), Role::Archive, "vault", Some(address), None, None).unwrap();
@@ -157,7 +144,7 @@ fn a_thief_cannot_exhaust_a_gateways_memory_with_made_up_machines() {
         let made_up = (lot * 5000..(lot + 1) * 5000).map(|n| {
             let mut id = [0; 32];
             id[..4].copy_from_slice(&n.to_be_bytes());
-            Profile { id: MachineId::from_bytes(id), ..gateway.clone() }
+            Profile { id: MachineId::from_bytes(id), name: format!("gauge-{n}"), ..gateway.clone() }
         });
         let deed = Deed::Admit { admin: false, machines: made_up.collect() };
         roster.merge(&bytes(&[Record::sign(&signer("b"), roster.heads().clone(), deed).unwrap()]), true)

@@ -3,7 +3,9 @@
 mod cast;
 mod input;
 mod model;
+mod names;
 mod order;
 mod rules;
+mod theft;
 mod trust;
 mod wrong_guesses;

@@ -136,8 +136,8 @@ fn removing_an_admin_finds_the_analysts_that_it_admitted_in_depth() {
     let roster =
         founded().admits("b", "x kept").admits("x", "y").admits("kept", "z").enrols("b", Role::Gateway, "g");
     let roster = roster.removes("a", "x");
-    assert_eq!(roster.dependants(&[id("b")], &[id("kept")]), [id("y")]);
-    assert_eq!(roster.dependants(&[id("b")], &[]).len(), 3);
+    assert_eq!(roster.plan_removal(id("a"), &[id("b")], &[id("kept")]).dependants, [id("y")]);
+    assert_eq!(roster.plan_removal(id("a"), &[id("b")], &[]).dependants.len(), 3);
 }
 
 #[test]
@@ -145,7 +145,7 @@ fn the_proposed_restatement_undoes_the_thief_and_nothing_else() {
     let before = founded().enrols("b", Role::Gateway, "gauge lost").removes("b", "lost").admits("b", "mole");
     let thief = before.enrols("b", Role::Archive, "fake").removes("b", "a").removes("b", "gauge");
     let wrecked = before.removes("a", "b").removes("a", "d").and(&thief).and(&before.removes("mole", "c"));
-    let stay = wrecked.survivors(&[id("b")], &[]);
+    let stay = wrecked.plan_restatement(id("a"), &[id("b")], &[]).stay;
     let restated = wrecked.then(|roster| roster.restate(&signer(ROOT), &stay, Vec::new()));
     assert_eq!(members(&restated), "a c gauge");
 }

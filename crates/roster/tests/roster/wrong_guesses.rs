@@ -44,7 +44,7 @@ fn a_restatement_does_not_undo_the_honest_removals_of_an_admin_that_it_leaves_ou
 
 #[test]
 fn a_thief_left_out_of_a_restatement_forces_no_more_generations() {
-    let restated = founded().restates("a c d").mints("a");
+    let restated = founded().restates_on("a", "b").mints("a");
     let attacked = restated.and(&founded().removes("b", "a").mints("b"));
     assert_eq!(attacked.current_generation(), restated.current_generation());
 }

@@ -119,6 +119,15 @@ faults! {
     VoidMembers = 22, "void_members",
         "machines are out, because their admin was being removed as it admitted them",
         "Check that each is yours. Then: blindmesh readmit NAME";
+    UnaccountedMembers = 46, "unaccounted_members",
+        "machines that a removed admin admitted are still members",
+        "Check that each is yours, and remove the rest. Then: blindmesh keep --admitted-by NAME";
+    DoubtedRemoval = 47, "doubted_removal",
+        "an admin that a restatement left out had removed machines, perhaps rightly",
+        "For each: blindmesh remove NAME, or blindmesh keep NAME. An analyst is out until you do.";
+    ContestedName = 48, "contested_name",
+        "names were given twice at once, so nothing is read under them",
+        "Remove the machine that should not have the name, or give it to the other: blindmesh keep NAME~ID";
     BudgetSpent = 6, "budget_spent",
         "this month's byte budget is spent, so until next month only roster news and alerts are exchanged",
         "Raise `monthly-budget`, or wait for the next month. Saving goes on.";

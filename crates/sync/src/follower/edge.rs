@@ -1,7 +1,10 @@
 //! The engine's doors to the follower.
 
+use std::collections::BTreeMap;
+
 use blindmesh_roster::Role;
 use blindmesh_seal::{BatchRef, MachineId};
+use rangemap::RangeSet;
 
 use super::{Arrivals, Snapshot, scrub};
 use crate::cx::{Cx, cx};
@@ -31,6 +34,18 @@ impl Engine {
             Role::Gateway => COPIES.min(self.publisher.summary().live_archives as usize),
             Role::Archive | Role::Analyst => self.snapshot().holders_of(batch).len(),
         }
+    }
+
+    /// The positions of each producer's objects that need these archives to have three live copies.
+    /// `None` if no archive is live, so that nothing can be counted.
+    pub fn resting_on(
+        &mut self,
+        now: Now,
+        archives: &[MachineId],
+    ) -> Option<BTreeMap<MachineId, RangeSet<u64>>> {
+        self.now = now;
+        self.follower.refresh_liveness(cx!(self));
+        (self.follower.claims().live() > 0).then(|| self.snapshot().resting_on(archives))
     }
 
     /// Whether a batch's producer is out, and nobody has vouched for the batch.

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindmesh_roster::Roster;
+use blindmesh_roster::{Record, Roster};
 use blindmesh_seal::{RecordId, planted};
 use blindmesh_store::{Disk, files};
 
@@ -33,11 +33,11 @@ pub(super) struct Storage {
     retry_at: Option<Now>,
 }
 
-/// A write of the whole roster.
+/// A write of the whole roster. It has only the records, since what follows from them can take megabytes.
 pub(crate) struct RosterSave {
     disk: Arc<dyn Disk>,
-    roster: Roster,
-    stored: usize,
+    records: Vec<Record>,
+    unstored_removals: Vec<RecordId>,
 }
 
 /// How many records the disk has now, or why it has no more.
@@ -95,7 +95,11 @@ impl Storage {
     }
 
     fn next_save(&self, cx: &Cx) -> RosterSave {
-        RosterSave { disk: cx.store.disk().clone(), roster: cx.roster.clone(), stored: self.stored }
+        RosterSave {
+            disk: cx.store.disk().clone(),
+            records: cx.roster.records().cloned().collect(),
+            unstored_removals: cx.roster.removals_after(self.stored).collect(),
+        }
     }
 
     fn note(&mut self, cx: &Cx, RosterSaved(saved): RosterSaved) {
@@ -113,18 +117,21 @@ impl Storage {
 impl RosterSave {
     pub fn run(self) -> RosterSaved {
         let disk = &*self.disk;
-        let saved = self.roster.with_file_parts(|parts| files::save_into_reserve(disk, ROSTER_FILE, parts));
+        let saved = Roster::with_file_parts(&self.records, |parts| {
+            files::save_into_reserve(disk, ROSTER_FILE, parts)
+        });
         let marked = if saved.is_ok() {
-            let mut kept = marks(disk).into_iter().filter(|removal| self.roster.contains(removal));
+            let mut kept =
+                marks(disk).into_iter().filter(|removal| self.records.iter().any(|it| it.id() == *removal));
             kept.try_for_each(|removal| files::unmark(disk, &format!("{MARK}{removal}")))
         } else {
-            let mut lacking = self.roster.removals_after(self.stored);
+            let mut lacking = self.unstored_removals.iter();
             lacking.try_for_each(|removal| files::mark(disk, &format!("{MARK}{removal}")))
         };
         if let Err(error) = marked {
             tracing::debug!(%error, "the marks of unstored removals could not be changed");
         }
-        RosterSaved(saved.map(|()| self.roster.record_count()))
+        RosterSaved(saved.map(|()| self.records.len()))
     }
 }
 

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use blindmesh_roster::Standing;
 use blindmesh_seal::{BatchRef, MachineId, planted};
 use blindmesh_store::Shelf;
 
+use super::roster::roster_alerts;
 use super::{ArchiveStatus, State, Status};
 use crate::cx::cx;
 use crate::limits::COPIES;
@@ -32,8 +32,8 @@ impl Engine {
             (Fault::ForkRefused, self.fork_refused()),
             (Fault::Damaged, self.damaged()),
             (Fault::SuspectCap, self.suspect_cap()),
-            (Fault::VoidMembers, self.void_members()),
         ]));
+        messages.extend(roster_alerts(&self.roster, self.me()));
         let own = Fault::ALL.iter().filter_map(|fault| Some(Alert::new(*fault, messages.remove(fault)?)));
         own.chain(Fault::ALL.iter().filter_map(|&fault| self.reported(fault))).collect()
     }
@@ -114,12 +114,6 @@ impl Engine {
         let names = list(self.follower.capped_producers(cx!(self)).into_iter().map(|id| self.name_of(id)))?;
         Some(format!("no more suspect objects are taken from: {names}"))
     }
-
-    fn void_members(&self) -> Option<String> {
-        let names = list(self.roster.with_standing(Standing::Void).map(|machine| machine.name.clone()))?;
-        let is_ours_to_mend = self.roster.is_admin(self.me());
-        is_ours_to_mend.then(|| format!("admitted by an admin who was being removed, and so out: {names}"))
-    }
 }
 
 fn when(is_so: bool, fault: Fault) -> (Fault, Option<String>) {
@@ -154,7 +148,7 @@ fn audit_failed(archives: &[ArchiveStatus]) -> Option<String> {
 }
 
 /// Names for a message, or `None` if there are none.
-fn list(names: impl Iterator<Item = String>) -> Option<String> {
+pub(super) fn list(names: impl Iterator<Item = String>) -> Option<String> {
     let names: Vec<_> = names.collect();
     let named = names.chunks(NAMED).next()?.join(", ");
     Some(if names.len() > NAMED { format!("{named} and {} more", names.len() - NAMED) } else { named })

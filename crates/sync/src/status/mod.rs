@@ -5,6 +5,7 @@
 mod alerts;
 mod gather;
 mod report;
+mod roster;
 
 use std::collections::BTreeMap;
 

@@ -8,6 +8,7 @@ mod labels;
 mod objects;
 mod packing;
 mod rosters;
+mod rosters_2;
 
 use blindmesh_seal::{
     Audience, Chain, Domain, GenerationId, Heads, MachineKey, MeshId, Readers, SeededEntropy, Signer,
@@ -21,7 +22,7 @@ pub use objects::three_chunks;
 use crate::{Case, Judge, Verdict};
 
 /// What makes each kind of case, in the order of [`crate::KINDS`].
-pub const MAKERS: [fn() -> Cases; 14] = [
+pub const MAKERS: [fn() -> Cases; 15] = [
     keys::phrases,
     objects::objects,
     objects::labels,
@@ -36,6 +37,7 @@ pub const MAKERS: [fn() -> Cases; 14] = [
     packing::small_objects,
     packing::payloads,
     packing::reads,
+    rosters_2::rosters,
 ];
 
 const OTHER_MESH: MeshId = MeshId::from_bytes([0xaa; 32]);

@@ -1,4 +1,4 @@
-//! Histories of records, and the lines of text that carry requests and tickets.
+//! Histories of records of version 1, and the lines of text that carry requests and tickets.
 
 use blindmesh_roster::{Deed, Profile, Record, Request, Role, Roster, Seat, Ticket, Tip, Trust};
 use blindmesh_seal::{BatchId, Domain, Heads, ObjectId, SealingKey, Signature, Signer};
@@ -13,8 +13,8 @@ const TIP: Tip = Tip { start: 100, end: 200, id: BatchId::from_bytes([0x33; 32])
 pub(super) struct Founded {
     pub mesh: Mesh,
     pub ada: Signer,
-    bob: Signer,
-    records: Vec<Record>,
+    pub bob: Signer,
+    pub records: Vec<Record>,
 }
 
 impl Founded {
@@ -47,7 +47,7 @@ impl Founded {
             .expect("founded")
     }
 
-    fn with(&self, more: &[&Record]) -> Value {
+    pub fn with(&self, more: &[&Record]) -> Value {
         self.with_bytes(more.iter().map(|record| record.bytes().to_vec()))
     }
 
@@ -58,20 +58,21 @@ impl Founded {
 }
 
 fn sign<'a>(author: &Signer, parents: impl IntoIterator<Item = &'a Record>, deed: Deed) -> Record {
-    Record::sign(author, Heads::new(parents.into_iter().map(Record::id)), deed).expect("a small record")
+    Record::sign_version_1(author, Heads::new(parents.into_iter().map(Record::id)), deed)
+        .expect("a small record")
 }
 
-fn request(machine: &Signer, role: Role, name: &str) -> Request {
+pub(super) fn request(machine: &Signer, role: Role, name: &str) -> Request {
     let sealing_key = (role == Role::Analyst).then(|| SealingKey::from_seed(&machine.key().to_seed()));
     let (address, site) = (role == Role::Archive).then_some(("192.0.2.1:7400", "north")).unzip();
     Request::new(machine.key(), role, name, address, site, sealing_key).expect("a valid request")
 }
 
-fn admit(machine: &Signer, role: Role, name: &str) -> Deed {
+pub(super) fn admit(machine: &Signer, role: Role, name: &str) -> Deed {
     Deed::Admit { admin: role == Role::Analyst, machines: vec![request(machine, role, name).profile()] }
 }
 
-fn remove(machine: &Signer) -> Deed {
+pub(super) fn remove(machine: &Signer) -> Deed {
     Deed::Remove { targets: vec![Trust { machine: machine.id(), tips: vec![TIP] }] }
 }
 
@@ -152,7 +153,7 @@ fn add_damage(founded: &Founded, cases: &mut Cases) {
     let resign = |bytes: Vec<u8>| resigned(&founded.ada, Domain::Record, &bytes);
     for (reason, name, bytes) in [
         ("bad-signature", "an altered record", flipped(&good, good.len() - 65)),
-        ("unknown-version", "version 2", resign(patched(&good, 0, &[2]))),
+        ("unknown-version", "version 3", resign(patched(&good, 0, &[3]))),
         ("malformed", "a byte after the CBOR", resign(lengthened(&good))),
     ] {
         cases.refuse(reason, name, founded.with_bytes([bytes]));

@@ -1,23 +1,27 @@
 //! The commands that change the roster after enrolment. All work offline, and use the network if
 //! they can: to learn the latest before they act, and to pass on what they did.
 
+pub mod keep;
 pub mod recover;
 pub mod remove;
 pub mod retract;
 mod salvage;
 pub mod trust;
 
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use blindmesh_node::admin::Described;
 use blindmesh_node::{Node, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Context;
 use crate::local::{Call, Caller};
-use crate::output::{COMMAND, WARN, count, paint, say_json};
+use crate::output::{COMMAND, WARN, count, paint, say_json, short};
 use crate::settings;
 
 /// Longer lists of gateways and archives are only counted.
@@ -48,6 +52,9 @@ pub struct Report<T> {
     #[serde(flatten)]
     what: T,
     synced: bool,
+    /// A laptop that is out can no longer sync.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_out: bool,
 }
 
 /// The replies of a call that waits for consent between its plan and its work.
@@ -74,7 +81,8 @@ impl Patience {
 
     /// Passes on what was done, unless the archives have only just proved to be out of reach.
     async fn deliver<T>(self, node: &Node, was_synced: bool, what: T) -> Report<T> {
-        Report { what, synced: was_synced && self.sync(node).await }
+        let synced = was_synced && self.sync(node).await;
+        Report { what, synced, is_out: node.roster().member(node.id()).is_none() }
     }
 }
 
@@ -124,7 +132,7 @@ impl Consent {
 
 /// Beside the node: sends the plan, and returns only if the operator agrees to it.
 async fn await_consent<Plan: Serialize + Sync>(caller: &mut Caller, what: Plan, synced: bool) -> Result<()> {
-    caller.output.message(&Step::<Plan, ()>::Planned(Report { what, synced })).await?;
+    caller.output.message(&Step::<Plan, ()>::Planned(Report { what, synced, is_out: false })).await?;
     caller.output.flush().await?;
     match caller.input.message().await? {
         Some(true) => Ok(()),
@@ -146,7 +154,13 @@ impl<T: Serialize> Report<T> {
             return Ok(say_json(self)?);
         }
         for_people(&self.what)?;
-        if !self.synced {
+        if self.is_out {
+            let members = paint(COMMAND, "blindmesh members");
+            writeln!(
+                anstream::stderr(),
+                "This laptop is out of the mesh now. Check with {members} on another machine that this has arrived; if not, do it again from an admin's."
+            )?;
+        } else if !self.synced {
             let (warning, sync) =
                 (paint(WARN, "The archives may not have this yet."), paint(COMMAND, "blindmesh sync"));
             writeln!(anstream::stderr(), "{warning} It is stored here, and leaves with the next {sync}")?;
@@ -155,31 +169,35 @@ impl<T: Serialize> Report<T> {
     }
 }
 
-/// A heading, and under it a line for each role. Analysts can read, so each is always named.
-fn show_machines(out: &mut dyn Write, heading: &str, machines: &[(Role, String)]) -> io::Result<()> {
+/// The machines of one list in a plan.
+fn pick(all: &[Described], list: &[(Role, String)]) -> Vec<Described> {
+    let names: BTreeSet<_> = list.iter().map(|(_, name)| name).collect();
+    all.iter().filter(|machine| names.contains(&machine.name)).cloned().collect()
+}
+
+/// A heading, and under it a line for each role and admitter. Analysts can read, so each is always named.
+fn show_machines(out: &mut dyn Write, heading: &str, machines: &[Described]) -> io::Result<()> {
     show_names(out, heading, machines, MAX_NAMES_SHOWN)
 }
 
 /// For a list in which one wrong name would do harm, however long it is.
-fn show_every_machine(out: &mut dyn Write, heading: &str, machines: &[(Role, String)]) -> io::Result<()> {
+fn show_every_machine(out: &mut dyn Write, heading: &str, machines: &[Described]) -> io::Result<()> {
     show_names(out, heading, machines, usize::MAX)
 }
 
-fn show_names(
-    out: &mut dyn Write,
-    heading: &str,
-    machines: &[(Role, String)],
-    most: usize,
-) -> io::Result<()> {
+fn show_names(out: &mut dyn Write, heading: &str, machines: &[Described], most: usize) -> io::Result<()> {
     if !machines.is_empty() {
         writeln!(out, "{heading}")?;
     }
-    for group in machines.chunk_by(|a, b| a.0 == b.0).rev() {
-        let role = group[0].0;
-        let shown = if role == Role::Analyst { group.len() } else { group.len().min(most) };
-        let names: Vec<_> = group[..shown].iter().map(|(_, name)| name.as_str()).collect();
-        let more = if shown < group.len() { ", ... (--dry-run --json lists all)" } else { "" };
-        writeln!(out, "  {}: {}{more}", count(group.len() as u64, role.as_str()), names.join(", "))?;
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for Described { role, name, id, admitted_by } in machines {
+        groups.entry((Reverse(*role), admitted_by)).or_default().push(format!("{name} ({})", short(*id)));
+    }
+    for ((Reverse(role), admitter), names) in groups {
+        let shown = if role == Role::Analyst { names.len() } else { names.len().min(most) };
+        let more = if shown < names.len() { ", ... (--dry-run --json lists all)" } else { "" };
+        let how_many = count(names.len() as u64, role.as_str());
+        writeln!(out, "  {how_many}, admitted by {admitter}: {}{more}", names[..shown].join(", "))?;
     }
     Ok(())
 }

@@ -13,7 +13,7 @@ use serde_json::json;
 use zeroize::Zeroizing;
 
 use super::salvage::Read;
-use super::{Consent, Patience, Report, Step, await_consent, show_every_machine, show_machines};
+use super::{Consent, Patience, Report, Step, await_consent, pick, show_every_machine, show_machines};
 use crate::commands::{Context, usage};
 use crate::local::{Call, Caller};
 use crate::output::{COMMAND, GOOD, count, paint, say, say_json, short};
@@ -189,18 +189,22 @@ impl Call for Restate {
 }
 
 fn show(out: &mut dyn Write, outline: &RestatementOutline) -> io::Result<()> {
-    show_machines(out, "These stay:", &outline.staying)?;
+    show_machines(out, "These stay:", &pick(&outline.machines, &outline.staying))?;
     show_every_machine(
         out,
         "These are out, and COME BACK. Make sure that none is stolen:",
-        &outline.returning,
+        &pick(&outline.machines, &outline.returning),
     )?;
-    show_machines(out, "These are LEFT OUT, for good, unless you --keep them:", &outline.leaving)?;
-    show_machines(out, "These are out, and stay out:", &outline.staying_out)?;
+    show_machines(
+        out,
+        "These are LEFT OUT, for good, unless you --keep them:",
+        &pick(&outline.machines, &outline.leaving),
+    )?;
+    show_machines(out, "These are out, and stay out:", &pick(&outline.machines, &outline.staying_out))?;
     show_every_machine(
         out,
         "These have too many trusted runs, and some become SUSPECT until you vouch for them:",
-        &outline.losing_trust,
+        &pick(&outline.machines, &outline.losing_trust),
     )?;
     writeln!(out, "Any machine that this laptop has not heard of is left out too.")
 }

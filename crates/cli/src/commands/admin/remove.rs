@@ -4,11 +4,11 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use blindmesh_node::Node;
-use blindmesh_node::admin::{Removal, RemovalOutline, Removed, Tally};
+use blindmesh_node::admin::{Described, Removal, RemovalOutline, Removed, Tally};
 use serde::{Deserialize, Serialize};
 
 use super::trust::CutoffFlags;
-use super::{Consent, Patience, Report, Step, await_consent, show_machines};
+use super::{Consent, Patience, Report, Step, await_consent, pick, show_machines};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
 use crate::output::{BOLD, COMMAND, GOOD, count, number, paint, say, short};
@@ -16,14 +16,17 @@ use crate::output::{BOLD, COMMAND, GOOD, count, number, paint, say, short};
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Remove {
     /// The machines to remove
-    #[arg(value_name = "NAME|ID", required = true)]
+    #[arg(value_name = "NAME|ID", required_unless_present = "admitted_by")]
     targets: Vec<String>,
-    /// Spare this analyst, which a removed admin had admitted
+    /// Remove every gateway and archive that this admin admitted, and that nobody has kept
+    #[arg(long, value_name = "NAME")]
+    admitted_by: Vec<String>,
+    /// Keep this machine, which a removed admin had admitted
     #[arg(long, value_name = "NAME")]
     keep: Vec<String>,
     #[command(flatten)]
     cutoff: CutoffFlags,
-    /// Go ahead even if no admin, or fewer than three archives, would be left
+    /// Go ahead even if no admin, fewer than three archives, or fewer than three copies of an object would be left
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -72,7 +75,9 @@ impl Call for Remove {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let removal = Removal {
             targets: self.targets,
+            admitted_by: self.admitted_by,
             keep: self.keep,
+            patience: self.patience.sync_timeout,
             cutoff: self.cutoff.cutoff(),
             force: self.force,
         };
@@ -85,24 +90,29 @@ impl Call for Remove {
 }
 
 fn show(out: &mut dyn Write, outline: &RemovalOutline) -> io::Result<()> {
-    show_tallies(out, "This removes, for good:", &outline.targets)?;
-    let dependants = "It also removes the analysts that they admitted, unless you --keep them:";
-    show_tallies(out, dependants, &outline.dependants)?;
-    show_machines(out, "They also admitted these, which stay:", &outline.staying)?;
+    let RemovalOutline { targets, dependants, staying, machines } = outline;
+    show_tallies(out, "This removes, for good:", targets, machines)?;
+    let heading = "These analysts owe their place to that, and are removed too, unless you --keep them:";
+    show_tallies(out, heading, dependants, machines)?;
+    let heading =
+        "These owe their place to that. They stay, and raise an alert until you keep or remove them:";
+    show_machines(out, heading, &pick(machines, staying))?;
     writeln!(out, "Anything else that they wrote is suspect, and is not read by name until you vouch for it.")
 }
 
-fn show_tallies(out: &mut dyn Write, heading: &str, tallies: &[Tally]) -> io::Result<()> {
+fn show_tallies(out: &mut dyn Write, heading: &str, tallies: &[Tally], all: &[Described]) -> io::Result<()> {
     if !tallies.is_empty() {
         writeln!(out, "{heading}")?;
     }
     for Tally { name, trusted, suspect } in tallies {
+        let Some(Described { role, id, admitted_by, .. }) = all.iter().find(|it| it.name == *name) else {
+            continue;
+        };
+        let (name, id, trusted, suspect) =
+            (paint(BOLD, name), short(*id), count(*trusted, "object"), number(*suspect));
         writeln!(
             out,
-            "  {}: {} trusted, {} suspect",
-            paint(BOLD, name),
-            count(*trusted, "object"),
-            number(*suspect)
+            "  {name} ({id}, {role}, admitted by {admitted_by}): {trusted} trusted, {suspect} suspect"
         )?;
     }
     Ok(())

@@ -35,7 +35,7 @@ impl Scene {
         let analyst = Node::open(&analyst, Options::default()).await.unwrap();
         for (folder, role) in [(&gateway, Role::Gateway), (&archive, Role::Archive)] {
             let request = admin::request(folder, role, &role.to_string(), None, None).unwrap();
-            let ticket = analyst.admit(&request.to_string(), role, false).await.unwrap().ticket;
+            let ticket = analyst.admit(admin::Admission::of(request.to_string(), role)).await.unwrap().ticket;
             admin::join(folder, &ticket).unwrap();
         }
         let archive = Node::open(&archive, Options::default()).await.unwrap();

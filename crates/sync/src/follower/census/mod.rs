@@ -87,12 +87,42 @@ impl<'a> Snapshot<'a> {
         Self { role: cx.role, shelf: shelf(cx.config), roster: cx.roster, store: cx.store, claims, lost }
     }
 
+    /// The positions of each producer's listed objects that would fall below three live copies without
+    /// these archives, or further below. If any of them is dark, also those that have no live copy.
+    pub fn resting_on(&self, archives: &[MachineId]) -> BTreeMap<MachineId, RangeSet<u64>> {
+        let is_any_dark = archives.iter().any(|&archive| !self.claims.counts(archive));
+        let at_risk = |producer| {
+            let theirs = self.covers_by(producer, |archive| archives.contains(&archive));
+            let others = self.covers_by(producer, |archive| !archives.contains(&archive));
+            let mut at_risk = RangeSet::new();
+            for ((run, theirs), others) in
+                self.store.runs(Shelf::Listed, producer).iter().zip(theirs).zip(others)
+            {
+                let theirs: RangeSet<u64> = theirs.into_iter().collect();
+                for (positions, copies) in depths(run.positions(), others.into_iter()) {
+                    let held = theirs
+                        .overlapping(&positions)
+                        .map(|it| it.start.max(positions.start)..it.end.min(positions.end));
+                    at_risk.extend(held.filter(|_| copies < COPIES));
+                    at_risk.extend((is_any_dark && copies == 0).then_some(positions));
+                }
+            }
+            (producer, at_risk)
+        };
+        producers(self.roster).into_iter().map(at_risk).filter(|(_, at_risk)| !at_risk.is_empty()).collect()
+    }
+
     /// For each of a producer's listed runs, the parts that live archives claim.
     fn covers(&self, producer: MachineId) -> Vec<Vec<Range<u64>>> {
+        self.covers_by(producer, |_| true)
+    }
+
+    fn covers_by(&self, producer: MachineId, counts: impl Fn(MachineId) -> bool) -> Vec<Vec<Range<u64>>> {
         let mut covers = vec![Vec::new(); self.store.runs(Shelf::Listed, producer).len()];
         // Most archives say the same, and a census holds up every connection.
         let mut claimers = BTreeMap::<&[Run], usize>::new();
-        self.claims.live_runs(producer).for_each(|(_, runs)| *claimers.entry(runs).or_default() += 1);
+        let counted = self.claims.live_runs(producer).filter(|&(archive, _)| counts(archive));
+        counted.for_each(|(_, runs)| *claimers.entry(runs).or_default() += 1);
         for (runs, archives) in claimers {
             for (run, positions) in self.place_all(producer, runs) {
                 (0..archives).for_each(|_| covers[run].extend(positions.iter().cloned()));

@@ -1,0 +1,103 @@
+//! `keep` and `allow`.
+
+use anyhow::Result;
+use blindmesh_node::Node;
+use blindmesh_node::admin::{Described, Keeping};
+use serde::{Deserialize, Serialize};
+
+use super::{Consent, Patience, Report, Step, await_consent, show_every_machine};
+use crate::commands::Context;
+use crate::local::{Call, Caller};
+use crate::output::{GOOD, count, paint, say, size};
+use crate::settings;
+
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Keep {
+    /// Machines that you know to be yours. One whose name is contested, given as NAME~ID, gets that name
+    #[arg(value_name = "NAME|ID", required_unless_present = "admitted_by")]
+    machines: Vec<String>,
+    /// Keep every gateway and archive that this admin admitted. Analysts must be named
+    #[arg(long, value_name = "NAME")]
+    admitted_by: Vec<String>,
+    #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Allow {
+    /// How much, such as 500GB
+    #[arg(value_name = "SIZE", value_parser = settings::bytes)]
+    monthly_bytes: u64,
+    /// The producers [default: all that have no allowance of their own]
+    #[arg(value_name = "NAME|ID")]
+    producers: Vec<String>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Outline {
+    machines: Vec<Described>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Kept {
+    kept: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Allowed {
+    monthly_bytes: u64,
+    producers: Vec<String>,
+}
+
+impl Keep {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let show = |out: &mut dyn std::io::Write, Outline { machines }: &Outline| {
+            show_every_machine(out, "This says that these are yours, and no thief's:", machines)
+        };
+        let Some(report) = self.consent.obtain(context, self.patience, &self, show)? else { return Ok(()) };
+        report.print(context, |Kept { kept }| {
+            say!("{} {}.", paint(GOOD, "Kept"), count(kept.len() as u64, "machine"))
+        })
+    }
+}
+
+impl Call for Keep {
+    const NAME: &str = "keep";
+    type Reply = Step<Outline, Kept>;
+
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        // No sync first: the operator keeps what they could look at, and not what arrives now.
+        let plan = node.plan_keeping(&Keeping { machines: self.machines, admitted_by: self.admitted_by })?;
+        await_consent(caller, Outline { machines: plan.outline.clone() }, true).await?;
+        let report = self.patience.deliver(node, true, Kept { kept: node.keep(plan).await? }).await;
+        caller.output.message(&Self::Reply::Done(report)).await
+    }
+}
+
+impl Allow {
+    pub fn run(self, context: &Context) -> Result<()> {
+        self.patience.client(context)?.ask(&self)?.print(context, |Allowed { monthly_bytes, producers }| {
+            let whom = if producers.is_empty() { "each producer".to_owned() } else { producers.join(", ") };
+            say!("{} {whom} {} a month.", paint(GOOD, "Allowed"), size(*monthly_bytes))
+        })
+    }
+}
+
+impl Call for Allow {
+    const NAME: &str = "allow";
+    type Reply = Report<Allowed>;
+
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        let Self { monthly_bytes, producers, patience } = self;
+        let synced = patience.sync(node).await;
+        node.allow(&producers, monthly_bytes).await?;
+        caller
+            .output
+            .message(&patience.deliver(node, synced, Allowed { monthly_bytes, producers }).await)
+            .await
+    }
+}

@@ -1,0 +1,148 @@
+//! A name belongs for good to its first admission, whatever a thief or a stale admin signs.
+
+use std::sync::Arc;
+
+use blindmesh_lab::harness::{Node, Result, Role, wait_until};
+use blindmesh_node::Folder;
+use blindmesh_roster::{Deed, Profile, Request};
+use blindmesh_seal::Heads;
+use serde_json::Value;
+
+use crate::attacker::assert_new_objects_are_closed_to;
+use crate::field::{UNHEALTHY, attempt, wait_for_alert};
+use crate::forger::{Forger, made_up};
+use crate::mesh::*;
+
+/// Has a new gateway ask for `name`, and an admin admit it with these flags.
+fn enrol_as(mesh: &mut Mesh, admin: &str, name: &str, flags: &[&str]) -> Result<Arc<Node>> {
+    let gateway = mesh.add(Role::Gateway);
+    let [request, ticket] = ["request", "ticket"].map(|file| mesh.root().join(file).display().to_string());
+    std::fs::write(
+        &request,
+        gateway.output(gateway.plain_command(["request", "--role=gateway", "--name", name]))?,
+    )?;
+    mesh[admin].json::<Value>(&[&["admit", "--role=gateway", "--out", &ticket, &request], flags].concat())?;
+    gateway.json::<Value>(&["join", &ticket])?;
+    Ok(gateway)
+}
+
+fn with_id(node: &Node, name: &str) -> String {
+    format!("{name}~{}", &Folder::new(node.dir()).machine_key().unwrap().id().to_string()[..8])
+}
+
+#[test]
+fn a_thief_cannot_rename_the_stolen_laptop_and_leave_a_decoy_under_its_name() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 2)?;
+    let mut forger = Forger::stealing(&mesh["analyst-1"]);
+    let sealing_key = forger.roster.machine(forger.signer.id()).unwrap().sealing_key.clone();
+    let renamed = Request::new(forger.signer.key(), Role::Analyst, "cara", None, None, sealing_key).unwrap();
+    let heads = forger.roster.heads().clone();
+    let past = forger.sign(&heads, Deed::Admit { admin: true, machines: vec![renamed.profile()] });
+    for past in [past, heads] {
+        forger.sign(&past, Deed::Admit { admin: true, machines: vec![made_up(Role::Analyst, "analyst-1")] });
+    }
+    forger.plant();
+    mesh["analyst-1"].sync()?;
+
+    mesh["analyst-0"].remove("analyst-1", &[])?;
+    assert_new_objects_are_closed_to(&mesh, &["analyst-1"])
+}
+
+#[test]
+fn a_thief_cannot_take_a_gateways_name_on_an_earlier_past() -> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 2)?;
+    let mut forger = Forger::stealing(&mesh["analyst-1"]);
+    let (gateway, fake) = (&mesh["gateway-0"], made_up(Role::Gateway, "gateway-0"));
+    gateway.put_replicated("level.csv", b"1.42")?;
+    let id = Folder::new(gateway.dir()).machine_key().unwrap().id();
+    let before_gateways: Heads = forger.roster.records().last().unwrap().parents().clone();
+    let spare = Profile { id, name: "spare".into(), ..fake.clone() };
+    let admitted = forger.sign(&before_gateways, Deed::Admit { admin: false, machines: vec![spare] });
+    let admitted = forger.sign(&admitted, Deed::Admit { admin: false, machines: vec![fake.clone()] });
+    forger.sign(&admitted, Deed::Settle { machines: vec![fake.id] });
+    forger.plant();
+    mesh["analyst-1"].sync()?;
+
+    let admin = mesh["analyst-0"].name().to_owned();
+    mesh[&*admin].remove("analyst-1", &[])?;
+    assert!(
+        refusal(mesh[&*admin].command(["remove", "gateway-0", "--yes"])).contains("admitted by analyst-1")
+    );
+    mesh[&*admin].json::<Value>(&["remove", "--admitted-by", "analyst-1", "--yes"])?;
+    assert_eq!(mesh[&*admin].get("gateway-0/level.csv")?, b"1.42");
+    assert!(enrol_as(&mut mesh, &admin, "gateway-0", &[]).is_err());
+    Ok(())
+}
+
+#[test]
+fn an_admin_that_has_not_synced_lately_learns_that_a_name_is_taken() -> Result<()> {
+    let mut mesh = Mesh::running(0, 3, 2)?;
+    mesh["analyst-1"].stop();
+    enrol_as(&mut mesh, "analyst-0", "river", &[])?;
+    mesh["analyst-0"].sync()?;
+    let refused = enrol_as(&mut mesh, "analyst-1", "river", &["--sync-timeout=60s"]).unwrap_err();
+    assert!(refused.to_string().contains("the name river belongs"), "{refused}");
+    Ok(())
+}
+
+#[test]
+fn a_name_given_twice_offline_reads_as_neither_machines_until_an_admin_settles_it() -> Result<()> {
+    let mut mesh = Mesh::running(0, 3, 2)?;
+    mesh["analyst-1"].stop();
+    let first = enrol_as(&mut mesh, "analyst-0", "river", &[])?;
+    first.put_replicated("level", b"the old river")?;
+    let second = enrol_as(&mut mesh, "analyst-1", "river", &[OFFLINE])?;
+    second.put_replicated("level", b"a newcomer")?;
+
+    let admin = &mesh["analyst-0"];
+    wait_for_alert(admin, "contested_name")?;
+    let read = attempt(admin, &["get", "river/level"])?;
+    assert_eq!((read.status.code(), &read.stdout[..]), (Some(UNHEALTHY), &b""[..]));
+    assert!(String::from_utf8_lossy(&read.stderr).contains(&with_id(&first, "river")), "{read:?}");
+
+    admin.json::<Value>(&["keep", &with_id(&first, "river"), "--yes"])?;
+    assert_eq!(admin.get("river/level")?, b"the old river");
+    assert_eq!(admin.get(with_id(&second, "river") + "/level")?, b"a newcomer");
+    assert!(!admin.status()?.has_alert("contested_name"));
+    Ok(())
+}
+
+#[test]
+fn a_replacement_goes_on_under_a_stolen_gateways_prefix_and_the_thiefs_late_objects_stay_suspect()
+-> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 1)?;
+    mesh["gateway-0"].put("january", b"1.42")?;
+    let last_good = mesh["gateway-0"].put_replicated("level", b"old")?.id.to_string();
+    assert!(enrol_as(&mut mesh, "analyst-0", "early", &["--replaces", "gateway-0"]).is_err());
+    mesh["gateway-0"].put_replicated("january", b"9.99")?;
+    mesh["analyst-0"].remove("gateway-0", &["--trust-through", &last_good])?;
+
+    let new = enrol_as(&mut mesh, "analyst-0", "gateway-0", &["--replaces", "gateway-0"])?;
+    new.put_replicated("level", b"new")?;
+    let admin = &mesh["analyst-0"];
+    assert_eq!(admin.get("gateway-0/level")?, b"new");
+    let read = attempt(admin, &["get", "gateway-0/january"])?;
+    assert_eq!(read.stdout, b"1.42");
+    assert!(String::from_utf8_lossy(&read.stderr).contains("suspect"), "{read:?}");
+    Ok(())
+}
+
+#[test]
+fn a_name_does_not_silently_fall_back_to_an_older_version_after_an_offline_removal() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 1)?;
+    let (gateway, admin) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("level", b"monday")?;
+    admin.sync()?;
+    admin.stop();
+    gateway.put_replicated("level", b"tuesday")?;
+    admin.remove("gateway-0", &[OFFLINE])?;
+    admin.start()?;
+    wait_until("the later version", || Ok(admin.status()?.objects.suspect == 1))?;
+
+    let read = attempt(admin, &["get", "gateway-0/level"])?;
+    assert_eq!(read.stdout, b"monday");
+    assert!(String::from_utf8_lossy(&read.stderr).contains("blindmesh vouch"), "{read:?}");
+    admin.json::<Value>(&["vouch", "gateway-0"])?;
+    assert_eq!(admin.get("gateway-0/level")?, b"tuesday");
+    Ok(())
+}

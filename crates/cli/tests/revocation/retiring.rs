@@ -1,0 +1,33 @@
+//! Retiring archives: `remove` counts copies.
+
+use blindmesh_lab::harness::{Result, Role};
+
+use crate::mesh::*;
+
+const OLD: [&str; 3] = ["archive-0", "archive-1", "archive-2"];
+
+#[test]
+fn the_archives_with_the_only_copies_are_not_removed_until_others_have_filled() -> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 1)?;
+    let object = write(&mesh["gateway-0"], "big", 3 << 20)?;
+    mesh["gateway-0"].sync()?;
+    mesh.destroy("gateway-0")?;
+    let new: Vec<_> = (0..3).map(|_| mesh.add(Role::Archive)).collect();
+    mesh.fleet.admit(&mesh["analyst-0"], &new, false)?;
+    let admin = &mesh["analyst-0"];
+    admin.sync()?;
+
+    let remove = |archives: &[&str], flag| admin.command([&["remove", "--yes", flag], archives].concat());
+    assert!(refusal(remove(&OLD, "--sync-timeout=1s")).contains("1 objects would be left with fewer"));
+    assert!(refusal(remove(&OLD[..1], "--sync-timeout=1s")).contains("fewer than three live copies"));
+    admin.stop();
+    assert!(refusal(remove(&OLD, OFFLINE)).contains("copies cannot be counted"));
+
+    for archive in &new {
+        archive.start()?;
+        archive.sync()?;
+    }
+    admin.output(remove(&OLD, "--sync-timeout=30s"))?;
+    OLD.iter().try_for_each(|name| mesh.destroy(name))?;
+    await_reads(admin, [&object])
+}

@@ -1,0 +1,77 @@
+//! Keeping machines that are in doubt, and setting allowances.
+
+use blindmesh_roster::{Role, Roster, Standing};
+use blindmesh_seal::MachineId;
+use serde::{Deserialize, Serialize};
+
+use super::{AdminError, Described, describe, find_all, names_of};
+use crate::threads::blocking;
+use crate::{Node, Result};
+
+/// What an operator asks for.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Keeping {
+    /// Machines, by name or id. One whose name is contested also gets that name.
+    pub machines: Vec<String>,
+    /// Removed admins. The gateways and archives that owe their place to them are kept, but no analyst:
+    /// those can read, so each must be named.
+    pub admitted_by: Vec<String>,
+}
+
+/// A keeping that is ready to be signed.
+#[derive(Debug)]
+pub struct KeepingPlan {
+    /// For the operator: all that are kept.
+    pub outline: Vec<Described>,
+    roster: Roster,
+    admitted_again: Vec<MachineId>,
+    given_names: Vec<MachineId>,
+}
+
+impl Node {
+    /// Works out whom a keeping names, and changes nothing.
+    pub fn plan_keeping(&self, keeping: &Keeping) -> Result<KeepingPlan> {
+        let roster = self.roster_as_admin()?;
+        let (named, doubted) = (find_all(&roster, &keeping.machines)?, roster.doubted(self.id()));
+        let disputed: Vec<_> = roster.disputed_names().flat_map(|(_, _, machines)| machines).collect();
+        let given_names: Vec<_> = named.iter().copied().filter(|id| disputed.contains(id)).collect();
+        let (mut admitted_again, out): (Vec<_>, Vec<_>) = named
+            .into_iter()
+            .partition(|id| roster.standing(*id) == Standing::Member || doubted.contains(id));
+        if let Some(&machine) = out.iter().find(|id| !given_names.contains(id)) {
+            return Err(AdminError::NotKeepable(self.name_of(machine)).into());
+        }
+        admitted_again.extend(self.left_by(&roster, &keeping.admitted_by)?);
+        let outline = describe(&roster, [&admitted_again[..], &out].concat());
+        Ok(KeepingPlan { outline, roster, admitted_again, given_names })
+    }
+
+    /// Signs a keeping, and returns the names that the machines then have.
+    pub async fn keep(&self, plan: KeepingPlan) -> Result<Vec<String>> {
+        let node = self.clone();
+        blocking(move || {
+            let KeepingPlan { outline, mut roster, admitted_again, given_names } = plan;
+            roster.keep(&node.0.signer, &admitted_again)?;
+            roster.settle(&node.0.signer, &given_names)?;
+            node.enact(&roster)?;
+            let is_analyst = |machine: &&Described| machine.role == Role::Analyst;
+            node.grant_all(&roster, outline.iter().filter(is_analyst).map(|machine| machine.id))?;
+            Ok(names_of(&roster, outline.iter().map(|machine| machine.id)))
+        })
+        .await
+    }
+
+    /// Sets how many bytes a month the archives take from these producers or, if none is named, from
+    /// each that has no allowance of its own.
+    pub async fn allow(&self, producers: &[String], monthly_bytes: u64) -> Result<()> {
+        let mut roster = self.roster_as_admin()?;
+        roster.allow(&self.0.signer, &find_all(&roster, producers)?, monthly_bytes)?;
+        let node = self.clone();
+        blocking(move || node.enact(&roster)).await
+    }
+
+    /// The gateways and archives that owe their place only to these admins.
+    pub(super) fn left_by(&self, roster: &Roster, admins: &[String]) -> Result<Vec<MachineId>> {
+        Ok(roster.plan_removal(self.id(), &find_all(roster, admins)?, &[]).staying)
+    }
+}

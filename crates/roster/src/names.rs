@@ -1,0 +1,297 @@
+//! Rule 9: a name belongs for good to its first admission.
+//!
+//! Of concurrent admissions neither is first, since a thief can choose its past. The name is then
+//! *contested*: nobody has it, and each machine goes by `name~id`, until an admin settles it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindmesh_seal::{MachineId, RecordId, planted};
+
+use crate::graph::Grant;
+use crate::membership::{Entry, position, telling_grants, weight};
+use crate::past::Index;
+use crate::stations::Stations;
+use crate::view::View;
+use crate::{Deed, Error, Member, Roster, Standing};
+
+/// How many digits of its id follow a name that a machine does not own.
+const SUFFIX_DIGITS: usize = 8;
+
+/// Machines are given by their places among the entries.
+pub(crate) struct Names {
+    /// All of them, in order of name.
+    by_name: Vec<usize>,
+    /// Each name that machines of more than one station asked for, or that a machine has beside another.
+    disputes: BTreeMap<String, Dispute>,
+    stations: Stations,
+}
+
+#[derive(Default)]
+struct Dispute {
+    machines: BTreeSet<usize>,
+    owner: Option<usize>,
+}
+
+/// How good a machine's claim to its name is.
+pub(crate) struct Claim {
+    strength: Strength,
+    /// The grants of that strength.
+    grants: Vec<Index>,
+    pub first_admission: (usize, RecordId),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Strength {
+    Void,
+    /// A restatement had seen it, and left the machine out. Its history keeps its name.
+    LeftOut,
+    Valid,
+}
+
+impl Claim {
+    pub fn of(view: &View<'_>, entry: &Entry) -> Self {
+        let (graph, id) = (view.graph, entry.member.id);
+        let is_same = |grant: &&Grant| graph.profile(grant).is_same_machine(graph.profile(&entry.grant));
+        let all: Vec<_> = view.grants_to(id).filter(is_same).map(|grant| grant.record).collect();
+        let valid: Vec<_> = view.valid_grants_to(id).filter(is_same).map(|grant| grant.record).collect();
+        let was_seen = |&grant: &Index| graph.restatements.iter().any(|&it| graph.saw(it, grant));
+        let first_admission =
+            all.iter().map(|&it| graph.rank(it)).fold(graph.rank(entry.grant.record), Ord::min);
+        let (strength, grants) = match () {
+            _ if !valid.is_empty() => (Strength::Valid, valid),
+            _ if all.iter().any(was_seen) => (Strength::LeftOut, all),
+            _ => (Strength::Void, all),
+        };
+        Self { strength, grants, first_admission }
+    }
+
+    pub fn is_void(&self) -> bool {
+        self.strength == Strength::Void
+    }
+}
+
+/// What is needed to say who owns a name.
+struct Court<'a> {
+    view: &'a View<'a>,
+    entries: &'a [Entry],
+    stations: &'a Stations,
+    /// For each machine, the settlements in its favour whose authors are still admins.
+    settlements: BTreeMap<usize, Vec<Index>>,
+}
+
+impl Names {
+    /// Adds a suffix to the name of each entry that does not own it.
+    pub fn give(view: &View<'_>, entries: &mut [Entry]) -> Self {
+        let mut stations = Stations::of(view, entries);
+        let mut disputes = BTreeMap::<String, Dispute>::new();
+        for (first, line) in stations.dissolve_crowded(entries) {
+            disputes.entry(entries[first].member.name.clone()).or_default().machines.extend(line);
+        }
+        for (at, entry) in entries.iter().enumerate() {
+            for name in rival_names(view, entry) {
+                disputes.entry(name.to_owned()).or_default().machines.insert(at);
+            }
+        }
+
+        let mut by_name: Vec<usize> = (0..entries.len()).collect();
+        by_name.sort_by_key(|&at| &entries[at].member.name);
+        let court = Court { view, entries, stations: &stations, settlements: settlements(view, entries) };
+        let mut losers = Vec::<usize>::new();
+        for namesakes in by_name.chunk_by(|&a, &b| entries[a].member.name == entries[b].member.name) {
+            let name = &entries[namesakes[0]].member.name;
+            let owner = if disputes.contains_key(name) { None } else { court.owner(namesakes) };
+            losers.extend(namesakes.iter().filter(|&&at| Some(at) != owner));
+            if owner
+                .is_none_or(|owner| namesakes.iter().any(|&at| stations.first(at) != stations.first(owner)))
+            {
+                let dispute = disputes.entry(name.clone()).or_default();
+                dispute.machines.extend(namesakes);
+                dispute.owner = owner;
+            }
+        }
+        for at in losers {
+            entries[at].member.name = suffixed(&entries[at].member.name, entries, at);
+        }
+        by_name.sort_by_key(|&at| &entries[at].member.name);
+        Self { by_name, disputes, stations }
+    }
+}
+
+/// The entries are in order of id, so only a neighbour's can start alike.
+fn suffixed(name: &str, entries: &[Entry], at: usize) -> String {
+    let id = entries[at].member.id.to_string();
+    let neighbours = [at.wrapping_sub(1), at + 1].into_iter().filter_map(|other| entries.get(other));
+    let is_unique =
+        neighbours.into_iter().all(|it| it.member.id.to_string()[..SUFFIX_DIGITS] != id[..SUFFIX_DIGITS]);
+    format!("{name}~{}", if is_unique { &id[..SUFFIX_DIGITS] } else { &id })
+}
+
+/// The names of a key that was admitted concurrently as different machines, by admins of equal weight.
+/// None, once a later admission has seen them all and chosen.
+fn rival_names<'a>(view: &View<'a>, entry: &Entry) -> Vec<&'a str> {
+    let (graph, chosen) = (view.graph, entry.grant);
+    let is_same = |grant: &&Grant| graph.profile(grant).is_same_machine(graph.profile(&chosen));
+    if view.grants_to(entry.member.id).all(|grant| is_same(&grant)) || planted::active("allow-renaming") {
+        return Vec::new();
+    }
+    let (same, others): (Vec<&Grant>, Vec<&Grant>) =
+        telling_grants(view, entry.member.id).into_iter().partition(is_same);
+    let most = same.iter().map(|grant| weight(view, grant)).max();
+    let is_rival = |grant: &&Grant| {
+        Some(weight(view, grant).1) >= most.map(|(_, is_admin)| is_admin)
+            && !graph.saw(chosen.profile.0, grant.profile.0)
+    };
+    let mut rivals: Vec<_> = others.into_iter().filter(is_rival).collect();
+    rivals.extend(same.first().filter(|_| !rivals.is_empty()));
+    rivals.into_iter().map(|grant| graph.profile(grant).name.as_str()).collect()
+}
+
+/// A settlement counts only while its author is an admin, or a thief would contest a name and then settle it.
+fn settlements(view: &View<'_>, entries: &[Entry]) -> BTreeMap<usize, Vec<Index>> {
+    let mut settlements = BTreeMap::<_, Vec<_>>::new();
+    for (index, record) in view.graph.records() {
+        if let Deed::Settle { machines } = record.deed()
+            && view.has_authority(record.author())
+        {
+            let favoured = machines.iter().filter_map(|&machine| position(entries, machine));
+            favoured.for_each(|at| settlements.entry(at).or_default().push(index));
+        }
+    }
+    settlements
+}
+
+impl Court<'_> {
+    /// Which of the machines that asked for one name has it: the latest of them at the station that won.
+    fn owner(&self, namesakes: &[usize]) -> Option<usize> {
+        let winner = match namesakes {
+            [only] => return Some(*only),
+            _ if namesakes.iter().any(|at| self.settlements.contains_key(at)) => {
+                self.by_settlement(namesakes)?
+            }
+            _ => self.by_first_admission(namesakes).or_else(|| self.as_in_version_1(namesakes))?,
+        };
+        let at_station =
+            namesakes.iter().filter(|&&at| self.stations.first(at) == self.stations.first(winner));
+        at_station.copied().max_by_key(|&at| self.stations.place(at))
+    }
+
+    /// The last settlement, if it had seen every one that favours another station.
+    fn by_settlement(&self, namesakes: &[usize]) -> Option<usize> {
+        let in_favour =
+            |&at: &usize| self.settlements.get(&at).into_iter().flatten().map(move |&it| (it, at));
+        let mut all = namesakes.iter().flat_map(in_favour);
+        let (last, winner) = all.clone().max_by_key(|&(record, _)| self.view.graph.rank(record))?;
+        all.all(|(other, at)| self.are_one_station(at, winner) || self.view.graph.saw(last, other))
+            .then_some(winner)
+    }
+
+    /// Among the strongest claims, the one that every other station's had seen.
+    fn by_first_admission(&self, namesakes: &[usize]) -> Option<usize> {
+        let claims: Vec<_> =
+            namesakes.iter().map(|&at| (at, Claim::of(self.view, &self.entries[at]))).collect();
+        let best = claims.iter().map(|(_, claim)| claim.strength).max()?;
+        let strongest = claims.iter().filter(|(_, claim)| claim.strength == best);
+        let mut grants = strongest.flat_map(|(at, claim)| claim.grants.iter().map(|&grant| (grant, *at)));
+        let (first, winner) = grants.clone().min_by_key(|&(grant, _)| self.view.graph.rank(grant))?;
+        grants
+            .all(|(other, at)| self.are_one_station(at, winner) || self.view.graph.saw(other, first))
+            .then_some(winner)
+    }
+
+    /// A roster that has only records of version 1 reads as it did: a member wins, and then the lower rank.
+    fn as_in_version_1(&self, namesakes: &[usize]) -> Option<usize> {
+        let graph = self.view.graph;
+        let is_old = graph.heads.iter().all(|&head| graph.record(head).is_version_1());
+        let order = |entry: &Entry| (entry.standing != Standing::Member, graph.rank(entry.grant.profile.0));
+        namesakes.iter().copied().min_by_key(|&at| order(&self.entries[at])).filter(|_| is_old)
+    }
+
+    fn are_one_station(&self, one: usize, other: usize) -> bool {
+        self.stations.first(one) == self.stations.first(other)
+    }
+}
+
+impl Roster {
+    /// A machine that was ever admitted, by its name or its id in hex.
+    pub fn find(&self, name_or_id: &str) -> Option<&Member> {
+        if let Ok(id) = name_or_id.parse() {
+            return self.machine(id);
+        }
+        let by_name = &self.names().by_name;
+        let at = by_name.binary_search_by_key(&name_or_id, |&at| &self.at(at).name).ok()?;
+        Some(self.at(by_name[at]))
+    }
+
+    /// The machine that an operator means. A name that several keys asked for will not do, whoever owns it,
+    /// since any of them may be a thief's decoy: it takes `name~id`, or the id.
+    pub fn identify(&self, name_or_id: &str) -> Result<MachineId, Error> {
+        let (name, suffix) = name_or_id.split_once('~').unzip();
+        let name = name.unwrap_or(name_or_id);
+        let Some(dispute) = self.names().disputes.get(name).filter(|_| !planted::active("allow-renaming"))
+        else {
+            return Ok(self.find(name_or_id).ok_or_else(|| Error::UnknownName(name_or_id.to_owned()))?.id);
+        };
+        let entries = self.state().membership.entries();
+        let mut machines = dispute.machines.iter().map(|&at| (suffixed(name, entries, at), &entries[at]));
+        if suffix.is_some() {
+            let found = machines.find(|(name, _)| name == name_or_id);
+            return Ok(found.ok_or_else(|| Error::UnknownName(name_or_id.to_owned()))?.1.member.id);
+        }
+        let describe = |(name, Entry { member, standing, .. }): (String, &Entry)| {
+            format!("{name} ({}, {standing}, admitted by {})", member.role, self.name_of_admitter(member.id))
+        };
+        Err(Error::AmbiguousName { name: name.to_owned(), machines: machines.map(describe).collect() })
+    }
+
+    /// The name of whoever first admitted a machine.
+    pub fn name_of_admitter(&self, machine: MachineId) -> &str {
+        let admitter = self.admitted_by(machine).and_then(|admitter| self.machine(admitter));
+        admitter.map_or("the recovery phrase", |admitter| &admitter.name)
+    }
+
+    /// Each name that several machines asked for, with its owner, if it has one, and those machines.
+    pub fn disputed_names(&self) -> impl Iterator<Item = (&str, Option<MachineId>, Vec<MachineId>)> {
+        self.names().disputes.iter().map(|(name, Dispute { machines, owner })| {
+            let id = |at: usize| self.at(at).id;
+            (name.as_str(), owner.map(id), machines.iter().copied().map(id).collect())
+        })
+    }
+
+    /// The machines that contest a name, which so belongs to none of them. Empty for any other name.
+    pub fn contestants(&self, name: &str) -> Vec<&Member> {
+        let dispute = self.names().disputes.get(name).filter(|dispute| dispute.owner.is_none());
+        dispute.into_iter().flat_map(|dispute| &dispute.machines).map(|&at| self.at(at)).collect()
+    }
+
+    /// The prefix under which a machine's objects are named, and its place among the gateways that have
+    /// written under it. Where two wrote one name, the greater place wins.
+    pub fn station_of(&self, machine: MachineId) -> Option<(&str, usize)> {
+        let (entries, stations) = (self.state().membership.entries(), &self.names().stations);
+        let at = position(entries, machine)?;
+        let first = &entries[stations.first(at)];
+        // The first gateway has a suffix if a later one took its name as well.
+        let asked = &self.graph().profile(&first.grant).name;
+        let is_kept = stations.line(at).iter().any(|&other| self.at(other).name == *asked);
+        Some((if is_kept { asked } else { &first.member.name }, stations.place(at)))
+    }
+
+    /// The machines that have written under a prefix, in the order of their places.
+    pub fn machines_at(&self, station: &str) -> Vec<&Member> {
+        let entries = self.state().membership.entries();
+        let named =
+            self.find(station).filter(|it| self.station_of(it.id).is_some_and(|(name, _)| name == station));
+        let Some(at) = named.and_then(|machine| position(entries, machine.id)) else { return Vec::new() };
+        match self.names().stations.line(at) {
+            [] => vec![self.at(at)],
+            line => line.iter().map(|&at| self.at(at)).collect(),
+        }
+    }
+
+    fn names(&self) -> &Names {
+        &self.state().membership.names
+    }
+
+    fn at(&self, at: usize) -> &Member {
+        &self.state().membership.entries()[at].member
+    }
+}

@@ -1,0 +1,102 @@
+//! Rule 9: names, contests and stations.
+
+use blindmesh_roster::{Deed, Error, Record, Role, Roster};
+
+use crate::cast::*;
+
+/// `author` admits the gateway whose key is `owner`'s, under a name.
+fn names(roster: &Roster, author: &str, owner: &str, name: &str) -> Roster {
+    roster.then(|roster| roster.admit(&signer(author), &[request_as(owner, name, Role::Gateway)], false))
+}
+
+fn replaces(roster: &Roster, author: &str, (owner, name): (&str, &str), old: &str) -> Roster {
+    roster.then(|roster| roster.replace(&signer(author), &request_as(owner, name, Role::Gateway), id(old)))
+}
+
+fn settles(roster: &Roster, author: &str, owner: &str) -> Roster {
+    roster.then(|roster| roster.settle(&signer(author), &[id(owner)]))
+}
+
+fn is_owner(roster: &Roster, name: &str, owner: &str) -> bool {
+    roster.find(name).is_some_and(|machine| machine.id == id(owner))
+}
+
+fn contested() -> Roster {
+    names(&founded(), "a", "one", "weir").and(&names(&founded(), "b", "two", "weir"))
+}
+
+#[test]
+fn a_record_that_renames_a_machine_or_reuses_a_name_is_invalid() {
+    let mut roster = founded().enrols("a", Role::Gateway, "gauge");
+    for (owner, name, role, refusal) in [
+        ("b", "cara", Role::Analyst, Error::AlreadyMember("cara".into())),
+        ("gauge", "gauge", Role::Analyst, Error::AlreadyMember("gauge".into())),
+        ("decoy", "b", Role::Analyst, Error::NameTaken("b".into())),
+    ] {
+        let deed = Deed::Admit { admin: false, machines: vec![request_as(owner, name, role).profile()] };
+        let record = Record::sign(&signer("b"), roster.heads().clone(), deed).unwrap();
+        assert_eq!(roster.merge(&bytes(&[record]), true), Err(refusal));
+    }
+}
+
+#[test]
+fn a_name_given_twice_at_once_is_nobodys_until_it_is_settled() {
+    let roster = contested();
+    assert_eq!((roster.find("weir"), roster.contestants("weir").len()), (None, 2));
+    assert!(matches!(roster.identify("weir"), Err(Error::AmbiguousName { .. })));
+    let by_id = format!("weir~{}", &id("two").to_string()[..8]);
+    assert_eq!(roster.machine(id("two")).unwrap().name, by_id);
+
+    let settled = settles(&roster, "c", "two");
+    assert!(is_owner(&settled, "weir", "two"));
+    assert_eq!(settled.identify(&by_id), Ok(id("two")));
+    assert!(settled.identify("weir").is_err(), "the settlement may be a thief's");
+    assert!(is_owner(&settled.expels("a", "two"), "weir", "two"), "its history must not move");
+    assert_eq!(settled.and(&settles(&roster, "d", "one")).find("weir"), None);
+}
+
+#[test]
+fn removing_a_contestant_gives_the_name_to_the_other_even_if_a_thief_had_settled_it() {
+    let roster = settles(&contested(), "b", "two").expels("a", "b");
+    assert_eq!(roster.find("weir"), None);
+    assert!(is_owner(&roster.expels("a", "two"), "weir", "one"));
+}
+
+#[test]
+fn a_void_machine_contests_nothing_and_takes_no_name_back_when_it_is_readmitted() {
+    let void = founded().removes("a", "b").and(&names(&founded(), "b", "two", "weir"));
+    let roster = names(&void, "a", "one", "weir");
+    assert!(is_owner(&roster, "weir", "one"));
+    assert!(is_owner(&roster.then(|it| it.readmit(&signer("a"), &[id("two")], false)), "weir", "one"));
+}
+
+#[test]
+fn a_key_that_a_thief_renames_on_an_earlier_past_gets_its_name_back_with_the_removal() {
+    let roster =
+        names(&founded(), "a", "one", "weir").and(&names(&founded().mints("b"), "b", "one", "spare"));
+    assert_eq!((roster.find("weir"), roster.find("spare")), (None, None));
+    assert!(is_owner(&roster.expels("a", "b"), "weir", "one"));
+    assert!(is_owner(&roster.restates_on("a", "b"), "weir", "one"));
+}
+
+#[test]
+fn a_replacement_goes_on_under_the_station_and_comes_later_there() {
+    let first = founded().enrols("a", Role::Gateway, "weir");
+    let refused = first.clone().replace(&signer("a"), &request("new", Role::Gateway), id("weir"));
+    assert_eq!(refused.unwrap_err(), Error::CannotReplace("new".into()));
+    let second = replaces(&first.removes("a", "weir"), "a", ("new", "new"), "weir");
+    let third = replaces(&second.removes("a", "new"), "a", ("newest", "weir"), "new");
+    for (place, machine) in ["weir", "new", "newest"].into_iter().enumerate() {
+        assert_eq!(third.station_of(id(machine)), Some(("weir", place)));
+    }
+    assert_eq!(third.identify("weir"), Ok(id("newest")));
+}
+
+#[test]
+fn a_station_with_two_members_is_contested_until_one_is_removed() {
+    let stolen = founded().enrols("a", Role::Gateway, "weir").removes("a", "weir");
+    let both =
+        replaces(&stolen, "a", ("one", "one"), "weir").and(&replaces(&stolen, "b", ("two", "two"), "weir"));
+    assert_eq!(both.contestants("weir").len(), 3);
+    assert_eq!(both.expels("a", "two").station_of(id("one")), Some(("weir", 2)));
+}

@@ -1,0 +1,84 @@
+//! What an admin can account for after a theft, and rule 8.
+
+use blindmesh_roster::limits::DEFAULT_MONTHLY_BYTES;
+use blindmesh_roster::{Deed, Record, Role, Roster, Standing};
+use blindmesh_seal::{Heads, MAX_HEADS, ObjectId};
+
+use crate::cast::*;
+
+/// The roster with this many concurrent records by `b`, on its heads.
+fn widened(roster: &Roster, count: u64, deed: impl Fn(u64) -> Deed) -> Roster {
+    let sign = |number| Record::sign(&signer("b"), roster.heads().clone(), deed(number)).unwrap();
+    roster.then(|roster| roster.merge(&bytes(&Vec::from_iter((0..count).map(sign))), true))
+}
+
+#[test]
+fn a_thief_that_removes_the_stolen_laptop_itself_does_not_save_its_second_key() {
+    let roster = founded().admits("b", "mole").keeps("mole", "mole").removes("mole", "b");
+    assert_eq!(roster.unaccounted(id("a")), [id("mole")]);
+    assert_eq!(members(&roster.expels("a", "b")), "a c d");
+}
+
+#[test]
+fn a_thief_cannot_get_honest_analysts_removed_by_admitting_them_again() {
+    assert_eq!(members(&founded().keeps("b", "c").expels("a", "b")), "a c d");
+}
+
+#[test]
+fn a_stolen_gateways_key_that_a_thief_made_an_analyst_goes_with_the_thief() {
+    let roster = founded().enrols("a", Role::Gateway, "gauge").and(&founded().admits("b", "gauge"));
+    assert_eq!(members(&roster.expels("a", "b")), "a c d");
+}
+
+#[test]
+fn what_a_removed_admin_admitted_is_unaccounted_until_it_is_kept() {
+    let roster = founded().enrols("b", Role::Gateway, "gauge").expels("a", "b");
+    assert_eq!(roster.unaccounted(id("c")), [id("gauge")]);
+    let kept = roster.keeps("a", "gauge");
+    assert!(kept.unaccounted(id("c")).is_empty());
+    assert_eq!(kept.and(&founded().removes("b", "b")).standing(id("gauge")), Standing::Member);
+}
+
+#[test]
+fn a_removal_that_a_restatement_had_not_seen_is_never_silently_undone() {
+    let before = founded().enrols("a", Role::Gateway, "gauge");
+    let restated = before.restates_on("a", "b").mints("a");
+    let roster = restated.and(&before.removes("b", "c").removes("b", "gauge").removes("b", "a"));
+    assert_eq!(members(&roster), "a d gauge");
+    assert_eq!((roster.doubted(id("a")).len(), roster.current_generation()), (3, None));
+    assert_eq!(roster.expels("a", "c").standing(id("c")), Standing::Removed);
+
+    let kept = roster.keeps("a", "c").keeps("a", "gauge").keeps("a", "a");
+    assert!(kept.doubted(id("d")).is_empty());
+    let again = kept.and(&before.mints("b").removes("b", "c"));
+    assert_eq!((members(&again).as_str(), again.doubted(id("a"))), ("a c d gauge", vec![id("c")]));
+}
+
+#[test]
+fn heads_lead_to_every_removal_however_many_there_are_besides() {
+    let junk = |number: u64| Deed::Restore { objects: vec![ObjectId::of(&number.to_le_bytes())] };
+    let flood = widened(&founded().mints("b").mints("b"), 2 * MAX_HEADS as u64, junk);
+    let roster = flood.and(&founded().removes("a", "b"));
+    assert!(!roster.is_flooded() && !flood.has_caught_up_with(roster.heads()));
+    let joined = roster.mints("a");
+    assert!(joined.heads().len() == 1 && joined.current_generation().is_some());
+}
+
+#[test]
+fn heads_that_cannot_name_every_removal_convince_nobody() {
+    let flood =
+        widened(&founded(), MAX_HEADS as u64, |number| Deed::Remove { targets: trust("d", &[number + 1]) });
+    assert!(flood.is_flooded() && !flood.has_caught_up_with(flood.heads()));
+    assert!(flood.has_caught_up_with(&Heads::new(flood.heads().iter().skip(1))));
+    assert!(!flood.expels("a", "b").is_flooded());
+}
+
+#[test]
+fn an_allowance_is_the_latest_by_an_admin_who_is_still_one() {
+    let allows =
+        |roster: &Roster, author, whom: &[_], bytes| roster.then(|it| it.allow(&signer(author), whom, bytes));
+    assert_eq!(founded().allowance(id("c")), DEFAULT_MONTHLY_BYTES);
+    let roster = allows(&allows(&allows(&founded(), "a", &[id("c")], 7), "a", &[], 5), "b", &[], 0);
+    assert_eq!([roster.allowance(id("c")), roster.allowance(id("d"))], [7, 0]);
+    assert_eq!(roster.removes("a", "b").allowance(id("d")), 5);
+}

@@ -1,0 +1,37 @@
+//! The alerts that follow from the roster alone. Only an admin has them, since only it can end them.
+
+use blindmesh_roster::{Roster, Standing};
+use blindmesh_seal::MachineId;
+
+use super::alerts::list;
+use crate::Fault;
+
+pub(super) fn roster_alerts(roster: &Roster, me: MachineId) -> Vec<(Fault, String)> {
+    if !roster.is_admin(me) {
+        return Vec::new();
+    }
+    let name =
+        |id: MachineId| roster.machine(id).map_or_else(|| id.to_string(), |machine| machine.name.clone());
+    let with_admitter = |id| format!("{} (by {})", name(id), roster.name_of_admitter(id));
+    let doubted = roster.doubted(me);
+    let void =
+        roster.with_standing(Standing::Void).map(|machine| machine.id).filter(|id| !doubted.contains(id));
+    let contested = roster.disputed_names().filter_map(|(_, owner, machines)| {
+        let is_open = owner.is_none() && machines.iter().any(|&id| roster.member(id).is_some());
+        is_open.then(|| Vec::from_iter(machines.into_iter().map(with_admitter)).join(" and "))
+    });
+    let mut unaccounted = roster.unaccounted(me);
+    // Analysts first: they can read, and the list may be cut short.
+    unaccounted.sort_by_key(|&id| std::cmp::Reverse(roster.machine(id).map(|machine| machine.role)));
+
+    let lists = [
+        (Fault::VoidMembers, list(void.map(name))),
+        (Fault::UnaccountedMembers, list(unaccounted.into_iter().map(with_admitter))),
+        (Fault::DoubtedRemoval, list(doubted.iter().copied().map(name))),
+        (Fault::ContestedName, list(contested)),
+    ];
+    lists
+        .into_iter()
+        .filter_map(|(fault, names)| Some((fault, format!("{}: {}", fault.cause(), names?))))
+        .collect()
+}

@@ -1,0 +1,120 @@
+//! Records of version 2, signed on a mesh that was founded under version 1.
+
+use blindmesh_roster::{Deed, Profile, Record, Role, Seat};
+use blindmesh_seal::{Heads, SealingKey, Signer};
+use serde_json::json;
+
+use super::Cases;
+use super::rosters::{Founded, admit, remove, request};
+
+pub(super) fn rosters() -> Cases {
+    let mut founded = Founded::new();
+    let newcomers = [(); 2].map(|()| founded.mesh.machine());
+    let mut cases = Cases::new(json!({ "mesh": founded.mesh.id }));
+    add_names(&founded, &newcomers, &mut cases);
+    add_backdated_names(&founded, &newcomers[0], &mut cases);
+    add_stations(&founded, &newcomers, &mut cases);
+    add_doubts(&founded, &mut cases);
+    cases
+}
+
+fn sign(author: &Signer, parents: &[&Record], deed: Deed) -> Record {
+    Record::sign(author, Heads::new(parents.iter().map(|parent| parent.id())), deed).expect("a small record")
+}
+
+fn sign_version_1(author: &Signer, parent: &Record, deed: Deed) -> Record {
+    Record::sign_version_1(author, Heads::new([parent.id()]), deed).expect("a small record")
+}
+
+fn add_names(founded: &Founded, [one, other]: &[Signer; 2], cases: &mut Cases) {
+    let Founded { mesh, ada, bob, records } = founded;
+    let last = &records[records.len() - 1];
+    let by_ada = sign(ada, &[last], admit(one, Role::Gateway, "gauge-8"));
+    let by_bob = sign(bob, &[last], admit(other, Role::Gateway, "gauge-8"));
+    let settle = |author, machine: &Signer| {
+        sign(author, &[&by_ada, &by_bob], Deed::Settle { machines: vec![machine.id()] })
+    };
+    let (for_one, for_other) = (settle(ada, one), settle(bob, other));
+    let bob_out = sign(ada, &[&for_other], remove(bob));
+    cases.accept("one name given twice at once", founded.with(&[&by_ada, &by_bob]));
+    cases.accept("that name settled", founded.with(&[&by_ada, &by_bob, &for_other]));
+    cases.accept("opposed settlements", founded.with(&[&by_ada, &by_bob, &for_one, &for_other]));
+    cases.accept(
+        "a settlement by an admin since removed",
+        founded.with(&[&by_ada, &by_bob, &for_other, &bob_out]),
+    );
+
+    let renamed = sign(bob, &[&records[2]], admit(&mesh.gateway, Role::Gateway, "spare"));
+    let bob_out = sign(ada, &[last, &renamed], remove(bob));
+    cases.accept("one key given two names at once", founded.with(&[&renamed]));
+    cases.accept("one of those by an admin since removed", founded.with(&[&renamed, &bob_out]));
+
+    let allow =
+        |machine: &Signer| Deed::Allow { producers: vec![machine.id()], monthly_bytes: 5_000_000_000 };
+    cases.accept("an allowance", founded.with(&[&sign(ada, &[last], allow(&mesh.gateway))]));
+    for (reason, name, deed) in [
+        ("already-member", "a key admitted under a second name", admit(bob, Role::Analyst, "cara")),
+        ("name-taken", "a name given to a second key", admit(one, Role::Analyst, "bob")),
+        ("unknown-machine", "an allowance for a stranger", allow(one)),
+    ] {
+        cases.refuse(reason, name, founded.with(&[&sign(bob, &[last], deed)]));
+    }
+}
+
+fn add_backdated_names(founded: &Founded, decoy: &Signer, cases: &mut Cases) {
+    let (bob, last) = (&founded.bob, &founded.records[founded.records.len() - 1]);
+    let renamed = sign_version_1(bob, last, admit(bob, Role::Analyst, "cara"));
+    let taken = sign_version_1(bob, &renamed, admit(decoy, Role::Analyst, "bob"));
+    cases.accept(
+        "version 1 renames a key, and gives its name away, in vain",
+        founded.with(&[&renamed, &taken]),
+    );
+
+    let newer = sign(bob, &[last], Deed::Restore { objects: Vec::new() });
+    let older = sign_version_1(bob, &newer, remove(bob));
+    cases.refuse("malformed", "version 1 after version 2", founded.with(&[&newer, &older]));
+    let settled = sign_version_1(bob, last, Deed::Settle { machines: vec![bob.id()] });
+    cases.refuse("malformed", "a settlement of version 1", founded.with(&[&settled]));
+}
+
+fn add_stations(founded: &Founded, [one, other]: &[Signer; 2], cases: &mut Cases) {
+    let Founded { mesh, ada, bob, records } = founded;
+    let last = &records[records.len() - 1];
+    let replace = |new: &Signer, name, old: &Signer| Deed::Admit {
+        admin: false,
+        machines: vec![Profile {
+            replaces: Some(old.id().into()),
+            ..request(new, Role::Gateway, name).profile()
+        }],
+    };
+    let stolen = sign(ada, &[last], remove(&mesh.gateway));
+    let second = sign(ada, &[&stolen], replace(one, "gauge-9", &mesh.gateway));
+    let second_out = sign(ada, &[&second], remove(one));
+    let third = sign(ada, &[&second_out], replace(other, "gauge-7", one));
+    let rival = sign(bob, &[&stolen], replace(other, "gauge-7", &mesh.gateway));
+    cases.accept("a gateway replaced", founded.with(&[&stolen, &second]));
+    cases.accept("and again, under the first name", founded.with(&[&stolen, &second, &second_out, &third]));
+    cases.accept("a gateway replaced twice at once", founded.with(&[&stolen, &second, &rival]));
+    let early = sign(ada, &[last], replace(one, "gauge-9", &mesh.gateway));
+    cases.refuse("cannot-replace", "a member replaced", founded.with(&[&early]));
+}
+
+fn add_doubts(founded: &Founded, cases: &mut Cases) {
+    let Founded { mesh, ada, bob, records } = founded;
+    let (last, recovery) = (&records[records.len() - 1], mesh.recovery.signer());
+    let mut seats = vec![
+        Seat { id: ada.id(), role: Role::Analyst, admin: true },
+        Seat { id: mesh.gateway.id(), role: Role::Gateway, admin: false },
+    ];
+    seats.sort_by_key(|seat| seat.id);
+    let restated = sign(&recovery, &[last], Deed::Restate { seats, trusted: Vec::new() });
+    let minted = sign(ada, &[&restated], Deed::Generation { key: SealingKey::from_seed(&[9; 32]) });
+    let [ada_out, gateway_out] = [ada, &mesh.gateway].map(|machine| sign(bob, &[last], remove(machine)));
+    let kept = sign(&recovery, &[&minted, &ada_out], admit(ada, Role::Analyst, "ada"));
+    cases.accept(
+        "a gateway's removal that a restatement had not seen",
+        founded.with(&[&restated, &minted, &gateway_out]),
+    );
+    cases.accept("an analyst's, which suspends it", founded.with(&[&restated, &minted, &ada_out]));
+    cases.accept("that analyst kept", founded.with(&[&restated, &minted, &ada_out, &kept]));
+}

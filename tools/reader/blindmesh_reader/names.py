@@ -1,0 +1,115 @@
+"""FORMAT.md, "Names and stations": what each machine is called, and under which prefix it writes."""
+
+from .records import Deed
+
+VOID, LEFT_OUT, VALID = range(3)
+
+
+class Names:
+    """Works the names out from a roster's `State`."""
+
+    def __init__(self, state):
+        self._state, self._contested = state, set()
+        self._described = {id: self._describe(id) for id in state.grants}
+        self.profiles = {id: record.grants[id].profile for id, record in self._described.items()}
+        self._lines = self._find_lines()
+        for id in self.profiles:
+            self._contested |= self._rival_names(id)
+
+    def name(self, machine):
+        asked = self.profiles[machine].name
+        if self._owner(asked) == machine:
+            return asked
+        is_unique = not any(other != machine and other[:4] == machine[:4] for other in self.profiles)
+        return f"{asked}~{(machine[:4] if is_unique else machine).hex()}"
+
+    def station(self, machine):
+        """Its prefix, and its place among those that have written under it."""
+        first, line = self._lines[machine]
+        asked = self.profiles[first].name
+        return asked if any(self.name(other) == asked for other in line) else self.name(first), line.index(machine)
+
+    def _telling_grants(self, id):
+        return self._state.valid_grants(id) or self._state.grants[id]
+
+    def _weight(self, grant):
+        return grant.role, self._state.has_authority(grant.admission.author)
+
+    def _describe(self, id):
+        def rank(record):
+            return self._state.rank(record.grants[id].admission)
+
+        grants = self._telling_grants(id)
+        chosen = max(grants, key=lambda record: (self._weight(record.grants[id]), rank(record))).grants[id]
+        return max((record for record in grants if record.grants[id].profile == chosen.profile), key=rank)
+
+    def _rival_names(self, id):
+        grants, chosen = [record.grants[id] for record in self._telling_grants(id)], self._described[id].grants[id]
+        most = max(self._weight(grant)[1] for grant in grants if grant.profile == chosen.profile)
+        rivals = {
+            grant.profile.name
+            for grant in grants
+            if grant.profile != chosen.profile
+            and self._weight(grant)[1] >= most
+            and not self._state.seen(chosen.admission, grant.admission)
+        }
+        return rivals and rivals | {chosen.profile.name}
+
+    def _same(self, id, records):
+        return [record for record in records if record.grants[id].profile == self.profiles[id]]
+
+    def _claim(self, id):
+        """Its strength, and its grants of that strength."""
+        state = self._state
+        if valid := self._same(id, state.valid_grants(id)):
+            return VALID, valid
+        grants = self._same(id, state.grants[id])
+        return LEFT_OUT if any(state.seen(r, grant) for r in state.restatements for grant in grants) else VOID, grants
+
+    def _find_lines(self):
+        """For each machine, its station's first gateway, and all of that station's in the order of their places."""
+
+        def admitted(id):
+            return min(map(self._state.rank, self._same(id, self._state.grants[id]))), id
+
+        def is_member(id):
+            return self._state.standing(id) == "member"
+
+        lines = {}
+        for id in sorted(self.profiles, key=admitted):
+            before = self.profiles[id].replaces
+            lines[id] = lines[before] if before in lines and self._claim(id)[0] != VOID else (id, [])
+            lines[id][1].append(id)
+        for id, (first, line) in list(lines.items()):
+            line.sort(key=is_member)
+            if sum(map(is_member, line)) > 1:
+                self._contested.add(self.profiles[first].name)
+                lines[id] = (id, [id])
+        return lines
+
+    def _owner(self, name):
+        namesakes = sorted(id for id, profile in self.profiles.items() if profile.name == name)
+        winner = None if name in self._contested else self._winner(namesakes)
+        return winner and [id for id in self._lines[winner][1] if id in namesakes][-1]
+
+    def _winner(self, namesakes):
+        state = self._state
+
+        def beats(winner, others, is_better):
+            return all(self._lines[id][0] == self._lines[winner][0] or is_better(record) for record, id in others)
+
+        in_force = [r for r in state.records if r.deed == Deed.SETTLE and state.has_authority(r.author)]
+        if settled := [(record, id) for id in namesakes for record in in_force if id in record.machines]:
+            last, winner = max(settled, key=lambda pair: state.rank(pair[0]))
+            return winner if beats(winner, settled, lambda other: state.seen(last, other)) else None
+
+        claims = {id: self._claim(id) for id in namesakes}
+        best = max(strength for strength, _ in claims.values())
+        grants = [(grant, id) for id, (strength, grants) in claims.items() if strength == best for grant in grants]
+        first, winner = min(grants, key=lambda pair: state.rank(pair[0]))
+        if beats(winner, grants, lambda other: state.seen(other, first)):
+            return winner
+        if all(record.version == 1 for record in state.records):
+            admission = {id: self._described[id].grants[id].admission for id in namesakes}
+            return min(namesakes, key=lambda id: (state.standing(id) != "member", state.rank(admission[id])))
+        return None
