@@ -54,3 +54,12 @@ the note, and then damage that shortens the file.
   empty, and nobody would learn why.
 - **A large file could outlive its record** in a power cut, and fill the disk unnamed. Sweeping such files up would delete
   good ones whenever a segment was unreadable for a day, so a file now waits in `uncommitted/` until its record is durable.
+
+## Fewer fsyncs
+
+A gateway that drained after each row deleted its log each time, and so paid for a new one (its name's fsync, and the capsule
+twice) and for a durable cursor. But a cursor needs an fsync only when files are deleted on the strength of it: one that a power
+cut sets back costs a question to the archive, and no data. So a short drained log now stays open while its capsule is in use.
+Over 20 watched rows of 100 bytes, each replicated before the next, the outbox and the store's copy went from four fsyncs a row to
+two, and the whole gateway, with the watcher as it then was, from ten to eight and from 39 kB of writes to 24 kB. An analyst's
+log still goes at once, since an analyst can open the capsule in it.

@@ -116,6 +116,7 @@ impl Node {
         blocking(move || {
             node.with_engine(|engine, _| engine.flush());
             node.save_spending();
+            node.0.saver.as_ref().map(|saver| saver.outbox.expect_saves_under(None));
         })
         .await;
         self.0.followers.end();

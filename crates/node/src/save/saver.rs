@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
-use blindmesh_roster::Roster;
+use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{CHAIN_LINKS, Chain, OsEntropy, Sealed, Signer};
 use blindmesh_store::outbox::{self, Outbox, SavedBody};
 use parking_lot::Mutex;
@@ -100,9 +100,19 @@ impl Saver {
         while let Some(group) = self.next_group() {
             let roster = node.roster();
             current.take_if(|dated| !dated.serves(&roster));
-            let dated = current.get_or_insert_with(|| DatedChain::start(&node.0.signer, &roster));
+            let dated = current.get_or_insert_with(|| self.start_chain(node, &roster));
             self.commit(&mut dated.chain, group);
         }
+    }
+
+    fn start_chain(&self, node: &Node, roster: &Roster) -> DatedChain {
+        let dated = DatedChain::start(&node.0.signer, roster);
+        // An analyst can open its own capsule, so its outbox must not keep one for longer than it has to.
+        if node.role() == Role::Gateway {
+            // If a drained log cannot be deleted now, the next start does it.
+            self.outbox.expect_saves_under(Some(dated.chain.capsule().id())).ok();
+        }
+        dated
     }
 
     fn next_group(&self) -> Option<Vec<Queued>> {

@@ -2,6 +2,9 @@
 //!
 //! It is overwritten in place, because releasing is what makes room on a full disk. If both copies are
 //! lost, the outbox starts again from its oldest log, which costs some bytes sent twice and no data.
+//!
+//! For the same reason a cursor needs no fsync until files are deleted on the strength of it. Till then only
+//! the first copy is written, and a power cut may set it back.
 
 use std::sync::Arc;
 
@@ -18,6 +21,7 @@ const COPIES_AT: [u64; 2] = [0, 4096];
 const SLOT_BYTES: usize = 8 + 8 + 8 + 1 + 32;
 
 /// What must outlive the logs.
+#[derive(PartialEq)]
 pub struct Checkpoint {
     pub cursor: OutboxCursor,
     /// How many objects before the cursor were lost.
@@ -25,7 +29,11 @@ pub struct Checkpoint {
     pub time_ns: u64,
 }
 
-pub struct CursorFile(Arc<dyn File>);
+pub struct CursorFile {
+    file: Arc<dyn File>,
+    /// The latest slot, unless both copies have it durably.
+    unsettled: Option<Vec<u8>>,
+}
 
 impl CursorFile {
     /// Reads the checkpoint, or failing that writes `fallback`.
@@ -34,18 +42,20 @@ impl CursorFile {
             Err(Error::Missing) => disk.create(PATH)?,
             file => file?,
         };
-        let copies =
-            COPIES_AT.iter().filter_map(|&at| Checkpoint::decode(&file.read_at(at, SLOT_BYTES + 4).ok()?));
-        let found = copies.max_by_key(|copy| copy.cursor.position);
-        let mut file = Self(file);
-        match found {
+        let copies = COPIES_AT.map(|at| Checkpoint::decode(&file.read_at(at, SLOT_BYTES + 4).ok()?));
+        let is_level = copies[0] == copies[1];
+        let found = copies.into_iter().flatten().max_by_key(|copy| copy.cursor.position);
+        let mut file = Self { file, unsettled: None };
+        match &found {
             // A process that was killed may have left it in the page cache only.
-            Some(_) => file.0.sync()?,
+            Some(_) if is_level => file.file.sync()?,
+            Some(latest) => file.write(latest).and_then(|()| file.settle())?,
             None => {
                 // The positions may be starting afresh, and then an old note would count a gap as lost.
                 file.notes().set_reach(Reach::default())?;
                 file.notes().set_losses(Losses::default())?;
                 file.write(&fallback)?;
+                file.settle()?;
             }
         }
         disk.sync_dir(DIR)?;
@@ -53,13 +63,23 @@ impl CursorFile {
     }
 
     pub fn notes(&self) -> Notes {
-        Notes(self.0.clone())
+        Notes(self.file.clone())
     }
 
     pub fn write(&mut self, checkpoint: &Checkpoint) -> Result<()> {
-        let slot = checkpoint.encode();
-        COPIES_AT.iter().try_for_each(|&at| self.0.write_at(at, &[&slot]))?;
-        self.0.sync().map_err(|_| Error::Failed)
+        let slot = self.unsettled.insert(checkpoint.encode());
+        Ok(self.file.write_at(COPIES_AT[0], &[slot])?)
+    }
+
+    /// Makes the last write durable, in both copies.
+    pub fn settle(&mut self) -> Result<()> {
+        if let Some(slot) = &self.unsettled {
+            // The first copy too, since a failed fsync may have dropped it.
+            COPIES_AT.iter().try_for_each(|&at| self.file.write_at(at, &[slot]))?;
+            self.file.sync().map_err(|_| Error::Failed)?;
+            self.unsettled = None;
+        }
+        Ok(())
     }
 }
 

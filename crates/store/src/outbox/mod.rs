@@ -27,7 +27,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use blindmesh_seal::{AccessRecord, BatchId, Capsule, Entropy, MAX_POSITION, MeshId, OwnedItem};
+use blindmesh_seal::{AccessRecord, BatchId, Capsule, CapsuleId, Entropy, MAX_POSITION, MeshId, OwnedItem};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
@@ -55,6 +55,8 @@ pub struct Outbox {
     tail: Mutex<Tail>,
     view: Mutex<View>,
     notes: Notes,
+    /// The capsule under which more saves are expected.
+    expected: Mutex<Option<CapsuleId>>,
     /// Where recent cuts ended, so that the next need not search.
     bookmarks: Mutex<Vec<Scan>>,
     latest_time_ns: AtomicU64,
@@ -122,11 +124,12 @@ impl Outbox {
             tail: Mutex::new(tail),
             view: Mutex::new(view),
             notes,
+            expected: Mutex::default(),
             bookmarks: Mutex::default(),
             latest_time_ns: checkpoint.time_ns.max(recovered.time_ns).into(),
         };
         outbox.remove_unsaved()?;
-        outbox.remove_released()?;
+        outbox.remove_released(&mut outbox.cursor_file.lock())?;
         // From here on the objects that a kill left unconfirmed are counted and sent like the rest.
         outbox.note_reach();
         // This counts a damaged end as lost now, and not only when the link returns.
@@ -156,13 +159,22 @@ impl Outbox {
         Ok(first)
     }
 
-    /// Forgets, durably, everything before `cursor`. A cursor that is not ahead of the last is ignored.
+    /// Forgets everything before `cursor`, though a power cut may bring back what is still in a log. A cursor
+    /// that is not ahead of the last is ignored.
     pub fn release(&self, cursor: OutboxCursor) -> Result<()> {
         let mut cursor_file = self.cursor_file.lock();
         let Some(lost) = self.view.lock().lost_once_released(cursor.position)? else { return Ok(()) };
         cursor_file.write(&Checkpoint { cursor, lost, time_ns: self.latest_time_ns() })?;
         self.view.lock().release(cursor);
-        self.remove_released()
+        self.remove_released(&mut cursor_file)
+    }
+
+    /// Says that more saves will come under a capsule, or that none will. While they will, a log that is
+    /// wholly released stays open for them: a new one would cost two copies of the capsule, and two fsyncs.
+    /// Once they will not, it goes at once, and the capsule's seals with it.
+    pub fn expect_saves_under(&self, capsule: Option<CapsuleId>) -> Result<()> {
+        *self.expected.lock() = capsule;
+        self.remove_released(&mut self.cursor_file.lock())
     }
 
     /// How far it has been released.
@@ -266,12 +278,13 @@ impl Outbox {
     }
 
     /// A crash may bring these files back, but the cursor is durable, so `open` removes them again.
-    fn remove_released(&self) -> Result<()> {
+    fn remove_released(&self, cursor_file: &mut CursorFile) -> Result<()> {
         let mut paths = self.view.lock().take_released();
         if self.view.lock().is_drained() {
             let mut tail = self.tail.lock();
+            let is_kept = self.expected.lock().is_some_and(|capsule| tail.is_worth_keeping_for(capsule));
             // Asked again, now that no save can be under way.
-            if let Some(last) = self.view.lock().take_last_if_drained() {
+            if !is_kept && let Some(last) = self.view.lock().take_last_if_drained() {
                 tail.close(last);
                 paths.push(last.path(DIR));
             }
@@ -280,6 +293,9 @@ impl Outbox {
         self.bookmarks
             .lock()
             .retain(|scan| scan.position() > cursor || (scan.position() == cursor && paths.is_empty()));
+        if !paths.is_empty() {
+            cursor_file.settle()?;
+        }
         paths.iter().try_for_each(|path| Ok(self.disk.remove(path)?))
     }
 }

@@ -10,6 +10,8 @@ use crate::{Disk, Error, Result};
 
 /// A log takes no new group beyond this. It bounds what a restart reads, and what a search does.
 const LOG_BYTES: u64 = 4 << 20;
+/// A drained log is worth keeping up to this length. Beyond it, a new log costs little in proportion.
+const KEPT_LOG_BYTES: u64 = 256 << 10;
 const WRITE_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
@@ -74,6 +76,12 @@ impl Tail {
         log.file().sync()?;
         let open = (!is_damaged).then_some(OpenLog { log, len, capsule: None });
         Ok((Self { open }, Recovered { intact_end, end: reached.end, time_ns: reached.time_ns }))
+    }
+
+    /// Whether the open log is short, and has no capsule but this one.
+    pub fn is_worth_keeping_for(&self, capsule: CapsuleId) -> bool {
+        let is_only = |(id, place): (CapsuleId, CapsulePlace)| id == capsule && place.offset == 0;
+        self.open.as_ref().is_some_and(|open| open.len < KEPT_LOG_BYTES && open.capsule.is_some_and(is_only))
     }
 
     /// Lets go of a log that is about to be removed. One that a refused save began after it stays open,

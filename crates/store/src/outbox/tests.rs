@@ -154,6 +154,31 @@ fn releasing_deletes_files_and_positions_go_on_from_there() {
 }
 
 #[test]
+fn a_drained_log_stays_open_and_costs_no_fsync_for_as_long_as_its_capsule_is_in_use() {
+    let mut producer = Producer::new();
+    producer.outbox.expect_saves_under(Some(producer.chain.capsule().id())).unwrap();
+    let mut ids = producer.save(&[1]).unwrap();
+    producer.disk.fail_syncs_after(10);
+    for _ in 0..10 {
+        producer.release(producer.outbox.end()).unwrap();
+        ids.extend(producer.save(&[1]).unwrap());
+        assert_eq!(producer.ids(), ids[ids.len() - 1..]);
+    }
+    producer.disk.fail_syncs(false);
+    producer.release(producer.outbox.end()).unwrap();
+    let kept = producer.disk.snapshot();
+    producer.outbox.expect_saves_under(None).unwrap();
+    assert_eq!(producer.files(), []);
+
+    producer.disk.restore(&kept);
+    assert_eq!(producer.restart(1).files(), []);
+    producer.disk.restore(&kept);
+    producer.disk.crash(0);
+    let producer = producer.restart(1);
+    assert_eq!((producer.ids(), producer.outbox.lost()), (ids, 0));
+}
+
+#[test]
 fn a_crash_at_any_moment_keeps_every_saved_object_at_its_position() {
     for (changes, seed) in (0..45).flat_map(|changes| (0..4).map(move |seed| (changes, seed))) {
         let mut producer = Producer::new();
