@@ -225,7 +225,7 @@ fn a_gateway_restored_from_an_image_never_splices_the_rows_of_its_two_lives() ->
 
 #[test]
 fn a_file_whose_part_rots_before_it_is_sent_is_saved_again() -> Result<()> {
-    let (site, table) = (Site::new(&[])?, rows("first", 60_000));
+    let (site, table) = (Site::new(&["--no-compress"])?, rows("first", 60_000));
     site.fleet.of(Role::Archive).for_each(|archive| archive.kill());
     site.append("level.tmp", &table)?;
     fs::rename(site.folder.join("level.tmp"), site.folder.join("level.csv"))?;
