@@ -6,6 +6,7 @@
 
 To share the work, copy DIR to several machines and give each `--share 1/4`, `--share 2/4` and so on. They need
 root, and the Debian tools of scripts/install-test-tools.sh. A test that would be skipped counts as failed.
+`run` makes three links at the paths where the source and its build were, if nothing is there.
 The output of each failure is kept. The exit code is 1 if there was any.
 """
 
@@ -27,8 +28,10 @@ from pathlib import Path
 
 # The test programs that put real processes through faults. The simulator's tests are the same at every run.
 PROGRAMS = "answers attack cold_store copies faults mesh planted reading revocation watch".split()
-# Holds the path at which the tests expect the `blindmesh` program. That is compiled into them.
-EXPECTED_PATH_FILE = "expected-path"
+# The folders of the source that they read.
+FIXTURES = ["crates/cli/tests", "testing/vectors/frozen"]
+# Says where the tests expect those, and the `blindmesh` program. The paths are compiled into them.
+EXPECTED_PATHS = "expected-paths.json"
 
 
 @dataclass(frozen=True, order=True)
@@ -41,11 +44,16 @@ class Test:
 
 
 def pack(args):
+    source = Path(__file__).resolve().parent.parent
     build = ["cargo", "test", "--locked", "--no-run", "--message-format=json-render-diagnostics", "-p", "blindmesh"]
     build += [f"--test={program}" for program in args.programs]
-    output = subprocess.run(build, cwd=Path(__file__).parent.parent, check=True, stdout=subprocess.PIPE).stdout
-    shutil.rmtree(args.dir / "tests", ignore_errors=True)
-    (args.dir / "tests").mkdir(parents=True)
+    output = subprocess.run(build, cwd=source, check=True, stdout=subprocess.PIPE).stdout
+    for folder in ["tests", "source"]:
+        shutil.rmtree(args.dir / folder, ignore_errors=True)
+        (args.dir / folder).mkdir(parents=True)
+    expected = {f"source/{fixture}": str(source / fixture) for fixture in FIXTURES}
+    for packed, original in expected.items():
+        shutil.copytree(original, args.dir / packed)
     for built in map(json.loads, output.splitlines()):
         if not built.get("executable"):
             continue
@@ -53,13 +61,14 @@ def pack(args):
         copy = args.dir / ("tests" if is_test else "") / built["target"]["name"]
         subprocess.run(["strip", "--strip-debug", "-o", copy, built["executable"]], check=True)
         if copy == args.dir / "blindmesh":
-            (args.dir / EXPECTED_PATH_FILE).write_text(built["executable"])
+            expected["blindmesh"] = built["executable"]
+    (args.dir / EXPECTED_PATHS).write_text(json.dumps(expected))
     shutil.copy(__file__, args.dir)
     print(f"Packed {len(list_tests(args.dir, ''))} tests in {args.dir}")
 
 
 def run(args):
-    provide_program(args.dir)
+    provide_files(args.dir)
     args.failures.mkdir(parents=True, exist_ok=True)
     part, parts = args.share
     # All of one test's runs come together, since its races show when it competes with itself.
@@ -84,13 +93,16 @@ def run(args):
     return 1 if failed.total() else 0
 
 
-def provide_program(folder):
-    """Makes sure that the tests will find the program that was packed with them, and no other build."""
-    packed, expected = folder / "blindmesh", Path((folder / EXPECTED_PATH_FILE).read_text())
-    if expected.is_symlink() or not expected.exists():
-        expected.parent.mkdir(parents=True, exist_ok=True)
-        expected.unlink(missing_ok=True)
-        expected.symlink_to(packed)
+def provide_files(folder):
+    """Links what was packed to where the tests expect it, and makes sure that they will run no other build."""
+    paths = {packed: Path(path) for packed, path in json.loads((folder / EXPECTED_PATHS).read_text()).items()}
+    for packed, expected in paths.items():
+        if expected.is_symlink() or not expected.exists():
+            expected.parent.mkdir(parents=True, exist_ok=True)
+            expected.unlink(missing_ok=True)
+            expected.symlink_to(folder / packed)
+    packed, expected = folder / "blindmesh", paths["blindmesh"]
+    if expected.is_symlink():
         return
     with tempfile.NamedTemporaryFile() as stripped:
         subprocess.run(["strip", "--strip-debug", "-o", stripped.name, expected], check=True)
