@@ -144,15 +144,21 @@ impl Engine {
                 self.follower.on_stranded(cx!(self), archive, runs)
             }
 
-            Query { number, query } if to_archive => self.on_query(conn, sender, number, query),
+            Query { number, query } if to_archive => {
+                if matches!(query, crate::Query::Runs(_)) {
+                    self.follower.announce(cx!(self));
+                }
+                let view = crate::query::View { follower: &self.follower, keys: &self.keys };
+                self.responder.on_query(cx!(self), view, peer, number, query)
+            }
             PassOn { number, archive, query } if to_archive && sender == Role::Analyst => {
-                self.on_pass_on(conn, number, archive, query)
+                self.queries.on_pass_on(cx!(self), conn, number, archive, query)
             }
             Reply { number, reply } if self.publisher.awaits_reply(conn, number) => {
                 self.publisher.on_reply(cx!(self), reply)
             }
-            Reply { number, reply } if from_archive => self.on_reply(conn, number, reply),
-            Notes(message) if no_gateway => self.on_note_message(conn, message),
+            Reply { number, reply } if from_archive => self.queries.on_reply(cx!(self), conn, number, reply),
+            Notes(message) if no_gateway => self.keys.on_message(cx!(self), peer, message),
             _ => Err(Refusal::Unexpected),
         }
     }

@@ -14,15 +14,15 @@ use crate::disk::DiskJobs;
 use crate::follower::Follower;
 use crate::goal::Goals;
 use crate::holder::Holder;
-use crate::job::{Outcome, Work};
+use crate::job::Outcome;
+use crate::keys::Keys;
 use crate::limits::{HOUSEKEEPING, TRANSMIT_BYTES};
 use crate::membership::{Challenges, Membership};
-use crate::notes::NoteState;
 use crate::outputs::Outputs;
 use crate::parcels::holder_view;
 use crate::peers::{Conns, Dialler, Sightings};
 use crate::publisher::Publisher;
-use crate::query::Queries;
+use crate::query::{Queries, Responder};
 use crate::refusal::Handled;
 use crate::transfer::Transfer;
 use crate::{Action, Config, ConnId, Counters, Done, Event, Now, SyncId};
@@ -62,9 +62,8 @@ pub struct Engine {
     pub(crate) follower: Follower,
     pub(crate) goals: Goals,
     pub(crate) queries: Queries,
-    /// Others' queries that wait for the disk: whose, its number, and until when.
-    pub(crate) cold_queries: Vec<(ConnId, u64, crate::Query, Now)>,
-    pub(crate) notes: NoteState,
+    pub(crate) responder: Responder,
+    pub(crate) keys: Keys,
 }
 
 impl Engine {
@@ -107,15 +106,17 @@ impl Engine {
             follower: Follower::default(),
             goals: Goals::default(),
             queries: Queries::default(),
-            cold_queries: Vec::new(),
-            notes: NoteState::default(),
+            responder: Responder::default(),
+            keys: Keys::default(),
         };
         engine.out.sleep_until(now);
         engine.list_dialable_archives();
         engine.membership.start(cx!(engine));
         engine.publisher.start(cx!(engine));
         engine.follower.start(cx!(engine));
-        engine.load_notes();
+        if role != Role::Gateway {
+            engine.keys.start(cx!(engine));
+        }
         engine.reports.start(cx!(engine));
         engine.set_goal(None);
         engine
@@ -192,10 +193,23 @@ impl Engine {
         self.route_news();
     }
 
+    /// Routes the outcome of a check, and then the frames that waited for it.
+    fn end_check(&mut self, conn: ConnId, outcome: Outcome) {
+        let Some(open) = self.conns.get_mut(conn) else { return };
+        open.turnstile.set_checking(false);
+        if let Err(reason) = self.route_outcome(outcome) {
+            self.refuse(conn, reason);
+        }
+        self.route_news();
+        while let Some(frame) = self.conns.get_mut(conn).and_then(|open| open.turnstile.next()) {
+            self.take_frame(conn, frame);
+        }
+    }
+
     /// Only the outcome of a check can refuse its connection.
     pub(crate) fn route_outcome(&mut self, outcome: Outcome) -> Handled {
         match outcome {
-            Outcome::Aside(sequel) => return sequel(self),
+            Outcome::VerifiedNotes(notes) => self.keys.on_verified(cx!(self), notes)?,
             Outcome::Committed(committed) => self.disk_jobs.on_committed(cx!(self), committed),
             Outcome::BacklogRun(has_warmed) => self.disk_jobs.on_backlog_run(cx!(self), has_warmed),
             Outcome::VerifiedParcel(parcel) => self.on_verified_parcel(parcel?)?,
@@ -260,8 +274,7 @@ impl Engine {
         }
         self.welcome_visitors();
         self.tick_follower();
-        self.tick_survey();
-        self.tick_inbox();
+        self.keys.tick(cx!(self));
         self.tick_goals();
         self.route_news();
     }
@@ -274,7 +287,7 @@ impl Engine {
     fn housekeeping(&mut self) {
         self.expire_conns();
         self.membership.tick(cx!(self));
-        self.expire_queries();
+        self.queries.expire(cx!(self));
         // Waits for cold bytes run out here, and a question that found no room is put again.
         self.on_warmed();
         self.follower.keep_house(cx!(self), self.holder.usual_wait());
@@ -286,7 +299,7 @@ impl Engine {
             let followers = self.follower.census_takers(cx!(self));
             self.sightings.tick(cx!(self), &followers);
             self.reports.tick(cx!(self), &followers);
-            self.tick_notes();
+            self.keys.keep_house(cx!(self));
         }
     }
 
@@ -296,14 +309,6 @@ impl Engine {
 
     pub(crate) fn emit(&mut self, event: Event) {
         cx!(self).emit(event);
-    }
-
-    pub(crate) fn run(&mut self, work: Work) {
-        cx!(self).run(work);
-    }
-
-    pub(crate) fn commit_now(&mut self) {
-        cx!(self).commit_now();
     }
 
     pub(crate) fn commit_soon(&mut self) {
@@ -324,9 +329,5 @@ impl Engine {
 
     pub(crate) fn next_number(&mut self) -> u64 {
         self.out.next_number()
-    }
-
-    pub(crate) fn random_below(&mut self, bound: u64) -> u64 {
-        cx!(self).random_below(bound)
     }
 }

@@ -42,6 +42,7 @@ impl Engine {
                 return self.goals.open.push_front(goal);
             }
             self.follower.on_caught_up();
+            self.keys.on_caught_up();
             if let Some(id) = goal.sync {
                 self.emit(Event::Synced(id));
             }
@@ -60,7 +61,7 @@ impl Engine {
         self.has_quorum()
             && !self.store.is_indexing()
             && self.roster.member(self.me()).is_some()
-            && self.notes_are_shared()
+            && self.keys.are_shared(cx!(self))
             && self.follower.has_fetched(cx!(self), &self.dialler, &mut goal.catch_up)
     }
 }

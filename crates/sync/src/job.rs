@@ -2,9 +2,9 @@
 
 use blindmesh_store::{Backlog, Commit, Committed};
 
-use crate::aside::Sequel;
 use crate::follower::{FinishSalvage, Salvaged};
 use crate::holder::{PartnerReceipt, Reread, RereadOutcome, SignReceipts, Signed, VerifyReceipt};
+use crate::keys::{VerifiedNotes, VerifyNotes};
 use crate::membership::{RosterSave, RosterSaved};
 use crate::transfer::{HashLarge, Hashed, VerifiedParcel, VerifyParcel};
 use crate::{ConnId, Refusal, publisher};
@@ -23,7 +23,7 @@ pub struct Done {
 }
 
 pub(crate) enum Work {
-    Aside(Box<dyn FnOnce() -> Sequel + Send>),
+    VerifyNotes(VerifyNotes),
     Commit(Commit),
     Backlog(Backlog),
     SaveRoster(RosterSave),
@@ -37,7 +37,7 @@ pub(crate) enum Work {
 }
 
 pub(crate) enum Outcome {
-    Aside(Sequel),
+    VerifiedNotes(VerifiedNotes),
     Committed(Committed),
     /// Whether reads that were cold are worth trying again.
     BacklogRun(bool),
@@ -55,7 +55,7 @@ impl Job {
     /// Does the work.
     pub fn run(self) -> Done {
         let outcome = match self.work {
-            Work::Aside(work) => Outcome::Aside(work()),
+            Work::VerifyNotes(job) => Outcome::VerifiedNotes(job.run()),
             Work::Commit(commit) => Outcome::Committed(commit.run()),
             Work::Backlog(backlog) => Outcome::BacklogRun(backlog.run()),
             Work::SaveRoster(save) => Outcome::RosterSaved(save.run()),
@@ -75,7 +75,7 @@ impl Job {
     pub fn is_brief(&self) -> bool {
         matches!(
             self.work,
-            Work::Aside(_) | Work::VerifyParcel(_) | Work::VerifyReceipt(_) | Work::SignReceipts(_)
+            Work::VerifyNotes(_) | Work::VerifyParcel(_) | Work::VerifyReceipt(_) | Work::SignReceipts(_)
         )
     }
 

@@ -16,7 +16,6 @@
 
 mod action;
 mod alerts;
-mod aside;
 mod config;
 pub mod courier;
 #[allow(dead_code, reason = "parts are still being moved onto it")]
@@ -28,6 +27,7 @@ mod follower;
 mod goal;
 mod holder;
 mod job;
+mod keys;
 #[cfg(test)]
 #[allow(dead_code, reason = "parts are still being moved onto it")]
 mod kit;
@@ -35,14 +35,12 @@ mod lies;
 pub mod limits;
 mod membership;
 mod news;
-mod notes;
 mod outputs;
 mod parcels;
 mod peers;
 mod publisher;
 mod query;
 mod refusal;
-mod state;
 mod statement;
 mod status;
 mod transfer;

@@ -9,10 +9,10 @@ use blindmesh_store::Run;
 use crate::cx::cx;
 use crate::membership::Share;
 use crate::parcels::holder_view;
-use crate::query::Asker;
+use crate::query::{Asker, View};
 use crate::statement::VerifiedReceipt;
 use crate::transfer::Stored;
-use crate::wire::Query;
+use crate::wire::{Query, Reply};
 use crate::{ConnId, Engine, Event, Nonce, Now};
 
 /// One part's output, and other parts' input. Grouped by the part that tells it.
@@ -104,7 +104,9 @@ pub(crate) enum News {
     ListsTheLost,
     /// A scrub found damage.
     Damaged,
-    // From keys.
+    // From queries.
+    AuditReply(MachineId, Option<Reply>),
+    SalvageReply(Option<Reply>),
 }
 
 impl Engine {
@@ -120,15 +122,15 @@ impl Engine {
         self.transfer.on_warmed(cx!(self));
         self.holder.on_warmed(cx!(self), holder_view!(self));
         self.follower.on_warmed(cx!(self));
-        self.answer_cold_queries();
-        self.notes_on_warmed();
+        self.responder.on_warmed(cx!(self), View { follower: &self.follower, keys: &self.keys });
+        self.keys.on_warmed(cx!(self));
         self.emit(Event::Warmed);
     }
 
     fn after_commit(&mut self) {
         self.holder.on_committed(cx!(self));
         self.publisher.on_committed(cx!(self));
-        self.notes_on_committed();
+        self.keys.on_committed(cx!(self));
         self.follower.fetch_soon(cx!(self));
     }
 
@@ -171,7 +173,9 @@ impl Engine {
             News::Declined { conn, producer } => self.follower.on_declined(conn, producer),
             News::Warmed => self.on_warmed(),
             News::Indexed => {
-                self.recount_notes();
+                if self.role != blindmesh_roster::Role::Gateway {
+                    self.keys.recount(cx!(self));
+                }
                 self.follower.reconsider(cx!(self));
                 self.wake_by(self.now);
             }
@@ -187,14 +191,20 @@ impl Engine {
                 self.reports.share(cx!(self), conn);
             }
             News::Answered { archive, heads } => self.membership.on_fresh_heads(cx!(self), archive, heads),
-            News::Ask { conn, asker, query } => _ = self.put_query(conn, asker, query),
+            News::Ask { conn, asker, query } => _ = self.queries.put(cx!(self), conn, asker, query),
             News::Discounted => self.follower.reconsider(cx!(self)),
             News::ListsTheLost => self.publisher.refresh_summary(cx!(self)),
             News::Damaged => {
                 cx!(self).commit_now();
-                self.recount_notes();
+                if self.role != blindmesh_roster::Role::Gateway {
+                    self.keys.recount(cx!(self));
+                }
                 self.follower.reconsider(cx!(self));
-            } // From keys.
+            }
+
+            // From queries.
+            News::AuditReply(archive, reply) => self.follower.on_audit_reply(cx!(self), archive, reply),
+            News::SalvageReply(reply) => self.follower.on_salvage_reply(cx!(self), reply),
         }
     }
 }

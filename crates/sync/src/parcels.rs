@@ -49,7 +49,7 @@ impl Engine {
             return Ok(());
         }
         for (capsule, rewraps) in parcel.take_capsules() {
-            self.take_capsule(&capsule, rewraps)?;
+            self.keys.take_capsule(cx!(self), &capsule, rewraps)?;
         }
         self.transfer.accept(cx!(self), parcel);
         Ok(())

@@ -92,7 +92,7 @@ impl Engine {
     fn store_cargo(&mut self, Cargo { batch, capsule, cover, bodies }: Cargo) -> Option<()> {
         self.will_take(&batch).then_some(())?;
         for capsule in std::iter::once(&capsule).chain(&cover) {
-            self.take_capsule(capsule, Vec::new()).ok()?;
+            self.keys.take_capsule(cx!(self), capsule, Vec::new()).ok()?;
         }
         let bodies = match bodies {
             CutBodies::Small(bytes) => Bodies::Small(batch.check_bodies(bytes).ok()?),

@@ -18,7 +18,7 @@ impl Engine {
     /// Whether this node has the roster of three archives, and all that they had when it started.
     /// Until then, and while its index is being rebuilt, it says that it is behind, and never that something does not exist.
     pub fn is_caught_up(&self) -> bool {
-        self.follower.is_caught_up() && !self.store.is_indexing()
+        self.follower.is_caught_up(&self.store)
     }
 
     /// Whether this machine's operator has given a batch up.

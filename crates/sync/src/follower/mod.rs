@@ -169,8 +169,9 @@ impl Follower {
         self.is_caught_up = true;
     }
 
-    pub fn is_caught_up(&self) -> bool {
-        self.is_caught_up
+    /// While the index is being rebuilt, we are behind again.
+    pub fn is_caught_up(&self, store: &Store) -> bool {
+        self.is_caught_up && !store.is_indexing()
     }
 }
 
@@ -462,9 +463,7 @@ impl Follower {
     /// changes, unless this node has caught up and hears every archive.
     pub fn write_off(&mut self, cx: &mut Cx) -> bool {
         self.refresh_liveness(cx);
-        let is_sure = self.is_caught_up
-            && !cx.store.is_indexing()
-            && self.claims.iter().all(|(_, holder)| holder.is_live);
+        let is_sure = self.is_caught_up(cx.store) && self.claims.iter().all(|(_, holder)| holder.is_live);
         if is_sure {
             self.lost.write_off(cx, &self.claims);
             self.claims.touch();

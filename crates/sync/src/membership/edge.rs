@@ -1,6 +1,6 @@
 //! What the engine's driver may ask about the roster, and how a change of it reaches the other parts.
 
-use blindmesh_roster::{Error, Roster};
+use blindmesh_roster::{Error, Role, Roster};
 use blindmesh_seal::{Heads, MachineId};
 use bytes::Bytes;
 
@@ -63,13 +63,17 @@ impl Engine {
     pub(crate) fn on_roster_changed(&mut self) {
         // News must not sit in a connection that died silently.
         self.conns.archive_ids().into_iter().for_each(|conn| self.follower.ping(cx!(self), conn));
-        self.notes_on_roster_changed();
+        if self.role != Role::Gateway {
+            self.keys.on_roster_changed(cx!(self));
+        }
         self.emit(Event::RosterChanged);
         self.wake_by(self.now);
     }
 
     pub(crate) fn on_greeted(&mut self, conn: ConnId) {
-        self.notes_on_connect(conn);
+        if self.role != Role::Gateway {
+            self.keys.on_greeted(cx!(self), conn);
+        }
         if self.conns.get(conn).is_some_and(|open| open.is_archive()) {
             // Last, so that its answer shows that all that went before has arrived.
             self.follower.ping(cx!(self), conn);
@@ -111,7 +115,7 @@ impl Engine {
     pub(crate) fn on_share(&mut self, share: Share) {
         let Some(open) = self.conns.get_mut(share.conn) else { return };
         open.our_heads = share.heads.clone();
-        self.send_envelopes_ahead(share.conn, &share.records);
+        self.keys.send_envelopes_ahead(cx!(self), share.conn, &share.records);
         share.send(cx!(self));
     }
 }

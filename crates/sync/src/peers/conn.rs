@@ -6,7 +6,7 @@ use std::time::Duration;
 use blindmesh_roster::Role;
 use blindmesh_seal::{Heads, MachineId};
 
-use crate::aside::Turnstile;
+use super::turnstile::Turnstile;
 use crate::cx::cx;
 use crate::limits::{BACKLOG_PAUSE_BYTES, SILENCE};
 use crate::wire::Message;
@@ -167,7 +167,7 @@ impl Conns {
 
     pub fn hold(&mut self, id: ConnId) {
         if let Some(conn) = self.get_mut(id) {
-            conn.turnstile.hold();
+            conn.turnstile.set_checking(true);
         }
     }
 }
@@ -200,10 +200,6 @@ impl Engine {
 
     pub(crate) fn send(&mut self, conn: ConnId, message: &Message) {
         cx!(self).send(conn, message);
-    }
-
-    pub(crate) fn send_all(&mut self, conns: &[ConnId], message: &Message) {
-        cx!(self).send_all(conns, message);
     }
 
     pub(crate) fn wake(&mut self, conn: ConnId) {

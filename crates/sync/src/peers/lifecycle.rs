@@ -106,9 +106,9 @@ impl Engine {
         self.transfer.on_closed(cx!(self), id);
         self.publisher.on_closed(cx!(self), id, conn.peer);
         self.holder.on_closed(cx!(self), holder_view!(self), id);
-        self.fail_queries_on(id);
+        self.queries.on_closed(cx!(self), id);
         self.membership.on_closed(id);
-        self.notes_on_close(id);
+        self.keys.on_closed(id);
         self.wake_by(self.now);
     }
 

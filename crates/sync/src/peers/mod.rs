@@ -4,6 +4,7 @@ mod conn;
 mod dial;
 mod lifecycle;
 mod sightings;
+mod turnstile;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
@@ -18,11 +19,6 @@ impl Engine {
     /// Whether a machine may have batches, as a member or not. An archive has none.
     pub(crate) fn is_writer(&self, machine: MachineId) -> bool {
         self.roster.machine(machine).is_some_and(|machine| machine.role != Role::Archive)
-    }
-
-    /// Whether an archive has let us down lately, is dark, or has failed our audits.
-    pub(crate) fn is_last_choice(&self, conn: &Conn) -> bool {
-        self.follower.claims().is_last_choice(conn, self.now)
     }
 }
 

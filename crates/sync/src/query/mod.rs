@@ -11,14 +11,16 @@ use std::collections::BTreeMap;
 use blindmesh_roster::Role;
 use blindmesh_seal::{BatchRef, MachineId};
 
+pub(crate) use self::answer::{Responder, View};
 pub use self::reads::{Reach, Unlisted};
-use crate::cx::cx;
-use crate::follower::unheard_archives;
+use crate::cx::Cx;
+use crate::follower::{Follower, unheard_archives};
 use crate::limits::{PASSED_ON_QUERIES, QUERY_SILENCE, QUERY_TIMEOUT};
+use crate::news::News;
 use crate::refusal::Handled;
 use crate::statement::prefix;
 use crate::wire::{Message, Query, Reply};
-use crate::{Action, ConnId, Engine, Now, QueryId, Refusal};
+use crate::{Action, ConnId, Now, QueryId, Refusal};
 
 /// Our queries that await a reply.
 #[derive(Default)]
@@ -48,22 +50,23 @@ impl Queries {
     fn passed_on_for(&self, conn: ConnId) -> usize {
         self.0.values().filter(|open| matches!(open.asker, Asker::Analyst(asker, _) if asker == conn)).count()
     }
-}
 
-impl Engine {
     /// The archives to ask about a batch, or about anything, best first.
-    pub fn sources(&mut self, now: Now, batch: Option<&BatchRef>) -> Vec<MachineId> {
-        self.now = now;
-        let turn = self.random_below(u64::MAX);
-        let mut indirect = unheard_archives(cx!(self));
-        indirect.retain(|&archive| batch.is_some() && self.go_between(archive).is_some());
-        let greeted = self.conns.archives().filter(|(_, conn)| conn.their_heads.is_some());
-        let lacks = |archive| batch.is_some_and(|batch| !self.follower.claims().covers(archive, batch));
+    pub fn sources(&self, cx: &mut Cx, follower: &Follower, batch: Option<&BatchRef>) -> Vec<MachineId> {
+        let turn = cx.random_below(u64::MAX);
+        let mut indirect = unheard_archives(cx);
+        indirect.retain(|&archive| batch.is_some() && self.go_between(cx, follower, archive).is_some());
+        let greeted = cx.conns.archives().filter(|(_, conn)| conn.their_heads.is_some());
+        let lacks = |archive| batch.is_some_and(|batch| !follower.claims().covers(archive, batch));
         let mut ranked: Vec<_> = greeted
             .map(|(id, conn)| {
                 let shuffled = prefix(conn.peer.as_bytes()) ^ turn;
-                let rank =
-                    (self.is_last_choice(conn), self.queries.on(id), conn.rtt.as_millis() / 50, shuffled);
+                let rank = (
+                    follower.claims().is_last_choice(conn, cx.now),
+                    self.on(id),
+                    conn.rtt.as_millis() / 50,
+                    shuffled,
+                );
                 (lacks(conn.peer), false, rank, conn.peer)
             })
             .collect();
@@ -74,42 +77,43 @@ impl Engine {
     }
 
     /// Asks an archive, through another if need be. [`Action::Reply`] always follows.
-    pub fn ask(&mut self, now: Now, archive: MachineId, query: Query) -> QueryId {
-        self.now = now;
-        if let Some(conn) = self.conns.to_archive(archive) {
-            return self.put_query(conn, Asker::Driver, query);
+    pub fn ask(&mut self, cx: &mut Cx, follower: &Follower, archive: MachineId, query: Query) -> QueryId {
+        if let Some(conn) = cx.conns.to_archive(archive) {
+            return self.put(cx, conn, Asker::Driver, query);
         }
-        let Some(conn) = self.go_between(archive) else {
-            let query = QueryId(self.next_number());
-            self.out.act(Action::Reply { query, reply: None });
+        let Some(conn) = self.go_between(cx, follower, archive) else {
+            let query = QueryId(cx.next_number());
+            cx.act(Action::Reply { query, reply: None });
             return query;
         };
-        let number = self.open_query(conn, Asker::Driver);
-        self.send(conn, &Message::PassOn { number, archive, query });
+        let number = self.open(cx, conn, Asker::Driver);
+        cx.send(conn, &Message::PassOn { number, archive, query });
         QueryId(number)
     }
 
     /// The best connection over which an analyst can have a query passed on to an archive.
-    fn go_between(&mut self, archive: MachineId) -> Option<ConnId> {
-        let hearers =
-            self.follower.hearers_of(cx!(self), archive).into_iter().filter(|_| self.role == Role::Analyst);
-        hearers.min_by_key(|&conn| (self.is_last_choice(&self.conns[conn]), self.queries.on(conn)))
+    pub fn go_between(&self, cx: &Cx, follower: &Follower, archive: MachineId) -> Option<ConnId> {
+        let hearers = follower.hearers_of(cx, archive).into_iter().filter(|_| cx.role == Role::Analyst);
+        let is_last_choice =
+            |conn| cx.conns.get(conn).is_none_or(|it| follower.claims().is_last_choice(it, cx.now));
+        hearers.min_by_key(|&conn| (is_last_choice(conn), self.on(conn)))
     }
 
-    pub(crate) fn put_query(&mut self, conn: ConnId, asker: Asker, query: Query) -> QueryId {
-        let number = self.open_query(conn, asker);
-        self.send(conn, &Message::Query { number, query });
+    pub fn put(&mut self, cx: &mut Cx, conn: ConnId, asker: Asker, query: Query) -> QueryId {
+        let number = self.open(cx, conn, asker);
+        cx.send(conn, &Message::Query { number, query });
         QueryId(number)
     }
 
-    fn open_query(&mut self, conn: ConnId, asker: Asker) -> u64 {
-        let number = self.next_number();
-        self.queries.0.insert(number, Open { conn, asker, at: self.now });
+    fn open(&mut self, cx: &mut Cx, conn: ConnId, asker: Asker) -> u64 {
+        let number = cx.next_number();
+        self.0.insert(number, Open { conn, asker, at: cx.now });
         number
     }
 
-    pub(crate) fn on_pass_on(
+    pub fn on_pass_on(
         &mut self,
+        cx: &mut Cx,
         conn: ConnId,
         number: u64,
         archive: MachineId,
@@ -119,55 +123,76 @@ impl Engine {
         if !answer::may_ask(Role::Archive, &query) {
             return Err(Refusal::TooMuch);
         }
-        match self.conns.to_archive(archive).filter(|_| self.queries.passed_on_for(conn) < PASSED_ON_QUERIES)
-        {
-            Some(to) => drop(self.put_query(to, Asker::Analyst(conn, number), query)),
-            None => self.send(conn, &Message::Reply { number, reply: Reply::Unreached }),
+        match cx.conns.to_archive(archive).filter(|_| self.passed_on_for(conn) < PASSED_ON_QUERIES) {
+            Some(to) => drop(self.put(cx, to, Asker::Analyst(conn, number), query)),
+            None => cx.send(conn, &Message::Reply { number, reply: Reply::Unreached }),
         }
         Ok(())
     }
 
-    pub(crate) fn on_reply(&mut self, conn: ConnId, number: u64, reply: Reply) -> Handled {
-        if self.queries.0.get(&number).is_some_and(|open| open.conn == conn) {
-            self.end_query(number, Some(reply).filter(|reply| !matches!(reply, Reply::Unreached)));
+    pub fn on_reply(&mut self, cx: &mut Cx, conn: ConnId, number: u64, reply: Reply) -> Handled {
+        if self.0.get(&number).is_some_and(|open| open.conn == conn) {
+            self.end(cx, number, Some(reply).filter(|reply| !matches!(reply, Reply::Unreached)));
         }
         Ok(())
     }
 
-    pub(crate) fn fail_queries_on(&mut self, conn: ConnId) {
+    pub fn on_closed(&mut self, cx: &mut Cx, conn: ConnId) {
         let failed: Vec<_> =
-            self.queries.0.iter().filter(|(_, open)| open.conn == conn).map(|(&number, _)| number).collect();
-        failed.into_iter().for_each(|number| self.end_query(number, None));
+            self.0.iter().filter(|(_, open)| open.conn == conn).map(|(&number, _)| number).collect();
+        failed.into_iter().for_each(|number| self.end(cx, number, None));
     }
 
-    pub(crate) fn expire_queries(&mut self) {
+    pub fn expire(&mut self, cx: &mut Cx) {
         let is_late = |open: &Open| {
-            let Some(conn) = self.conns.get(open.conn) else { return true };
-            let is_silent = self.now > open.at.max(conn.heard_at) + QUERY_SILENCE + 3 * conn.rtt;
-            is_silent || self.now > open.at + QUERY_TIMEOUT
+            let Some(conn) = cx.conns.get(open.conn) else { return true };
+            let is_silent = cx.now > open.at.max(conn.heard_at) + QUERY_SILENCE + 3 * conn.rtt;
+            is_silent || cx.now > open.at + QUERY_TIMEOUT
         };
-        let late: Vec<_> = self
-            .queries
-            .0
-            .iter()
-            .filter(|(_, open)| is_late(open))
-            .map(|(&n, open)| (n, open.conn))
-            .collect();
+        let late: Vec<_> =
+            self.0.iter().filter(|(_, open)| is_late(open)).map(|(&n, open)| (n, open.conn)).collect();
         for (number, conn) in late {
-            cx!(self).shun(conn);
-            self.end_query(number, None);
+            cx.shun(conn);
+            self.end(cx, number, None);
         }
     }
 
-    fn end_query(&mut self, number: u64, reply: Option<Reply>) {
-        match self.queries.0.remove(&number).map(|open| open.asker) {
-            Some(Asker::Driver) => self.out.act(Action::Reply { query: QueryId(number), reply }),
-            Some(Asker::Audit(archive)) => self.follower.on_audit_reply(cx!(self), archive, reply),
-            Some(Asker::Salvage) => self.follower.on_salvage_reply(cx!(self), reply),
+    fn end(&mut self, cx: &mut Cx, number: u64, reply: Option<Reply>) {
+        match self.0.remove(&number).map(|open| open.asker) {
+            Some(Asker::Driver) => cx.act(Action::Reply { query: QueryId(number), reply }),
+            Some(Asker::Audit(archive)) => cx.tell(News::AuditReply(archive, reply)),
+            Some(Asker::Salvage) => cx.tell(News::SalvageReply(reply)),
             Some(Asker::Analyst(conn, number)) => {
-                self.send(conn, &Message::Reply { number, reply: reply.unwrap_or(Reply::Unreached) });
+                cx.send(conn, &Message::Reply { number, reply: reply.unwrap_or(Reply::Unreached) });
             }
             None => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kit::{ADMIN, ARCHIVES, Kit, id};
+
+    #[test]
+    fn a_query_gets_one_reply_whether_its_archive_answers_falls_silent_or_hangs_up() {
+        let (mut kit, mut queries, follower) = (Kit::new(ADMIN), Queries::default(), Follower::default());
+        let conns = [0, 1, 2].map(|n| kit.connect(ARCHIVES[n]));
+        let asked =
+            [0, 1, 2].map(|n| queries.ask(&mut kit.cx(), &follower, id(ARCHIVES[n]), Query::Due(None)));
+        queries.on_reply(&mut kit.cx(), conns[0], asked[1].0, Reply::Missing).unwrap();
+        queries.on_reply(&mut kit.cx(), conns[0], asked[0].0, Reply::Behind).unwrap();
+        queries.on_closed(&mut kit.cx(), conns[1]);
+        kit.advance(2 * QUERY_SILENCE);
+        queries.expire(&mut kit.cx());
+        queries.on_closed(&mut kit.cx(), conns[2]);
+
+        let replies = kit.take_actions(|action| matches!(action, Action::Reply { .. }));
+        let replies = replies.iter().map(|action| match action {
+            Action::Reply { query, reply } => (*query, reply.is_some()),
+            _ => unreachable!(),
+        });
+        assert!(replies.eq(asked.into_iter().zip([true, false, false])));
     }
 }

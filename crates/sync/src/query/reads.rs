@@ -6,12 +6,13 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::{Batch, MachineId};
+use blindmesh_seal::{Batch, BatchRef, MachineId, Note};
 use blindmesh_store::{Bodies, Run, Shelf};
 
 use crate::cx::cx;
 use crate::follower::{can_meet, follows};
-use crate::{Engine, Now};
+use crate::wire::RewrapReport;
+use crate::{Engine, Now, Query, QueryId};
 
 /// Whether an archive can be asked anything now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +43,39 @@ pub enum Unlisted {
 }
 
 impl Engine {
+    /// The archives to ask about a batch, or about anything, best first.
+    pub fn sources(&mut self, now: Now, batch: Option<&BatchRef>) -> Vec<MachineId> {
+        self.now = now;
+        self.queries.sources(cx!(self), &self.follower, batch)
+    }
+
+    /// Asks an archive, through another if need be. [`Action::Reply`](crate::Action::Reply) always follows.
+    pub fn ask(&mut self, now: Now, archive: MachineId, query: Query) -> QueryId {
+        self.now = now;
+        self.queries.ask(cx!(self), &self.follower, archive, query)
+    }
+
+    /// Stores envelopes that this machine made or was handed, and sends the new ones to the archives.
+    pub fn add_notes(&mut self, now: Now, notes: &[Note]) -> blindmesh_store::Result<()> {
+        self.now = now;
+        self.keys.add_notes(cx!(self), notes)
+    }
+
+    /// Sends rewraps to one archive, which passes them on. An analyst keeps none.
+    pub fn send_rewraps(&mut self, archive: MachineId, rewraps: &[Note]) {
+        self.keys.send_rewraps(cx!(self), archive, rewraps);
+    }
+
+    /// Changes whenever the envelopes here do.
+    pub fn envelopes_digest(&mut self) -> [u8; 32] {
+        self.keys.envelopes_digest()
+    }
+
+    /// How the rewrap stands on each connected archive that has the same roster as this node.
+    pub fn rewrap_reports(&mut self) -> Vec<(MachineId, RewrapReport)> {
+        self.keys.rewrap_reports(cx!(self))
+    }
+
     /// How each archive can be asked now.
     pub fn reach(&mut self, now: Now) -> Vec<(MachineId, Reach)> {
         self.now = now;
@@ -67,7 +101,7 @@ impl Engine {
         if is_dialled && !holder.is_dark(self.now) {
             return Reach::Expected;
         }
-        match (is_dialled, self.go_between(archive)) {
+        match (is_dialled, self.queries.go_between(cx!(self), &self.follower, archive)) {
             (_, Some(_)) if can_meet => Reach::Detour,
             (_, Some(_)) => Reach::Unfollowed,
             (true, None) => Reach::Silent,

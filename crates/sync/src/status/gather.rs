@@ -67,7 +67,7 @@ impl Engine {
             roster: self.roster_status(),
             objects: self.objects(),
             holders: self.holders(),
-            access: self.access(),
+            access: self.keys.access(cx!(self)),
             alerts: Vec::new(),
             copies: Vec::new(),
             below_three_by_producer: BTreeMap::new(),

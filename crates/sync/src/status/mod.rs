@@ -75,7 +75,7 @@ pub struct Holders {
     pub total: usize,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, PartialEq, Eq)]
 pub struct Access {
     pub to_rewrap: u64,
     pub to_erase: u64,

@@ -8,11 +8,11 @@ use blindmesh_store::{Error, Shelf};
 
 use super::Transfer;
 use crate::cx::Cx;
+use crate::keys::keyed;
 use crate::limits::{
     ARCHIVE_RESUME_HINTS, DATA_FRAME_BYTES, LANE_BATCHES, REMEMBERED_CAPSULES, RESUME_HINTS, WANT_BATCHES,
     WANT_BYTES,
 };
-use crate::notes::keyed;
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::wire::{self, Contents, Lane, Message, Want};

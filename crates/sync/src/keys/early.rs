@@ -9,27 +9,30 @@ use blindmesh_roster::{Record, Role};
 use blindmesh_seal::{Note, Subject};
 use bytes::Bytes;
 
+use crate::ConnId;
+use crate::cx::Cx;
+use crate::keys::Keys;
 use crate::limits::{EARLY_ENVELOPE_BYTES, NOTES_PER_MESSAGE};
-use crate::{ConnId, Engine};
+use crate::peers::Conn;
 
-impl Engine {
+impl Keys {
     /// An analyst is about to send these records.
-    pub(crate) fn send_envelopes_ahead(&mut self, conn: ConnId, records: &[Record]) {
-        if self.role == Role::Analyst && self.conns[conn].is_archive() {
+    pub fn send_envelopes_ahead(&mut self, cx: &mut Cx, conn: ConnId, records: &[Record]) {
+        if cx.role == Role::Analyst && cx.conns.get(conn).is_some_and(Conn::is_archive) {
             let ids: BTreeSet<_> = records.iter().map(Record::id).collect();
-            let mut envelopes = self.store.envelopes().unwrap_or_default();
+            let mut envelopes = cx.store.envelopes().unwrap_or_default();
             envelopes.retain(|envelope| ids.contains(&envelope.generation()));
-            self.push_notes(&[conn], &envelopes);
+            self.push_notes(cx, &[conn], &envelopes);
         }
     }
 
     /// Keeps, unchecked and in memory, the envelopes that our roster cannot judge yet.
-    pub(super) fn hold_early_envelopes(&mut self, conn: ConnId, notes: Vec<Bytes>) {
-        let notes = notes.into_iter().filter_map(|bytes| Note::parse_trusted(self.roster.mesh(), bytes).ok());
+    pub(super) fn hold_early_envelopes(&mut self, cx: &mut Cx, conn: ConnId, notes: Vec<Bytes>) {
+        let notes = notes.into_iter().filter_map(|bytes| Note::parse_trusted(cx.roster.mesh(), bytes).ok());
         let early = notes.filter(|note| {
-            matches!(note.subject(), Subject::Envelope { .. }) && !self.roster.knows(note.heads())
+            matches!(note.subject(), Subject::Envelope { .. }) && !cx.roster.knows(note.heads())
         });
-        let held = self.notes.early.entry(conn).or_default();
+        let held = self.early.entry(conn).or_default();
         held.extend(early);
         let mut bytes = 0;
         held.retain(|note| {
@@ -38,13 +41,13 @@ impl Engine {
         });
     }
 
-    pub(super) fn take_early_envelopes(&mut self) {
-        let held = self.notes.early.values_mut();
-        let due = held.flat_map(|held| held.extract_if(.., |note| self.roster.knows(note.heads())));
+    pub(super) fn take_early_envelopes(&mut self, cx: &mut Cx) {
+        let held = self.early.values_mut();
+        let due = held.flat_map(|held| held.extract_if(.., |note| cx.roster.knows(note.heads())));
         let due: Vec<_> = due.map(|note| note.bytes().clone()).collect();
-        for lot in due.chunks(NOTES_PER_MESSAGE) {
+        for delivery in due.chunks(NOTES_PER_MESSAGE) {
             // Whatever is lost with a bad one is pulled later, if its sender is still there.
-            _ = self.take_live_notes(lot.to_vec());
+            _ = self.take_live_notes(cx, delivery.to_vec());
         }
     }
 }

@@ -11,11 +11,15 @@ use std::time::Duration;
 use blindmesh_seal::Note;
 use bytes::Bytes;
 
+use super::take::{Source, VerifyNotes};
+use crate::cx::Cx;
+use crate::job::Work;
+use crate::keys::Keys;
 use crate::limits::{HEDGE, NOTES_PER_MESSAGE, WAITING_NOTE_BYTES};
 use crate::refusal::Handled;
-use crate::{ConnId, Engine, Now, Refusal};
+use crate::{ConnId, Now, Refusal};
 
-/// Their signatures are checked aside. The rest holds the engine for under a millisecond.
+/// Their signatures are checked by a job. The rest holds the engine for under a millisecond.
 const STEP_NOTES: usize = 12;
 /// From when they have been checked, so that a machine that is short of CPU slows down.
 const STEP_PAUSE: Duration = Duration::from_millis(3);
@@ -33,11 +37,11 @@ pub(super) struct Inbox {
 
 #[derive(Default)]
 struct Queue {
-    lots: VecDeque<Lot>,
+    deliveries: VecDeque<Delivery>,
     bytes: usize,
 }
 
-struct Lot {
+struct Delivery {
     notes: Vec<Bytes>,
     bytes: usize,
     /// The step of the pull that asked for them, which goes on once they are taken.
@@ -59,71 +63,78 @@ impl Inbox {
         self.queues.remove(&conn);
     }
 
-    /// The next few notes, and whose they are. Their lot stays first in its queue.
+    /// The next few notes, and whose they are. Their delivery stays first in its queue.
     fn next(&mut self) -> Option<(ConnId, Vec<Bytes>)> {
         let later = self.queues.range((self.last_served.map_or(Unbounded, Excluded), Unbounded));
         let conn = *later.chain(&self.queues).next()?.0;
         self.last_served = Some(conn);
-        let notes = &mut self.queues.get_mut(&conn)?.lots.front_mut()?.notes;
+        let notes = &mut self.queues.get_mut(&conn)?.deliveries.front_mut()?.notes;
         Some((conn, notes.split_off(notes.len().saturating_sub(STEP_NOTES))))
     }
 
-    /// Ends a step. Returns its lot, if that is finished.
-    fn end_step(&mut self, conn: ConnId, had_news: bool) -> Option<Lot> {
+    /// Ends a step. Returns its delivery, if that is finished.
+    fn end_step(&mut self, conn: ConnId, had_news: bool) -> Option<Delivery> {
         let queue = self.queues.get_mut(&conn)?;
-        queue.lots.front_mut()?.has_news |= had_news;
-        let lot = queue.lots.pop_front_if(|lot| lot.notes.is_empty())?;
-        queue.bytes -= lot.bytes;
-        if queue.lots.is_empty() {
+        queue.deliveries.front_mut()?.has_news |= had_news;
+        let delivery = queue.deliveries.pop_front_if(|delivery| delivery.notes.is_empty())?;
+        queue.bytes -= delivery.bytes;
+        if queue.deliveries.is_empty() {
             self.forget(conn);
         }
-        Some(lot)
+        Some(delivery)
     }
 }
 
-impl Engine {
-    pub(super) fn queue_notes(&mut self, conn: ConnId, notes: Vec<Bytes>, pull: Option<u64>) -> Handled {
+impl Keys {
+    pub(super) fn queue_notes(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        notes: Vec<Bytes>,
+        pull: Option<u64>,
+    ) -> Handled {
         if notes.len() > NOTES_PER_MESSAGE {
             return Err(Refusal::TooMuch);
         }
-        let bytes = size_of::<Lot>() + notes.iter().map(|it| it.len() + size_of::<Bytes>()).sum::<usize>();
-        let queues = &mut self.notes.inbox.queues;
+        let bytes =
+            size_of::<Delivery>() + notes.iter().map(|it| it.len() + size_of::<Bytes>()).sum::<usize>();
+        let queues = &mut self.inbox.queues;
         if queues.get(&conn).map_or(0, |queue| queue.bytes) + bytes <= WAITING_NOTE_BYTES {
             // Copied, since a slice would keep the whole of a buffer that it came in.
             let notes = notes.iter().map(|note| Bytes::copy_from_slice(note)).collect();
             let queue = queues.entry(conn).or_default();
             queue.bytes += bytes;
-            queue.lots.push_back(Lot { notes, bytes, pull, has_news: false });
-            self.wake_by(self.notes.inbox.step_at);
+            queue.deliveries.push_back(Delivery { notes, bytes, pull, has_news: false });
+            cx.wake_by(self.inbox.step_at);
         }
         Ok(())
     }
 
-    pub(crate) fn tick_inbox(&mut self) {
-        if self.notes.inbox.is_empty() || !self.is_due(self.notes.inbox.step_at) {
+    pub(super) fn tick_inbox(&mut self, cx: &mut Cx) {
+        if self.inbox.is_empty() || !cx.is_due(self.inbox.step_at) {
             return;
         }
-        let Some((conn, notes)) = self.notes.inbox.next() else { return };
-        self.notes.inbox.step_at = Now::MAX;
-        let sifted = self.sift_notes(notes, None);
-        self.aside(|| sifted?.verify(), move |engine, notes| engine.end_inbox_step(conn, notes));
+        let Some((conn, notes)) = self.inbox.next() else { return };
+        self.inbox.step_at = Now::MAX;
+        let sifted = self.sift_notes(cx, notes, None);
+        cx.run(Work::VerifyNotes(VerifyNotes { source: Source::Inbox(conn), sifted }));
     }
 
-    fn end_inbox_step(&mut self, conn: ConnId, notes: Result<Vec<Note>, Refusal>) {
-        self.notes.inbox.step_at = self.now + STEP_PAUSE;
-        self.wake_by(self.now + STEP_PAUSE);
+    pub(super) fn end_inbox_step(&mut self, cx: &mut Cx, conn: ConnId, notes: Result<Vec<Note>, Refusal>) {
+        self.inbox.step_at = cx.now + STEP_PAUSE;
+        cx.wake_by(cx.now + STEP_PAUSE);
         let had_news = match notes {
-            Ok(notes) => !self.store_live_notes(notes).is_empty(),
-            Err(reason) => return self.refuse(conn, reason),
+            Ok(notes) => !self.store_live_notes(cx, notes).is_empty(),
+            Err(reason) => return cx.refuse(conn, reason),
         };
         if had_news {
-            self.notes.inbox.fruitful_at = Some(self.now);
+            self.inbox.fruitful_at = Some(cx.now);
         }
-        if let Some(Lot { pull: Some(step), has_news, .. }) = self.notes.inbox.end_step(conn, had_news) {
-            self.after_given_notes(conn, step, has_news);
+        if let Some(Delivery { pull: Some(step), has_news, .. }) = self.inbox.end_step(conn, had_news) {
+            self.after_given_notes(cx, conn, step, has_news);
         }
-        if self.notes.inbox.is_empty() && !self.notes_are_durable() {
-            self.commit_now();
+        if self.inbox.is_empty() && !self.are_durable() {
+            cx.commit_now();
         }
     }
 }

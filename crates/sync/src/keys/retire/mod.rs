@@ -17,9 +17,11 @@ use blindmesh_store::Error;
 use self::grace::Grace;
 use self::survey::Survey;
 use super::{is_live, refile};
+use crate::cx::Cx;
+use crate::keys::Keys;
 use crate::limits::{ERASED_AT_ONCE, QUERY_DUE_CAPSULES, REPLY_BYTES};
 use crate::wire::{RewrapReport, Serial};
-use crate::{Access, Engine, Now, Reply};
+use crate::{Access, Now, Reply};
 
 #[derive(Default)]
 pub(super) struct Retirement {
@@ -72,34 +74,36 @@ struct Openers {
     stale: Vec<Note>,
 }
 
-impl Engine {
+impl Keys {
     /// A seal straight to analysts is stale from the start: no later analyst could open it.
-    pub(super) fn is_stale(&self, sealed_to: Option<GenerationId>) -> bool {
-        sealed_to.is_none_or(|generation| !self.roster.is_usable_generation(generation))
+    pub(super) fn is_stale(&self, cx: &Cx, sealed_to: Option<GenerationId>) -> bool {
+        sealed_to.is_none_or(|generation| !cx.roster.is_usable_generation(generation))
     }
 
     /// `None` if they cannot be read just now. The capsule is then reviewed when they can.
-    fn openers(&mut self, capsule: CapsuleId) -> Option<Openers> {
-        let rewraps = match self.store.rewraps(&capsule) {
+    fn openers(&mut self, cx: &mut Cx, capsule: CapsuleId) -> Option<Openers> {
+        let rewraps = match cx.store.rewraps(&capsule) {
             Err(Error::Cold) => {
-                self.notes.unreviewed.insert(capsule);
+                self.unreviewed.insert(capsule);
                 return None;
             }
             // Any other failure is an alert of its own, and erases nothing.
             rewraps => rewraps.unwrap_or_default(),
         };
-        refile(&mut self.notes.rewraps, &self.roster, &rewraps);
-        let (live, stale) = rewraps.into_iter().partition(|note| is_live(&self.roster, note));
-        let summary = self.store.capsule_summary(&capsule).ok().flatten();
-        let has_stale_seal = summary.is_some_and(|it| it.has_reader_seal && self.is_stale(it.generation));
+        refile(&mut self.rewraps, cx.roster, &rewraps);
+        let (live, stale) = rewraps.into_iter().partition(|note| is_live(cx.roster, note));
+        let summary = cx.store.capsule_summary(&capsule).ok().flatten();
+        let has_stale_seal = summary.is_some_and(|it| it.has_reader_seal && self.is_stale(cx, it.generation));
         Some(Openers { is_here: summary.is_some(), has_stale_seal, live, stale })
     }
 
     /// Puts a capsule on the list where it now belongs, if on any.
-    pub(super) fn review(&mut self, capsule: CapsuleId) {
-        let Some(Openers { is_here, has_stale_seal, live, stale }) = self.openers(capsule) else { return };
+    pub(super) fn review(&mut self, cx: &mut Cx, capsule: CapsuleId) {
+        let Some(Openers { is_here, has_stale_seal, live, stale }) = self.openers(cx, capsule) else {
+            return;
+        };
         let is_exposed = has_stale_seal || !stale.is_empty();
-        let lists = &mut self.notes.retirement;
+        let lists = &mut self.retirement;
         let before = lists.take_rewrapped(capsule);
         if !(is_exposed && is_here && live.is_empty()) {
             lists.due.remove(&capsule);
@@ -109,7 +113,7 @@ impl Engine {
         let Some(first) = live.first().filter(|_| is_exposed) else { return };
         let before = before.filter(|before| live.iter().any(|note| note.id() == before.note));
         let (note, erase_at) = before.map_or_else(
-            || (first.id(), self.now + self.config.retire_after.saturating_sub(lists.grace.served(&live))),
+            || (first.id(), cx.now + cx.config.retire_after.saturating_sub(lists.grace.served(&live))),
             |before| (before.note, before.erase_at),
         );
         let unchanged = before.filter(|before| before.rewraps == live.len());
@@ -118,46 +122,43 @@ impl Engine {
     }
 
     /// Not before the roster is known to be fresh: an old one may take a thief's rewrap for a live one.
-    pub(super) fn erase_retired(&mut self) {
-        if !self.membership.has_quorum() || !self.notes_are_durable() || self.is_surveying() {
+    pub(super) fn erase_retired(&mut self, cx: &mut Cx) {
+        if !cx.has_quorum || !self.are_durable() || self.is_surveying() {
             return;
         }
-        let deadlines = self.notes.retirement.by_deadline.iter().take_while(|(at, _)| *at <= self.now);
+        let deadlines = self.retirement.by_deadline.iter().take_while(|(at, _)| *at <= cx.now);
         let ripe: Vec<_> = deadlines.map(|(_, capsule)| *capsule).take(ERASED_AT_ONCE).collect();
         for capsule in ripe {
-            let Some(Openers { has_stale_seal, live, stale, .. }) = self.openers(capsule) else { continue };
+            let Some(Openers { has_stale_seal, live, stale, .. }) = self.openers(cx, capsule) else {
+                continue;
+            };
             if !live.is_empty() && !planted::active("keep-old-seals") {
                 let stale: Vec<_> = stale.iter().map(Note::id).collect();
-                match self.store.erase(has_stale_seal.then_some(capsule).as_slice(), &stale) {
+                match cx.store.erase(has_stale_seal.then_some(capsule).as_slice(), &stale) {
                     Ok(_) | Err(Error::Cold) => {}
                     Err(error) => return tracing::warn!(%error, "old seals could not be erased"),
                 }
-                self.notes.retirement.grace.erasing = Some(self.store.mark());
-                self.commit_now();
+                self.retirement.grace.erasing = Some(cx.store.mark());
+                cx.commit_now();
             }
-            self.review(capsule);
+            self.review(cx, capsule);
         }
     }
 
-    pub(super) fn rewrap_report(&mut self) -> Option<RewrapReport> {
-        if self.role != Role::Archive || self.is_surveying() {
+    pub(super) fn rewrap_report(&mut self, cx: &mut Cx) -> Option<RewrapReport> {
+        if cx.role != Role::Archive || self.is_surveying() {
             return None;
         }
-        let Access { to_rewrap, to_erase } = self.own_access();
-        Some(RewrapReport {
-            root: self.notes.rewraps.root(),
-            to_rewrap,
-            to_erase,
-            latest: self.notes.retirement.latest,
-        })
+        let Access { to_rewrap, to_erase } = self.own_access(cx);
+        Some(RewrapReport { root: self.rewraps.root(), to_rewrap, to_erase, latest: self.retirement.latest })
     }
 
     /// Neither count falls to zero before all of its work is known and on the disk.
-    pub(super) fn own_access(&mut self) -> Access {
-        self.finish_survey_if_alone();
-        let lists = &self.notes.retirement;
-        let is_unsure = self.is_surveying() && self.has_stale_generation();
-        let is_erasing = lists.grace.erasing.is_some_and(|mark| mark > self.store.durable());
+    pub(super) fn own_access(&mut self, cx: &mut Cx) -> Access {
+        self.finish_survey_if_alone(cx);
+        let lists = &self.retirement;
+        let is_unsure = self.is_surveying() && self.has_stale_generation(cx);
+        let is_erasing = lists.grace.erasing.is_some_and(|mark| mark > cx.store.durable());
         Access {
             to_rewrap: lists.due.len().max(is_unsure.into()) as u64,
             to_erase: lists.rewrapped.len().max(is_erasing.into()) as u64,
@@ -165,22 +166,22 @@ impl Engine {
     }
 
     /// Answers [`Query::Due`](crate::Query::Due).
-    pub(crate) fn due_capsules(&self, after: Option<CapsuleId>) -> Reply {
-        if self.notes.inbox.is_promising(self.now) {
+    pub fn due_capsules(&self, cx: &Cx, after: Option<CapsuleId>) -> Reply {
+        if self.inbox.is_promising(cx.now) {
             // Their rewraps may be here already, and a second of each would only lengthen the queue.
             return Reply::Due(Vec::new());
         }
-        let due = self.notes.retirement.due.range((after.map_or(Unbounded, Excluded), Unbounded));
+        let due = self.retirement.due.range((after.map_or(Unbounded, Excluded), Unbounded));
         Reply::Due(due.take(QUERY_DUE_CAPSULES).copied().collect())
     }
 
     /// Answers [`Query::Rewrapped`](crate::Query::Rewrapped).
-    pub(crate) fn rewraps_to_check(&mut self, after: Serial) -> Result<Reply, Error> {
+    pub fn rewraps_to_check(&self, cx: &mut Cx, after: Serial) -> Result<Reply, Error> {
         if self.is_surveying() {
             // The asker would go on from beyond rewraps that we have yet to find live again.
             return Ok(Reply::Behind);
         }
-        let Retirement { by_number, latest, .. } = &self.notes.retirement;
+        let Retirement { by_number, latest, .. } = &self.retirement;
         let after = if after.session == latest.session { after.number } else { 0 };
         let (mut notes, mut bytes, mut through) = (Vec::new(), 0, *latest);
         for (count, (&number, capsule)) in by_number.range((Excluded(after), Unbounded)).enumerate() {
@@ -188,7 +189,7 @@ impl Engine {
                 through.number = number - 1;
                 break;
             }
-            let rewraps = match self.store.rewraps(capsule) {
+            let rewraps = match cx.store.rewraps(capsule) {
                 Err(Error::Cold) if count == 0 => return Err(Error::Cold),
                 Err(Error::Cold) => {
                     through.number = number - 1;
@@ -196,7 +197,7 @@ impl Engine {
                 }
                 rewraps => rewraps.unwrap_or_default(),
             };
-            for note in rewraps.iter().filter(|note| self.notes.rewraps.contains(&note.id())) {
+            for note in rewraps.iter().filter(|note| self.rewraps.contains(&note.id())) {
                 bytes += note.bytes().len();
                 notes.push(note.bytes().clone());
             }

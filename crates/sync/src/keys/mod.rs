@@ -13,6 +13,8 @@ mod pull;
 mod report;
 mod retire;
 mod take;
+#[cfg(test)]
+mod tests;
 mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,15 +27,19 @@ use self::inbox::Inbox;
 use self::pull::Pull;
 use self::report::Reports;
 use self::retire::Retirement;
+use self::take::Source;
 use self::tree::Tree;
-pub(crate) use take::keyed;
+pub(crate) use take::{VerifiedNotes, VerifyNotes, keyed};
 
+use crate::cx::Cx;
+use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::wire::{NoteMessage, Topic};
-use crate::{ConnId, Engine, Refusal};
+use crate::{ConnId, Refusal};
 
 #[derive(Default)]
-pub(crate) struct NoteState {
+pub(crate) struct Keys {
+    is_caught_up: bool,
     envelopes: Tree,
     /// Empty, except on an archive.
     rewraps: Tree,
@@ -52,7 +58,7 @@ pub(crate) struct NoteState {
     retirement: Retirement,
 }
 
-impl NoteState {
+impl Keys {
     fn waits_for_disk(&self) -> bool {
         !self.unreviewed.is_empty() || !self.unstored.is_empty()
     }
@@ -102,84 +108,99 @@ fn refile(tree: &mut Tree, roster: &Roster, notes: &[Note]) {
     }
 }
 
-impl Engine {
-    pub(crate) fn load_notes(&mut self) {
-        self.load_grace();
-        self.recount_notes();
+impl Keys {
+    pub fn start(&mut self, cx: &mut Cx) {
+        self.load_grace(cx);
+        self.recount(cx);
     }
 
     /// Works everything out afresh from the store, as after a start or after damage.
-    pub(crate) fn recount_notes(&mut self) {
-        if self.role != Role::Gateway {
-            (self.notes.envelopes, self.notes.rewraps) = Default::default();
-            self.notes.reports.values_mut().for_each(Reports::forget_pulls);
-            self.refile_envelopes();
-            self.begin_survey();
+    pub fn recount(&mut self, cx: &mut Cx) {
+        (self.envelopes, self.rewraps) = Default::default();
+        self.reports.values_mut().for_each(Reports::forget_pulls);
+        self.refile_envelopes(cx);
+        self.begin_survey(cx);
+    }
+
+    pub fn on_roster_changed(&mut self, cx: &mut Cx) {
+        self.pulls.clear();
+        self.take_early_envelopes(cx);
+        self.reports.values_mut().for_each(Reports::forget_pulls);
+        self.refile_envelopes(cx);
+        self.survey_if_outdated(cx);
+        self.send_reports(cx);
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.early.remove(&conn);
+        self.reports.remove(&conn);
+        self.pulls.remove(&conn);
+        self.unanswered.remove(&conn);
+        self.inbox.forget(conn);
+    }
+
+    pub fn on_committed(&mut self, cx: &mut Cx) {
+        if self.written.take_if(|written| *written <= cx.store.durable()).is_some() {
+            self.send_reports(cx);
+            cx.wake_by(cx.now);
         }
     }
 
-    pub(crate) fn notes_on_roster_changed(&mut self) {
-        if self.role != Role::Gateway {
-            self.notes.pulls.clear();
-            self.take_early_envelopes();
-            self.notes.reports.values_mut().for_each(Reports::forget_pulls);
-            self.refile_envelopes();
-            self.survey_if_outdated();
-            self.send_reports();
+    pub fn on_warmed(&mut self, cx: &mut Cx) {
+        std::mem::take(&mut self.unreviewed).into_iter().for_each(|capsule| self.review(cx, capsule));
+        let unstored = std::mem::take(&mut self.unstored);
+        self.store_live_notes(cx, unstored);
+        for (conn, (step, ids)) in std::mem::take(&mut self.unanswered) {
+            self.give_notes(cx, conn, step, ids);
         }
     }
 
-    pub(crate) fn notes_on_close(&mut self, conn: ConnId) {
-        self.notes.early.remove(&conn);
-        self.notes.reports.remove(&conn);
-        self.notes.pulls.remove(&conn);
-        self.notes.unanswered.remove(&conn);
-        self.notes.inbox.forget(conn);
+    pub fn on_caught_up(&mut self) {
+        self.is_caught_up = true;
     }
 
-    pub(crate) fn notes_on_committed(&mut self) {
-        if self.notes.written.take_if(|written| *written <= self.store.durable()).is_some() {
-            self.send_reports();
-            self.wake_by(self.now);
+    pub fn tick(&mut self, cx: &mut Cx) {
+        self.tick_survey(cx);
+        self.tick_inbox(cx);
+    }
+
+    /// Notes' signatures have been checked.
+    pub fn on_verified(&mut self, cx: &mut Cx, verified: VerifiedNotes) -> Handled {
+        match verified.source {
+            Source::Analyst => return self.take_pushed_notes(cx, verified.notes?),
+            Source::Inbox(conn) => self.end_inbox_step(cx, conn, verified.notes),
         }
+        Ok(())
     }
 
-    pub(crate) fn notes_on_warmed(&mut self) {
-        std::mem::take(&mut self.notes.unreviewed).into_iter().for_each(|capsule| self.review(capsule));
-        let unstored = std::mem::take(&mut self.notes.unstored);
-        self.store_live_notes(unstored);
-        for (conn, (step, ids)) in std::mem::take(&mut self.notes.unanswered) {
-            self.give_notes(conn, step, ids);
-        }
+    pub fn keep_house(&mut self, cx: &mut Cx) {
+        self.erase_retired(cx);
+        self.save_grace(cx);
+        self.send_reports(cx);
+        self.tick_pulls(cx);
     }
 
-    pub(crate) fn tick_notes(&mut self) {
-        self.erase_retired();
-        self.save_grace();
-        self.send_reports();
-        self.tick_pulls();
-    }
-
-    pub(crate) fn on_note_message(&mut self, conn: ConnId, message: NoteMessage) -> Handled {
+    pub fn on_message(&mut self, cx: &mut Cx, peer: Peer, message: NoteMessage) -> Handled {
+        let conn = peer.conn;
         // Neither end of a connection is a gateway, so at least one is an archive.
-        let may_explore = |topic| topic == Topic::Envelopes || self.role == Role::Archive;
+        let may_explore = |topic| topic == Topic::Envelopes || cx.role == Role::Archive;
         match message {
-            NoteMessage::Report(report) => self.on_report(conn, report),
-            NoteMessage::Push(notes) => self.on_pushed_notes(conn, notes),
+            NoteMessage::Report(report) => self.on_report(cx, conn, report),
+            NoteMessage::Push(notes) => self.on_pushed_notes(cx, peer, notes),
             NoteMessage::Explore { topic, .. } if !may_explore(topic) => Err(Refusal::Unexpected),
-            NoteMessage::Explore { step, topic, twigs } => self.on_explore(conn, step, topic, twigs),
-            NoteMessage::Branches { step, branches } => self.on_branches(conn, step, branches),
-            NoteMessage::Want { step, ids } => self.on_wanted_notes(conn, step, ids),
-            NoteMessage::Give { step, notes } => self.on_given_notes(conn, step, notes),
+            NoteMessage::Explore { step, topic, twigs } => self.on_explore(cx, conn, step, topic, twigs),
+            NoteMessage::Branches { step, branches } => self.on_branches(cx, conn, step, branches),
+            NoteMessage::Want { step, ids } => self.on_wanted_notes(cx, conn, step, ids),
+            NoteMessage::Give { step, notes } => self.on_given_notes(cx, conn, step, notes),
         }
     }
 
-    fn refile_envelopes(&mut self) {
-        let envelopes = self.store.envelopes().unwrap_or_default();
-        refile(&mut self.notes.envelopes, &self.roster, &envelopes);
+    fn refile_envelopes(&mut self, cx: &mut Cx) {
+        let envelopes = cx.store.envelopes().unwrap_or_default();
+        refile(&mut self.envelopes, cx.roster, &envelopes);
     }
 
-    fn notes_are_durable(&self) -> bool {
-        self.notes.written.is_none()
+    fn are_durable(&self) -> bool {
+        self.written.is_none()
     }
 }

@@ -9,8 +9,10 @@ use std::time::Duration;
 use blindmesh_seal::{Note, NoteId};
 use blindmesh_store::Mark;
 
+use crate::Now;
+use crate::cx::Cx;
+use crate::keys::Keys;
 use crate::statement::prefix;
-use crate::{Engine, Now};
 
 const GRACE_FILE: &str = "grace";
 /// A crash costs at most this share of a grace period.
@@ -42,18 +44,18 @@ fn key(note: NoteId) -> u64 {
     prefix(note.as_bytes())
 }
 
-impl Engine {
-    pub(in crate::notes) fn load_grace(&mut self) {
-        let before: Served = self.load_state(GRACE_FILE);
-        self.notes.retirement.latest.session = self.random_below(u64::MAX);
-        self.notes.retirement.grace =
-            Grace { is_file_empty: before.is_empty(), before, saved_at: self.now, erasing: None };
+impl Keys {
+    pub(in crate::keys) fn load_grace(&mut self, cx: &mut Cx) {
+        let before: Served = cx.load_state(GRACE_FILE);
+        self.retirement.latest.session = cx.random_below(u64::MAX);
+        self.retirement.grace =
+            Grace { is_file_empty: before.is_empty(), before, saved_at: cx.now, erasing: None };
     }
 
-    pub(in crate::notes) fn save_grace(&mut self) {
-        let (period, now) = (self.config.retire_after, self.now);
+    pub(in crate::keys) fn save_grace(&mut self, cx: &mut Cx) {
+        let (period, now) = (cx.config.retire_after, cx.now);
         let is_surveying = self.is_surveying();
-        let super::Retirement { grace, rewrapped, .. } = &mut self.notes.retirement;
+        let super::Retirement { grace, rewrapped, .. } = &mut self.retirement;
         let is_early = now < grace.saved_at + LEAST_BETWEEN_SAVES.max(period / SAVES_PER_PERIOD);
         if is_surveying || is_early || grace.is_file_empty && rewrapped.is_empty() {
             return;
@@ -62,6 +64,6 @@ impl Engine {
         let served: Served =
             rewrapped.values().map(|entry| (key(entry.note), served(entry.erase_at))).collect();
         (grace.before, grace.saved_at, grace.is_file_empty) = (Served::new(), now, served.is_empty());
-        self.save_state(GRACE_FILE, &served);
+        cx.save_state(GRACE_FILE, &served);
     }
 }

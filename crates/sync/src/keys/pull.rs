@@ -1,0 +1,183 @@
+//! Fetching the notes that a peer has and we lack, by walking down its tree where it differs from ours.
+//!
+//! We pull from one peer at a time, since after that the others mostly have nothing new.
+
+use blindmesh_roster::Role;
+use blindmesh_seal::NoteId;
+use bytes::Bytes;
+
+use crate::cx::Cx;
+use crate::keys::Keys;
+use crate::limits::{HEDGE, NOTES_PER_MESSAGE, PULL_FRUITLESS, TWIGS_PER_MESSAGE};
+use crate::peers::Conn;
+use crate::refusal::Handled;
+use crate::wire::{Branch, Digest, Message, NoteMessage, Topic, Twig};
+use crate::{ConnId, Now, Refusal};
+
+/// A walk down one peer's tree, with one request on its way.
+pub(super) struct Pull {
+    topic: Topic,
+    /// The peer's root, as it last reported it before we began.
+    root: Digest,
+    /// Numbers the request, so that a late answer to an abandoned pull is not taken for this one's.
+    step: u64,
+    asked: Vec<Twig>,
+    /// Still to be looked into, depth first, so that there are never many.
+    twigs: Vec<Twig>,
+    lacking: Vec<NoteId>,
+    /// When it began, or last brought a new note. A liar's tree can go on for ever.
+    fruitful_at: Now,
+}
+
+impl Keys {
+    pub(super) fn tick_pulls(&mut self, cx: &mut Cx) {
+        let now = cx.now;
+        self.pulls.retain(|_, pull| now < pull.fruitful_at + PULL_FRUITLESS);
+        self.start_pull(cx);
+    }
+
+    /// A pull that has stalled does not keep another from starting.
+    pub(super) fn start_pull(&mut self, cx: &mut Cx) {
+        let is_busy = self.pulls.values().any(|pull| cx.now < pull.fruitful_at + HEDGE);
+        if is_busy || cx.store.is_full() || cx.store.is_failed() {
+            return;
+        }
+        let mut pulls = [Topic::Envelopes, Topic::Rewraps].into_iter();
+        if let Some((conn, topic, root)) = pulls.find_map(|topic| self.peer_with_news(cx, topic)) {
+            let (twigs, fruitful_at) = (vec![Twig::ROOT], cx.now);
+            let pull =
+                Pull { topic, root, step: 0, asked: Vec::new(), twigs, lacking: Vec::new(), fruitful_at };
+            self.continue_pull(cx, conn, pull);
+        }
+    }
+
+    /// Picked at random, so that a peer whose root never stops changing cannot keep us from the rest.
+    fn peer_with_news(&mut self, cx: &mut Cx, topic: Topic) -> Option<(ConnId, Topic, Digest)> {
+        // Until we have caught up, most would be for capsules that we lack, and be thrown away.
+        let is_unsure = !self.is_caught_up
+            || cx.store.is_indexing()
+            || self.is_surveying()
+            || self.inbox.is_promising(cx.now);
+        if topic == Topic::Rewraps && (cx.role != Role::Archive || is_unsure) {
+            return None;
+        }
+        let (roster, ours) = (Digest::from(cx.roster.digest()), self.tree(topic).root());
+        let news = self.reports.iter().filter_map(|(&conn, reports)| {
+            let report = reports.received.filter(|report| report.roster == roster)?;
+            let root = match topic {
+                Topic::Envelopes => report.envelopes,
+                Topic::Rewraps => {
+                    report.rewraps.filter(|_| cx.conns.get(conn).is_some_and(Conn::is_archive))?.root
+                }
+            };
+            let is_free = !self.pulls.contains_key(&conn);
+            (is_free && root != ours && reports.pulled[topic as usize] != Some(root))
+                .then_some((conn, topic, root))
+        });
+        let news: Vec<_> = news.collect();
+        if news.is_empty() { None } else { Some(news[cx.random_below(news.len() as u64) as usize]) }
+    }
+
+    fn continue_pull(&mut self, cx: &mut Cx, conn: ConnId, mut pull: Pull) {
+        let (step, topic) = (cx.next_number(), pull.topic);
+        pull.lacking.retain(|id| !cx.store.has_note(id));
+        let request = if pull.lacking.len() >= NOTES_PER_MESSAGE || pull.twigs.is_empty() {
+            let ids = pull.lacking.split_off(pull.lacking.len().saturating_sub(NOTES_PER_MESSAGE));
+            if ids.is_empty() {
+                self.reports.entry(conn).or_default().pulled[topic as usize] = Some(pull.root);
+                return self.start_pull(cx);
+            }
+            NoteMessage::Want { step, ids }
+        } else {
+            pull.asked = pull.twigs.split_off(pull.twigs.len().saturating_sub(TWIGS_PER_MESSAGE));
+            NoteMessage::Explore { step, topic, twigs: pull.asked.clone() }
+        };
+        cx.send(conn, &Message::Notes(request));
+        self.pulls.insert(conn, Pull { step, ..pull });
+    }
+
+    fn answered_pull(&mut self, conn: ConnId, step: u64) -> Option<Pull> {
+        self.pulls.extract_if(conn..=conn, |_, pull| pull.step == step).next().map(|(_, pull)| pull)
+    }
+
+    pub(super) fn on_branches(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        step: u64,
+        branches: Vec<Branch>,
+    ) -> Handled {
+        if let Some(mut pull) = self.answered_pull(conn, step) {
+            for (twig, branch) in std::mem::take(&mut pull.asked).into_iter().zip(branches) {
+                self.tree(pull.topic).compare(twig, branch, &mut pull.twigs, &mut pull.lacking);
+            }
+            self.continue_pull(cx, conn, pull);
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_given_notes(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        step: u64,
+        notes: Vec<Bytes>,
+    ) -> Handled {
+        if self.pulls.get(&conn).is_none_or(|pull| pull.topic == Topic::Rewraps) {
+            return self.queue_notes(cx, conn, notes, Some(step));
+        }
+        let new = self.take_live_notes(cx, notes)?;
+        cx.commit_now();
+        self.after_given_notes(cx, conn, step, !new.is_empty());
+        Ok(())
+    }
+
+    pub(super) fn after_given_notes(&mut self, cx: &mut Cx, conn: ConnId, step: u64, has_news: bool) {
+        if let Some(mut pull) = self.answered_pull(conn, step) {
+            if has_news {
+                pull.fruitful_at = cx.now;
+            }
+            self.continue_pull(cx, conn, pull);
+        }
+    }
+
+    pub(super) fn on_explore(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        step: u64,
+        topic: Topic,
+        twigs: Vec<Twig>,
+    ) -> Handled {
+        if twigs.len() > TWIGS_PER_MESSAGE {
+            return Err(Refusal::TooMuch);
+        }
+        let branches = twigs.into_iter().map(|twig| self.tree(topic).branch(twig)).collect();
+        cx.send(conn, &Message::Notes(NoteMessage::Branches { step, branches }));
+        Ok(())
+    }
+
+    pub(super) fn on_wanted_notes(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        step: u64,
+        ids: Vec<NoteId>,
+    ) -> Handled {
+        if ids.len() > NOTES_PER_MESSAGE {
+            return Err(Refusal::TooMuch);
+        }
+        self.give_notes(cx, conn, step, ids);
+        Ok(())
+    }
+
+    pub(super) fn give_notes(&mut self, cx: &mut Cx, conn: ConnId, step: u64, ids: Vec<NoteId>) {
+        let read: Vec<_> = ids.iter().map(|id| cx.store.note(id)).collect();
+        if read.iter().any(|note| matches!(note, Err(blindmesh_store::Error::Cold))) {
+            self.unanswered.insert(conn, (step, ids));
+        } else {
+            let notes = read.into_iter().flatten().flatten().map(|note| note.bytes().clone()).collect();
+            cx.send(conn, &Message::Notes(NoteMessage::Give { step, notes }));
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Telling peers where we stand with our notes: a few hashes and counts, sent only when they change.
+
+use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
+
+use crate::cx::Cx;
+use crate::keys::Keys;
+use crate::refusal::Handled;
+use crate::wire::{Digest, KeyReport, Message, NoteMessage, RewrapReport};
+use crate::{Access, ConnId};
+
+/// What has been said on one connection.
+#[derive(Default)]
+pub(super) struct Reports {
+    sent: Option<KeyReport>,
+    pub received: Option<KeyReport>,
+    /// For each topic, the peer's root when we last pulled all that it had.
+    pub pulled: [Option<Digest>; 2],
+}
+
+impl Reports {
+    pub fn forget_pulls(&mut self) {
+        self.pulled = [None; 2];
+    }
+}
+
+impl Keys {
+    /// Changes whenever the envelopes here do.
+    pub fn envelopes_digest(&mut self) -> [u8; 32] {
+        self.envelopes.root().into()
+    }
+
+    /// How the rewrap stands on each connected archive that has the same roster as this node.
+    pub fn rewrap_reports(&self, cx: &Cx) -> Vec<(MachineId, RewrapReport)> {
+        self.archive_reports(cx).filter_map(|(archive, report)| Some((archive, report.rewraps?))).collect()
+    }
+
+    /// Whether some archive has every record and envelope that this analyst has, durably, and no others.
+    pub fn are_shared(&mut self, cx: &mut Cx) -> bool {
+        let ours = self.envelopes.root();
+        cx.role != Role::Analyst
+            || cx.roster.archives().len() == 0
+            || self.archive_reports(cx).any(|(_, report)| report.envelopes == ours)
+    }
+
+    fn archive_reports(&self, cx: &Cx) -> impl Iterator<Item = (MachineId, KeyReport)> {
+        let roster = Digest::from(cx.roster.digest());
+        cx.conns.archives().filter_map(move |(conn, open)| {
+            let report = self.reports.get(&conn)?.received?;
+            (report.roster == roster).then_some((open.peer, report))
+        })
+    }
+
+    /// An archive counts its own capsules. An analyst gives the most that any archive reports.
+    pub fn access(&mut self, cx: &mut Cx) -> Access {
+        if cx.role == Role::Archive {
+            return self.own_access(cx);
+        }
+        let reports = self.rewrap_reports(cx);
+        let most = |count: fn(&RewrapReport) -> u64| reports.iter().map(|(_, report)| count(report)).max();
+        // Archives that have yet to speak of our roster may well have work to do.
+        let unheard =
+            cx.role == Role::Analyst && cx.conns.archives().next().is_some() && self.has_stale_generation(cx);
+        Access {
+            to_rewrap: most(|report| report.to_rewrap).unwrap_or(unheard.into()),
+            to_erase: most(|report| report.to_erase).unwrap_or(0),
+        }
+    }
+
+    pub(super) fn has_stale_generation(&self, cx: &Cx) -> bool {
+        cx.roster.generations().any(|(generation, _)| !cx.roster.is_usable_generation(generation))
+    }
+
+    pub fn on_greeted(&mut self, cx: &mut Cx, conn: ConnId) {
+        if cx.conns.get(conn).and_then(|open| open.role).is_some_and(|role| role != Role::Gateway) {
+            self.reports.insert(conn, Reports::default());
+            self.send_reports(cx);
+        }
+    }
+
+    pub fn send_reports(&mut self, cx: &mut Cx) {
+        if self.reports.is_empty() || !self.are_durable() {
+            return;
+        }
+        let (roster, envelopes) = (cx.roster.digest().into(), self.envelopes.root());
+        let report = KeyReport { roster, envelopes, rewraps: self.rewrap_report(cx) };
+        let reports = self.reports.iter_mut();
+        let untold = reports
+            .filter_map(|(conn, reports)| (reports.sent.replace(report) != Some(report)).then_some(*conn));
+        let untold: Vec<_> = untold.collect();
+        cx.send_all(&untold, &Message::Notes(NoteMessage::Report(report)));
+    }
+
+    pub(super) fn on_report(&mut self, cx: &mut Cx, conn: ConnId, report: KeyReport) -> Handled {
+        self.reports.entry(conn).or_default().received = Some(report);
+        self.start_pull(cx);
+        cx.wake_by(cx.now);
+        Ok(())
+    }
+}

@@ -1,0 +1,110 @@
+//! Going through every capsule and rewrap, after a start or a removal. It takes small steps, so that
+//! neither waits for it however long the history is.
+
+use std::time::Duration;
+
+use blindmesh_roster::{Role, Roster};
+use blindmesh_seal::{CapsuleId, GenerationId, MachineId, Note, NoteId, Subject};
+
+use crate::cx::Cx;
+use crate::keys::Keys;
+
+const STEP_ROWS: usize = 64;
+/// From the start of one step to that of the next. A step takes about half of it.
+const STEP_EVERY: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub(super) struct Survey {
+    next: Option<Step>,
+    step_at: Duration,
+    /// All that the last survey took from the roster.
+    basis: Basis,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    CapsulesAfter(Option<CapsuleId>),
+    /// For the rewraps whose capsules are not here, or not stale.
+    NotesAfter(Option<NoteId>),
+}
+
+type Basis = (Vec<GenerationId>, Vec<MachineId>);
+
+fn basis(roster: &Roster) -> Basis {
+    let usable = roster.generations().map(|(id, _)| id).filter(|id| roster.is_usable_generation(*id));
+    (usable.collect(), roster.analysts().map(|analyst| analyst.id).collect())
+}
+
+impl Keys {
+    pub(in crate::keys) fn begin_survey(&mut self, cx: &mut Cx) {
+        if cx.role == Role::Archive {
+            let next = Some(Step::CapsulesAfter(None));
+            self.retirement.survey = Survey { next, step_at: cx.now, basis: basis(cx.roster) };
+            cx.wake_by(cx.now);
+        }
+    }
+
+    pub(in crate::keys) fn survey_if_outdated(&mut self, cx: &mut Cx) {
+        if self.retirement.survey.basis != basis(cx.roster) {
+            self.begin_survey(cx);
+        }
+    }
+
+    pub(in crate::keys) fn is_surveying(&self) -> bool {
+        self.retirement.survey.next.is_some() || self.waits_for_disk()
+    }
+
+    pub fn tick_survey(&mut self, cx: &mut Cx) {
+        if self.is_surveying() && cx.is_due(self.retirement.survey.step_at) {
+            self.step_survey(cx);
+            self.retirement.survey.step_at = cx.now + STEP_EVERY;
+            cx.wake_by(cx.now + STEP_EVERY);
+            self.send_reports(cx);
+        }
+    }
+
+    /// A node that is not running gets no ticks, and has no peer to keep waiting.
+    pub(super) fn finish_survey_if_alone(&mut self, cx: &mut Cx) {
+        while self.is_surveying() && cx.conns.iter().next().is_none() && self.step_survey(cx) {}
+    }
+
+    /// False if the store could not be read, and the same step must be taken again.
+    fn step_survey(&mut self, cx: &mut Cx) -> bool {
+        if self.waits_for_disk() {
+            return false;
+        }
+        let next = match self.retirement.survey.next {
+            Some(Step::CapsulesAfter(after)) => self.survey_capsules(cx, after),
+            Some(Step::NotesAfter(after)) => self.survey_notes(cx, after),
+            None => Ok(None),
+        };
+        next.map(|next| self.retirement.survey.next = next).is_ok()
+    }
+
+    fn survey_capsules(
+        &mut self,
+        cx: &mut Cx,
+        after: Option<CapsuleId>,
+    ) -> blindmesh_store::Result<Option<Step>> {
+        let page = cx.store.capsules(after, STEP_ROWS)?;
+        for capsule in &page {
+            if self.is_stale(cx, capsule.generation) {
+                self.review(cx, capsule.id);
+            }
+        }
+        Ok(Some(page.last().map_or(Step::NotesAfter(None), |last| Step::CapsulesAfter(Some(last.id)))))
+    }
+
+    fn survey_notes(&mut self, cx: &mut Cx, after: Option<NoteId>) -> blindmesh_store::Result<Option<Step>> {
+        let page = cx.store.note_ids(after, STEP_ROWS)?;
+        // All are asked for before any error is given, so that those that are cold are fetched together.
+        for note in page.iter().map(|id| cx.store.note(id)).collect::<Vec<_>>() {
+            if let Some(Subject::Rewrap { capsule }) = note?.as_ref().map(Note::subject)
+                && !cx.store.capsule_summary(&capsule)?.is_some_and(|it| self.is_stale(cx, it.generation))
+            {
+                self.review(cx, capsule);
+            }
+        }
+        Ok(page.last().map(|last| Step::NotesAfter(Some(*last))))
+    }
+}

@@ -1,0 +1,245 @@
+//! Which notes and seals are stored. Every one that arrives comes through here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{Capsule, CapsuleId, MachineId, MeshId, Note, NoteId, Subject};
+use bytes::Bytes;
+
+use super::report::Reports;
+use super::{is_live, slot};
+use crate::cx::Cx;
+use crate::job::Work;
+use crate::keys::Keys;
+use crate::limits::{COLD_WAITERS, NOTES_PER_MESSAGE, REWRAPS_PER_CAPSULE};
+use crate::peers::Peer;
+use crate::refusal::Handled;
+use crate::wire::{Keyed, Message, NoteMessage};
+use crate::{ConnId, Refusal};
+
+type Stored<T> = Result<T, blindmesh_store::Error>;
+
+/// Notes that are worth a signature check, and have yet to have it.
+pub(super) struct Sifted {
+    mesh: MeshId,
+    notes: Vec<Note>,
+}
+
+impl Sifted {
+    pub fn verify(self) -> Result<Vec<Note>, Refusal> {
+        let verify = |note: &Note| Note::verify(self.mesh, note.bytes().clone()).or(Err(Refusal::BadNote));
+        self.notes.iter().map(verify).collect()
+    }
+}
+
+/// A job: checking notes' signatures.
+pub(crate) struct VerifyNotes {
+    pub(super) source: Source,
+    pub(super) sifted: Result<Sifted, Refusal>,
+}
+
+pub(crate) struct VerifiedNotes {
+    pub(super) source: Source,
+    pub(super) notes: Result<Vec<Note>, Refusal>,
+}
+
+pub(super) enum Source {
+    /// The frame in hand.
+    Analyst,
+    Inbox(ConnId),
+}
+
+impl VerifyNotes {
+    pub fn run(self) -> VerifiedNotes {
+        VerifiedNotes { source: self.source, notes: self.sifted.and_then(Sifted::verify) }
+    }
+}
+
+impl Keys {
+    /// Stores envelopes that this machine made or was handed, and sends the new ones to the archives.
+    pub fn add_notes(&mut self, cx: &mut Cx, notes: &[Note]) -> Stored<()> {
+        let new = self.store_notes(cx, notes.to_vec())?;
+        cx.commit_now();
+        self.push_notes(cx, &cx.conns.archive_ids(), &new);
+        Ok(())
+    }
+
+    /// Sends rewraps to one archive, which passes them on. An analyst keeps none.
+    pub fn send_rewraps(&mut self, cx: &mut Cx, archive: MachineId, rewraps: &[Note]) {
+        self.push_notes(cx, cx.conns.to_archive(archive).as_slice(), rewraps);
+    }
+
+    pub(super) fn push_notes(&mut self, cx: &mut Cx, conns: &[ConnId], notes: &[Note]) {
+        for delivery in notes.chunks(NOTES_PER_MESSAGE) {
+            let delivery = delivery.iter().map(|note| note.bytes().clone()).collect();
+            cx.send_all(conns, &Message::Notes(NoteMessage::Push(delivery)));
+        }
+    }
+
+    pub(super) fn on_pushed_notes(&mut self, cx: &mut Cx, peer: Peer, notes: Vec<Bytes>) -> Handled {
+        let conn = peer.conn;
+        if peer.is_archive() {
+            return self.queue_notes(cx, conn, notes, None);
+        }
+        // An analyst's are taken before its next frame, so that any later answer shows it that we have them.
+        let sifted = self.sift_notes(cx, notes.clone(), None)?;
+        self.hold_early_envelopes(cx, conn, notes);
+        cx.check(conn, Work::VerifyNotes(VerifyNotes { source: Source::Analyst, sifted: Ok(sifted) }));
+        Ok(())
+    }
+
+    pub(super) fn take_pushed_notes(&mut self, cx: &mut Cx, notes: Vec<Note>) -> Handled {
+        let mut new = self.store_live_notes(cx, notes);
+        new.retain(|note| matches!(note.subject(), Subject::Rewrap { .. }));
+        self.push_notes(cx, &cx.conns.archive_ids(), &new);
+        cx.commit_now();
+        Ok(())
+    }
+
+    /// Returns those that were new. One that our roster cannot judge yet is pulled later.
+    pub(super) fn take_live_notes(&mut self, cx: &mut Cx, notes: Vec<Bytes>) -> Result<Vec<Note>, Refusal> {
+        Ok(self.store_live_notes(cx, self.sift_notes(cx, notes, None)?.verify()?))
+    }
+
+    pub(super) fn store_live_notes(&mut self, cx: &mut Cx, mut notes: Vec<Note>) -> Vec<Note> {
+        notes.retain(|note| is_live(cx.roster, note));
+        // A disk that is full or has failed is reported where that is found out.
+        self.store_notes(cx, notes).unwrap_or_default()
+    }
+
+    /// Stores a capsule that a signed batch has named. A stale seal or rewrap that came with it is kept
+    /// only if nothing else here opens it.
+    pub fn take_capsule(&mut self, cx: &mut Cx, capsule: &Capsule, rewraps: Vec<Bytes>) -> Handled {
+        let (id, is_archive) = (capsule.id(), cx.role == Role::Archive);
+        let (is_stale, is_needy) = (self.is_stale(cx, capsule.generation()), !cx.store.has_capsule(&id));
+        // Nobody rewraps a capsule that is not stale, so there a rewrap could only be a way to drop its seal.
+        let mut rewraps = if is_archive && is_stale {
+            self.sift_notes(cx, rewraps, Some(id))?.verify()?
+        } else {
+            Vec::new()
+        };
+        rewraps.retain(|note| {
+            note.subject() == Subject::Rewrap { capsule: id } && (is_needy || is_live(cx.roster, note))
+        });
+        let keeps_seal = is_archive && (is_needy || !is_stale);
+        let capsule = if keeps_seal { capsule.clone() } else { capsule.without_reader_seal() };
+        if let Err(error) = cx.store.put_capsule(&capsule).and_then(|()| self.store_notes(cx, rewraps)) {
+            tracing::warn!(%error, "a capsule could not be stored");
+        }
+        if keeps_seal && is_stale {
+            self.review(cx, id);
+            self.reports.values_mut().for_each(Reports::forget_pulls);
+        }
+        Ok(())
+    }
+
+    /// Keeps the notes that are not here yet, and whose authors had the right to sign them.
+    pub(super) fn sift_notes(
+        &self,
+        cx: &Cx,
+        notes: Vec<Bytes>,
+        arriving: Option<CapsuleId>,
+    ) -> Result<Sifted, Refusal> {
+        if notes.len() > NOTES_PER_MESSAGE {
+            return Err(Refusal::TooMuch);
+        }
+        let (mesh, mut kept) = (cx.roster.mesh(), Vec::<Note>::new());
+        for bytes in notes {
+            let note = Note::parse_trusted(mesh, bytes).or(Err(Refusal::BadNote))?;
+            let is_like = |last: &Note| (last.author(), last.heads()) == (note.author(), note.heads());
+            if !cx.store.has_note(&note.id())
+                && self.has_subject(cx, &note, arriving)
+                && cx.roster.generation_key(note.generation()).is_some()
+                && (kept.last().is_some_and(is_like) || cx.roster.may_sign(&note))
+            {
+                kept.push(note);
+            }
+        }
+        Ok(Sifted { mesh, notes: kept })
+    }
+
+    /// Any analyst can rewrap capsules that never were. A real one's rewraps come with it, or are pulled after it.
+    fn has_subject(&self, cx: &Cx, note: &Note, arriving: Option<CapsuleId>) -> bool {
+        let Subject::Rewrap { capsule } = note.subject() else { return true };
+        arriving == Some(capsule) || matches!(cx.store.capsule_summary(&capsule), Ok(Some(_)))
+    }
+
+    fn store_notes(&mut self, cx: &mut Cx, notes: Vec<Note>) -> Stored<Vec<Note>> {
+        let mut by_capsule = BTreeMap::<_, Vec<_>>::new();
+        for note in notes {
+            match note.subject() {
+                Subject::Envelope { .. } => by_capsule.entry(None).or_default().push(note),
+                Subject::Rewrap { capsule } if cx.role == Role::Archive => {
+                    by_capsule.entry(Some(capsule)).or_default().push(note);
+                }
+                Subject::Rewrap { .. } => {}
+            }
+        }
+        let mut new = Vec::new();
+        for (capsule, notes) in by_capsule {
+            let here = match &capsule {
+                Some(capsule) => cx.store.rewraps(capsule),
+                None => cx.store.envelopes(),
+            };
+            if matches!(here, Err(blindmesh_store::Error::Cold)) {
+                // What finds no room is pulled again.
+                let room = COLD_WAITERS.saturating_sub(self.unstored.len());
+                if notes.len() > room {
+                    self.reports.values_mut().for_each(Reports::forget_pulls);
+                }
+                self.unstored.extend(notes.into_iter().take(room));
+                continue;
+            }
+            let stored = self.store_beside(cx, &here?, notes, &mut new);
+            match capsule {
+                Some(capsule) => self.review(cx, capsule),
+                None => self.refile_envelopes(cx),
+            }
+            stored?;
+        }
+        Ok(new)
+    }
+
+    /// An author can sign any number for one slot, each lower than the last. Only the lowest is kept, and
+    /// the first, so that a thief cannot take back what the laptop's owner had granted.
+    fn store_beside(
+        &mut self,
+        cx: &mut Cx,
+        here: &[Note],
+        notes: Vec<Note>,
+        new: &mut Vec<Note>,
+    ) -> Stored<()> {
+        let mut sdeliveries = BTreeMap::<_, BTreeSet<NoteId>>::new();
+        here.iter().for_each(|note| _ = sdeliveries.entry(slot(note)).or_default().insert(note.id()));
+        for note in notes {
+            let ids = sdeliveries.entry(slot(&note)).or_default();
+            if ids.first().is_none_or(|lowest| note.id() < *lowest) && cx.store.put_note(&note)? {
+                self.written = Some(cx.store.mark());
+                cx.commit_soon();
+                if ids.len() > 1
+                    && let Some(replaced) = ids.pop_first()
+                {
+                    cx.store.erase(&[], &[replaced])?;
+                    self.envelopes.set(replaced, false);
+                    self.rewraps.set(replaced, false);
+                }
+                ids.insert(note.id());
+                new.push(note);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A capsule as it is sent: bare, or with what opens it. Live rewraps come first.
+pub(crate) fn keyed(cx: &mut Cx, id: CapsuleId, with_keys: bool) -> Stored<Option<Keyed>> {
+    let Some(capsule) = cx.store.capsule(&id)? else { return Ok(None) };
+    let (capsule, mut rewraps) = if with_keys {
+        (capsule, cx.store.rewraps(&id)?)
+    } else {
+        (capsule.without_reader_seal(), Vec::new())
+    };
+    rewraps.sort_by_key(|note| !is_live(cx.roster, note));
+    let rewraps = rewraps.iter().take(REWRAPS_PER_CAPSULE).map(|note| note.bytes().clone()).collect();
+    Ok(Some(Keyed { capsule: capsule.to_bytes(), rewraps }))
+}

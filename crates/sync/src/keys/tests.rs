@@ -1,0 +1,76 @@
+use blindmesh_seal::Heads;
+
+use super::*;
+use crate::Access;
+use crate::job::Outcome;
+use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, request, sealing_key, signer};
+use crate::wire::Message;
+
+/// An archive that holds one capsule, which a laptop that has since been removed could open.
+fn after_a_removal() -> (Kit, Keys, CapsuleId) {
+    let (mut kit, mut keys, sample) =
+        (Kit::new(ARCHIVES[0]), Keys::default(), Sample::new(GATEWAYS[0], 0, 10));
+    sample.put(&mut kit.store);
+    kit.roster.admit(&signer(ADMIN), &[request("stolen", Role::Analyst)], false).unwrap();
+    let trust = blindmesh_roster::Trust { machine: id("stolen"), tips: Vec::new() };
+    kit.roster.remove(&signer(ADMIN), vec![trust]).unwrap();
+    kit.roster.mint(&signer(ADMIN), sealing_key("second generation")).unwrap();
+    keys.start(&mut kit.cx());
+    (kit, keys, sample.capsule.id())
+}
+
+fn push_rewrap(kit: &mut Kit, keys: &mut Keys, author: &str, capsule: CapsuleId) -> Handled {
+    let (subject, generation) = (Subject::Rewrap { capsule }, kit.roster.current_generation().unwrap());
+    let (heads, payload): (&Heads, _) = (kit.roster.heads(), vec![0; subject.payload_len()]);
+    let note = Note::sign(&signer(author), heads, generation, subject, &payload).unwrap();
+    let analyst = kit.peer(ADMIN);
+    keys.on_message(&mut kit.cx(), analyst, NoteMessage::Push(vec![note.bytes().clone()]))?;
+    kit.run_jobs().into_iter().try_for_each(|outcome| match outcome {
+        Outcome::VerifiedNotes(verified) => keys.on_verified(&mut kit.cx(), verified),
+        _ => unreachable!("keys has no other job"),
+    })
+}
+
+fn has_old_seal(kit: &Kit, capsule: CapsuleId) -> bool {
+    kit.store.capsule_summary(&capsule).unwrap().unwrap().has_reader_seal
+}
+
+#[test]
+fn an_old_seal_is_erased_only_once_its_rewrap_is_durable_and_has_stood_for_the_grace_period() {
+    let (mut kit, mut keys, capsule) = after_a_removal();
+    assert_eq!(keys.access(&mut kit.cx()), Access { to_rewrap: 1, to_erase: 0 });
+    push_rewrap(&mut kit, &mut keys, ADMIN, capsule).unwrap();
+    assert_eq!(keys.access(&mut kit.cx()), Access { to_rewrap: 0, to_erase: 1 });
+    kit.advance(kit.config.retire_after);
+    keys.keep_house(&mut kit.cx());
+    assert!(has_old_seal(&kit, capsule));
+
+    kit.store.commit().unwrap();
+    keys.on_committed(&mut kit.cx());
+    keys.keep_house(&mut kit.cx());
+    assert!(!has_old_seal(&kit, capsule));
+}
+
+#[test]
+fn a_rewrap_by_the_removed_laptop_counts_for_nothing() {
+    let (mut kit, mut keys, capsule) = after_a_removal();
+    keys.access(&mut kit.cx());
+    push_rewrap(&mut kit, &mut keys, "stolen", capsule).unwrap();
+    assert_eq!(keys.access(&mut kit.cx()), Access { to_rewrap: 1, to_erase: 0 });
+}
+
+#[test]
+fn notes_that_are_cold_are_given_late_and_not_left_out() {
+    let (mut kit, mut keys, capsule) = after_a_removal();
+    push_rewrap(&mut kit, &mut keys, ADMIN, capsule).unwrap();
+    let (ids, peer) = (kit.store.note_ids(None, 9).unwrap(), kit.peer(ARCHIVES[1]));
+    kit.store.set_blocking(false);
+    kit.disk.set_cached(false);
+    keys.on_message(&mut kit.cx(), peer, NoteMessage::Want { step: 1, ids }).unwrap();
+    assert!(kit.sent(peer.conn).is_empty());
+    while kit.store.backlog().is_some_and(|backlog| backlog.run()) {
+        keys.on_warmed(&mut kit.cx());
+    }
+    let sent = kit.sent(peer.conn);
+    assert!(matches!(&sent[..], [Message::Notes(NoteMessage::Give { notes, .. })] if notes.len() == 1));
+}
