@@ -22,6 +22,8 @@ pub const MAX_POSITION: u64 = 1 << 62;
 /// The version that is written. Version 1 has no era, and is still read.
 pub(crate) const BATCH_VERSION: u8 = 2;
 
+const ID_BYTES: usize = 32;
+
 pub(crate) const HAS_PREV: u64 = 1;
 pub(crate) const HAS_COVER: u64 = 2;
 pub(crate) const HAS_OLD_LABELS: u64 = 4;
@@ -121,6 +123,33 @@ impl Batch {
         Ok(batch)
     }
 
+    /// Reads a batch from a peer that left out its objects' ids, which are worked out from their `bodies`.
+    pub fn verify_with_bodies(
+        mesh: MeshId,
+        without_ids: &[u8],
+        bodies: Bytes,
+    ) -> Result<(Self, VerifiedBodies), Error> {
+        let (mut fields, mut unread) = (Fields(without_ids), Fields(&bodies));
+        let header = Header::read(&mut fields)?;
+        let mut bytes = Vec::with_capacity(without_ids.len() + ID_BYTES * usize::from(header.count));
+        bytes.extend_from_slice(&without_ids[..without_ids.len() - fields.0.len()]);
+        for _ in 0..header.count {
+            let entry = fields.0;
+            let (_, size, _) = read_after_id(&mut fields, header.label_version)?;
+            let body = unread.take(size.try_into().or(Err(Error::Truncated))?)?;
+            bytes.extend_from_slice(ObjectId::of(body).as_bytes());
+            bytes.extend_from_slice(&entry[..entry.len() - fields.0.len()]);
+        }
+        bytes.extend_from_slice(fields.0);
+        unread.finish()?;
+        let batch = Self::verify(mesh, bytes.into())?;
+        if batch.is_large() {
+            return Err(Error::OutOfBounds("bodies"));
+        }
+        let bodies = VerifiedBodies { batch: batch.id(), bytes: bodies };
+        Ok((batch, bodies))
+    }
+
     /// Reads a batch from this machine's own disk: checks all but the signature.
     pub fn parse_trusted(mesh: MeshId, bytes: Bytes) -> Result<Self, Error> {
         let signed = &bytes[..bytes.len().saturating_sub(Signature::BYTES)];
@@ -144,6 +173,19 @@ impl Batch {
     /// The bytes to store or send, signature included.
     pub fn bytes(&self) -> &Bytes {
         &self.0.bytes
+    }
+
+    /// The same without its objects' ids, for [`Batch::verify_with_bodies`].
+    pub fn without_ids(&self) -> Vec<u8> {
+        let (header, items) = self.0.bytes.split_at(self.0.items_at);
+        let (mut bytes, mut fields) = (header.to_vec(), Fields(items));
+        for _ in 0..self.count() {
+            let entry = fields.0;
+            read_entry(&mut fields, self.0.header.label_version).expect("the batch was parsed");
+            bytes.extend_from_slice(&entry[ID_BYTES..entry.len() - fields.0.len()]);
+        }
+        bytes.extend_from_slice(fields.0);
+        bytes
     }
 
     /// The hash of all but the signature.
@@ -320,13 +362,22 @@ fn read_entry<'a>(
     label_version: LabelVersion,
 ) -> Result<(Item<'a>, AccessRecord), Error> {
     let id = ObjectId::from_bytes(fields.array()?);
+    let (record, size, label) = read_after_id(fields, label_version)?;
+    Ok((Item { id, size, label, label_version }, record))
+}
+
+/// An entry's access record, size and label.
+fn read_after_id<'a>(
+    fields: &mut Fields<'a>,
+    label_version: LabelVersion,
+) -> Result<(AccessRecord, u64, &'a [u8]), Error> {
     let record = AccessRecord::from_bytes(fields.array()?);
     let size = fields.varint()?;
     let label_len = fields.varint()?;
     if label_len > label_version.max_sealed_bytes() as u64 {
         return Err(Error::OutOfBounds("label length"));
     }
-    Ok((Item { id, size, label: fields.take(label_len as usize)?, label_version }, record))
+    Ok((record, size, fields.take(label_len as usize)?))
 }
 
 /// Two signatures of the same bytes make the same batch.

@@ -3,12 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{
-    Batch, BatchId, BatchRef, Capsule, CapsuleId, GenerationId, MachineId, ObjectId, Target,
-};
+use blindmesh_seal::{BatchId, BatchRef, Capsule, CapsuleId, GenerationId, MachineId, ObjectId, Target};
 use blindmesh_store::scan::{self, FoundBodies};
 use blindmesh_store::{Error, MemDisk};
-use blindmesh_sync::wire::{Frame, Lane, Message};
+use blindmesh_sync::wire::{Frame, Lane, Listener, Message};
 use blindmesh_sync::{Now, Refusal, SyncId};
 use bytes::Bytes;
 
@@ -42,6 +40,8 @@ pub enum Violation {
 #[derive(Default)]
 pub struct Ledger {
     pub objects: BTreeMap<ObjectId, Object>,
+    /// For each publisher and each archive that it has sent to.
+    listeners: BTreeMap<(usize, usize), Listener>,
     /// The plaintexts of saves that reported a failure, which may have reached the disk all the same.
     pub unacknowledged: HashSet<blake3::Hash>,
     /// Archives that were wiped, rolled back, rotted, removed or made to lie.
@@ -159,6 +159,10 @@ impl World {
         {
             self.tell(from, format_args!("    > {} {:.300}", self.machines[to].name, format!("{frame:?}")));
         }
+        let published = match self.machines[from].role {
+            Role::Archive => None,
+            _ => self.ledger.listeners.entry((from, to)).or_default().hear(mesh, &frame),
+        };
         match frame {
             Frame::Message(Message::Capsule(keyed)) => {
                 let capsule = Capsule::parse(mesh, keyed.capsule)
@@ -166,11 +170,8 @@ impl World {
                 self.erasure.witness(&capsule);
                 self.ledger.capsules.insert(capsule.id(), capsule.target().clone());
             }
-            Frame::Batch(Lane::Urgent | Lane::UrgentLarge, bytes)
-                if self.machines[from].role != Role::Archive =>
-            {
-                let batch =
-                    Batch::verify(mesh, bytes).map_err(|error| Violation::Authentic(error.to_string()))?;
+            Frame::Batch(Lane::Urgent | Lane::UrgentLarge, _) if let Some(batch) = published => {
+                let batch = batch.map_err(|error| Violation::Authentic(error.to_string()))?;
                 let readers = match &self.ledger.capsules[&batch.cover().unwrap_or(batch.capsule())] {
                     Target::Generation(generation) => &self.ledger.readers[generation],
                     Target::Direct(analysts) => analysts,

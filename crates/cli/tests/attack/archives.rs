@@ -8,10 +8,10 @@ use std::thread;
 use blindmesh_attack::Thief;
 use blindmesh_roster::{Role as Kind, Roster};
 use blindmesh_seal::{
-    Batch, BatchId, Domain, Heads, MAX_POSITION, MachineId, MachineKey, ObjectId, RecordId, Signer,
+    BatchId, Domain, Heads, MAX_POSITION, MachineId, MachineKey, ObjectId, RecordId, Signer,
 };
 use blindmesh_sync::limits::{RUNS_PER_LIST, RUNS_PER_PRODUCER};
-use blindmesh_sync::wire::{self, Contents, Frame, Lane, ProducerRuns, Summary};
+use blindmesh_sync::wire::{self, Contents, Lane, ProducerRuns, Summary};
 use blindmesh_sync::{Answer, Keyed, Nonce, Receipt, Reply};
 use bytes::Bytes;
 
@@ -237,9 +237,10 @@ fn host(line: &mut Intruder, archives: &[Signer], heads: &Heads) -> io::Result<B
     let answers = archives.iter().map(|it| answer(it, nonce, heads, None).in_brief(heads)).collect();
     line.say(Message::Answers { answers, is_last: true })?;
     line.say(Message::Welcome { summary: Summary::default(), has_room: true })?;
+    let mut listener = wire::Listener::default();
     loop {
-        if let Frame::Batch(_, bytes) = line.next_frame()? {
-            return Ok(Batch::verify(archives[0].mesh(), bytes).unwrap().id());
+        if let Some(batch) = listener.hear(archives[0].mesh(), &line.next_frame()?) {
+            return Ok(batch.unwrap().id());
         }
     }
 }

@@ -79,15 +79,13 @@ impl Attacker {
     pub fn overhear(&mut self, node: &Node) {
         let mesh = self.roster.mesh();
         let mut sent = BytesMut::from(&fs::read(node.dir().join("wiretap")).unwrap()[..]);
+        let mut listener = wire::Listener::default();
         while let Some(frame) = wire::split_frame(&mut sent).unwrap() {
-            match Frame::decode(frame).unwrap() {
-                Frame::Batch(_, bytes) => self.batches.push(Batch::verify(mesh, bytes).unwrap()),
-                Frame::Message(Message::Capsule(keyed)) => {
-                    self.capsules.push(Capsule::parse(mesh, keyed.capsule).unwrap());
-                    self.notes
-                        .extend(keyed.rewraps.into_iter().map(|note| Note::verify(mesh, note).unwrap()));
-                }
-                _ => {}
+            let frame = Frame::decode(frame).unwrap();
+            self.batches.extend(listener.hear(mesh, &frame).map(Result::unwrap));
+            if let Frame::Message(Message::Capsule(keyed)) = frame {
+                self.capsules.push(Capsule::parse(mesh, keyed.capsule).unwrap());
+                self.notes.extend(keyed.rewraps.into_iter().map(|note| Note::verify(mesh, note).unwrap()));
             }
         }
     }

@@ -23,6 +23,7 @@ struct Gateway {
     outbox: Arc<Outbox>,
     chain: Chain,
     entropy: SeededEntropy,
+    listener: crate::wire::Listener,
 }
 
 /// What one or more turns of uploading sent.
@@ -39,7 +40,14 @@ impl Gateway {
         let (mesh, audience) = (kit.roster.mesh(), kit.roster.audience());
         let outbox = Arc::new(Outbox::open(Arc::new(kit.disk.clone()), mesh, &mut entropy).unwrap());
         let chain = Chain::start(mesh, kit::id(ME), &audience, &mut entropy);
-        Self { publisher: Publisher::new(Some(outbox.clone())), kit, outbox, chain, entropy }
+        Self {
+            publisher: Publisher::new(Some(outbox.clone())),
+            kit,
+            outbox,
+            chain,
+            entropy,
+            listener: Default::default(),
+        }
     }
 
     fn restart(&mut self) {
@@ -105,12 +113,11 @@ impl Gateway {
         let mut out = Vec::new();
         self.publisher.transmit(&mut self.kit.cx(), conn, &mut out);
         for frame in kit::frames(&out) {
+            upload.batches.extend(self.listener.hear(self.kit.roster.mesh(), &frame).map(Result::unwrap));
             match frame {
                 Frame::Message(message) => upload.messages.push(message),
                 Frame::Data(_, bytes) => upload.body_bytes += bytes.len(),
-                Frame::Batch(_, bytes) => {
-                    upload.batches.push(Batch::verify(self.kit.roster.mesh(), bytes).unwrap())
-                }
+                Frame::Batch(..) => {}
             }
         }
         self.do_tasks() || !out.is_empty()

@@ -60,6 +60,15 @@ fn publish(cx: &mut Cx, session: &mut Session, flights: &mut Flights, index: usi
     for capsule in flight.capsules().filter(|capsule| session.needs_capsule(capsule.id())) {
         wire::put_message(out, &Message::Capsule(Keyed { capsule: capsule.to_bytes(), rewraps: Vec::new() }));
     }
-    wire::put_batch(out, flight.contents().urgent_lane(), batch.bytes());
-    flight.stage = Stage::Sent(session.on_sent(batch.bytes().len()));
+    let lane = flight.contents().urgent_lane();
+    // A resumed upload keeps its ids, so that its archive can tell spoilt bodies from a forged batch.
+    let sent = if batch.is_large() || flight.departure.is_none() {
+        wire::put_batch(out, lane, batch.bytes());
+        batch.bytes().len()
+    } else {
+        let bytes = batch.without_ids();
+        wire::put_batch_without_ids(out, lane, &bytes);
+        bytes.len()
+    };
+    flight.stage = Stage::Sent(session.on_sent(sent));
 }

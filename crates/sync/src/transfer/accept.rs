@@ -17,7 +17,7 @@ use crate::limits::COLD_WAIT;
 use crate::news::News;
 use crate::peers::Peer;
 use crate::refusal::Handled;
-use crate::wire::{Contents, Lane, Message};
+use crate::wire::{Contents, Lane, Message, SentBatch};
 use crate::{Keep, Now, Refusal};
 
 /// Parcels that may wait in memory for the disk.
@@ -28,7 +28,7 @@ pub(crate) struct VerifyParcel {
     sender: Peer,
     lane: Lane,
     mesh: MeshId,
-    batch: Bytes,
+    batch: SentBatch,
     bodies: Option<Bytes>,
 }
 
@@ -36,13 +36,12 @@ pub(crate) struct VerifiedParcel {
     sender: Peer,
     lane: Lane,
     batch: Batch,
-    small: Option<Result<VerifiedBodies, Refusal>>,
+    small: Option<VerifiedBodies>,
 }
 
 impl VerifyParcel {
     pub fn run(self) -> Result<VerifiedParcel, Refusal> {
-        let batch = Batch::verify(self.mesh, self.batch).or(Err(Refusal::BadBatch))?;
-        let small = self.bodies.map(|bodies| batch.check_bodies(bodies).or(Err(Refusal::BadHash)));
+        let (batch, small) = self.batch.verify(self.mesh, self.bodies)?;
         Ok(VerifiedParcel { sender: self.sender, lane: self.lane, batch, small })
     }
 }
@@ -97,9 +96,9 @@ pub(crate) struct Stored {
 }
 
 impl Transfer {
-    pub fn on_batch(&mut self, cx: &mut Cx, sender: Peer, lane: Lane, batch: Bytes) -> Handled {
+    pub fn on_batch(&mut self, cx: &mut Cx, sender: Peer, lane: Lane, batch: SentBatch) -> Handled {
         let inbound = self.inbound.entry(sender.conn).or_default();
-        inbound.count(lane, batch.len(), cx.now);
+        inbound.count(lane, batch.bytes().len(), cx.now);
         let bodies = inbound.lanes[lane as usize].as_mut().and_then(Staged::take_small_bodies);
         let job = VerifyParcel { sender, lane, mesh: cx.roster.mesh(), batch, bodies };
         cx.check(sender.conn, Work::VerifyParcel(job));
@@ -119,7 +118,6 @@ impl Transfer {
         if !staged.as_ref().map_or(cx.config.keep == Keep::Catalog, is_whole) {
             return Err(Refusal::Unexpected);
         }
-        let small = small.transpose()?;
         let is_named = |id| batch.capsules().any(|named| named == id);
         if !capsules.iter().all(|(it, _)| it.producer() == batch.producer() && is_named(it.id())) {
             return Err(Refusal::BadCapsule);

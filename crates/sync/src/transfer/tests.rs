@@ -7,7 +7,7 @@ use crate::kit::{ARCHIVES, GATEWAYS, Kit, Sample, frames};
 use crate::news::News;
 use crate::peers::Peer;
 use crate::refusal::Handled;
-use crate::wire::{Frame, Keyed, Message};
+use crate::wire::{Frame, Keyed, Message, SentBatch};
 
 const LARGE: usize = 400_000;
 
@@ -35,7 +35,12 @@ impl Scene {
     /// Sends the batch, and accepts the parcel as the engine would.
     fn finish(&mut self, sample: &Sample) -> Handled {
         let lane = Contents::of(&sample.batch).urgent_lane();
-        self.transfer.on_batch(&mut self.kit.cx(), self.gateway, lane, sample.batch.bytes().clone())?;
+        self.transfer.on_batch(
+            &mut self.kit.cx(),
+            self.gateway,
+            lane,
+            SentBatch::Whole(sample.batch.bytes().clone()),
+        )?;
         while let Some(outcome) = self.kit.run_jobs().pop() {
             let cx = &mut self.kit.cx();
             match outcome {

@@ -2,6 +2,7 @@
 //!
 //! Bodies and batches travel bare, so that they are never copied to be decoded. All else is CBOR.
 
+mod batch;
 pub(crate) mod blob;
 mod bounded;
 mod message;
@@ -9,6 +10,7 @@ mod notes;
 mod query;
 mod report;
 
+pub use batch::{Listener, SentBatch};
 use bytes::{Buf, Bytes, BytesMut};
 pub use message::{Challenge, Contents, Lane, Message, ProducerRuns, Sighting, Summary, Want};
 pub use notes::{Branch, Digest, KeyReport, NoteMessage, RewrapReport, Serial, Topic, Twig};
@@ -25,6 +27,7 @@ const LENGTH_BYTES: usize = 3;
 const KIND_MESSAGE: u8 = 0x00;
 const KIND_DATA: u8 = 0x10;
 const KIND_BATCH: u8 = 0x20;
+const KIND_BATCH_WITHOUT_IDS: u8 = 0x30;
 
 /// One decoded frame.
 #[derive(Debug)]
@@ -34,7 +37,7 @@ pub enum Frame {
     /// The next body bytes of the parcel that is open in a lane.
     Data(Lane, Bytes),
     /// The signed batch that ends a lane's parcel, or that travels without its bodies.
-    Batch(Lane, Bytes),
+    Batch(Lane, SentBatch),
 }
 
 impl Frame {
@@ -44,7 +47,8 @@ impl Frame {
         let lane = Lane::ALL.get(usize::from(kind & 0x0f)).copied().ok_or(Refusal::Malformed)?;
         match kind & 0xf0 {
             KIND_DATA => Ok(Self::Data(lane, frame)),
-            KIND_BATCH => Ok(Self::Batch(lane, frame)),
+            KIND_BATCH => Ok(Self::Batch(lane, SentBatch::Whole(frame))),
+            KIND_BATCH_WITHOUT_IDS => Ok(Self::Batch(lane, SentBatch::WithoutIds(frame))),
             _ if kind == KIND_MESSAGE => {
                 minicbor::decode(&frame).map(Self::Message).or(Err(Refusal::Malformed))
             }
@@ -82,6 +86,11 @@ pub fn put_batch(out: &mut Vec<u8>, lane: Lane, bytes: &[u8]) {
     put_frame(out, KIND_BATCH | lane as u8, |out| out.extend_from_slice(bytes));
 }
 
+/// Appends a batch of small objects, without their ids.
+pub fn put_batch_without_ids(out: &mut Vec<u8>, lane: Lane, bytes: &[u8]) {
+    put_frame(out, KIND_BATCH_WITHOUT_IDS | lane as u8, |out| out.extend_from_slice(bytes));
+}
+
 fn put_frame(out: &mut Vec<u8>, kind: u8, payload: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
     out.extend([0, 0, 0, kind]);
@@ -112,7 +121,7 @@ mod tests {
 
     #[test]
     fn empty_frames_and_unknown_kinds_are_refused() {
-        for frame in [&[][..], &[0x01], &[0x13], &[0x30], &[0x00, 0xff]] {
+        for frame in [&[][..], &[0x01], &[0x13], &[0x40], &[0x00, 0xff]] {
             assert!(Frame::decode(Bytes::copy_from_slice(frame)).is_err(), "{frame:?}");
         }
     }

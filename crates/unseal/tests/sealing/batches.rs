@@ -10,6 +10,10 @@ fn names(mesh: &Mesh, batch: &Batch, keys: &[ObjectKey]) -> Result<Vec<String>, 
     batch.items().zip(keys).map(open).collect()
 }
 
+fn flipped(bytes: &[u8], at: usize) -> bytes::Bytes {
+    [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat().into()
+}
+
 #[test]
 fn every_link_of_a_chain_opens_in_any_order() {
     let mut mesh = Mesh::new();
@@ -77,8 +81,6 @@ fn no_byte_of_a_batch_or_its_bodies_can_change() {
     let (mut chain, mut cover) = (mesh.chain(&generation), mesh.chain(&generation));
     let (draft, bodies) = mesh.save(&mut chain, &["a", "b"]);
     let batch = draft.sign(&mesh.gateway, Some(BatchId::from_bytes([5; 32])), Some(&mut cover));
-    let flipped =
-        |bytes: &[u8], at: usize| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat().into();
 
     for at in 0..batch.bytes().len() {
         assert!(Batch::verify(mesh.id, flipped(batch.bytes(), at)).is_err(), "byte {at}");
@@ -115,4 +117,25 @@ fn a_small_object_costs_the_radio_under_140_bytes_and_its_name() {
     let name = "n".repeat(200);
     let (draft, body) = mesh.save(&mut chain, &[&name]);
     assert!(body.len() + draft.items[0].batch_bytes() < 140 + 2 * name.len());
+}
+
+#[test]
+fn a_batch_sent_without_its_ids_comes_back_only_with_just_its_bodies() {
+    let mut mesh = Mesh::new();
+    let generation = mesh.generation(1);
+    let mut chain = mesh.chain(&generation);
+    let (draft, bodies) = mesh.save(&mut chain, &["a", "bb"]);
+    let batch = draft.sign(&mesh.gateway, None, None);
+    let (sent, bodies) = (batch.without_ids(), bytes::Bytes::from(bodies));
+    assert_eq!(sent.len(), batch.bytes().len() - 2 * 32);
+
+    let (back, _) = Batch::verify_with_bodies(mesh.id, &sent, bodies.clone()).unwrap();
+    assert_eq!(back.bytes(), batch.bytes());
+    let longer = [&bodies[..], &[0]].concat().into();
+    for wrong in (0..bodies.len()).map(|at| flipped(&bodies, at)).chain([bodies.slice(1..), longer]) {
+        assert!(Batch::verify_with_bodies(mesh.id, &sent, wrong).is_err());
+    }
+    for at in 0..sent.len() {
+        assert!(Batch::verify_with_bodies(mesh.id, &flipped(&sent, at), bodies.clone()).is_err());
+    }
 }

@@ -24,10 +24,14 @@ static PROVEN: LazyLock<(ObjectId, Vec<u8>, Vec<u8>)> = LazyLock::new(|| {
 pub fn batch(input: &[u8]) -> bool {
     static SEED: LazyLock<Seed> = LazyLock::new(|| CAST.recovery.open_capsule(&FORGED.capsule).unwrap());
     let (mesh, bytes) = (CAST.roster.mesh(), Bytes::copy_from_slice(input));
+    _ = Batch::verify_with_bodies(mesh, input, bytes.clone());
     let Ok(batch) = Batch::parse_trusted(mesh, bytes.clone()) else { return false };
     assert_eq!(batch.items().count(), batch.count() as usize);
     assert_eq!(batch.items().map(|item| item.size).sum::<u64>(), batch.body_bytes());
     assert_eq!(batch.reference().end(), batch.end());
+    let without_ids = batch.without_ids();
+    let zeros = vec![0; batch.body_bytes().min(4096) as usize];
+    assert!(Batch::verify_with_bodies(mesh, &without_ids, zeros.into()).is_err(), "false bodies passed");
     assert!(batch.check_bodies(bytes).is_err(), "a batch is not its own body");
     for (key, item) in object_keys(&batch, &SEED, None).into_iter().flatten().zip(batch.items()) {
         _ = open_label(mesh, batch.producer(), &key, &item);

@@ -1,12 +1,12 @@
 //! A stolen gateway, before and after its removal.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use blindmesh_seal::Batch;
 use blindmesh_sync::Nonce;
 use blindmesh_sync::limits::{RELAYED_CHALLENGES, RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
-use blindmesh_sync::wire::{Challenge, Frame, Lane, Message};
+use blindmesh_sync::wire::{Challenge, Frame, Lane, Listener, Message};
 
 use crate::*;
 
@@ -45,9 +45,13 @@ fn asking_for_the_receipts_of_anothers_batch_does_not_take_them_from_it() {
     let (mut ring, seen) = (archives(), Rc::new(RefCell::new(None)));
     let (lines, tapped) = (break_into_all(&mut ring), Rc::clone(&seen));
     // A real thief learns the batch from a have-list, which may be announced before the third receipt.
-    ring.tap = Box::new(move |_, frame| {
-        if let Ok(Frame::Batch(_, bytes)) = Frame::decode(frame.clone()) {
-            tapped.replace(Some(Batch::verify(CAST.roster.mesh(), bytes).unwrap().reference()));
+    let mut listeners = BTreeMap::<_, Listener>::new();
+    ring.tap = Box::new(move |from, frame| {
+        let listener = listeners.entry(from).or_default();
+        if let Some(batch) =
+            Frame::decode(frame.clone()).ok().and_then(|it| listener.hear(CAST.roster.mesh(), &it))
+        {
+            tapped.replace(Some(batch.unwrap().reference()));
         }
         vec![frame]
     });

@@ -3,8 +3,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use blindmesh_seal::{Batch, Domain, Heads, RecordId};
-use blindmesh_sync::wire::{Frame, Message};
+use blindmesh_seal::{Domain, Heads, RecordId};
+use blindmesh_sync::wire::{Frame, Listener, Message};
 
 use crate::*;
 
@@ -64,9 +64,10 @@ fn a_partner_that_signs_for_made_up_heads_gets_no_honest_archive_left() {
     let mut ring = archives();
     assert_replicates_despite(&mut ring, |_| {});
     let (first, mut batch, mut hostile) = (home(&mut ring).0, None, None);
+    let mut listener = Listener::default();
     ring.tap = Box::new(move |from, sent| match Frame::decode(sent.clone()) {
-        Ok(Frame::Batch(_, bytes)) => {
-            batch = Some(Batch::verify(CAST.roster.mesh(), bytes).unwrap().id());
+        Ok(frame) if from == GATEWAY => {
+            batch = listener.hear(CAST.roster.mesh(), &frame).map(|heard| heard.unwrap().id()).or(batch);
             vec![sent]
         }
         Ok(Frame::Message(Message::Receipts { batch: prefix, mut receipts }))
