@@ -43,6 +43,11 @@ impl Engine {
             (Frame::Message(Message::KnownRecords(ids)), _) => {
                 self.membership.on_known_records(cx!(self), conn, ids)
             }
+            // Even from a stranger: the records that make it a member may be waiting for the echo.
+            (Frame::Message(Message::Mark), _) => {
+                self.send(conn, &Message::Echo);
+                Ok(())
+            }
             // It may have been admitted by a record that is still on its way, and be speaking in good faith.
             (_, None) => Ok(()),
             (Frame::Data(lane, bytes), Some(peer)) => self.transfer.on_data(cx!(self), peer, lane, &bytes),
@@ -71,7 +76,15 @@ impl Engine {
                 self.publisher.on_resume(conn, contents, offset);
                 self.transfer.on_resume(cx!(self), peer, contents, ResumePoint { offset, owner })
             }
-            Want(want) => self.transfer.on_want(cx!(self), conn, want),
+            Want(want) if to_archive && self.transfer.is_booked_up(&self.uplink) => {
+                self.send(conn, &Later(want.number));
+                Ok(())
+            }
+            Want(want) | Insist(want) => self.transfer.on_want(cx!(self), &self.uplink, conn, want),
+            Withdraw(number) => self.transfer.on_withdraw(cx!(self), conn, number),
+            Later(number) if from_archive => self.follower.on_later(cx!(self), conn, number),
+            Echo => self.uplink.on_echo(cx!(self), conn),
+            Full if from_archive => self.follower.on_full(cx!(self), conn),
             Served(number) => self.on_served(conn, number),
 
             Forward { producer, id, size, offset, bytes } if to_archive && from_archive => {
@@ -146,7 +159,7 @@ impl Engine {
 
             Query { number, query } if to_archive => {
                 if matches!(query, crate::Query::Runs(_)) {
-                    self.follower.announce(cx!(self));
+                    self.follower.announce_to(cx!(self), peer.conn);
                 }
                 let view = crate::query::View { follower: &self.follower, keys: &self.keys };
                 self.responder.on_query(cx!(self), view, peer, number, query)

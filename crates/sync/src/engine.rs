@@ -16,7 +16,8 @@ use crate::goal::Goals;
 use crate::holder::Holder;
 use crate::job::Outcome;
 use crate::keys::Keys;
-use crate::limits::{HOUSEKEEPING, TRANSMIT_BYTES};
+use crate::limits::HOUSEKEEPING;
+use crate::line::Uplink;
 use crate::membership::{Challenges, Membership};
 use crate::outputs::Outputs;
 use crate::parcels::holder_view;
@@ -59,6 +60,7 @@ pub struct Engine {
     pub(crate) disk_jobs: DiskJobs,
     pub(crate) deliveries: Deliveries,
 
+    pub(crate) uplink: Uplink,
     pub(crate) follower: Follower,
     pub(crate) goals: Goals,
     pub(crate) queries: Queries,
@@ -103,6 +105,7 @@ impl Engine {
             reports: Reports::default(),
             holder: Holder::default(),
             deliveries: Deliveries::default(),
+            uplink: Uplink::default(),
             follower: Follower::default(),
             goals: Goals::default(),
             queries: Queries::default(),
@@ -160,26 +163,6 @@ impl Engine {
         self.now = now;
         if std::mem::replace(&mut self.frugal, frugal) != frugal {
             self.conns.ids().into_iter().for_each(|conn| self.close(conn, true));
-        }
-    }
-
-    /// Appends the next frames for a connection, or nothing.
-    ///
-    /// Call it only when the socket has taken the last lot: a batch is signed here, as it leaves.
-    pub fn transmit(&mut self, now: Now, conn: ConnId, out: &mut Vec<u8>) {
-        self.now = now;
-        self.route_news();
-        let start = out.len();
-        self.take_control(conn, out);
-        // On a slow radio, a TLS record takes seconds, and none of it can be read before its end.
-        if out.len() == start {
-            self.publisher.transmit(cx!(self), conn, out);
-        }
-        if let Some(peer) = self.conns.peer(conn) {
-            self.transfer.transmit(cx!(self), peer, out, start + TRANSMIT_BYTES);
-        }
-        if let Some(open) = self.conns.get_mut(conn).filter(|_| out.len() > start) {
-            open.sent_at = now;
         }
     }
 
@@ -290,7 +273,8 @@ impl Engine {
         self.queries.expire(cx!(self));
         // Waits for cold bytes run out here, and a question that found no room is put again.
         self.on_warmed();
-        self.follower.keep_house(cx!(self), self.holder.usual_wait());
+        self.uplink.housekeeping(cx!(self));
+        self.follower.keep_house(cx!(self), self.holder.usual_wait(), &self.uplink);
         self.route_news();
         self.disk_jobs.keep_house(cx!(self));
         if self.role != Role::Gateway {

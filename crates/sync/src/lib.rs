@@ -33,6 +33,7 @@ mod keys;
 mod kit;
 mod lies;
 pub mod limits;
+mod line;
 mod membership;
 mod news;
 mod outputs;
@@ -44,6 +45,7 @@ mod refusal;
 mod statement;
 mod status;
 mod transfer;
+mod transmit;
 pub mod wire;
 
 pub use action::{Action, ConnId, DialId, Event, QueryId, SyncId};

@@ -60,6 +60,11 @@ pub(crate) enum News {
         batch: BatchRef,
         size: u64,
     },
+    /// A partner need no longer be sent it.
+    Unpush {
+        conn: ConnId,
+        batch: BatchRef,
+    },
     /// A visitor's challenge is to be put to another archive.
     Challenge {
         asker: ConnId,
@@ -162,6 +167,7 @@ impl Engine {
                 self.follower.fetch_soon(cx!(self));
             }
             News::Push { conn, batch, size } => self.transfer.push(cx!(self), conn, batch, size),
+            News::Unpush { conn, batch } => self.transfer.unpush(cx!(self), conn, batch),
             News::Challenge { asker, to, nonce } => {
                 self.challenges.pass_on(cx!(self), asker, to, nonce, false)
             }

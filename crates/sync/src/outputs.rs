@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::limits::BACKLOG_BYTES;
 use crate::news::News;
-use crate::{Action, ConnId, Now};
+use crate::{Action, ConnId, Now, wire};
 
 #[derive(Default)]
 pub(crate) struct Outputs {
@@ -64,6 +64,14 @@ impl Outputs {
 
     pub fn is_overflowing(&self, conn: ConnId) -> bool {
         self.queued_bytes(conn) > BACKLOG_BYTES
+    }
+
+    /// Moves queued frames to `out`, up to the one that reaches `max_bytes`.
+    pub fn take_frames(&mut self, conn: ConnId, out: &mut Vec<u8>, max_bytes: usize) {
+        match self.queues.get_mut(&conn).filter(|queue| queue.len() > max_bytes) {
+            Some(queue) => out.extend(queue.drain(..wire::frames_reaching(queue, max_bytes))),
+            None => out.extend(self.take_queue(conn)),
+        }
     }
 
     pub fn take_queue(&mut self, conn: ConnId) -> Vec<u8> {

@@ -18,8 +18,9 @@ macro_rules! holder_view {
         $crate::holder::View {
             claims: $engine.follower.claims(),
             transfer: &$engine.transfer,
+            uplink: &$engine.uplink,
+            load: $engine.follower.load(),
             committing_for: $engine.disk_jobs.committing_for($engine.now),
-            is_lagging: $engine.follower.is_lagging(),
         }
     };
 }

@@ -13,6 +13,8 @@ mod machine;
 mod network;
 #[cfg(test)]
 mod scenes;
+#[cfg(test)]
+mod thin_lines;
 mod verdict;
 mod world;
 

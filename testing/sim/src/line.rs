@@ -18,6 +18,8 @@ const LEAST_WINDOW_BYTES: f64 = 4.0 * PACKET_BYTES as f64;
 /// What TCP adds to a round trip before it sends a lost packet again.
 const RESEND_AFTER: Duration = Duration::from_millis(200);
 const SHORTEST_QUEUE: Duration = Duration::from_millis(20);
+/// However thin the line, a modem has room for sixteen packets.
+const LEAST_QUEUE_BYTES: u64 = 24_000;
 
 pub struct Line {
     /// Its part of the time that a packet takes, one way.
@@ -41,7 +43,9 @@ impl Line {
         let round_trip = Duration::from_millis(round_trip_ms);
         let way = |bytes_per_s: u64| Way {
             bytes_per_s: bytes_per_s as f64,
-            queue: round_trip.max(SHORTEST_QUEUE),
+            queue: round_trip
+                .max(SHORTEST_QUEUE)
+                .max(Duration::from_millis(LEAST_QUEUE_BYTES * 1000 / bytes_per_s)),
             busy_until: Now::ZERO,
             carried_bytes: 0,
         };

@@ -1,6 +1,7 @@
 //! Telling followers what we hold, as changes, and what the archives hold that they cannot reach.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
@@ -15,43 +16,93 @@ use crate::{ConnId, Now, Refusal, lies};
 /// Keeps a message of runs well inside a frame.
 const RUNS_PER_MESSAGE: usize = 4096;
 
+/// Announcements may take one part in this many of our line.
+const SHARE_OF_LINE: u64 = 8;
+/// About what a producer's id takes on the wire, and a run, and the packets that carry a message.
+const PRODUCER_BYTES: usize = 36;
+const RUN_BYTES: usize = 88;
+const PACKET_BYTES: usize = 200;
+
 #[derive(Default)]
 pub(super) struct Announcer {
-    followers: BTreeSet<ConnId>,
-    /// Producers whose runs have changed since our followers last heard.
-    changed: BTreeSet<MachineId>,
-    next: Now,
+    /// The version of our list that each follower has been sent.
+    followers: BTreeMap<ConnId, u64>,
+    version: u64,
+    /// The version at which each producer's runs last changed, unless all followers have that.
+    changed: BTreeMap<MachineId, u64>,
+    /// What has been sent since the last round.
+    sent_bytes: u64,
+    next_round: Now,
     /// Third archives' have-lists as we last passed them on to each peer, so that only changes travel.
     mirrored: BTreeMap<ConnId, BTreeMap<MachineId, HaveList>>,
 }
 
 impl Announcer {
     pub fn is_followed_on(&self, conn: ConnId) -> bool {
-        self.followers.contains(&conn)
+        self.followers.contains_key(&conn)
     }
 
     /// The followers that count copies.
     pub fn census_takers(&self, cx: &Cx) -> Vec<ConnId> {
         let counts = |conn: &ConnId| cx.conns.get(*conn).is_some_and(|open| open.role != Some(Role::Gateway));
-        self.followers.iter().copied().filter(counts).collect()
+        self.followers.keys().copied().filter(counts).collect()
     }
 
     pub fn on_changed(&mut self, producer: MachineId) {
-        self.changed.insert(producer);
+        self.version += 1;
+        self.changed.insert(producer, self.version);
     }
 
-    pub fn tick(&mut self, cx: &mut Cx, claims: &Claims) {
-        if !self.changed.is_empty() && cx.is_due(self.next) {
-            self.announce(cx, claims);
+    /// Brings followers up to date, the furthest behind first, as far as our share of the line goes.
+    /// The others lose nothing by waiting: a later change to a producer replaces an earlier one.
+    pub fn tick(&mut self, cx: &mut Cx, claims: &Claims, line_bytes_per_s: u64) {
+        if self.changed.is_empty() || !cx.is_due(self.next_round) {
+            return;
+        }
+        let mut behind: Vec<_> = self.followers.iter().map(|(&conn, &version)| (version, conn)).collect();
+        behind.retain(|&(version, _)| version < self.version);
+        behind.sort_unstable();
+        let time_for = |bytes| Duration::from_millis(1000 * SHARE_OF_LINE * bytes / line_bytes_per_s);
+        let mut behind = behind.into_iter().peekable();
+        while let Some((version, conn)) = behind.next() {
+            let changes = self.changes_since(cx, claims, version);
+            let (each, mut conns) = (wire_bytes(&changes), vec![conn]);
+            self.sent_bytes += each;
+            while let Some((_, conn)) =
+                behind.next_if(|it| it.0 == version && time_for(self.sent_bytes) < ANNOUNCE)
+            {
+                conns.push(conn);
+                self.sent_bytes += each;
+            }
+            self.send_changes(cx, &conns, changes);
+            if time_for(self.sent_bytes) >= ANNOUNCE {
+                break;
+            }
+        }
+        self.next_round = cx.now + ANNOUNCE.max(time_for(std::mem::take(&mut self.sent_bytes)));
+        let oldest = self.followers.values().min().copied().unwrap_or(self.version);
+        self.changed.retain(|_, version| *version > oldest);
+        if !self.changed.is_empty() {
+            cx.wake_by(self.next_round);
         }
     }
 
-    pub fn announce(&mut self, cx: &mut Cx, claims: &Claims) {
-        let changed = std::mem::take(&mut self.changed);
-        let Some(list) = claims.list_of(cx.me()).filter(|_| !changed.is_empty()) else { return };
-        let changes = changed.into_iter().map(|producer| list.entry(producer)).collect();
-        self.next = cx.now + ANNOUNCE;
-        send_have(cx, &self.followers.iter().copied().collect::<Vec<_>>(), changes, false, None);
+    /// Brings one follower up to date at once.
+    pub fn announce_to(&mut self, cx: &mut Cx, claims: &Claims, conn: ConnId) {
+        if let Some(&version) = self.followers.get(&conn).filter(|&&version| version < self.version) {
+            let changes = self.changes_since(cx, claims, version);
+            self.send_changes(cx, &[conn], changes);
+        }
+    }
+
+    fn changes_since(&self, cx: &Cx, claims: &Claims, version: u64) -> Vec<ProducerRuns> {
+        let changed = self.changed.iter().filter(|&(_, &changed_at)| changed_at > version);
+        changed.filter_map(|(&producer, _)| Some(claims.list_of(cx.me())?.entry(producer))).collect()
+    }
+
+    fn send_changes(&mut self, cx: &mut Cx, conns: &[ConnId], changes: Vec<ProducerRuns>) {
+        self.followers.extend(conns.iter().map(|&conn| (conn, self.version)));
+        send_have(cx, conns, changes, false, None);
     }
 
     /// A peer wants our list, unless it still has this digest, and then its changes.
@@ -62,8 +113,7 @@ impl Announcer {
         conn: ConnId,
         digest: Option<[u8; 32]>,
     ) -> Handled {
-        self.announce(cx, claims);
-        if !self.followers.insert(conn) {
+        if self.followers.insert(conn, self.version).is_some() {
             return Err(Refusal::Unexpected);
         }
         if let Some(list) = claims.list_of(cx.me()).filter(|list| Some(list.digest()) != digest) {
@@ -83,6 +133,11 @@ impl Announcer {
         self.followers.remove(&conn);
         self.mirrored.remove(&conn);
     }
+}
+
+fn wire_bytes(changes: &[ProducerRuns]) -> u64 {
+    changes.iter().fold(PACKET_BYTES, |sum, change| sum + PRODUCER_BYTES + RUN_BYTES * change.runs.len())
+        as u64
 }
 
 fn send_have(cx: &mut Cx, conns: &[ConnId], changes: Vec<ProducerRuns>, fresh: bool, of: Option<MachineId>) {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf};
+use rangemap::RangeSet;
 
 use super::announce::in_lots;
 use super::need::Ours;
@@ -16,16 +17,19 @@ use crate::{ConnId, lies};
 
 const STRANDED_FILE: &str = "stranded";
 
+/// By dark archive, and then in the order of the producers.
+type Stranded = BTreeMap<MachineId, Vec<ProducerRuns>>;
+
 /// As our followers last heard it.
 #[derive(Default)]
 pub(super) struct Darkness {
     deaf_to: Vec<MachineId>,
-    stranded: BTreeMap<MachineId, Vec<ProducerRuns>>,
+    stranded: Stranded,
 }
 
 impl Darkness {
     pub fn start(&self, cx: &mut Cx, claims: &mut Claims) {
-        for (archive, runs) in cx.load_state::<BTreeMap<_, _>>(STRANDED_FILE) {
+        for (archive, runs) in cx.load_state::<Stranded>(STRANDED_FILE) {
             self.on_stranded(cx, claims, archive, runs);
         }
     }
@@ -33,7 +37,7 @@ impl Darkness {
     /// Brings a new follower up to date.
     pub fn share(&self, cx: &mut Cx, conn: ConnId) {
         cx.send(conn, &Message::Deaf(self.deaf_to.clone()));
-        self.send_stranded(cx, &[conn], self.stranded.clone());
+        send_stranded(cx, &[conn], self.stranded.clone());
     }
 
     /// Analysts pass their queries to an archive through us, so they are told at once that we can reach it.
@@ -70,40 +74,61 @@ impl Darkness {
             cx.send_all(followers, &Message::Deaf(deaf_to));
         }
         lies::about_others(cx, claims, followers);
-        let stranded = self.find_stranded(cx, claims);
+        let stranded = find_stranded(cx, claims);
         if stranded != self.stranded {
-            self.stranded = stranded.clone();
             cx.save_state(STRANDED_FILE, &stranded);
-            self.send_stranded(cx, followers, stranded);
+            send_stranded(cx, followers, self.news_in(&stranded));
+            self.stranded = stranded;
         }
     }
 
-    fn find_stranded(&self, cx: &Cx, claims: &Claims) -> BTreeMap<MachineId, Vec<ProducerRuns>> {
-        let dark = claims.iter().filter(|(_, holder)| !holder.is_live && !holder.is_discounted);
-        let stranded = dark.map(|(archive, holder)| {
-            let known = holder.list.iter().filter(|&(producer, _)| cx.is_writer(producer));
-            (
-                archive,
-                known.filter_map(|(producer, runs)| self.stranded_of(cx, producer, runs)).collect::<Vec<_>>(),
-            )
-        });
-        stranded.filter(|(_, runs)| !runs.is_empty()).collect()
+    /// Hearsay is only ever added to, so what followers have heard is not sent again.
+    fn news_in(&self, stranded: &Stranded) -> Stranded {
+        let news = |(&archive, runs): (_, &Vec<ProducerRuns>)| {
+            let told = self.stranded.get(&archive).map_or(&[][..], Vec::as_slice);
+            let is_told = |it: &ProducerRuns| {
+                told.binary_search_by_key(&it.producer, |told| told.producer).is_ok_and(|at| told[at] == *it)
+            };
+            (archive, runs.iter().filter(|it| !is_told(it)).cloned().collect())
+        };
+        stranded.iter().map(news).collect()
     }
+}
 
-    /// Every follower is sent this, and a liar may have claimed anything before it went dark. So of
-    /// many runs only a few are told: enough to raise the alarm.
-    fn stranded_of(&self, cx: &Cx, producer: MachineId, claimed: &[Run]) -> Option<ProducerRuns> {
-        let unlisted = Ours::on(cx.store, Shelf::Listed, producer).gaps(claimed);
-        let is_told = |run: &&Run| claimed.len() <= STRANDED_RUNS || unlisted.overlaps(&run.positions());
-        let runs = || claimed.iter().filter(is_told).take(STRANDED_RUNS).copied().collect();
-        (!unlisted.is_empty()).then(|| ProducerRuns { producer, runs: runs() })
-    }
-
-    fn send_stranded(&self, cx: &mut Cx, conns: &[ConnId], stranded: BTreeMap<MachineId, Vec<ProducerRuns>>) {
-        for (archive, runs) in stranded {
-            in_lots(runs)
-                .into_iter()
-                .for_each(|runs| cx.send_all(conns, &Message::Stranded { archive, runs }));
+/// The dark archives' runs in which we know of an object from nobody else. One archive's word for each is
+/// enough. A node that is far behind, and takes twenty archives for dark, would otherwise have twenty
+/// whole have-lists to tell.
+fn find_stranded(cx: &Cx, claims: &Claims) -> Stranded {
+    let mut stranded = Stranded::new();
+    let mut known = BTreeMap::<MachineId, RangeSet<u64>>::new();
+    for (archive, holder) in claims.iter().filter(|(_, holder)| !holder.is_live && !holder.is_discounted) {
+        for (producer, claimed) in holder.list.iter().filter(|&(producer, _)| cx.is_writer(producer)) {
+            let mut unknown = Ours::on(cx.store, Shelf::Listed, producer).gaps(claimed);
+            if unknown.is_empty() {
+                continue;
+            }
+            let live = || claims.live_runs(producer).flat_map(|(_, runs)| runs).map(Run::positions).collect();
+            let known = known.entry(producer).or_insert_with(live);
+            known.iter().for_each(|positions| unknown.remove(positions.clone()));
+            if !unknown.is_empty() {
+                let runs = runs_to_tell(claimed, &unknown);
+                known.extend(runs.iter().map(Run::positions));
+                stranded.entry(archive).or_default().push(ProducerRuns { producer, runs });
+            }
         }
+    }
+    stranded
+}
+
+/// A liar may have claimed anything before it went dark. So of many runs only a few are told: enough to
+/// raise the alarm.
+fn runs_to_tell(claimed: &[Run], unknown: &RangeSet<u64>) -> Vec<Run> {
+    let is_told = |run: &&Run| claimed.len() <= STRANDED_RUNS || unknown.overlaps(&run.positions());
+    claimed.iter().filter(is_told).take(STRANDED_RUNS).copied().collect()
+}
+
+fn send_stranded(cx: &mut Cx, conns: &[ConnId], stranded: Stranded) {
+    for (archive, runs) in stranded.into_iter().filter(|(_, runs)| !runs.is_empty()) {
+        in_lots(runs).into_iter().for_each(|runs| cx.send_all(conns, &Message::Stranded { archive, runs }));
     }
 }

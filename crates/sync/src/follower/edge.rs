@@ -70,7 +70,7 @@ impl Engine {
     }
 
     pub(crate) fn tick_follower(&mut self) {
-        self.follower.tick(cx!(self), &self.transfer);
+        self.follower.tick(cx!(self), &self.transfer, &self.uplink);
     }
 
     pub(crate) fn on_served(&mut self, conn: ConnId, number: u64) -> Handled {
@@ -81,6 +81,10 @@ impl Engine {
 impl Arrivals for Transfer {
     fn bulk_at(&self, conn: ConnId) -> Now {
         self.bulk_at(conn)
+    }
+
+    fn bulk_bytes(&self, conn: ConnId) -> u64 {
+        self.bulk_bytes(conn)
     }
 
     fn is_receiving_large(&self, conn: ConnId, lane: Lane) -> bool {

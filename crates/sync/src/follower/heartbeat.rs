@@ -4,7 +4,9 @@
 //! own monotonic clock. So neither a replay, a wrong clock nor a long pause makes a dead archive live.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
+use super::Load;
 use crate::cx::Cx;
 use crate::limits::HEARTBEAT;
 use crate::news::News;
@@ -21,7 +23,7 @@ pub(super) struct Heartbeats(BTreeMap<ConnId, Pulse>);
 struct Pulse {
     /// Each ping's number is random, so that it cannot be answered ahead of time.
     unanswered: VecDeque<(u32, Now)>,
-    pinged_at: Now,
+    next_ping: Now,
     /// When the latest ping that was answered was sent.
     answered: Option<Now>,
 }
@@ -32,7 +34,9 @@ impl Heartbeats {
         if pulse.unanswered.len() < UNANSWERED_PINGS {
             let number = cx.random_below(1 << 32) as u32;
             pulse.unanswered.push_back((number, cx.now));
-            pulse.pinged_at = cx.now;
+            // Not all at once, since each answer comes behind the changes to a have-list.
+            let early = Duration::from_millis(cx.random_below(HEARTBEAT.as_millis() as u64 / 4));
+            pulse.next_ping = cx.now + HEARTBEAT - early;
             cx.send(conn, &Message::Ping(number));
         }
     }
@@ -54,18 +58,18 @@ impl Heartbeats {
 
     pub fn ping_those_due(&mut self, cx: &mut Cx) {
         for (conn, open) in cx.conns.archives() {
-            let pinged_at = self.0.get(&conn).map_or(Now::ZERO, |pulse| pulse.pinged_at);
-            if cx.now >= pinged_at.max(open.opened_at) + HEARTBEAT {
+            if cx.now >= self.0.get(&conn).map_or(open.opened_at + HEARTBEAT, |pulse| pulse.next_ping) {
                 self.ping(cx, conn);
             }
         }
     }
 
     /// Ends the connections that have been silent for too long since a ping.
-    pub fn drop_the_silent(&self, cx: &mut Cx) {
+    pub fn drop_the_silent(&self, cx: &mut Cx, load: &Load) {
         for (conn, open) in cx.conns.archives() {
             let asked = self.0.get(&conn).and_then(|pulse| pulse.unanswered.front());
-            if asked.is_some_and(|&(_, at)| cx.now > at.max(open.heard_at) + open.patience()) {
+            let patience = load.patience(conn, open, cx.now);
+            if asked.is_some_and(|&(_, at)| cx.now > at.max(open.heard_at) + patience) {
                 cx.close(conn, false);
             }
         }

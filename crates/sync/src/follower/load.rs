@@ -4,16 +4,18 @@
 //! taking first copies fast, all hold back. And an archive that is falling behind the others, because
 //! its line is thin or it is refilling, sends its gateways elsewhere.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use blindmesh_roster::Role;
 
 use super::Claims;
-use crate::Now;
 use crate::cx::Cx;
-use crate::limits::{COPIES, HOUSEKEEPING};
+use crate::limits::{COPIES, HOUSEKEEPING, LIVE_FOR};
+use crate::line::Uplink;
+use crate::peers::Conn;
 use crate::wire::Message;
+use crate::{ConnId, Now};
 
 /// First copies at this rate make an archive busy. A fleet of radios comes nowhere near it.
 const BUSY_BYTES_PER_S: f64 = 13e6;
@@ -26,6 +28,8 @@ const BUSY_FOR: Duration = Duration::from_millis(750);
 /// The longest that spreading is held back at a stretch. That time is earned back at a fifth of the
 /// speed, so neither endless load nor a liar can starve it.
 const YIELD_FOR: Duration = Duration::from_secs(10);
+/// How long one `Full` holds good.
+const FULL_FOR: Duration = Duration::from_secs(20);
 /// An archive lags when it has less than most others had this long ago.
 const LAG: Duration = Duration::from_secs(2);
 /// A partner's receipt that usually takes this long points at our own line.
@@ -42,6 +46,9 @@ pub(crate) struct Load {
     /// How many objects most other archives claimed, at recent times.
     others: VecDeque<(Now, u64)>,
     is_lagging: bool,
+    /// When archives last said that their lines are full, and when we did.
+    full_at: BTreeMap<ConnId, Now>,
+    told_full_at: Option<Now>,
 }
 
 impl Load {
@@ -62,9 +69,40 @@ impl Load {
     pub fn is_lagging(&self) -> bool {
         self.is_lagging
     }
-}
 
-impl Load {
+    /// Whether an archive has lately had more to send than its line carries.
+    pub fn is_full(&self, conn: ConnId, now: Now) -> bool {
+        self.full_at.get(&conn).is_some_and(|&at| now < at + FULL_FOR)
+    }
+
+    pub fn is_ours_full(&self, now: Now) -> bool {
+        self.told_full_at.is_some_and(|at| now < at + FULL_FOR)
+    }
+
+    /// How long an archive may be silent while it owes us something. Where a line is full, silence is most
+    /// likely a wait or a lost packet, and starting again would only add to the load.
+    pub fn patience(&self, conn: ConnId, open: &Conn, now: Now) -> Duration {
+        let is_crowded = self.is_full(conn, now) || self.is_ours_full(now);
+        if is_crowded { open.patience().max(LIVE_FOR) } else { open.patience() }
+    }
+
+    pub fn on_full(&mut self, conn: ConnId, now: Now) {
+        self.full_at.insert(conn, now);
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.full_at.remove(&conn);
+    }
+
+    /// Tells our followers if our own line is full, and reminds them before they forget.
+    pub fn tell_if_full(&mut self, cx: &mut Cx, uplink: &Uplink, followers: &[ConnId]) {
+        let next = self.told_full_at.map_or(Now::ZERO, |at| at + FULL_FOR / 2);
+        if uplink.capacity().was_full_since(next) {
+            self.told_full_at = Some(cx.now);
+            cx.send_all(followers, &Message::Full);
+        }
+    }
+
     pub fn note_first_copy(&mut self, cx: &mut Cx, bytes: u64) {
         let ((rate, at), now) = (self.rate, cx.now);
         let rate = rate * (-(now - at).div_duration_f64(RATE_MEMORY)).exp();

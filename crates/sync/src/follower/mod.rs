@@ -46,7 +46,7 @@ use self::fetch::{Fetcher, Unserved, View};
 use self::forks::Overgrown;
 use self::have::{HaveList, length};
 use self::heartbeat::Heartbeats;
-use self::load::Load;
+pub(crate) use self::load::Load;
 use self::probe::Probes;
 use self::salvage::Salvager;
 pub(crate) use self::salvage::{FinishSalvage, Salvaged};
@@ -54,6 +54,7 @@ use self::scrub::Scrubber;
 use self::suspect::SuspectBytes;
 use crate::cx::Cx;
 use crate::limits::CENSUS;
+use crate::line::Uplink;
 use crate::news::News;
 use crate::refusal::Handled;
 use crate::wire::{Lane, Message, ProducerRuns, Reply};
@@ -63,6 +64,8 @@ use crate::{Answer, Config, ConnId, Keep, Nonce, Now, Refusal, lies};
 pub(crate) trait Arrivals {
     /// When a connection last brought any part of an answer.
     fn bulk_at(&self, conn: ConnId) -> Now;
+    /// How much a connection's answers have ever brought.
+    fn bulk_bytes(&self, conn: ConnId) -> u64;
     fn is_receiving_large(&self, conn: ConnId, lane: Lane) -> bool;
     /// Whether a large object of this producer has arrived, and is being hashed.
     fn is_finishing_for(&self, producer: MachineId) -> bool;
@@ -108,14 +111,14 @@ impl Follower {
         self.suspects.save(cx);
     }
 
-    pub fn tick(&mut self, cx: &mut Cx, arrivals: &dyn Arrivals) {
-        self.announcer.tick(cx, &self.claims);
+    pub fn tick(&mut self, cx: &mut Cx, arrivals: &dyn Arrivals, uplink: &Uplink) {
+        self.announcer.tick(cx, &self.claims, uplink.capacity().best_bytes_per_s());
         self.fetch(cx, arrivals, Fetcher::tick);
     }
 
     /// Looks at the slow deadlines. `relay_wait` is how long a partner's receipt usually takes.
-    pub fn keep_house(&mut self, cx: &mut Cx, relay_wait: Duration) {
-        self.heartbeats.drop_the_silent(cx);
+    pub fn keep_house(&mut self, cx: &mut Cx, relay_wait: Duration, uplink: &Uplink) {
+        self.heartbeats.drop_the_silent(cx, &self.load);
         self.refresh_liveness(cx);
         self.scrubber.tick(cx);
         self.salvager.tick(cx, &self.claims);
@@ -128,6 +131,7 @@ impl Follower {
         }
         self.probes.tick(cx);
         self.load.tick(cx, &self.claims, relay_wait, self.is_caught_up);
+        self.load.tell_if_full(cx, uplink, &self.announcer.census_takers(cx));
         self.watch_copies(cx);
         self.audits.tick(cx, &mut self.claims, &self.fetcher);
     }
@@ -156,6 +160,7 @@ impl Follower {
         self.announcer.on_closed(conn);
         self.heartbeats.on_closed(conn);
         self.probes.on_closed(conn);
+        self.load.on_closed(conn);
         self.fetcher.on_closed(conn);
     }
 
@@ -190,12 +195,12 @@ impl Follower {
             let has_shrunk = length(&runs) < length(list.runs(producer));
             list.set(producer, runs);
             self.announcer.on_changed(producer);
+            cx.wake_by(cx.now);
             if has_shrunk {
                 self.fetcher.reconsider_claims_of(cx, &self.claims, producer);
                 self.scrubber.hurry(cx);
             }
         }
-        self.announcer.tick(cx, &self.claims);
     }
 
     pub fn on_follow(&mut self, cx: &mut Cx, conn: ConnId, digest: Option<[u8; 32]>) -> Handled {
@@ -216,14 +221,14 @@ impl Follower {
         self.announcer.census_takers(cx)
     }
 
-    /// Tells our followers of every change so far, ahead of whatever is sent to them next.
-    pub fn announce(&mut self, cx: &mut Cx) {
-        self.announcer.announce(cx, &self.claims);
+    /// Tells a follower of every change so far, ahead of whatever is sent to it next.
+    pub fn announce_to(&mut self, cx: &mut Cx, conn: ConnId) {
+        self.announcer.announce_to(cx, &self.claims, conn);
     }
 
-    /// The digest of our list, once our followers have been sent all of it.
-    pub fn announced_digest(&mut self, cx: &mut Cx) -> [u8; 32] {
-        self.announce(cx);
+    /// The digest of our list, once a follower has been sent all of it.
+    pub fn announced_digest(&mut self, cx: &mut Cx, conn: ConnId) -> [u8; 32] {
+        self.announce_to(cx, conn);
         self.claims.list_of(cx.me()).map(HaveList::digest).unwrap_or_default()
     }
 
@@ -275,7 +280,7 @@ impl Follower {
     }
 
     pub fn on_ping(&mut self, cx: &mut Cx, conn: ConnId, number: u32) -> Handled {
-        self.announce(cx);
+        self.announce_to(cx, conn);
         cx.send(conn, &Message::Pong(number));
         Ok(())
     }
@@ -389,9 +394,18 @@ impl Follower {
         Ok(())
     }
 
-    /// Whether this archive has fallen behind the others.
-    pub fn is_lagging(&self) -> bool {
-        self.load.is_lagging()
+    pub fn on_full(&mut self, cx: &Cx, conn: ConnId) -> Handled {
+        self.load.on_full(conn, cx.now);
+        Ok(())
+    }
+
+    pub fn on_later(&mut self, cx: &mut Cx, conn: ConnId, number: u64) -> Handled {
+        self.fetcher.on_later(cx, conn, number);
+        Ok(())
+    }
+
+    pub fn load(&self) -> &Load {
+        &self.load
     }
 
     /// Whether a live archive claims a position in a run that we have yet to fetch or compare.

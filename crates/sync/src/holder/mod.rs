@@ -29,7 +29,8 @@ use visits::Visits;
 
 use crate::ConnId;
 use crate::cx::Cx;
-use crate::follower::Claims;
+use crate::follower::{Claims, Load};
+use crate::line::Uplink;
 use crate::transfer::{Stored, Transfer};
 
 #[derive(Default)]
@@ -49,8 +50,8 @@ pub(crate) struct View<'a> {
     pub transfer: &'a Transfer,
     /// For how long the disk has been at the present commit.
     pub committing_for: Duration,
-    /// Whether we have fallen behind the other archives.
-    pub is_lagging: bool,
+    pub uplink: &'a Uplink,
+    pub load: &'a Load,
 }
 
 /// Who wants our receipt for a batch.

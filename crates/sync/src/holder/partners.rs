@@ -40,7 +40,8 @@ impl VerifyReceipt {
 }
 
 impl Relay {
-    /// Prefers one that is prompt, then one that has it already, then one at another site.
+    /// Prefers one that is prompt, then one that has it already, then one at another site, then one
+    /// whose line has room.
     fn next_partner(&self, cx: &Cx, view: View, will_sign: bool) -> Option<(ConnId, bool)> {
         let signed = self.receipts.iter().map(VerifiedReceipt::signer);
         let awaited = self.awaited.keys().filter_map(|&conn| Some(cx.conns.get(conn)?.peer));
@@ -59,7 +60,7 @@ impl Relay {
             let is_last_choice = cx.now < conn.shunned_until || !view.claims.counts(conn.peer);
             let affinity = affinity(self.batch.producer, conn.peer);
             (has_it || self.held).then_some((
-                (is_last_choice, !has_it, shares_site(conn.peer), affinity),
+                (is_last_choice, !has_it, shares_site(conn.peer), view.load.is_full(id, cx.now), affinity),
                 id,
                 has_it,
             ))
@@ -71,6 +72,12 @@ impl Relay {
     fn push_to(&mut self, cx: &mut Cx, view: View, partner: ConnId) {
         if self.held && self.pushed.insert(partner) && view.transfer.can_push(partner) {
             cx.tell(News::Push { conn: partner, batch: self.batch, size: self.size });
+            // It takes the place of a late one, so giving up adds no load.
+            for &conn in self.pushed.iter().filter(|conn| !self.awaited.contains_key(conn)) {
+                if view.transfer.pushed_bytes(conn, self.batch) == Some(0) {
+                    cx.tell(News::Unpush { conn, batch: self.batch });
+                }
+            }
         } else {
             self.awaited.remove(&partner);
         }
@@ -89,7 +96,7 @@ impl Holder {
         let Some(relay) = self.relays.get_mut(&id) else { return };
         while let Some((partner, has_it)) = relay.next_partner(cx, view, relay.held && is_disk_prompt) {
             relay.asked.insert(partner);
-            relay.awaited.insert(partner, cx.now);
+            relay.awaited.insert(partner, (cx.now, cx.now));
             if has_it {
                 cx.send(partner, &Message::Attest(relay.batch));
             } else {
@@ -157,7 +164,7 @@ impl Holder {
     ) {
         let Some(relay) = self.relays.get_mut(&id) else { return };
         let is_first = relay.receipts.iter().all(|earlier| earlier.signer() == cx.me());
-        if let Some(asked_at) =
+        if let Some((asked_at, _)) =
             relay.awaited.remove(&conn).filter(|_| is_first && relay.size < PARTNER_BYTES_PER_S)
         {
             self.usual_wait = (7 * self.usual_wait + (cx.now - asked_at)) / 8;
@@ -172,8 +179,17 @@ impl Holder {
     pub(super) fn give_up_on_late_partners(&mut self, cx: &mut Cx, view: View, id: BatchId) {
         let (now, patience) = (cx.now, self.patience());
         let Some(relay) = self.relays.get_mut(&id) else { return };
-        let patience = patience + Duration::from_millis(relay.size / (PARTNER_BYTES_PER_S / 1000));
-        for (conn, _) in relay.awaited.extract_if(.., |_, &mut asked_at| now > asked_at + patience) {
+        let bytes_per_s = PARTNER_BYTES_PER_S.min(view.uplink.capacity().best_bytes_per_s() / 2);
+        let patience = patience + Duration::from_millis(1000 * relay.size / bytes_per_s);
+        // A wait for our own line is not a partner's fault, and asking another would not shorten it.
+        if view.load.is_ours_full(now) {
+            for (&conn, (_, since)) in &mut relay.awaited {
+                if !view.uplink.is_stalled(conn) && view.transfer.pushed_bytes(conn, relay.batch).is_some() {
+                    *since = now;
+                }
+            }
+        }
+        for (conn, _) in relay.awaited.extract_if(.., |_, &mut (_, since)| now > since + patience) {
             cx.counters.hedges += 1;
             cx.shun(conn);
         }

@@ -1,8 +1,8 @@
 //! The first archive's job: getting three receipts for a publisher that uploads only once.
 //!
 //! It sends the batch to two partners at the same time, before its own fsync. A partner that is late
-//! is not waited for: another is asked as well. That wastes nothing, since every archive needs the
-//! batch in the end.
+//! is not waited for: another is asked as well, and whatever is still unsent at the third receipt is
+//! withdrawn.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,8 +32,8 @@ pub(super) struct Relay {
     pub receipts: Vec<VerifiedReceipt>,
     /// How many of those the publisher has been sent.
     reported: usize,
-    /// Partners that we are counting on, and since when.
-    pub awaited: BTreeMap<ConnId, Now>,
+    /// Partners that we are counting on: when each was asked, and since when it is up to the partner.
+    pub awaited: BTreeMap<ConnId, (Now, Now)>,
     /// Partners that were asked, and those that were sent the batch.
     pub asked: BTreeSet<ConnId>,
     pub pushed: BTreeSet<ConnId>,
@@ -165,7 +165,15 @@ impl Holder {
     }
 
     pub fn end_relay(&mut self, cx: &mut Cx, id: BatchId, last_word: Option<Message>) {
-        let Some(Relay { publisher, receipts, .. }) = self.relays.remove(&id) else { return };
+        let Some(relay) = self.relays.remove(&id) else { return };
+        let Relay { batch, publisher, receipts, mut pushed, .. } = relay;
+        if receipts.len() >= COPIES {
+            // Those that were late can fetch it, from whoever has room.
+            pushed.retain(|&conn| {
+                cx.conns.get(conn).is_some_and(|open| receipts.iter().all(|it| it.signer() != open.peer))
+            });
+            pushed.into_iter().for_each(|conn| cx.tell(News::Unpush { conn, batch }));
+        }
         let Some(publisher) = publisher else { return cx.tell(News::Relayed(id, receipts)) };
         if let Some(visitor) = self.visits.visitor(cx, publisher) {
             visitor.relays -= 1;

@@ -30,7 +30,8 @@ impl Scene {
     /// Calls the holder, and hands back the outcomes of its jobs.
     fn call(&mut self, call: impl FnOnce(&mut Holder, &mut Cx, View)) {
         let Self { kit, holder, claims, transfer, .. } = self;
-        let view = View { claims, transfer, committing_for: Duration::ZERO, is_lagging: false };
+        let (uplink, load) = (&Default::default(), &Default::default());
+        let view = View { claims, transfer, committing_for: Duration::ZERO, uplink, load };
         call(holder, &mut kit.cx(), view);
         for outcome in kit.run_jobs() {
             match outcome {

@@ -144,7 +144,7 @@ impl Holder {
         let challengers = self.visits.visitors.iter().filter(|(_, visitor)| visitor.challenge.is_some());
         let challengers: Vec<_> = challengers.map(|(&conn, _)| conn).collect();
         // A queue is an excuse only if it can move, and would be as long elsewhere.
-        let is_excuse = cx.conns.archives().count() >= COPIES - 1 && !view.is_lagging;
+        let is_excuse = cx.conns.archives().count() >= COPIES - 1 && !view.load.is_lagging();
         let uncleared = self.visits.visitors.values().filter(|visitor| visitor.lacks_quorum()).count();
         let queue = if is_excuse { self.relays.len() + uncleared } else { 0 };
         challengers.into_iter().for_each(|conn| self.gather_answers(cx, conn));
@@ -171,7 +171,7 @@ impl Visitor {
         if !(is_queued || open.heard_at > told_at && is_arriving()) {
             return None;
         }
-        if view.is_lagging && !std::mem::replace(&mut self.is_warned, true) {
+        if view.load.is_lagging() && !std::mem::replace(&mut self.is_warned, true) {
             return Some(Message::Crowded);
         }
         // Its wait began when the queue was longest, so a shorter one is no news.

@@ -88,7 +88,7 @@ impl Engine {
     }
 
     pub(crate) fn on_challenge(&mut self, conn: ConnId, nonce: Nonce, with_list: bool) -> Handled {
-        let list = with_list.then(|| self.follower.announced_digest(cx!(self)));
+        let list = with_list.then(|| self.follower.announced_digest(cx!(self), conn));
         self.send(conn, &Message::Answer(Answer::sign(&self.signer, nonce, self.roster.heads(), list)));
         Ok(())
     }

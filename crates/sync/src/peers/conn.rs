@@ -207,12 +207,13 @@ impl Engine {
     }
 
     /// A connection that was closed with a flush still has its last messages here.
-    pub(crate) fn take_control(&mut self, conn: ConnId, out: &mut Vec<u8>) {
+    /// Appends whole control messages, up to the one that reaches `max_bytes`.
+    pub(crate) fn take_control(&mut self, conn: ConnId, out: &mut Vec<u8>, max_bytes: usize) {
         if self.out.is_overflowing(conn) {
             return self.close(conn, false);
         }
         let was_paused = !self.wants_input(conn);
-        out.extend(self.out.take_queue(conn));
+        self.out.take_frames(conn, out, max_bytes);
         if was_paused && self.wants_input(conn) {
             self.wake(conn);
         }

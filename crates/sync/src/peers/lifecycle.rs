@@ -103,7 +103,8 @@ impl Engine {
         }
         self.follower.on_closed(cx!(self), id, conn.peer);
         self.redial_later(&conn);
-        self.transfer.on_closed(cx!(self), id);
+        self.transfer.on_closed(id);
+        self.uplink.on_closed(cx!(self), id);
         self.publisher.on_closed(cx!(self), id, conn.peer);
         self.holder.on_closed(cx!(self), holder_view!(self), id);
         self.queries.on_closed(cx!(self), id);

@@ -4,11 +4,10 @@
 //! bytes are unverified, and wait in memory or in a spool file.
 //!
 //! `receive` and `staging` take the bytes in, and `accept` checks and stores them. `send` reads parcels
-//! out of the store, in the order that `precedence` sets. `forward` passes on what is still arriving.
+//! out of the store. `forward` passes on what is still arriving.
 
 mod accept;
 mod forward;
-mod precedence;
 mod receive;
 mod send;
 mod staging;
@@ -21,7 +20,6 @@ use accept::Arrival;
 pub(crate) use accept::{HashLarge, Hashed, Stored, VerifiedParcel, VerifyParcel};
 use blindmesh_seal::Batch;
 use blindmesh_store::Bodies;
-use precedence::Precedence;
 use receive::Inbound;
 use send::Outbound;
 pub(crate) use send::ResumePoint;
@@ -36,7 +34,6 @@ pub(crate) struct Transfer {
     inbound: BTreeMap<ConnId, Inbound>,
     outbound: BTreeMap<ConnId, Outbound>,
     staging: Staging,
-    precedence: Precedence,
     /// Parcels that cannot be stored until the disk has been read, and how long they may wait.
     cold: Vec<(Arrival, Bodies, Now)>,
 }
@@ -44,8 +41,8 @@ pub(crate) struct Transfer {
 impl Transfer {
     /// `store` is asked which large objects had begun to arrive before the restart.
     pub fn new(store: &blindmesh_store::Store) -> Self {
-        let (inbound, outbound, precedence, cold) = Default::default();
-        Self { inbound, outbound, staging: Staging::new(store.spools()), precedence, cold }
+        let (inbound, outbound, cold) = Default::default();
+        Self { inbound, outbound, staging: Staging::new(store.spools()), cold }
     }
 
     /// Goes on with whatever was waiting for the disk.
@@ -55,11 +52,10 @@ impl Transfer {
     }
 
     /// Keeps what had arrived of the connection's parcels, for their senders to resume from.
-    pub fn on_closed(&mut self, cx: &mut Cx, conn: ConnId) {
+    pub fn on_closed(&mut self, conn: ConnId) {
         let lanes = self.inbound.remove(&conn).into_iter().flat_map(|inbound| inbound.lanes);
         lanes.flatten().for_each(|staged| self.staging.keep(staged));
         self.outbound.remove(&conn);
-        self.precedence.on_closed(cx, conn);
     }
 }
 

@@ -31,13 +31,14 @@ pub(super) struct Inbound {
     pub finishing: usize,
     received: u64,
     bulk_at: Now,
+    bulk_bytes: u64,
 }
 
 impl Inbound {
     pub fn count(&mut self, lane: Lane, bytes: usize, now: Now) {
         self.received += bytes as u64;
         if lane == Lane::Bulk {
-            self.bulk_at = now;
+            (self.bulk_at, self.bulk_bytes) = (now, self.bulk_bytes + bytes as u64);
         }
     }
 
@@ -81,6 +82,11 @@ impl Transfer {
     /// When a connection's bulk lane last moved.
     pub fn bulk_at(&self, conn: ConnId) -> Now {
         self.inbound.get(&conn).map_or(Now::ZERO, |inbound| inbound.bulk_at)
+    }
+
+    /// How much the bulk lane has ever brought.
+    pub fn bulk_bytes(&self, conn: ConnId) -> u64 {
+        self.inbound.get(&conn).map_or(0, |inbound| inbound.bulk_bytes)
     }
 
     pub fn wants_input(&self, conn: ConnId) -> bool {

@@ -1,24 +1,29 @@
 //! Sending parcels from the store. A queue holds only references: bytes are read as the socket takes them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, BatchRef, CapsuleId, LARGE_OBJECT_BYTES, MachineId};
 use blindmesh_store::{Error, Shelf};
+use bytes::Bytes;
 
 use super::Transfer;
 use crate::cx::Cx;
 use crate::keys::keyed;
 use crate::limits::{
-    ARCHIVE_RESUME_HINTS, DATA_FRAME_BYTES, LANE_BATCHES, REMEMBERED_CAPSULES, RESUME_HINTS, WANT_BATCHES,
-    WANT_BYTES,
+    ARCHIVE_RESUME_HINTS, BOOKED_AHEAD, DATA_FRAME_BYTES, LANE_BATCHES, REMEMBERED_CAPSULES, RESUME_HINTS,
+    WANT_BATCHES, WANT_BYTES,
 };
+use crate::line::{Priority, Uplink};
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::wire::{self, Contents, Lane, Message, Want};
 use crate::{ConnId, Now, Refusal, lies};
 
 const READ_AHEAD_BATCHES: usize = 8;
+/// A turn may end in a frame of this size, however little of it is left.
+const LEAST_DATA_BYTES: usize = 1 << 10;
 
 /// The sending side of a connection.
 #[derive(Default)]
@@ -41,12 +46,14 @@ pub(crate) struct ResumePoint {
 
 #[derive(Default)]
 struct Queue {
-    items: VecDeque<Item>,
-    /// The first item's batch, and how much of its bodies has gone.
-    open: Option<(Batch, u64)>,
+    /// Each item, and about how much it is.
+    items: VecDeque<(Item, u64)>,
+    bytes: u64,
+    /// The first item, if it has begun.
+    open: Option<Open>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Item {
     Parcel(BatchRef),
     /// The batch without its bodies.
@@ -54,10 +61,40 @@ enum Item {
     Served(u64),
 }
 
+struct Open {
+    batch: Batch,
+    /// How much of its bodies has gone.
+    sent: u64,
+    /// What has been read of the rest.
+    unsent: Bytes,
+}
+
 impl Queue {
+    fn push(&mut self, item: Item, bytes: u64) {
+        self.items.push_back((item, bytes));
+        self.bytes += bytes;
+    }
+
+    fn remove(&mut self, places: Range<usize>) {
+        self.bytes -= self.items.drain(places).map(|(_, bytes)| bytes).sum::<u64>();
+    }
+
+    /// Drops items that are no longer wanted. One that has begun is finished, unless that would take long.
+    fn withdraw(&mut self, mut places: Range<usize>) -> Option<Open> {
+        let has_begun = places.contains(&0) && self.open.is_some();
+        let aborted = self.open.take_if(|open| has_begun && open.batch.is_large());
+        places.start += usize::from(has_begun && aborted.is_none());
+        self.remove(places);
+        aborted
+    }
+
+    fn unsent_bytes(&self) -> u64 {
+        self.bytes.saturating_sub(self.open.as_ref().map_or(0, |open| open.sent))
+    }
+
     /// Asks the store for the next few batches too, so that it fetches them together.
     fn read_ahead(&self, cx: &mut Cx) {
-        for item in self.items.iter().skip(1).take(READ_AHEAD_BATCHES) {
+        for (item, _) in self.items.iter().skip(1).take(READ_AHEAD_BATCHES) {
             if let Item::Parcel(batch) | Item::Listing(batch) = item {
                 // Whatever is wrong with it comes out when its turn comes.
                 cx.store.batch(batch).ok();
@@ -94,35 +131,81 @@ impl Transfer {
         let is_large = batch.count == 1 && size > LARGE_OBJECT_BYTES;
         let lane = if is_large { Lane::UrgentLarge } else { Lane::Urgent };
         if cx.conns.get(conn).is_some() && self.can_push(conn) {
-            self.outbound.entry(conn).or_default().lanes[lane as usize].items.push_back(Item::Parcel(batch));
+            self.outbound.entry(conn).or_default().lanes[lane as usize].push(Item::Parcel(batch), size);
             cx.wake(conn);
         }
     }
 
-    pub fn on_want(&mut self, cx: &mut Cx, conn: ConnId, want: Want) -> Handled {
+    /// How much of a batch a partner has been sent, if some of it is still waiting.
+    pub fn pushed_bytes(&self, conn: ConnId, batch: BatchRef) -> Option<u64> {
+        self.outbound.get(&conn)?.lanes[..Lane::Bulk as usize].iter().find_map(|queue| {
+            let place = queue.items.iter().position(|&(item, _)| item == Item::Parcel(batch))?;
+            Some(queue.open.as_ref().filter(|_| place == 0).map_or(0, |open| open.sent))
+        })
+    }
+
+    /// A partner need no longer be sent a batch.
+    pub fn unpush(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef) {
+        let Some(outbound) = self.outbound.get_mut(&conn) else { return };
+        for lane in [Lane::Urgent, Lane::UrgentLarge] {
+            let queue = &mut outbound.lanes[lane as usize];
+            let place = queue.items.iter().position(|&(item, _)| item == Item::Parcel(batch));
+            if place.and_then(|place| queue.withdraw(place..place + 1)).is_some() {
+                cx.send(conn, &Message::Abort(lane));
+            }
+        }
+    }
+
+    /// What is waiting to be sent with at least this priority, to peers that are taking it.
+    pub fn backlog_bytes(&self, uplink: &Uplink, priority: Priority) -> u64 {
+        let lanes = if priority == Priority::Urgent { Lane::Bulk as usize } else { Lane::ALL.len() };
+        let moving = self.outbound.iter().filter(|&(&conn, it)| it.is_sending() && !uplink.is_stalled(conn));
+        moving.flat_map(|(_, outbound)| &outbound.lanes[..lanes]).map(Queue::unsent_bytes).sum()
+    }
+
+    /// Whether a further request would have to wait long for the line.
+    pub fn is_booked_up(&self, uplink: &Uplink) -> bool {
+        self.backlog_bytes(uplink, Priority::Bulk) > booked_ahead_bytes(uplink)
+    }
+
+    pub fn on_want(&mut self, cx: &mut Cx, uplink: &Uplink, conn: ConnId, want: Want) -> Handled {
         let Want { number, producer, run, positions, newest_first, bodies, max_bytes } = want;
         if cx.role != Role::Archive && producer != cx.me() || positions.is_empty() {
             return Err(Refusal::Unexpected);
         }
-        let items = &mut self.outbound.entry(conn).or_default().lanes[Lane::Bulk as usize].items;
-        if items.len() >= LANE_BATCHES {
+        let queue = &mut self.outbound.entry(conn).or_default().lanes[Lane::Bulk as usize];
+        if queue.items.len() >= LANE_BATCHES {
             return Err(Refusal::TooMuch);
         }
         let found = cx.store.chain(Shelf::Held, producer, &run, positions, newest_first, WANT_BATCHES);
-        let mut budget = if cx.frugal { 0 } else { max_bytes.min(WANT_BYTES) };
+        let mut budget =
+            if cx.frugal { 0 } else { max_bytes.min(WANT_BYTES).min(booked_ahead_bytes(uplink)) };
         for (batch, size) in found.unwrap_or_default() {
             if budget == 0 {
                 break;
             }
-            items.push_back(if bodies { Item::Parcel(batch) } else { Item::Listing(batch) });
-            budget = budget.saturating_sub(if bodies { size } else { size.min(u64::from(batch.count) << 8) });
+            let bytes = if bodies { size } else { size.min(u64::from(batch.count) << 8) };
+            queue.push(if bodies { Item::Parcel(batch) } else { Item::Listing(batch) }, bytes);
+            budget = budget.saturating_sub(bytes);
         }
-        items.push_back(Item::Served(number));
+        queue.push(Item::Served(number), 0);
         cx.wake(conn);
         Ok(())
     }
 
-    /// Has every connection try again that has parcels waiting, for cold bytes or behind a relay.
+    pub fn on_withdraw(&mut self, cx: &mut Cx, conn: ConnId, number: u64) -> Handled {
+        let Some(outbound) = self.outbound.get_mut(&conn) else { return Ok(()) };
+        let queue = &mut outbound.lanes[Lane::Bulk as usize];
+        if let Some(end) = queue.items.iter().position(|&(item, _)| item == Item::Served(number)) {
+            let earlier = queue.items.range(..end).rposition(|(item, _)| matches!(item, Item::Served(_)));
+            if queue.withdraw(earlier.map_or(0, |place| place + 1)..end).is_some() {
+                cx.send(conn, &Message::Abort(Lane::Bulk));
+            }
+        }
+        Ok(())
+    }
+
+    /// Has every connection try again that has parcels waiting, in case it was for cold bytes.
     pub(super) fn retry(&self, cx: &mut Cx) {
         self.outbound
             .iter()
@@ -130,24 +213,38 @@ impl Transfer {
             .for_each(|(&conn, _)| cx.wake(conn));
     }
 
-    /// Appends parcels until `out` reaches `limit`.
-    pub fn transmit(&mut self, cx: &mut Cx, peer: Peer, out: &mut Vec<u8>, limit: usize) {
-        let start = out.len();
-        self.transmit_lane(cx, peer, Lane::Urgent, out, limit);
-        self.precedence.note_transmit(cx, peer.conn, out.len() > start);
-        self.transmit_lane(cx, peer, Lane::UrgentLarge, out, limit);
-        self.transmit_forwards(cx, peer, out, limit);
-        self.transmit_lane(cx, peer, Lane::Bulk, out, limit);
+    /// The priority of what a connection has to send next, if it has anything.
+    pub fn priority(&self, conn: ConnId) -> Option<Priority> {
+        let outbound = self.outbound.get(&conn)?;
+        let first = Lane::ALL.into_iter().find(|&lane| !outbound.lanes[lane as usize].items.is_empty());
+        match first {
+            Some(Lane::Bulk) | None if !outbound.turns.is_empty() => Some(Priority::Urgent),
+            Some(Lane::Bulk) => Some(Priority::Bulk),
+            urgent => urgent.map(|_| Priority::Urgent),
+        }
+    }
+
+    /// Appends parcels of at least this priority, until `out` reaches `limit`.
+    pub fn transmit(&mut self, cx: &mut Cx, peer: Peer, priority: Priority, out: &mut Vec<u8>, limit: usize) {
+        if priority >= Priority::Urgent {
+            self.transmit_lane(cx, peer, Lane::Urgent, out, limit);
+            self.transmit_lane(cx, peer, Lane::UrgentLarge, out, limit);
+            self.transmit_forwards(cx, peer, out, limit);
+        }
+        if priority == Priority::Bulk {
+            self.transmit_lane(cx, peer, Lane::Bulk, out, limit);
+        }
     }
 
     fn transmit_lane(&mut self, cx: &mut Cx, peer: Peer, lane: Lane, out: &mut Vec<u8>, limit: usize) {
-        if let Some(outbound) = self.outbound.get_mut(&peer.conn)
-            && !outbound.lanes[lane as usize].items.is_empty()
-            && (lane != Lane::Bulk || self.precedence.may_send_bulk(cx, peer.conn))
-        {
-            while out.len() < limit && outbound.step(cx, peer, lane, out) {}
+        if let Some(outbound) = self.outbound.get_mut(&peer.conn) {
+            while outbound.step(cx, peer, lane, out, limit) {}
         }
     }
+}
+
+fn booked_ahead_bytes(uplink: &Uplink) -> u64 {
+    uplink.capacity().bytes_per_s() * BOOKED_AHEAD.as_millis() as u64 / 1000
 }
 
 impl Outbound {
@@ -184,10 +281,11 @@ impl Outbound {
     }
 
     /// Takes one step in a lane. False if it has none to take.
-    fn step(&mut self, cx: &mut Cx, peer: Peer, lane: Lane, out: &mut Vec<u8>) -> bool {
-        let Some(&item) = self.lanes[lane as usize].items.front() else { return false };
+    fn step(&mut self, cx: &mut Cx, peer: Peer, lane: Lane, out: &mut Vec<u8>, limit: usize) -> bool {
+        let Some(&(item, _)) = self.lanes[lane as usize].items.front() else { return false };
         let is_done = match item {
-            Item::Parcel(batch) => self.continue_parcel(cx, peer, lane, batch, out),
+            Item::Parcel(_) | Item::Listing(_) if out.len() >= limit => return false,
+            Item::Parcel(batch) => self.continue_parcel(cx, peer, lane, batch, out, limit),
             Item::Listing(batch) => {
                 cx.store.batch(&batch).and_then(|batch| self.end_parcel(cx, peer, lane, &batch, out))
             }
@@ -209,7 +307,7 @@ impl Outbound {
             Err(_) if queue.open.take().is_some() => wire::put_message(out, &Message::Abort(lane)),
             Err(_) => {}
         }
-        queue.items.pop_front();
+        queue.remove(0..1);
         true
     }
 
@@ -221,35 +319,38 @@ impl Outbound {
         lane: Lane,
         batch: BatchRef,
         out: &mut Vec<u8>,
+        limit: usize,
     ) -> Result<bool, Error> {
-        let (signed, mut sent) = match self.lanes[lane as usize].open.clone() {
+        let open = match self.lanes[lane as usize].open.take() {
             Some(open) => open,
             None => self.offer(cx, lane, batch, out)?,
         };
-        if sent < signed.body_bytes() {
-            let bytes = lies::about_bodies(cx.store.bodies(&batch, sent, LARGE_OBJECT_BYTES as usize)?);
-            bytes.chunks(DATA_FRAME_BYTES).for_each(|chunk| wire::put_data(out, lane, chunk));
-            sent += bytes.len() as u64;
-            self.lanes[lane as usize].open = Some((signed.clone(), sent));
+        let open = self.lanes[lane as usize].open.insert(open);
+        if open.sent < open.batch.body_bytes() {
+            if open.unsent.is_empty() {
+                open.unsent =
+                    lies::about_bodies(cx.store.bodies(&batch, open.sent, LARGE_OBJECT_BYTES as usize)?);
+            }
+            let room = limit.saturating_sub(out.len()).clamp(LEAST_DATA_BYTES, DATA_FRAME_BYTES);
+            let bytes = open.unsent.split_to(room.min(open.unsent.len()));
+            wire::put_data(out, lane, &bytes);
+            open.sent += bytes.len() as u64;
         }
-        if sent < signed.body_bytes() { Ok(false) } else { self.end_parcel(cx, peer, lane, &signed, out) }
+        if open.sent < open.batch.body_bytes() {
+            return Ok(false);
+        }
+        let signed = open.batch.clone();
+        self.end_parcel(cx, peer, lane, &signed, out)
     }
 
-    fn offer(
-        &mut self,
-        cx: &mut Cx,
-        lane: Lane,
-        batch: BatchRef,
-        out: &mut Vec<u8>,
-    ) -> Result<(Batch, u64), Error> {
+    fn offer(&mut self, cx: &mut Cx, lane: Lane, batch: BatchRef, out: &mut Vec<u8>) -> Result<Open, Error> {
         let signed = cx.store.batch(&batch)?;
         let contents = Contents::of(&signed);
         let ResumePoint { offset, owner } = self.resume_at(contents);
         // Only an archive may write under another's name.
         let producer = owner.filter(|_| cx.role == Role::Archive).or(Some(batch.producer));
         wire::put_message(out, &Message::Offer { lane, contents, offset, producer });
-        self.lanes[lane as usize].open = Some((signed.clone(), offset));
-        Ok((signed, offset))
+        Ok(Open { batch: signed, sent: offset, unsent: Bytes::new() })
     }
 
     fn end_parcel(

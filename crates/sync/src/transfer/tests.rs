@@ -63,7 +63,7 @@ impl Scene {
 
     fn redial(&mut self) {
         self.kit.disconnect(self.gateway.conn);
-        self.transfer.on_closed(&mut self.kit.cx(), self.gateway.conn);
+        self.transfer.on_closed(self.gateway.conn);
         self.gateway = self.kit.peer(GATEWAYS[0]);
     }
 
@@ -121,7 +121,7 @@ fn a_batch_leaves_after_its_bodies_and_its_capsule_goes_only_once() {
     let (partner, mut out) = (kit.peer(ARCHIVES[1]), Vec::new());
     sample.put(&mut kit.store);
     (0..2).for_each(|_| transfer.push(&mut kit.cx(), partner.conn, sample.batch.reference(), 1_000));
-    transfer.transmit(&mut kit.cx(), partner, &mut out, usize::MAX);
+    transfer.transmit(&mut kit.cx(), partner, crate::line::Priority::Bulk, &mut out, usize::MAX);
     let kinds = frames(&out).into_iter().map(|frame| match frame {
         Frame::Message(Message::Offer { .. }) => "offer",
         Frame::Message(Message::Capsule(_)) => "capsule",

@@ -71,6 +71,15 @@ pub fn split_frame(buffer: &mut BytesMut) -> Result<Option<Bytes>, Refusal> {
     Ok(Some(buffer.split_to(length).freeze()))
 }
 
+/// The length of the first of our own frames, up to the one that reaches `max_bytes`.
+pub(crate) fn frames_reaching(frames: &[u8], max_bytes: usize) -> usize {
+    let mut end = 0;
+    while let Some(&[a, b, c]) = frames[end..].first_chunk().filter(|_| end < max_bytes) {
+        end += LENGTH_BYTES + u32::from_be_bytes([0, a, b, c]) as usize;
+    }
+    end
+}
+
 /// Appends a control message.
 pub fn put_message(out: &mut Vec<u8>, message: &Message) {
     put_frame(out, KIND_MESSAGE, |out| minicbor::encode(message, out).expect("a Vec takes any write"));

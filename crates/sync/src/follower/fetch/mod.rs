@@ -4,28 +4,28 @@
 //! A producer has one request open, so that none starves another. Only while there are requests to spare
 //! is a long gap cut into stripes, for several archives at once. No two overlap: each byte comes once.
 //!
-//! `schedule` gives a producer its turn and a source, and `choose` says what to ask for. `throttle` sets a pace.
+//! `schedule` gives a producer its turn, `choose` says what to ask for and `source` whom, and `request` sees
+//! it through. No more is asked for than our line carries, and `throttle` may set a slower pace still.
 
 mod choose;
+mod request;
 mod schedule;
+mod source;
 mod throttle;
-mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
-use std::time::Duration;
 
-use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 
+use self::request::{ObjectSize, Request};
+use self::source::Source;
 use self::throttle::Throttle;
-use self::window::Window;
 use super::need::{Need, Ours};
 use super::{Arrivals, Claims, Load, SuspectBytes};
 use crate::cx::Cx;
-use crate::limits::{RELAY_GRACE, SHUN, STRIPES, WANT_TIMEOUT, WANTS};
-use crate::wire::Lane;
+use crate::limits::{STRIPES, WANTS};
+use crate::line::Capacity;
 use crate::{ConnId, Now};
 
 #[derive(Default)]
@@ -40,7 +40,9 @@ pub(crate) struct Fetcher {
     next_reconsidering: Now,
     /// By producer and number.
     open: BTreeMap<(MachineId, u64), Request>,
-    window: Window,
+    /// Our line, inwards.
+    line: Capacity,
+    object_size: ObjectSize,
     throttle: Throttle,
     sources: BTreeMap<ConnId, Source>,
     /// What each connected publisher could send again, and when it said so.
@@ -70,15 +72,6 @@ pub(super) struct Unserved {
     pub position: u64,
 }
 
-/// A peer that we have asked.
-#[derive(Default)]
-struct Source {
-    /// When it last ended an answer.
-    served_at: Now,
-    /// Whose batch we chose not to take from the answer that is arriving. That is not its fault.
-    declined: Option<MachineId>,
-}
-
 struct Pending {
     /// Archives whose claims we have not found to be all ours.
     claimers: BTreeSet<MachineId>,
@@ -89,15 +82,10 @@ struct Pending {
     fruitless: BTreeMap<MachineId, Now>,
     /// How many objects the last answer brought, if it had no room for all that were asked for.
     stride: Option<u64>,
-}
-
-struct Request {
-    conn: ConnId,
-    at: Now,
-    positions: Range<u64>,
-    /// How much the shelf had there when we asked.
-    before: u64,
-    copies: usize,
+    /// Since when our requests have been put off, and brought nothing.
+    put_off_since: Option<Now>,
+    /// How many requests took too long.
+    withdrawals: u32,
 }
 
 /// What to ask for next, and how many live copies it has.
@@ -134,8 +122,7 @@ impl Fetcher {
     /// How many more requests a producer may have.
     fn spare_requests(&self, producer: MachineId) -> usize {
         let is_long = self.pending.get(&producer).is_some_and(|pending| pending.stride.is_some());
-        let allowed =
-            if is_long { (self.window.requests() / self.pending.len()).clamp(1, STRIPES) } else { 1 };
+        let allowed = if is_long { (WANTS / self.pending.len()).clamp(1, STRIPES) } else { 1 };
         allowed.saturating_sub(self.open_for(producer).count())
     }
 
@@ -147,11 +134,11 @@ impl Fetcher {
             scarce: None,
             fruitless,
             stride: None,
+            put_off_since: None,
+            withdrawals: 0,
         })
     }
-}
 
-impl Fetcher {
     pub fn consider_claim(&mut self, cx: &mut Cx, claims: &Claims, archive: MachineId, producer: MachineId) {
         let is_news = claims.runs(archive, producer) != Ours::of(cx, producer).runs();
         if is_news && archive != cx.me() && cx.is_writer(producer) {
@@ -198,68 +185,6 @@ impl Fetcher {
         cx.wake_by(if self.ranked.is_empty() { self.next_ranking } else { cx.now });
     }
 
-    pub fn on_served(&mut self, cx: &mut Cx, view: &View, conn: ConnId, number: u64) {
-        let Some(open) = cx.conns.get(conn) else { return };
-        let source = self.sources.entry(conn).or_default();
-        source.served_at = cx.now;
-        let declined = source.declined.take();
-        let served =
-            self.open.extract_if(.., |&(_, of), request| request.conn == conn && of == number).next();
-        let Some(((producer, _), Request { at, positions, before, .. })) = served else { return };
-        let gained = Ours::of(cx, producer).count_within(&positions).saturating_sub(before);
-        let has_gained = gained > 0 || view.arrivals.is_finishing_for(producer);
-        let is_radio = cx.role == Role::Gateway || !open.is_archive();
-        let (now, peer) = (cx.now, open.peer);
-        let allowance = Window::allowance(open.rtt, view.load.is_draining(now));
-        self.window.observe(at, now, allowance, self.open.len() + 1);
-        let pending = self.pending(producer, now);
-        pending.since = now;
-        if has_gained {
-            let is_cut_short = gained > 0 && before + gained < positions.end - positions.start;
-            pending.stride = (is_cut_short && !is_radio).then_some(gained);
-            // With few producers to share the link, there is no need to wait for the next ranking.
-            if self.ranked.is_empty() && self.pending.len() <= WANTS {
-                self.ranked.push(producer);
-            }
-        } else {
-            let is_our_doing = declined == Some(producer);
-            pending.fruitless.insert(peer, now + if is_our_doing { SHUN } else { RELAY_GRACE });
-            if !is_our_doing {
-                self.unserved.push(Unserved { archive: peer, producer, position: positions.start });
-            }
-        }
-        // With many producers the next ranking is seconds away, and the source is free now.
-        self.ranked.extend(self.passed_over.pop_front());
-        self.fetch_soon(cx);
-    }
-
-    fn expire_wants(&mut self, cx: &mut Cx, view: &View) {
-        let now = cx.now;
-        let late = self.open.extract_if(.., |_, request| {
-            let Some(open) = cx.conns.get(request.conn) else { return true };
-            let served_at = self.sources.get(&request.conn).map_or(Now::ZERO, |source| source.served_at);
-            let is_stuck =
-                now > request.at.max(view.arrivals.bulk_at(request.conn).max(served_at)) + open.patience();
-            // A radio is slow and has no rival, so there only silence counts.
-            let is_radio = cx.role == Role::Gateway || !open.is_archive();
-            let is_slow = now > request.at + WANT_TIMEOUT
-                && !view.arrivals.is_receiving_large(request.conn, Lane::Bulk);
-            if is_radio { now > request.at.max(open.heard_at) + WANT_TIMEOUT } else { is_stuck || is_slow }
-        });
-        for ((producer, _), request) in late.collect::<Vec<_>>() {
-            cx.shun(request.conn);
-            self.window.observe(request.at, now, Duration::ZERO, 0);
-            // Silence must not be a safer way to claim what one has not got than an empty answer.
-            let Some(open) = cx.conns.get(request.conn) else { continue };
-            if open.is_archive() && Ours::of(cx, producer).count_within(&request.positions) <= request.before
-            {
-                let peer = open.peer;
-                self.pending(producer, now).fruitless.insert(peer, now + RELAY_GRACE);
-                self.unserved.push(Unserved { archive: peer, producer, position: request.positions.start });
-            }
-        }
-    }
-
     /// We chose not to take a batch of the answer that is arriving.
     pub fn on_declined(&mut self, conn: ConnId, producer: MachineId) {
         self.sources.entry(conn).or_default().declined = Some(producer);
@@ -267,11 +192,5 @@ impl Fetcher {
 
     pub fn take_unserved(&mut self) -> Vec<Unserved> {
         std::mem::take(&mut self.unserved)
-    }
-
-    pub fn on_closed(&mut self, conn: ConnId) {
-        self.sources.remove(&conn);
-        self.offers.remove(&conn);
-        self.open.retain(|_, request| request.conn != conn);
     }
 }

@@ -1,21 +1,15 @@
-//! Whose turn it is, and which archive is asked.
+//! Whose turn it is.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindmesh_seal::MachineId;
-use blindmesh_store::Run;
 
-use super::{Choice, Fetcher, Request, View};
+use super::{Choice, Fetcher, View};
 use crate::cx::Cx;
-use crate::follower::need::{Need, Ours};
 use crate::follower::{Load, follows, producers};
-use crate::limits::{COPIES, RELAY_GRACE, UNSYNCED_BYTES, WANTS_PER_CONN};
-use crate::wire::{Message, Want};
-use crate::{ConnId, Keep};
+use crate::limits::{COPIES, RELAY_GRACE, UNSYNCED_BYTES, WANTS};
+use crate::peers::affinity;
 
-/// How many archives we fetch from at once while first copies are coming in.
-const SOURCES_IN_A_DRAIN: usize = 3;
 /// The least time between two rankings of the producers.
 const RANK_EVERY: Duration = Duration::from_millis(40);
 /// Claims are looked at afresh this often, in case something has rotted or been refused since.
@@ -29,7 +23,7 @@ impl Fetcher {
         if !follows(cx) {
             return;
         }
-        self.expire_wants(cx, view);
+        self.withdraw_late_requests(cx, view);
         if cx.now >= self.next_reconsidering {
             self.next_reconsidering = cx.now + RECONSIDER_EVERY;
             for producer in producers(cx.roster) {
@@ -68,13 +62,14 @@ impl Fetcher {
 
     fn can_fetch(&self, cx: &mut Cx) -> bool {
         let has_capacity =
-            self.open.len() < self.window.requests() && cx.store.unsynced_bytes() < UNSYNCED_BYTES;
+            self.open.len() < WANTS && self.line.has_room() && cx.store.unsynced_bytes() < UNSYNCED_BYTES;
         has_capacity && self.pending.keys().any(|&id| self.spare_requests(id) > 0) && cx.has_room()
 // We may have it all already.
  && !cx.store.is_indexing()
     }
 
-    /// Fewest copies first, and among equals whoever has waited longest.
+    /// Fewest copies first, and among equals whoever has waited longest. Beyond that each node has an order
+    /// of its own, so that they do not all ask a lone holder for the same, and can then serve each other.
     fn rank_producers(&mut self, cx: &mut Cx, view: &View) {
         let is_yielding = view.load.is_yielding(cx.now);
         let idle = self.pending.iter().filter(|&(&producer, _)| self.spare_requests(producer) > 0);
@@ -83,7 +78,7 @@ impl Fetcher {
         for &(producer, since) in &idle {
             let Some(Choice { copies, .. }) = self.choose(cx, view, producer) else { continue };
             if copies < COPIES || !is_yielding {
-                ranked.push((copies.min(COPIES), since, producer));
+                ranked.push((copies.min(COPIES), since.as_secs(), affinity(producer, cx.me()), producer));
             }
         }
         ranked.sort_unstable_by(|a, b| b.cmp(a));
@@ -95,51 +90,12 @@ impl Fetcher {
     /// `None` if there is nothing to ask for, or nobody to ask.
     fn fetch(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Option<()> {
         let Choice { need, sources, copies } = self.choose(cx, view, producer)?;
-        let (Need::Gap(positions) | Need::Fork(positions)) = need.clone();
-        let Some((conn, run)) = self.pick_source(cx, view, sources, copies) else {
+        let Some(source) = self.pick_source(cx, view, sources) else {
             self.passed_over.push_back(producer);
             return None;
         };
-        let (number, bodies) = (cx.next_number(), cx.config.keep == Keep::All);
-        let positions = positions.start..positions.end.min(run.end);
-        let before = Ours::of(cx, producer).count_within(&positions);
-        let request = Request { conn, at: cx.now, positions: positions.clone(), before, copies };
-        self.open.insert((producer, number), request);
+        self.ask(cx, view, producer, source, need, copies);
         self.note_fetching(cx, view.load, view.is_caught_up);
-        if bodies {
-            view.arrivals.hint_resumption(cx, conn, producer);
-        }
-        let newest_first = matches!(need, Need::Fork(_));
-        let max_bytes = self.window.request_bytes();
-        cx.send(
-            conn,
-            &Message::Want(Want { number, producer, run, positions, newest_first, bodies, max_bytes }),
-        );
         Some(())
-    }
-
-    /// The least busy source, so that a slow one, whose requests pile up, is asked less.
-    ///
-    /// A line is shared out by connection. So during a drain we stick to a few, and leave the larger
-    /// share to the gateways.
-    fn pick_source(
-        &self,
-        cx: &mut Cx,
-        view: &View,
-        sources: Vec<(ConnId, Run)>,
-        copies: usize,
-    ) -> Option<(ConnId, Run)> {
-        let turn = cx.random_below(sources.len() as u64) as usize;
-        let mut loads = BTreeMap::<ConnId, usize>::new();
-        self.open.values().for_each(|request| *loads.entry(request.conn).or_default() += 1);
-        let is_enough =
-            copies >= COPIES && loads.len() >= SOURCES_IN_A_DRAIN && view.load.is_draining(cx.now);
-        let ranked = sources.iter().enumerate().filter_map(|(n, &(conn, run))| {
-            let load = loads.get(&conn).copied().unwrap_or(0);
-            let is_one_more = is_enough && load == 0;
-            let rank = (view.is_last_choice(cx, conn), is_one_more, load, (n + turn) % sources.len());
-            (load < WANTS_PER_CONN).then_some((rank, conn, run))
-        });
-        ranked.min().map(|(_, conn, run)| (conn, run))
     }
 }

@@ -1,0 +1,57 @@
+//! Where frames go out: control messages first, and whatever is bulky in its turn on the line.
+
+use blindmesh_roster::Role;
+
+use crate::cx::cx;
+use crate::limits::TRANSMIT_BYTES;
+use crate::line::Priority;
+use crate::peers::Peer;
+use crate::{ConnId, Engine, Now};
+
+/// Control messages wait for no turn while there are no more of them than this.
+const SMALL_TALK_BYTES: usize = 4 << 10;
+
+impl Engine {
+    /// Appends the next frames for a connection, or nothing.
+    ///
+    /// Call it only when the socket has taken the last lot: a batch is signed here, as it leaves.
+    pub fn transmit(&mut self, now: Now, conn: ConnId, out: &mut Vec<u8>) {
+        self.now = now;
+        self.route_news();
+        let start = out.len();
+        match self.conns.peer(conn) {
+            Some(peer) if self.role == Role::Archive => self.transmit_in_turn(peer, out),
+            peer => {
+                self.take_control(conn, out, usize::MAX);
+                // On a slow radio, a TLS record takes seconds, and none of it can be read before its end.
+                if out.len() == start {
+                    self.publisher.transmit(cx!(self), conn, out);
+                }
+                if let Some(peer) = peer {
+                    self.transfer.transmit(cx!(self), peer, Priority::Bulk, out, start + TRANSMIT_BYTES);
+                }
+            }
+        }
+        if let Some(open) = self.conns.get_mut(conn).filter(|_| out.len() > start) {
+            open.sent_at = now;
+        }
+    }
+
+    fn transmit_in_turn(&mut self, peer: Peer, out: &mut Vec<u8>) {
+        let conn = peer.conn;
+        // We stop reading from a gateway or an analyst that has much waiting, and would miss its echoes.
+        if self.out.queued_bytes(conn) <= SMALL_TALK_BYTES || !peer.is_archive() {
+            self.take_control(conn, out, usize::MAX);
+        }
+        let has_control = self.out.queued_bytes(conn) > 0;
+        let Some(priority) = has_control.then_some(Priority::Control).or(self.transfer.priority(conn)) else {
+            return self.uplink.pass(cx!(self), conn);
+        };
+        let (start, turn_bytes) = (out.len(), self.uplink.begin_turn(cx!(self), conn, priority));
+        if turn_bytes > 0 {
+            self.take_control(conn, out, turn_bytes);
+            self.transfer.transmit(cx!(self), peer, priority, out, start + turn_bytes);
+        }
+        self.uplink.end_turn(cx!(self), conn, priority, out.len() - start, out);
+    }
+}
