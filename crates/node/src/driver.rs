@@ -181,6 +181,7 @@ impl Node {
                 state.dials.insert(dial, self.spawn(net::dial(self.clone(), dial, peer, address)));
             }
             Action::CancelDial(dial) => drop(state.dials.remove(&dial).inspect(AbortHandle::abort)),
+            Action::Gather => self.gather_soon(),
             Action::Wake(conn) => afterwards.bells.extend(state.connections.get(&conn).cloned()),
             Action::Close { conn, flush } => {
                 state.connections.get(&conn).into_iter().for_each(|bell| bell.close(flush));

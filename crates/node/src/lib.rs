@@ -53,7 +53,7 @@ pub use node::Node;
 pub use options::{NetOptions, Options};
 pub use raw::Raw;
 pub use roster_copy::Machine;
-pub use save::{Meta, Saved, Saving, Upload};
+pub use save::{Gatherer, Meta, Saved, Saving, Unsaved, Upload};
 pub use status::{LinkStatus, Status};
 pub use threads::{blocking, runtime};
 pub use verify::Verified;

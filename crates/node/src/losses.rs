@@ -1,5 +1,9 @@
 //! This machine's own objects that rotted in its outbox, and the operator's word that they are known of.
 
+use std::ops::Range;
+
+use blindmesh_store::Outbox;
+
 use crate::{Node, Result, blocking};
 
 /// How far the outbox has come, and what it has lost on the way.
@@ -11,16 +15,28 @@ pub struct OutboxMarks {
     pub end: u64,
     /// How many objects have ever rotted. After a restart, the latest count only once they are found again.
     pub lost: u64,
+    /// How many of the last objects are held.
+    pub held_count: u64,
+}
+
+impl OutboxMarks {
+    /// The marks of this outbox now.
+    pub fn of(outbox: &Outbox) -> Self {
+        // Read first, so that no loss before it can be missing from the count.
+        let (released, held) = (outbox.cursor().position, outbox.held());
+        Self { released, end: held.end, lost: outbox.lost(), held_count: held.end - held.start }
+    }
+
+    /// The positions of the objects that are held.
+    pub fn held(&self) -> Range<u64> {
+        self.end - self.held_count..self.end
+    }
 }
 
 impl Node {
     /// All zero on an archive, which saves nothing.
     pub fn outbox_marks(&self) -> OutboxMarks {
-        self.0.saver.as_ref().map_or_else(OutboxMarks::default, |saver| {
-            // Read first, so that no loss before it can be missing from the count.
-            let released = saver.outbox.cursor().position;
-            OutboxMarks { released, end: saver.outbox.end(), lost: saver.outbox.lost() }
-        })
+        self.0.saver.as_ref().map_or_else(OutboxMarks::default, |saver| OutboxMarks::of(&saver.outbox))
     }
 
     /// Ends the `cloned` alert, until the next sign of a clone. Returns whether it stood.

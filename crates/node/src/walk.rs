@@ -114,7 +114,8 @@ impl OutboxWalk {
             return Ok(None);
         }
         let (outbox, from) = (self.outbox.clone(), self.positions.start);
-        let cut = blocking(move || outbox.cut(from, usize::MAX)).await?;
+        let (cut, end) = (blocking(move || outbox.cut(from, usize::MAX)).await?, self.positions.end);
+        let cut = cut.filter(|cut| cut.draft.first < end).map(|cut| cut.ending_by(end));
         self.positions.start = cut.as_ref().map_or(u64::MAX, |cut| positions_of(cut).end);
         Ok(cut)
     }

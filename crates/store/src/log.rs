@@ -93,7 +93,12 @@ impl Log {
     /// Makes an empty log. Its name is durable after [`Disk::sync_dir`].
     pub fn create(disk: &dyn Disk, dir: &str, number: u64) -> Result<Self> {
         let name = LogName { number, marker: disk.nonce()? };
-        Ok(Self { name, file: disk.create(&name.path(dir))? })
+        Self::create_at(disk, &name.path(dir), name)
+    }
+
+    /// Makes an empty log at a path of the caller's, to be renamed to its own later.
+    pub fn create_at(disk: &dyn Disk, path: &str, name: LogName) -> Result<Self> {
+        Ok(Self { name, file: disk.create(path)? })
     }
 
     /// Opens a log that exists.

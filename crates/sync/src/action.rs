@@ -33,6 +33,8 @@ pub enum Action {
     },
     /// Give up on a dial. No answer is needed.
     CancelDial(DialId),
+    /// The link is up, so have the outbox let go of the objects that it holds. Answer with `saved`.
+    Gather,
     /// Try `transmit` and `wants_input` again.
     Wake(ConnId),
     /// End a connection, and then call `closed`.

@@ -20,7 +20,7 @@ struct Goal {
     /// `None` is the goal of starting, which does not wait for our own objects.
     sync: Option<SyncId>,
     /// What has to be replicated.
-    saved_end: u64,
+    saved_end: Option<u64>,
     /// A gateway needs a summary from after this point of the engine's counter.
     summary_after: Option<u64>,
     catch_up: CatchUp,
@@ -31,7 +31,7 @@ impl Engine {
         if self.goals.open.len() >= GOALS {
             self.goals.open.remove(1);
         }
-        let saved_end = sync.map_or(0, |_| self.publisher.saved_end());
+        let saved_end = sync.map_or(Some(0), |_| self.publisher.saved_end());
         let catch_up = self.follower.begin_catching_up(cx!(self));
         self.goals.open.push_back(Goal { sync, saved_end, summary_after: None, catch_up });
     }
@@ -50,7 +50,11 @@ impl Engine {
     }
 
     fn is_reached(&mut self, goal: &mut Goal) -> bool {
-        let Some(landed) = self.publisher.landed_through(cx!(self), goal.saved_end) else { return false };
+        goal.saved_end = goal.saved_end.or(self.publisher.saved_end());
+        let Some(landed) = goal.saved_end.and_then(|end| self.publisher.landed_through(cx!(self), end))
+        else {
+            return false;
+        };
         if self.role == Role::Gateway {
             let after =
                 *goal.summary_after.get_or_insert(goal.sync.map_or(0, |SyncId(number)| number.max(landed)));

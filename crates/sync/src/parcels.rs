@@ -27,6 +27,11 @@ macro_rules! holder_view {
 pub(crate) use holder_view;
 
 impl Engine {
+    /// Whether what is saved now would be sent now.
+    pub fn is_publishing(&mut self) -> bool {
+        self.publisher.is_publishing(cx!(self))
+    }
+
     /// Ends the alert that this machine has a clone, until the next sign of one.
     pub fn write_off_clone(&mut self) -> bool {
         self.publisher.write_off_clone(cx!(self))

@@ -272,7 +272,7 @@ impl Ring {
             Action::Run(job) if self.stalled == Some(who) && !job.is_brief() => {}
             Action::Run(job) => self.engine(who).finished(now, job.run()),
             Action::Event(Event::Replicated { ids, .. }) => self.replicated.extend(ids),
-            Action::Event(_) | Action::CancelDial(_) | Action::Reply { .. } => {}
+            Action::Event(_) | Action::Gather | Action::CancelDial(_) | Action::Reply { .. } => {}
         }
     }
 

@@ -211,6 +211,7 @@ impl World {
             match action {
                 Action::Dial { dial, peer, .. } => self.dial(process, dial, peer),
                 Action::CancelDial(dial) => _ = self.network.dials.remove(&(process, dial)),
+                Action::Gather => unreachable!("nothing here holds objects"),
                 Action::Wake(conn) => self.wake(process, conn),
                 Action::Close { conn, flush } => {
                     self.hang_up(process, conn, flush)?;

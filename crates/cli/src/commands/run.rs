@@ -65,7 +65,7 @@ impl Args {
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         match self.settings.watch.options() {
             Some(options) => watch::start(node, options)?,
-            None => watch::check_cursors(node),
+            None => watch::stand_in(node),
         }
         let listen = self.settings.listen.or(advertised_port(node.folder())?);
         let listening = node.start(NetOptions { listen, ..self.settings.network() }).await?;

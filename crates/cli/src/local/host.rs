@@ -27,7 +27,7 @@ impl Host {
         let settings = Settings::from_file(folder)?;
         let runtime = blindmesh_node::runtime(folder.role()?)?;
         let node = runtime.block_on(Node::open(folder, settings.options()))?;
-        watch::check_cursors(&node);
+        watch::stand_in(&node);
 
         let (handle, driven) = (runtime.handle().clone(), node.clone());
         let (stop, stopped) = oneshot::channel();

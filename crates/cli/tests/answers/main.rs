@@ -2,6 +2,7 @@
 //! clocks, spare cards, full disks, and rot.
 
 mod alerts;
+mod gathering;
 mod losses;
 mod order;
 mod watching;

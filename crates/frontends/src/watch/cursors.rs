@@ -14,6 +14,7 @@ use minicbor::{Decode, Encode};
 
 use super::files::Stamp;
 use super::fingerprint::Fingerprint;
+use super::gathering::Held;
 
 const FILE: &str = "cursors";
 pub const SLOT_BYTES: usize = 512;
@@ -48,6 +49,8 @@ pub struct Cursor {
     pub unsent_until: Option<u64>,
     #[n(6)]
     pub origin: Origin,
+    #[n(7)]
+    pub held: Option<Held>,
 }
 
 /// How the start of a file was saved.
@@ -67,7 +70,20 @@ pub enum Origin {
 impl Cursor {
     pub fn new(name: NameHash, stamp: Stamp) -> Self {
         let (name, saved, origin) = (Some(name), Fingerprint::EMPTY, Origin::Marked);
-        Self { name, is_announced: false, stamp, saved, is_unchecked: true, unsent_until: None, origin }
+        Self {
+            name,
+            is_announced: false,
+            stamp,
+            saved,
+            is_unchecked: true,
+            unsent_until: None,
+            origin,
+            held: None,
+        }
+    }
+
+    fn is_possible(&self) -> bool {
+        self.saved.is_possible() && self.held.is_none_or(|held| held.from.len <= self.saved.len)
     }
 
     /// Has the whole file saved again.
@@ -82,7 +98,7 @@ pub enum Slot {
     #[n(0)]
     Losses(#[n(0)] u64),
     #[n(1)]
-    Cursor(#[n(0)] u64, #[n(1)] Cursor),
+    Cursor(#[n(0)] u64, #[n(1)] Box<Cursor>),
 }
 
 /// Every cursor, by the number of its file.
@@ -130,7 +146,7 @@ impl Cursors {
             (_, Some(Slot::Cursor(number, cursor))) => {
                 // A power cut can leave a cursor in the slot that it once had, too.
                 self.remove(number);
-                self.all.insert(number, (slot, cursor));
+                self.all.insert(number, (slot, *cursor));
             }
             _ => _ = self.free_slots.insert(slot),
         }
@@ -201,7 +217,8 @@ impl Cursors {
     /// Writes every change.
     pub fn commit(&mut self) -> io::Result<()> {
         for (&slot, &number) in &self.dirty {
-            let contents = number.and_then(|number| Some(Slot::Cursor(number, self.get(number)?.clone())));
+            let contents =
+                number.and_then(|number| Some(Slot::Cursor(number, self.get(number)?.clone().into())));
             let bytes = contents.map_or(Ok([0; SLOT_BYTES]), |contents| contents.encode())?;
             self.file.write_all_at(&bytes, slot * SLOT_BYTES as u64)?;
         }
@@ -226,6 +243,6 @@ impl Slot {
         let (checksum, cbor) = bytes.split_at(CHECKSUM_BYTES);
         let slot =
             blake3::hash(cbor).as_bytes().starts_with(checksum).then(|| minicbor::decode(cbor).ok())?;
-        slot.filter(|slot| !matches!(slot, Self::Cursor(_, cursor) if !cursor.saved.is_possible()))
+        slot.filter(|slot| !matches!(slot, Self::Cursor(_, cursor) if !cursor.is_possible()))
     }
 }

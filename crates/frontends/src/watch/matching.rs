@@ -39,6 +39,8 @@ pub struct Scan<'a> {
     pub cursors: &'a mut Cursors,
     pub trouble: &'a mut Trouble,
     pub now: Instant,
+    /// Set if a file has taken the name of another.
+    pub has_displaced: bool,
 }
 
 impl Matcher {
@@ -155,6 +157,7 @@ impl Matcher {
                 // Were this forgotten in a power cut, the old file could come back and pass for the latest.
                 scan.cursors.update(number, |cursor| cursor.name = None);
                 scan.cursors.sync_soon();
+                scan.has_displaced = true;
             }
             let is_kept = self.keeps_lost && scan.now - since <= life;
             if !is_kept {

@@ -12,25 +12,42 @@ mod fingerprint;
 mod found;
 #[doc(hidden)]
 pub mod fuzz;
+mod gathering;
 mod losses;
 mod matching;
+mod outlet;
 mod piece;
+mod round;
 #[cfg(test)]
 mod tests;
 mod tracker;
 mod trouble;
 mod upgrade;
 
-use std::io;
+/// The model test's way in. The program never uses it.
+#[doc(hidden)]
+pub mod model {
+    pub use super::piece::Piece;
+    pub use super::round::{Outlet, gather, round};
+    pub use super::tracker::Tracker;
+    pub use super::trouble::Trouble;
+}
+
+use std::ffi::OsString;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use std::{fs, io};
 
-use blindmesh_node::{Node, Saving, blocking};
+use blindmesh_node::{Gatherer, Node, replace_file};
 use blindmesh_seal::OsEntropy;
+use tokio::time::{Instant, timeout_at};
 
-use self::piece::Piece;
+use self::round::{gather, round};
 use self::tracker::Tracker;
-use self::trouble::Trouble;
+
+/// Beside the cursors: the path of the folder that they are of.
+const FOLDER_FILE: &str = "folder";
 
 /// What to watch, and how.
 #[derive(Clone, Debug)]
@@ -66,18 +83,39 @@ pub fn start(node: &Node, mut options: Options) -> Result<(), Error> {
     // An archive is told now that it cannot save, and not at every scan.
     drop(node.upload()?);
     options.folder = check_folder(node, &options.folder)?;
-    let tracker = Tracker::open(&state_dir(node), options, node.outbox_marks(), Box::new(OsEntropy));
-    let tracker = tracker.map_err(Error::Cursors)?;
-    node.spawn(watch(node.clone(), tracker));
+    let folder = options.folder.clone();
+    let tracker = open_tracker(node, options).map_err(Error::Cursors)?;
+    if last_folder(node).as_ref() != Some(&folder) {
+        // Without this, only a node that is watching can gather.
+        let _ = replace_file(&state_dir(node).join(FOLDER_FILE), folder.as_os_str().as_bytes());
+    }
+    node.spawn(watch(node.clone(), tracker, node.gatherer()));
     Ok(())
 }
 
-/// For a node that does not watch now, and may have before. It must be called before anything is saved.
-pub fn check_cursors(node: &Node) {
-    if state_dir(node).exists() {
-        // Cursors that cannot be written must not stop a command. The next watcher raises the alert.
-        let _ = Tracker::take_up_cursors(&state_dir(node), node.outbox_marks());
+/// For a node that does not watch, and may have before. Call it before anything is saved.
+///
+/// It checks the cursors against the outbox while it still can, and gathers any rows that were left held.
+pub fn stand_in(node: &Node) {
+    let Some(folder) = last_folder(node) else { return };
+    let options = Options { folder, interval: Duration::MAX, finished_after: Duration::MAX, delete: false };
+    // Cursors that cannot be written must not stop a command. The next watcher raises the alert.
+    if let Some(tracker) = open_tracker(node, options).ok().filter(|_| !node.outbox_marks().held().is_empty())
+    {
+        let (outlet, gatherer) = (node.clone(), node.gatherer());
+        node.spawn(async move {
+            gatherer.wanted().await;
+            gather(&outlet, tracker).await;
+        });
     }
+}
+
+fn open_tracker(node: &Node, options: Options) -> io::Result<Tracker> {
+    Tracker::open(&state_dir(node), options, node.outbox_marks(), Box::new(OsEntropy))
+}
+
+fn last_folder(node: &Node) -> Option<PathBuf> {
+    fs::read(state_dir(node).join(FOLDER_FILE)).ok().map(|path| OsString::from_vec(path).into())
 }
 
 fn state_dir(node: &Node) -> PathBuf {
@@ -97,57 +135,14 @@ fn check_folder(node: &Node, folder: &Path) -> Result<PathBuf, Error> {
     Ok(folder)
 }
 
-async fn watch(node: Node, mut tracker: Tracker) {
+/// Makes a round at every interval, and gathers whenever the node asks.
+async fn watch(node: Node, mut tracker: Tracker, gatherer: Gatherer) {
     loop {
-        let outbox = node.outbox_marks();
-        let pieces;
-        (tracker, pieces) = lend(tracker, move |tracker| tracker.scan(Instant::now(), outbox)).await;
-        let saved = save_all(&node, pieces, tracker.trouble()).await;
-        (tracker, ()) = lend(tracker, move |tracker| tracker.settle(&saved)).await;
+        tracker = round(&node, tracker).await;
         std::mem::take(tracker.trouble()).report(node.alerts());
-        tokio::time::sleep(tracker.pause()).await;
-    }
-}
-
-/// Queues every piece before it waits for any, so that they share fsyncs. Returns those that were saved,
-/// each with its position.
-async fn save_all(node: &Node, pieces: Vec<Piece>, trouble: &mut Trouble) -> Vec<(Piece, u64)> {
-    let (mut queued, mut saved) = (Vec::new(), Vec::new());
-    for piece in pieces {
-        match queue(node, &piece).await {
-            Ok(saving) => queued.extend(saving.map(|saving| (piece, saving))),
-            Err(error) => trouble.note(&piece.name, error),
+        let next_round = Instant::now() + tracker.pause();
+        while timeout_at(next_round, gatherer.wanted()).await.is_ok() {
+            tracker = gather(&node, tracker).await;
         }
     }
-    for (piece, saving) in queued {
-        match saving.await {
-            Ok(object) => saved.push((piece, object.position)),
-            Err(error) => trouble.note(&piece.name, error),
-        }
-    }
-    saved
-}
-
-/// `None` if the file was rotated or rewritten since the scan, which the next scan will sort out.
-async fn queue(node: &Node, piece: &Piece) -> Result<Option<Saving>, Error> {
-    let (mut upload, mut reader) = (node.upload()?, piece.reader());
-    while !reader.is_done() {
-        let bytes;
-        (reader, bytes) = lend(reader, |reader| reader.next()).await;
-        let Some(bytes) = bytes? else { return Ok(None) };
-        upload.write(&bytes).await?;
-    }
-    Ok(Some(upload.finish(piece.meta(&node.mark_key())).await?))
-}
-
-/// Lends `state` to a thread that may wait for a disk.
-async fn lend<S: Send + 'static, R: Send + 'static>(
-    mut state: S,
-    work: impl FnOnce(&mut S) -> R + Send + 'static,
-) -> (S, R) {
-    blocking(move || {
-        let result = work(&mut state);
-        (state, result)
-    })
-    .await
 }

@@ -14,12 +14,13 @@ use super::fingerprint::{Fingerprint, MarkKey, Walk};
 /// The bytes of a file between two fingerprints. There are none if only its name is new.
 #[derive(Clone)]
 pub struct Piece {
-    pub path: PathBuf,
+    pub(super) path: PathBuf,
+    /// The name to save it under.
     pub name: String,
-    pub number: u64,
-    pub origin: Origin,
-    pub from: Fingerprint,
-    pub to: Fingerprint,
+    pub(super) number: u64,
+    pub(super) origin: Origin,
+    pub(super) from: Fingerprint,
+    pub(super) to: Fingerprint,
 }
 
 /// Reads a piece a block at a time, and only if its bytes are still the ones that the scan saw.
@@ -31,7 +32,8 @@ pub struct PieceReader {
 }
 
 impl Piece {
-    pub fn len(&self) -> u64 {
+    /// How many bytes it has.
+    pub fn size(&self) -> u64 {
         self.to.len - self.from.len
     }
 
@@ -43,6 +45,7 @@ impl Piece {
         Meta { part: Some(Part { file: self.number, offset, marks }), ..Meta::named(&self.name) }
     }
 
+    /// Starts to read it.
     pub fn reader(&self) -> PieceReader {
         PieceReader {
             path: self.path.clone(),
@@ -54,12 +57,13 @@ impl Piece {
 }
 
 impl PieceReader {
+    /// Whether all of it has been read.
     pub fn is_done(&self) -> bool {
         self.walk.is_done()
     }
 
     /// More of the piece, or `None` if the file is no longer what the scan saw.
-    pub fn next(&mut self) -> io::Result<Option<Vec<u8>>> {
+    pub fn next_block(&mut self) -> io::Result<Option<Vec<u8>>> {
         let block = self.read().or_else(files::unless_gone)?;
         Ok(block.filter(|_| !self.is_done() || self.walk.reached == self.to))
     }

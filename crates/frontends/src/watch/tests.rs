@@ -64,7 +64,7 @@ impl Logger {
     fn save(&mut self, piece: Piece) -> Option<(Piece, u64)> {
         let (mut reader, mut bytes, meta) = (piece.reader(), Vec::new(), piece.meta(&[7; 32]));
         while !reader.is_done() {
-            bytes.extend(reader.next().unwrap()?);
+            bytes.extend(reader.next_block().unwrap()?);
         }
         self.saved.push((meta.name, meta.part.unwrap(), bytes));
         self.outbox.end += 1;
@@ -74,11 +74,18 @@ impl Logger {
     /// One whole round. Returns how many bytes it saved.
     fn round(&mut self) -> usize {
         let saved: Vec<_> = self.scan().into_iter().filter_map(|piece| self.save(piece)).collect();
-        self.tracker.settle(&saved);
+        self.settle(&saved);
         let alerts = Alerts::default();
         self.tracker.trouble().report(&alerts);
         assert_eq!(alerts.standing(), [].into());
-        saved.iter().map(|(piece, _)| piece.len() as usize).sum()
+        saved.iter().map(|(piece, _)| piece.size() as usize).sum()
+    }
+
+    fn settle(&mut self, saved: &[(Piece, u64)]) {
+        self.tracker.settle(saved, 0..0);
+        if self.tracker.is_deletion_due() {
+            self.tracker.delete_finished();
+        }
     }
 
     fn crash_after_saving(&mut self) {
@@ -256,7 +263,7 @@ fn a_file_is_deleted_only_once_it_is_finished_saved_and_closed() {
     logger.round();
     logger.now += HOUR;
     drop(logger.scan());
-    logger.tracker.settle(&[]);
+    logger.settle(&[]);
     assert!(logger.path("a.csv").exists(), "its last line could not be saved");
 
     let held = File::open(logger.path("a.csv")).unwrap();

@@ -1,8 +1,9 @@
-//! One round of watching: deciding what to save, noting what was saved, and deleting what is done with.
+//! The steps of a round: deciding what to save, noting what was saved, and deleting what is done with.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -15,7 +16,7 @@ use super::found::Found;
 use super::matching::{Matcher, Scan};
 use super::piece::Piece;
 use super::trouble::Trouble;
-use super::{Options, losses, upgrade};
+use super::{Options, gathering, losses, upgrade};
 
 /// The most of a file of lines that one part takes.
 const MAX_PART_BYTES: u64 = 16 << 20;
@@ -26,6 +27,7 @@ const WORTH_SYNCING_BYTES: u64 = 64 << 10;
 /// What an alert calls the cursors.
 const CURSORS: &str = "the record of what is saved";
 
+/// What is known of one watched folder.
 pub struct Tracker {
     options: Options,
     cursors: Cursors,
@@ -33,6 +35,8 @@ pub struct Tracker {
     matcher: Matcher,
     found: BTreeMap<String, Found>,
     has_backlog: bool,
+    /// Whether the last look found a file in the place of another.
+    has_displaced: bool,
     trouble: Trouble,
 }
 
@@ -44,21 +48,16 @@ impl Tracker {
         outbox: OutboxMarks,
         entropy: Box<dyn Entropy>,
     ) -> io::Result<Self> {
-        let cursors = Self::take_up_cursors(state, outbox)?;
-        let (lister, found, has_backlog, trouble) = Default::default();
-        let matcher = Matcher::new(!options.delete, entropy);
-        Ok(Self { options, cursors, lister, matcher, found, has_backlog, trouble })
-    }
-
-    pub fn take_up_cursors(state: &Path, outbox: OutboxMarks) -> io::Result<Cursors> {
         let mut cursors = Cursors::load(state)?;
         upgrade::take_over(state, &mut cursors)?;
         losses::check_at_start(&mut cursors, outbox)?;
-        Ok(cursors)
+        let (lister, found, has_backlog, has_displaced, trouble) = Default::default();
+        let matcher = Matcher::new(!options.delete, entropy);
+        Ok(Self { options, cursors, lister, matcher, found, has_backlog, has_displaced, trouble })
     }
 
     /// Finds what is new.
-    pub fn scan(&mut self, now: Instant, outbox: OutboxMarks) -> Vec<Piece> {
+    pub(super) fn scan(&mut self, now: Instant, outbox: OutboxMarks) -> Vec<Piece> {
         let checked = losses::check(&mut self.cursors, outbox);
         self.trouble.attempt(CURSORS, checked);
         self.look(now);
@@ -66,20 +65,46 @@ impl Tracker {
         if self.commit() { pieces } else { Vec::new() }
     }
 
-    /// Records the pieces that were saved, each with its position, and deletes the files that are done with.
-    pub fn settle(&mut self, saved: &[(Piece, u64)]) {
+    /// Whether these pieces are rows that could later be gathered, with those that are `held` already.
+    pub(super) fn may_hold(&self, pieces: &[Piece], held: Range<u64>) -> bool {
+        let with_cursors = pieces.iter().filter_map(|piece| Some((piece, self.cursors.get(piece.number)?)));
+        // A file that is rewritten at every scan would have a hold begun and given up each time.
+        !pieces.is_empty()
+            && !self.has_displaced
+            && pieces.iter().all(|piece| files::has_lines(&piece.name))
+            && gathering::are_all_of(self.listed().map(|(_, _, cursor)| cursor), &held)
+            && gathering::has_room(with_cursors, self.cursors.iter().map(|(_, cursor)| cursor), &held)
+    }
+
+    /// Records the pieces that were saved, each with its position.
+    pub(super) fn settle(&mut self, saved: &[(Piece, u64)], held: Range<u64>) {
         for (piece, position) in saved {
-            self.cursors.update(piece.number, |cursor| {
-                (cursor.saved, cursor.is_announced, cursor.unsent_until) =
-                    (piece.to, true, Some(position + 1));
-            });
+            self.cursors.update(piece.number, |cursor| cursor.note_saved(piece, *position, &held));
         }
-        if saved.iter().map(|(piece, _)| piece.len()).sum::<u64>() >= WORTH_SYNCING_BYTES {
+        if saved.iter().map(|(piece, _)| piece.size()).sum::<u64>() >= WORTH_SYNCING_BYTES {
             self.cursors.sync_soon();
         }
         self.has_backlog &= !saved.is_empty();
-        if self.options.delete {
-            self.delete_finished();
+        self.commit();
+    }
+
+    /// A piece for each file with held rows, if every such file is still here and that makes fewer objects.
+    pub(super) fn gathered(&self, held: &Range<u64>) -> Option<Vec<Piece>> {
+        let pieces = self.listed().filter_map(|(name, number, cursor)| {
+            let (path, from, to) = (self.path_of(name), cursor.held_among(held)?.from, cursor.saved);
+            Some(Piece { path, name: name.to_owned(), number, origin: cursor.origin, from, to })
+        });
+        let is_whole = gathering::are_all_of(self.listed().map(|(_, _, cursor)| cursor), held);
+        Some(Vec::from_iter(pieces))
+            .filter(|pieces| is_whole && (1..held.end - held.start).contains(&(pieces.len() as u64)))
+    }
+
+    /// Records that these pieces have replaced the held objects, from position `first` on.
+    pub(super) fn note_gathered(&mut self, pieces: &[Piece], first: u64) {
+        // The outbox has shrunk. Cursors that did not know would take it for an older one, and save all again.
+        self.cursors.sync_soon();
+        for (piece, position) in pieces.iter().zip(first..) {
+            self.cursors.update(piece.number, |cursor| cursor.note_saved(piece, position, &(0..0)));
         }
         self.commit();
     }
@@ -95,15 +120,22 @@ impl Tracker {
     }
 
     /// Lists the folder, and gives each file its cursor.
-    fn look(&mut self, now: Instant) {
+    pub(super) fn look(&mut self, now: Instant) {
         let (folder, before) = (&self.options.folder, std::mem::take(&mut self.found));
         for (name, stamp) in self.lister.list(folder, &mut self.trouble) {
             let found = Found::new(&name, stamp, before.get(&name), now, self.options.finished_after);
             self.found.insert(name, found);
         }
         if self.trouble.gone.is_none() {
-            let mut scan = Scan { folder, cursors: &mut self.cursors, trouble: &mut self.trouble, now };
+            let mut scan = Scan {
+                folder,
+                cursors: &mut self.cursors,
+                trouble: &mut self.trouble,
+                now,
+                has_displaced: false,
+            };
             self.matcher.assign(&mut scan, &mut self.found);
+            self.has_displaced = scan.has_displaced;
         }
     }
 
@@ -135,16 +167,25 @@ impl Tracker {
         Ok(from.extend(&file, end)?.map(|to| Piece { path, name, number, origin, from, to }))
     }
 
-    fn delete_finished(&mut self) {
-        let done = self.found.iter().filter(|(_, found)| found.is_finished() && self.is_saved(found));
-        let done: Vec<_> = done.filter_map(|(name, found)| Some((name.clone(), found.number?))).collect();
-        let held_open = if done.is_empty() { HashSet::new() } else { files::held_open(&self.options.folder) };
+    pub(super) fn is_deletion_due(&self) -> bool {
+        self.options.delete && self.done_with().next().is_some()
+    }
+
+    fn done_with(&self) -> impl Iterator<Item = (&String, &Found)> {
+        self.found.iter().filter(|(_, found)| found.is_finished() && self.is_saved(found))
+    }
+
+    pub(super) fn delete_finished(&mut self) {
+        let done: Vec<_> =
+            self.done_with().filter_map(|(name, found)| Some((name.clone(), found.number?))).collect();
+        let held_open = files::held_open(&self.options.folder);
         for (name, number) in done {
             if !held_open.contains(&self.path_of(&name)) {
                 let deleted = self.delete(&name, number);
                 self.trouble.attempt(&name, deleted);
             }
         }
+        self.commit();
     }
 
     /// Deletes a file if every byte of it has been saved. If not, the next scan starts it afresh.
@@ -160,6 +201,12 @@ impl Tracker {
         self.cursors.remove(number);
         self.cursors.sync_soon();
         Ok(())
+    }
+
+    /// The name, number and cursor of each file that was listed.
+    fn listed(&self) -> impl Iterator<Item = (&str, u64, &Cursor)> {
+        let with_cursors = self.found.iter().filter_map(|(name, found)| Some((name, self.cursor_of(found)?)));
+        with_cursors.map(|(name, (number, cursor))| (name.as_str(), number, cursor))
     }
 
     fn cursor_of(&self, found: &Found) -> Option<(u64, &Cursor)> {

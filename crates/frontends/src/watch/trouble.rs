@@ -10,6 +10,7 @@ use super::files;
 /// How many files an alert names.
 const NAMED: usize = 3;
 
+/// The faults of one round.
 #[derive(Debug, Default)]
 pub struct Trouble {
     /// Why the folder itself cannot be read.
@@ -20,6 +21,7 @@ pub struct Trouble {
 }
 
 impl Trouble {
+    /// Notes why one file, or the cursors, could not be saved.
     pub fn note(&mut self, subject: &str, error: impl Display) {
         self.count += 1;
         self.faults.extend((self.count <= NAMED).then(|| format!("{subject}: {error}")));

@@ -61,7 +61,7 @@ impl OldCursor {
         let &Self { is_announced, stamp, saved, .. } = self;
         let origin = if self.is_compressed { Origin::Gzipped } else { Origin::Unmarked(saved.len) };
         let unsent_until = Some(self.outbox_end).filter(|&end| end > released);
-        Cursor { name, is_announced, stamp, saved, is_unchecked: true, unsent_until, origin }
+        Cursor { name, is_announced, stamp, saved, is_unchecked: true, unsent_until, origin, held: None }
     }
 }
 

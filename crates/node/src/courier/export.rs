@@ -37,6 +37,7 @@ impl Node {
     ///
     /// No batch is begun once the file has `enough_bytes`. The objects stay here until their receipts come.
     pub async fn export(&self, file: mpsc::Sender<Vec<u8>>, enough_bytes: u64) -> Result<Exported> {
+        self.gather().await;
         let (cursor, letter) =
             self.unless_embargoed(|engine, now| (engine.begin_export(now), engine.letter())).await?;
         let mut export = Export { node: self, file, done: Exported::default() };
@@ -82,7 +83,8 @@ impl Export<'_> {
     }
 
     async fn write_outbox(&mut self, mut cursor: OutboxCursor, enough_bytes: u64) -> Result<()> {
-        let Some(mut walk) = OutboxWalk::over(self.node, cursor.position..u64::MAX) else { return Ok(()) };
+        let unheld_end = self.node.outbox_marks().held().start;
+        let Some(mut walk) = OutboxWalk::over(self.node, cursor.position..unheld_end) else { return Ok(()) };
         while self.done.bytes < enough_bytes
             && let Some(cut) = walk.next().await?
         {

@@ -3,6 +3,7 @@
 //! An [`Upload`] packs and encrypts. The [`Saver`] then wraps the keys of all that is waiting and writes
 //! it under one fsync. Neither touches the network, nor the engine's lock.
 
+mod held;
 mod packer;
 mod planted;
 mod saver;
@@ -10,11 +11,14 @@ mod saver;
 mod tests;
 mod upload;
 
+use std::sync::Arc;
+
 use blindmesh_seal::{ObjectId, Part};
 use serde::{Deserialize, Serialize};
 
+pub use held::Gatherer;
 pub(crate) use saver::Saver;
-pub use saver::Saving;
+pub use saver::{Saving, Unsaved};
 pub use upload::Upload;
 
 use crate::{Error, Node, Result};
@@ -64,7 +68,17 @@ impl Node {
 
     /// Begins an object of any size. Dropping it unfinished leaves nothing behind.
     pub fn upload(&self) -> Result<Upload> {
-        Ok(Upload::new(self.clone(), self.0.saver.clone().ok_or(Error::CannotWrite)?))
+        Ok(Upload::new(self.clone(), self.saver()?))
+    }
+
+    /// Queues an object for the disk, after any that are held. It is saved once what this returns says so.
+    pub async fn queue(&self, object: Unsaved) -> Result<Saving> {
+        self.gather().await;
+        self.saver()?.queue(self, object, false).await
+    }
+
+    fn saver(&self) -> Result<Arc<Saver>> {
+        self.0.saver.clone().ok_or(Error::CannotWrite)
     }
 
     /// The secret under which the parts of this machine's growing files are marked. It outlasts a wiped disk.

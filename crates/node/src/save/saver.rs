@@ -1,5 +1,6 @@
 //! Group commit: whatever arrives during one fsync shares the next.
 
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -12,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::Saved;
+use super::held::Gathering;
 use crate::{Error, Node, Result};
 
 /// The memory that objects may take while they wait for the disk.
@@ -27,9 +29,10 @@ type Outcome = Result<u64, Arc<blindmesh_store::Error>>;
 pub(crate) struct Saver {
     pub outbox: Arc<Outbox>,
     pub grew: Notify,
+    pub(super) gathering: Gathering,
     queue: Mutex<Queue>,
     room: Semaphore,
-    /// Only the thread that is draining the queue takes this.
+    /// Held for as long as the outbox is being written.
     chain: Mutex<Option<DatedChain>>,
 }
 
@@ -41,6 +44,13 @@ pub struct Saving {
     saved: Option<Saved>,
 }
 
+/// An object that is encrypted, and not yet queued for the disk. Dropping it leaves nothing behind.
+pub struct Unsaved {
+    pub(super) sealed: Sealed,
+    pub(super) body: SavedBody,
+    pub(super) saved: Saved,
+}
+
 #[derive(Default)]
 struct Queue {
     waiting: Vec<Queued>,
@@ -50,6 +60,7 @@ struct Queue {
 struct Queued {
     sealed: Sealed,
     body: SavedBody,
+    hold: bool,
     weight_bytes: usize,
     outcome: oneshot::Sender<Outcome>,
 }
@@ -65,6 +76,7 @@ impl Saver {
         Self {
             outbox,
             grew: Notify::new(),
+            gathering: Gathering::default(),
             queue: Mutex::default(),
             room: Semaphore::new(QUEUE_BYTES),
             chain: Mutex::default(),
@@ -74,15 +86,14 @@ impl Saver {
     pub(super) async fn queue(
         self: Arc<Self>,
         node: &Node,
-        sealed: Sealed,
-        body: SavedBody,
-        saved: Saved,
+        Unsaved { sealed, body, saved }: Unsaved,
+        hold: bool,
     ) -> Result<Saving> {
         let weight_bytes = QUEUED_BYTES + sealed.item.label.len() + body.inline().len();
         self.room.acquire_many(weight_bytes as u32).await.map_err(|_| Error::Stopped)?.forget();
         let (sender, outcome) = oneshot::channel();
         let mut queue = self.queue.lock();
-        queue.waiting.push(Queued { sealed, body, weight_bytes, outcome: sender });
+        queue.waiting.push(Queued { sealed, body, hold, weight_bytes, outcome: sender });
         if !std::mem::replace(&mut queue.is_draining, true) {
             let (saver, handle) = (self.clone(), node.clone());
             node.spawn_blocking(move || saver.drain(&handle));
@@ -98,11 +109,31 @@ impl Saver {
     fn drain(&self, node: &Node) {
         let mut current = self.chain.lock();
         while let Some(group) = self.next_group() {
-            let roster = node.roster();
-            current.take_if(|dated| !dated.serves(&roster));
-            let dated = current.get_or_insert_with(|| self.start_chain(node, &roster));
-            self.commit(&mut dated.chain, group);
+            self.commit(self.fit_chain(node, &mut current), group);
         }
+    }
+
+    pub(super) fn replace_held(
+        &self,
+        node: &Node,
+        held: Range<u64>,
+        objects: Vec<Unsaved>,
+    ) -> blindmesh_store::Result<()> {
+        if objects.len() > CHAIN_LINKS as usize {
+            return Err(blindmesh_store::Error::Invalid("too many objects for one chain"));
+        }
+        let mut current = self.chain.lock();
+        let chain = self.fit_chain(node, &mut current);
+        let objects: Vec<_> =
+            objects.into_iter().map(|object| wrap(chain, object.sealed, object.body)).collect();
+        self.outbox.replace_held(held, chain.capsule(), &objects)
+    }
+
+    /// The present chain, or a new one if that will no longer do.
+    fn fit_chain<'a>(&self, node: &Node, current: &'a mut Option<DatedChain>) -> &'a mut Chain {
+        let roster = node.roster();
+        current.take_if(|dated| !dated.serves(&roster));
+        &mut current.get_or_insert_with(|| self.start_chain(node, &roster)).chain
     }
 
     fn start_chain(&self, node: &Node, roster: &Roster) -> DatedChain {
@@ -125,13 +156,12 @@ impl Saver {
 
     fn commit(&self, chain: &mut Chain, group: Vec<Queued>) {
         let weight_bytes = group.iter().map(|queued| queued.weight_bytes).sum();
-        let wrap = |Queued { sealed: Sealed { key, item }, body, outcome, .. }| {
-            let (link, record) = chain.wrap(&key, &item.id);
-            (outbox::Saved { item, link, record, body }, outcome)
-        };
-        let (objects, waiters): (Vec<_>, Vec<_>) = group.into_iter().map(wrap).unzip();
+        let write = if group.iter().all(|queued| queued.hold) { Outbox::hold } else { Outbox::save };
+        let wrapped =
+            group.into_iter().map(|queued| (wrap(chain, queued.sealed, queued.body), queued.outcome));
+        let (objects, waiters): (Vec<_>, Vec<_>) = wrapped.unzip();
 
-        let outcome = self.outbox.save(chain.capsule(), &objects).map_err(Arc::new);
+        let outcome = write(&self.outbox, chain.capsule(), &objects).map_err(Arc::new);
         drop(objects);
         self.grew.notify_one();
         self.room.add_permits(weight_bytes);
@@ -139,6 +169,11 @@ impl Saver {
             let _ = waiter.send(outcome.clone().map(|first| first + index));
         }
     }
+}
+
+fn wrap(chain: &mut Chain, Sealed { key, item }: Sealed, body: SavedBody) -> outbox::Saved {
+    let (link, record) = chain.wrap(&key, &item.id);
+    outbox::Saved { item, link, record, body }
 }
 
 impl DatedChain {

@@ -8,7 +8,7 @@ use blindmesh_store::outbox::{SavedBody, StagedWriter};
 use tokio::task::JoinHandle;
 
 use super::packer::Packer;
-use super::{Meta, Saved, Saver, Saving, planted};
+use super::{Meta, Saved, Saver, Saving, Unsaved, planted};
 use crate::threads::{blocking, joined};
 use crate::{Error, Node, Result};
 
@@ -63,7 +63,13 @@ impl Upload {
     /// Ends the object, and queues it for the disk. It is saved once what this returns says so.
     ///
     /// This waits only while the queue is full, so that a stream of small objects can share fsyncs.
-    pub async fn finish(mut self, meta: Meta) -> Result<Saving> {
+    pub async fn finish(self, meta: Meta) -> Result<Saving> {
+        let node = self.node.clone();
+        node.queue(self.seal(meta).await?).await
+    }
+
+    /// Ends the object, and leaves it to the caller to have it saved.
+    pub async fn seal(mut self, meta: Meta) -> Result<Unsaved> {
         self.begin_writing()?;
         self.end_block().await?;
         let Self { node, saver, packer, mut encryptor, size, mut ciphertext, mut file, .. } = self;
@@ -84,7 +90,7 @@ impl Upload {
             SavedBody::Small(ciphertext.into_boxed_slice().into())
         };
         let saved = Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns, position: 0 };
-        saver.queue(&node, sealed, body, saved).await
+        Ok(Unsaved { sealed, body, saved })
     }
 
     fn begin_writing(&mut self) -> Result<()> {

@@ -17,7 +17,7 @@ use crate::{Disk, Error, File, Result};
 
 const PATH: &str = "outbox/cursor";
 const COPIES_AT: [u64; 2] = [0, 4096];
-/// Position, lost, time, whether there is a `prev`, and `prev`. A CRC follows.
+/// Position, lost, a number that is no longer used, whether there is a `prev`, and `prev`. A CRC follows.
 const SLOT_BYTES: usize = 8 + 8 + 8 + 1 + 32;
 
 /// What must outlive the logs.
@@ -26,7 +26,6 @@ pub struct Checkpoint {
     pub cursor: OutboxCursor,
     /// How many objects before the cursor were lost.
     pub lost: u64,
-    pub time_ns: u64,
 }
 
 pub struct CursorFile {
@@ -85,14 +84,14 @@ impl CursorFile {
 
 impl Checkpoint {
     pub fn starting_at(position: u64) -> Self {
-        Self { cursor: OutboxCursor { position, prev: None }, lost: 0, time_ns: 0 }
+        Self { cursor: OutboxCursor { position, prev: None }, lost: 0 }
     }
 
     fn encode(&self) -> Vec<u8> {
         let mut slot = Vec::new();
         slot.put_u64_le(self.cursor.position);
         slot.put_u64_le(self.lost);
-        slot.put_u64_le(self.time_ns);
+        slot.put_u64_le(0);
         slot.put_u8(self.cursor.prev.is_some().into());
         slot.put_slice(&self.cursor.prev.map_or([0; 32], |prev| *prev.as_bytes()));
         slot.put_u32_le(crc32fast::hash(&slot));
@@ -104,9 +103,9 @@ impl Checkpoint {
         if crc != crc32fast::hash(slot).to_le_bytes() {
             return None;
         }
-        let (position, lost, time_ns) = (slot.get_u64_le(), slot.get_u64_le(), slot.get_u64_le());
+        let (position, lost, _) = (slot.get_u64_le(), slot.get_u64_le(), slot.get_u64_le());
         let prev = (slot.get_u8() == 1).then_some(BatchId::from_bytes(slot.try_into().ok()?));
         let is_possible = lost <= position && position <= MAX_POSITION;
-        is_possible.then_some(Self { cursor: OutboxCursor { position, prev }, lost, time_ns })
+        is_possible.then_some(Self { cursor: OutboxCursor { position, prev }, lost })
     }
 }

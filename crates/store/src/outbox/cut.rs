@@ -34,6 +34,12 @@ pub enum CutBodies {
 }
 
 impl Cut {
+    /// The same, less any objects from position `end` on.
+    pub fn ending_by(mut self, end: u64) -> Self {
+        self.truncate(end.saturating_sub(self.draft.first).try_into().unwrap_or(usize::MAX));
+        self
+    }
+
     /// Keeps only its first `count` objects.
     pub fn truncate(&mut self, count: usize) {
         if count >= self.draft.items.len() {
@@ -53,6 +59,7 @@ impl Outbox {
     /// The longest legal batch that starts at the first intact position from `from` on, and takes at most
     /// `max_bytes` with its bodies. It has at least one object, however big.
     pub fn cut(&self, from: u64, max_bytes: usize) -> Result<Option<Cut>> {
+        let _unreplaced = self.replacing.read();
         let (from, end) = (from.max(self.cursor().position), self.end());
         if from >= end {
             return Ok(None);

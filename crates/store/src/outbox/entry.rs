@@ -4,7 +4,8 @@
 //! capsule  its bytes; written twice in a row, since thousands of objects depend on it
 //! object   position (8) | capsule's offset (8) and length (4) | link (4) | id (32) | size (8)
 //!          | access record (32) | label's length (2) | label | body, unless it is large
-//! commit   the position after a group of objects (8) | the latest label's time (8)
+//! commit   the position after a group of objects (8)
+//! hold     the same, after a group that is held
 //! ```
 //!
 //! The top bit of a label's length is set unless the label is of version 1.
@@ -23,6 +24,7 @@ use crate::{Error, Result};
 pub const CAPSULE: u8 = 1;
 pub const OBJECT: u8 = 2;
 pub const COMMIT: u8 = 3;
+pub const HOLD: u8 = 4;
 
 const NEW_LABEL: u16 = 1 << 15;
 
@@ -46,13 +48,6 @@ pub struct Entry {
     pub item: OwnedItem,
     /// Empty if the object is large.
     pub body: Bytes,
-}
-
-/// The end of a group of objects.
-#[derive(Default)]
-pub struct Commit {
-    pub end: u64,
-    pub time_ns: u64,
 }
 
 /// Refuses what no batch could carry, since it would block all that is saved after it.
@@ -130,16 +125,10 @@ impl Entry {
     }
 }
 
-impl Commit {
-    pub fn encode(&self) -> Vec<u8> {
-        [self.end.to_le_bytes(), self.time_ns.to_le_bytes()].concat()
-    }
-
-    pub fn decode(record: &Record) -> Option<Self> {
-        let mut fields = Some(&record.payload[..]).filter(|_| record.kind == COMMIT)?;
-        let end = fields.try_get_u64_le().ok().filter(|&end| end <= MAX_POSITION)?;
-        Some(Self { end, time_ns: fields.try_get_u64_le().ok()? })
-    }
+/// The position after a group of objects, if this is the record that ends one.
+pub fn group_end(record: &Record) -> Option<u64> {
+    let mut fields = Some(&record.payload[..]).filter(|_| matches!(record.kind, COMMIT | HOLD))?;
+    fields.try_get_u64_le().ok().filter(|&end| end <= MAX_POSITION)
 }
 
 fn array(fields: &mut &[u8]) -> [u8; 32] {

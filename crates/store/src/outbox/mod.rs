@@ -9,11 +9,13 @@
 //! ```
 //!
 //! An object gets its position when it is saved, and becomes readable only once it is durable. So a
-//! crash can never make the outbox give another object a position that a peer has heard of.
+//! crash can never make the outbox give another object a position that a peer has heard of. Only objects that
+//! are `held`, of which no peer has, can give up their positions.
 
 mod cursor;
 mod cut;
 pub(crate) mod entry;
+mod held;
 mod notes;
 mod scan;
 mod staged;
@@ -29,7 +31,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use blindmesh_seal::{AccessRecord, BatchId, Capsule, CapsuleId, Entropy, MAX_POSITION, MeshId, OwnedItem};
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use cursor::{Checkpoint, CursorFile};
 pub use cut::{Cut, CutBodies};
@@ -59,7 +61,8 @@ pub struct Outbox {
     expected: Mutex<Option<CapsuleId>>,
     /// Where recent cuts ended, so that the next need not search.
     bookmarks: Mutex<Vec<Scan>>,
-    latest_time_ns: AtomicU64,
+    /// Cuts share this, and the moment in which held objects are replaced takes it alone.
+    replacing: RwLock<()>,
     written_off: AtomicU64,
     /// After a failed fsync, a later one can succeed without the bytes being there.
     has_failed: AtomicBool,
@@ -113,8 +116,9 @@ impl Outbox {
         let start = logs.first().map_or_else(|| random_start(entropy), |log| log.number);
         let (cursor_file, checkpoint) = CursorFile::open(&*disk, Checkpoint::starting_at(start))?;
         let notes = cursor_file.notes();
-        let (tail, recovered) = Tail::recover(&*disk, logs.last().copied(), notes.reach())?;
-        let view = View::load(&*disk, &logs, &checkpoint, recovered.end, notes.losses())?;
+        let (mut tail, recovered) = Tail::recover(&*disk, logs.last().copied(), notes.reach())?;
+        let mut view = View::load(&*disk, &logs, &checkpoint, recovered.end, notes.losses())?;
+        view.hold(tail.held_log(checkpoint.cursor.position));
         let outbox = Self {
             written_off: written_off::load(&*disk).into(),
             has_failed: false.into(),
@@ -126,7 +130,7 @@ impl Outbox {
             notes,
             expected: Mutex::default(),
             bookmarks: Mutex::default(),
-            latest_time_ns: checkpoint.time_ns.max(recovered.time_ns).into(),
+            replacing: RwLock::default(),
         };
         outbox.remove_unsaved()?;
         outbox.remove_released(&mut outbox.cursor_file.lock())?;
@@ -140,6 +144,10 @@ impl Outbox {
     /// Saves objects whose keys the chain of `capsule` wrapped, and returns the first one's position once they
     /// are durable.
     pub fn save(&self, capsule: &Capsule, objects: &[Saved]) -> Result<u64> {
+        self.append(capsule, objects, false)
+    }
+
+    fn append(&self, capsule: &Capsule, objects: &[Saved], hold: bool) -> Result<u64> {
         objects.iter().try_for_each(entry::check)?;
         if objects.is_empty() {
             return Ok(self.end());
@@ -152,9 +160,9 @@ impl Outbox {
         if self.is_failed() {
             return Err(Error::Failed);
         }
-        let written = tail.write(&*self.disk, capsule, first, objects, self.latest_time_ns());
+        let written = tail.write(&*self.disk, capsule, first, objects, hold);
         self.has_failed.store(matches!(written, Err(Error::Failed)), Relaxed);
-        self.view.lock().extend(written?, objects);
+        self.view.lock().extend(written?, objects, hold);
         self.note_reach();
         Ok(first)
     }
@@ -164,7 +172,7 @@ impl Outbox {
     pub fn release(&self, cursor: OutboxCursor) -> Result<()> {
         let mut cursor_file = self.cursor_file.lock();
         let Some(lost) = self.view.lock().lost_once_released(cursor.position)? else { return Ok(()) };
-        cursor_file.write(&Checkpoint { cursor, lost, time_ns: self.latest_time_ns() })?;
+        cursor_file.write(&Checkpoint { cursor, lost })?;
         self.view.lock().release(cursor);
         self.remove_released(&mut cursor_file)
     }
@@ -231,16 +239,6 @@ impl Outbox {
     /// Says that a large body has turned out to be damaged, so that later cuts step over it.
     pub fn mark_lost(&self, position: u64) {
         self.lose(position..position.saturating_add(1));
-    }
-
-    /// Has the next save remember a label's time, so that a clock set back by a restart is noticed.
-    pub fn note_time_ns(&self, time_ns: u64) {
-        self.latest_time_ns.fetch_max(time_ns, Relaxed);
-    }
-
-    /// The latest time that was noted, before any restart too.
-    pub fn latest_time_ns(&self) -> u64 {
-        self.latest_time_ns.load(Relaxed)
     }
 
     /// Begins the file of a large object.

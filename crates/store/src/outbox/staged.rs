@@ -25,14 +25,14 @@ pub struct StagedFile {
 }
 
 /// A name that is removed on drop.
-struct Temporary {
+pub(super) struct Temporary {
     disk: Arc<dyn Disk>,
     path: String,
 }
 
 impl StagedWriter {
     pub(super) fn create(disk: Arc<dyn Disk>) -> Result<Self> {
-        let name = Temporary { path: format!("{DIR}/{STAGED}{:016x}", disk.nonce()?), disk };
+        let name = Temporary::new(disk)?;
         Ok(Self { writer: LargeWriter::create(&*name.disk, &name.path)?, name })
     }
 
@@ -51,6 +51,16 @@ impl StagedWriter {
 impl StagedFile {
     pub(super) fn link_at(&self, position: u64) -> Result<()> {
         Ok(self.name.disk.link(&self.name.path, &large_path(position))?)
+    }
+}
+
+impl Temporary {
+    pub(super) fn new(disk: Arc<dyn Disk>) -> Result<Self> {
+        Ok(Self { path: format!("{DIR}/{STAGED}{:016x}", disk.nonce()?), disk })
+    }
+
+    pub(super) fn path(&self) -> &str {
+        &self.path
     }
 }
 

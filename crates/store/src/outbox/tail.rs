@@ -2,7 +2,7 @@
 
 use blindmesh_seal::{Capsule, CapsuleId, MAX_POSITION};
 
-use super::entry::{self, CAPSULE, COMMIT, CapsulePlace, Commit, LEAST_OBJECT_BYTES, OBJECT};
+use super::entry::{self, CAPSULE, COMMIT, CapsulePlace, HOLD, LEAST_OBJECT_BYTES, OBJECT};
 use super::notes::Reach;
 use super::{DIR, Saved, SavedBody};
 use crate::log::{Log, LogName};
@@ -24,6 +24,8 @@ struct OpenLog {
     len: u64,
     /// The capsule that was last written to it.
     capsule: Option<(CapsuleId, CapsulePlace)>,
+    /// Whether it has objects, and all of them are held.
+    is_held: bool,
 }
 
 /// The log that a group went to, and its length now.
@@ -38,7 +40,6 @@ pub struct Recovered {
     pub intact_end: u64,
     /// The position after the last that may have been given out.
     pub end: u64,
-    pub time_ns: u64,
 }
 
 impl Tail {
@@ -49,33 +50,35 @@ impl Tail {
     /// could hold stays taken, and the next save begins a new log.
     pub fn recover(disk: &dyn Disk, newest: Option<LogName>, noted: Reach) -> Result<(Self, Recovered)> {
         let Some(name) = newest else {
-            return Ok((Self::default(), Recovered { intact_end: 0, end: noted.end, time_ns: 0 }));
+            return Ok((Self::default(), Recovered { intact_end: 0, end: noted.end }));
         };
         let log = Log::open(disk, DIR, name)?;
         let size = log.file().size()?;
-        let (mut len, mut reached) = (0, Commit { end: name.number, time_ns: 0 });
-        let mut intact_end = name.number;
+        let (mut len, mut reached) = (0, name.number);
+        let (mut intact_end, mut is_held, mut ends_group) = (name.number, true, false);
         for record in log.reader(0, size) {
             let record = record?;
-            len = record.end();
+            is_held &= record.offset == len && record.kind != COMMIT;
+            (len, ends_group) = (record.end(), record.kind == HOLD);
             match entry::position(&record) {
-                Some(position) => (reached.end, intact_end) = (position + 1, position + 1),
-                None => reached = Commit::decode(&record).unwrap_or(reached),
+                Some(position) => (reached, intact_end) = (position + 1, position + 1),
+                None => reached = entry::group_end(&record).unwrap_or(reached),
             }
         }
         let is_spoilt = !log.is_cut_short(len, size)?;
-        let is_damaged = is_spoilt || noted.end > reached.end;
+        let is_damaged = is_spoilt || noted.end > reached;
         if is_damaged {
-            let is_note_later = noted.end > name.number && noted.end >= reached.end;
-            let known = if is_note_later { noted } else { Reach { end: reached.end, len } };
+            let is_note_later = noted.end > name.number && noted.end >= reached;
+            let known = if is_note_later { noted } else { Reach { end: reached, len } };
             let unknown_bytes = if is_spoilt { size.saturating_sub(known.len) } else { 0 };
-            reached.end = (known.end + unknown_bytes / LEAST_OBJECT_BYTES).min(MAX_POSITION);
+            reached = (known.end + unknown_bytes / LEAST_OBJECT_BYTES).min(MAX_POSITION);
         } else if len < size {
             log.file().truncate(len)?;
         }
         log.file().sync()?;
-        let open = (!is_damaged).then_some(OpenLog { log, len, capsule: None });
-        Ok((Self { open }, Recovered { intact_end, end: reached.end, time_ns: reached.time_ns }))
+        let open =
+            (!is_damaged).then_some(OpenLog { log, len, capsule: None, is_held: is_held && ends_group });
+        Ok((Self { open }, Recovered { intact_end, end: reached }))
     }
 
     /// Whether the open log is short, and has no capsule but this one.
@@ -84,7 +87,22 @@ impl Tail {
         self.open.as_ref().is_some_and(|open| open.len < KEPT_LOG_BYTES && open.capsule.is_some_and(is_only))
     }
 
-    /// Lets go of a log that is about to be removed. One that a refused save began after it stays open,
+    /// The open log, if its objects are held. They no longer are if any has been `released`.
+    pub fn held_log(&mut self, released: u64) -> Option<LogName> {
+        let open = self.open.as_mut()?;
+        open.is_held &= open.log.name().number >= released;
+        open.is_held.then(|| open.log.name())
+    }
+
+    /// Records that the open log's objects, which end at `end`, are no longer held.
+    pub fn let_go(&mut self, end: u64) -> Result<Written> {
+        let open = self.open.as_mut().ok_or(Error::Missing)?;
+        open.is_held = false;
+        open.len = open.make_durable(open.log.append(open.len, &[(COMMIT, &end.to_le_bytes())]))?;
+        Ok(Written { log: open.log.name(), len: open.len })
+    }
+
+    /// Closes a log that is about to be removed. One that a refused save began after it stays open,
     /// for otherwise the next save would begin a second log at the same position.
     pub fn close(&mut self, log: LogName) {
         self.open.take_if(|open| open.log.name() == log);
@@ -97,14 +115,18 @@ impl Tail {
         capsule: &Capsule,
         first: u64,
         objects: &[Saved],
-        time_ns: u64,
+        hold: bool,
     ) -> Result<Written> {
         let mut has_new_names = false;
-        let open = match self.open.take().filter(|open| open.len < LOG_BYTES && open.log.is_in_place()) {
+        // Held objects have a log to themselves, and their maker keeps it short.
+        let takes = |open: &OpenLog| {
+            if hold { open.is_held || open.len == 0 } else { open.is_held || open.len < LOG_BYTES }
+        };
+        let open = match self.open.take().filter(|open| takes(open) && open.log.is_in_place()) {
             Some(open) => self.open.insert(open),
             None => {
                 has_new_names = true;
-                self.open.insert(OpenLog { log: Log::create(disk, DIR, first)?, len: 0, capsule: None })
+                self.open.insert(OpenLog::empty(Log::create(disk, DIR, first)?))
             }
         };
         let large = || {
@@ -119,19 +141,37 @@ impl Tail {
             disk.sync_dir(DIR).map_err(|_| Error::Failed)?;
             linked?;
         }
-        open.append(capsule, first, objects, time_ns)
+        open.append(capsule, first, objects, hold)
     }
 }
 
+/// Writes, durably and at `path`, a file that can take the place of the log with this name.
+pub fn write_replacement(
+    disk: &dyn Disk,
+    path: &str,
+    name: LogName,
+    capsule: &Capsule,
+    objects: &[Saved],
+) -> Result<Written> {
+    OpenLog::empty(Log::create_at(disk, path, name)?).append(capsule, name.number, objects, false)
+}
+
 impl OpenLog {
-    fn append(&mut self, capsule: &Capsule, first: u64, objects: &[Saved], time_ns: u64) -> Result<Written> {
-        let written = self.write(capsule, first, objects, time_ns);
+    fn empty(log: Log) -> Self {
+        Self { log, len: 0, capsule: None, is_held: false }
+    }
+
+    fn append(&mut self, capsule: &Capsule, first: u64, objects: &[Saved], hold: bool) -> Result<Written> {
+        let (len, place) = self.make_durable(self.write(capsule, first, objects, hold))?;
+        (self.len, self.capsule, self.is_held) = (len, Some((capsule.id(), place)), hold);
+        Ok(Written { log: self.log.name(), len })
+    }
+
+    fn make_durable<T>(&self, written: Result<T>) -> Result<T> {
         let synced =
             written.and_then(|written| self.log.sync_in_place().map(|()| written).or(Err(Error::Failed)));
         // What was not acknowledged may be in the page cache, where a restart would take it for durable.
-        let (len, place) = synced.inspect_err(|_| drop(self.log.file().truncate(self.len)))?;
-        (self.len, self.capsule) = (len, Some((capsule.id(), place)));
-        Ok(Written { log: self.log.name(), len })
+        synced.inspect_err(|_| drop(self.log.file().truncate(self.len)))
     }
 
     /// Returns where the group ends, and where its capsule is.
@@ -140,7 +180,7 @@ impl OpenLog {
         capsule: &Capsule,
         first: u64,
         objects: &[Saved],
-        time_ns: u64,
+        hold: bool,
     ) -> Result<(u64, CapsulePlace)> {
         let mut records = Records { log: &self.log, end: self.len, waiting: Vec::new(), waiting_bytes: 0 };
         let place = match self.capsule {
@@ -155,7 +195,8 @@ impl OpenLog {
         for (position, object) in (first..).zip(objects) {
             records.push(OBJECT, entry::encode(position, place, object))?;
         }
-        records.push(COMMIT, Commit { end: first + objects.len() as u64, time_ns }.encode())?;
+        records
+            .push(if hold { HOLD } else { COMMIT }, (first + objects.len() as u64).to_le_bytes().into())?;
         Ok((records.flush()?, place))
     }
 }

@@ -372,12 +372,72 @@ fn after_a_failed_fsync_nothing_more_is_acknowledged() {
     assert_eq!(producer.restart(1).ids(), ids);
 }
 
+impl Producer {
+    fn hold(&mut self, rows: usize) -> Vec<ObjectId> {
+        let objects: Vec<_> = (0..rows).map(|_| self.seal(20).unwrap()).collect();
+        objects.chunks(1).for_each(|row| _ = self.outbox.hold(self.chain.capsule(), row).unwrap());
+        objects.iter().map(|object| object.item.id).collect()
+    }
+
+    fn held_count(&self) -> usize {
+        self.outbox.held().count()
+    }
+}
+
 #[test]
-fn the_latest_time_outlives_a_restart_and_a_release() {
+fn held_objects_stay_held_across_a_restart_until_they_are_let_go_or_anything_else_is_saved() {
+    let releases: [fn(&mut Producer); 2] = [|it| it.outbox.let_go(), |it| drop(it.save(&[1]).unwrap())];
+    for release in releases {
+        let mut producer = Producer::new();
+        let ids = [producer.save(&[1]).unwrap(), producer.hold(3)].concat();
+        let mut producer = producer.restart(1);
+        assert_eq!((producer.held_count(), producer.ids()), (3, ids));
+
+        release(&mut producer);
+        assert_eq!((producer.held_count(), producer.restart(2).held_count()), (0, 0));
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_a_replacement_leaves_the_held_objects_or_the_new_ones() {
+    for (steps, seed) in (0..12).flat_map(|steps| (0..8).map(move |seed| (steps, seed))) {
+        let mut producer = Producer::new();
+        let (first, rows, gathered) =
+            (producer.save(&[1]).unwrap(), producer.hold(5), producer.seal(60).unwrap());
+        let (before, after) = ([first.clone(), rows].concat(), [first, vec![gathered.item.id]].concat());
+        producer.disk.halt_after(steps);
+        let replaced =
+            producer.outbox.replace_held(producer.outbox.held(), producer.chain.capsule(), &[gathered]);
+        assert!(replaced.is_ok() || steps < 11);
+        producer.disk.crash(seed);
+
+        let producer = producer.restart(1);
+        let found = (producer.ids(), producer.held_count());
+        assert!(
+            found == (after, 0) || replaced.is_err() && found == (before, 5),
+            "{steps} steps, seed {seed}"
+        );
+        assert_eq!(producer.outbox.lost(), 0);
+    }
+}
+
+#[test]
+fn held_objects_that_cannot_be_replaced_can_still_be_sent_from_a_full_disk() {
     let mut producer = Producer::new();
-    producer.outbox.note_time_ns(77);
-    producer.save(&[1]).unwrap();
-    let producer = producer.restart(1);
-    producer.release(producer.outbox.end()).unwrap();
-    assert_eq!(producer.restart(2).outbox.latest_time_ns(), 77);
+    let (rows, gathered) = (producer.hold(5), producer.seal(60).unwrap());
+    producer.disk.set_capacity(Some(producer.disk.files().iter().map(|(_, len)| len).sum()));
+    assert!(
+        producer.outbox.replace_held(producer.outbox.held(), producer.chain.capsule(), &[gathered]).is_err()
+    );
+    producer.outbox.let_go();
+    assert_eq!((producer.held_count(), producer.ids()), (0, rows));
+}
+
+#[test]
+fn a_held_log_with_rot_in_it_is_not_held_after_a_restart() {
+    let mut producer = Producer::new();
+    producer.hold(5);
+    let (path, len) = producer.files().remove(0);
+    producer.disk.flip_bit(&path, 8 * (len - 500));
+    assert_eq!(producer.restart(1).held_count(), 0);
 }

@@ -24,6 +24,8 @@ pub struct View {
     lost_before_cursor: u64,
     /// What had been found before the last restart. Where it lies is known only once it is found again.
     noted: Losses,
+    /// The newest log, if its objects are held.
+    held: Option<LogName>,
 }
 
 impl View {
@@ -46,15 +48,40 @@ impl View {
             lost: RangeSet::new(),
             lost_before_cursor: checkpoint.lost,
             noted,
+            held: None,
         })
     }
 
-    pub fn extend(&mut self, written: Written, objects: &[Saved]) {
+    pub fn extend(&mut self, written: Written, objects: &[Saved], hold: bool) {
         self.logs.insert(written.log, written.len);
+        self.held = hold.then_some(written.log);
         let large =
             (self.end..).zip(objects).filter(|(_, object)| matches!(object.body, SavedBody::Large(_)));
         self.large.extend(large.map(|(position, object)| (position, object.item.size)));
         self.end += objects.len() as u64;
+    }
+
+    pub fn hold(&mut self, log: Option<LogName>) {
+        self.held = log;
+    }
+
+    pub fn held(&self) -> Range<u64> {
+        self.held.map_or(self.end, |log| log.number)..self.end
+    }
+
+    /// The held log, if it has just these positions and none is known to be lost.
+    pub fn held_log(&self, positions: &Range<u64>) -> Option<LogName> {
+        self.held.filter(|_| self.held() == *positions && !self.lost.overlaps(positions))
+    }
+
+    pub fn replace_held(&mut self, written: Written, count: u64) {
+        self.logs.insert(written.log, written.len);
+        self.end = written.log.number + count;
+    }
+
+    pub fn let_go(&mut self, written: Option<Written>) {
+        self.logs.extend(written.map(|written| (written.log, written.len)));
+        self.held = None;
     }
 
     /// The log in which a search for `position` begins, and its length.

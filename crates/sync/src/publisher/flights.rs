@@ -86,8 +86,14 @@ impl Flights {
         self.queue.iter()
     }
 
+    /// The position after the last object that may be sent.
     pub fn saved_end(&self) -> u64 {
-        self.outbox.as_ref().map_or(0, |outbox| outbox.end())
+        self.outbox.as_ref().map_or(0, |outbox| outbox.held().start)
+    }
+
+    /// How many objects come after those, and are not yet to be sent.
+    pub fn held(&self) -> u64 {
+        self.outbox.as_ref().map(|outbox| outbox.held()).map_or(0, |held| held.end - held.start)
     }
 
     /// The positions of the objects that wait in the outbox.
@@ -97,7 +103,7 @@ impl Flights {
 
     pub fn unreplicated(&self) -> u64 {
         let in_flight = self.iter().filter(|flight| !flight.is_cargo && flight.stage != Stage::Replicated);
-        self.uncut() + in_flight.map(Flight::count).sum::<u64>()
+        self.uncut() + self.held() + in_flight.map(Flight::count).sum::<u64>()
     }
 
     /// How many objects are in no flight yet.
@@ -106,7 +112,7 @@ impl Flights {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.queue.is_empty() || self.uncut() > 0
+        !self.queue.is_empty() || self.uncut() > 0 || self.held() > 0
     }
 
     /// Whether there is room for another flight.

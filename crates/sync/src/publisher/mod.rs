@@ -53,7 +53,7 @@ use crate::limits::{COPIES, WITNESSES};
 use crate::news::News;
 use crate::refusal::Handled;
 use crate::wire::{Contents, Reply, Report, Summary};
-use crate::{BriefAnswer, ConnId, Fault, Faults, LinkCosts, Receipt, Refusal};
+use crate::{Action, BriefAnswer, ConnId, Fault, Faults, LinkCosts, Receipt, Refusal};
 
 /// Publishes a gateway's or an analyst's objects, through one archive at a time.
 #[derive(Default)]
@@ -78,9 +78,14 @@ impl Publisher {
         Self { flights: Flights::new(outbox), ..Self::default() }
     }
 
-    /// The position after the last object saved.
-    pub fn saved_end(&self) -> u64 {
-        self.flights.saved_end()
+    /// Whether what is saved now would be sent now.
+    pub fn is_publishing(&self, cx: &Cx) -> bool {
+        self.session.is_some() && !cx.frugal
+    }
+
+    /// The position after the last object saved. While some are held, that is not yet known.
+    pub fn saved_end(&self) -> Option<u64> {
+        (self.flights.held() == 0).then(|| self.flights.saved_end())
     }
 
     /// How many saved objects lack three receipts.
@@ -280,6 +285,9 @@ impl Publisher {
         let Some(session) = self.session.as_mut().filter(|it| it.conn() == conn && may_publish(cx)) else {
             return;
         };
+        if self.flights.held() > 0 {
+            cx.act(Action::Gather);
+        }
         upload::step(cx, session, &mut self.flights, &mut self.route, out);
         if !session.is_owed() {
             cx.wake_by(cx.now);

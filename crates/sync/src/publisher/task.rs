@@ -41,9 +41,11 @@ impl Task {
     pub fn run(self) -> Finished {
         match self {
             Self::Cut { outbox, from, max_bytes } => {
-                let end = outbox.end();
-                let next =
-                    |cut: Option<Cut>| cut.map_or(Next::RotUntil(end), |cut| Next::Objects(cut.into()));
+                let end = outbox.held().start;
+                let next = |cut: Option<Cut>| match cut.filter(|cut| cut.draft.first < end) {
+                    Some(cut) => Next::Objects(cut.ending_by(end).into()),
+                    None => Next::RotUntil(end),
+                };
                 Finished::Cut { from, cut: outbox.cut(from, max_bytes).map(next) }
             }
             Self::Read { file, offset } => {

@@ -1,0 +1,68 @@
+//! Rows that pile up while the link is down, and the few parts that are sent in their place.
+//!
+//! One row hardly shrinks, and its object costs more than it does. But it must be durable at once, for the
+//! logger may truncate its file at any moment. So rows are saved as ever, and *held*: nothing sends them yet.
+//! When they are wanted, each file's are read from it again and saved as one part, in their place. If any
+//! file has lost its rows, all go as they are.
+
+use std::ops::Range;
+
+use blindmesh_seal::planted;
+use minicbor::{Decode, Encode};
+
+use super::cursors::Cursor;
+use super::fingerprint::Fingerprint;
+use super::piece::Piece;
+
+/// The most that is held of one file. Even if it does not shrink, it makes a small object.
+const FILE_BYTES: u64 = 192 << 10;
+/// The most of all files, which is in memory as it is gathered.
+const TOTAL_BYTES: u64 = 1 << 20;
+const MAX_OBJECTS: u64 = 4096;
+
+/// What a cursor has among the held objects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Held {
+    /// The position of the first held object of any file. Once others are held instead, this is out of date.
+    #[n(0)]
+    since: u64,
+    #[n(1)]
+    parts: u64,
+    /// The file, before the first of those.
+    #[n(2)]
+    pub from: Fingerprint,
+}
+
+impl Cursor {
+    pub fn held_among(&self, held: &Range<u64>) -> Option<Held> {
+        self.held.filter(|it| it.since == held.start && !held.is_empty())
+    }
+
+    /// Notes a piece that has been saved at `position`.
+    pub fn note_saved(&mut self, piece: &Piece, position: u64, held: &Range<u64>) {
+        let before = self.held_among(held).unwrap_or(Held { since: held.start, parts: 0, from: piece.from });
+        self.held = held.contains(&position).then_some(Held { parts: before.parts + 1, ..before });
+        (self.saved, self.is_announced, self.unsent_until) = (piece.to, true, Some(position + 1));
+    }
+}
+
+/// Whether these pieces, each with its cursor, can be held too.
+pub fn has_room<'a>(
+    pieces: impl Iterator<Item = (&'a Piece, &'a Cursor)> + Clone,
+    cursors: impl Iterator<Item = &'a Cursor>,
+    held: &Range<u64>,
+) -> bool {
+    let held_bytes = |cursor: &Cursor| cursor.held_among(held).map_or(0, |it| cursor.saved.len - it.from.len);
+    let total =
+        cursors.map(held_bytes).sum::<u64>() + pieces.clone().map(|(piece, _)| piece.size()).sum::<u64>();
+    pieces.clone().all(|(piece, cursor)| held_bytes(cursor) + piece.size() <= FILE_BYTES)
+        && total <= TOTAL_BYTES
+        && held.end - held.start + pieces.count() as u64 <= MAX_OBJECTS
+}
+
+/// Whether these cursors account for every held object. After a crash they may not know of the last.
+pub fn are_all_of<'a>(cursors: impl Iterator<Item = &'a Cursor>, held: &Range<u64>) -> bool {
+    let parts =
+        cursors.filter_map(|cursor| cursor.held_among(held)).fold(0, |sum, it| it.parts.saturating_add(sum));
+    parts == held.end - held.start || planted::active("gather-without-counting")
+}

@@ -1,0 +1,79 @@
+//! Saving pieces on a node.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use blindmesh_node::{Node, OutboxMarks, Saving, Upload};
+
+use super::Error;
+use super::piece::Piece;
+use super::round::{Outlet, lend};
+use super::trouble::Trouble;
+
+impl Outlet for Node {
+    fn now(&self) -> Instant {
+        Instant::now()
+    }
+
+    fn marks(&self) -> OutboxMarks {
+        self.outbox_marks()
+    }
+
+    fn is_link_up(&self) -> bool {
+        self.is_publishing()
+    }
+
+    async fn blocking<R: Send + 'static>(&self, work: impl FnOnce() -> R + Send + 'static) -> R {
+        blindmesh_node::blocking(work).await
+    }
+
+    /// Queues every piece before it waits for any, so that they share fsyncs.
+    async fn save(&self, pieces: Vec<Piece>, hold: bool, trouble: &mut Trouble) -> Vec<(Piece, u64)> {
+        let (mut queued, mut saved) = (Vec::new(), Vec::new());
+        for piece in pieces {
+            match queue(self, &piece, hold).await {
+                Ok(saving) => queued.extend(saving.map(|saving| (piece, saving))),
+                Err(error) => trouble.note(&piece.name, error),
+            }
+        }
+        for (piece, saving) in queued {
+            match saving.await {
+                Ok(object) => saved.push((piece, object.position)),
+                Err(error) => trouble.note(&piece.name, error),
+            }
+        }
+        saved
+    }
+
+    async fn replace_held(&self, held: Range<u64>, pieces: &[Piece]) -> bool {
+        let mut parts = Vec::new();
+        for piece in pieces {
+            let Ok(Some(upload)) = read(self, piece).await else { return false };
+            let Ok(part) = upload.seal(piece.meta(&self.mark_key())).await else { return false };
+            parts.push(part);
+        }
+        Node::replace_held(self, held, parts).await.is_ok()
+    }
+
+    async fn let_go(&self) {
+        self.let_held_go().await;
+    }
+}
+
+async fn queue(node: &Node, piece: &Piece, hold: bool) -> Result<Option<Saving>, Error> {
+    let Some(upload) = read(node, piece).await? else { return Ok(None) };
+    let part = upload.seal(piece.meta(&node.mark_key())).await?;
+    Ok(Some(if hold { node.queue_held(part).await? } else { node.queue(part).await? }))
+}
+
+/// `None` if the file was rotated or rewritten since the scan, which the next scan will sort out.
+async fn read(node: &Node, piece: &Piece) -> Result<Option<Upload>, Error> {
+    let (mut upload, mut reader) = (node.upload()?, piece.reader());
+    while !reader.is_done() {
+        let bytes;
+        (reader, bytes) = lend(node, reader, |reader| reader.next_block()).await;
+        let Some(bytes) = bytes? else { return Ok(None) };
+        upload.write(&bytes).await?;
+    }
+    Ok(Some(upload))
+}

@@ -1,0 +1,70 @@
+//! The held end of the outbox: objects that are saved like any other, but that nothing may send yet.
+//!
+//! They are the whole of the newest log. So they can be *replaced* by renaming another file over it, and no
+//! crash can leave both or neither. Or they are *let go* as they are, at the positions that they always had,
+//! which is also what a restart does with a held log that is not intact.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+use blindmesh_seal::Capsule;
+
+use super::notes::Reach;
+use super::staged::Temporary;
+use super::{DIR, Outbox, Saved, SavedBody, entry, tail};
+use crate::{Error, Result};
+
+impl Outbox {
+    /// The positions of the held objects. They end where the outbox does, so all before them may be sent.
+    pub fn held(&self) -> Range<u64> {
+        self.view.lock().held()
+    }
+
+    /// Like [`save`](Self::save), but holds the objects if all are small. Any other save lets them go.
+    pub fn hold(&self, capsule: &Capsule, objects: &[Saved]) -> Result<u64> {
+        self.append(capsule, objects, are_small(objects))
+    }
+
+    /// Lets the held objects be sent as they are.
+    ///
+    /// If that cannot be written, they are held again after a restart. Replacing them then forks the log,
+    /// and loses nothing.
+    pub fn let_go(&self) {
+        let (mut tail, held) = (self.tail.lock(), self.held());
+        if !held.is_empty() {
+            let written = tail.let_go(held.end);
+            self.has_failed.fetch_or(matches!(written, Err(Error::Failed)), Relaxed);
+            self.view.lock().let_go(written.ok());
+        }
+    }
+
+    /// Puts small objects in place of all the held ones, if those are still at `held`, and lets them go.
+    pub fn replace_held(&self, held: Range<u64>, capsule: &Capsule, objects: &[Saved]) -> Result<()> {
+        objects.iter().try_for_each(entry::check)?;
+        let mut tail = self.tail.lock();
+        let is_possible = !objects.is_empty() && are_small(objects) && !self.is_failed();
+        let log = self.view.lock().held_log(&held).filter(|_| is_possible);
+        let log = log.ok_or(Error::Invalid("the held objects cannot be replaced"))?;
+
+        let draft = Temporary::new(self.disk.clone())?;
+        let written = tail::write_replacement(&*self.disk, draft.path(), log, capsule, objects)?;
+        // Or a restart would take the shorter log for one that has lost its end.
+        self.notes.set_reach(Reach::default()).and_then(|()| self.notes.0.sync())?;
+        {
+            let _no_cuts = self.replacing.write();
+            self.view.lock().held_log(&held).ok_or(Error::Damaged)?;
+            self.disk.rename(draft.path(), &log.path(DIR))?;
+            self.view.lock().replace_held(written, objects.len() as u64);
+            self.bookmarks.lock().clear();
+        }
+        tail.close(log);
+        let synced = self.disk.sync_dir(DIR).map_err(|_| Error::Failed);
+        self.has_failed.fetch_or(synced.is_err(), Relaxed);
+        self.view.lock().let_go(None);
+        synced.map(|()| self.note_reach())
+    }
+}
+
+fn are_small(objects: &[Saved]) -> bool {
+    objects.iter().all(|object| matches!(object.body, SavedBody::Small(_)))
+}
