@@ -10,6 +10,7 @@ pub mod fuzz;
 mod local;
 mod logging;
 mod output;
+mod selection;
 mod settings;
 mod whole_file;
 

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display};
 use std::io::{self, IsTerminal, Write};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anstyle::{AnsiColor, Style};
 pub use blindmesh_frontends::words::{count, number};
@@ -60,6 +60,12 @@ pub fn printable(text: &str) -> String {
 /// `12.30 MB`: decimal, as a radio is billed.
 pub fn size(bytes: u64) -> String {
     indicatif::DecimalBytes(bytes).to_string()
+}
+
+/// `2027-01-04 18:30:00`, in UTC.
+pub fn time(unix_ns: u64) -> String {
+    let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_nanos(unix_ns));
+    time.to_string().replace('T', " ").replace('Z', "")
 }
 
 /// The start of an id: enough to compare by eye.

@@ -4,6 +4,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use tempfile::{Builder, TempPath};
 
@@ -46,6 +47,11 @@ impl WholeFile {
             _ => hidden(folder_of(&path)),
         })?;
         Ok(Self { file, path, draft })
+    }
+
+    /// Call it after the last write.
+    pub fn set_modified(&self, time: SystemTime) -> io::Result<()> {
+        if matches!(self.draft, Draft::InPlace) { Ok(()) } else { self.file.set_modified(time) }
     }
 
     /// For a file on a stick, which may be pulled out the moment that the command ends.

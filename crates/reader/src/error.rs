@@ -25,7 +25,9 @@ pub enum Error {
     NotWhole(Doubts),
     #[error("this node is behind: its record of {0} has rotted, and no archive has sent it again yet")]
     Unlisted(ObjectId),
-    #[error("{0} is suspect or retracted: `blindmesh ls` shows its id, by which it can still be read")]
+    #[error(
+        "{0} is suspect or retracted: `blindmesh ls --versions` shows the id by which it can still be read"
+    )]
     Hidden(String),
     #[error(
         "{name} has a gap: bytes {} to {} have not arrived. Read the rest with --stale, or with --range {}-",

@@ -112,6 +112,19 @@ impl File {
             .filter_map(|doubt| if let Doubt::Gap(gap) = doubt { Some(gap.clone()) } else { None })
     }
 
+    /// The id and the time that this file had when it was `size` bytes long, if one of its parts ends there.
+    pub fn ending_at(&self, size: u64) -> Option<(ObjectId, u64)> {
+        let pieces = &self.layout.pieces;
+        let piece = pieces
+            .get(pieces.partition_point(|piece| piece.end() < size))
+            .filter(|piece| piece.end() == size)?;
+        piece
+            .object
+            .as_ref()
+            .filter(|_| self.gaps().all(|gap| gap.start >= size))
+            .map(|part| (part.id, part.time_ns))
+    }
+
     /// Starts to read all of it.
     pub fn read_all(&self) -> Result<Contents> {
         self.read(0..self.stat().size)

@@ -157,5 +157,5 @@ pub(crate) fn stretch<T>(row: &Object, object: T, is_hidden: bool) -> Option<Str
 
 fn locate(object: &Object) -> Located {
     let places = object.all_batches().map(|batch| (*batch, (object.position() - batch.first) as u32));
-    Located { id: object.key.id, places: places.collect() }
+    Located { id: object.key.id, time_ns: object.details.time_ns, places: places.collect() }
 }

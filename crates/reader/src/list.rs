@@ -1,14 +1,16 @@
 //! Two views of the catalog: every object, and the files that their names make.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_seal::{BatchRef, MachineId, ObjectId};
 use blindmesh_store::Shelf;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot, is_unsent};
+use crate::intake::folder_of;
 use crate::layout::{Layout, Version, each_version};
 use crate::visibility::{Latest, Visibility};
+use crate::whole::producers_under;
 use crate::{Reader, Result, Stat};
 
 const OBJECTS_PER_PAGE: usize = 4096;
@@ -65,6 +67,8 @@ pub struct Page {
     pub files: Vec<Stat>,
     /// Each ends with the delimiter, and has some file in it.
     pub folders: Vec<String>,
+    /// How many names were passed over, since all their versions are suspect or retracted.
+    pub hidden: u64,
     /// If there is more: the [`Browse::after`] of the next page.
     pub next: Option<String>,
 }
@@ -73,6 +77,12 @@ impl Reader {
     /// Lists every object whose full name starts with `prefix`, once, as this node knows them.
     pub fn objects(&self, prefix: &str) -> Listing {
         Listing { reader: self.clone(), prefix: prefix.to_owned(), after: None }
+    }
+
+    /// What names can start with, before their first slash.
+    pub fn folders(&self) -> BTreeSet<String> {
+        let roster = self.0.host.roster();
+        producers_under(&roster, "").into_iter().map(|producer| folder_of(&roster, producer)).collect()
     }
 
     /// The versions of one full name, the latest first, as this node knows them.
@@ -199,7 +209,7 @@ impl Reader {
 impl Browse {
     /// Seeks from name to name, so the cost follows the page, and not the versions or the folders' sizes.
     fn answer(&self, snapshot: &Snapshot, visibility: &Visibility) -> Result<Page> {
-        let (mut page, mut last) = (Page::default(), self.after.clone().unwrap_or_default());
+        let (mut page, mut last, mut hidden) = (Page::default(), self.after.clone().unwrap_or_default(), 0);
         let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(self.prefix.clone());
         while let Some(name) = snapshot.first_name(&from)?.filter(|name| name.starts_with(&self.prefix)) {
             from = just_after(&name);
@@ -208,18 +218,20 @@ impl Browse {
                 from = from.max(format!("{listed}{}", char::MAX));
                 continue;
             }
-            let Some(stat) = stat(snapshot, visibility, &name)? else { continue };
+            let latest = visibility.latest(snapshot, &name)?;
+            hidden += u64::from(matches!(latest, Latest::Hidden));
+            let Latest::Visible(latest) = latest else { continue };
             if page.files.len() + page.folders.len() >= self.limit.min(MAX_FILES_PER_PAGE) {
                 page.next = Some(last);
-                break;
+                return Ok(page);
             }
-            last = folder.unwrap_or(&name).to_owned();
+            (last, page.hidden) = (folder.unwrap_or(&name).to_owned(), hidden);
             match folder {
                 Some(folder) => page.folders.push(folder.to_owned()),
-                None => page.files.push(stat),
+                None => page.files.push(stat(snapshot, visibility, &latest)?),
             }
         }
-        Ok(page)
+        Ok(Page { hidden, ..page })
     }
 
     fn folder_of<'a>(&self, name: &'a str) -> Option<&'a str> {
@@ -235,10 +247,9 @@ fn just_after(name: &str) -> String {
 }
 
 /// Walks an appended file's parts only if some of them could be hidden.
-fn stat(snapshot: &Snapshot, visibility: &Visibility, name: &str) -> Result<Option<Stat>> {
-    let Latest::Visible(latest) = visibility.latest(snapshot, name)? else { return Ok(None) };
-    if visibility.may_hide_beside(&latest) {
-        return Ok(Some(Layout::ending_with(&latest, snapshot, visibility)?.stat));
+fn stat(snapshot: &Snapshot, visibility: &Visibility, latest: &Object) -> Result<Stat> {
+    if visibility.may_hide_beside(latest) {
+        return Ok(Layout::ending_with(latest, snapshot, visibility)?.stat);
     }
-    Ok(Some(Stat::of(&latest)))
+    Ok(Stat::of(latest))
 }

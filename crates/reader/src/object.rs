@@ -30,6 +30,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Located {
     pub id: ObjectId,
+    /// When it was saved, if it was found by its name.
+    pub time_ns: u64,
     pub places: Vec<(BatchRef, u32)>,
 }
 

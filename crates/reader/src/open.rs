@@ -103,7 +103,7 @@ impl Reader {
 
     pub(crate) async fn locate(&self, id: ObjectId) -> Result<Located> {
         self.update_catalog("").await?;
-        Ok(Located { id, places: self.query(move |snapshot, _| snapshot.places(&id)).await? })
+        Ok(Located { id, time_ns: 0, places: self.query(move |snapshot, _| snapshot.places(&id)).await? })
     }
 
     fn stat_of(&self, object: &Opened) -> Stat {

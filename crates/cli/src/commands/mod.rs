@@ -16,7 +16,6 @@ mod s3_credentials;
 mod status;
 mod sync;
 mod verify;
-mod versions;
 mod write_off;
 
 use anyhow::{Result, bail};
@@ -43,9 +42,9 @@ pub enum Command {
     Sync(sync::Args),
     /// Save files, folders, standard input or a tar stream
     Put(put::Args),
-    /// List the objects that this node knows of
+    /// List names, their versions, or the objects that this node knows of
     Ls(ls::Args),
-    /// Read an object, or every file under a prefix
+    /// Read a file, or keep a folder current
     Get(get::Args),
     /// Keep a prefix readable with no link, or list the pins
     Pin(pin::Pin),
@@ -155,9 +154,8 @@ macro_rules! with_every_call {
             enrol::Admission,
             events::Follow,
             get::Read,
-            get::ReadAll,
-            ls::Args,
-            versions::Versions,
+            get::Mirror,
+            ls::List,
             members::Members,
             pin::Pin,
             pin::Unpin,

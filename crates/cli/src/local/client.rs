@@ -179,6 +179,11 @@ impl<R: DeserializeOwned, S: Read> Receiver<R, S> {
         Self { socket, payload: Vec::new(), reply: PhantomData }
     }
 
+    /// For a call whose arguments say what its replies are.
+    pub fn of<T>(self) -> Receiver<T, S> {
+        Receiver { socket: self.socket, payload: self.payload, reply: PhantomData }
+    }
+
     /// The next reply, or `None` once the call has succeeded.
     pub fn next(&mut self) -> Result<Option<R>> {
         self.next_json()?.map(parse).transpose()

@@ -24,6 +24,7 @@ fn assert_transcript(name: &str, folder: &Path, lines: &[&str]) {
     }
     let filters = vec![
         (r"\b[0-9a-f]{64}\b", "[ID]"),
+        (r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d", "[TIME]"),
         (r"\b[0-9a-f]{12}\b", "[A SHORT ID]"),
         (r"(?m)^    ([a-z]+ ){5}[a-z]+$", "    [SIX WORDS]"),
         (r"(?m)^(  (link|this month)) .*$", "$1 [BYTES]"),

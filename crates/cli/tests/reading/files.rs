@@ -29,6 +29,7 @@ async fn browse(reader: &Reader, prefix: &str, delimiter: Option<&str>, limit: u
     let mut request =
         Browse { prefix: prefix.into(), delimiter: delimiter.map(Into::into), after: None, limit };
     let mut entries = Vec::new();
+    reader.check(prefix).await?;
     loop {
         let page = reader.browse(request.clone()).await?;
         assert!(page.files.len() + page.folders.len() <= limit);

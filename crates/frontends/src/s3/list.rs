@@ -40,7 +40,7 @@ impl Bucket {
         let limit =
             max_keys.try_into().or(Err(s3_error!(InvalidArgument, "max-keys cannot be negative.")))?;
         let request = Browse { prefix: prefix.clone(), delimiter: input.delimiter.clone(), after, limit };
-        let (Page { files, folders, next }, doubts) = self.browse(request).await.map_err(to_s3)?;
+        let (Page { files, folders, next, .. }, doubts) = self.browse(request).await.map_err(to_s3)?;
         let (next, folder) =
             (next.filter(|_| limit > 0), |name| CommonPrefix { prefix: Some(encoding.apply(name)) });
         let output = ListObjectsV2Output {

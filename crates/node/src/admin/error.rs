@@ -53,9 +53,9 @@ pub enum AdminError {
     AlreadyRemoved(String),
     #[error("{0} is a member, so all its objects are trusted already")]
     StillMember(String),
-    #[error("this laptop knows no object {object} from {name}: `blindmesh ls {name}/` lists them")]
+    #[error("this laptop knows no object {object} from {name}: `blindmesh ls --objects {name}/` lists them")]
     NotItsObject { object: ObjectId, name: String },
-    #[error("{0} is not retracted: `blindmesh ls` marks what is")]
+    #[error("{0} is not retracted: `blindmesh ls --versions` marks what is")]
     NotRetracted(String),
 
     #[error("that is the recovery phrase of another mesh")]

@@ -96,7 +96,7 @@ impl Salvage {
 
     /// What the folder lacks of the names that start with `prefix`.
     pub fn check(&self, prefix: &str) -> Doubts {
-        self.doubts.under(prefix)
+        self.doubts.under(&[prefix])
     }
 
     /// Visits every name that starts with `prefix`, in order: first its latest version, and then the others.

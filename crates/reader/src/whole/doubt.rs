@@ -56,6 +56,8 @@ pub struct Absent {
     /// Why they are absent.
     pub why: Absence,
     producer: MachineId,
+    /// The gateways that replaced it, all of whose objects are later.
+    successors: Vec<MachineId>,
     /// From the first of their positions to the last, if that says what was written after them.
     span: Option<Range<u64>>,
     /// Where an outbox begins that came after all of them.
@@ -123,7 +125,13 @@ impl Doubt {
 impl Absent {
     /// None so far.
     pub(crate) fn new(roster: &Roster, producer: MachineId, why: Absence) -> Self {
-        Self { folder: folder_of(roster, producer), objects: 0, why, producer, span: None, next_outbox: None }
+        let (folder, own) =
+            (folder_of(roster, producer), roster.station_of(producer).map(|(_, place)| place));
+        let is_later = |id: &MachineId| {
+            roster.station_of(*id).is_some_and(|(name, place)| name == folder && Some(place) > own)
+        };
+        let successors = roster.machines().map(|machine| machine.id).filter(is_later).collect();
+        Self { folder, objects: 0, why, producer, successors, span: None, next_outbox: None }
     }
 
     pub(crate) fn add(&mut self, positions: Range<u64>) {
@@ -146,8 +154,9 @@ impl Absent {
     fn precedes(&self, (producer, position): (MachineId, u64)) -> bool {
         let is_before = |span: &Range<u64>| span.end <= position && position - span.start < ONE_OUTBOX;
         let has_it = |start: u64| (start..start + ONE_OUTBOX).contains(&position);
-        producer == self.producer
-            && (self.span.as_ref().is_some_and(is_before) || self.next_outbox.is_some_and(has_it))
+        self.successors.contains(&producer)
+            || producer == self.producer
+                && (self.span.as_ref().is_some_and(is_before) || self.next_outbox.is_some_and(has_it))
     }
 }
 
@@ -178,10 +187,10 @@ impl Doubts {
         self.iter().any(|doubt| doubt.is_lack() || matches!(doubt, Doubt::Dark(dark) if dark.len() >= COPIES))
     }
 
-    /// Those that bear on the names that start with `prefix`.
-    pub(crate) fn under(&self, prefix: &str) -> Self {
-        let bears =
-            |doubt: &&Doubt| !matches!(doubt, Doubt::Absent(absent) if !may_hold(&absent.folder, prefix));
+    /// Those that bear on the names that start with any of these prefixes.
+    pub fn under(&self, prefixes: &[impl AsRef<str>]) -> Self {
+        let is_asked = |folder: &str| prefixes.iter().any(|prefix| may_hold(folder, prefix.as_ref()));
+        let bears = |doubt: &&Doubt| !matches!(doubt, Doubt::Absent(absent) if !is_asked(&absent.folder));
         self.iter().filter(bears).cloned().collect()
     }
 

@@ -9,7 +9,7 @@ use blindmesh_node::{Doubt, Folder};
 use indicatif::ProgressBar;
 use serde_json::json;
 
-use crate::destination::Destination;
+use crate::destination::{Destination, Stamp};
 use crate::local::Failure;
 use crate::output::{self, BAD, count, paint, printable, remark, say, say_json, short, size};
 
@@ -101,7 +101,9 @@ impl Rescue<'_> {
     /// One file's failure stops no other.
     fn write(&mut self, name: &str, file: &SalvagedFile<'_>) -> Result<()> {
         let size = file.stat().size;
-        let written = self.destination.write(name, |out| Ok(file.write_to(&mut self.bar.wrap_write(out))?));
+        let written = self
+            .destination
+            .update(name, 0, Stamp::of(file.stat()), |out| Ok(file.write_to(&mut self.bar.wrap_write(out))?));
         if let Err(error) = written {
             (self.failed, self.is_damaged) = (self.failed + 1, self.is_damaged || crate::is_lack(&error));
             let said = printable(&format!("{name}: {}", crate::describe(&error)));

@@ -1,21 +1,17 @@
 //! `ls --versions`: what each name has been, with a file that grew as one version.
 
 use std::io::{self, Write};
-use std::mem;
-use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
-use blindmesh_node::{Node, ObjectId, Stat, Version, is_time_doubtful};
+use blindmesh_node::{ObjectId, Reader, Stat, Version, is_time_doubtful};
 use serde::{Deserialize, Serialize};
 
-use crate::local::{Call, Caller, Client};
-use crate::output::{BAD, DIM, paint, printable, size};
+use crate::local::Output;
+use crate::output::{BAD, DIM, paint, printable, size, time};
+use crate::selection::Selection;
 
-#[derive(Serialize, Deserialize)]
-pub struct Versions {
-    pub prefix: String,
-    pub stale: bool,
-}
+pub const HEADING: &str =
+    "VERSION                                                                 SIZE  SAVED (UTC)          NAME";
 
 #[derive(Serialize, Deserialize)]
 pub struct Line {
@@ -32,17 +28,18 @@ pub struct Line {
     retracted: bool,
 }
 
-impl Versions {
-    pub fn print(&self, client: &Client, json: bool) -> Result<()> {
-        let mut is_first = true;
-        client.call(self)?.print(json, |line, out| {
-            if mem::take(&mut is_first) {
-                let heading = format!("{:<64}  {:>10}  {:<20}  NAME", "VERSION", "SIZE", "SAVED");
-                writeln!(out, "{}", paint(DIM, heading))?;
+pub async fn list(reader: &Reader, selection: &mut Selection, output: &mut Output) -> Result<()> {
+    for prefix in selection.prefixes(reader) {
+        let mut last = None;
+        while let Some(name) = reader.next_name(&prefix, last.as_deref()).await? {
+            let versions = if selection.has_name(&name) { reader.versions(&name).await? } else { Vec::new() };
+            for line in Line::all(versions).into_iter().filter(|line| selection.has(&name, line.time_ns)) {
+                output.message(&line).await?;
             }
-            line.describe(out)
-        })
+            last = Some(name);
+        }
     }
+    Ok(())
 }
 
 impl Line {
@@ -59,8 +56,8 @@ impl Line {
         versions.into_iter().enumerate().map(line).collect()
     }
 
-    fn describe(&self, out: &mut dyn Write) -> io::Result<()> {
-        let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_nanos(self.time_ns));
+    pub fn describe(&self, out: &mut dyn Write) -> io::Result<()> {
+        let time = time(self.time_ns);
         write!(out, "{}  {:>10}  {time}  {}", paint(DIM, self.id), size(self.size), printable(&self.name))?;
         if self.latest {
             write!(out, "  {}", paint(DIM, "latest"))?;
@@ -71,26 +68,5 @@ impl Line {
             write!(out, "  {}", paint(BAD, mark))?;
         }
         writeln!(out)
-    }
-}
-
-impl Call for Versions {
-    const NAME: &str = "versions";
-    type Reply = Line;
-
-    async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
-        let reader = node.reader()?.at_hand_if(self.stale);
-        let verdict = reader.accept(reader.check(&self.prefix).await?);
-        if let Ok(doubts) = &verdict {
-            output.warn(&doubts.to_string()).await?;
-        }
-        let mut last = None;
-        while let Some(name) = reader.next_name(&self.prefix, last.as_deref()).await? {
-            for line in Line::all(reader.versions(&name).await?) {
-                output.message(&line).await?;
-            }
-            last = Some(name);
-        }
-        Ok(verdict.map(drop)?)
     }
 }

@@ -1,40 +1,44 @@
-//! `get`: one object, or every file under a prefix.
+//! `get`: one file. `folder` has `get -r`.
+
+mod folder;
 
 use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::vec;
 
-use anyhow::{Context as _, Result, ensure};
-use blindmesh_node::{Browse, Contents, Demand, Doubt, Doubts, File, Node, ObjectId, Reader, Stat, Target};
+use anyhow::{Context as _, Result};
+use blindmesh_node::{Contents, Demand, File, Node, ObjectId, Reader, Target};
 use blindmesh_roster::Role;
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::folder::Mirror;
 use super::{Context, usage};
 use crate::byte_range::ByteRange;
-use crate::destination::Destination;
-use crate::local::{Call, Caller, Client, Failure, Output, Receiver};
-use crate::output::{self, BAD, count, paint, printable, say, say_json, size};
+use crate::local::{Call, Caller, Client, Output, Receiver};
+use crate::output;
+use crate::selection::{Period, Selection};
 use crate::whole_file::WholeFile;
-
-/// Under `-r`, this many files are fetched at once, as far as their first bytes.
-const FILES_AHEAD: usize = 32;
-const PAGE_FILES: usize = 1000;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// An id, or a full name such as gauge-7/2027/01/04.csv; with -r, a prefix of names
+    /// An id, or a full name such as gauge-7/2027/01/04.csv; with -r, the start of the names, or a glob
     #[arg(value_name = "ID|NAME")]
     target: String,
     /// Write to this file; with -r, into this folder [default: standard output; with -r, here]
     #[arg(short, long, value_name = "PATH")]
     output: Option<PathBuf>,
-    /// Get the latest version of every file under the prefix
+    /// Bring a folder up to date with every file that matches, and fetch only what has changed
     #[arg(short, long)]
     recursive: bool,
+    #[command(flatten)]
+    period: Period,
+    /// With -r: go on as new files and rows arrive, until interrupted
+    #[arg(short, long, requires = "recursive")]
+    follow: bool,
     /// Take what is at hand, with a warning, if it cannot be known to be whole. Gaps in a growing file are left out
     #[arg(long)]
     stale: bool,
@@ -59,13 +63,6 @@ pub struct Read {
     version: Option<ObjectId>,
 }
 
-/// Replies with a [`Heading`] and a stream of bytes for each file. One stream can fail, and the rest go on.
-#[derive(Serialize, Deserialize)]
-pub struct ReadAll {
-    prefix: String,
-    stale: bool,
-}
-
 #[derive(Serialize, Deserialize)]
 pub struct Heading {
     name: String,
@@ -74,15 +71,31 @@ pub struct Heading {
 
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
+        let output = self.output.as_deref().filter(|path| path.as_os_str() != "-");
+        match (self.recursive, output) {
+            (true, None) if self.output.is_some() => return Err(usage("-r writes into a folder")),
+            (true, _) => {
+                drop(Selection::new(&self.target, self.period).map_err(|error| usage(&error.to_string()))?)
+            }
+            (false, _) if !self.period.is_all_time() => {
+                return Err(usage("--since and --until choose files, so they need -r"));
+            }
+            (false, _) => {}
+        }
         let client = context.client()?;
         if !self.raw && context.folder.role()? == Role::Analyst {
             client.go_online()?;
         }
-        match self.output.as_deref().filter(|path| path.as_os_str() != "-") {
-            None if self.recursive && self.output.is_some() => Err(usage("-r writes into a folder")),
-            folder if self.recursive => self.get_all(&client, folder.unwrap_or(Path::new(".")), context.json),
-            path => self.get_one(&client, path),
+        if !self.recursive {
+            return self.get_one(&client, output);
         }
+        let mirror = Mirror {
+            pattern: self.target.clone(),
+            period: self.period,
+            stale: self.stale,
+            follow: self.follow,
+        };
+        mirror.run(&client, output.unwrap_or(Path::new(".")), context.json)
     }
 
     fn get_one(&self, client: &Client, path: Option<&Path>) -> Result<()> {
@@ -102,54 +115,9 @@ impl Args {
         copy(&mut replies, &mut file, &output::byte_bar("Reading", Some(heading.size)))?;
         file.commit().with_context(cannot_write)
     }
-
-    fn get_all(&self, client: &Client, folder: &Path, json: bool) -> Result<()> {
-        let mut replies = client.call(&ReadAll { prefix: self.target.clone(), stale: self.stale })?;
-        let bar = if json { ProgressBar::hidden() } else { output::byte_bar("Reading", None) };
-        let (mut files, mut bytes, mut failed, mut is_lack) = (0, 0, 0, false);
-        let mut destination = Destination::new(folder);
-        while let Some(heading) = replies.next()? {
-            if let Err(error) = receive_under(&mut destination, &heading.name, &mut replies, &bar) {
-                (failed, is_lack) = (failed + 1, is_lack || crate::is_lack(&error));
-                let said =
-                    printable(&format!("{}: {}", heading.name, crate::describe(&error).replace('\n', " ")));
-                bar.suspend(|| writeln!(anstream::stderr(), "{} {said}", paint(BAD, "failed:")))?;
-                continue;
-            }
-            (files, bytes) = (files + 1, bytes + heading.size);
-            if json {
-                say_json(&heading)?;
-            }
-        }
-        drop(bar);
-        ensure!(files + failed > 0, "no name starts with {:?}: see `blindmesh ls`", self.target);
-        if !json {
-            say!("Wrote {} ({}) under {}", count(files, "file"), size(bytes), folder.display())?;
-        }
-        ensure!(
-            failed == 0,
-            Failure { message: format!("{} could not be read or written", count(failed, "file")), is_lack }
-        );
-        Ok(())
-    }
 }
 
-/// Takes one stream off the socket, whether or not it can be written.
-fn receive_under(
-    to: &mut Destination<'_>,
-    name: &str,
-    replies: &mut Receiver<Heading>,
-    bar: &ProgressBar,
-) -> Result<()> {
-    let mut is_taken = false;
-    let written = to.write(name, |file| copy(replies, file, bar).map(|()| is_taken = true));
-    if !is_taken && written.as_ref().is_err_and(|error| !error.is::<Failure>()) {
-        let _ = copy(replies, &mut io::sink(), bar);
-    }
-    written
-}
-
-fn copy(replies: &mut Receiver<Heading>, to: &mut impl Write, bar: &ProgressBar) -> Result<()> {
+fn copy<R: DeserializeOwned>(replies: &mut Receiver<R>, to: &mut dyn Write, bar: &ProgressBar) -> Result<()> {
     while let Some(bytes) = replies.data()? {
         to.write_all(bytes)?;
         bar.inc(bytes.len() as u64);
@@ -163,8 +131,11 @@ impl Call for Read {
 
     async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
         if self.raw {
-            let id =
-                self.target.parse().ok().context("--raw takes an id of 64 hex digits: see `blindmesh ls`")?;
+            let id = self
+                .target
+                .parse()
+                .ok()
+                .context("--raw takes an id of 64 hex digits: see `blindmesh ls --objects`")?;
             let mut raw = node.raw(id).await?;
             output.message(&Heading { name: self.target, size: raw.size() }).await?;
             while let Some(bytes) = raw.next().await? {
@@ -185,46 +156,6 @@ impl Call for Read {
         let stretches = stretches(&reader, &file, wanted(&file));
         output.message(&Heading { name: self.target, size: length(&stretches) }).await?;
         Begun::start(file, stretches, first).await?.send(output).await
-    }
-}
-
-impl Call for ReadAll {
-    const NAME: &str = "get-all";
-    type Reply = Heading;
-
-    /// Every file that is whole is sent, even if the folder is not.
-    async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
-        let reader = node.reader()?.at_hand_if(self.stale);
-        let doubts = reader.check(&self.prefix).await?;
-        let verdict = reader.accept(doubts.clone());
-        match &verdict {
-            Ok(doubts) => output.warn(&doubts.to_string()).await?,
-            Err(_) if doubts.is_cut_off() => return Ok(verdict.map(drop)?),
-            Err(_) => {}
-        }
-        let mut request = Browse { prefix: self.prefix, delimiter: None, after: None, limit: PAGE_FILES };
-        loop {
-            let page = reader.browse(request.clone()).await?;
-            let mut files =
-                stream::iter(page.files).map(|stat| begin(&reader, stat, &doubts)).buffered(FILES_AHEAD);
-            while let Some((heading, begun)) = output.flush_unless_ready(files.next()).await? {
-                let gaps: Vec<_> = begun.iter().flat_map(|begun| begun.file.gaps()).collect();
-                let doubts = begun.iter().flat_map(|begun| begun.file.doubts().iter());
-                let conflicts =
-                    Doubts::from_iter(doubts.filter(|it| matches!(it, Doubt::Conflict(_))).cloned());
-                output.warn(&conflicts.to_string()).await?;
-                for gap in gaps {
-                    output.warn(&format!("{}: {}", heading.name, Doubt::Gap(gap))).await?;
-                }
-                output.message(&heading).await?;
-                let sent = async { begun?.send(output).await }.await;
-                output.end(sent).await?;
-            }
-            request.after = page.next;
-            if request.after.is_none() {
-                return Ok(verdict.map(drop)?);
-            }
-        }
     }
 }
 
@@ -249,20 +180,6 @@ struct Begun {
     first: Option<Bytes>,
     contents: Option<Contents>,
     later: vec::IntoIter<Range<u64>>,
-}
-
-async fn begin(reader: &Reader, listed: Stat, doubts: &Doubts) -> (Heading, Result<Begun>) {
-    match reader.open_checked(&listed.name, doubts).await {
-        Ok(file) => {
-            // It may have grown since it was listed.
-            let stretches = stretches(reader, &file, 0..file.stat().size);
-            (
-                Heading { name: listed.name, size: length(&stretches) },
-                Begun::start(file, stretches, None).await,
-            )
-        }
-        Err(error) => (Heading { name: listed.name, size: listed.size }, Err(error.into())),
-    }
 }
 
 impl Begun {

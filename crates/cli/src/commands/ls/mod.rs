@@ -1,0 +1,141 @@
+//! `ls`: names, their versions, or objects, streamed a page at a time.
+
+mod names;
+mod objects;
+mod versions;
+
+use std::io::{self, Write};
+use std::mem;
+
+use anyhow::Result;
+use blindmesh_node::{Absence, Doubts, Node, Role};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{Context, usage};
+use crate::local::{Call, Caller, Receiver};
+use crate::output::{DIM, paint, remark};
+use crate::selection::{Period, Selection};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The start of the names, or a glob such as 'gauge-*/2027/01/*.csv'. A machine that reads no names matches it against PRODUCER/
+    #[arg(default_value = "", hide_default_value = true)]
+    pattern: String,
+    #[command(flatten)]
+    period: Period,
+    /// List each name once, as it reads [default on an analyst, without --json]
+    #[arg(long, group = "view")]
+    names: bool,
+    /// List each name's versions, the latest first, with a file that grew as one
+    #[arg(long, group = "view")]
+    versions: bool,
+    /// List every object, with its id and its copies [default otherwise]
+    #[arg(long, group = "view")]
+    objects: bool,
+    /// List what is at hand, with a warning, if that cannot be known to be whole
+    #[arg(long)]
+    stale: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum View {
+    Names,
+    Versions,
+    Objects,
+}
+
+/// Replies with the lines of its view.
+#[derive(Serialize, Deserialize)]
+pub struct List {
+    pattern: String,
+    period: Period,
+    view: View,
+    stale: bool,
+}
+
+impl Args {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let Self { pattern, period, stale, .. } = self;
+        Selection::new(&pattern, period).map_err(|error| usage(&error.to_string()))?;
+        let is_analyst = context.folder.role()? == Role::Analyst;
+        let view = match (self.versions, self.names || is_analyst && !context.json && !self.objects) {
+            (true, _) => View::Versions,
+            (false, true) => View::Names,
+            (false, false) => View::Objects,
+        };
+        let client = context.client()?;
+        if is_analyst {
+            client.go_online()?;
+        }
+        let replies = client.call(&List { pattern, period, view, stale })?;
+        match view {
+            View::Names => print(replies, context, names::HEADING, names::Line::describe),
+            View::Versions => print(replies, context, versions::HEADING, versions::Line::describe),
+            View::Objects => {
+                if !client.is_running() && !context.json {
+                    let as_of =
+                        if is_analyst { ", so" } else { ": this is as of the last `blindmesh sync`, and" };
+                    remark(format!("Not running{as_of} copies are not counted."))?;
+                }
+                print(replies, context, objects::HEADING, |line: &objects::Line, out| {
+                    line.describe(client.is_running(), out)
+                })
+            }
+        }
+    }
+}
+
+fn print<L: DeserializeOwned>(
+    replies: Receiver<serde_json::Value>,
+    context: &Context,
+    heading: &str,
+    describe: impl Fn(&L, &mut dyn Write) -> io::Result<()>,
+) -> Result<()> {
+    let mut is_first = true;
+    replies.of::<L>().print(context.json, |line, out| {
+        if mem::take(&mut is_first) {
+            writeln!(out, "{}", paint(DIM, heading))?;
+        }
+        describe(&line, out)
+    })
+}
+
+impl List {
+    /// The doubts that leave this listing short. A list of objects has a line for each that cannot be opened, if it
+    /// takes in their whole folder, and one that a gateway says that it has lost was never among them.
+    fn lacks(&self, selection: &Selection, doubts: Doubts) -> Doubts {
+        let has_whole_folders = !selection.needs_names() && !self.pattern.trim_end_matches('/').contains('/');
+        match self.view {
+            View::Objects if has_whole_folders => {
+                doubts.without(&Absence::Reported).without(&Absence::Sealed)
+            }
+            View::Objects => doubts.without(&Absence::Reported),
+            View::Names | View::Versions => doubts,
+        }
+    }
+}
+
+impl Call for List {
+    const NAME: &str = "ls";
+    type Reply = serde_json::Value;
+
+    /// What is at hand is listed even if it is not whole. The failure follows it.
+    async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
+        let mut selection = Selection::new(&self.pattern, self.period)?;
+        if node.role() != Role::Analyst && self.view == View::Objects && self.period.is_all_time() {
+            return objects::list_blind(node, &selection, output).await;
+        }
+        let reader = node.reader()?.at_hand_if(self.stale);
+        let doubts = selection.check(&reader).await?;
+        let verdict = reader.accept(self.lacks(&selection, doubts.clone()));
+        match self.view {
+            View::Names => names::list(&reader, &mut selection, output).await?,
+            View::Versions => versions::list(&reader, &mut selection, output).await?,
+            View::Objects => objects::list_named(node, &reader, &mut selection, output).await?,
+        }
+        output.warn(&selection.take_warning()).await?;
+        verdict?;
+        output.warn(&doubts.to_string()).await
+    }
+}

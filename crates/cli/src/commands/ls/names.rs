@@ -1,0 +1,62 @@
+//! `ls` for people: each name once, with the size and the time of what it reads as.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use blindmesh_node::{Browse, ObjectId, Reader, Stat, is_time_doubtful};
+use serde::{Deserialize, Serialize};
+
+use crate::local::Output;
+use crate::output::{BAD, count, paint, printable, size, time};
+use crate::selection::Selection;
+
+pub const HEADING: &str = "      SIZE  SAVED (UTC)          NAME";
+
+const PAGE_FILES: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+pub struct Line {
+    name: String,
+    size: u64,
+    time_ns: u64,
+    /// Whether the clock that gave the time cannot have been right.
+    time_doubtful: bool,
+    /// What `get --version` takes.
+    id: ObjectId,
+}
+
+pub async fn list(reader: &Reader, selection: &mut Selection, output: &mut Output) -> Result<()> {
+    let mut hidden = 0;
+    for prefix in selection.prefixes(reader) {
+        let mut request = Some(Browse { prefix, limit: PAGE_FILES, ..Browse::default() });
+        while let Some(asked) = request {
+            let page = reader.browse(asked.clone()).await?;
+            hidden += page.hidden;
+            for Stat { name, size, time_ns, id, .. } in page.files {
+                if selection.has(&name, time_ns) {
+                    output
+                        .message(&Line { name, size, time_ns, time_doubtful: is_time_doubtful(time_ns), id })
+                        .await?;
+                }
+            }
+            request = page.next.map(|last| Browse { after: Some(last), ..asked });
+        }
+    }
+    if hidden > 0 {
+        let names = count(hidden, "name");
+        output
+            .warn(&format!("Left out {names} with only suspect or retracted versions: see --versions."))
+            .await?;
+    }
+    Ok(())
+}
+
+impl Line {
+    pub fn describe(&self, out: &mut dyn Write) -> io::Result<()> {
+        write!(out, "{:>10}  {}  {}", size(self.size), time(self.time_ns), printable(&self.name))?;
+        if self.time_doubtful {
+            write!(out, "  {}", paint(BAD, "wrong clock"))?;
+        }
+        writeln!(out)
+    }
+}

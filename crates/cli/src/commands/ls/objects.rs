@@ -1,0 +1,78 @@
+//! `ls --objects`, and `ls --json`: every object that the node knows of, once.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use blindmesh_node::{KnownObject, Listed, Node, Reader};
+use serde::{Deserialize, Serialize};
+
+use crate::local::Output;
+use crate::output::{BAD, DIM, WARN, paint, printable, size};
+use crate::selection::Selection;
+
+pub const HEADING: &str =
+    "ID                                                                      SIZE  COPIES  HELD  NAME";
+
+#[derive(Serialize, Deserialize)]
+pub struct Line {
+    #[serde(flatten)]
+    object: KnownObject,
+    /// Only an analyst can read it, or the time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    time_ns: Option<u64>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    retracted: bool,
+}
+
+pub async fn list_named(
+    node: &Node,
+    reader: &Reader,
+    selection: &mut Selection,
+    output: &mut Output,
+) -> Result<()> {
+    for prefix in selection.prefixes(reader) {
+        let mut listing = reader.objects(&prefix);
+        while let Some(page) = listing.next_page().await? {
+            for Listed { id, producer, name, size, time_ns, held, copies, suspect, retracted } in page {
+                let named = name.as_ref().zip(time_ns);
+                if named.map_or(!selection.needs_names(), |(name, time_ns)| selection.has(name, time_ns)) {
+                    let object =
+                        KnownObject { id, producer: node.name_of(producer), size, held, copies, suspect };
+                    output.message(&Line { object, name, time_ns, retracted }).await?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A machine that reads no names matches the pattern against each producer's folder.
+pub async fn list_blind(node: &Node, selection: &Selection, output: &mut Output) -> Result<()> {
+    let mut listing = node.known();
+    while let Some(page) = listing.next_page().await? {
+        for object in page.into_iter().filter(|object| selection.has_name(&format!("{}/", object.producer))) {
+            output.message(&Line { object, name: None, time_ns: None, retracted: false }).await?;
+        }
+    }
+    Ok(())
+}
+
+impl Line {
+    pub fn describe(&self, has_count: bool, out: &mut dyn Write) -> io::Result<()> {
+        let KnownObject { id, producer, copies, held, suspect, .. } = &self.object;
+        let style = if has_count && *copies < 3 { WARN } else { anstyle::Style::new() };
+        let copies = paint(style, if has_count { copies.to_string() } else { "?".to_owned() });
+        let held = if *held { "yes" } else { "no" };
+        write!(out, "{}  {:>10}  {copies:>6}  {held:<4}  ", paint(DIM, id), size(self.object.size))?;
+        match &self.name {
+            Some(name) => write!(out, "{}", printable(name))?,
+            None => write!(out, "{}/{}", printable(producer), paint(DIM, "(sealed)"))?,
+        }
+        for (_, mark) in [(*suspect, "suspect"), (self.retracted, "retracted")].iter().filter(|(is, _)| *is) {
+            write!(out, "  {}", paint(BAD, mark))?;
+        }
+        writeln!(out)
+    }
+}

@@ -1,0 +1,168 @@
+//! Which files a command is about: a prefix or a glob, and a stretch of time.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, anyhow};
+use blindmesh_node::{Doubts, Reader, is_time_doubtful};
+use globset::{GlobBuilder, GlobMatcher};
+use serde::{Deserialize, Serialize};
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc3339;
+
+use crate::output::count;
+
+const WILDCARDS: [char; 5] = ['*', '?', '[', '{', '\\'];
+const DAY: Duration = Duration::from_secs(86_400);
+
+#[derive(clap::Args, Clone, Copy, Serialize, Deserialize)]
+pub struct Period {
+    /// Only what was saved since then: a day or a time in UTC, such as 2027-01-04 or 2027-01-04T18:30, or an age such as 7d
+    #[arg(long, value_name = "WHEN", value_parser = |text: &str| moment_ns(text, Duration::ZERO))]
+    since: Option<u64>,
+    /// Only what was saved before then. A day includes all of that day
+    #[arg(long, value_name = "WHEN", value_parser = |text: &str| moment_ns(text, DAY))]
+    until: Option<u64>,
+}
+
+/// A pattern and a period, and what the period has left out for no good reason.
+pub struct Selection {
+    pattern: String,
+    /// If the pattern has wildcards.
+    glob: Option<GlobMatcher>,
+    period: Period,
+    wrong_clocks: u64,
+}
+
+impl Period {
+    pub fn is_all_time(self) -> bool {
+        self.since.is_none() && self.until.is_none()
+    }
+}
+
+impl Selection {
+    pub fn new(pattern: &str, period: Period) -> Result<Self> {
+        if period.since.zip(period.until).is_some_and(|(since, until)| since >= until) {
+            return Err(anyhow!("--since must be before --until"));
+        }
+        let glob = pattern.contains(WILDCARDS).then(|| compile(pattern)).transpose()?;
+        Ok(Self { pattern: pattern.to_owned(), glob, period, wrong_clocks: 0 })
+    }
+
+    /// Whether it is more than a prefix.
+    pub fn needs_names(&self) -> bool {
+        self.glob.is_some() || !self.period.is_all_time()
+    }
+
+    /// Prefixes that take in all that it selects, in order and apart. So `*/2027/01/*` reads one month of each producer.
+    pub fn prefixes(&self, reader: &Reader) -> Vec<String> {
+        let Some((first, rest)) = self.pattern.split_once('/').filter(|(first, _)| first.contains(WILDCARDS))
+        else {
+            return vec![literal_start(&self.pattern).to_owned()];
+        };
+        let Some(folders) = compile(first).ok().filter(|_| !first.contains("**")) else {
+            return vec![literal_start(first).to_owned()];
+        };
+        let matching = reader.folders().into_iter().filter(|folder| folders.is_match(folder));
+        let mut prefixes: Vec<_> =
+            matching.map(|folder| format!("{folder}/{}", literal_start(rest))).collect();
+        prefixes.sort();
+        prefixes
+    }
+
+    /// Brings the node up to date with what it selects, and says what an answer may lack.
+    pub async fn check(&self, reader: &Reader) -> Result<Doubts> {
+        let doubts = reader.check(literal_start(&self.pattern)).await?;
+        Ok(doubts.under(&self.prefixes(reader)))
+    }
+
+    /// A glob selects the names that it matches, and all in the folders that it matches. A name that itself has
+    /// a wildcard in it is still found by its prefix.
+    pub fn has_name(&self, name: &str) -> bool {
+        let ends = name.match_indices('/').flat_map(|(at, _)| [at, at + 1]).chain([name.len()]);
+        name.starts_with(&self.pattern)
+            || self.glob.as_ref().is_some_and(|glob| ends.into_iter().any(|end| glob.is_match(&name[..end])))
+    }
+
+    pub fn has(&mut self, name: &str, time_ns: u64) -> bool {
+        let Period { since, until } = self.period;
+        let is_within =
+            since.is_none_or(|since| since <= time_ns) && until.is_none_or(|until| time_ns < until);
+        let has_name = self.has_name(name);
+        self.wrong_clocks += u64::from(has_name && !is_within && is_time_doubtful(time_ns));
+        has_name && is_within
+    }
+
+    /// A warning about the files that were left out by a time that cannot be right, since it was last taken.
+    pub fn take_warning(&mut self) -> String {
+        match std::mem::take(&mut self.wrong_clocks) {
+            0 => String::new(),
+            files => format!(
+                "Left out {} saved under a wrong clock, which could be of any date.",
+                count(files, "file")
+            ),
+        }
+    }
+}
+
+fn compile(pattern: &str) -> Result<GlobMatcher> {
+    let glob = GlobBuilder::new(pattern).literal_separator(true).backslash_escape(true).build();
+    Ok(glob
+        .map_err(|error| anyhow!("{pattern:?} is not a valid pattern: {}", error.kind()))?
+        .compile_matcher())
+}
+
+fn literal_start(pattern: &str) -> &str {
+    pattern.split(WILDCARDS).next().unwrap_or_default()
+}
+
+/// `into_day` is how far into it a bare day stands for.
+fn moment_ns(text: &str, into_day: Duration) -> Result<u64> {
+    let ago = || SystemTime::UNIX_EPOCH.elapsed().ok()?.checked_sub(humantime::parse_duration(text).ok()?);
+    let on = |rest: &str| {
+        let time = OffsetDateTime::parse(&format!("{}{rest}", text.replacen(' ', "T", 1)), &Rfc3339).ok()?;
+        Some(Duration::new(time.unix_timestamp().try_into().ok()?, time.nanosecond()))
+    };
+    let day = || Some(on("T00:00:00Z")? + into_day);
+    let moment = ago().or_else(day).or_else(|| ["", "Z", ":00Z"].into_iter().find_map(on));
+    let nanos = moment.and_then(|moment| moment.as_nanos().try_into().ok());
+    nanos.context("expected a day such as 2027-01-04, a time such as 2027-01-04T18:30, or an age such as 7d")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn selects(pattern: &str, name: &str) -> bool {
+        Selection::new(pattern, Period { since: None, until: None }).unwrap().has_name(name)
+    }
+
+    #[test]
+    fn a_glob_selects_names_and_whole_folders_and_a_star_stays_in_one() {
+        for pattern in [
+            "gauge-7/20",
+            "*/2027/01/*.csv",
+            "gauge-?/2027",
+            "gauge-*/",
+            "**/04.csv",
+            "gauge-{3,7}/2027/0[1-3]",
+        ] {
+            assert!(selects(pattern, "gauge-7/2027/01/04.csv"), "{pattern}");
+        }
+        for pattern in ["*/*.csv", "gauge-?/20", "*/2027/02/*", "gauge-8"] {
+            assert!(!selects(pattern, "gauge-7/2027/01/04.csv"), "{pattern}");
+        }
+        assert!(selects("gauge/a[1]", "gauge/a[1].csv"));
+    }
+
+    #[test]
+    fn a_moment_is_a_day_a_time_or_an_age() {
+        let seconds = |text| moment_ns(text, DAY).ok().map(|ns| ns / 1_000_000_000);
+        let times = ["1970-01-02", "1970-01-01T01:00", "1970-01-01 01:00:05", "1970-01-01T02:00:00+01:00"];
+        assert_eq!(times.map(seconds), [172_800, 3_600, 3_605, 3_600].map(Some));
+        assert_eq!(seconds("0s").zip(seconds("7d")).map(|(now, then)| (now - then + 60) / 86_400), Some(7));
+        assert_eq!(
+            ["", "yesterday", "2027-02-30", "2027-1-4", "1969-12-30", "9999-01-01"].map(seconds),
+            [None; 6]
+        );
+    }
+}

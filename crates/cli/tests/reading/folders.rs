@@ -1,0 +1,145 @@
+//! Choosing files by name and by time, and keeping a plain folder current.
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::{Duration, SystemTime};
+
+use blindmesh_lab::harness::{Fleet, Node, files_under, wait_until};
+use serde_json::Value;
+
+use crate::{Result, mesh};
+
+fn lines(node: &Node, args: &[&str]) -> Result<Vec<Value>> {
+    let mut lines = Vec::new();
+    node.each_line(args, |line| lines.push(line))?;
+    Ok(lines)
+}
+
+fn names(node: &Node, args: &[&str]) -> Result<Vec<String>> {
+    let lines = lines(node, &[&["ls", "--names"], args].concat())?;
+    Ok(lines.iter().map(|line| line["name"].as_str().unwrap().to_owned()).collect())
+}
+
+/// Each file that `get -r` wrote, and how many of its bytes it fetched.
+fn mirror(node: &Node, out: &Path) -> Result<Vec<String>> {
+    let lines = lines(node, &["get", "-r", "", "-o", out.to_str().unwrap()])?;
+    Ok(lines.iter().map(|line| format!("{} {}", line["name"].as_str().unwrap(), line["fetched"])).collect())
+}
+
+/// Has `gateway-0` watch a file, and returns a way to add rows to it and wait until they are replicated.
+fn logger(fleet: &Fleet) -> Result<impl FnMut(&str) -> Result> {
+    let (gateway, folder) = (&fleet["gateway-0"], fleet.root().join("logger"));
+    fs::create_dir(&folder)?;
+    gateway.stop();
+    gateway.add_flags(["--watch", folder.to_str().unwrap(), "--watch-interval", "5ms"]);
+    gateway.start()?;
+    let (mut file, mut all) = (fs::File::create(folder.join("level.csv"))?, String::new());
+    Ok(move |rows: &str| {
+        file.write_all(rows.as_bytes())?;
+        all += rows;
+        let analyst = &fleet["analyst-0"];
+        Ok(wait_until("the rows", || {
+            Ok(analyst.get("gateway-0/level.csv").is_ok_and(|read| read == all.as_bytes()))
+        })?)
+    })
+}
+
+#[test]
+fn names_are_chosen_by_prefix_glob_and_time() -> Result {
+    let fleet = mesh(2, 3, 1)?;
+    let analyst = &fleet["analyst-0"];
+    for name in ["2026/12.csv", "2027/01.csv", "2027/01.csv", "2027/01.jpg"] {
+        fleet["gateway-0"].put_replicated(name, name.as_bytes())?;
+    }
+    fleet["gateway-1"].put_replicated("2027/01.csv", b"1.42")?;
+    assert_eq!(names(analyst, &["gateway-0/2027"])?, ["gateway-0/2027/01.csv", "gateway-0/2027/01.jpg"]);
+    assert_eq!(names(analyst, &["*/2027/*.csv"])?, ["gateway-0/2027/01.csv", "gateway-1/2027/01.csv"]);
+    assert_eq!(lines(analyst, &["ls", "**/01.csv"])?.len(), 3);
+    assert_eq!(lines(analyst, &["ls", "--versions", "gateway-[0]/*/01.csv"])?.len(), 2);
+
+    let last_ns = lines(analyst, &["ls", "--names", "gateway-1/"])?[0]["time_ns"].as_u64().unwrap();
+    let last =
+        humantime::format_rfc3339_nanos(SystemTime::UNIX_EPOCH + Duration::from_nanos(last_ns)).to_string();
+    assert_eq!(names(analyst, &["--since", &last])?, ["gateway-1/2027/01.csv"]);
+    assert_eq!(names(analyst, &["--since", "1h", "--until", &last])?.len(), 3);
+    assert_eq!(names(analyst, &["--until", "1h"])?, [""; 0]);
+
+    let out = fleet.root().join("out");
+    lines(analyst, &["get", "-r", "*/2027/*.csv", "--until", &last, "-o", out.to_str().unwrap()])?;
+    assert_eq!(files_under(&out), [out.join("gateway-0/2027/01.csv")]);
+    Ok(())
+}
+
+#[test]
+fn a_bad_pattern_date_or_version_is_explained_and_writes_nothing() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    fleet["gateway-0"].put_replicated("level", b"1.42")?;
+    let (out, unknown) = (fleet.root().join("out"), "0".repeat(64));
+    let mistakes: [(&[&str], _, _); 6] = [
+        (&["-r", "gateway-[0/"], 2, "not a valid pattern"),
+        (&["-r", "", "--since", "2027-02-30"], 2, "expected a day"),
+        (&["-r", "", "--since", "1d", "--until", "2d"], 2, "before --until"),
+        (&["-r", "*/rain"], 1, "no name matches"),
+        (&["gateway-0/level", "--version", "abc"], 2, "--version"),
+        (&["gateway-0/level", "--version", &unknown], 1, "not found"),
+    ];
+    for (args, code, words) in mistakes {
+        let output = fleet["analyst-0"].plain_command(["get", "-o"]).arg(&out).args(args).output()?;
+        assert_eq!(output.status.code(), Some(code), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains(words) && !out.exists(), "{output:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_folder_is_sent_only_what_has_changed_and_keeps_the_times() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    let (gateway, analyst, out) = (&fleet["gateway-0"], &fleet["analyst-0"], fleet.root().join("out"));
+    let (mut log, read) = (logger(&fleet)?, |name| fs::read_to_string(out.join("gateway-0").join(name)));
+    log("a,1\n")?;
+    gateway.put_replicated("notes", b"dry")?;
+    assert_eq!(mirror(analyst, &out)?, ["gateway-0/level.csv 4", "gateway-0/notes 3"]);
+    assert_eq!(mirror(analyst, &out)?, [""; 0]);
+    let saved_ns = lines(analyst, &["ls", "gateway-0/notes"])?[0]["time_ns"].as_u64().unwrap();
+    let modified =
+        out.join("gateway-0/notes").metadata()?.modified()?.duration_since(SystemTime::UNIX_EPOCH)?;
+    assert_eq!(modified.as_millis(), u128::from(saved_ns / 1_000_000));
+
+    log("b,22\n")?;
+    gateway.put_replicated("notes", b"wet")?;
+    assert_eq!(mirror(analyst, &out)?, ["gateway-0/level.csv 5", "gateway-0/notes 3"]);
+    assert_eq!((read("level.csv")?, read("notes")?), ("a,1\nb,22\n".into(), "wet".into()));
+
+    // A copy that was edited is no start to add rows to, even at its old length.
+    fs::write(out.join("gateway-0/level.csv"), "A,1\nB,22\n")?;
+    log("c,3\n")?;
+    assert_eq!(mirror(analyst, &out)?, ["gateway-0/level.csv 13"]);
+    assert_eq!(read("level.csv")?, "a,1\nb,22\nc,3\n");
+    Ok(())
+}
+
+#[test]
+fn a_folder_that_follows_gets_new_rows_and_new_files_across_an_outage() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    let (mut log, out) = (logger(&fleet)?, fleet.root().join("out"));
+    let mut command = fleet["analyst-0"].plain_command(["get", "-r", "gateway-0/", "--follow", "-o"]);
+    let mut follower = command.arg(&out).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    let has = |name: &str, text: &str| {
+        wait_until(name, || {
+            Ok(fs::read_to_string(out.join("gateway-0").join(name)).is_ok_and(|it| it == text))
+        })
+    };
+    log("a,1\n")?;
+    has("level.csv", "a,1\n")?;
+    let archives = ["archive-0", "archive-1", "archive-2"].map(|name| &fleet[name]);
+    archives.iter().for_each(|archive| archive.kill());
+    fleet["analyst-0"].wait_for("the outage", |status| status.holders.live == 0)?;
+    archives.iter().try_for_each(|archive| archive.start())?;
+    log("b,2\n")?;
+    fleet["gateway-0"].put("notes", b"wet")?;
+    has("level.csv", "a,1\nb,2\n").and(has("notes", "wet"))?;
+    follower.kill()?;
+    Ok(follower.wait().map(drop)?)
+}
