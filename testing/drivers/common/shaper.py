@@ -7,25 +7,30 @@ import threading
 class Shaper:
     """A SOCKS5 proxy for each of `links`, which are (round trip in seconds, bits a second or 0).
 
-    The links start down.
+    With `packets`, each is a network namespace instead, and whole IP packets are counted. The links start down.
     """
 
-    def __init__(self, program, links):
+    def __init__(self, program, links, packets=False):
         arguments = [f"{round(rtt_s * 1e6)}us,{bits_per_s}" for rtt_s, bits_per_s in links]
+        arguments += ["--packets"] if packets else []
         self._lock = threading.Lock()
         self._process = subprocess.Popen(
             [program, *arguments], text=True, bufsize=1, stdin=subprocess.PIPE, stdout=subprocess.PIPE
         )
-        self.proxies = [f"socks5://{address}" for address in self._answer()]
+        ways_in = self._answer()
+        if packets:
+            self.namespaces = [tuple(way_in.split(",")) for way_in in ways_in]
+        else:
+            self.proxies = [f"socks5://{address}" for address in ways_in]
 
     def up(self):
-        self._tell("up")
+        return self._tell("up")
 
     def down(self):
         self._tell("down")
 
     def carried(self):
-        """The TCP payload that each link has carried so far, both ways."""
+        """The bytes that each link has carried so far, both ways."""
         return self._tell("count")
 
     def close(self):

@@ -1,1 +1,1 @@
-"""The two sides of compare_syncthing.py."""
+"""The sides of compare_syncthing.py and compare_bytes.py."""

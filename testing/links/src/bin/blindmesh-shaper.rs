@@ -1,7 +1,9 @@
-//! Stream links for scripts: one SOCKS5 proxy for each link named on the command line.
+//! Links for scripts: a SOCKS5 proxy, or a network namespace, for each one named on the command line.
 
 use std::error::Error;
+use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 
 use blindmesh_links::{Kind, Link, Network, Node};
 use clap::Parser;
@@ -16,6 +18,9 @@ struct Arguments {
     /// A round trip and a rate in bits a second, such as `600ms,256000`. A rate of 0 is no limit.
     #[arg(required = true, value_name = "LINK", value_parser = parse_link)]
     links: Vec<Link>,
+    /// Make a network namespace for each instead, and print its `IP,PATH` for `nsenter`. This needs root.
+    #[arg(long)]
+    packets: bool,
 }
 
 fn parse_link(text: &str) -> Result<Link, Box<dyn Error + Send + Sync>> {
@@ -25,8 +30,8 @@ fn parse_link(text: &str) -> Result<Link, Box<dyn Error + Send + Sync>> {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let Arguments { links } = Arguments::parse();
-    let network = Network::start(Kind::Stream, 0)?;
+    let Arguments { links, packets } = Arguments::parse();
+    let network = Network::start(if packets { Kind::Packet } else { Kind::Stream }, 0)?;
     let mut nodes = Vec::new();
     for link in links {
         let node = network.add_node()?;
@@ -34,7 +39,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         node.disconnect();
         nodes.push(node);
     }
-    print_line(nodes.iter().filter_map(Node::proxy))?;
+    // Each path names a file that this process has open, so they are all kept until it ends.
+    let namespaces: Vec<File> =
+        nodes.iter().filter(|_| packets).map(open_namespace).collect::<Result<_, _>>()?;
+    let paths = nodes.iter().zip(&namespaces).map(|(node, file)| {
+        format!("{},/proc/{}/fd/{}", node.address().ip(), std::process::id(), file.as_raw_fd())
+    });
+    print_line(nodes.iter().filter_map(Node::proxy).map(|proxy| proxy.to_string()).chain(paths))?;
 
     for line in io::stdin().lines() {
         match line?.trim() {
@@ -46,6 +57,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         print_line(nodes.iter().map(|node| node.traffic().total()))?;
     }
     Ok(())
+}
+
+fn open_namespace(node: &Node) -> Result<File, Box<dyn Error>> {
+    Ok(node.enter(|| File::open("/proc/thread-self/ns/net"))??)
 }
 
 fn print_line(words: impl Iterator<Item = impl ToString>) -> io::Result<()> {
