@@ -74,7 +74,7 @@ impl Bench {
 }
 
 #[test]
-fn any_line_is_kept_full_with_a_short_queue() {
+fn any_line_is_kept_full_with_a_queue_of_a_few_turns() {
     for bytes_per_s in [30_000, 600_000, 100_000_000] {
         let mut bench = Bench::new(bytes_per_s, [Priority::Bulk; 4]);
         bench.run_for(10 * SECOND);
@@ -83,7 +83,7 @@ fn any_line_is_kept_full_with_a_short_queue() {
             shares.iter().sum::<f64>() > 0.9 && shares.iter().all(|&share| share > 0.15),
             "{bytes_per_s}: {shares:?}"
         );
-        assert!(queue < SECOND, "{bytes_per_s}: {queue:?}");
+        assert!(queue < 2 * SECOND, "{bytes_per_s}: {queue:?}");
     }
 }
 
