@@ -9,6 +9,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 
 | | |
 |---|---|
+| [The second format](second-format.md) | Order without clocks, and what an attack on the design found |
 | [Positions](positions.md) | How an object gets its place in its producer's log |
 | [Batch and page](batch-and-page.md) | What one signature covers, and when it is made |
 | [Batch size](batch-size.md) | When to cut a batch |
