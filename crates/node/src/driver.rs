@@ -4,6 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use blindmesh_seal::MachineId;
+use blindmesh_store::Holdings;
 use blindmesh_sync::{self as sync, Action, ConnId, DialId, Done, Engine, Job, Now, Query, QueryId, Reply};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
@@ -70,6 +71,11 @@ impl Node {
     /// Calls the engine, and then does whatever it asks. Every connection waits meanwhile, so be brief.
     pub(crate) fn with_engine<R>(&self, call: impl FnOnce(&mut Engine, Now) -> R) -> R {
         self.drive(|state, now| call(&mut state.engine, now))
+    }
+
+    /// The same for a look at what it has stored.
+    pub(crate) fn with_holdings<R>(&self, read: impl FnOnce(&mut Holdings) -> R) -> R {
+        self.with_engine(|engine, _| read(&mut engine.holdings()))
     }
 
     /// Asks a connected archive. `None` means that the connection was lost, or that it did not answer.

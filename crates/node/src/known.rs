@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use blindmesh_seal::{Batch, Item, ObjectId};
-use blindmesh_store::{self as store, Cut, Shelf, Store};
+use blindmesh_store::{self as store, Cut, Holdings, Shelf};
 use serde::{Deserialize, Serialize};
 
 use crate::walk::{OutboxWalk, ProducerWalk, StoreWalk, positions_of};
@@ -94,7 +94,7 @@ impl KnownObject {
 fn list_batch(node: &Node, batch: &Batch, twins: &Twins) -> impl Iterator<Item = KnownObject> {
     let (reference, producer) = (batch.reference(), node.name_of(batch.producer()));
     let (held, copies, suspect) = node.with_engine(|engine, now| {
-        let held = engine.store().contains(Shelf::Held, &reference);
+        let held = engine.holdings().contains(Shelf::Held, &reference);
         (held, engine.copies(now, &reference), engine.is_suspect(&reference))
     });
     let items = (batch.first()..).zip(batch.items());
@@ -105,7 +105,7 @@ fn list_batch(node: &Node, batch: &Batch, twins: &Twins) -> impl Iterator<Item =
 }
 
 /// Twins share a position, so there are any only where a producer's runs overlap.
-fn twins_in_store(store: &mut Store, walk: &ProducerWalk, batch: &Batch) -> store::Result<Twins> {
+fn twins_in_store(store: &mut Holdings, walk: &ProducerWalk, batch: &Batch) -> store::Result<Twins> {
     let mut twins = Twins::default();
     for (index, run) in walk.runs.iter().enumerate().filter(|&(index, _)| index != walk.run) {
         let shared = batch.first().max(run.start)..batch.end().min(run.end);

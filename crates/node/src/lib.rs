@@ -24,6 +24,7 @@ mod options;
 mod passphrase;
 mod raw;
 mod read;
+mod replica;
 mod roster_copy;
 mod save;
 mod status;

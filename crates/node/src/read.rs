@@ -6,7 +6,7 @@ use blindmesh_reader::{Host, Reader};
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::MachineId;
 use blindmesh_store::Outbox;
-use blindmesh_sync::{Alerts, Engine, Now, Query, Reply};
+use blindmesh_sync::{Alerts, Query, Reply};
 use futures_util::future::BoxFuture;
 use tokio::sync::watch;
 
@@ -38,13 +38,9 @@ impl Node {
 }
 
 /// Keeps the engine out of the node's public interface.
-struct Lent(Node);
+pub(crate) struct Lent(pub Node);
 
 impl Host for Lent {
-    fn lock_engine(&self, work: &mut dyn FnMut(&mut Engine, Now)) {
-        self.0.with_engine(work);
-    }
-
     fn ask(&self, archive: MachineId, query: Query) -> BoxFuture<'_, Option<Reply>> {
         Box::pin(self.0.ask(archive, query))
     }

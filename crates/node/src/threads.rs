@@ -4,7 +4,7 @@ use std::io;
 use std::num::NonZero;
 
 use blindmesh_roster::Role;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio::task::{JoinError, JoinHandle};
 
 /// With its main thread, a gateway so runs four: one saves, one hashes, and one is left for commits.
@@ -53,6 +53,14 @@ pub(crate) fn long_jobs(role: Role) -> usize {
 /// Runs work that waits for a disk where it holds up no connection.
 pub async fn blocking<R: Send + 'static>(work: impl FnOnce() -> R + Send + 'static) -> R {
     joined(tokio::task::spawn_blocking(work)).await
+}
+
+/// The same for a caller that cannot wait for a future. The runtime moves its thread's other tasks elsewhere.
+pub(crate) fn block_here<R>(work: impl FnOnce() -> R) -> R {
+    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
+        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(work),
+        _ => work(),
+    }
 }
 
 /// The result of a task that nobody aborts.

@@ -28,7 +28,7 @@ impl Node {
             found = self.verify_outbox(outbox, &mut progress).await?;
         }
         // What the store has lately read is to be read again.
-        self.with_engine(|engine, _| (0..2).for_each(|_| engine.store().age()));
+        self.with_engine(|engine, _| (0..2).for_each(|_| engine.holdings().age()));
         let mut scrub = Scrub::default();
         loop {
             let step = self

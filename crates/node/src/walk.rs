@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_seal::{Batch, MachineId};
-use blindmesh_store::{self as store, Cut, Outbox, Run, Shelf, Store};
+use blindmesh_store::{self as store, Cut, Holdings, Outbox, Run, Shelf};
 use tokio::time::{Instant, timeout};
 
 use crate::threads::blocking;
@@ -44,7 +44,7 @@ pub(crate) struct OutboxWalk {
 
 impl StoreWalk {
     pub fn new(node: &Node) -> Self {
-        Self { producers: node.with_engine(|engine, _| engine.store().producers().collect()), current: None }
+        Self { producers: node.with_holdings(|store| store.producers().collect()), current: None }
     }
 
     /// Some batches of one run, and where that run is.
@@ -54,7 +54,7 @@ impl StoreWalk {
         Ok(self.current.as_ref().zip(batches))
     }
 
-    fn step(&mut self, store: &mut Store) -> store::Result<Option<Vec<Batch>>> {
+    fn step(&mut self, store: &mut Holdings) -> store::Result<Option<Vec<Batch>>> {
         loop {
             if let Some(batches) = self.current.as_mut().map_or(Ok(None), |walk| walk.step(store))? {
                 return Ok(Some(batches));
@@ -67,7 +67,7 @@ impl StoreWalk {
 }
 
 impl ProducerWalk {
-    fn step(&mut self, store: &mut Store) -> store::Result<Option<Vec<Batch>>> {
+    fn step(&mut self, store: &mut Holdings) -> store::Result<Option<Vec<Batch>>> {
         while self.runs.get(self.run).is_some_and(|run| self.position >= run.end) {
             (self.run, self.position) = (self.run + 1, 0);
         }
@@ -82,7 +82,7 @@ impl ProducerWalk {
     /// The intact batches of a run that overlap `positions`, and where the last of them ends.
     pub fn read(
         &self,
-        store: &mut Store,
+        store: &mut Holdings,
         run: &Run,
         positions: Range<u64>,
         max_batches: usize,
@@ -125,14 +125,14 @@ impl Node {
     /// Reads the store under the engine's lock, and again for as long as the bytes are on their way.
     pub(crate) async fn read_store<T>(
         &self,
-        mut read: impl FnMut(&mut Store) -> store::Result<T>,
+        mut read: impl FnMut(&mut Holdings) -> store::Result<T>,
     ) -> store::Result<T> {
         let mut deadline = Instant::now() + COLD_PATIENCE;
         let mut unread_bytes = None;
         loop {
             let warmed = self.0.driver.warmed.notified();
             let (outcome, unread) = self.with_engine(|engine, _| {
-                let store = engine.store();
+                let store = &mut engine.holdings();
                 (
                     if store.is_indexing() { Err(store::Error::Index) } else { read(store) },
                     store.unread_bytes(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, MachineId};
-use blindmesh_store::{Cursor, Store};
+use blindmesh_store::Cursor;
 use blindmesh_sync::Fault;
 use blindmesh_unseal::{Seed, object_keys, open_label};
 use futures_util::future::try_join;
@@ -140,15 +140,13 @@ impl Reader {
     fn read_page(&self, after: Cursor) -> Result<Page> {
         let mut page = Page { batches: Vec::new(), cursor: after, is_last: false };
         while !page.is_last && !is_full(&page.batches) {
-            self.0.host.with_engine(|engine, _| {
-                // The store has been rolled back, and the catalog lists what it no longer has.
-                if !engine.store().is_current(page.cursor) {
-                    return Err(Error::CatalogDamaged);
-                }
-                let (arrived, cursor) = engine.store().arrivals(page.cursor, BATCHES_AT_ONCE)?;
-                (page.is_last, page.cursor) = (arrived.len() < BATCHES_AT_ONCE, cursor);
-                self.read_batches(engine.store(), &arrived, &mut page.batches)
-            })?;
+            // The store has been rolled back, and the catalog lists what it no longer has.
+            if !self.0.host.is_current(page.cursor) {
+                return Err(Error::CatalogDamaged);
+            }
+            let (arrived, cursor) = self.0.host.arrivals(page.cursor, BATCHES_AT_ONCE)?;
+            (page.is_last, page.cursor) = (arrived.len() < BATCHES_AT_ONCE, cursor);
+            self.read_batches(&arrived, &mut page.batches)?;
         }
         Ok(page)
     }
@@ -233,9 +231,7 @@ impl Reader {
         let (mut last, mut batches) = (None, Vec::new());
         for chunk in sealed.chunks(BATCHES_AT_ONCE) {
             let (numbers, references): (Vec<_>, Vec<_>) = chunk.iter().copied().unzip();
-            self.0
-                .host
-                .with_engine(|engine, _| self.read_batches(engine.store(), &references, &mut batches))?;
+            self.read_batches(&references, &mut batches)?;
             last = numbers.last().copied();
             if is_full(&batches) {
                 break;
@@ -245,14 +241,9 @@ impl Reader {
     }
 
     /// Skips a batch that has rotted. The store then stops listing it, so it is fetched again, and arrives anew.
-    fn read_batches(
-        &self,
-        store: &mut Store,
-        references: &[BatchRef],
-        batches: &mut Vec<Batch>,
-    ) -> Result<()> {
+    fn read_batches(&self, references: &[BatchRef], batches: &mut Vec<Batch>) -> Result<()> {
         for reference in references {
-            match store.batch(reference) {
+            match self.0.host.batch(reference) {
                 Ok(batch) => batches.push(batch),
                 Err(blindmesh_store::Error::Missing) => {}
                 Err(blindmesh_store::Error::Damaged) => drop(self.0.intake.rotten.lock().insert(*reference)),

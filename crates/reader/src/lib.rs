@@ -33,7 +33,7 @@ pub use catalog::fuzz;
 pub use conflict::Conflict;
 pub use error::{Error, Result};
 pub use file::{Contents, File, Stat, Target};
-pub use host::Host;
+pub use host::{Host, Replica};
 pub use layout::Version;
 pub use list::{Browse, Listed, Listing, Page};
 pub use pins::Pinned;

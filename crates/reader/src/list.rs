@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_seal::{BatchRef, MachineId, ObjectId};
-use blindmesh_store::Shelf;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot, is_unsent};
@@ -181,9 +180,7 @@ impl Reader {
         let mut holding = |batch: &BatchRef| {
             *batches.entry(*batch).or_insert_with(|| {
                 let host = &self.0.host;
-                host.with_engine(|engine, now| {
-                    (engine.store().contains(Shelf::Held, batch), engine.copies(now, batch))
-                })
+                (host.is_held(batch), host.copies(batch))
             })
         };
         let describe = |object: Object| Listed {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use blindmesh_seal::object::CHUNK_BYTES;
 use blindmesh_seal::{Batch, BatchRef, Item, Label, MachineId, ObjectId, ObjectKey, range};
-use blindmesh_store::{LargeFile, Shelf};
+use blindmesh_store::LargeFile;
 use blindmesh_sync::{Query, Reply};
 use blindmesh_unseal::{RangeDecryptor, object_key, open_label};
 use bytes::Bytes;
@@ -142,7 +142,7 @@ impl Reader {
 
     fn listed_batch(&self, batch: &BatchRef, id: ObjectId) -> Result<Batch> {
         use blindmesh_store::Error::{Damaged, Missing};
-        match self.0.host.with_engine(|engine, _| engine.store().batch(batch)) {
+        match self.0.host.batch(batch) {
             Err(Damaged | Missing) => Err(Error::Unlisted(id)),
             other => Ok(other?),
         }
@@ -229,13 +229,10 @@ impl Reader {
     pub(crate) async fn fetch_from(&self, object: Ciphertext, range: &Range<u64>) -> Option<Bytes> {
         let (host, Ciphertext { id, size, batch, index }) = (&self.0.host, object);
         let check = |proof: Bytes| range::check(id, size, range.clone(), &proof).ok();
-        let local = host.with_engine(|engine, _| {
-            let store = engine.store();
-            store.contains(Shelf::Held, &batch).then(|| store.prove(&batch, index, range.clone()).ok())?
-        });
+        let local = host.is_held(&batch).then(|| host.prove(&batch, index, range.clone()).ok()).flatten();
         let mut bytes = local.and_then(check);
         if bytes.is_none() {
-            let archives = host.with_engine(|engine, now| engine.sources(now, Some(&batch)));
+            let archives = host.sources(Some(&batch));
             let ask = |archive| host.ask(archive, Query::Range { batch, index, range: range.clone() });
             let judge = |reply| {
                 let Reply::Range(proof) = reply else { return Verdict::Lacking };

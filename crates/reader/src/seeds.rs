@@ -133,7 +133,7 @@ impl Reader {
 
     async fn fetch_seeds(&self, capsules: &[(CapsuleId, BatchRef)], effort: Effort<'_>) -> Seeds {
         let newest = capsules.last().map(|(_, batch)| batch);
-        let archives = self.0.host.with_engine(|engine, now| engine.sources(now, newest));
+        let archives = self.0.host.sources(newest);
         self.fetch_seeds_from(archives, capsules.iter().map(|(capsule, _)| *capsule), effort).await
     }
 

@@ -28,7 +28,7 @@ pub(crate) struct Visibility<'a> {
 
 impl<'a> Visibility<'a> {
     pub fn new(host: &'a dyn Host) -> Self {
-        Self::judging(host.roster(), move |batch| host.with_engine(|engine, _| engine.is_suspect(batch)))
+        Self::judging(host.roster(), move |batch| host.is_suspect(batch))
     }
 
     /// For a reader that has no engine to say which batches are suspect.

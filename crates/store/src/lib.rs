@@ -38,6 +38,6 @@ pub use store::files;
 #[doc(hidden)]
 pub use store::fuzz;
 pub use store::{
-    Bodies, CapsuleSummary, Commit, Committed, Cursor, Durable, LargeRead, Mark, Options, Scrub, ScrubStep,
-    Spool, Store,
+    Bodies, CapsuleSummary, Commit, Committed, Cursor, Durable, Holdings, LargeRead, Mark, Options, Scrub,
+    ScrubStep, Spool, Store,
 };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Entropy, MachineId, Signer};
-use blindmesh_store::{Outbox, Store};
+use blindmesh_store::{Holdings, Outbox, Store};
 
 use crate::alerts::Reports;
 use crate::courier::Deliveries;
@@ -130,8 +130,14 @@ impl Engine {
         &self.roster
     }
 
-    /// The store, for local reads.
-    pub fn store(&mut self) -> &mut Store {
+    /// What this node has stored, for local reads.
+    pub fn holdings(&mut self) -> Holdings<'_> {
+        self.store.holdings()
+    }
+
+    /// Lets an attack put in the store what no peer could.
+    #[cfg(feature = "testing")]
+    pub fn tamper(&mut self) -> &mut Store {
         &mut self.store
     }
 
@@ -243,7 +249,7 @@ impl Engine {
     /// Lets time pass. From the first tick until [`flush`](Self::flush), no call waits for the disk.
     pub fn tick(&mut self, now: Now) {
         self.now = now;
-        self.store.set_blocking(self.role == Role::Analyst);
+        self.store.set_blocking(false);
         if now >= self.next_housekeeping {
             self.next_housekeeping = now + self.housekeeping_interval();
             self.housekeeping();

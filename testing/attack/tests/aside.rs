@@ -24,7 +24,7 @@ fn archive_amid_a_check(spoil: impl Fn(u64, &mut Vec<u8>)) -> Ring {
 }
 
 fn held(ring: &mut Ring) -> u64 {
-    ring.engine(ARCHIVE).store().objects(Shelf::Held, CAST.signers[STOLEN_GATEWAY].id())
+    ring.engine(ARCHIVE).holdings().objects(Shelf::Held, CAST.signers[STOLEN_GATEWAY].id())
 }
 
 #[test]

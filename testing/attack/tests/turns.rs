@@ -104,7 +104,7 @@ fn rewraps(ring: &mut Ring, lot: u8) -> Vec<Note> {
     let (roster, admin, mut entropy) = (&CAST.roster, &CAST.signers[ADMIN], SeededEntropy::new([lot; 32]));
     let rewrap = |_| {
         let chain = Chain::start(roster.mesh(), admin.id(), &roster.audience(), &mut entropy);
-        ring.engine(ARCHIVE).store().put_capsule(chain.capsule()).unwrap();
+        ring.engine(ARCHIVE).tamper().put_capsule(chain.capsule()).unwrap();
         let subject = Subject::Rewrap { capsule: chain.capsule().id() };
         Note::sign(admin, roster.heads(), roster.current_generation().unwrap(), subject, &[0; 48]).unwrap()
     };
@@ -116,7 +116,7 @@ fn push(notes: &[Note]) -> Message {
 }
 
 fn count_stored(ring: &mut Ring, notes: &[Note]) -> usize {
-    notes.iter().filter(|note| ring.engine(ARCHIVE).store().has_note(&note.id())).count()
+    notes.iter().filter(|note| ring.engine(ARCHIVE).holdings().has_note(&note.id())).count()
 }
 
 #[test]
@@ -160,7 +160,7 @@ fn catch_up_time(holders: usize, has_live_writes: bool) -> Duration {
     }
     let (line, mut live, start) = (ring.break_in(GATEWAY, ARCHIVE), Thief::of(GATEWAY), ring.now);
     let (producer, mut position) = (CAST.signers[STOLEN_GATEWAY].id(), 0);
-    while ring.engine(ARCHIVE).store().objects(Shelf::Held, producer) < BATCHES {
+    while ring.engine(ARCHIVE).holdings().objects(Shelf::Held, producer) < BATCHES {
         assert!(ring.now < start + 20 * SECOND);
         if has_live_writes {
             ring.write(line, &live.forge(position, None, 1).parcel(Lane::Urgent));

@@ -246,7 +246,8 @@ impl World {
         self.fault(admin, format!("removes {}", self.machines[target].name));
         self.ledger.removed.insert(id);
         self.mint_after(process, |engine, roster| {
-            let runs = engine.store().runs(Shelf::Listed, id).iter();
+            let holdings = engine.holdings();
+            let runs = holdings.runs(Shelf::Listed, id).iter();
             let tips = runs.map(|run| Tip { start: run.start, end: run.end, id: run.tip }).collect();
             roster.remove(engine.signer(), vec![Trust { machine: id, tips }]).expect("an admin may remove");
         })

@@ -194,8 +194,7 @@ impl World {
         let now = machine.clock(self.now);
         let (node, waits) = (machine.node.as_mut().expect("the process is running"), machine.disk.waits());
         let result = call(&mut node.engine, now);
-        if node.has_ticked && machine.disk.waits() != waits && machine.role != blindmesh_roster::Role::Analyst
-        {
+        if node.has_ticked && machine.disk.waits() != waits {
             self.ledger.waited = Some(process.0);
         }
         result

@@ -56,7 +56,7 @@ impl Node {
 
     /// Every generation that `key` has been granted, as `holder`.
     pub(super) fn secrets_of(&self, holder: MachineId, key: &OpeningKey) -> Result<Secrets> {
-        let mut envelopes = self.with_engine(|engine, _| engine.store().envelopes())?;
+        let mut envelopes = self.with_holdings(|store| store.envelopes())?;
         envelopes.extend(kept_envelopes(self.folder(), self.mesh())?);
         Ok(open_envelopes(&self.roster(), &envelopes, holder, key))
     }

@@ -82,7 +82,7 @@ impl Node {
         let mut covered = vec![Vec::new(); runs.len()];
         for tip in tips {
             let claim = Run { start: tip.start, end: tip.end, base: None, tip: tip.id };
-            let parts = self.with_engine(|engine, _| engine.store().cover(Shelf::Listed, producer, &claim));
+            let parts = self.with_holdings(|store| store.cover(Shelf::Listed, producer, &claim));
             for (run, positions) in parts.into_iter().flatten() {
                 if let Some(parts) = covered.get_mut(run) {
                     parts.push(positions);
@@ -95,7 +95,7 @@ impl Node {
     }
 
     fn listed_runs(&self, producer: MachineId) -> Vec<Run> {
-        self.with_engine(|engine, _| engine.store().runs(Shelf::Listed, producer).to_vec())
+        self.with_holdings(|store| store.runs(Shelf::Listed, producer).to_vec())
     }
 
     /// The producer's objects that are not known to be older than this.
@@ -144,14 +144,14 @@ impl Node {
         let mut previous: Option<BatchRef> = None;
         loop {
             let rest = previous.map_or(run.start, |batch| batch.end())..run.end;
-            let step = self.with_engine(|engine, _| {
-                engine.store().chain(Shelf::Listed, producer, run, rest, false, BATCHES_A_STEP)
+            let step = self.with_holdings(|store| {
+                store.chain(Shelf::Listed, producer, run, rest, false, BATCHES_A_STEP)
             })?;
             if step.is_empty() {
                 return Ok((previous, None));
             }
             for (reference, _) in step {
-                let batch: Batch = self.with_engine(|engine, _| engine.store().batch(&reference))?;
+                let batch: Batch = self.read_store_here(|store| store.batch(&reference))?;
                 if batch.items().any(|item| wanted(item.id)) {
                     return Ok((previous, Some(reference)));
                 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use blindmesh_seal::{BatchRef, MachineId};
-use blindmesh_store::{Disk, LargeWriter};
+use blindmesh_store::{Backlog, Disk, LargeWriter};
 use blindmesh_sync::courier::{Entry, Found, Proof, Scanner};
 use blindmesh_sync::limits::COURIER_ENTRY_BYTES;
 
@@ -19,11 +19,11 @@ const SPARE_BYTES: u64 = 32 << 20;
 
 /// Its methods block, so call them through [`run`](Self::run).
 #[derive(Clone)]
-pub(super) struct Pouch(Arc<dyn Disk>);
+pub(super) struct Pouch(Arc<dyn Disk>, Backlog);
 
 impl Pouch {
     pub fn of(node: &Node) -> Self {
-        Self(node.with_engine(|engine, _| engine.store().disk().clone()))
+        Self(node.0.data.clone(), node.0.backlog.clone())
     }
 
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce(&Self) -> T + Send + 'static) -> T {
@@ -69,6 +69,8 @@ impl Pouch {
 
     /// The copy loses its name now, and its bytes once nothing has it open.
     pub fn drop_large(&self) -> Result<()> {
+        // The store may have yet to link to it, and must not find the next object there instead.
+        self.1.write_out()?;
         Ok(self.0.remove(LARGE_PATH)?)
     }
 }

@@ -41,7 +41,7 @@ impl Reader {
         let mut archives = BTreeMap::<MachineId, Checked>::new();
         loop {
             let roster = self.next_look().await;
-            let mut reports = self.0.host.with_engine(|engine, _| engine.rewrap_reports());
+            let mut reports = self.0.host.rewrap_reports();
             let me = self.0.signer.id();
             reports.sort_by_cached_key(|(archive, _)| {
                 *blake3::keyed_hash(me.as_bytes(), archive.as_bytes()).as_bytes()
@@ -111,7 +111,7 @@ impl Reader {
 
     /// `None` if the capsule has not reached this node.
     fn is_any_good(&self, capsule: CapsuleId, rewraps: &[Note]) -> Option<bool> {
-        let capsule = self.0.host.with_engine(|engine, _| engine.store().capsule(&capsule)).ok()??;
+        let capsule = self.0.host.capsule(&capsule).ok()??;
         Some(self.0.keyring.open(&capsule.without_reader_seal(), rewraps).is_ok())
     }
 }

@@ -38,8 +38,7 @@ impl Reader {
         let (mut turn, mut seen, mut grants) = (Turn::default(), None, Vec::new());
         loop {
             let roster = self.next_look().await;
-            let state =
-                Some((roster.digest(), self.0.host.with_engine(|engine, _| engine.envelopes_digest())));
+            let state = Some((roster.digest(), self.0.host.envelopes_digest()));
             if seen != state {
                 (seen, grants) = (state, self.missing_grants(&roster));
             }
@@ -53,7 +52,7 @@ impl Reader {
     /// An envelope from a machine that is out counts for nothing: only its recipient can tell if it is garbage.
     fn missing_grants(&self, roster: &Roster) -> Vec<Grant> {
         self.refresh_keyring();
-        let envelopes = self.0.host.with_engine(|engine, _| engine.store().envelopes()).unwrap_or_default();
+        let envelopes = self.0.host.envelopes().unwrap_or_default();
         let is_trusted =
             |note: &&Note| roster.member(note.author()).is_some() || note.author() == roster.recovery_id();
         let granted: BTreeSet<_> =
@@ -82,7 +81,7 @@ impl Reader {
             secret.seal_envelope(&self.0.signer, roster.heads(), *generation, (*id, key), &mut OsEntropy)
         };
         let envelopes: Vec<_> = grants.iter().map(seal).collect();
-        let added = self.0.host.with_engine(|engine, now| engine.add_notes(now, &envelopes));
+        let added = self.0.host.add_envelopes(&envelopes);
         if self.0.host.alerts().track_about(Fault::KeysStuck, "granting", added).is_some() {
             tracing::info!(envelopes = envelopes.len(), "granted generations to those who lacked them");
         }

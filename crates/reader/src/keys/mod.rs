@@ -53,10 +53,7 @@ impl Reader {
             sleep(LOOK).await;
             let roster = self.0.host.roster();
             let is_member = roster.member(self.0.signer.id()).is_some();
-            if is_member
-                && self.0.host.is_online()
-                && self.0.host.with_engine(|engine, _| engine.has_quorum())
-            {
+            if is_member && self.0.host.is_online() && self.0.host.has_quorum() {
                 return roster;
             }
         }
@@ -70,10 +67,10 @@ impl Reader {
     /// Opens any envelopes that have arrived since it was last called.
     pub(crate) fn refresh_keyring(&self) {
         let grew = self.0.keyring.refresh(|seen| {
-            self.0.host.with_engine(|engine, _| {
-                let digest = Some(engine.envelopes_digest()).filter(|digest| Some(*digest) != seen)?;
-                Some((digest, engine.roster().clone(), engine.store().envelopes().ok()?))
-            })
+            let digest = Some(self.0.host.envelopes_digest()).filter(|digest| Some(*digest) != seen)?;
+            // In this order, the roster has every generation that the envelopes name.
+            let envelopes = self.0.host.envelopes().ok()?;
+            Some((digest, Roster::clone(&self.0.host.roster()), envelopes))
         });
         if grew {
             self.0.intake.retries.nudge();
@@ -86,7 +83,7 @@ impl Reader {
         loop {
             self.next_look().await;
             self.refresh_keyring();
-            let connected = self.0.host.with_engine(|engine, now| engine.sources(now, None).len());
+            let connected = self.0.host.sources(None).len();
             if std::mem::replace(&mut archives, connected) < connected {
                 self.0.intake.retries.nudge();
             }

@@ -77,7 +77,7 @@ impl Reader {
             if std::mem::replace(&mut basis, now) != now {
                 (archives, attempts) = Default::default();
             }
-            let mut reports = self.0.host.with_engine(|engine, _| engine.rewrap_reports());
+            let mut reports = self.0.host.rewrap_reports();
             reports.retain(|(_, report)| report.to_rewrap > 0 && self.rewrapping_key().is_some());
             archives.retain(|archive, _| reports.iter().any(|(other, _)| other == archive));
             if reports.is_empty() || attempts.len() > MAX_ATTEMPTS {
@@ -128,19 +128,18 @@ impl Reader {
     pub async fn rewrap_with(&self, recovery: &RecoveryKey) -> Result<u64> {
         self.refresh_keyring();
         let (roster, host) = (self.0.host.roster(), &self.0.host);
-        let archive = host.with_engine(|engine, now| engine.sources(now, None).first().copied());
+        let archive = host.sources(None).first().copied();
         let archive = archive.filter(|_| self.rewrapping_key().is_some()).ok_or(Error::CannotRewrap)?;
         let (mut after, mut rewrapped) = (None, 0);
         loop {
-            let mut page =
-                host.with_engine(|engine, _| engine.store().capsules(after, QUERY_DUE_CAPSULES))?;
+            let mut page = host.capsules(after, QUERY_DUE_CAPSULES)?;
             let Some(last) = page.last() else { return Ok(rewrapped) };
             after = Some(last.id);
             page.retain(|capsule| capsule.generation.is_none_or(|it| !roster.is_usable_generation(it)));
             let stale: Vec<_> = page.iter().map(|capsule| capsule.id).collect();
             rewrapped += self.rewrap(archive, &stale, Effort::Recovering(recovery)).await;
             // An archive takes its messages in order, so any answer shows that it has them.
-            let takers = host.with_engine(|engine, now| engine.sources(now, None));
+            let takers = host.sources(None);
             let answers = join_all(takers.into_iter().map(|taker| host.ask(taker, Query::Due(after)))).await;
             answers.into_iter().flatten().next().ok_or(Error::CannotRewrap)?;
         }
@@ -163,7 +162,7 @@ impl Reader {
     }
 
     async fn rewrap_lot(&self, archive: MachineId, capsules: &[CapsuleId], effort: Effort<'_>) -> u64 {
-        let mut archives = self.0.host.with_engine(|engine, now| engine.sources(now, None));
+        let mut archives = self.0.host.sources(None);
         archives.sort_by_key(|other| *other != archive);
         let seeds = self.fetch_seeds_from(archives, capsules.iter().copied(), effort).await;
         // Chosen only now. The roster has the past of every capsule that opened, so no archive can have
@@ -175,15 +174,13 @@ impl Reader {
         };
         let rewraps: Vec<_> = capsules.iter().filter_map(|capsule| seeds.get(*capsule).map(rewrap)).collect();
         if planted::active("stall-rewrap") && !rewraps.is_empty() {
-            self.0.host.with_engine(|engine, _| engine.send_rewraps(archive, &rewraps[..1]));
+            self.0.host.send_rewraps(archive, &rewraps[..1]);
             return std::future::pending().await;
         }
-        self.0.host.with_engine(|engine, now| {
-            // An archive keeps only rewraps of capsules that it has, and these were not taken from its list.
-            let is_for_all = matches!(effort, Effort::Recovering(_));
-            let takers = if is_for_all { engine.sources(now, None) } else { vec![archive] };
-            takers.into_iter().for_each(|taker| engine.send_rewraps(taker, &rewraps));
-        });
+        // An archive keeps only rewraps of capsules that it has, and these were not taken from its list.
+        let is_for_all = matches!(effort, Effort::Recovering(_));
+        let takers = if is_for_all { self.0.host.sources(None) } else { vec![archive] };
+        takers.into_iter().for_each(|taker| self.0.host.send_rewraps(taker, &rewraps));
         rewraps.len() as u64
     }
 }

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_seal::{Batch, BatchRef, CapsuleId};
-use blindmesh_store::Shelf;
 use blindmesh_sync::{Fault, Keyed};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
@@ -92,8 +91,7 @@ impl Reader {
             let (host, locker) = (&reader.0.host, &reader.0.pins.locker);
             let mut cursor = locker.with(|shelves| shelves.resume(walk, &prefixes))?;
             loop {
-                let (mut batches, next) =
-                    host.with_engine(|engine, _| engine.store().arrivals(cursor, ARRIVALS_AT_ONCE))?;
+                let (mut batches, next) = host.arrivals(cursor, ARRIVALS_AT_ONCE)?;
                 if batches.is_empty() {
                     return Ok(());
                 }
@@ -123,9 +121,7 @@ impl Reader {
                 self.keep_seals(walk, batch, &seeds.openers, &objects).await?;
             }
             settled.insert(number);
-            let is_held = || {
-                self.0.host.with_engine(|engine, _| engine.store().contains(Shelf::Held, &batch.reference()))
-            };
+            let is_held = || self.0.host.is_held(&batch.reference());
             if !(self.0.host.keeps_all() && is_held()) {
                 wanted.extend(objects.into_iter().map(|object| (number, object.ciphertext)));
             }
@@ -143,10 +139,7 @@ impl Reader {
         use blindmesh_store::Error::{Damaged, Missing};
         let (mut batches, mut gone) = (BTreeMap::new(), BTreeSet::new());
         for (number, batch) in owed {
-            let read = |engine: &mut blindmesh_sync::Engine, _| {
-                if engine.is_written_off(&batch) { Err(Missing) } else { engine.store().batch(&batch) }
-            };
-            match self.0.host.with_engine(read) {
+            match if self.0.host.is_written_off(&batch) { Err(Missing) } else { self.0.host.batch(&batch) } {
                 Err(Damaged | Missing) => _ = gone.insert(number),
                 batch => _ = batches.insert(number, batch?),
             }

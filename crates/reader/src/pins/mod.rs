@@ -164,7 +164,7 @@ impl Reader {
 
     fn loaded_prefixes(&self, slot: &mut Option<Vec<String>>) -> Result<Vec<String>> {
         if slot.is_none() {
-            let saved = self.0.host.with_engine(|engine, _| engine.store().load_file(PREFIXES_FILE))?;
+            let saved = blindmesh_store::files::load(&*self.0.host.disk(), PREFIXES_FILE)?;
             *slot = Some(saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default());
         }
         Ok(slot.clone().unwrap_or_default())
@@ -177,7 +177,7 @@ impl Reader {
         prefixes.sort();
         prefixes.dedup();
         let bytes = minicbor::to_vec(&prefixes).expect("a Vec takes any write");
-        self.0.host.with_engine(|engine, _| engine.store().save_file(PREFIXES_FILE, &bytes))?;
+        blindmesh_store::files::save(&*self.0.host.disk(), PREFIXES_FILE, &bytes)?;
         *slot = Some(prefixes);
         self.0.pins.changed.notify_waiters();
         self.0.pins.rounds.nudge();

@@ -55,12 +55,10 @@ impl Reader {
     /// Returns a doubt for each producer of which something that matters could not be fetched.
     pub(super) async fn fetch_unlisted(&self, roll: &Roll, producers: &BTreeSet<MachineId>) -> Vec<Doubt> {
         let claimed = producers.iter().filter_map(|producer| roll.claims.get_key_value(producer));
-        let lacking: Vec<_> = self.0.host.with_engine(|engine, _| {
-            let lacks = |(producer, runs): &(&MachineId, &BTreeMap<Run, _>)| {
-                runs.keys().any(|run| engine.last_unlisted(**producer, run).is_some())
-            };
-            claimed.filter(lacks).map(|(producer, _)| *producer).collect()
-        });
+        let lacks = |(producer, runs): &(&MachineId, &BTreeMap<Run, _>)| {
+            runs.keys().any(|run| self.0.host.last_unlisted(**producer, run).is_some())
+        };
+        let lacking: Vec<_> = claimed.filter(lacks).map(|(producer, _)| *producer).collect();
         let fetches = stream::iter(lacking).map(|producer| self.fetch_of(roll, producer));
         fetches.buffer_unordered(PRODUCERS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten().collect()
     }
@@ -100,7 +98,7 @@ impl Reader {
     }
 
     fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>> {
-        self.0.host.with_engine(|engine, _| engine.last_unlisted(producer, run))
+        self.0.host.last_unlisted(producer, run)
     }
 
     /// False if its sources do not hand all of it over.
@@ -164,7 +162,7 @@ impl Reader {
     fn list_batches(&self, batches: Vec<bytes::Bytes>) -> Result<bool, Unlisted> {
         for bytes in batches {
             let Ok(batch) = Batch::verify(self.0.mesh, bytes) else { return Ok(false) };
-            self.0.host.with_engine(|engine, now| engine.list_batch(now, &batch))?;
+            self.0.host.list_batch(&batch)?;
         }
         Ok(true)
     }

@@ -9,11 +9,11 @@ use std::ops::Range;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
-use blindmesh_store::{Run, Shelf, Store};
-use blindmesh_sync::{Engine, Fault};
+use blindmesh_store::{Run, files};
+use blindmesh_sync::Fault;
 
 use super::{Absence, Absent, Doubt, producers_under};
-use crate::{Reader, Result};
+use crate::{Host, Reader, Result};
 
 /// Each outbox starts at a random one of 2^48 positions. So two positions that are closer than this are one
 /// outbox's, but for one chance in eight million. A gateway takes thirty years to save so many.
@@ -54,19 +54,19 @@ pub(crate) fn holes_in(runs: &[Run]) -> impl Iterator<Item = Hole> {
 }
 
 /// The holes in a producer's log, as this node lists it.
-fn holes_of(engine: &mut Engine, producer: MachineId) -> Vec<Hole> {
-    let has_reported = engine.has_reported(producer, Fault::SavedLost);
-    let mut holes: Vec<_> = holes_in(engine.store().runs(Shelf::Listed, producer)).collect();
+fn holes_of(host: &dyn Host, producer: MachineId) -> Vec<Hole> {
+    let has_reported = host.has_reported(producer, Fault::SavedLost);
+    let runs = host.runs(producer);
+    let mut holes: Vec<_> = holes_in(&runs).collect();
     if !holes.is_empty() {
         // Backlog will never come from a machine that is out, or from a disk that has been wiped.
         let (is_out, present) =
-            (engine.roster().member(producer).is_none(), present_outbox(engine.store(), producer));
+            (host.roster().member(producer).is_none(), present_outbox(host, producer, &runs));
         for hole in &mut holes {
             hole.next_outbox = present.filter(|start| start.abs_diff(hole.positions.end) >= ONE_OUTBOX);
             hole.is_loss |= is_out || hole.next_outbox.is_some();
         }
     }
-    let runs = engine.store().runs(Shelf::Listed, producer);
     // Until it sends something later, only its report tells of a loss at the end of its log.
     if has_reported && !holes.iter().any(|hole| hole.is_loss) {
         let end = runs.iter().map(|run| run.end).max().unwrap_or(0);
@@ -76,12 +76,11 @@ fn holes_of(engine: &mut Engine, producer: MachineId) -> Vec<Hole> {
 }
 
 /// Where a producer's latest outbox begins, if it has had several.
-fn present_outbox(store: &mut Store, producer: MachineId) -> Option<u64> {
-    let runs = store.runs(Shelf::Listed, producer).to_vec();
+fn present_outbox(host: &dyn Host, producer: MachineId, runs: &[Run]) -> Option<u64> {
     let outboxes: Vec<_> = runs.chunk_by(|a, b| b.start.saturating_sub(a.end) < ONE_OUTBOX).collect();
-    let mut last_era = |runs: &[Run]| {
-        let batch = store.at(Shelf::Listed, producer, runs.last()?.end - 1).ok()?.pop()?;
-        Some(store.batch(&batch).ok()?.era()?.id)
+    let last_era = |runs: &[Run]| {
+        let batch = host.batch_at(producer, runs.last()?.end - 1)?;
+        Some(host.batch(&batch).ok()?.era()?.id)
     };
     let eras = outboxes
         .iter()
@@ -92,12 +91,12 @@ fn present_outbox(store: &mut Store, producer: MachineId) -> Option<u64> {
 
 impl Reader {
     pub(super) fn holes(&self, producers: &BTreeSet<MachineId>) -> Vec<Doubt> {
-        let mut holed: Vec<_> = self.0.host.with_engine(|engine, _| {
-            producers.iter().map(|&producer| (producer, holes_of(engine, producer))).collect()
-        });
+        let host = &*self.0.host;
+        let mut holed: Vec<_> =
+            producers.iter().map(|&producer| (producer, holes_of(host, producer))).collect();
         holed.retain(|(_, holes)| !holes.is_empty());
         let has_loss = holed.iter().flat_map(|(_, holes)| holes).any(|hole| hole.is_loss);
-        let written_off = has_loss.then(|| self.0.host.with_engine(|engine, _| written_off(engine.store())));
+        let written_off = has_loss.then(|| written_off(host));
         let (roster, written_off, mut doubts) =
             (self.0.host.roster(), written_off.unwrap_or_default(), Vec::new());
         for (producer, holes) in holed {
@@ -117,19 +116,18 @@ impl Reader {
     pub fn write_off(&self) -> Result<u64> {
         self.0.intake.rotten.lock().clear();
         let producers = producers_under(&self.0.host.roster(), "");
-        self.0.host.with_engine(|engine, _| {
-            let (mut known, mut objects) = (written_off(engine.store()), 0);
-            for producer in producers {
-                let losses = holes_of(engine, producer).into_iter().filter(|hole| hole.is_loss);
-                let fresh = losses.filter(|hole| known.insert((producer, hole.positions.start)));
-                objects += fresh.map(|hole| hole.positions.end - hole.positions.start).sum::<u64>();
-            }
-            if objects > 0 {
-                let known = minicbor::to_vec(known).expect("a Vec takes any write");
-                engine.store().save_file(WRITTEN_OFF_FILE, &known)?;
-            }
-            Ok(objects)
-        })
+        let host = &*self.0.host;
+        let (mut known, mut objects) = (written_off(host), 0);
+        for producer in producers {
+            let losses = holes_of(host, producer).into_iter().filter(|hole| hole.is_loss);
+            let fresh = losses.filter(|hole| known.insert((producer, hole.positions.start)));
+            objects += fresh.map(|hole| hole.positions.end - hole.positions.start).sum::<u64>();
+        }
+        if objects > 0 {
+            let known = minicbor::to_vec(known).expect("a Vec takes any write");
+            files::save(&*host.disk(), WRITTEN_OFF_FILE, &known)?;
+        }
+        Ok(objects)
     }
 }
 
@@ -151,8 +149,8 @@ pub(crate) fn doubts_about(
 }
 
 /// A file that cannot be read only makes the losses stop reads again.
-fn written_off(store: &Store) -> WrittenOff {
-    let saved = store.load_file(WRITTEN_OFF_FILE).ok().flatten();
+fn written_off(host: &dyn Host) -> WrittenOff {
+    let saved = files::load(&*host.disk(), WRITTEN_OFF_FILE).ok().flatten();
     saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default()
 }
 

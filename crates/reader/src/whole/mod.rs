@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::MachineId;
-use blindmesh_store::{Run, Shelf};
+use blindmesh_store::Run;
 use blindmesh_sync::Reach;
 use futures_util::future::join;
 use tokio::time::timeout;
@@ -68,7 +68,7 @@ impl Reader {
 
     /// Lists what only archives that we cannot dial have. The follower fetches nothing from those.
     pub(crate) async fn list_what_is_beyond_reach(&self) -> Result<()> {
-        let reach = self.0.host.with_engine(|engine, now| engine.reach(now));
+        let reach = self.0.host.reach();
         if [Reach::Followed, Reach::Unfollowed]
             .iter()
             .all(|kind| reach.iter().any(|(_, reach)| reach == kind))
@@ -163,7 +163,7 @@ impl Reader {
             for producer in snapshot.sealed_producers()?.into_iter().filter(|id| producers.contains(id)) {
                 let mut absent = Absent::new(&visibility.roster, producer, Absence::Sealed);
                 snapshot.each_sealed_batch(producer, |batch| {
-                    let is_lost = || reader.0.host.with_engine(|engine, _| engine.is_written_off(&batch));
+                    let is_lost = || reader.0.host.is_written_off(&batch);
                     if !visibility.is_suspect_batch(&batch) && !is_lost() {
                         absent.add(batch.positions());
                     }
@@ -194,7 +194,7 @@ impl Reader {
     }
 
     fn runs_of(&self, producer: MachineId) -> Vec<Run> {
-        self.0.host.with_engine(|engine, _| engine.store().runs(Shelf::Listed, producer).to_vec())
+        self.0.host.runs(producer)
     }
 }
 

@@ -150,7 +150,7 @@ impl Reader {
 
     /// Whether there is no archive to ask, and none is about to connect.
     pub(crate) fn is_offline(&self) -> bool {
-        let reach = self.0.host.with_engine(|engine, now| engine.reach(now));
+        let reach = self.0.host.reach();
         !self.0.host.is_online()
             || reach.iter().all(|(_, reach)| matches!(reach, Reach::Silent | Reach::Gone))
     }
@@ -174,10 +174,10 @@ impl Reader {
         let (host, began, mut clock) = (&self.0.host, Instant::now(), Clock::default());
         let (mut answers, mut attempts) = (BTreeMap::<_, Answer>::new(), BTreeMap::<_, u8>::new());
         let (mut asking, mut asked) = (FuturesUnordered::new(), BTreeSet::new());
-        host.with_engine(|engine, now| engine.dial_if_alone(now));
+        host.dial_if_alone();
         let mut late = loop {
             let (mut tally, mut awaited) = (Tally::default(), BTreeSet::new());
-            for (archive, reach) in host.with_engine(|engine, now| engine.reach(now)) {
+            for (archive, reach) in host.reach() {
                 let attempts = attempts.entry(archive).or_default();
                 match (answers.get(&archive), reach) {
                     (Some(answer), _) => tally.dark += usize::from(!answer.is_caught_up),
@@ -212,7 +212,7 @@ impl Reader {
             }
         };
         late.iter().for_each(|archive| self.0.canvasser.shun_as_slow(*archive));
-        let reach = host.with_engine(|engine, now| engine.reach(now));
+        let reach = host.reach();
         late.retain(|&archive| !reach.contains(&(archive, Reach::Detour)));
         self.roll_of(answers, late, producers)
     }
@@ -234,9 +234,7 @@ impl Reader {
                 .flat_map(|answer| &answer.runs)
                 .for_each(|(id, runs)| roll.claim(archive, *id, runs));
             // An answer that was passed on is not signed, but the archive's last heartbeat was.
-            self.0.host.with_engine(|engine, _| {
-                producers.iter().for_each(|&id| roll.claim(archive, id, engine.claimed(archive, id)));
-            });
+            producers.iter().for_each(|&id| roll.claim(archive, id, &self.0.host.claimed(archive, id)));
         }
         if roll.late.len() > spare(roll.dark.len()) {
             roll.dark.append(&mut roll.late);

@@ -31,6 +31,11 @@ impl Store {
         self.queue.backlog().filter(|_| !self.is_blocking)
     }
 
+    /// The same, whether or not any is waiting. It can be kept, and run again and again.
+    pub fn standing_backlog(&self) -> Backlog {
+        Backlog(self.queue.clone())
+    }
+
     /// How much has been written that the disk has yet to be given.
     pub fn backlog_bytes(&self) -> u64 {
         self.queue.queued_bytes()

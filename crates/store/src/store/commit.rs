@@ -9,7 +9,7 @@ use blindmesh_seal::{BatchId, MachineId};
 use super::Store;
 use super::flush::Flush;
 use crate::index::Checkpoint;
-use crate::index::rows::{Place, Tag};
+use crate::index::rows::{Condition, Place, Tag};
 use crate::log::LogName;
 use crate::log_set::Unsynced;
 use crate::segment::SEGMENTS;
@@ -149,18 +149,29 @@ impl Store {
     }
 
     /// Ends a commit. After an error, nothing that it covered may be acknowledged. [`Error::Full`] only puts
-    /// it off; after any other, the store has failed.
+    /// it off, and [`Error::Damaged`] is a large file that had gone. After [`Error::Failed`], no more can begin.
     pub fn end_commit(&mut self, committed: Committed) -> Result<Durable> {
         self.progress.committing = false;
         if matches!(committed.outcome, Err(Error::Cold)) {
             self.progress.postponed = Some(committed.commit);
             return Err(Error::Full);
         }
-        let Committed { commit: Commit { flush, durable, bytes }, outcome } = committed;
+        let Committed { commit: Commit { mut flush, durable, bytes }, outcome } = committed;
+        let unlinked = take(&mut flush.unlinked);
         self.end_flush(*flush, outcome)?;
         self.progress.durable = durable.through;
         self.progress.unsynced_bytes -= bytes;
-        Ok(durable)
+        if unlinked.is_empty() {
+            return Ok(durable);
+        }
+        // The runs in hand still have those batches, so the next commit reports afresh.
+        self.ledger.unreported.extend(durable.held.iter().map(|(producer, _)| *producer));
+        for id in unlinked {
+            if let Some(batch) = self.ledger.index.get(&Tag::Large.key(&[id.as_bytes()]))? {
+                self.set_condition(self.ledger.named_row(&batch)?, Condition::Rotten)?;
+            }
+        }
+        Err(Error::Damaged)
     }
 
     /// Commits on this thread.
@@ -211,6 +222,7 @@ impl Store {
             remnants: take(&mut self.progress.remnants),
             files: take(&mut self.progress.files),
             index: None,
+            unlinked: Vec::new(),
             logs,
             dirs,
             linked,

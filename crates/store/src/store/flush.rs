@@ -22,6 +22,8 @@ pub(super) struct Flush {
     pub logs: Vec<Unsynced>,
     pub dirs: Vec<&'static str>,
     pub linked: Vec<BatchId>,
+    /// The batches whose large files turned out not to be there to be linked to.
+    pub unlinked: Vec<BatchId>,
     /// Until it is saved.
     pub rotten_files: Option<RottenFiles>,
     pub blanks: BTreeMap<LogName, Vec<(u64, usize)>>,
@@ -43,7 +45,8 @@ impl Flush {
     }
 
     fn sync(&mut self) -> Result<()> {
-        self.queue.check_links()?;
+        let failed = self.queue.take_failed_links();
+        self.unlinked = failed.iter().filter_map(|path| path.split_once('/')?.1.parse().ok()).collect();
         self.logs.iter().try_for_each(Unsynced::sync)?;
         self.dirs.iter().try_for_each(|dir| self.disk.sync_dir(dir))?;
         self.place_large_files()?;

@@ -7,6 +7,7 @@ mod erase;
 pub mod files;
 mod flush;
 pub mod fuzz;
+mod holdings;
 mod indexing;
 mod keys;
 mod open;
@@ -32,6 +33,7 @@ use crate::{Disk, Error, Result, Run, Shelf};
 pub use arrivals::Cursor;
 use commit::Progress;
 pub use commit::{Commit, Committed, Durable, Mark};
+pub use holdings::Holdings;
 pub use keys::CapsuleSummary;
 pub use put::Bodies;
 pub use read::LargeRead;
@@ -105,6 +107,11 @@ impl Store {
     /// The disk that it is on. Any use of that may block.
     pub fn disk(&self) -> &Arc<dyn Disk> {
         &self.disk
+    }
+
+    /// Lends it for reading.
+    pub fn holdings(&mut self) -> Holdings<'_> {
+        Holdings(self)
     }
 
     /// Every producer with a batch listed, in order.

@@ -114,3 +114,15 @@ fn an_index_is_rebuilt_in_steps_and_the_store_claims_only_what_it_has_found() {
     assert_eq!(store.runs(Shelf::Held, producer.id()).len(), 1);
     assert_eq!(store.objects(Shelf::Held, producer.id()), 3 * 600);
 }
+
+#[test]
+fn a_large_file_that_has_gone_before_it_could_be_linked_is_never_reported_durable() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let (log, mut store) = (producer.log(&[&[500], &[LARGE_BYTES]]), nonblocking(&disk, &options()));
+    producer.fill(&mut store, &log[..1]);
+    log[1].put(&mut store).unwrap();
+    let (spool, _) = disk.files().into_iter().find(|(path, _)| path.starts_with("spool/")).unwrap();
+    blindmesh_store::Disk::remove(&disk, &spool).unwrap();
+    assert!(matches!(store.commit(), Err(Error::Damaged)) && !store.is_failed());
+    assert_eq!(store.commit().unwrap().held[0].1.last().unwrap().end, log[0].batch.end());
+}

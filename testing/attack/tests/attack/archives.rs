@@ -164,7 +164,7 @@ fn a_twin_that_no_archive_has_does_not_change_a_followers_digest() {
     let line = ring.break_in(STOLEN_GATEWAY, ARCHIVES[0]);
     ring.write(line, &kept.parcel(Lane::Urgent));
     ring.start(GATEWAY, |config| config.keep = Keep::Catalog);
-    ring.engine(GATEWAY).store().put(&gone.batch, Bodies::Absent).unwrap();
+    ring.engine(GATEWAY).tamper().put(&gone.batch, Bodies::Absent).unwrap();
     ring.run_for(5 * SECOND);
     let now = ring.now;
     let [ours, theirs] = [GATEWAY, ARCHIVES[0]].map(|who| ring.engine(who).status(now).objects);

@@ -32,7 +32,7 @@ fn no_receipt_is_signed_for_a_large_object_that_has_rotted_near_its_end() {
         ring.settle();
         let is_lacked = ring.overhear(line).iter().any(|heard| matches!(heard, Message::Lack(_)));
         assert_eq!((receipts_signed(&mut ring), is_lacked), (u64::from(!is_rotten), is_rotten));
-        assert_eq!(ring.engine(ARCHIVE).store().damaged().len(), usize::from(is_rotten));
+        assert_eq!(ring.engine(ARCHIVE).holdings().damaged().len(), usize::from(is_rotten));
     }
 }
 

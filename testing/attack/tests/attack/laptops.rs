@@ -30,7 +30,7 @@ fn an_archive_that_has_a_generation_has_its_envelopes_though_the_laptop_died_at_
         ring.run_for(3 * SECOND);
         for archive in ARCHIVES {
             assert!(ring.engine(archive).roster().contains(&record.id()));
-            assert!(ring.engine(archive).store().has_note(&envelope.id()));
+            assert!(ring.engine(archive).holdings().has_note(&envelope.id()));
         }
     }
 }
@@ -45,7 +45,7 @@ fn a_removed_admin_is_given_no_capsule_and_its_notes_are_not_kept() {
     ring.settle();
 
     let real = Thief::of(GATEWAY).forge(0, None, 10).capsule;
-    ring.engine(ARCHIVES[1]).store().put_capsule(&real).unwrap();
+    ring.engine(ARCHIVES[1]).tamper().put_capsule(&real).unwrap();
     let capsule = real.id();
     let subject = Subject::Rewrap { capsule };
     let garbage = Note::sign(&CAST.signers[ADMIN], heads, generation, subject, &[0; 48]).unwrap();
@@ -55,7 +55,7 @@ fn a_removed_admin_is_given_no_capsule_and_its_notes_are_not_kept() {
     ring.settle();
     let heard = ring.overhear(line);
     assert!(heard.iter().all(|heard| matches!(heard, Message::Hello { .. } | Message::Records { .. })));
-    assert!(!ring.engine(ARCHIVES[1]).store().has_note(&garbage.id()));
+    assert!(!ring.engine(ARCHIVES[1]).holdings().has_note(&garbage.id()));
 }
 
 #[test]
@@ -123,7 +123,7 @@ fn an_envelope_for_a_machine_that_can_open_none_is_not_kept() {
         let envelope = garbage(subject, generation, CAST.roster.heads());
         ring.say(line, &Message::Notes(NoteMessage::Push(vec![envelope.bytes().clone()])));
         ring.settle();
-        assert_eq!(ring.engine(ARCHIVES[0]).store().has_note(&envelope.id()), is_kept);
+        assert_eq!(ring.engine(ARCHIVES[0]).holdings().has_note(&envelope.id()), is_kept);
     }
 }
 
@@ -139,14 +139,14 @@ fn a_rewrap_that_came_before_its_capsule_is_pulled_after_it() {
 
     let forged = Thief::of(STOLEN_GATEWAY).forge(0, None, 10);
     let rewrap = garbage(Subject::Rewrap { capsule: forged.capsule.id() }, minted.id(), roster.heads());
-    ring.engine(ARCHIVES[0]).store().put_capsule(&forged.capsule).unwrap();
+    ring.engine(ARCHIVES[0]).tamper().put_capsule(&forged.capsule).unwrap();
     let laptop = ring.break_in(ADMIN, ARCHIVES[0]);
     ring.say(laptop, &Message::Notes(NoteMessage::Push(vec![rewrap.bytes().clone()])));
     ring.run_for(5 * SECOND);
-    assert!(!ring.engine(ARCHIVES[1]).store().has_note(&rewrap.id()));
+    assert!(!ring.engine(ARCHIVES[1]).holdings().has_note(&rewrap.id()));
 
     let gateway = ring.break_in(STOLEN_GATEWAY, ARCHIVES[1]);
     ring.write(gateway, &forged.parcel(Lane::Urgent));
     ring.run_for(5 * SECOND);
-    assert!(ring.engine(ARCHIVES[1]).store().has_note(&rewrap.id()));
+    assert!(ring.engine(ARCHIVES[1]).holdings().has_note(&rewrap.id()));
 }

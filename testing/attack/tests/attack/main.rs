@@ -22,7 +22,7 @@ fn archives() -> Ring {
 
 /// What an archive holds of a producer.
 fn runs(ring: &mut Ring, archive: Who, producer: Who) -> Vec<Run> {
-    ring.engine(archive).store().runs(Shelf::Held, CAST.signers[producer].id()).to_vec()
+    ring.engine(archive).holdings().runs(Shelf::Held, CAST.signers[producer].id()).to_vec()
 }
 
 /// Removes a machine, and tells these others.

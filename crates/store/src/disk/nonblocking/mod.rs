@@ -43,8 +43,8 @@ struct State {
     queued_bytes: u64,
     /// The disk had no room for the first change, which will be tried again.
     is_stuck: bool,
-    /// A file could not be given its name, so no commit may succeed.
-    failed_link: Option<Arc<io::Error>>,
+    /// The names that could not be given to files.
+    failed_links: Vec<String>,
     /// What the disk last said, if it could say.
     free_bytes: Option<u64>,
     is_due: bool,
@@ -80,16 +80,21 @@ impl Change {
 }
 
 /// The disk work that a store has put off. It may run on any thread.
-#[must_use = "nothing is written or read until it runs"]
-pub struct Backlog(NonBlocking);
+#[derive(Clone)]
+pub struct Backlog(pub(crate) NonBlocking);
 
 impl Backlog {
     /// Blocks until it is done, and says whether reads that were cold are now worth trying again.
-    pub fn run(self) -> bool {
+    pub fn run(&self) -> bool {
         // Taken first, so that each is answered after all the changes that came before it.
         let questions = self.0.state().answers.take_questions();
         let is_stuck = self.0.write_out().is_err();
         self.0.answer(questions, is_stuck)
+    }
+
+    /// Blocks until the changes so far are made. A large file that was put may be touched only after this.
+    pub fn write_out(&self) -> crate::Result<()> {
+        Ok(self.0.write_out()?)
     }
 }
 
@@ -139,9 +144,9 @@ impl NonBlocking {
         written
     }
 
-    /// Fails if a link that was queued could not be made.
-    pub fn check_links(&self) -> io::Result<()> {
-        self.state().failed_link.as_ref().map_or(Ok(()), |error| Err(again(error)))
+    /// The names that queued links have failed to make, since this was last asked.
+    pub fn take_failed_links(&self) -> Vec<String> {
+        std::mem::take(&mut self.state().failed_links)
     }
 
     fn make_first_change(&self) -> io::Result<()> {
@@ -158,7 +163,7 @@ impl NonBlocking {
         let mut state = self.state();
         match (made, change) {
             (Err(error), _) if is_full(&error) => return Err(error),
-            (Err(error), Change::Link(..)) => state.failed_link = Some(Arc::new(error)),
+            (Err(_), Change::Link(_, to)) => state.failed_links.push(to),
             (Err(error), Change::CreateDir(path) | Change::Remove(path)) => {
                 tracing::warn!(%error, path, "a name could not be made, or removed")
             }
