@@ -55,6 +55,10 @@ impl Replica for Lent {
         self.0.with_holdings(|store| store.is_current(cursor))
     }
 
+    fn batches_lost(&self) -> u64 {
+        self.0.with_holdings(|store| store.batches_lost())
+    }
+
     fn is_held(&self, batch: &BatchRef) -> bool {
         self.0.with_holdings(|store| store.contains(Shelf::Held, batch))
     }

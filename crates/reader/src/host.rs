@@ -57,6 +57,8 @@ pub trait Replica {
     fn arrivals(&self, after: Cursor, max: usize) -> Result<(Vec<BatchRef>, Cursor)>;
     /// False if the place that a cursor names is gone.
     fn is_current(&self, cursor: Cursor) -> bool;
+    /// Grows whenever a batch is found rotten, and so is no longer listed.
+    fn batches_lost(&self) -> u64;
     /// Whether a batch's bodies are here.
     fn is_held(&self, batch: &BatchRef) -> bool;
     /// A listed batch. It may wait for the disk.

@@ -51,6 +51,13 @@ impl Reader {
     /// Brings this node up to date with every name that starts with `prefix`, as far as it can, and says what
     /// an answer may still lack.
     pub async fn check(&self, prefix: &str) -> Result<Doubts> {
+        let lost = self.0.host.batches_lost();
+        let doubts = self.check_once(prefix).await?;
+        // The scrub may have taken a batch away after we looked for those that we lack.
+        if self.0.host.batches_lost() == lost { Ok(doubts) } else { self.check_once(prefix).await }
+    }
+
+    async fn check_once(&self, prefix: &str) -> Result<Doubts> {
         let mut doubts = self.get_news(prefix).await?;
         doubts.extend(self.update_catalog(prefix).await?);
         let producers = producers_under(&self.0.host.roster(), prefix);

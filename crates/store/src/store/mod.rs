@@ -94,6 +94,7 @@ pub struct Store {
     progress: Progress,
     /// How often the index has proved wrong since a scrub last said so.
     rotten_indexes: u64,
+    batches_lost: u64,
     rotten_files: rotten::RottenFiles,
     upkeep_error: Option<Error>,
     /// A reader asks for a batch's objects one after another.
@@ -165,6 +166,11 @@ impl Store {
     pub fn at(&self, shelf: Shelf, producer: MachineId, position: u64) -> Result<Vec<BatchRef>> {
         let rows = self.ledger.covering(producer, position)?;
         Ok(rows.iter().filter(|row| row.is_on(shelf)).map(|row| row.batch).collect())
+    }
+
+    /// How many batches have been found rotten since the start, and so are no longer listed.
+    pub fn batches_lost(&self) -> u64 {
+        self.batches_lost
     }
 
     /// The listed batches whose bodies have rotted.

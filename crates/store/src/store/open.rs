@@ -67,6 +67,7 @@ impl Store {
             options,
             progress: Progress::default(),
             rotten_indexes: 0,
+            batches_lost: 0,
             upkeep_error: None,
             last_read: None,
             envelopes: BTreeMap::new(),

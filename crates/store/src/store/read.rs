@@ -151,6 +151,7 @@ impl Store {
     /// Takes a batch off both shelves, because its own record has rotted.
     pub(super) fn lose(&mut self, row: Row) -> Result<()> {
         tracing::warn!(batch = %row.batch, "a batch has rotted");
+        self.batches_lost += 1;
         self.progress.corrected();
         self.replace_row(Some(row), None)
     }
