@@ -1,8 +1,8 @@
 //! A batch before it is signed, which happens only at the moment that it leaves.
 
 use crate::{
-    AccessRecord, Batch, BatchId, CapsuleId, Chain, Domain, Era, Item, LabelVersion, ObjectId, SUITE,
-    Signature, Signer,
+    AccessRecord, Batch, BatchId, CapsuleId, Chain, Domain, Era, Item, LabelVersion, MachineId, MeshId,
+    ObjectId, SUITE, Signature, Signer,
     batch::{BATCH_VERSION, HAS_COVER, HAS_OLD_LABELS, HAS_PREV},
     era::MAX_ERA_BYTES,
     layout::{flag, put_u16, put_varint, varint_len},
@@ -69,13 +69,26 @@ impl Draft {
     /// # Panics
     /// If the draft breaks a bound of the format. Whoever cuts a draft keeps within them.
     pub fn sign(&self, signer: &Signer, prev: Option<BatchId>, cover: Option<&mut Chain>) -> Batch {
+        let mut out = self.unsigned(signer.id(), prev, cover);
+        let digest = Domain::Batch.digest(signer.mesh(), &out);
+        let signed = if planted::active("forge-signature") { [0; 32] } else { digest };
+        out.extend_from_slice(signer.sign_digest(&signed).as_bytes());
+        Batch::parse(BatchId::from_bytes(digest), out.into()).expect("a draft keeps within a batch's bounds")
+    }
+
+    /// The id that the batch will have, if it is signed without a cover.
+    pub fn id(&self, mesh: MeshId, producer: MachineId, prev: Option<BatchId>) -> BatchId {
+        BatchId::from_bytes(Domain::Batch.digest(mesh, &self.unsigned(producer, prev, None)))
+    }
+
+    fn unsigned(&self, producer: MachineId, prev: Option<BatchId>, cover: Option<&mut Chain>) -> Vec<u8> {
         let items_len: usize = self.items.iter().map(OwnedItem::batch_bytes).sum();
         let mut out = Vec::with_capacity(BATCH_OVERHEAD_BYTES + items_len);
         out.extend_from_slice(&[BATCH_VERSION, SUITE]);
         let has_old_labels = self.items.iter().any(|item| item.label_version == LabelVersion::One);
         let flags = flag(HAS_PREV, prev.is_some()) | flag(HAS_COVER, cover.is_some());
         put_varint(&mut out, flags | flag(HAS_OLD_LABELS, has_old_labels) | self.era.flags());
-        out.extend_from_slice(signer.id().as_bytes());
+        out.extend_from_slice(producer.as_bytes());
         out.extend_from_slice(&self.first.to_le_bytes());
         put_u16(&mut out, self.items.len());
         out.extend_from_slice(self.capsule.as_bytes());
@@ -94,11 +107,7 @@ impl Draft {
         for (item, record) in self.items.iter().zip(covered.as_ref().unwrap_or(&self.records)) {
             put_entry(&mut out, item, record);
         }
-
-        let digest = Domain::Batch.digest(signer.mesh(), &out);
-        let signed = if planted::active("forge-signature") { [0; 32] } else { digest };
-        out.extend_from_slice(signer.sign_digest(&signed).as_bytes());
-        Batch::parse(BatchId::from_bytes(digest), out.into()).expect("a draft keeps within a batch's bounds")
+        out
     }
 }
 

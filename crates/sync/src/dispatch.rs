@@ -168,7 +168,7 @@ impl Engine {
                 self.queries.on_pass_on(cx!(self), conn, number, archive, query)
             }
             Reply { number, reply } if self.publisher.awaits_reply(conn, number) => {
-                self.publisher.on_reply(cx!(self), reply)
+                self.publisher.on_reply(cx!(self), number, reply)
             }
             Reply { number, reply } if from_archive => self.queries.on_reply(cx!(self), conn, number, reply),
             Notes(message) if no_gateway => self.keys.on_message(cx!(self), peer, message),

@@ -170,7 +170,9 @@ impl World {
                 self.erasure.witness(&capsule);
                 self.ledger.capsules.insert(capsule.id(), capsule.target().clone());
             }
-            Frame::Batch(Lane::Urgent | Lane::UrgentLarge, _) if let Some(batch) = published => {
+            Frame::Batch(Lane::Urgent | Lane::UrgentLarge | Lane::Newest, _)
+                if let Some(batch) = published =>
+            {
                 let batch = batch.map_err(|error| Violation::Authentic(error.to_string()))?;
                 let readers = match &self.ledger.capsules[&batch.cover().unwrap_or(batch.capsule())] {
                     Target::Generation(generation) => &self.ledger.readers[generation],

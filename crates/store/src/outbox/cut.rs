@@ -34,10 +34,22 @@ pub enum CutBodies {
 }
 
 impl Cut {
+    /// The positions of its objects.
+    pub fn positions(&self) -> std::ops::Range<u64> {
+        self.draft.first..self.draft.first + self.draft.items.len() as u64
+    }
+
     /// The same, less any objects from position `end` on.
     pub fn ending_by(mut self, end: u64) -> Self {
-        self.truncate(end.saturating_sub(self.draft.first).try_into().unwrap_or(usize::MAX));
+        self.end_by(end);
         self
+    }
+
+    /// Drops its objects from this position on.
+    pub fn end_by(&mut self, end: u64) {
+        if end < self.positions().end {
+            self.truncate(end.saturating_sub(self.draft.first) as usize);
+        }
     }
 
     /// Keeps only its first `count` objects.

@@ -52,6 +52,16 @@ impl Adoption {
         Self { inherited, search: Search::Open, retries: 0 }
     }
 
+    /// For a leg that begins beyond all that was found.
+    pub fn concluded(&self) -> Self {
+        Self { inherited: self.inherited.clone(), ..Self::default() }
+    }
+
+    /// Whether nothing from this position on will be adopted.
+    pub fn is_over_at(&self, position: u64) -> bool {
+        matches!(self.search, Search::Over) || !self.inherited.contains(&position)
+    }
+
     /// How large the next cut should be, where it would otherwise be `usual`. `None` if it has to wait.
     pub fn cut_bytes(&self, usual: usize) -> Option<usize> {
         match &self.search {

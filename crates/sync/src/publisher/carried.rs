@@ -22,7 +22,7 @@ impl Publisher {
     /// Says where an export starts. What leaves in it is asked about before it is ever sent by radio.
     pub fn begin_export(&mut self, cx: &mut Cx) -> OutboxCursor {
         self.rewind(cx);
-        self.flights.landed().cursor()
+        self.flights.legs().front()
     }
 
     /// The moment of publishing, for a courier.
@@ -53,10 +53,12 @@ impl Publisher {
     fn front_within(&self, batch: &Batch) -> Option<Cut> {
         let front = Some(self.unlanded().start).filter(|&front| front < batch.end())?;
         let mut cut = self.flights.outbox()?.cut(front, usize::MAX).ok()??;
+        cut.end_by(self.flights.legs().all()[0].end());
         trim_to(&mut cut, batch).then_some(cut)
     }
 
     fn rewind(&mut self, cx: &mut Cx) {
+        self.cutter.forget_plan();
         if self.flights.rewind() {
             self.recall(cx);
         }
@@ -72,7 +74,7 @@ impl Publisher {
 impl Publisher {
     /// This machine's own objects go first.
     pub fn has_room_for_cargo(&self) -> bool {
-        self.flights.has_window() && self.flights.uncut() == 0
+        self.flights.has_window(0) && self.flights.uncut() == 0
     }
 
     /// Another's batch goes as ours do. The file may have been imported before, so it is asked about first.

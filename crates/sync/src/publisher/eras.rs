@@ -6,6 +6,7 @@
 //! that is another disk's, all that is still unsigned here goes into a new and greater era.
 
 use blindmesh_seal::{Era, EraId, Heard, Point, planted};
+use blindmesh_store::Cut;
 use minicbor::{Decode, Encode};
 
 /// One disk's eras. If this is lost, the next frontier puts it right.
@@ -45,6 +46,11 @@ impl Eras {
     pub fn next_start(&self, position: u64) -> Option<u64> {
         let starts = self.earlier.iter().chain([&self.present]).skip(1).map(|(start, _)| *start);
         starts.filter(|&start| start > position).min()
+    }
+
+    /// Ends a cut where the next era begins.
+    pub(super) fn trim(&self, cut: &mut Cut) {
+        cut.end_by(self.next_start(cut.draft.first).unwrap_or(u64::MAX));
     }
 
     /// Notes that a batch which ends here has been signed.

@@ -7,10 +7,11 @@ use blindmesh_seal::{Batch, BatchId, Capsule, MachineId, planted};
 use blindmesh_store::{Cut, CutBodies};
 use bytes::Bytes;
 
+use super::legs::Leg;
 use super::pace::Departure;
 use crate::limits::COPIES;
 use crate::statement::VerifiedReceipt;
-use crate::wire::Contents;
+use crate::wire::{Contents, Lane};
 
 /// A large object is read from disk as it goes, so it takes no more of the window than this.
 const LARGE_WEIGHT_BYTES: u64 = 64 << 10;
@@ -26,6 +27,8 @@ pub(super) struct Flight {
     /// Set when the batch first leaves.
     pub signed: Option<Signed>,
     pub stage: Stage,
+    /// The lane in which it was last offered.
+    pub lane: Lane,
     pub departure: Option<Departure>,
     /// No archive can have any of it, so its bodies can go before we have heard from one.
     pub is_new: bool,
@@ -65,8 +68,20 @@ pub(super) enum Stage {
 impl Flight {
     pub fn new(cut: Cut, is_new: bool) -> Self {
         let (signed, departure, receipts, stint, spent, read_ahead) = Default::default();
-        let stage = Stage::Queued;
-        Self { cut, signed, stage, departure, is_new, is_cargo: false, receipts, stint, spent, read_ahead }
+        let (stage, lane) = (Stage::Queued, Lane::Urgent);
+        Self {
+            cut,
+            signed,
+            stage,
+            lane,
+            departure,
+            is_new,
+            is_cargo: false,
+            receipts,
+            stint,
+            spent,
+            read_ahead,
+        }
     }
 
     /// A flight whose batch was signed, and may have left, before it came to us.
@@ -75,7 +90,11 @@ impl Flight {
     }
 
     pub fn positions(&self) -> Range<u64> {
-        self.cut.draft.first..self.cut.draft.first + self.count()
+        self.cut.positions()
+    }
+
+    pub fn is_in(&self, leg: &Leg) -> bool {
+        !self.is_cargo && leg.contains(self.cut.draft.first)
     }
 
     pub fn count(&self) -> u64 {
@@ -115,7 +134,16 @@ impl Flight {
 
     /// About what it costs to send.
     pub fn bytes(&self) -> u64 {
-        self.contents().size() + self.count() * ITEM_BYTES
+        cost_of(&self.cut)
+    }
+
+    /// About how much of that has yet to go in this session.
+    pub fn unsent_bytes(&self) -> u64 {
+        match self.stage {
+            Stage::Queued => self.bytes(),
+            Stage::Sending(offset) => self.bytes() - offset,
+            _ => 0,
+        }
     }
 
     /// How much of the window it takes.
@@ -159,6 +187,11 @@ impl Flight {
         Some(taken)
     }
 
+    pub fn has_bytes_at_hand(&self) -> bool {
+        let (start, bytes) = &self.read_ahead;
+        !self.is_large() || (*start..start + bytes.len() as u64).contains(&self.stint.end)
+    }
+
     pub fn on_read(&mut self, offset: u64, bytes: Bytes) {
         self.read_ahead = (offset, bytes);
     }
@@ -189,4 +222,9 @@ impl Flight {
     pub fn is_held_by(&self, archive: MachineId) -> bool {
         self.receipts.iter().any(|receipt| receipt.signer() == archive)
     }
+}
+
+/// About what a cut costs to send.
+pub(super) fn cost_of(cut: &Cut) -> u64 {
+    cut.draft.items.iter().map(|item| item.size + ITEM_BYTES).sum()
 }

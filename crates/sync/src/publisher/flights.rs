@@ -1,19 +1,17 @@
-//! The batches that are on their way: cutting them from the outbox, signing them, and counting receipts.
+//! The batches that are on their way: which go next, signing them, counting receipts, and landing them.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchId, MachineId, ObjectId};
-use blindmesh_store::{Cut, CutBodies, Error, Outbox, OutboxCursor, Result};
-use bytes::Bytes;
+use blindmesh_seal::{Batch, BatchId, MachineId};
+use blindmesh_store::{Cut, Outbox, OutboxCursor, Result};
 
 use super::adopt::Adoption;
 use super::cover::Cover;
 use super::flight::{Flight, Signed, Stage};
 use super::landed::Landed;
+use super::legs::{Closure, Leg, Legs};
 use super::lineage::Lineage;
 use super::pace::Pace;
 use super::task::{Next, Task};
@@ -22,43 +20,48 @@ use crate::cx::Cx;
 use crate::limits::FLIGHTS;
 use crate::news::News;
 use crate::statement::{VerifiedReceipt, prefix};
-use crate::wire::{Contents, Reply};
-use crate::{ConnId, Event, Now};
+use crate::wire::Reply;
+use crate::{ConnId, Event};
 
-/// How long the outbox is left alone after it could not be read.
-const RETRY: Duration = Duration::from_secs(1);
-
-/// Only the lineage is written to disk. After a crash, what was in flight is found again by adoption.
+/// After a crash, what was in flight is found again by adoption.
 #[derive(Default)]
 pub(super) struct Flights {
     outbox: Option<Arc<Outbox>>,
-    /// Batches that were cut and are not yet replicated, or wait behind one that is not.
-    queue: VecDeque<Flight>,
-    /// The position of the first object that is in no flight.
-    next_cut: u64,
-    reading: Reading,
-    adoption: Adoption,
+    /// Batches that were cut and are not yet replicated, or wait behind one of their leg that is not.
+    /// Our own are in order of position, and cargo comes after them.
+    queue: Vec<Flight>,
+    legs: Legs,
     cover: Cover,
     lineage: Lineage,
     landed: Landed,
     pace: Pace,
 }
 
-/// The outbox is read by one task at a time.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Reading {
-    #[default]
-    Idle,
-    Busy,
-    FailedUntil(Now),
-}
-
 impl Flights {
     pub fn new(outbox: Option<Arc<Outbox>>) -> Self {
         let cursor = outbox.as_ref().map(|outbox| outbox.cursor()).unwrap_or_default();
-        let mut flights = Self { outbox, landed: Landed::at(cursor), ..Self::default() };
+        let mut flights =
+            Self { outbox, legs: Legs::at(cursor), landed: Landed::at(cursor), ..Self::default() };
         flights.rewind();
         flights
+    }
+
+    pub fn start(&mut self, cx: &mut Cx) {
+        if let Some(outbox) = &self.outbox {
+            self.lineage.start(cx, outbox);
+            self.legs.load(cx, outbox);
+            self.lineage.note_signed(self.legs.newest().landed.position);
+        }
+        self.rewind();
+        self.land(cx);
+    }
+
+    pub fn save(&mut self, cx: &mut Cx) {
+        self.legs.save(cx);
+    }
+
+    pub fn legs(&self) -> &Legs {
+        &self.legs
     }
 
     pub fn outbox(&self) -> Option<&Arc<Outbox>> {
@@ -86,6 +89,11 @@ impl Flights {
         self.queue.iter()
     }
 
+    /// A leg's flights, in order.
+    pub fn of<'a>(&'a self, leg: &'a Leg) -> impl Iterator<Item = &'a Flight> {
+        self.iter().filter(|flight| flight.is_in(leg))
+    }
+
     /// The position after the last object that may be sent.
     pub fn saved_end(&self) -> u64 {
         self.outbox.as_ref().map_or(0, |outbox| outbox.held().start)
@@ -98,7 +106,7 @@ impl Flights {
 
     /// The positions of the objects that wait in the outbox.
     pub fn unlanded(&self) -> Range<u64> {
-        self.landed.cursor().position..self.saved_end()
+        self.legs.front().position..self.saved_end()
     }
 
     pub fn unreplicated(&self) -> u64 {
@@ -108,16 +116,28 @@ impl Flights {
 
     /// How many objects are in no flight yet.
     pub fn uncut(&self) -> u64 {
-        self.saved_end().saturating_sub(self.next_cut)
+        let end = self.saved_end();
+        self.legs.all().iter().map(|leg| leg.uncut(end)).sum()
     }
 
     pub fn has_work(&self) -> bool {
         !self.queue.is_empty() || self.uncut() > 0 || self.held() > 0
     }
 
-    /// Whether there is room for another flight.
-    pub fn has_window(&self) -> bool {
-        self.queue.len() < FLIGHTS && self.iter().map(Flight::weight).sum::<u64>() < self.pace.window_bytes()
+    /// Whether there is room for another flight of a leg. The newest has a window to itself.
+    pub fn has_window(&self, leg: usize) -> bool {
+        let is_newest = |flight: &Flight| flight.is_in(self.legs.newest());
+        let rivals =
+            self.iter().filter(|it| it.is_cargo || is_newest(it) == (leg + 1 == self.legs.all().len()));
+        self.queue.len() < FLIGHTS && rivals.map(Flight::weight).sum::<u64>() < self.pace.window_bytes()
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.iter().any(|flight| flight.unsent_bytes() > 0)
+    }
+
+    pub fn unsent_bytes_of_newest_leg(&self) -> u64 {
+        self.of(self.legs.newest()).map(Flight::unsent_bytes).sum()
     }
 
     pub fn has_half_sent_object(&self) -> bool {
@@ -135,9 +155,9 @@ impl Flights {
         self.iter().filter_map(Flight::batch).map(Batch::id).find(|id| prefix(id.as_bytes()) == start)
     }
 
-    /// The number of the query that adoption is waiting for.
-    pub fn query(&self) -> Option<u64> {
-        self.adoption.query()
+    /// The numbers of the queries that adoption is waiting for.
+    pub fn queries(&self) -> impl Iterator<Item = u64> {
+        self.legs.all().iter().filter_map(|leg| leg.adoption.query())
     }
 
     /// What an archive that has `received` this many bytes owes us first.
@@ -152,95 +172,72 @@ impl Flights {
         let usual_rate = if self.has_half_sent_object() { 0 } else { self.pace.rate() };
         let is_sending = self.iter().any(|flight| matches!(flight.stage, Stage::Sending(_) | Stage::Sent(_)));
         let awaited = self.iter().find(has_arrived).and_then(receipts);
-        awaited.or(is_sending.then(|| Debt::bytes(received, usual_rate))).or(self.query().map(Debt::Reply))
+        awaited
+            .or(is_sending.then(|| Debt::bytes(received, usual_rate)))
+            .or(self.queries().min().map(Debt::Reply))
     }
 
-    /// Says whether a pause has ended.
+    /// Says whether adoption has more to ask.
     pub fn tick(&mut self, cx: &mut Cx) -> bool {
-        let has_rested = matches!(self.reading, Reading::FailedUntil(at) if cx.is_due(at));
-        if has_rested {
-            self.reading = Reading::Idle;
-        }
-        self.adoption.tick(cx) || has_rested
+        self.legs.tick(cx);
+        self.legs.all_mut().iter_mut().fold(false, |has_rested, leg| leg.adoption.tick(cx) | has_rested)
     }
 }
 
-/// Reading the outbox.
+/// Taking off.
 impl Flights {
-    /// Asks for another flight, if there is room for one.
-    pub fn cut_more(&mut self, cx: &mut Cx) {
-        if let Some(outbox) = self.outbox.clone().filter(|_| self.uncut() > 0 && self.has_window())
-            && let Some(max_bytes) = self.adoption.cut_bytes(self.pace.batch_bytes())
-        {
-            self.read(cx, Task::Cut { outbox, from: self.next_cut, max_bytes });
-        }
-    }
-
-    /// Asks for more of a large object.
-    pub fn read_more(&mut self, cx: &mut Cx, index: usize) {
-        let flight = &self.queue[index];
-        if let (CutBodies::Large(file), Stage::Sending(offset)) = (&flight.cut.bodies, flight.stage) {
-            self.read(cx, Task::Read { file: file.clone(), offset });
-        }
-    }
-
-    fn read(&mut self, cx: &mut Cx, task: Task) {
-        if self.reading == Reading::Idle {
-            self.reading = Reading::Busy;
-            task.start(cx);
-        }
-    }
-
-    /// `conn` is the session's, on which adoption can ask.
-    pub fn on_cut(&mut self, cx: &mut Cx, conn: Option<ConnId>, from: u64, cut: Result<Next>) {
-        self.reading = Reading::Idle;
-        match cut {
-            // A courier's export or import has come between.
-            _ if from != self.next_cut => {}
-            Ok(Next::Objects(mut cut)) => {
-                self.lineage.trim(&mut cut);
-                if let Some(flight) = self.adoption.consider(cx, conn, *cut) {
-                    self.next_cut = flight.positions().end;
-                    self.queue.push_back(flight);
-                }
-            }
-            Ok(Next::RotUntil(end)) => {
-                self.next_cut = end;
+    /// Takes what the outbox has from `from` on, and gives the flight that is made of it, if any.
+    pub fn take_cut(&mut self, cx: &mut Cx, conn: Option<ConnId>, from: u64, next: Next) -> Option<&Flight> {
+        // If no leg is there, a courier's export or import has come between.
+        let leg = self.legs.all_mut().iter_mut().find(|leg| leg.next_cut == from && from < leg.end())?;
+        let mut cut = match next {
+            Next::Objects(cut) if cut.draft.first < leg.end() => *cut,
+            rot => {
+                leg.next_cut = if let Next::RotUntil(end) = rot { end.min(leg.end()) } else { leg.end() };
                 self.land(cx);
+                return None;
             }
-            Err(error) => self.on_unreadable(cx, &error),
+        };
+        cut.end_by(
+            leg.planned_cut().map(|(_, end)| end).filter(|&end| end > cut.draft.first).unwrap_or(leg.end()),
+        );
+        self.lineage.eras().trim(&mut cut);
+        let flight = leg.adoption.consider(cx, conn, cut)?;
+        Some(self.board(flight))
+    }
+
+    pub fn board(&mut self, flight: Flight) -> &Flight {
+        let first = flight.cut.draft.first;
+        if let Some(leg) = self.legs.all_mut().iter_mut().find(|leg| flight.is_in(leg)) {
+            leg.next_cut = flight.positions().end;
         }
+        let index =
+            self.queue.partition_point(|it| flight.is_cargo || !it.is_cargo && it.cut.draft.first < first);
+        self.queue.insert(index, flight);
+        &self.queue[index]
     }
 
-    /// True if a large object has rotted as it was being sent. It is lost, and must not hold up the rest.
-    pub fn on_read(&mut self, cx: &mut Cx, object: ObjectId, offset: u64, bytes: Result<Bytes>) -> bool {
-        self.reading = Reading::Idle;
-        let is_it = |flight: &Flight| matches!(flight.contents(), Contents::Large { id, .. } if id == object);
-        let Some(index) = self.queue.iter().position(is_it) else { return false };
-        match bytes {
-            Ok(bytes) => self.queue[index].on_read(offset, bytes),
-            Err(Error::Damaged) => {
-                tracing::error!(%object, "a saved object has rotted");
-                if let Some((flight, outbox)) = self.queue.remove(index).zip(self.outbox.as_ref())
-                    && !flight.is_cargo
-                {
-                    outbox.mark_lost(flight.cut.draft.first);
-                }
-                self.land(cx);
-                return true;
-            }
-            Err(error) => self.on_unreadable(cx, &error),
+    /// Begins a new leg at `start`, ahead of a backlog that is planned in batches of this size.
+    pub fn jump(&mut self, cx: &mut Cx, start: OutboxCursor, batch_bytes: usize) {
+        let early_ends = self.of(self.legs.newest()).map(|flight| flight.positions().end).collect();
+        self.legs.jump(cx, Closure { end: start.position, early_ends, batch_bytes }, start.prev);
+        self.land(cx);
+    }
+
+    /// Gives up a flight whose large object has rotted. True if part of it has been sent.
+    pub fn lose(&mut self, cx: &mut Cx, index: usize) -> bool {
+        let flight = self.queue.remove(index);
+        if let Some(outbox) = self.outbox.as_ref().filter(|_| !flight.is_cargo) {
+            outbox.mark_lost(flight.cut.draft.first);
         }
-        false
+        self.land(cx);
+        matches!(flight.stage, Stage::Sending(_))
     }
 
-    fn on_unreadable(&mut self, cx: &Cx, error: &Error) {
-        tracing::error!(%error, "the outbox could not be read");
-        self.reading = Reading::FailedUntil(cx.now + RETRY);
-    }
-
-    pub fn on_reply(&mut self, cx: &Cx, reply: Reply) {
-        self.adoption.on_reply(cx, reply);
+    pub fn on_reply(&mut self, cx: &Cx, number: u64, reply: Reply) {
+        if let Some(leg) = self.legs.all_mut().iter_mut().find(|leg| leg.adoption.query() == Some(number)) {
+            leg.adoption.on_reply(cx, reply);
+        }
     }
 }
 
@@ -248,7 +245,7 @@ impl Flights {
 impl Flights {
     /// A session begins, with an archive that has been sent nothing.
     pub fn reopen(&mut self) {
-        self.adoption.forget_query();
+        self.legs.all_mut().iter_mut().for_each(|leg| leg.adoption.forget_query());
         for flight in self.queue.iter_mut().filter(|flight| flight.stage != Stage::Replicated) {
             flight.stage = if flight.signed.is_some() { Stage::Unasked } else { Stage::Queued };
             flight.departure = None;
@@ -263,10 +260,18 @@ impl Flights {
         })
     }
 
-    /// The flight that is being sent, or else the first that waits.
-    pub fn next(&self) -> Option<usize> {
-        let sending = self.iter().position(|flight| matches!(flight.stage, Stage::Sending(_)));
-        sending.or_else(|| self.iter().position(|flight| flight.stage == Stage::Queued))
+    /// The flight of a leg that is being sent, or else the first that waits.
+    pub fn next_of(&self, leg: usize) -> Option<usize> {
+        self.next_where(|flight| flight.is_in(&self.legs.all()[leg]))
+    }
+
+    pub fn next_cargo(&self) -> Option<usize> {
+        self.next_where(|flight| flight.is_cargo)
+    }
+
+    fn next_where(&self, is_eligible: impl Fn(&Flight) -> bool) -> Option<usize> {
+        let sending = self.iter().position(|it| is_eligible(it) && matches!(it.stage, Stage::Sending(_)));
+        sending.or_else(|| self.iter().position(|it| is_eligible(it) && it.stage == Stage::Queued))
     }
 
     pub fn get_mut(&mut self, index: usize) -> &mut Flight {
@@ -286,10 +291,11 @@ impl Flights {
 
     /// The batch that ends where this flight starts, if there is one.
     fn batch_before(&self, index: usize) -> Option<BatchId> {
-        let first = self.queue[index].cut.draft.first;
-        match self.queue.range(..index).rfind(|flight| !flight.is_cargo) {
+        let (flight, first) = (&self.queue[index], self.queue[index].cut.draft.first);
+        let leg = self.legs.all().iter().find(|leg| flight.is_in(leg))?;
+        match self.queue[..index].last().filter(|before| before.is_in(leg)) {
             Some(before) => before.batch().filter(|batch| batch.end() == first).map(Batch::id),
-            None => Some(self.landed.cursor()).filter(|cursor| cursor.position == first)?.prev,
+            None => leg.landed.prev.filter(|_| leg.landed.position == first),
         }
     }
 
@@ -333,16 +339,35 @@ impl Flights {
         Some(if let Stage::Sent(at) = stage { at } else { 0 })
     }
 
-    /// Moves the replicated flights at the front into the store.
+    /// Moves the replicated flights at the front of each leg into the store.
     pub fn land(&mut self, cx: &mut Cx) {
-        while let Some(flight) = self.queue.pop_front_if(|flight| flight.stage == Stage::Replicated) {
-            self.lineage.note_signed(flight.positions().end);
-            self.landed.push(cx, flight);
-        }
-        if self.queue.is_empty() {
-            self.landed.skip_to(cx, self.next_cut);
-        }
+        (0..self.legs.all().len()).for_each(|leg| self.land_leg(cx, leg));
+        self.legs.drop_finished(cx);
+        self.landed.move_to(cx, self.legs.front());
         self.release(cx);
+    }
+
+    fn land_leg(&mut self, cx: &mut Cx, index: usize) {
+        loop {
+            let leg = &self.legs.all()[index];
+            let Some(first) = self.iter().position(|flight| flight.is_in(leg)) else {
+                if leg.landed.position < leg.next_cut {
+                    // All that was left has rotted.
+                    self.legs.land(cx, index, OutboxCursor { position: leg.next_cut, prev: None }, None);
+                }
+                return;
+            };
+            if self.queue[first].stage != Stage::Replicated {
+                return;
+            }
+            let flight = self.queue.remove(first);
+            let (position, last) =
+                (flight.positions().end, flight.cut.draft.items.last().map(|item| item.id));
+            let prev = flight.batch().filter(|batch| batch.end() == position).map(Batch::id);
+            self.legs.land(cx, index, OutboxCursor { position, prev }, last);
+            self.lineage.note_signed(position);
+            self.landed.keep(cx, flight);
+        }
     }
 
     pub fn on_released(&mut self, cx: &mut Cx, cursor: OutboxCursor, result: Result<()>) {
@@ -372,8 +397,11 @@ impl Flights {
     /// Forgets our own flights, as a restart would, and says whether there were any. Whatever archives have
     /// of them is adopted again.
     pub fn rewind(&mut self) -> bool {
-        self.next_cut = self.unlanded().start;
-        self.adoption = Adoption::of(self.unlanded());
+        let saved_end = self.saved_end();
+        for leg in self.legs.all_mut() {
+            leg.next_cut = leg.landed.position;
+            leg.adoption = Adoption::of(leg.next_cut..leg.end().min(saved_end));
+        }
         self.drop_if(|flight| !flight.is_cargo)
     }
 
@@ -382,16 +410,6 @@ impl Flights {
         let before = self.queue.len();
         self.queue.retain(|flight| !is_dropped(flight));
         self.queue.len() < before
-    }
-
-    /// Takes a flight that was signed elsewhere: another's, or the front of our own outbox after a rewind.
-    pub fn board(&mut self, flight: Flight) {
-        if flight.is_cargo {
-            self.queue.push_back(flight);
-        } else {
-            self.next_cut = flight.positions().end;
-            self.queue.push_front(flight);
-        }
     }
 
     pub fn sign_for_export(&mut self, cx: &mut Cx, cut: &Cut, prev: Option<BatchId>) -> Signed {

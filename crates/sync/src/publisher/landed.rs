@@ -43,27 +43,21 @@ impl Landed {
         (self.released >= position).then_some(self.number)
     }
 
-    /// Takes the next flight, which is replicated.
-    pub fn push(&mut self, cx: &mut Cx, flight: Flight) {
-        let position = flight.positions().end;
-        let prev = flight.batch().filter(|batch| batch.end() == position).map(|batch| batch.id());
+    /// Copies a flight that is replicated to the store.
+    pub fn keep(&mut self, cx: &mut Cx, flight: Flight) {
         self.capsules = flight.batch().into_iter().flat_map(|batch| batch.capsules()).collect();
         if let Err(error) = keep_copy(cx.store, flight) {
             tracing::warn!(%error, "no local copy was kept of a replicated batch");
         }
-        self.move_to(cx, OutboxCursor { position, prev });
-    }
-
-    /// Steps over objects that have rotted.
-    pub fn skip_to(&mut self, cx: &mut Cx, position: u64) {
-        if position > self.cursor.position {
-            self.move_to(cx, OutboxCursor { position, prev: None });
-        }
-    }
-
-    fn move_to(&mut self, cx: &mut Cx, cursor: OutboxCursor) {
-        (self.cursor, self.stored_at, self.number) = (cursor, cx.store.mark(), cx.next_number());
         cx.commit_soon();
+    }
+
+    /// All before `cursor` is replicated, and has been kept.
+    pub fn move_to(&mut self, cx: &mut Cx, cursor: OutboxCursor) {
+        if cursor.position > self.cursor.position {
+            (self.cursor, self.stored_at, self.number) = (cursor, cx.store.mark(), cx.next_number());
+            cx.commit_soon();
+        }
     }
 
     pub fn is_unreleased(&self) -> bool {

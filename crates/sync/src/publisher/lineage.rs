@@ -52,11 +52,8 @@ impl Lineage {
         !self.is_weighing
     }
 
-    /// Ends a cut where the next era begins.
-    pub fn trim(&self, cut: &mut Cut) {
-        if let Some(start) = self.saved.eras.next_start(cut.draft.first) {
-            cut.truncate((start - cut.draft.first).try_into().unwrap_or(usize::MAX));
-        }
+    pub fn eras(&self) -> &Eras {
+        &self.saved.eras
     }
 
     /// The era of a cut that is being signed.

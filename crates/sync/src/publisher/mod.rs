@@ -1,7 +1,8 @@
 //! The producer's side: from the outbox to three checked receipts.
 //!
 //! What is to be published:
-//! - `flights` are the batches on their way, each a `flight`, cut as large as `pace` says.
+//! - `flights` are the batches on their way, each a `flight`. `cutter` cuts them, as large as `pace` says.
+//! - `legs` let the newest objects overtake a backlog, and `plan` keeps the log in one piece when they do.
 //! - `adopt` finds those that an earlier life of this disk has published already.
 //! - `cover` signs each as it leaves, and seals its page again if a removed analyst could open it.
 //! - `eras` are what rank them above all that other disks published, and `lineage` keeps those.
@@ -18,12 +19,15 @@
 mod adopt;
 mod carried;
 mod cover;
+mod cutter;
 mod eras;
 mod flight;
 mod flights;
 mod landed;
+mod legs;
 mod lineage;
 mod pace;
+mod plan;
 mod route;
 mod session;
 mod task;
@@ -40,11 +44,13 @@ use blindmesh_seal::{BatchId, Heads, MachineId};
 use blindmesh_store::Outbox;
 use bytes::Bytes;
 
+use self::cutter::Cutter;
 pub use self::eras::Eras;
 use self::flights::Flights;
 use self::route::{Route, Wanted};
 use self::session::Session;
 pub(crate) use self::task::{Finished, Task};
+use self::upload::Upload;
 use self::watch::{Debt, Doubt, Verdict};
 use self::witnesses::Witnesses;
 use crate::alerts::{Reporter, Setbacks};
@@ -59,6 +65,7 @@ use crate::{Action, BriefAnswer, ConnId, Fault, Faults, LinkCosts, Receipt, Refu
 #[derive(Default)]
 pub(crate) struct Publisher {
     flights: Flights,
+    cutter: Cutter,
     route: Route,
     session: Option<Session>,
     witnesses: Witnesses,
@@ -131,9 +138,7 @@ impl Publisher {
 /// What happens on this machine.
 impl Publisher {
     pub fn start(&mut self, cx: &mut Cx) {
-        if let Some((lineage, outbox)) = self.flights.lineage_mut() {
-            lineage.start(cx, outbox);
-        }
+        self.flights.start(cx);
         self.route.start(cx, self.flights.has_work());
         self.witnesses.start(cx);
     }
@@ -174,6 +179,7 @@ impl Publisher {
         self.route.on_nudge(cx);
         if cx.role == Role::Gateway {
             self.witnesses.on_sync();
+            self.cutter.look_ahead_offline(cx, &self.flights, self.session.is_none());
             self.probe(cx);
         }
     }
@@ -185,10 +191,19 @@ impl Publisher {
     pub fn on_finished(&mut self, cx: &mut Cx, finished: Finished) {
         match finished {
             Finished::Cut { from, cut } => {
-                self.flights.on_cut(cx, self.session.as_ref().map(Session::conn), from, cut);
+                self.cutter.on_cut(
+                    cx,
+                    &mut self.flights,
+                    self.session.as_ref().map(Session::conn),
+                    from,
+                    cut,
+                );
+            }
+            Finished::Planned(planned) => {
+                self.cutter.on_planned(cx, &mut self.flights, self.session.is_some(), planned)
             }
             Finished::Read { object, offset, bytes } => {
-                let has_rotted = self.flights.on_read(cx, object, offset, bytes);
+                let has_rotted = self.cutter.on_read(cx, &mut self.flights, object, offset, bytes);
                 if let Some(session) = self.session.as_mut().filter(|_| has_rotted) {
                     session.abort_large(cx);
                 }
@@ -205,6 +220,7 @@ impl Publisher {
 
     /// Lets go of all that is replicated, and blocks until that is durable. For a clean shutdown.
     pub fn flush(&mut self, cx: &mut Cx) {
+        self.flights.save(cx);
         if let Some(task) = self.flights.last_release() {
             self.on_finished(cx, task.run());
         }
@@ -222,8 +238,11 @@ impl Publisher {
 
     pub fn tick(&mut self, cx: &mut Cx) {
         self.begin_session(cx);
-        if self.flights.tick(cx) {
-            self.stir(cx);
+        let has_rested = self.flights.tick(cx) | self.cutter.tick(cx);
+        match &self.session {
+            Some(_) if has_rested => self.stir(cx),
+            Some(_) if !cx.frugal => self.cutter.look_ahead(cx, &self.flights),
+            _ => self.cutter.look_ahead_offline(cx, &self.flights, false),
         }
         self.judge_archive(cx);
         if cx.role == Role::Gateway {
@@ -288,7 +307,8 @@ impl Publisher {
         if self.flights.held() > 0 {
             cx.act(Action::Gather);
         }
-        upload::step(cx, session, &mut self.flights, &mut self.route, out);
+        Upload { session, flights: &mut self.flights, cutter: &mut self.cutter, route: &mut self.route, out }
+            .step(cx);
         if !session.is_owed() {
             cx.wake_by(cx.now);
         }
@@ -420,11 +440,12 @@ impl Publisher {
 
     /// Whether the query with this number is ours.
     pub fn awaits_reply(&self, conn: ConnId, number: u64) -> bool {
-        self.session.as_ref().is_some_and(|it| it.conn() == conn) && self.flights.query() == Some(number)
+        self.session.as_ref().is_some_and(|it| it.conn() == conn)
+            && self.flights.queries().any(|ours| ours == number)
     }
 
-    pub fn on_reply(&mut self, cx: &mut Cx, reply: Reply) -> Handled {
-        self.flights.on_reply(cx, reply);
+    pub fn on_reply(&mut self, cx: &mut Cx, number: u64, reply: Reply) -> Handled {
+        self.flights.on_reply(cx, number, reply);
         self.stir(cx);
         Ok(())
     }

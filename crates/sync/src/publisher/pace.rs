@@ -11,6 +11,10 @@ const BATCH_TIME: Duration = Duration::from_millis(500);
 /// Below this, signatures and receipts would cost more than 1% of the bytes.
 const MIN_BATCH_BYTES: u64 = 64 << 10;
 const MAX_BATCH_BYTES: u64 = 512 << 10;
+const STEP_TIME: Duration = Duration::from_millis(100);
+/// With its frames' headers, this fills one TLS record.
+const MIN_STEP_BYTES: u64 = (16 << 10) - 64;
+const MAX_STEP_BYTES: u64 = 256 << 10;
 /// In flight beyond the round trip, so that a late receipt does not leave the link idle.
 const SLACK: Duration = Duration::from_secs(3);
 const MIN_WINDOW_BYTES: u64 = 256 << 10;
@@ -62,6 +66,11 @@ impl Pace {
 
     pub fn batch_bytes(&self) -> usize {
         self.moved_in(BATCH_TIME).clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES) as usize
+    }
+
+    /// How much of a batch is handed to the connection at once. Newer objects wait behind that.
+    pub fn step_bytes(&self) -> usize {
+        self.moved_in(STEP_TIME).clamp(MIN_STEP_BYTES, MAX_STEP_BYTES) as usize
     }
 
     pub fn window_bytes(&self) -> u64 {

@@ -44,6 +44,8 @@ pub(super) struct Session {
     /// Bytes of bodies and batches: those that we sent, and those that the archive admits to.
     sent: u64,
     received: u64,
+    /// How many more bytes newer legs have sent than the oldest, since they were last behind.
+    lead: u64,
     /// Capsules that the archive is taken to have. If it does not, it says `Lack`.
     capsules: BTreeSet<CapsuleId>,
     /// How much the archive has of uploads that were cut.
@@ -67,6 +69,7 @@ impl Session {
             has_room: None,
             sent: 0,
             received: 0,
+            lead: 0,
             capsules: capsules.iter().copied().collect(),
             resume_points: BTreeMap::new(),
             resent: BTreeMap::new(),
@@ -188,6 +191,15 @@ impl Session {
     pub fn on_sent(&mut self, bytes: usize) -> u64 {
         self.sent += bytes as u64;
         self.sent
+    }
+
+    pub fn lead(&self) -> u64 {
+        self.lead
+    }
+
+    /// Counts a step of the oldest leg, or of a newer one.
+    pub fn count_share(&mut self, is_oldest: bool, bytes: usize) {
+        self.lead = if is_oldest { self.lead.saturating_sub(bytes as u64) } else { self.lead + bytes as u64 };
     }
 
     pub fn received(&self) -> u64 {

@@ -6,6 +6,7 @@ use blindmesh_seal::{Batch, ObjectId};
 use blindmesh_store::{Cut, LargeFile, Outbox, OutboxCursor, Result};
 use bytes::Bytes;
 
+use super::plan::{Planned, Planning};
 use crate::cx::Cx;
 use crate::job::Work;
 
@@ -14,6 +15,7 @@ const READ_BYTES: usize = 256 << 10;
 
 pub(crate) enum Task {
     Cut { outbox: Arc<Outbox>, from: u64, max_bytes: usize },
+    Plan(Box<Planning>),
     Read { file: LargeFile, offset: u64 },
     Release { outbox: Arc<Outbox>, cursor: OutboxCursor },
     Weigh { outbox: Arc<Outbox>, frontier: Batch },
@@ -21,6 +23,7 @@ pub(crate) enum Task {
 
 pub(crate) enum Finished {
     Cut { from: u64, cut: Result<Next> },
+    Planned(Result<Planned>),
     Read { object: ObjectId, offset: u64, bytes: Result<Bytes> },
     Released { cursor: OutboxCursor, result: Result<()> },
     Weighed { frontier: Batch, is_own: bool },
@@ -48,6 +51,7 @@ impl Task {
                 };
                 Finished::Cut { from, cut: outbox.cut(from, max_bytes).map(next) }
             }
+            Self::Plan(planning) => Finished::Planned(planning.run()),
             Self::Read { file, offset } => {
                 Finished::Read { object: file.id(), offset, bytes: file.read(offset, READ_BYTES) }
             }
@@ -61,7 +65,11 @@ impl Task {
 
 /// Whether the outbox has a batch's last object, at the same position.
 fn has_last_of(outbox: &Outbox, batch: &Batch) -> bool {
-    let (position, last) = (batch.end() - 1, batch.items().last().map(|item| item.id));
+    batch.items().last().is_some_and(|last| has_object(outbox, batch.end() - 1, last.id))
+}
+
+/// An outbox that cannot be read has nothing.
+pub(super) fn has_object(outbox: &Outbox, position: u64, id: ObjectId) -> bool {
     let ours = outbox.cut(position, 0).ok().flatten().filter(|cut| cut.draft.first == position);
-    ours.is_some_and(|cut| Some(cut.draft.items[0].id) == last)
+    ours.is_some_and(|cut| cut.draft.items[0].id == id)
 }

@@ -1,74 +1,117 @@
 //! What a publisher writes to its archive's connection: `Offer`, `Data`..., `Capsule`, `Batch`.
+//!
+//! It goes in short steps, each for the newest leg that has anything to send. But the oldest leg gets half of
+//! the bytes whenever it wants them, so that no stream of new objects starves the backlog.
 
+use super::cutter::Cutter;
 use super::flight::Stage;
 use super::flights::Flights;
 use super::route::Route;
 use super::session::Session;
 use crate::cx::Cx;
-use crate::limits::DATA_FRAME_BYTES;
-use crate::wire::{self, Keyed, Message};
+use crate::wire::{self, Keyed, Lane, Message};
 
 /// What an archive keeps of a cut upload is whole frames, so on a radio they are small.
 const RADIO_FRAME_BYTES: usize = 8 << 10;
+/// How far newer legs may be ahead of their half.
+const LEAD_BYTES: u64 = 256 << 10;
 
-/// Appends one step of one flight, or nothing if all have to wait.
-pub(super) fn step(
-    cx: &mut Cx,
-    session: &mut Session,
-    flights: &mut Flights,
-    route: &mut Route,
-    out: &mut Vec<u8>,
-) {
-    flights.take_unasked().for_each(|batch| wire::put_message(out, &Message::Attest(batch.reference())));
-    let Some(index) = flights.next() else { return flights.cut_more(cx) };
-    let (departure, flight) = (flights.pace().depart(cx.now), flights.get_mut(index));
-    let (contents, lane) = (flight.contents(), flight.contents().urgent_lane());
-    if flight.stage == Stage::Queued {
-        // Bodies give nothing away, so new ones fill the round trip that the roster check takes.
-        if !flight.is_new && !session.is_welcomed() {
-            return;
-        }
-        let offset = session.resume_at(contents);
-        wire::put_message(out, &Message::Offer { lane, contents, offset, producer: None });
-        flight.departure = (offset == 0).then_some(departure);
-        if flight.begin_stint(offset) {
-            route.on_success();
-        }
-        if flight.is_large() {
-            route.save_home(cx);
-        }
-    }
-    let bytes = flight.take_bytes(DATA_FRAME_BYTES);
-    if let Some(bytes) = &bytes {
-        bytes.chunks(RADIO_FRAME_BYTES).for_each(|chunk| wire::put_data(out, lane, chunk));
-        session.on_sent(bytes.len());
-    }
-    if flight.stage == Stage::Sending(contents.size()) {
-        if session.is_cleared() && flights.lineage().may_sign() {
-            publish(cx, session, flights, index, out);
-        }
-    } else if bytes.is_none() {
-        flights.read_more(cx, index);
-    }
+/// One turn at the connection.
+pub(super) struct Upload<'a> {
+    pub session: &'a mut Session,
+    pub flights: &'a mut Flights,
+    pub cutter: &'a mut Cutter,
+    pub route: &'a mut Route,
+    pub out: &'a mut Vec<u8>,
 }
 
-/// The moment of publishing: the batch is signed, and follows its bodies.
-fn publish(cx: &mut Cx, session: &mut Session, flights: &mut Flights, index: usize, out: &mut Vec<u8>) {
-    flights.sign(cx, index);
-    let flight = flights.get_mut(index);
-    let Some(batch) = flight.batch() else { return };
-    for capsule in flight.capsules().filter(|capsule| session.needs_capsule(capsule.id())) {
-        wire::put_message(out, &Message::Capsule(Keyed { capsule: capsule.to_bytes(), rewraps: Vec::new() }));
+impl Upload<'_> {
+    /// Appends one step of one flight, or nothing if all have to wait.
+    pub fn step(&mut self, cx: &mut Cx) {
+        for batch in self.flights.take_unasked() {
+            wire::put_message(self.out, &Message::Attest(batch.reference()));
+        }
+        self.cutter.look_ahead(cx, self.flights);
+        let oldest_first = (self.session.lead() >= LEAD_BYTES).then_some(0);
+        for leg in oldest_first.into_iter().chain((0..self.flights.legs().all().len()).rev()) {
+            let start = self.out.len();
+            match self.flights.next_of(leg) {
+                Some(index) => self.advance(cx, index, self.small_lane(leg)),
+                None => self.cutter.cut(cx, self.flights, leg),
+            }
+            if self.out.len() > start {
+                return self.session.count_share(leg == 0, self.out.len() - start);
+            }
+        }
+        if let Some(index) = self.flights.next_cargo() {
+            self.advance(cx, index, Lane::Urgent);
+        }
     }
-    let lane = flight.contents().urgent_lane();
-    // A resumed upload keeps its ids, so that its archive can tell spoilt bodies from a forged batch.
-    let sent = if batch.is_large() || flight.departure.is_none() {
-        wire::put_batch(out, lane, batch.bytes());
-        batch.bytes().len()
-    } else {
-        let bytes = batch.without_ids();
-        wire::put_batch_without_ids(out, lane, &bytes);
-        bytes.len()
-    };
-    flight.stage = Stage::Sent(session.on_sent(sent));
+
+    fn small_lane(&self, leg: usize) -> Lane {
+        if leg > 0 && leg + 1 == self.flights.legs().all().len() { Lane::Newest } else { Lane::Urgent }
+    }
+
+    fn advance(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) {
+        if self.flights.get_mut(index).stage == Stage::Queued && !self.offer(cx, index, small_lane) {
+            return;
+        }
+        let (step_bytes, flight) = (self.flights.pace().step_bytes(), self.flights.get_mut(index));
+        let bytes = flight.take_bytes(step_bytes);
+        if let Some(bytes) = &bytes {
+            bytes.chunks(RADIO_FRAME_BYTES).for_each(|chunk| wire::put_data(self.out, flight.lane, chunk));
+            self.session.on_sent(bytes.len());
+        }
+        if flight.stage != Stage::Sending(flight.contents().size()) {
+            if !flight.has_bytes_at_hand() {
+                self.cutter.read(cx, flight);
+            }
+        } else if self.session.is_cleared() && self.flights.lineage().may_sign() {
+            self.publish(cx, index);
+        }
+    }
+
+    /// False if the flight has to wait, for its lane or for the archive.
+    fn offer(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) -> bool {
+        let lane = if self.flights.get_mut(index).is_large() { Lane::UrgentLarge } else { small_lane };
+        let is_taken = self.flights.iter().any(|it| matches!(it.stage, Stage::Sending(_)) && it.lane == lane);
+        let (departure, flight) = (self.flights.pace().depart(cx.now), self.flights.get_mut(index));
+        // Bodies give nothing away, so new ones fill the round trip that the roster check takes.
+        if is_taken || !flight.is_new && !self.session.is_welcomed() {
+            return false;
+        }
+        let (contents, offset) = (flight.contents(), self.session.resume_at(flight.contents()));
+        wire::put_message(self.out, &Message::Offer { lane, contents, offset, producer: None });
+        (flight.lane, flight.departure) = (lane, (offset == 0).then_some(departure));
+        if flight.begin_stint(offset) {
+            self.route.on_success();
+        }
+        if flight.is_large() {
+            self.route.save_home(cx);
+        }
+        true
+    }
+
+    /// The moment of publishing: the batch is signed, and follows its bodies.
+    fn publish(&mut self, cx: &mut Cx, index: usize) {
+        self.flights.sign(cx, index);
+        let flight = self.flights.get_mut(index);
+        let Some(batch) = flight.batch() else { return };
+        for capsule in flight.capsules().filter(|capsule| self.session.needs_capsule(capsule.id())) {
+            wire::put_message(
+                self.out,
+                &Message::Capsule(Keyed { capsule: capsule.to_bytes(), rewraps: Vec::new() }),
+            );
+        }
+        // A resumed upload keeps its ids, so that its archive can tell spoilt bodies from a forged batch.
+        let sent = if batch.is_large() || flight.departure.is_none() {
+            wire::put_batch(self.out, flight.lane, batch.bytes());
+            batch.bytes().len()
+        } else {
+            let bytes = batch.without_ids();
+            wire::put_batch_without_ids(self.out, flight.lane, &bytes);
+            bytes.len()
+        };
+        flight.stage = Stage::Sent(self.session.on_sent(sent));
+    }
 }

@@ -26,7 +26,7 @@ pub(crate) use send::ResumePoint;
 use staging::Staging;
 
 use crate::cx::Cx;
-use crate::wire::{Contents, Lane};
+use crate::wire::Contents;
 use crate::{ConnId, Now};
 
 /// The parcels that are arriving and leaving. A connection has an entry once it has carried one.
@@ -54,7 +54,8 @@ impl Transfer {
     /// Keeps what had arrived of the connection's parcels, for their senders to resume from.
     pub fn on_closed(&mut self, conn: ConnId) {
         let lanes = self.inbound.remove(&conn).into_iter().flat_map(|inbound| inbound.lanes);
-        lanes.flatten().for_each(|staged| self.staging.keep(staged));
+        // Of two small parcels only the last is kept, and the backlog's is the larger.
+        lanes.rev().flatten().for_each(|staged| self.staging.keep(staged));
         self.outbound.remove(&conn);
     }
 }
@@ -70,14 +71,6 @@ impl Contents {
     pub(crate) fn size(self) -> u64 {
         let (Self::Small { size, .. } | Self::Large { size, .. }) = self;
         size
-    }
-
-    /// The lane in which it goes to its first three archives.
-    pub(crate) fn urgent_lane(self) -> Lane {
-        match self {
-            Self::Small { .. } => Lane::Urgent,
-            Self::Large { .. } => Lane::UrgentLarge,
-        }
     }
 
     /// What a `Resume` calls it.

@@ -24,7 +24,7 @@ pub(crate) type Capsules = VecDeque<(Capsule, Vec<Bytes>)>;
 /// The receiving side of a connection.
 #[derive(Default)]
 pub(super) struct Inbound {
-    pub lanes: [Option<Staged>; 3],
+    pub lanes: [Option<Staged>; Lane::ALL.len()],
     /// Capsules are not signed, so none is stored until a signed batch names it.
     pub capsules: Capsules,
     /// Large objects that are being hashed.

@@ -28,7 +28,7 @@ const LEAST_DATA_BYTES: usize = 1 << 10;
 /// The sending side of a connection.
 #[derive(Default)]
 pub(super) struct Outbound {
-    lanes: [Queue; 3],
+    lanes: [Queue; Lane::ALL.len()],
     /// Capsules that the peer is taken to have. If it does not, it says `Lack`.
     capsules: BTreeSet<CapsuleId>,
     /// Where we are to resume, and since when.

@@ -7,7 +7,7 @@ use crate::kit::{ARCHIVES, GATEWAYS, Kit, Sample, frames};
 use crate::news::News;
 use crate::peers::Peer;
 use crate::refusal::Handled;
-use crate::wire::{Frame, Keyed, Message, SentBatch};
+use crate::wire::{Frame, Keyed, Lane, Message, SentBatch};
 
 const LARGE: usize = 400_000;
 
@@ -27,14 +27,14 @@ impl Scene {
     /// Sends the offer, and the bodies from `offset` up to `end`.
     fn upload(&mut self, sample: &Sample, offset: usize, end: usize) -> Handled {
         let (contents, cx) = (Contents::of(&sample.batch), &mut self.kit.cx());
-        let (lane, point) = (contents.urgent_lane(), ResumePoint { offset: offset as u64, owner: None });
+        let (lane, point) = (lane_of(contents), ResumePoint { offset: offset as u64, owner: None });
         self.transfer.on_offer(cx, self.gateway, lane, contents, point)?;
         self.transfer.on_data(cx, self.gateway, lane, &sample.body[offset..end])
     }
 
     /// Sends the batch, and accepts the parcel as the engine would.
     fn finish(&mut self, sample: &Sample) -> Handled {
-        let lane = Contents::of(&sample.batch).urgent_lane();
+        let lane = lane_of(Contents::of(&sample.batch));
         self.transfer.on_batch(
             &mut self.kit.cx(),
             self.gateway,
@@ -72,6 +72,10 @@ impl Scene {
         assert_eq!(is_told, self.kit.store.contains(Shelf::Held, &sample.batch.reference()));
         is_told
     }
+}
+
+fn lane_of(contents: Contents) -> Lane {
+    if matches!(contents, Contents::Large { .. }) { Lane::UrgentLarge } else { Lane::Urgent }
 }
 
 #[test]

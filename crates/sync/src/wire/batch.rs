@@ -52,18 +52,20 @@ impl SentBatch {
 /// For tests that listen in: finds the batches in what one machine sends to another.
 #[derive(Default)]
 pub struct Listener {
-    bodies: Vec<u8>,
+    bodies: [Vec<u8>; Lane::ALL.len()],
 }
 
 impl Listener {
     /// Takes the next frame, and gives its batch if it has one.
     pub fn hear(&mut self, mesh: MeshId, frame: &Frame) -> Option<Result<Batch, Refusal>> {
         match frame {
-            Frame::Message(Message::Offer { lane: Lane::Urgent, .. }) => self.bodies.clear(),
-            Frame::Data(Lane::Urgent, bytes) => self.bodies.extend_from_slice(bytes),
-            Frame::Batch(_, sent) => {
-                let bodies =
-                    matches!(sent, SentBatch::WithoutIds(_)).then(|| std::mem::take(&mut self.bodies).into());
+            Frame::Message(Message::Offer { lane, .. }) => self.bodies[*lane as usize].clear(),
+            Frame::Data(lane @ (Lane::Urgent | Lane::Newest), bytes) => {
+                self.bodies[*lane as usize].extend_from_slice(bytes)
+            }
+            Frame::Batch(lane, sent) => {
+                let bodies = std::mem::take(&mut self.bodies[*lane as usize]);
+                let bodies = matches!(sent, SentBatch::WithoutIds(_)).then(|| bodies.into());
                 return Some(sent.clone().verify(mesh, bodies).map(|(batch, _)| batch));
             }
             _ => {}

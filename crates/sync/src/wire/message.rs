@@ -135,7 +135,7 @@ pub enum Message {
     #[n(28)] Notes(#[n(0)] NoteMessage),
 }
 
-/// A connection carries one parcel at a time in each lane, and an earlier lane goes first.
+/// A connection carries one parcel at a time in each lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(index_only)]
 #[rustfmt::skip]
@@ -146,10 +146,12 @@ pub enum Lane {
     #[n(1)] UrgentLarge,
     /// What was asked for with a `Want`. It earns no receipt.
     #[n(2)] Bulk,
+    /// A gateway's newest small objects, as they overtake its backlog.
+    #[n(3)] Newest,
 }
 
 impl Lane {
-    pub const ALL: [Self; 3] = [Self::Urgent, Self::UrgentLarge, Self::Bulk];
+    pub const ALL: [Self; 4] = [Self::Urgent, Self::UrgentLarge, Self::Bulk, Self::Newest];
 }
 
 /// What is in a parcel.

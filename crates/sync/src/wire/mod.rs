@@ -130,7 +130,7 @@ mod tests {
 
     #[test]
     fn empty_frames_and_unknown_kinds_are_refused() {
-        for frame in [&[][..], &[0x01], &[0x13], &[0x40], &[0x00, 0xff]] {
+        for frame in [&[][..], &[0x01], &[0x14], &[0x40], &[0x00, 0xff]] {
             assert!(Frame::decode(Bytes::copy_from_slice(frame)).is_err(), "{frame:?}");
         }
     }

@@ -1,0 +1,237 @@
+//! Reading the outbox: deciding what to cut or plan next, and when to jump. One task runs at a time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::ObjectId;
+use blindmesh_store::{CutBodies, Error, OutboxCursor, Result};
+use bytes::Bytes;
+
+use super::flight::{Flight, Stage};
+use super::flights::Flights;
+use super::plan::{Plan, Planned, Planning, foretell};
+use super::task::{Next, Task};
+use crate::cx::Cx;
+use crate::wire::Contents;
+use crate::{ConnId, Now};
+
+/// How long the outbox is left alone after it could not be read.
+const RETRY: Duration = Duration::from_secs(1);
+/// A jump costs one more batch, so it is made only past this much, or past what the link moves in a second.
+const WORTH_A_JUMP_BYTES: u64 = 24 << 10;
+/// How often a gateway with no link plans what it has saved, so that little is left to do when the link is back.
+const PLAN_OFFLINE_EVERY: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub(super) struct Cutter {
+    disk: Disk,
+    /// For the newest leg, beyond what has been cut of it.
+    plan: Option<Plan>,
+    /// Planning has more to do. It takes turns with cutting, so that a long backlog does not keep the link idle.
+    is_half_planned: bool,
+    has_just_planned: bool,
+    /// The end of the outbox when we last decided whether to jump.
+    weighed_end: u64,
+    planned_offline_at: Option<Now>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Disk {
+    #[default]
+    Idle,
+    Busy,
+    FailedUntil(Now),
+}
+
+impl Cutter {
+    /// Says whether a pause has ended.
+    pub fn tick(&mut self, cx: &mut Cx) -> bool {
+        let has_rested = matches!(self.disk, Disk::FailedUntil(at) if cx.is_due(at));
+        if has_rested {
+            self.disk = Disk::Idle;
+        }
+        has_rested
+    }
+
+    /// The newest leg is no longer as it was planned.
+    pub fn forget_plan(&mut self) {
+        (self.plan, self.is_half_planned, self.weighed_end) = (None, false, 0);
+    }
+
+    fn start(&mut self, cx: &mut Cx, task: Task) {
+        if self.disk == Disk::Idle {
+            (self.disk, self.has_just_planned) = (Disk::Busy, matches!(task, Task::Plan(_)));
+            task.start(cx);
+        }
+    }
+
+    fn on_unreadable(&mut self, cx: &Cx, error: &Error) {
+        tracing::error!(%error, "the outbox could not be read");
+        self.disk = Disk::FailedUntil(cx.now + RETRY);
+    }
+}
+
+/// Cutting.
+impl Cutter {
+    /// Asks for another flight of a leg, if there is room for one.
+    pub fn cut(&mut self, cx: &mut Cx, flights: &Flights, index: usize) {
+        let leg = &flights.legs().all()[index];
+        let planned = leg.planned_cut().map(|(bytes, _)| bytes).or(self.plan.map(|plan| plan.batch_bytes));
+        if let Some(outbox) =
+            flights.outbox().filter(|_| leg.uncut(flights.saved_end()) > 0 && flights.has_window(index))
+            && let Some(max_bytes) = leg.adoption.cut_bytes(planned.unwrap_or(flights.pace().batch_bytes()))
+        {
+            self.start(cx, Task::Cut { outbox: Arc::clone(outbox), from: leg.next_cut, max_bytes });
+        }
+    }
+
+    /// `conn` is the session's, on which adoption can ask.
+    pub fn on_cut(
+        &mut self,
+        cx: &mut Cx,
+        flights: &mut Flights,
+        conn: Option<ConnId>,
+        from: u64,
+        cut: Result<Next>,
+    ) {
+        self.disk = Disk::Idle;
+        let flight = match cut {
+            Ok(next) => flights.take_cut(cx, conn, from, next),
+            Err(error) => return self.on_unreadable(cx, &error),
+        };
+        let cost = flight.map(|flight| (flight.signed.is_some(), flight.bytes()));
+        let newest = flights.legs().newest();
+        match (&mut self.plan, cost) {
+            _ if !newest.contains(from) => {}
+            (_, Some((true, _))) => self.forget_plan(),
+            (Some(plan), _) if plan.cursor.position <= newest.next_cut => {
+                (self.plan, self.is_half_planned) = (None, false)
+            }
+            (Some(plan), Some((_, bytes))) => plan.bytes = plan.bytes.saturating_sub(bytes),
+            _ => {}
+        }
+    }
+
+    /// Asks for more of a large object that is being sent.
+    pub fn read(&mut self, cx: &mut Cx, flight: &Flight) {
+        if let (CutBodies::Large(file), Stage::Sending(offset)) = (&flight.cut.bodies, flight.stage) {
+            self.start(cx, Task::Read { file: file.clone(), offset });
+        }
+    }
+
+    /// True if a large object has rotted as it was being sent. It is lost, and must not hold up the rest.
+    pub fn on_read(
+        &mut self,
+        cx: &mut Cx,
+        flights: &mut Flights,
+        object: ObjectId,
+        offset: u64,
+        bytes: Result<Bytes>,
+    ) -> bool {
+        self.disk = Disk::Idle;
+        let is_it = |flight: &Flight| matches!(flight.contents(), Contents::Large { id, .. } if id == object);
+        let Some(index) = flights.iter().position(is_it) else { return false };
+        match bytes {
+            Ok(bytes) => flights.get_mut(index).on_read(offset, bytes),
+            Err(Error::Damaged) => {
+                tracing::error!(%object, "a saved object has rotted");
+                self.forget_plan();
+                return flights.lose(cx, index);
+            }
+            Err(error) => self.on_unreadable(cx, &error),
+        }
+        false
+    }
+}
+
+/// Planning, and jumping.
+impl Cutter {
+    /// Looks for newer objects than those that the newest leg would send next.
+    pub fn look_ahead(&mut self, cx: &mut Cx, flights: &Flights) {
+        let (leg, end) = (flights.legs().newest(), flights.saved_end());
+        let has_backlog =
+            leg.uncut(end) > 1 || leg.uncut(end) == 1 && flights.unsent_bytes_of_newest_leg() > 0;
+        let is_cuts_turn = self.is_half_planned && self.has_just_planned && !flights.has_unsent();
+        if has_backlog
+            && self.weighed_end != end
+            && !is_cuts_turn
+            && leg.adoption.is_over_at(leg.next_cut)
+            && cx.is_due(flights.legs().next_jump())
+        {
+            self.plan(cx, flights);
+        }
+    }
+
+    /// Plans while there is no session: now and then, and at once if the link may be coming up.
+    pub fn look_ahead_offline(&mut self, cx: &mut Cx, flights: &Flights, is_link_up: bool) {
+        let last = self.planned_offline_at.unwrap_or(cx.started_at);
+        let is_due = is_link_up || self.is_half_planned || cx.now >= last + PLAN_OFFLINE_EVERY;
+        if is_due && flights.legs().newest().uncut(flights.saved_end()) > 1 {
+            self.planned_offline_at = Some(cx.now);
+            self.plan(cx, flights);
+        }
+    }
+
+    fn plan(&mut self, cx: &mut Cx, flights: &Flights) {
+        let Some(outbox) = flights.outbox().filter(|_| cx.role == Role::Gateway && self.disk == Disk::Idle)
+        else {
+            return;
+        };
+        let (mesh, producer, eras) = (cx.roster.mesh(), cx.me(), flights.lineage().eras());
+        let plan = *self.plan.get_or_insert_with(|| {
+            let after = |before, flight: &Flight| {
+                let id = flight
+                    .batch()
+                    .map_or_else(|| foretell(mesh, producer, eras, &flight.cut, before), |it| it.id());
+                OutboxCursor { position: flight.positions().end, prev: Some(id) }
+            };
+            let leg = flights.legs().newest();
+            let cut = flights.of(leg).fold(leg.landed, after);
+            let cursor = OutboxCursor {
+                position: leg.next_cut,
+                prev: cut.prev.filter(|_| cut.position == leg.next_cut),
+            };
+            Plan { cursor, batch_bytes: flights.pace().batch_bytes(), bytes: 0 }
+        });
+        self.start(
+            cx,
+            Task::Plan(Box::new(Planning {
+                outbox: Arc::clone(outbox),
+                plan,
+                eras: eras.clone(),
+                mesh,
+                producer,
+            })),
+        );
+    }
+
+    /// A jump is made only in a session. Until then, yet newer objects may come.
+    pub fn on_planned(
+        &mut self,
+        cx: &mut Cx,
+        flights: &mut Flights,
+        has_session: bool,
+        planned: Result<Planned>,
+    ) {
+        self.disk = Disk::Idle;
+        let Planned { plan, jump } = match planned {
+            Ok(_) if self.plan.is_none() => return,
+            Ok(planned) => planned,
+            Err(error) => return self.on_unreadable(cx, &error),
+        };
+        let leg = flights.legs().newest();
+        self.plan = Some(plan).filter(|plan| plan.cursor.position > leg.next_cut);
+        self.is_half_planned = jump.is_none();
+        let Some((end, backlog)) = jump.filter(|_| has_session && leg.adoption.is_over_at(leg.next_cut))
+        else {
+            return;
+        };
+        self.weighed_end = end;
+        let ahead = backlog.bytes + flights.unsent_bytes_of_newest_leg();
+        if ahead >= WORTH_A_JUMP_BYTES.max(flights.pace().rate()) && backlog.cursor.position < end {
+            self.plan = None;
+            flights.jump(cx, backlog.cursor, backlog.batch_bytes);
+        }
+    }
+}

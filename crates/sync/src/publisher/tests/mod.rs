@@ -1,0 +1,187 @@
+//! The publisher alone. The tests play its archives.
+
+mod newest;
+mod sessions;
+
+use std::time::Duration;
+
+use blindmesh_roster::Trust;
+use blindmesh_seal::{Batch, Chain, Encryptor, LARGE_OBJECT_BYTES, Label, ObjectId, SeededEntropy};
+use blindmesh_store::{Saved, SavedBody};
+
+use super::*;
+use crate::job::Outcome;
+use crate::kit::{self, ADMIN, ARCHIVES, GATEWAYS, Kit};
+use crate::statement::{VerifiedReceipt, prefix};
+use crate::wire::{Frame, Message};
+use crate::{Answer, Event, Nonce};
+
+const ME: &str = GATEWAYS[0];
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Gateway {
+    kit: Kit,
+    publisher: Publisher,
+    outbox: Arc<Outbox>,
+    chain: Chain,
+    entropy: SeededEntropy,
+    listener: crate::wire::Listener,
+}
+
+/// What one or more turns of uploading sent.
+#[derive(Default)]
+struct Upload {
+    messages: Vec<Message>,
+    body_bytes: usize,
+    batches: Vec<Batch>,
+}
+
+impl Gateway {
+    fn new() -> Self {
+        let (kit, mut entropy) = (Kit::new(ME), SeededEntropy::new([7; 32]));
+        let (mesh, audience) = (kit.roster.mesh(), kit.roster.audience());
+        let outbox = Arc::new(Outbox::open(Arc::new(kit.disk.clone()), mesh, &mut entropy).unwrap());
+        let chain = Chain::start(mesh, kit::id(ME), &audience, &mut entropy);
+        let mut gateway = Self {
+            publisher: Publisher::default(),
+            kit,
+            outbox,
+            chain,
+            entropy,
+            listener: Default::default(),
+        };
+        gateway.restart();
+        gateway
+    }
+
+    fn restart(&mut self) {
+        self.kit.conns.ids().into_iter().for_each(|conn| self.kit.disconnect(conn));
+        self.publisher = Publisher::new(Some(self.outbox.clone()));
+        self.publisher.start(&mut self.kit.cx());
+    }
+
+    fn save(&mut self, size: usize) -> ObjectId {
+        let mut encryptor = Encryptor::new(self.kit.roster.mesh(), kit::id(ME), &mut self.entropy);
+        let mut ciphertext = Vec::new();
+        encryptor.update(&vec![0; size], &mut ciphertext);
+        let sealed = encryptor.finish(&Label::new("level.csv", 0), &mut ciphertext).unwrap();
+        let (id, (link, record)) = (sealed.item.id, self.chain.wrap(&sealed.key, &sealed.item.id));
+        let body = if ciphertext.len() as u64 > LARGE_OBJECT_BYTES {
+            let mut writer = self.outbox.large_writer().unwrap();
+            writer.append(&ciphertext).unwrap();
+            SavedBody::Large(writer.finish().unwrap())
+        } else {
+            SavedBody::Small(ciphertext.into())
+        };
+        self.outbox.save(self.chain.capsule(), &[Saved { item: sealed.item, link, record, body }]).unwrap();
+        self.publisher.on_saved(&mut self.kit.cx());
+        id
+    }
+
+    /// Opens a session, and gives its challenge.
+    fn connect(&mut self, archive: &str) -> (ConnId, Nonce) {
+        let conn = self.kit.connect(archive);
+        self.publisher.begin_session(&mut self.kit.cx());
+        let challenge = |sent| if let Message::Visit { challenge, .. } = sent { challenge } else { None };
+        (conn, self.kit.sent(conn).into_iter().find_map(challenge).unwrap().nonce)
+    }
+
+    fn answer(&mut self, conn: ConnId, nonce: Nonce, archives: &[&str]) {
+        let heads = self.kit.roster.heads().clone();
+        let sign = |name: &&str| Answer::sign(&kit::signer(name), nonce, &heads, None).in_brief(&heads);
+        self.publisher
+            .on_answers(&mut self.kit.cx(), conn, archives.iter().map(sign).collect(), true)
+            .unwrap();
+    }
+
+    fn welcome(&mut self, conn: ConnId) {
+        self.publisher.on_welcome(&mut self.kit.cx(), conn, Summary::default(), true).unwrap();
+    }
+
+    /// Opens a session in which pages may leave.
+    fn check_in(&mut self, archive: &str) -> ConnId {
+        let (conn, nonce) = self.connect(archive);
+        self.answer(conn, nonce, &ARCHIVES);
+        self.welcome(conn);
+        conn
+    }
+
+    fn hang_up(&mut self, conn: ConnId) {
+        let peer = self.kit.conns.get(conn).unwrap().peer;
+        self.kit.disconnect(conn);
+        self.publisher.on_closed(&mut self.kit.cx(), conn, peer);
+    }
+
+    /// Transmits once, and does the tasks that this asks for. False if there was nothing to do.
+    fn turn(&mut self, conn: ConnId, upload: &mut Upload) -> bool {
+        let mut out = Vec::new();
+        self.publisher.transmit(&mut self.kit.cx(), conn, &mut out);
+        for frame in kit::frames(&out) {
+            upload.batches.extend(self.listener.hear(self.kit.roster.mesh(), &frame).map(Result::unwrap));
+            match frame {
+                Frame::Message(message) => upload.messages.push(message),
+                Frame::Data(_, bytes) => upload.body_bytes += bytes.len(),
+                Frame::Batch(..) => {}
+            }
+        }
+        self.do_tasks() || !out.is_empty()
+    }
+
+    fn do_tasks(&mut self) -> bool {
+        let outcomes = self.kit.run_jobs();
+        let were_any = !outcomes.is_empty();
+        for outcome in outcomes {
+            let Outcome::Publisher(finished) = outcome else { unreachable!("no other part is here") };
+            self.publisher.on_finished(&mut self.kit.cx(), finished);
+        }
+        were_any
+    }
+
+    /// All that can be sent before the archive says more.
+    fn upload(&mut self, conn: ConnId) -> Upload {
+        let mut upload = Upload::default();
+        while self.turn(conn, &mut upload) {}
+        upload.messages.extend(self.kit.sent(conn));
+        upload
+    }
+
+    /// Hands over receipts, and gives the objects that are then called replicated.
+    fn receipts(&mut self, conn: ConnId, batch: &Batch, archives: &[&str]) -> Vec<ObjectId> {
+        let heads = self.kit.roster.heads().clone();
+        let sign =
+            |name: &&str| VerifiedReceipt::sign(&kit::signer(name), batch.id(), &heads).to_wire(&heads);
+        let (start, receipts) = (prefix(batch.id().as_bytes()), archives.iter().map(sign).collect());
+        self.publisher.on_receipts(&mut self.kit.cx(), conn, start, receipts).unwrap();
+        let ids = |event| if let Event::Replicated { ids, .. } = event { ids } else { Vec::new() };
+        self.kit.events().into_iter().flat_map(ids).collect()
+    }
+
+    /// Lets time pass, with a word from the archive each second if it is `talking`. Gives the news.
+    fn wait(&mut self, time: Duration, talking: Option<ConnId>) -> Vec<News> {
+        for _ in 0..time.as_secs() {
+            self.publisher.tick(&mut self.kit.cx());
+            self.kit.advance(SECOND);
+            if let Some(open) = talking.and_then(|conn| self.kit.conns.get_mut(conn)) {
+                open.heard_at = self.kit.now;
+            }
+        }
+        self.publisher.tick(&mut self.kit.cx());
+        self.kit.news()
+    }
+
+    fn remove_an_archive(&mut self) {
+        let trust = Trust { machine: kit::id(ARCHIVES[4]), tips: Vec::new() };
+        self.kit.roster.remove(&kit::signer(ADMIN), vec![trust]).unwrap();
+        self.publisher.on_roster_changed(&mut self.kit.cx());
+    }
+}
+
+fn closes(news: &[News]) -> bool {
+    news.iter().any(|news| matches!(news, News::Close { flush: false, .. }))
+}
+
+fn dials(news: &[News]) -> Vec<MachineId> {
+    news.iter()
+        .filter_map(|news| if let News::Dial(archive) = news { Some(*archive) } else { None })
+        .collect()
+}

@@ -1,0 +1,182 @@
+//! The newest objects go first, and the log is whole once the backlog has followed.
+
+use blindmesh_store::{MemDisk, Shelf};
+
+use super::*;
+
+const READING: usize = 200;
+const FILE: usize = 20_000;
+
+impl Gateway {
+    fn save_backlog(&mut self, objects: usize) -> Vec<ObjectId> {
+        (0..objects).map(|_| self.save(FILE)).collect()
+    }
+
+    /// Plays an honest archive, which lacks all that it is asked about, until the next batch is replicated.
+    fn replicate_one(&mut self, conn: ConnId) -> Option<Vec<ObjectId>> {
+        let mut upload = Upload::default();
+        while upload.batches.is_empty() {
+            let has_acted = self.turn(conn, &mut upload);
+            upload.messages.extend(self.kit.sent(conn));
+            (has_acted || !upload.messages.is_empty()).then_some(())?;
+            for message in upload.messages.drain(..) {
+                let cx = &mut self.kit.cx();
+                match message {
+                    Message::Query { number, .. } => {
+                        self.publisher.on_reply(cx, number, Reply::Missing).unwrap()
+                    }
+                    Message::Attest(batch) => self.publisher.on_lack(cx, conn, batch.id).unwrap(),
+                    _ => {}
+                }
+            }
+        }
+        let replicated = self.receipts(conn, &upload.batches[0], &ARCHIVES[..3]);
+        self.commit();
+        Some(replicated)
+    }
+
+    /// All the objects that are still to be replicated, in the order in which they are.
+    fn drain(&mut self, conn: ConnId) -> Vec<ObjectId> {
+        std::iter::from_fn(|| self.replicate_one(conn)).flatten().collect()
+    }
+
+    fn commit(&mut self) {
+        if let Some(commit) = self.kit.store.begin_commit() {
+            self.kit.store.end_commit(commit.run()).unwrap();
+        }
+        self.publisher.on_committed(&mut self.kit.cx());
+    }
+
+    fn runs(&self) -> usize {
+        self.kit.store.runs(Shelf::Held, kit::id(ME)).len()
+    }
+}
+
+#[test]
+fn at_link_up_the_newest_goes_first_and_the_rest_in_order() {
+    let mut gateway = Gateway::new();
+    let mut expected = gateway.save_backlog(300);
+    expected.rotate_right(1);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    // Planning takes turns with sending, so a long backlog that was not planned offline gets a batch in first.
+    let order = gateway.drain(conn);
+    assert!(order[..5].contains(&expected[0]));
+    assert!(order.iter().filter(|&&id| id != expected[0]).eq(&expected[1..]));
+    assert_eq!((gateway.runs(), gateway.outbox.pending()), (1, 0));
+}
+
+#[test]
+fn a_few_readings_go_in_one_batch() {
+    let mut gateway = Gateway::new();
+    let readings: Vec<_> = (0..50).map(|_| gateway.save(READING)).collect();
+    let conn = gateway.check_in(ARCHIVES[0]);
+    assert_eq!(gateway.replicate_one(conn), Some(readings));
+}
+
+#[test]
+fn a_reading_overtakes_a_large_object_that_is_half_sent() {
+    let mut gateway = Gateway::new();
+    let (large, conn, mut upload) = (gateway.save(2 << 20), gateway.check_in(ARCHIVES[0]), Upload::default());
+    while upload.body_bytes < 1 << 20 {
+        gateway.turn(conn, &mut upload);
+    }
+    let reading = gateway.save(READING);
+    assert_eq!(gateway.drain(conn), [reading, large]);
+    assert_eq!(gateway.runs(), 1);
+}
+
+#[test]
+fn reconnects_and_restarts_in_mid_drain_leave_one_run_and_send_nothing_twice() {
+    let mut gateway = Gateway::new();
+    let (mut saved, mut replicated) = (gateway.save_backlog(60), Vec::new());
+    for outage in 0..8 {
+        saved.extend(gateway.save_backlog(9));
+        gateway.kit.advance(600 * SECOND);
+        let conn = gateway.check_in(ARCHIVES[outage % 2]);
+        let soon: Vec<_> = (0..3).flat_map(|_| gateway.replicate_one(conn).unwrap()).collect();
+        assert!(soon.contains(saved.last().unwrap()), "after outage {outage}");
+        replicated.extend(soon);
+        gateway.hang_up(conn);
+        if outage % 3 == 0 {
+            while gateway.do_tasks() {}
+            gateway.publisher.flush(&mut gateway.kit.cx());
+            gateway.restart();
+        }
+    }
+    assert_eq!(gateway.publisher.unreplicated(), (saved.len() - replicated.len()) as u64);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    replicated.extend(gateway.drain(conn));
+    saved.sort();
+    replicated.sort();
+    assert_eq!(replicated, saved);
+    assert_eq!((gateway.runs(), gateway.outbox.pending()), (1, 0));
+}
+
+#[test]
+fn a_restart_cuts_again_just_what_was_in_flight_before_a_jump() {
+    let mut gateway = Gateway::new();
+    gateway.save(55_000);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    (0..2).for_each(|_| _ = gateway.turn(conn, &mut Upload::default()));
+    gateway.save(READING);
+    let later = gateway.save_backlog(5);
+    assert_eq!(gateway.replicate_one(conn).unwrap(), later[4..]);
+    gateway.publisher.flush(&mut gateway.kit.cx());
+    gateway.restart();
+
+    let conn = gateway.check_in(ARCHIVES[0]);
+    assert_eq!((gateway.drain(conn).len(), gateway.runs()), (6, 1));
+}
+
+#[test]
+fn new_objects_that_come_faster_than_the_link_leave_half_of_it_to_the_backlog() {
+    let mut gateway = Gateway::new();
+    let backlog = gateway.save_backlog(90);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    let mut replicated = gateway.replicate_one(conn).unwrap();
+    while replicated.len() < 220 {
+        gateway.save_backlog(6);
+        gateway.kit.advance(SECOND);
+        replicated.extend(gateway.replicate_one(conn).unwrap());
+    }
+    assert!(backlog.iter().all(|object| replicated.contains(object)));
+}
+
+#[test]
+fn a_backlog_that_needs_a_cover_costs_one_run_however_often_the_link_drops() {
+    let mut gateway = Gateway::new();
+    gateway.save_backlog(60);
+    gateway.remove_an_archive();
+    let (mesh, audience) = (gateway.kit.roster.mesh(), gateway.kit.roster.audience());
+    for outage in 0..5 {
+        gateway.kit.advance(600 * SECOND);
+        let conn = gateway.check_in(ARCHIVES[0]);
+        (0..3).for_each(|_| drop(gateway.replicate_one(conn)));
+        if outage == 4 {
+            gateway.drain(conn);
+        }
+        gateway.hang_up(conn);
+        gateway.chain = Chain::start(mesh, kit::id(ME), &audience, &mut gateway.entropy);
+        gateway.save_backlog(if outage < 4 { 6 } else { 0 });
+    }
+    assert!(gateway.runs() <= 3 && gateway.publisher.unreplicated() == 0, "{} runs", gateway.runs());
+}
+
+#[test]
+fn legs_that_were_saved_for_another_outbox_are_not_believed() {
+    let mut gateway = Gateway::new();
+    gateway.save_backlog(10);
+    let image = MemDisk::new();
+    image.restore(&gateway.kit.disk.snapshot());
+    gateway.save_backlog(10);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    gateway.replicate_one(conn);
+    gateway.publisher.flush(&mut gateway.kit.cx());
+
+    // Only the outbox is put back, and other objects take the positions of those that were replicated.
+    let outbox = Outbox::open(Arc::new(image), gateway.kit.roster.mesh(), &mut gateway.entropy).unwrap();
+    gateway.outbox = Arc::new(outbox);
+    gateway.save_backlog(10);
+    gateway.restart();
+    assert_eq!(gateway.publisher.unreplicated(), 20);
+}

@@ -1,0 +1,180 @@
+//! Checking in, receipts, restarts, and leaving an archive.
+
+use super::*;
+use crate::limits::{RECEIPTS_DUE, TURNS};
+
+#[test]
+fn bodies_go_at_once_and_the_page_only_after_the_roster_of_three() {
+    let mut gateway = Gateway::new();
+    gateway.save(1_000);
+    let (conn, nonce) = gateway.connect(ARCHIVES[0]);
+    gateway.welcome(conn);
+    gateway.answer(conn, nonce, &[ARCHIVES[0], ARCHIVES[1], ARCHIVES[1], ADMIN]);
+    let early = gateway.upload(conn);
+    assert!(early.body_bytes > 1_000 && early.batches.is_empty());
+
+    gateway.answer(conn, nonce, &[ARCHIVES[2]]);
+    assert_eq!(gateway.upload(conn).batches.len(), 1);
+}
+
+#[test]
+fn only_receipts_from_three_different_archives_replicate() {
+    let mut gateway = Gateway::new();
+    let (object, conn) = (gateway.save(100), gateway.check_in(ARCHIVES[0]));
+    let batch = gateway.upload(conn).batches.remove(0);
+    assert_eq!(gateway.receipts(conn, &batch, &[ARCHIVES[0], ARCHIVES[1], ARCHIVES[0]]), []);
+    assert_eq!(gateway.receipts(conn, &batch, &[ADMIN, GATEWAYS[1]]), []);
+    assert_eq!(gateway.receipts(conn, &batch, &[ARCHIVES[2]]), [object]);
+    assert_eq!(gateway.publisher.unreplicated(), 0);
+}
+
+#[test]
+fn the_outbox_keeps_an_object_until_the_stores_copy_is_durable() {
+    let mut gateway = Gateway::new();
+    gateway.save(100);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    let batch = gateway.upload(conn).batches.remove(0);
+    gateway.receipts(conn, &batch, &ARCHIVES[..3]);
+    gateway.do_tasks();
+    assert_eq!(gateway.outbox.pending(), 1);
+
+    let commit = gateway.kit.store.begin_commit().unwrap();
+    gateway.kit.store.end_commit(commit.run()).unwrap();
+    gateway.publisher.on_committed(&mut gateway.kit.cx());
+    gateway.do_tasks();
+    assert_eq!(gateway.outbox.pending(), 0);
+}
+
+#[test]
+fn a_removal_recalls_a_page_from_the_socket_and_it_leaves_again_under_a_cover() {
+    let mut gateway = Gateway::new();
+    gateway.save(100);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    let first = gateway.upload(conn).batches.remove(0);
+    gateway.remove_an_archive();
+    assert!(closes(&gateway.kit.news()));
+
+    gateway.hang_up(conn);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    gateway.upload(conn);
+    gateway.publisher.on_lack(&mut gateway.kit.cx(), conn, first.id()).unwrap();
+    assert_eq!(gateway.upload(conn).batches[0].capsules().count(), 2);
+}
+
+#[test]
+fn the_next_archive_is_asked_about_a_batch_and_not_sent_it() {
+    let mut gateway = Gateway::new();
+    let (object, conn) = (gateway.save(100), gateway.check_in(ARCHIVES[0]));
+    let batch = gateway.upload(conn).batches.remove(0);
+    gateway.hang_up(conn);
+
+    let conn = gateway.check_in(ARCHIVES[1]);
+    let again = gateway.upload(conn);
+    assert!(again.body_bytes == 0 && matches!(again.messages[..], [Message::Attest(_)]));
+    assert_eq!(gateway.receipts(conn, &batch, &ARCHIVES[..3]), [object]);
+}
+
+#[test]
+fn a_restart_adopts_what_was_published_and_sends_the_rest() {
+    let mut gateway = Gateway::new();
+    let (published, conn) = (gateway.save(100), gateway.check_in(ARCHIVES[0]));
+    let batch = gateway.upload(conn).batches.remove(0);
+    gateway.save(5_000);
+    gateway.restart();
+
+    let conn = gateway.check_in(ARCHIVES[0]);
+    for reply in [Reply::Batches(vec![batch.bytes().clone()]), Reply::Missing] {
+        let asked = gateway.upload(conn);
+        let (0, Some(&Message::Query { number, .. })) = (asked.body_bytes, asked.messages.last()) else {
+            panic!("something was sent unasked");
+        };
+        gateway.publisher.on_reply(&mut gateway.kit.cx(), number, reply).unwrap();
+    }
+    assert_eq!(gateway.upload(conn).batches[0].prev(), Some(batch.id()));
+    assert_eq!(gateway.receipts(conn, &batch, &ARCHIVES[..3]), [published]);
+}
+
+#[test]
+fn a_large_object_goes_on_from_where_the_archive_has_it() {
+    let (mut gateway, size) = (Gateway::new(), 2 << 20);
+    let (id, conn) = (gateway.save(size), gateway.check_in(ARCHIVES[0]));
+    gateway.publisher.on_resume(conn, Contents::Large { id, size: 0 }, 1_500_000);
+    let upload = gateway.upload(conn);
+    assert_eq!(upload.body_bytes as u64, upload.batches[0].body_bytes() - 1_500_000);
+}
+
+#[test]
+fn silence_has_a_rival_dialled_and_one_word_calls_that_off() {
+    let mut gateway = Gateway::new();
+    gateway.save(100);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    gateway.upload(conn);
+    assert!(!gateway.publisher.accepts(&mut gateway.kit.cx(), kit::id(ARCHIVES[1])));
+
+    let news = gateway.wait(4 * SECOND, None);
+    assert!(!closes(&news) && dials(&news)[0] != kit::id(ARCHIVES[0]));
+    assert!(gateway.wait(SECOND, Some(conn)).iter().any(|news| matches!(news, News::CancelDial(_))));
+    assert!(!gateway.publisher.accepts(&mut gateway.kit.cx(), kit::id(ARCHIVES[1])));
+}
+
+#[test]
+fn an_archive_that_talks_is_left_over_whatever_it_fails_to_give() {
+    type Stall = fn(&mut Gateway) -> ConnId;
+    let roster: Stall = |gateway| gateway.connect(ARCHIVES[0]).0;
+    let receipts: Stall = |gateway| gateway.check_in(ARCHIVES[0]);
+    let reply: Stall = |gateway| {
+        gateway.restart();
+        gateway.check_in(ARCHIVES[0])
+    };
+    for stall in [roster, receipts, reply] {
+        let mut gateway = Gateway::new();
+        gateway.save(100);
+        let conn = stall(&mut gateway);
+        gateway.upload(conn);
+        gateway.publisher.on_progress(conn, u64::MAX).unwrap();
+        assert!(!closes(&gateway.wait(RECEIPTS_DUE, Some(conn))));
+        assert!(closes(&gateway.wait(RECEIPTS_DUE, Some(conn))));
+    }
+}
+
+#[test]
+fn an_idle_gateway_has_no_doubts() {
+    let mut gateway = Gateway::new();
+    gateway.check_in(ARCHIVES[0]);
+    let news = gateway.wait(600 * SECOND, None);
+    assert!(!closes(&news) && dials(&news).is_empty());
+}
+
+/// Plays one sync with an archive that passes on no witness's answer, and gives those that are then dialled.
+fn sync_with_a_liar(gateway: &mut Gateway) -> Vec<MachineId> {
+    gateway.publisher.on_nudge(&mut gateway.kit.cx());
+    let (conn, nonce) = gateway.connect(ARCHIVES[0]);
+    gateway.answer(conn, nonce, &ARCHIVES[..3]);
+    gateway.welcome(conn);
+    assert!(!gateway.publisher.is_visited_since(&mut gateway.kit.cx(), 0), "the sync ended too soon");
+    let dialled = dials(&gateway.wait(60 * SECOND, None));
+    assert!(gateway.publisher.is_visited_since(&mut gateway.kit.cx(), 0));
+    dialled
+}
+
+#[test]
+fn every_archive_is_dialled_within_a_few_syncs_whatever_a_thief_admits_and_however_often_we_restart() {
+    let (mut gateway, mut dialled) = (Gateway::new(), Vec::new());
+    for sync in 0..TURNS {
+        let request = |number| kit::request(&format!("thief-{sync}-{number}"), Role::Archive);
+        gateway.kit.roster.admit(&kit::signer(ADMIN), &Vec::from_iter((0..31).map(request)), false).unwrap();
+        gateway.restart();
+        dialled.extend(sync_with_a_liar(&mut gateway));
+    }
+    assert!(ARCHIVES[3..].iter().all(|honest| dialled.contains(&kit::id(honest))));
+}
+
+#[test]
+fn witnesses_whose_answers_come_are_not_dialled() {
+    let mut gateway = Gateway::new();
+    for _ in 0..TURNS {
+        gateway.restart();
+        gateway.check_in(ARCHIVES[0]);
+        assert_eq!(dials(&gateway.wait(60 * SECOND, None)), []);
+    }
+}
