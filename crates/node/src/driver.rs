@@ -120,6 +120,10 @@ impl Node {
         });
     }
 
+    pub(crate) fn dial_answered(&self, dial: DialId) {
+        self.drive(|state, now| state.engine.dial_answered(now, dial));
+    }
+
     pub(crate) fn dial_failed(&self, dial: DialId) {
         self.drive(|state, now| state.dials.remove(&dial).map(|_| state.engine.dial_failed(now, dial)));
     }

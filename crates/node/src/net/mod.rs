@@ -61,12 +61,19 @@ impl Network {
         Ok(Self { tls: Tls::new(key)?, proxy: options.proxy.clone(), meter, intake, unreachable })
     }
 
-    async fn connect(&self, peer: MachineId, address: &str) -> io::Result<(Link, MachineId)> {
+    /// Calls `on_answer` when the other host has answered, and its handshake has yet to begin.
+    async fn connect(
+        &self,
+        peer: MachineId,
+        address: &str,
+        on_answer: impl FnOnce(),
+    ) -> io::Result<(Link, MachineId)> {
         let mut stream = tcp::connect(self.proxy.as_deref().unwrap_or(address)).await?;
         if self.proxy.is_some() {
             // The proxy resolves names.
             Socks5Stream::connect_with_socket(&mut stream, address).await.map_err(io::Error::other)?;
         }
+        on_answer();
         let tls = self.tls.client(peer).map_err(io::Error::other)?;
         Link::handshake(Metered::new(stream, self.meter.clone()), tls).await
     }
@@ -80,7 +87,7 @@ impl Network {
 /// Dials `peer`, as soon as the node has a network, and tells the engine how that went.
 pub async fn dial(node: Node, dial: DialId, peer: MachineId, address: String) {
     let network = node.network().await;
-    match in_time(network.connect(peer, &address)).await {
+    match in_time(network.connect(peer, &address, || node.dial_answered(dial))).await {
         Ok((link, _)) => {
             network.unreachable.lock().remove(&peer);
             connection::serve(node, link, peer, Some(dial)).await;

@@ -167,8 +167,9 @@ impl Visitor {
     fn word(&mut self, now: Now, view: View, (conn, open): (ConnId, &Conn), queue: usize) -> Option<Message> {
         let told_at = self.told_at.max(open.sent_at);
         let is_queued = self.relays > 0 || self.lacks_quorum();
+        // Even if nothing has come lately: a lost packet holds up all behind it, and is no reason to doubt us.
         let is_arriving = || open.heard_at > open.framed_at || view.transfer.is_receiving(conn);
-        if !(is_queued || open.heard_at > told_at && is_arriving()) {
+        if !(is_queued || is_arriving()) {
             return None;
         }
         if view.load.is_lagging() && !std::mem::replace(&mut self.is_warned, true) {

@@ -31,10 +31,6 @@ struct Redial {
 }
 
 impl Dialler {
-    pub fn is_idle(&self) -> bool {
-        self.dials.is_empty()
-    }
-
     /// Whether a dial to this archive has failed outright since `since`.
     pub fn has_failed(&self, archive: MachineId, since: Now) -> bool {
         self.schedule.get(&archive).and_then(|redial| redial.failed_at).is_some_and(|at| at >= since)
@@ -48,12 +44,20 @@ impl Dialler {
 }
 
 impl Engine {
+    /// A dial has reached the peer's host, and the handshake comes next. A driver that cannot tell need not.
+    pub fn dial_answered(&mut self, now: Now, dial: DialId) {
+        self.now = now;
+        if let Some(&(peer, _)) = self.dialler.dials.get(&dial) {
+            self.publisher.on_dial_answered(cx!(self), peer);
+        }
+    }
+
     /// A dial came to nothing.
     pub fn dial_failed(&mut self, now: Now, dial: DialId) {
         self.now = now;
         let Some((peer, _)) = self.dialler.dials.remove(&dial) else { return };
         if self.role == Role::Gateway {
-            self.publisher.on_dial_failed(cx!(self), peer, self.dialler.is_idle());
+            self.publisher.on_dial_failed(cx!(self), peer);
         } else if self.role_of(peer).is_some() {
             self.dialler.back_off(peer, now);
             self.dialler.schedule.entry(peer).or_default().failed_at = Some(now);

@@ -7,6 +7,7 @@ mod sightings;
 mod turnstile;
 
 use blindmesh_roster::Role;
+use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
 pub(crate) use conn::{Conn, Conns, Peer};
 pub(crate) use dial::Dialler;
@@ -30,4 +31,16 @@ pub fn affinity(producer: MachineId, archive: MachineId) -> u64 {
     let mixed =
         (prefix(producer.as_bytes()) ^ prefix(archive.as_bytes())).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (mixed ^ (mixed >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93)
+}
+
+/// Ranks the archives that a producer would turn to if it lost `first`, lowest first. Those at another site
+/// come first, since a site may be lost whole. The best is the *standby*.
+pub(crate) fn succession(
+    roster: &Roster,
+    producer: MachineId,
+    first: MachineId,
+    archive: MachineId,
+) -> (bool, u64) {
+    let site = |id| roster.machine(id).and_then(|machine| machine.site.as_deref());
+    (site(first).is_some() && site(first) == site(archive), affinity(producer, archive))
 }

@@ -10,8 +10,9 @@
 //! - `carried` lets batches leave, and receipts arrive, in a courier's file.
 //!
 //! Where it goes:
-//! - `route` picks an archive, and another when that one fails.
-//! - `session` is the dealings with one archive, `upload` what is sent to it, and `watch` judges it.
+//! - `route` picks an archive, and another when that one fails. `dials` reaches it.
+//! - `session` is the dealings with one archive, `upload` what is sent to it, and `replies` what it says.
+//! - `watch` judges it, and `failover` acts on that.
 //! - `witnesses` sees that every other archive is heard too, now and then.
 //!
 //! `task` is every use of the outbox's disk, which is done outside the engine.
@@ -20,7 +21,9 @@ mod adopt;
 mod carried;
 mod cover;
 mod cutter;
+mod dials;
 mod eras;
+mod failover;
 mod flight;
 mod flights;
 mod landed;
@@ -28,6 +31,7 @@ mod legs;
 mod lineage;
 mod pace;
 mod plan;
+mod replies;
 mod route;
 mod session;
 mod task;
@@ -40,26 +44,23 @@ mod witnesses;
 use std::sync::Arc;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{BatchId, Heads, MachineId};
+use blindmesh_seal::MachineId;
 use blindmesh_store::Outbox;
-use bytes::Bytes;
 
 use self::cutter::Cutter;
 pub use self::eras::Eras;
 use self::flights::Flights;
-use self::route::{Route, Wanted};
+use self::route::Route;
 use self::session::Session;
 pub(crate) use self::task::{Finished, Task};
 use self::upload::Upload;
-use self::watch::{Debt, Doubt, Verdict};
+use self::watch::Doubt;
 use self::witnesses::Witnesses;
 use crate::alerts::{Reporter, Setbacks};
 use crate::cx::Cx;
-use crate::limits::{COPIES, WITNESSES};
 use crate::news::News;
-use crate::refusal::Handled;
-use crate::wire::{Contents, Reply, Report, Summary};
-use crate::{Action, BriefAnswer, ConnId, Fault, Faults, LinkCosts, Receipt, Refusal};
+use crate::wire::{Report, Summary};
+use crate::{Action, ConnId, Fault, Faults, LinkCosts};
 
 /// Publishes a gateway's or an analyst's objects, through one archive at a time.
 #[derive(Default)]
@@ -285,12 +286,17 @@ impl Publisher {
         }
     }
 
-    /// A gateway's dial has failed outright. `is_last` if no other is under way.
-    pub fn on_dial_failed(&mut self, cx: &mut Cx, archive: MachineId, is_last: bool) {
+    /// A dial has reached an archive's host.
+    pub fn on_dial_answered(&mut self, cx: &mut Cx, archive: MachineId) {
+        self.route.on_dial_answered(cx, archive);
+    }
+
+    /// A gateway's dial has failed outright.
+    pub fn on_dial_failed(&mut self, cx: &mut Cx, archive: MachineId) {
         if self.witnesses.has_dialled(archive) {
             self.witnesses.on_lost(archive);
         } else {
-            self.route.on_dial_failed(cx, is_last);
+            self.route.on_dial_failed(cx, archive);
         }
     }
 
@@ -312,142 +318,6 @@ impl Publisher {
         if !session.is_owed() {
             cx.wake_by(cx.now);
         }
-    }
-}
-
-/// What the archive says.
-impl Publisher {
-    pub fn on_welcome(&mut self, cx: &mut Cx, conn: ConnId, summary: Summary, has_room: bool) -> Handled {
-        let session = self.session_on(conn).ok_or(Refusal::Unexpected)?;
-        self.welcomed = session.on_welcome(has_room).ok_or(Refusal::Unexpected)?;
-        self.summary = summary;
-        // The TLS handshake was a challenge too, so what the archive declares needs no signature.
-        if let Some(open) = cx.conns.get(conn) {
-            self.on_answer(cx, open.peer, open.their_heads.clone().unwrap_or_default());
-        }
-        self.recount(cx);
-        Ok(())
-    }
-
-    pub fn on_frontier(&mut self, cx: &mut Cx, batch: Bytes) -> Handled {
-        let (lineage, outbox) = self.flights.lineage_mut().ok_or(Refusal::Unexpected)?;
-        lineage.on_frontier(cx, outbox, batch)
-    }
-
-    pub fn on_answers(
-        &mut self,
-        cx: &mut Cx,
-        conn: ConnId,
-        answers: Vec<BriefAnswer>,
-        is_last: bool,
-    ) -> Handled {
-        if answers.len() > WITNESSES + COPIES {
-            return Err(Refusal::TooMuch);
-        }
-        let Some((session, open)) = self.session_on(conn).zip(cx.conns.get(conn)) else { return Ok(()) };
-        let (nonce, declared) = (session.nonce(), open.their_heads.clone().unwrap_or_default());
-        // One that does not verify may be to an earlier challenge.
-        for (archive, heads) in
-            answers.into_iter().filter_map(|answer| answer.verify(nonce, &declared, cx.roster))
-        {
-            self.on_answer(cx, archive, heads);
-        }
-        if is_last {
-            self.witnesses.on_hearsay_over();
-        }
-        self.recount(cx);
-        Ok(())
-    }
-
-    fn on_answer(&mut self, cx: &Cx, archive: MachineId, heads: Heads) {
-        if cx.roster.has_caught_up_with(&heads) {
-            self.witnesses.on_heard(archive);
-        }
-        self.session.iter_mut().for_each(|session| session.on_answer(cx.roster, archive, heads.clone()));
-    }
-
-    pub fn on_resume(&mut self, conn: ConnId, contents: Contents, offset: u64) {
-        if let Some(session) = self.session_on(conn) {
-            session.on_resume(contents, offset);
-        }
-    }
-
-    pub fn on_progress(&mut self, conn: ConnId, received: u64) -> Handled {
-        if let Some(session) = self.session_on(conn) {
-            session.on_received(received);
-        }
-        Ok(())
-    }
-
-    pub fn on_queue(&mut self, conn: ConnId, length: u32) -> Handled {
-        if let Some(session) = self.session_on(conn) {
-            session.watch().on_queue(length);
-        }
-        Ok(())
-    }
-
-    /// The archive has fallen behind the others, and says so.
-    pub fn on_crowded(&mut self, cx: &mut Cx, conn: ConnId) -> Handled {
-        if self.session_on(conn).is_some() && !self.flights.has_half_sent_object() && self.route.may_move() {
-            self.doubt_archive(cx, Doubt::Slow);
-        }
-        Ok(())
-    }
-
-    pub fn on_decline(&mut self, cx: &mut Cx, conn: ConnId, takes_others: bool) -> Handled {
-        if self.session_on(conn).is_some() {
-            self.leave(cx, if takes_others { Setbacks::REFUSED } else { "it could not store a batch" });
-        }
-        Ok(())
-    }
-
-    pub fn on_lack(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchId) -> Handled {
-        let Some(session) = self.session.as_mut().filter(|it| it.conn() == conn) else { return Ok(()) };
-        session.forget_capsules();
-        if self.flights.send_again(batch) && !session.may_resend(batch) {
-            self.leave(cx, "it keeps losing a batch");
-        }
-        self.stir(cx);
-        Ok(())
-    }
-
-    pub fn on_receipts(&mut self, cx: &mut Cx, conn: ConnId, prefix: u64, receipts: Vec<Receipt>) -> Handled {
-        if receipts.len() > COPIES {
-            return Err(Refusal::TooMuch);
-        }
-        let (Some(open), Some(batch)) = (cx.conns.get(conn), self.flights.batch_with(prefix)) else {
-            return Ok(());
-        };
-        let (declared, mut verified) = (open.their_heads.clone().unwrap_or_default(), Vec::new());
-        for receipt in receipts {
-            match receipt.verify(batch, &declared, cx.roster) {
-                Some(receipt) => verified.push(receipt),
-                // An honest archive can pass on a receipt from one that we have just seen removed.
-                None => cx.count_refusal(open.peer, Refusal::BadStatement),
-            }
-        }
-        if let Some(session) = &mut self.session {
-            verified.iter().for_each(|receipt| session.expect_heads(cx.roster, receipt.heads()));
-        }
-        if let Some(received) = self.flights.add_receipts(cx, batch, verified) {
-            self.route.on_success();
-            self.setbacks = Setbacks::default();
-            self.session.iter_mut().for_each(|session| session.on_delivery(received));
-        }
-        self.stir(cx);
-        Ok(())
-    }
-
-    /// Whether the query with this number is ours.
-    pub fn awaits_reply(&self, conn: ConnId, number: u64) -> bool {
-        self.session.as_ref().is_some_and(|it| it.conn() == conn)
-            && self.flights.queries().any(|ours| ours == number)
-    }
-
-    pub fn on_reply(&mut self, cx: &mut Cx, number: u64, reply: Reply) -> Handled {
-        self.flights.on_reply(cx, number, reply);
-        self.stir(cx);
-        Ok(())
     }
 }
 
@@ -499,100 +369,6 @@ impl Publisher {
             }
         }
         self.stir(cx);
-    }
-
-    fn judge_archive(&mut self, cx: &mut Cx) {
-        let is_publishing = self.wants_to_publish(cx);
-        let Some(session) = &mut self.session else { return };
-        if !is_publishing {
-            session.watch().forgive();
-            self.route.on_idle();
-        } else if session.is_full() {
-            return self.leave(cx, "it is full");
-        }
-        let debt = session.debt(self.flights.debt(session.received()).filter(|_| is_publishing));
-        match session.judge(cx, debt, self.route.patience()) {
-            Verdict::Unchanged => {}
-            Verdict::Spoke => self.route.call_off_dials(cx),
-            Verdict::Doubted(doubt) => self.doubt_archive(cx, doubt),
-            // No rival has answered either, so it is the link that is down, and home stays home.
-            Verdict::Hopeless => cx.close(session.conn(), false),
-            Verdict::Overdue { debt, has_outworn_excuse } => {
-                if has_outworn_excuse {
-                    self.route.on_slow_archive();
-                }
-                self.on_overdue(cx, debt);
-            }
-        }
-    }
-
-    fn on_overdue(&mut self, cx: &mut Cx, debt: Debt) {
-        let Some(session) = &mut self.session else { return };
-        match debt {
-            // One copy is better than none. An archive that we left went to the back of the line, so if
-            // we are with it again, no other did better.
-            Debt::Roster if self.route.is_last_resort(session.archive()) && session.settle(cx) => {
-                self.recount(cx);
-            }
-            Debt::Roster => self.leave(cx, "it has not shown a fresh roster"),
-            // It could not get the batch from those that claim it, and nor could a further archive.
-            Debt::Receipts { .. } if self.flights.upload_unsigned(session.archive()) => self.stir(cx),
-            Debt::Receipts { .. } => self.leave(cx, "its receipts are overdue"),
-            Debt::Reply(_) => self.leave(cx, "it does not answer"),
-            // A slow archive cannot be told from a slow link, except by trying another now and then.
-            Debt::Bytes(_) => {
-                self.route.on_slow_archive();
-                self.doubt_archive(cx, Doubt::Slow);
-            }
-        }
-    }
-
-    fn doubt_archive(&mut self, cx: &mut Cx, doubt: Doubt) {
-        let Some(session) = &mut self.session else { return };
-        if cx.role == Role::Gateway {
-            session.watch().doubt(doubt);
-            self.route.dial_rivals(cx);
-        } else if cx.conns.archives().nth(1).is_some() {
-            // An analyst is connected to its rivals already.
-            self.leave(cx, "it is slow or silent");
-        }
-    }
-
-    /// The archive let us down. It goes to the back of the line.
-    fn leave(&mut self, cx: &mut Cx, why: &'static str) {
-        let Some(session) = &self.session else { return };
-        let archive = cx.roster.machine(session.archive()).map(|machine| machine.name.as_str());
-        tracing::info!(archive, why, "leaving an archive for another");
-        self.route.shun(session.archive());
-        self.setbacks.note(why);
-        cx.counters.archives_left += 1;
-        session.give_up(cx);
-    }
-
-    /// A gateway checks in now and then, and dials when it has no archive, or doubts the one that it has.
-    fn keep_in_touch(&mut self, cx: &mut Cx) {
-        let has_work = self.wants_to_publish(cx) && cx.roster.member(cx.me()).is_some();
-        if self
-            .session
-            .as_ref()
-            .is_some_and(|session| cx.is_due(session.next_visit()) || self.witnesses.is_due(cx))
-        {
-            self.probe(cx);
-        }
-        let Some(session) = &self.session else {
-            if self.route.is_visit_due(cx) || has_work {
-                self.route.dial(cx, Wanted::Home);
-            }
-            return;
-        };
-        self.witnesses.tick(cx, session.archive(), session.rtt(), has_work);
-        // The connection may be all that has died, and home has whatever was cut short.
-        let is_home_better = session.is_probing() || self.flights.has_half_sent_object();
-        match session.doubt(cx) {
-            None => {}
-            Some(Doubt::Slow) => self.route.dial(cx, Wanted::Another),
-            Some(Doubt::Silent(_)) => self.route.dial(cx, Wanted::Any { is_home_better }),
-        }
     }
 }
 

@@ -1,27 +1,24 @@
 //! Which archive a publisher uses, and when a gateway dials.
 //!
 //! The archives stand in a line: *home*, which is that of the last session, then the rest by affinity, and
-//! last those that let us down. A gateway dials down that line in *rounds*, without waiting for a dial to fail.
+//! last those that let us down. Among the rest, those at another site than home come first.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
+use super::dials::Dials;
 use super::watch::Patience;
 use crate::cx::Cx;
 use crate::limits::{COPIES, DIAL_STAGGER, GATEWAY_BACKOFF};
-use crate::news::News;
-use crate::peers::affinity;
+use crate::peers::{affinity, succession};
 use crate::{ConnId, Now};
 
 /// This many failures in a row are retried at once. They are what a storm looks like.
 const FREE_FAILURES: u32 = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
-/// Between the dials of a round, before we know the round trip, and at least.
-const FIRST_STAGGER: Duration = Duration::from_millis(1_000);
-const MIN_STAGGER: Duration = Duration::from_millis(100);
 /// How many archives in a row may send us elsewhere. They might all be behind.
 const MOVES: u32 = 2;
 const HOME_FILE: &str = "home";
@@ -50,14 +47,7 @@ pub(super) struct Route {
     /// Archives that we left for want of a fresh roster, since we last had one.
     unconvincing: BTreeSet<MachineId>,
 
-    /// Those that this round has still to dial.
-    round: VecDeque<MachineId>,
-    round_began: Now,
-    /// Those that were dialled since there last was no need to.
-    dialled: BTreeSet<MachineId>,
-    /// The round trip of the last session.
-    rtt: Option<Duration>,
-    next_dial: Now,
+    dials: Dials,
     next_visit: Now,
     next_nudge: Now,
 
@@ -91,23 +81,35 @@ impl Route {
     }
 
     /// Lower is better.
-    fn rank(&self, me: MachineId, archive: MachineId) -> impl Ord + use<> {
-        (self.home != Some(archive), self.shunned.iter().position(|&id| id == archive), affinity(me, archive))
+    fn rank(&self, cx: &Cx, archive: MachineId) -> impl Ord + use<> {
+        let place = match self.home.or(self.shunned.last().copied()) {
+            Some(last) => succession(cx.roster, cx.me(), last, archive),
+            None => (false, affinity(cx.me(), archive)),
+        };
+        let is_out = cx.roster.member(archive).is_none();
+        (is_out, self.home != Some(archive), self.shunned.iter().position(|&id| id == archive), place)
+    }
+
+    /// Whether an archive is home, or the standby to which home forwards a large object as it arrives.
+    fn may_have_start_of_upload(&self, cx: &Cx, archive: MachineId) -> bool {
+        let Some(home) = self.home.filter(|&home| home != archive) else { return true };
+        let others = cx.roster.archives().filter(|it| it.id != home && it.address.is_some());
+        others.map(|it| it.id).min_by_key(|&id| succession(cx.roster, cx.me(), home, id)) == Some(archive)
     }
 
     /// The best connected archive, which becomes home.
     pub fn choose(&mut self, cx: &mut Cx, has_half_sent_object: bool) -> Option<(ConnId, MachineId)> {
-        let (conn, open) = cx.conns.archives().min_by_key(|(_, open)| self.rank(cx.me(), open.peer))?;
+        let (conn, open) = cx.conns.archives().min_by_key(|(_, open)| self.rank(cx, open.peer))?;
         // If the link came back in the middle of a round, whoever answered first is not the right one.
-        let is_astray = has_half_sent_object && self.home.is_some_and(|home| home != open.peer);
+        let is_astray = has_half_sent_object && !self.may_have_start_of_upload(cx, open.peer);
         self.has_retried_home = cx.role == Role::Gateway && is_astray && !self.has_retried_home;
         if self.has_retried_home {
             cx.close(conn, false);
-            self.call_off_dials(cx);
             self.start_afresh(cx);
             return None;
         }
-        (self.home, self.rtt) = (Some(open.peer), Some(open.rtt));
+        self.home = Some(open.peer);
+        self.dials.set_rtt(open.rtt);
         self.call_off_dials(cx);
         Some((conn, open.peer))
     }
@@ -157,7 +159,7 @@ impl Route {
         self.moves = 0;
     }
 
-    pub fn on_session_ended(&mut self, cx: &Cx, was_owed: bool, next_visit: Now) {
+    pub fn on_session_ended(&mut self, cx: &mut Cx, was_owed: bool, next_visit: Now) {
         self.next_visit = if was_owed { cx.now } else { next_visit };
         if was_owed {
             self.back_off(cx, cx.now);
@@ -171,18 +173,21 @@ impl Route {
     pub fn on_outside_visit(&mut self, cx: &mut Cx, archive: MachineId) {
         self.shun(archive);
         if cx.roster.member(cx.me()).is_none() {
-            self.round.clear();
+            self.call_off_dials(cx);
             self.next_visit = cx.now + cx.config.sync_interval;
         } else if cx.roster.member(archive).is_some() {
             self.start_afresh(cx);
         }
     }
 
-    fn back_off(&mut self, cx: &Cx, from: Now) {
+    fn back_off(&mut self, cx: &mut Cx, from: Now) {
         self.failures = self.failures.saturating_add(1);
         let paid = self.failures.checked_sub(FREE_FAILURES);
         let backoff = paid.map_or(Duration::ZERO, |n| FIRST_BACKOFF * (1 << n.min(16)));
-        self.next_dial = from + backoff.min(GATEWAY_BACKOFF).min(cx.config.sync_interval.max(FIRST_BACKOFF));
+        self.dials.stop_until(
+            cx,
+            from + backoff.min(GATEWAY_BACKOFF).min(cx.config.sync_interval.max(FIRST_BACKOFF)),
+        );
     }
 }
 
@@ -204,53 +209,42 @@ impl Route {
     fn start_afresh(&mut self, cx: &mut Cx) {
         self.on_success();
         self.next_visit = cx.now;
-        self.dial_rivals(cx);
-    }
-
-    /// Lets a new round begin at once.
-    pub fn dial_rivals(&mut self, cx: &mut Cx) {
-        self.round.clear();
-        self.next_dial = cx.now;
+        self.call_off_dials(cx);
         cx.wake_by(cx.now);
     }
 
+    /// Ends the round. Another may begin at once.
     pub fn call_off_dials(&mut self, cx: &mut Cx) {
-        self.round.clear();
-        std::mem::take(&mut self.dialled).into_iter().for_each(|archive| cx.tell(News::CancelDial(archive)));
+        self.dials.stop_until(cx, cx.now);
     }
 
-    pub fn on_dial_failed(&mut self, cx: &Cx, is_last: bool) {
-        if !self.round.is_empty() {
-            self.next_dial = cx.now;
-        } else if is_last {
+    pub fn on_dial_answered(&mut self, cx: &mut Cx, archive: MachineId) {
+        self.dials.on_answered(cx, archive);
+    }
+
+    pub fn on_dial_failed(&mut self, cx: &mut Cx, archive: MachineId) {
+        if self.dials.on_failed(cx, archive) {
             self.back_off(cx, cx.now + FIRST_BACKOFF);
         }
     }
 
     /// Dials the next archive of the round, if it is time.
     pub fn dial(&mut self, cx: &mut Cx, wanted: Wanted) {
-        if !cx.is_due(self.next_dial) {
+        if !self.dials.is_due(cx) {
             return;
         }
-        if self.round.is_empty() {
-            (self.round, self.round_began) = (self.plan_round(cx, wanted), cx.now);
+        if self.dials.needs_round() {
+            let round = self.plan_round(cx, wanted);
+            self.dials.begin_round(cx, round);
         }
-        // A dial that is called off early has cost only a packet or two, so the next does not wait for
-        // it to fail. But the longer nobody answers, the likelier it is that the link is down.
-        let stagger = self.rtt.map_or(FIRST_STAGGER, |rtt| rtt * 5 / 4 + MIN_STAGGER);
-        self.next_dial = cx.now + stagger.max(DIAL_STAGGER.min((cx.now - self.round_began) / 4));
-        cx.wake_by(self.next_dial);
-        if let Some(archive) = self.round.pop_front() {
-            self.dialled.insert(archive);
-            cx.tell(News::Dial(archive));
-        }
+        self.dials.dial_next(cx, !matches!(wanted, Wanted::Home) || self.failures > 0);
     }
 
     /// Archives that are out come last. They are there for their records, so that no split is permanent.
-    fn plan_round(&self, cx: &mut Cx, wanted: Wanted) -> VecDeque<MachineId> {
+    fn plan_round(&self, cx: &mut Cx, wanted: Wanted) -> Vec<MachineId> {
         let dialable = cx.roster.machines().filter(|it| it.role == Role::Archive && it.address.is_some());
         let mut archives: Vec<_> = dialable.map(|archive| archive.id).collect();
-        archives.sort_by_cached_key(|&id| (cx.roster.member(id).is_none(), self.rank(cx.me(), id)));
+        archives.sort_by_cached_key(|&id| self.rank(cx, id));
         // Only the first few have our latest batches. The rest go by chance, which no thief can grind keys for.
         let untried = archives
             .iter()
@@ -272,6 +266,6 @@ impl Route {
                 }
             }
         }
-        archives.into()
+        archives
     }
 }

@@ -19,6 +19,9 @@ use crate::peers::Conn;
 
 /// Allowed for hashing, relaying and syncing a large object, on top of [`RECEIPTS_DUE`].
 const ARCHIVE_BYTES_PER_MS: u64 = 500;
+/// How late a word may be. There is no room for a lost packet: its second try is back before a rival's
+/// handshake is done, and by then the doubt has cost only a few small packets.
+const WORD_SLACK: Duration = Duration::from_millis(400);
 /// A crawl is judged over this long.
 const CRAWL_WINDOW: Duration = Duration::from_secs(60);
 /// Slower than any link that we expect. It is there for an archive that drips on purpose.
@@ -26,7 +29,7 @@ const CRAWL_BYTES_PER_S: u64 = 100;
 
 /// How often we want word from the archive. Each costs two packets, which counts on a slow radio.
 pub(super) fn progress_interval(rtt: Duration) -> Duration {
-    (3 * rtt).clamp(PROGRESS, 4 * PROGRESS)
+    (2 * rtt).clamp(PROGRESS, 4 * PROGRESS)
 }
 
 /// What we are waiting for. Its time runs for as long as it stays the same.
@@ -156,7 +159,11 @@ impl Watch {
         let allowed = match self.prompt {
             _ if cx.role != Role::Gateway => open.patience(),
             Some((_, allowed)) => allowed,
-            None => progress_interval(open.rtt) + PROGRESS / 2 + open.rtt * 3 / 2,
+            // An archive that has been quiet for an interval speaks as soon as it has our first bytes.
+            None => {
+                let until_next_word = (open.heard_at + progress_interval(open.rtt)).saturating_sub(since);
+                until_next_word.max(open.rtt) + open.rtt / 3 + WORD_SLACK
+            }
         };
         match self.doubt {
             None if cx.is_due(since + allowed * patience.answers) => {

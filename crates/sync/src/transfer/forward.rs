@@ -11,7 +11,7 @@ use super::staging::{Place, Staged};
 use super::{ResumePoint, Transfer};
 use crate::cx::Cx;
 use crate::limits::{DATA_FRAME_BYTES, LANE_BATCHES};
-use crate::peers::{Peer, affinity};
+use crate::peers::{Peer, succession};
 use crate::refusal::Handled;
 use crate::wire::{self, Contents, Lane, Message};
 use crate::{ConnId, Refusal};
@@ -24,7 +24,10 @@ impl Transfer {
     /// A publisher's large object has grown from `before` bytes to `after`.
     pub(super) fn forward_soon(&mut self, cx: &mut Cx, publisher: Peer, before: u64, after: u64) {
         let earned = (after / TURN_BYTES - before / TURN_BYTES) as usize;
-        let standby = || cx.conns.archives().min_by_key(|(_, conn)| affinity(publisher.id, conn.peer));
+        let listens = |archive| cx.roster.member(archive).is_some_and(|it| it.address.is_some());
+        let dialable = cx.conns.archives().filter(|(_, conn)| listens(conn.peer));
+        let standby =
+            || dialable.min_by_key(|(_, conn)| succession(cx.roster, publisher.id, cx.me(), conn.peer));
         if earned > 0
             && let Some((standby, _)) = standby()
         {

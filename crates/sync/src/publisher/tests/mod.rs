@@ -13,7 +13,7 @@ use super::*;
 use crate::job::Outcome;
 use crate::kit::{self, ADMIN, ARCHIVES, GATEWAYS, Kit};
 use crate::statement::{VerifiedReceipt, prefix};
-use crate::wire::{Frame, Message};
+use crate::wire::{Contents, Frame, Message, Reply};
 use crate::{Answer, Event, Nonce};
 
 const ME: &str = GATEWAYS[0];

@@ -1,0 +1,107 @@
+//! A gateway's dials. It goes down a list of archives in a *round*, without waiting for a dial to fail.
+//!
+//! A dial that is called off before its handshake has cost two or three small packets, and a handshake costs
+//! a kilobyte. So once a host answers, the other dials are called off, and it gets a round trip to itself.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+
+use crate::Now;
+use crate::cx::Cx;
+use crate::limits::DIAL_STAGGER;
+use crate::news::News;
+
+/// Between dials, before we know the round trip.
+const FIRST_STAGGER: Duration = Duration::from_secs(1);
+/// Allowed for a host to answer, on top of the round trip.
+const SLACK: Duration = Duration::from_millis(100);
+/// An archive is not dialled again while a dial to it is younger than this, which no round trip is.
+const REDIAL_AFTER: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Dials {
+    /// Those that this round has still to dial.
+    round: VecDeque<MachineId>,
+    round_began: Now,
+    pending: BTreeMap<MachineId, Dial>,
+    next_at: Now,
+    /// The round trip of the last session.
+    rtt: Option<Duration>,
+}
+
+#[derive(Clone, Copy)]
+struct Dial {
+    began: Now,
+    is_answered: bool,
+}
+
+impl Dials {
+    pub fn set_rtt(&mut self, rtt: Duration) {
+        self.rtt = Some(rtt);
+    }
+
+    /// Calls off all that are under way. The next round may begin at `at`.
+    pub fn stop_until(&mut self, cx: &mut Cx, at: Now) {
+        self.round.clear();
+        std::mem::take(&mut self.pending).into_keys().for_each(|archive| cx.tell(News::CancelDial(archive)));
+        self.next_at = at;
+    }
+
+    pub fn is_due(&self, cx: &mut Cx) -> bool {
+        cx.is_due(self.next_at)
+    }
+
+    pub fn needs_round(&self) -> bool {
+        self.round.is_empty()
+    }
+
+    pub fn begin_round(&mut self, cx: &Cx, archives: Vec<MachineId>) {
+        // Rounds that follow each other unanswered are one long round.
+        let began = if self.pending.is_empty() { cx.now } else { self.round_began };
+        (self.round, self.round_began) = (archives.into(), began);
+    }
+
+    /// Dials the next archive. After trouble, others may have failed too, so several go in one round trip.
+    pub fn dial_next(&mut self, cx: &mut Cx, is_after_trouble: bool) {
+        let is_hurried = is_after_trouble || !self.pending.is_empty();
+        let stagger =
+            self.rtt.map_or(FIRST_STAGGER, |rtt| SLACK + if is_hurried { rtt / 3 } else { rtt * 5 / 4 });
+        // The longer nobody answers, the likelier it is that the link is down.
+        self.next_at = cx.now + stagger.max(DIAL_STAGGER.min((cx.now - self.round_began) / 4));
+        cx.wake_by(self.next_at);
+        while let Some(archive) = self.round.pop_front() {
+            if self.pending.get(&archive).is_none_or(|dial| cx.now >= dial.began + REDIAL_AFTER) {
+                self.pending.insert(archive, Dial { began: cx.now, is_answered: false });
+                return cx.tell(News::Dial(archive));
+            }
+        }
+    }
+
+    /// A host has answered. Its process may be frozen all the same, so later dials keep their turns.
+    pub fn on_answered(&mut self, cx: &mut Cx, archive: MachineId) {
+        let Some(dial) = self.pending.get_mut(&archive) else { return };
+        dial.is_answered = true;
+        let began = dial.began;
+        let mut unanswered: Vec<_> = self.pending.extract_if(.., |_, dial| !dial.is_answered).collect();
+        unanswered.sort_by_key(|(_, dial)| dial.began);
+        for (other, dial) in unanswered.into_iter().rev() {
+            cx.tell(News::CancelDial(other));
+            if dial.began >= began {
+                self.round.push_front(other);
+            }
+        }
+        self.next_at = cx.now + (cx.now - began) * 5 / 4 + SLACK;
+        cx.wake_by(self.next_at);
+    }
+
+    /// Says whether that was the end of the round.
+    pub fn on_failed(&mut self, cx: &Cx, archive: MachineId) -> bool {
+        self.pending.remove(&archive);
+        if !self.round.is_empty() {
+            self.next_at = cx.now;
+        }
+        self.round.is_empty() && self.pending.is_empty()
+    }
+}

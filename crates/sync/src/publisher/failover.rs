@@ -1,0 +1,106 @@
+//! Acting on what `watch` finds: waiting, dialling a rival, or leaving.
+
+use blindmesh_roster::Role;
+
+use super::Publisher;
+use super::route::Wanted;
+use super::watch::{Debt, Doubt, Verdict};
+use crate::cx::Cx;
+
+impl Publisher {
+    pub(super) fn judge_archive(&mut self, cx: &mut Cx) {
+        let is_publishing = self.wants_to_publish(cx);
+        let Some(session) = &mut self.session else { return };
+        if !is_publishing {
+            session.watch().forgive();
+            self.route.on_idle();
+        } else if session.is_full() {
+            return self.leave(cx, "it is full");
+        }
+        let debt = session.debt(self.flights.debt(session.received()).filter(|_| is_publishing));
+        match session.judge(cx, debt, self.route.patience()) {
+            Verdict::Unchanged => {}
+            Verdict::Spoke => self.route.call_off_dials(cx),
+            Verdict::Doubted(doubt) => self.doubt_archive(cx, doubt),
+            // No rival has answered either, so it is the link that is down, and home stays home.
+            Verdict::Hopeless => cx.close(session.conn(), false),
+            Verdict::Overdue { debt, has_outworn_excuse } => {
+                if has_outworn_excuse {
+                    self.route.on_slow_archive();
+                }
+                self.on_overdue(cx, debt);
+            }
+        }
+    }
+
+    fn on_overdue(&mut self, cx: &mut Cx, debt: Debt) {
+        let Some(session) = &mut self.session else { return };
+        match debt {
+            // One copy is better than none. An archive that we left went to the back of the line, so if
+            // we are with it again, no other did better.
+            Debt::Roster if self.route.is_last_resort(session.archive()) && session.settle(cx) => {
+                self.recount(cx);
+            }
+            Debt::Roster => self.leave(cx, "it has not shown a fresh roster"),
+            // It could not get the batch from those that claim it, and nor could a further archive.
+            Debt::Receipts { .. } if self.flights.upload_unsigned(session.archive()) => self.stir(cx),
+            Debt::Receipts { .. } => self.leave(cx, "its receipts are overdue"),
+            Debt::Reply(_) => self.leave(cx, "it does not answer"),
+            // A slow archive cannot be told from a slow link, except by trying another now and then.
+            Debt::Bytes(_) => {
+                self.route.on_slow_archive();
+                self.doubt_archive(cx, Doubt::Slow);
+            }
+        }
+    }
+
+    pub(super) fn doubt_archive(&mut self, cx: &mut Cx, doubt: Doubt) {
+        let Some(session) = &mut self.session else { return };
+        if cx.role == Role::Gateway {
+            tracing::debug!(?doubt, "dialling a rival");
+            session.watch().doubt(doubt);
+            self.route.call_off_dials(cx);
+            cx.wake_by(cx.now);
+        } else if cx.conns.archives().nth(1).is_some() {
+            // An analyst is connected to its rivals already.
+            self.leave(cx, "it is slow or silent");
+        }
+    }
+
+    /// The archive let us down. It goes to the back of the line.
+    pub(super) fn leave(&mut self, cx: &mut Cx, why: &'static str) {
+        let Some(session) = &self.session else { return };
+        let archive = cx.roster.machine(session.archive()).map(|machine| machine.name.as_str());
+        tracing::info!(archive, why, "leaving an archive for another");
+        self.route.shun(session.archive());
+        self.setbacks.note(why);
+        cx.counters.archives_left += 1;
+        session.give_up(cx);
+    }
+
+    /// A gateway checks in now and then, and dials when it has no archive, or doubts the one that it has.
+    pub(super) fn keep_in_touch(&mut self, cx: &mut Cx) {
+        let has_work = self.wants_to_publish(cx) && cx.roster.member(cx.me()).is_some();
+        if self
+            .session
+            .as_ref()
+            .is_some_and(|session| cx.is_due(session.next_visit()) || self.witnesses.is_due(cx))
+        {
+            self.probe(cx);
+        }
+        let Some(session) = &self.session else {
+            if self.route.is_visit_due(cx) || has_work {
+                self.route.dial(cx, Wanted::Home);
+            }
+            return;
+        };
+        self.witnesses.tick(cx, session.archive(), session.rtt(), has_work);
+        // The connection may be all that has died, and home has whatever was cut short.
+        let is_home_better = session.is_probing() || self.flights.has_half_sent_object();
+        match session.doubt(cx) {
+            None => {}
+            Some(Doubt::Slow) => self.route.dial(cx, Wanted::Another),
+            Some(Doubt::Silent(_)) => self.route.dial(cx, Wanted::Any { is_home_better }),
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! What the archive says to a publisher.
+
+use blindmesh_seal::{BatchId, Heads, MachineId};
+use bytes::Bytes;
+
+use super::Publisher;
+use super::watch::Doubt;
+use crate::alerts::Setbacks;
+use crate::cx::Cx;
+use crate::limits::{COPIES, WITNESSES};
+use crate::refusal::Handled;
+use crate::wire::{Contents, Reply, Summary};
+use crate::{BriefAnswer, ConnId, Receipt, Refusal};
+
+impl Publisher {
+    pub fn on_welcome(&mut self, cx: &mut Cx, conn: ConnId, summary: Summary, has_room: bool) -> Handled {
+        let session = self.session_on(conn).ok_or(Refusal::Unexpected)?;
+        self.welcomed = session.on_welcome(has_room).ok_or(Refusal::Unexpected)?;
+        self.summary = summary;
+        // The TLS handshake was a challenge too, so what the archive declares needs no signature.
+        if let Some(open) = cx.conns.get(conn) {
+            self.on_answer(cx, open.peer, open.their_heads.clone().unwrap_or_default());
+        }
+        self.recount(cx);
+        Ok(())
+    }
+
+    pub fn on_frontier(&mut self, cx: &mut Cx, batch: Bytes) -> Handled {
+        let (lineage, outbox) = self.flights.lineage_mut().ok_or(Refusal::Unexpected)?;
+        lineage.on_frontier(cx, outbox, batch)
+    }
+
+    pub fn on_answers(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        answers: Vec<BriefAnswer>,
+        is_last: bool,
+    ) -> Handled {
+        if answers.len() > WITNESSES + COPIES {
+            return Err(Refusal::TooMuch);
+        }
+        let Some((session, open)) = self.session_on(conn).zip(cx.conns.get(conn)) else { return Ok(()) };
+        let (nonce, declared) = (session.nonce(), open.their_heads.clone().unwrap_or_default());
+        // One that does not verify may be to an earlier challenge.
+        for (archive, heads) in
+            answers.into_iter().filter_map(|answer| answer.verify(nonce, &declared, cx.roster))
+        {
+            self.on_answer(cx, archive, heads);
+        }
+        if is_last {
+            self.witnesses.on_hearsay_over();
+        }
+        self.recount(cx);
+        Ok(())
+    }
+
+    fn on_answer(&mut self, cx: &Cx, archive: MachineId, heads: Heads) {
+        if cx.roster.has_caught_up_with(&heads) {
+            self.witnesses.on_heard(archive);
+        }
+        self.session.iter_mut().for_each(|session| session.on_answer(cx.roster, archive, heads.clone()));
+    }
+
+    pub fn on_resume(&mut self, conn: ConnId, contents: Contents, offset: u64) {
+        if let Some(session) = self.session_on(conn) {
+            session.on_resume(contents, offset);
+        }
+    }
+
+    pub fn on_progress(&mut self, conn: ConnId, received: u64) -> Handled {
+        if let Some(session) = self.session_on(conn) {
+            session.on_received(received);
+        }
+        Ok(())
+    }
+
+    pub fn on_queue(&mut self, conn: ConnId, length: u32) -> Handled {
+        if let Some(session) = self.session_on(conn) {
+            session.watch().on_queue(length);
+        }
+        Ok(())
+    }
+
+    /// The archive has fallen behind the others, and says so.
+    pub fn on_crowded(&mut self, cx: &mut Cx, conn: ConnId) -> Handled {
+        if self.session_on(conn).is_some() && !self.flights.has_half_sent_object() && self.route.may_move() {
+            self.doubt_archive(cx, Doubt::Slow);
+        }
+        Ok(())
+    }
+
+    pub fn on_decline(&mut self, cx: &mut Cx, conn: ConnId, takes_others: bool) -> Handled {
+        if self.session_on(conn).is_some() {
+            self.leave(cx, if takes_others { Setbacks::REFUSED } else { "it could not store a batch" });
+        }
+        Ok(())
+    }
+
+    pub fn on_lack(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchId) -> Handled {
+        let Some(session) = self.session.as_mut().filter(|it| it.conn() == conn) else { return Ok(()) };
+        session.forget_capsules();
+        if self.flights.send_again(batch) && !session.may_resend(batch) {
+            self.leave(cx, "it keeps losing a batch");
+        }
+        self.stir(cx);
+        Ok(())
+    }
+
+    pub fn on_receipts(&mut self, cx: &mut Cx, conn: ConnId, prefix: u64, receipts: Vec<Receipt>) -> Handled {
+        if receipts.len() > COPIES {
+            return Err(Refusal::TooMuch);
+        }
+        let (Some(open), Some(batch)) = (cx.conns.get(conn), self.flights.batch_with(prefix)) else {
+            return Ok(());
+        };
+        let (declared, mut verified) = (open.their_heads.clone().unwrap_or_default(), Vec::new());
+        for receipt in receipts {
+            match receipt.verify(batch, &declared, cx.roster) {
+                Some(receipt) => verified.push(receipt),
+                // An honest archive can pass on a receipt from one that we have just seen removed.
+                None => cx.count_refusal(open.peer, Refusal::BadStatement),
+            }
+        }
+        if let Some(session) = &mut self.session {
+            verified.iter().for_each(|receipt| session.expect_heads(cx.roster, receipt.heads()));
+        }
+        if let Some(received) = self.flights.add_receipts(cx, batch, verified) {
+            self.route.on_success();
+            self.setbacks = Setbacks::default();
+            self.session.iter_mut().for_each(|session| session.on_delivery(received));
+        }
+        self.stir(cx);
+        Ok(())
+    }
+
+    /// Whether the query with this number is ours.
+    pub fn awaits_reply(&self, conn: ConnId, number: u64) -> bool {
+        self.session.as_ref().is_some_and(|it| it.conn() == conn)
+            && self.flights.queries().any(|ours| ours == number)
+    }
+
+    pub fn on_reply(&mut self, cx: &mut Cx, number: u64, reply: Reply) -> Handled {
+        self.flights.on_reply(cx, number, reply);
+        self.stir(cx);
+        Ok(())
+    }
+}
