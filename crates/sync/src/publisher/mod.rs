@@ -274,6 +274,7 @@ impl Publisher {
             && let Some((conn, archive)) = self.route.choose(cx, self.flights.has_half_sent_object())
         {
             self.flights.reopen();
+            self.witnesses.on_new_session();
             self.session = Some(Session::new(cx, conn, archive, self.flights.landed().capsules()));
             self.visit_unless_since(cx, 0);
         }
@@ -339,7 +340,7 @@ impl Publisher {
     /// Checks in, unless a visit that was made after `number` awaits its welcome.
     fn visit_unless_since(&mut self, cx: &mut Cx, number: u64) {
         if self.session.as_ref().is_some_and(|session| !session.is_visiting_since(number)) {
-            let (report, witnesses) = (self.report(cx), self.witnesses.begin(cx));
+            let (report, witnesses) = (self.report(cx), self.witnesses.take_unasked(cx));
             if let Some(session) = &mut self.session {
                 session.visit(cx, self.flights.lineage().tip(), report, witnesses);
             }

@@ -48,11 +48,18 @@ struct Rota {
 /// One sync's witnesses.
 struct Round {
     began_at: Now,
-    /// Our archive has passed on all the answers that it is going to.
-    is_hearsay_over: bool,
+    hearsay: Hearsay,
     unheard: BTreeSet<MachineId>,
     /// Those that we have dialled ourselves, and when.
     dialled: BTreeMap<MachineId, Now>,
+}
+
+/// How far our archive has come with passing on their answers.
+#[derive(PartialEq, Eq)]
+enum Hearsay {
+    Unasked,
+    Awaited,
+    Over,
 }
 
 impl Witnesses {
@@ -76,19 +83,32 @@ impl Witnesses {
         self.round.is_none() && !self.is_due
     }
 
-    /// Begins a round if one is due. Gives the members whose answers are wanted, or `None` if it is not.
-    pub fn begin(&mut self, cx: &mut Cx) -> Option<Vec<MachineId>> {
-        self.is_due(cx).then_some(())?;
+    /// The members whose answers the next visit should ask for, if any.
+    pub fn take_unasked(&mut self, cx: &mut Cx) -> Option<Vec<MachineId>> {
+        if self.is_due(cx) {
+            self.begin(cx);
+        }
+        let round = self.round.as_mut().filter(|round| round.hearsay == Hearsay::Unasked)?;
+        round.hearsay = Hearsay::Awaited;
+        Some(round.unheard.iter().copied().filter(|&id| cx.roster.member(id).is_some()).collect())
+    }
+
+    /// What the last archive was asked may never have reached it.
+    pub fn on_new_session(&mut self) {
+        if let Some(round) = &mut self.round {
+            round.hearsay = Hearsay::Unasked;
+        }
+    }
+
+    fn begin(&mut self, cx: &mut Cx) {
         (self.is_due, self.next_due) = (false, cx.now + cx.config.sync_interval);
         self.rota.enrol(cx.roster);
         let mut unheard: BTreeSet<_> = self.rota.on_duty(cx.roster).collect();
         // A gateway that returns to one image at each boot never leaves its first turn.
         let members: Vec<_> = cx.roster.archives().filter(|archive| archive.address.is_some()).collect();
         unheard.extend(members.get(cx.random_below(members.len() as u64) as usize).map(|archive| archive.id));
-        let named = unheard.iter().copied().filter(|&id| cx.roster.member(id).is_some()).collect();
-        self.round =
-            Some(Round { began_at: cx.now, is_hearsay_over: false, unheard, dialled: BTreeMap::new() });
-        Some(named)
+        let hearsay = Hearsay::Unasked;
+        self.round = Some(Round { began_at: cx.now, hearsay, unheard, dialled: BTreeMap::new() });
     }
 
     /// We have the records behind the heads that this archive has just signed, or declared to us.
@@ -100,7 +120,7 @@ impl Witnesses {
 
     pub fn on_hearsay_over(&mut self) {
         if let Some(round) = &mut self.round {
-            round.is_hearsay_over = true;
+            round.hearsay = Hearsay::Over;
         }
     }
 
@@ -119,10 +139,11 @@ impl Witnesses {
     pub fn tick(&mut self, cx: &mut Cx, home: MachineId, rtt: Duration, is_uploading: bool) {
         let Some(round) = &mut self.round else { return };
         round.end_finished_visits(cx, home, rtt);
-        if round.is_hearsay_over && !is_uploading || cx.is_due(round.began_at + HEARSAY_WAIT) {
+        if round.hearsay == Hearsay::Over && !is_uploading || cx.is_due(round.began_at + HEARSAY_WAIT) {
             while round.dialled.len() < DIALS_AT_ONCE
                 && let Some(witness) = round.unheard.pop_first()
             {
+                tracing::debug!(%witness, "dialling a witness");
                 round.dialled.insert(witness, cx.now);
                 cx.tell(News::Dial(witness));
             }

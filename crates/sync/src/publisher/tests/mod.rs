@@ -13,7 +13,7 @@ use super::*;
 use crate::job::Outcome;
 use crate::kit::{self, ADMIN, ARCHIVES, GATEWAYS, Kit};
 use crate::statement::{VerifiedReceipt, prefix};
-use crate::wire::{Contents, Frame, Message, Reply};
+use crate::wire::{Challenge, Contents, Frame, Message, Reply};
 use crate::{Answer, Event, Nonce};
 
 const ME: &str = GATEWAYS[0];
@@ -78,12 +78,17 @@ impl Gateway {
         id
     }
 
-    /// Opens a session, and gives its challenge.
+    /// Opens a session, and gives the nonce of its challenge.
     fn connect(&mut self, archive: &str) -> (ConnId, Nonce) {
+        let (conn, challenge) = self.challenge(archive);
+        (conn, challenge.nonce)
+    }
+
+    fn challenge(&mut self, archive: &str) -> (ConnId, Challenge) {
         let conn = self.kit.connect(archive);
         self.publisher.begin_session(&mut self.kit.cx());
         let challenge = |sent| if let Message::Visit { challenge, .. } = sent { challenge } else { None };
-        (conn, self.kit.sent(conn).into_iter().find_map(challenge).unwrap().nonce)
+        (conn, self.kit.sent(conn).into_iter().find_map(challenge).unwrap())
     }
 
     fn answer(&mut self, conn: ConnId, nonce: Nonce, archives: &[&str]) {

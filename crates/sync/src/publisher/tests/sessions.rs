@@ -178,3 +178,12 @@ fn witnesses_whose_answers_come_are_not_dialled() {
         assert_eq!(dials(&gateway.wait(60 * SECOND, None)), []);
     }
 }
+
+#[test]
+fn witnesses_that_were_named_on_a_dead_connection_are_named_again_on_the_next() {
+    let mut gateway = Gateway::new();
+    let (conn, lost) = gateway.challenge(ARCHIVES[0]);
+    gateway.hang_up(conn);
+    let (_, again) = gateway.challenge(ARCHIVES[1]);
+    assert!(!lost.witnesses.is_empty() && again.witnesses == lost.witnesses);
+}
