@@ -77,7 +77,7 @@ impl Options {
             return Err(Error::BudgetWhileKeeping);
         }
         Ok(store::Options {
-            keep_reader_seals: self.config(role).keeps_reader_seals(role),
+            keep_reader_seals: role == Role::Archive,
             budget_bytes: self.disk_budget_bytes,
             index: IndexLocation::File(folder.data_dir().join("index.db")),
             // A gateway has no thread to spare, and nobody waits for its commits.

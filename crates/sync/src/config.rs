@@ -39,12 +39,6 @@ pub struct Config {
 }
 
 impl Config {
-    /// Whether the store should keep capsules' reader seals. An archive must. A gateway keeps its own,
-    /// so that it can mend an archive, but not if it keeps everything: it would never erase the others'.
-    pub fn keeps_reader_seals(&self, role: Role) -> bool {
-        role == Role::Archive || role == Role::Gateway && self.keep != Keep::All
-    }
-
     /// The defaults for a role.
     pub fn for_role(role: Role) -> Self {
         const DAY: Duration = Duration::from_secs(24 * 3600);

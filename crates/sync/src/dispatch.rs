@@ -63,13 +63,9 @@ impl Engine {
         let (from_archive, to_archive) = (sender == Role::Archive, self.role == Role::Archive);
         let no_gateway = sender != Role::Gateway && self.role != Role::Gateway;
         match message {
-            Offer { lane, contents, offset, producer } => self.transfer.on_offer(
-                cx!(self),
-                peer,
-                lane,
-                contents,
-                ResumePoint { offset, owner: producer },
-            ),
+            Offer { lane, contents, offset, producer } => {
+                self.on_offer(peer, lane, contents, ResumePoint { offset, owner: producer })
+            }
             Abort(lane) => self.transfer.on_abort(conn, lane),
             Capsule(keyed) => self.transfer.on_capsule(cx!(self), conn, keyed),
             Resume { contents, offset, owner } => {
@@ -171,6 +167,7 @@ impl Engine {
                 self.publisher.on_reply(cx!(self), number, reply)
             }
             Reply { number, reply } if from_archive => self.queries.on_reply(cx!(self), conn, number, reply),
+            Notes(message) if no_gateway && !self.admits_notes(peer, &message) => Ok(()),
             Notes(message) if no_gateway => self.keys.on_message(cx!(self), peer, message),
             _ => Err(Refusal::Unexpected),
         }

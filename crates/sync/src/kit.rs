@@ -82,7 +82,7 @@ impl Kit {
     pub fn new(me: &str) -> Self {
         let role = ROSTER.member(id(me)).expect("a member's name").role;
         let (config, disk) = (Config::for_role(role), MemDisk::new());
-        let options = Options { keep_reader_seals: config.keeps_reader_seals(role), ..Options::default() };
+        let options = Options { keep_reader_seals: role == Role::Archive, ..Options::default() };
         let mut out = Outputs::default();
         out.sleep_until(Now::MAX);
         Self {

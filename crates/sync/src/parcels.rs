@@ -1,5 +1,6 @@
 //! The engine's routes for a parcel: from `transfer`, past the parts that have a say, to the holder.
 
+use blindmesh_roster::Role;
 use blindmesh_seal::Batch;
 use blindmesh_store::Run;
 
@@ -7,9 +8,9 @@ use crate::cx::cx;
 use crate::limits::RUNS_PER_PRODUCER;
 use crate::peers::Peer;
 use crate::refusal::Handled;
-use crate::transfer::{Stored, VerifiedParcel};
+use crate::transfer::{ResumePoint, Stored, VerifiedParcel};
 use crate::wire::Challenge;
-use crate::wire::Lane;
+use crate::wire::{Contents, Lane, NoteMessage};
 use crate::{ConnId, Engine, Now};
 
 /// Borrows what the holder reads of the other parts.
@@ -48,6 +49,32 @@ impl Engine {
         self.on_warmed();
     }
 
+    /// A large object is written to the disk as it comes, so its publisher's allowance is asked first.
+    pub(crate) fn on_offer(
+        &mut self,
+        sender: Peer,
+        lane: Lane,
+        contents: Contents,
+        from: ResumePoint,
+    ) -> Handled {
+        if let Contents::Large { id, size } = contents
+            && lane != Lane::Bulk
+            && !sender.is_archive()
+            && !self.follower.has_room_for_upload(cx!(self), sender.id, id, size)
+        {
+            self.close(sender.conn, true);
+            return Ok(());
+        }
+        self.transfer.on_offer(cx!(self), sender, lane, contents, from)
+    }
+
+    /// Whether an analyst's notes are within its allowance. Any others are dropped, and asked for again later.
+    pub(crate) fn admits_notes(&mut self, sender: Peer, message: &NoteMessage) -> bool {
+        let (NoteMessage::Push(notes) | NoteMessage::Give { notes, .. }) = message else { return true };
+        let bytes = notes.iter().map(|note| note.len() as u64).sum();
+        sender.is_archive() || self.follower.admits_bytes(cx!(self), sender.id, bytes)
+    }
+
     pub(crate) fn on_verified_parcel(&mut self, verified: VerifiedParcel) -> Handled {
         let mut parcel = self.transfer.on_verified(cx!(self), verified)?;
         if !self.will_take(parcel.batch()) {
@@ -55,6 +82,9 @@ impl Engine {
             return Ok(());
         }
         for (capsule, rewraps) in parcel.take_capsules() {
+            if self.role == Role::Archive && self.is_caught_up() && !self.store.has_capsule(&capsule.id()) {
+                self.follower.charge(capsule.producer(), capsule.to_bytes().len() as u64);
+            }
             self.keys.take_capsule(cx!(self), &capsule, rewraps)?;
         }
         self.transfer.accept(cx!(self), parcel);
@@ -96,7 +126,8 @@ impl Engine {
     pub(crate) fn welcome_visitors(&mut self) {
         if self.holder.greet(cx!(self), holder_view!(self)) {
             let summary = self.snapshot().summary();
-            self.holder.welcome(cx!(self), summary);
+            let over_allowance = self.follower.over_allowance(cx!(self));
+            self.holder.welcome(cx!(self), summary, &over_allowance);
         }
     }
 }

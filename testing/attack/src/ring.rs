@@ -90,7 +90,7 @@ impl Ring {
         let (mut config, disk) = (Config::for_role(role), Arc::new(MemDisk::new()));
         configure(&mut config);
         self.disks.insert(who, MemDisk::clone(&disk));
-        let options = Options { keep_reader_seals: config.keeps_reader_seals(role), ..Options::default() };
+        let options = Options { keep_reader_seals: role == Role::Archive, ..Options::default() };
         let store = Store::open(disk.clone(), mesh, options).unwrap();
         if role != Role::Archive {
             self.outboxes.insert(who, Arc::new(Outbox::open(disk, mesh, &mut self.entropy).unwrap()));

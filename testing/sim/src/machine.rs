@@ -90,7 +90,7 @@ impl Machine {
     pub fn start(&mut self, now: Now, dice: &mut Rng) -> blindmesh_store::Result<()> {
         let (disk, mesh) = (Arc::new(self.disk.clone()), self.signer.mesh());
         let options = Options {
-            keep_reader_seals: self.config.keeps_reader_seals(self.role),
+            keep_reader_seals: self.role == Role::Archive,
             segment_bytes: 256 << 10,
             reserve_bytes: 64 << 10,
             // The index is in memory, so each start rebuilds it. Every other one serves meanwhile.

@@ -132,6 +132,11 @@ impl Attacker {
         ([seed, *link.as_bytes(), *unmask(first_link, batch, index).as_bytes()], *link.next().as_bytes())
     }
 
+    /// Every reader seal that has come its way.
+    pub fn reader_seals(&self) -> Vec<Bytes> {
+        self.capsules.iter().filter_map(Capsule::reader_seal).collect()
+    }
+
     fn places(&self, object: &Written) -> impl Iterator<Item = (&Batch, u32)> {
         let id = ObjectId::from_bytes(object.saved.id.0);
         self.batches

@@ -1,5 +1,6 @@
 //! Revocation on real processes: removals in partitions, thieves, the rewrap, and recovery.
 
+mod allowances;
 mod attacker;
 mod commands;
 mod couriers;
@@ -19,4 +20,5 @@ mod recovery;
 mod retiring;
 mod rewrap;
 mod second_keys;
+mod stolen_gateways;
 mod suspects;

@@ -1,5 +1,7 @@
 //! Capsules and notes, and which batches they make whole.
 
+use std::ops::Range;
+
 use blindmesh_seal::{BatchRef, Capsule, CapsuleId, GenerationId, MachineId, Note, NoteId, Subject};
 use minicbor::{Decode, Encode};
 
@@ -98,6 +100,28 @@ impl Store {
         Ok(())
     }
 
+    /// Keeps these capsules' reader seals in memory, in place of the last ones, in a store that writes none.
+    pub fn remember_seals(&mut self, capsules: Vec<Capsule>) {
+        self.remembered = capsules;
+    }
+
+    /// Forgets those of the remembered seals that are not wanted any more.
+    pub fn retain_seals(&mut self, is_wanted: impl FnMut(&Capsule) -> bool) {
+        self.remembered.retain(is_wanted);
+    }
+
+    /// The positions of a producer's batches that are here with their bodies, but with nothing to open them.
+    pub fn unkeyed(&self, producer: MachineId) -> Result<Vec<Range<u64>>> {
+        let batches = self.ledger.index.values::<BatchRef>(Tag::Unkeyed.key(&[producer.as_bytes()]));
+        batches.map(|batch| batch.map(|batch| batch.first..batch.end())).collect()
+    }
+
+    /// Erases the reader seals that a store which keeps none has from a time when it did.
+    pub(super) fn erase_unwanted_seals(&mut self) -> Result<()> {
+        let rows: Vec<_> = self.key_rows(Tag::Seal, None).collect::<Result<_>>()?;
+        rows.into_iter().try_for_each(|row| self.forget_key(row))
+    }
+
     /// Writes a note, and says whether it was new.
     pub fn put_note(&mut self, note: &Note) -> Result<bool> {
         self.put_key(&KeyRecord::Note(note.clone()))
@@ -105,6 +129,9 @@ impl Store {
 
     /// A capsule, with its reader seal if that is here. What has rotted is not here.
     pub fn capsule(&mut self, id: &CapsuleId) -> Result<Option<Capsule>> {
+        if let Some(capsule) = self.remembered.iter().find(|capsule| capsule.id() == *id) {
+            return Ok(Some(capsule.clone()));
+        }
         let Some(KeyRecord::Capsule(capsule)) = self.read_key(&Tag::Capsule.key(&[id.as_bytes()]))? else {
             return Ok(None);
         };

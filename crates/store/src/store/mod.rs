@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use blindmesh_seal::{Batch, BatchRef, MachineId, MeshId, Note, NoteId};
+use blindmesh_seal::{Batch, BatchRef, Capsule, MachineId, MeshId, Note, NoteId};
 
 use crate::disk::NonBlocking;
 use crate::index::IndexLocation;
@@ -43,7 +43,7 @@ pub use spool::Spool;
 /// How a store is kept.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Whether to store capsules' reader seals. An archive must, and an analyst must not.
+    /// Whether to store capsules' reader seals. An archive must, and no other machine may.
     pub keep_reader_seals: bool,
     /// If set, the oldest segments are dropped to stay within it. Never for an archive.
     pub budget_bytes: Option<u64>,
@@ -102,6 +102,8 @@ pub struct Store {
     spools: spool::Spools,
     /// There are few, and they are wanted at every change of the roster.
     envelopes: BTreeMap<NoteId, Note>,
+    /// Capsules whose reader seals must not reach the disk.
+    remembered: Vec<Capsule>,
 }
 
 impl Store {

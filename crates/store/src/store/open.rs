@@ -44,6 +44,9 @@ impl Store {
         for batch in store.damaged() {
             store.ledger.row(&batch).iter().flatten().for_each(|row| store.rotten_files.note(row));
         }
+        if !store.options.keep_reader_seals {
+            store.erase_unwanted_seals()?;
+        }
         store.checkpoint()?;
         store.ledger.unreported.clear();
         Ok(store)
@@ -62,6 +65,7 @@ impl Store {
             owners_disk: disk.clone(),
             queue: NonBlocking::new(disk.clone()),
             is_blocking: true,
+            remembered: Vec::new(),
             disk,
             mesh,
             options,

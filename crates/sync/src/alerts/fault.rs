@@ -119,6 +119,9 @@ faults! {
     VoidMembers = 22, "void_members",
         "machines are out, because their admin was being removed as it admitted them",
         "Check that each is yours. Then: blindmesh readmit NAME";
+    OverAllowance = 49, "over_allowance",
+        "producers are beyond their allowance, so their new objects are declined",
+        "If one is stolen, remove it. If it is honest: blindmesh allow SIZE NAME";
     UnaccountedMembers = 46, "unaccounted_members",
         "machines that a removed admin admitted are still members",
         "Check that each is yours, and remove the rest. Then: blindmesh keep --admitted-by NAME";

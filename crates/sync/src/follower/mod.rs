@@ -10,6 +10,7 @@
 //!
 //! Each of these owns its state. [`Follower`] holds them, and hands each what it needs of the others.
 
+mod allowance;
 mod announce;
 mod audit;
 mod catch_up;
@@ -32,9 +33,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{Batch, MachineId};
+use blindmesh_seal::{Batch, MachineId, ObjectId};
 use blindmesh_store::{Run, Shelf, Store};
 
+use self::allowance::Allowances;
 use self::announce::Announcer;
 use self::audit::Audits;
 pub(crate) use self::catch_up::CatchUp;
@@ -89,6 +91,7 @@ pub(crate) struct Follower {
     lost: Lost,
     overgrown: Overgrown,
     suspects: SuspectBytes,
+    allowances: Allowances,
     audits: Audits,
     scrubber: Scrubber,
     salvager: Salvager,
@@ -104,11 +107,13 @@ impl Follower {
         self.lost = Lost::load(cx);
         self.scrubber.start(cx);
         self.suspects.start(cx);
+        self.allowances.start(cx);
     }
 
     pub fn save(&mut self, cx: &mut Cx) {
         self.scrubber.save(cx);
         self.suspects.save(cx);
+        self.allowances.save(cx);
     }
 
     pub fn tick(&mut self, cx: &mut Cx, arrivals: &dyn Arrivals, uplink: &Uplink) {
@@ -130,6 +135,7 @@ impl Follower {
             self.heartbeats.ping_those_due(cx);
         }
         self.probes.tick(cx);
+        self.allowances.tick(cx);
         self.load.tick(cx, &self.claims, relay_wait, self.is_caught_up);
         self.load.tell_if_full(cx, uplink, &self.announcer.census_takers(cx));
         self.watch_copies(cx);
@@ -413,9 +419,38 @@ impl Follower {
         self.fetcher.is_unsettled_at(&self.claims, producer, position)
     }
 
-    /// Whether a batch is within what its producer may make us keep. If it is suspect, it is counted.
+    /// Whether a batch is within what its producer may make us keep. If so, it is counted.
     pub fn admits(&mut self, cx: &mut Cx, batch: &Batch) -> bool {
-        !self.overgrown.forks_endlessly(cx, batch) && self.suspects.admits(cx, &self.claims, batch)
+        !self.overgrown.forks_endlessly(cx, batch)
+            && self.suspects.admits(cx, &self.claims, batch)
+            && self.allowances.admits(cx, &self.claims, batch, self.is_caught_up)
+    }
+
+    /// Whether a producer's allowance has room for a large object, beside its other unfinished ones.
+    pub fn has_room_for_upload(&mut self, cx: &Cx, producer: MachineId, id: ObjectId, size: u64) -> bool {
+        let others = cx.store.spools().into_iter().filter(|spool| spool.0 == producer && spool.1 != id);
+        self.allowances.has_room_for(
+            cx,
+            producer,
+            others.fold(size, |sum, spool| sum.saturating_add(spool.2)),
+        )
+    }
+
+    /// Counts what a member has us keep besides batches. False if it is beyond its allowance.
+    pub fn admits_bytes(&mut self, cx: &Cx, member: MachineId, bytes: u64) -> bool {
+        let has_room = self.allowances.has_room_for(cx, member, bytes);
+        self.charge(member, if has_room { bytes } else { 0 });
+        has_room
+    }
+
+    /// Counts bytes that came with a batch that was admitted.
+    pub fn charge(&mut self, producer: MachineId, bytes: u64) {
+        self.allowances.charge(producer, bytes);
+    }
+
+    /// The members that are beyond their allowance.
+    pub fn over_allowance(&self, cx: &Cx) -> Vec<MachineId> {
+        self.allowances.exceeded(cx)
     }
 
     /// The producers whose latest batch was one fork too many.

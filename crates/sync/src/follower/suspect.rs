@@ -102,18 +102,13 @@ impl SuspectBytes {
         let (producer, reference) = (batch.producer(), batch.reference());
         let Some(trusted) = cx.roster.trusted(producer) else { return true };
         // Its trusted tip may not have arrived yet, so position has to do. A fork gets no such benefit.
-        let is_fork = cx
-            .store
-            .runs(Shelf::Listed, producer)
-            .iter()
-            .any(|run| run.start < batch.end() && batch.first() < run.end);
-        let is_trusted =
-            !is_fork && trusted.iter().any(|tip| tip.start <= batch.first() && batch.end() <= tip.end);
+        let is_trusted = !is_fork(cx, batch)
+            && trusted.iter().any(|tip| tip.start <= batch.first() && batch.end() <= tip.end);
         let is_counted = self.recent.contains(&batch.id());
         if is_trusted || is_counted || cx.store.contains(Shelf::Listed, &reference) {
             return true;
         }
-        if !is_fork && claims.is_attested(producer, batch.end() - 1) {
+        if !is_fork(cx, batch) && claims.is_attested(producer, batch.end() - 1) {
             return true;
         }
         let is_within = !self.is_capped(cx, producer) || claims.has_three_tips(producer, &reference);
@@ -124,7 +119,22 @@ impl SuspectBytes {
     }
 }
 
+/// Whether we have other batches at some of its positions.
+fn is_fork(cx: &Cx, batch: &Batch) -> bool {
+    let runs = cx.store.runs(Shelf::Listed, batch.producer());
+    runs.iter().any(|run| run.start < batch.end() && batch.first() < run.end)
+}
+
 impl Claims {
+    /// Whether three archives claim a batch that is new to us, as far as their runs can tell.
+    pub(super) fn is_replicated(&self, cx: &Cx, batch: &Batch) -> bool {
+        if is_fork(cx, batch) {
+            self.has_three_tips(batch.producer(), &batch.reference())
+        } else {
+            self.is_attested(batch.producer(), batch.end() - 1)
+        }
+    }
+
     /// Whether three archives claim a second run over a batch, besides the run that it forks from.
     fn has_three_tips(&self, producer: MachineId, batch: &BatchRef) -> bool {
         let over = |run: &&Run| run.start <= batch.first && batch.end() <= run.end;

@@ -114,10 +114,11 @@ impl Holder {
     }
 
     /// A summary takes time in proportion to the producers, so in a crowd one serves all who are waiting.
-    pub fn welcome(&mut self, cx: &mut Cx, summary: Summary) {
-        let welcome = Message::Welcome { summary, has_room: cx.has_room() };
+    pub fn welcome(&mut self, cx: &mut Cx, summary: Summary, over_allowance: &[blindmesh_seal::MachineId]) {
         self.visits.next_welcome = cx.now + WELCOME_PER_MACHINE * cx.roster.machines().count() as u32;
         for (conn, visits) in std::mem::take(&mut self.visits.unwelcomed) {
+            let is_over = cx.conns.get(conn).is_some_and(|open| over_allowance.contains(&open.peer));
+            let welcome = Message::Welcome { summary, has_room: cx.has_room() && !is_over };
             (0..visits).for_each(|_| cx.send(conn, &welcome));
         }
     }

@@ -1,6 +1,7 @@
 //! The replicated front of the log. The store gets a copy of it, and then the outbox lets it go.
 
-use blindmesh_seal::CapsuleId;
+use blindmesh_roster::Role;
+use blindmesh_seal::{Capsule, CapsuleId};
 use blindmesh_store::{Bodies, CutBodies, Mark, OutboxCursor, Result, Store};
 
 use super::flight::Flight;
@@ -46,6 +47,10 @@ impl Landed {
     /// Copies a flight that is replicated to the store.
     pub fn keep(&mut self, cx: &mut Cx, flight: Flight) {
         self.capsules = flight.batch().into_iter().flat_map(|batch| batch.capsules()).collect();
+        // With a stolen laptop, a seal would open this gateway's past, so only the latest are kept, in memory.
+        // They can still mend an archive while those batches have yet to spread.
+        let is_kept = |capsule: &&Capsule| cx.role == Role::Gateway && cx.roster.is_usable(capsule);
+        cx.store.remember_seals(flight.capsules().filter(is_kept).cloned().collect());
         if let Err(error) = keep_copy(cx.store, flight) {
             tracing::warn!(%error, "no local copy was kept of a replicated batch");
         }

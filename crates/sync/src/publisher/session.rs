@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use blindmesh_roster::Roster;
+use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId, Point};
 use blindmesh_store::Shelf;
 
@@ -109,8 +109,7 @@ impl Session {
         });
         self.visits.push_back(cx.next_number());
         self.next_visit = cx.now + cx.config.sync_interval;
-        // Without its seals, our copy could not mend anything.
-        let can_mend = cx.config.keeps_reader_seals(cx.role);
+        let can_mend = cx.role == Role::Gateway && cx.config.keep != crate::Keep::All;
         let held = if can_mend { cx.store.runs(Shelf::Held, cx.me()) } else { &[] };
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
         let progress_ms = progress_interval(self.rtt).as_millis() as u16;

@@ -31,6 +31,7 @@ impl Engine {
             (Fault::OneSite, self.one_site(&status.archives)),
             (Fault::ForkRefused, self.fork_refused()),
             (Fault::Damaged, self.damaged()),
+            (Fault::OverAllowance, self.over_allowance()),
             (Fault::SuspectCap, self.suspect_cap()),
         ]));
         messages.extend(roster_alerts(&self.roster, self.me()));
@@ -108,6 +109,11 @@ impl Engine {
             |batch: &BatchRef| lacks_objects(batch.producer) && !self.snapshot().is_written_off(batch);
         let damaged = self.store.damaged().into_iter().filter(is_missed).count();
         (damaged > 0).then(|| format!("{damaged} batches on this disk are damaged, and await a good copy"))
+    }
+
+    fn over_allowance(&mut self) -> Option<String> {
+        let producers = self.follower.over_allowance(cx!(self)).into_iter();
+        Some(format!("{}: {}", Fault::OverAllowance.cause(), list(producers.map(|id| self.name_of(id)))?))
     }
 
     fn suspect_cap(&mut self) -> Option<String> {

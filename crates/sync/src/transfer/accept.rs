@@ -137,7 +137,7 @@ impl Transfer {
 
     /// Stores a parcel, or asks for the capsules that it lacks.
     pub fn accept(&mut self, cx: &mut Cx, Parcel { arrival, staged, small, .. }: Parcel) {
-        if !arrival.batch.capsules().all(|id| has_capsule(cx, id)) {
+        if !arrival.batch.capsules().all(|id| has_capsule(cx, id, &arrival)) {
             return self.ask_for_capsules(cx, &arrival, staged.map(|it| it.with_small_bodies(small)));
         }
         match (small, staged.map(|staged| (staged.place, staged.contents))) {
@@ -249,8 +249,10 @@ impl Transfer {
     }
 }
 
-/// Only an archive needs what opens a capsule.
-fn has_capsule(cx: &Cx, id: CapsuleId) -> bool {
+/// Only an archive needs what opens a capsule. From a gateway that mends it, which may have erased that,
+/// it takes the bodies all the same: the recovery key still opens them.
+fn has_capsule(cx: &Cx, id: CapsuleId, arrival: &Arrival) -> bool {
+    let is_mending = arrival.lane == Lane::Bulk && arrival.sender.id == arrival.batch.producer();
     cx.store.has_capsule(&id)
-        || cx.role != Role::Archive && matches!(cx.store.capsule_summary(&id), Ok(Some(_)))
+        || (cx.role != Role::Archive || is_mending) && matches!(cx.store.capsule_summary(&id), Ok(Some(_)))
 }

@@ -171,6 +171,12 @@ impl Fetcher {
                 .live_runs(producer)
                 .flat_map(|(_, runs)| runs)
                 .for_each(|run| gaps.remove(run.positions()));
+            // The producer has no seal for these, so a second copy would be no better than the first.
+            cx.store
+                .unkeyed(producer)
+                .unwrap_or_default()
+                .into_iter()
+                .for_each(|positions| gaps.remove(positions));
         }
         let gap = gaps.first()?;
         let run = offered.iter().find(|run| run.positions().contains(&gap.start))?;

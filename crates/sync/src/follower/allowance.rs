@@ -1,0 +1,149 @@
+//! Each producer's allowance, so that no member can fill the archives.
+//!
+//! What an archive takes from a producer is a debt, which shrinks at the pace of the allowance while the
+//! archive runs. No calendar is involved, since no clock can be trusted. Beyond three months' worth it
+//! declines, and the producer keeps its objects.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{Batch, MachineId};
+use blindmesh_store::Shelf;
+
+use super::Claims;
+use crate::Now;
+use crate::cx::Cx;
+
+const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
+/// So that a producer that uses all of its allowance can still come back from a long outage.
+const MONTHS_AT_ONCE: u64 = 3;
+const REPAY_EVERY: Duration = Duration::from_secs(60);
+/// Debts below this share of an allowance are forgiven at a restart, so an honest fleet writes nothing.
+const SAVED_SHARE: u64 = 16;
+const DEBTS_FILE: &str = "debts";
+
+#[derive(Default)]
+pub(super) struct Allowances {
+    debts: BTreeMap<MachineId, u64>,
+    /// The size of what was last declined of each producer, until that would fit.
+    declined: BTreeMap<MachineId, u64>,
+    repaid_at: Now,
+    saved: BTreeMap<MachineId, u64>,
+}
+
+impl Allowances {
+    pub fn start(&mut self, cx: &Cx) {
+        self.saved = cx.load_state(DEBTS_FILE);
+        (self.debts, self.repaid_at) = (self.saved.clone(), cx.now);
+    }
+
+    /// Counts a batch if it is new. False if it is beyond the allowance.
+    ///
+    /// What three archives have is always taken, or the archives would never agree. It is counted too, or a
+    /// producer could spend its allowance at each archive in turn; but not while we are catching up on history.
+    pub fn admits(&mut self, cx: &Cx, claims: &Claims, batch: &Batch, is_caught_up: bool) -> bool {
+        let (producer, size) = (batch.producer(), batch.body_bytes() + batch.bytes().len() as u64);
+        if cx.role != Role::Archive || cx.store.contains(Shelf::Listed, &batch.reference()) {
+            return true;
+        }
+        let is_replicated = || claims.is_replicated(cx, batch);
+        if !is_caught_up && is_replicated() {
+            return true;
+        }
+        let is_taken = self.fits(cx, producer, size) || is_replicated() || self.decline(producer, size);
+        self.charge(producer, if is_taken { size } else { 0 });
+        is_taken
+    }
+
+    /// Whether the producer may begin something of this size. If not, that is noted.
+    pub fn has_room_for(&mut self, cx: &Cx, producer: MachineId, size: u64) -> bool {
+        self.fits(cx, producer, size) || self.decline(producer, size)
+    }
+
+    pub fn charge(&mut self, producer: MachineId, bytes: u64) {
+        let debt = self.debts.entry(producer).or_default();
+        *debt = debt.saturating_add(bytes);
+    }
+
+    /// The members that have been declined, and would be again.
+    pub fn exceeded(&self, cx: &Cx) -> Vec<MachineId> {
+        let is_over = |(&producer, &size): (&MachineId, &u64)| {
+            (cx.roster.member(producer).is_some() && !self.fits(cx, producer, size)).then_some(producer)
+        };
+        self.declined.iter().filter_map(is_over).collect()
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx) {
+        let elapsed = cx.now - self.repaid_at;
+        if elapsed < REPAY_EVERY {
+            return;
+        }
+        self.repaid_at = cx.now;
+        self.debts.retain(|&producer, debt| {
+            let repaid = u128::from(cx.roster.allowance(producer)) * elapsed.as_millis() / MONTH.as_millis();
+            *debt = debt.saturating_sub(repaid.try_into().unwrap_or(u64::MAX));
+            *debt > 0
+        });
+        let exceeded = self.exceeded(cx);
+        self.declined.retain(|producer, _| exceeded.contains(producer));
+        self.save(cx);
+    }
+
+    pub fn save(&mut self, cx: &mut Cx) {
+        let mut large = self.debts.clone();
+        large.retain(|&producer, debt| *debt > cx.roster.allowance(producer) / SAVED_SHARE);
+        if large != self.saved {
+            cx.save_state(DEBTS_FILE, &large);
+            self.saved = large;
+        }
+    }
+
+    fn fits(&self, cx: &Cx, producer: MachineId, size: u64) -> bool {
+        let debt = self.debts.get(&producer).copied().unwrap_or(0);
+        debt.saturating_add(size) <= cx.roster.allowance(producer).saturating_mul(MONTHS_AT_ONCE)
+    }
+
+    fn decline(&mut self, producer: MachineId, size: u64) -> bool {
+        self.declined.insert(producer, size);
+        false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, id, signer};
+
+    const MONTHLY: u64 = 1_200_000_000;
+
+    fn kit() -> Kit {
+        let mut kit = Kit::new(ARCHIVES[0]);
+        kit.roster.allow(&signer(ADMIN), &[], MONTHLY).unwrap();
+        kit
+    }
+
+    #[test]
+    fn a_gateway_that_uses_all_of_its_allowance_and_is_offline_every_other_month_never_meets_it() {
+        let (mut kit, mut allowances, gateway) = (kit(), Allowances::default(), id(GATEWAYS[0]));
+        for _ in 0..12 {
+            kit.advance(2 * MONTH);
+            allowances.tick(&mut kit.cx());
+            assert!(allowances.has_room_for(&kit.cx(), gateway, 2 * MONTHLY));
+            allowances.charge(gateway, 2 * MONTHLY);
+        }
+    }
+
+    #[test]
+    fn a_producer_beyond_it_is_declined_alone_and_until_it_has_waited() {
+        let (mut kit, mut allowances, [greedy, other]) = (kit(), Allowances::default(), GATEWAYS.map(id));
+        allowances.charge(greedy, MONTHS_AT_ONCE * MONTHLY);
+        assert!(!allowances.has_room_for(&kit.cx(), greedy, MONTHLY / 2));
+        assert!(allowances.has_room_for(&kit.cx(), other, MONTHLY));
+        for exceeded in [vec![greedy], vec![]] {
+            kit.advance(MONTH / 3);
+            allowances.tick(&mut kit.cx());
+            assert_eq!(allowances.exceeded(&kit.cx()), exceeded);
+        }
+    }
+}
