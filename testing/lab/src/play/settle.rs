@@ -31,7 +31,7 @@ impl Stage {
 
     /// Waits for every object that is still owed.
     pub(super) fn drain(&self, clock: Instant) -> Result<()> {
-        self.drain_while(clock, self.patience(), || self.record.waiting() > 0)
+        self.drain_while(clock, self.patience_with(Role::Gateway), || self.record.waiting() > 0)
     }
 
     fn drain_while(
@@ -41,7 +41,9 @@ impl Stage {
         unfinished: impl Fn() -> bool,
     ) -> Result<()> {
         let (mut asked_at, mut said_at) = (Instant::now(), Instant::now());
-        while unfinished() && patience.lasts(self.record.replicated() as u64) {
+        while unfinished()
+            && patience.lasts_with(self.record.replicated() as u64, self.record.waiting() as u64)
+        {
             if asked_at.elapsed() > ASK_RESTARTED_EVERY {
                 self.ask_restarted_gateways(clock);
                 asked_at = Instant::now();
@@ -98,7 +100,8 @@ impl Stage {
     pub(super) fn await_all_have(&self, role: Role, objects: u64) -> Result<Option<Instant>> {
         let has_all = |status: &Status| status.objects.known >= objects && status.is_settled();
         let mut behind = self.members(role);
-        let mut patience = self.patience();
+        let mut patience = self.patience_with(role);
+        let left = |status: &Status| objects.saturating_sub(holdings(status));
         while let Some(laggard) = behind.first() {
             match laggard.status() {
                 Some(status) if has_all(&status) => {
@@ -106,7 +109,12 @@ impl Stage {
                         side_by_side(&behind, |it| it.status().is_some_and(|it| has_all(&it))).into_iter();
                     behind.retain(|_| done.next() != Some(true));
                 }
-                status if patience.lasts(status.as_ref().map_or(0, progress)) => self.rest(STATUS_TICK)?,
+                status
+                    if patience
+                        .lasts_with(status.as_ref().map_or(0, progress), status.as_ref().map_or(0, left)) =>
+                {
+                    self.rest(STATUS_TICK)?
+                }
                 _ => return Ok(None),
             }
         }
@@ -125,7 +133,7 @@ impl Stage {
 
     /// Waits until all members agree and nothing is amiss, and tells the checker how that ended.
     pub(super) fn await_agreement(&self) -> Result<()> {
-        let mut patience = self.patience();
+        let mut patience = self.patience_with(Role::Archive);
         loop {
             self.note_void_admissions();
             let members: Vec<_> = Role::ALL.into_iter().rev().flat_map(|role| self.members(role)).collect();
@@ -140,7 +148,9 @@ impl Stage {
             let alarmed: Vec<_> = statuses.iter().flatten().filter(|it| self.has_false_alarm(it)).collect();
 
             let settled = amiss.is_empty() && alarmed.is_empty();
-            if settled || !patience.lasts(statuses.iter().flatten().map(progress).sum()) {
+            let most = statuses.iter().flatten().map(holdings).max().unwrap_or(0);
+            let left = statuses.iter().flatten().map(|status| most - holdings(status)).max().unwrap_or(0);
+            if settled || !patience.lasts_with(statuses.iter().flatten().map(progress).sum(), left) {
                 self.findings.count(
                     Promise::Converges,
                     "members that agree on the roster and the objects",
@@ -188,6 +198,11 @@ impl Stage {
 
 fn progress(status: &Status) -> u64 {
     status.objects.known + status.objects.held
+}
+
+/// How many objects a member has, of those that its role keeps or counts.
+fn holdings(status: &Status) -> u64 {
+    if status.role == Role::Archive { status.objects.held } else { status.objects.known }
 }
 
 fn complaint(status: Option<&Status>, model: Option<&Status>) -> Option<String> {
