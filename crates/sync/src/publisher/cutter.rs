@@ -23,6 +23,9 @@ const WORTH_A_JUMP_BYTES: u64 = 24 << 10;
 /// How often a gateway with no link plans what it has saved, so that little is left to do when the link is back.
 const PLAN_OFFLINE_EVERY: Duration = Duration::from_secs(600);
 
+/// For this long after the link came up, what was newest then goes first, even if more has been saved since.
+const LINK_UP_FOR: Duration = Duration::from_secs(30);
+
 #[derive(Default)]
 pub(super) struct Cutter {
     disk: Disk,
@@ -34,6 +37,8 @@ pub(super) struct Cutter {
     /// The end of the outbox when we last decided whether to jump.
     weighed_end: u64,
     planned_offline_at: Option<Now>,
+    /// Where the outbox ended when the link came up, and when that was.
+    link_up: Option<(u64, Now)>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -165,6 +170,9 @@ impl Cutter {
 
     /// Plans while there is no session: now and then, and at once if the link may be coming up.
     pub fn look_ahead_offline(&mut self, cx: &mut Cx, flights: &Flights, is_link_up: bool) {
+        if is_link_up {
+            self.link_up = Some((flights.saved_end(), cx.now));
+        }
         let last = self.planned_offline_at.unwrap_or(cx.started_at);
         let is_due = is_link_up || self.is_half_planned || cx.now >= last + PLAN_OFFLINE_EVERY;
         if is_due && flights.legs().newest().uncut(flights.saved_end()) > 1 {
@@ -194,16 +202,11 @@ impl Cutter {
             };
             Plan { cursor, batch_bytes: flights.pace().batch_bytes(), bytes: 0 }
         });
-        self.start(
-            cx,
-            Task::Plan(Box::new(Planning {
-                outbox: Arc::clone(outbox),
-                plan,
-                eras: eras.clone(),
-                mesh,
-                producer,
-            })),
-        );
+        let link_up =
+            self.link_up.filter(|&(end, at)| end > plan.cursor.position && cx.now < at + LINK_UP_FOR);
+        let end = link_up.map_or(flights.saved_end(), |(end, _)| end);
+        let planning = Planning { outbox: Arc::clone(outbox), plan, end, eras: eras.clone(), mesh, producer };
+        self.start(cx, Task::Plan(Box::new(planning)));
     }
 
     /// A jump is made only in a session. Until then, yet newer objects may come.
@@ -227,7 +230,7 @@ impl Cutter {
         else {
             return;
         };
-        self.weighed_end = end;
+        (self.weighed_end, self.link_up) = (end, None);
         let ahead = backlog.bytes + flights.unsent_bytes_of_newest_leg();
         if ahead >= WORTH_A_JUMP_BYTES.max(flights.pace().rate()) && backlog.cursor.position < end {
             self.plan = None;

@@ -30,7 +30,7 @@ pub(super) struct Flight {
     /// The lane in which it was last offered.
     pub lane: Lane,
     pub departure: Option<Departure>,
-    /// No archive can have any of it, so its bodies can go before we have heard from one.
+    /// The archive cannot have the start of it, so its bodies can go before we have heard from one.
     pub is_new: bool,
     /// A courier brought it from another producer, signed already.
     pub is_cargo: bool,

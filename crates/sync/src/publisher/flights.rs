@@ -243,12 +243,13 @@ impl Flights {
 
 /// Sending.
 impl Flights {
-    /// A session begins, with an archive that has been sent nothing.
-    pub fn reopen(&mut self) {
+    /// A session begins. Only the archive of the last one can have the start of a small batch.
+    pub fn reopen(&mut self, is_same_archive: bool) {
         self.legs.all_mut().iter_mut().for_each(|leg| leg.adoption.forget_query());
         for flight in self.queue.iter_mut().filter(|flight| flight.stage != Stage::Replicated) {
             flight.stage = if flight.signed.is_some() { Stage::Unasked } else { Stage::Queued };
             flight.departure = None;
+            flight.is_new |= !is_same_archive && !flight.is_large();
         }
     }
 

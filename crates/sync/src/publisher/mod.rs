@@ -271,10 +271,11 @@ impl Publisher {
 
     /// Starts on the best archive that is connected, unless there is a session already.
     pub fn begin_session(&mut self, cx: &mut Cx) {
+        let last = self.route.home();
         if self.session.is_none()
             && let Some((conn, archive)) = self.route.choose(cx, self.flights.has_half_sent_object())
         {
-            self.flights.reopen();
+            self.flights.reopen(last == Some(archive));
             self.witnesses.on_new_session();
             self.session = Some(Session::new(cx, conn, archive, self.flights.landed().capsules()));
             self.visit_unless_since(cx, 0);

@@ -78,7 +78,7 @@ impl Pace {
         self.moved_in(2 * round_trip + SLACK).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
-    fn moved_in(&self, time: Duration) -> u64 {
+    pub fn moved_in(&self, time: Duration) -> u64 {
         (self.rate as f64 * time.as_secs_f64()) as u64
     }
 }

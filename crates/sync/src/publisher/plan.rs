@@ -32,6 +32,8 @@ pub(crate) struct Plan {
 pub(crate) struct Planning {
     pub outbox: Arc<Outbox>,
     pub plan: Plan,
+    /// The newest objects are those just before this position.
+    pub end: u64,
     pub eras: Eras,
     pub mesh: MeshId,
     pub producer: MachineId,
@@ -40,13 +42,13 @@ pub(crate) struct Planning {
 pub(crate) struct Planned {
     /// It ends with a batch that no later save can add to.
     pub plan: Plan,
-    /// If the end of the outbox was reached: that end, and the plan for all but the newest objects.
+    /// If `end` was reached: that end, and the plan for all but the newest objects.
     pub jump: Option<(u64, Plan)>,
 }
 
 impl Planning {
     pub fn run(self) -> Result<Planned> {
-        let (mut plan, end) = (self.plan, self.outbox.held().start);
+        let (mut plan, end) = (self.plan, self.end);
         while plan.bytes - self.plan.bytes < STEP_BYTES {
             let cut = self.outbox.cut(plan.cursor.position, plan.batch_bytes)?;
             let Some(mut cut) = cut.filter(|cut| cut.draft.first < end).map(|cut| cut.ending_by(end)) else {

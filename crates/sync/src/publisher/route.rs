@@ -80,6 +80,10 @@ impl Route {
         }
     }
 
+    pub fn home(&self) -> Option<MachineId> {
+        self.home
+    }
+
     /// Lower is better.
     fn rank(&self, cx: &Cx, archive: MachineId) -> impl Ord + use<> {
         let place = match self.home.or(self.shunned.last().copied()) {

@@ -21,6 +21,8 @@ const NEAR: Duration = Duration::from_millis(100);
 /// Allowed on top of the round trip for an answer that needs no disk: to a knock, and to a probe.
 const KNOCK_SLACK: Duration = Duration::from_millis(25);
 const PROBE_SLACK: Duration = Duration::from_millis(100);
+/// A connection that takes more than this is being acknowledged, for its own buffers are full.
+const BUFFERED_BYTES: u64 = 32 << 10;
 /// An archive may ask for a batch again for want of a capsule, or after a spoilt resume, but not for ever.
 const RESENDS: u8 = 2;
 
@@ -187,8 +189,15 @@ impl Session {
 /// Uploading.
 impl Session {
     /// Counts bytes of bodies or of a batch, and says how many there have been.
-    pub fn on_sent(&mut self, bytes: usize) -> u64 {
+    pub fn on_sent(&mut self, now: Now, bytes: usize) -> u64 {
+        if self.sent - self.received > BUFFERED_BYTES {
+            self.watch.on_flow(now);
+        }
         self.sent += bytes as u64;
+        self.sent
+    }
+
+    pub fn sent(&self) -> u64 {
         self.sent
     }
 
@@ -281,7 +290,7 @@ impl Session {
 
     /// The doubt that stands at this instant, if any.
     pub fn doubt(&self, cx: &Cx) -> Option<Doubt> {
-        self.watch.standing_doubt(cx.conns.get(self.conn)?.heard_at)
+        self.watch.standing_doubt(cx.conns.get(self.conn)?)
     }
 
     /// A visit is made, and on a connection that was idle its welcome should be prompt.

@@ -13,6 +13,8 @@ use crate::wire::{self, Keyed, Lane, Message};
 
 /// What an archive keeps of a cut upload is whole frames, so on a radio they are small.
 const RADIO_FRAME_BYTES: usize = 8 << 10;
+/// What a new connection carries in its first round trip, less room for a page and its capsule.
+const FIRST_FLIGHT_BYTES: u64 = 12 << 10;
 /// How far newer legs may be ahead of their half.
 const LEAD_BYTES: u64 = 256 << 10;
 
@@ -34,6 +36,9 @@ impl Upload<'_> {
         self.cutter.look_ahead(cx, self.flights);
         let oldest_first = (self.session.lead() >= LEAD_BYTES).then_some(0);
         for leg in oldest_first.into_iter().chain((0..self.flights.legs().all().len()).rev()) {
+            if self.is_held_for_newest(leg) {
+                return;
+            }
             let start = self.out.len();
             match self.flights.next_of(leg) {
                 Some(index) => self.advance(cx, index, self.small_lane(leg)),
@@ -48,6 +53,13 @@ impl Upload<'_> {
         }
     }
 
+    /// Until the session is cleared, the newest batch cannot follow its bodies. Older bodies fill that round
+    /// trip, but only as many as the link takes meanwhile: the batch would have to wait behind the rest.
+    fn is_held_for_newest(&self, leg: usize) -> bool {
+        let room = FIRST_FLIGHT_BYTES.max(self.flights.pace().moved_in(self.session.rtt()));
+        leg + 1 < self.flights.legs().all().len() && !self.session.is_cleared() && self.session.sent() >= room
+    }
+
     fn small_lane(&self, leg: usize) -> Lane {
         if leg > 0 && leg + 1 == self.flights.legs().all().len() { Lane::Newest } else { Lane::Urgent }
     }
@@ -56,11 +68,13 @@ impl Upload<'_> {
         if self.flights.get_mut(index).stage == Stage::Queued && !self.offer(cx, index, small_lane) {
             return;
         }
-        let (step_bytes, flight) = (self.flights.pace().step_bytes(), self.flights.get_mut(index));
+        let step_bytes =
+            if self.session.is_cleared() { self.flights.pace().step_bytes() } else { RADIO_FRAME_BYTES / 2 };
+        let flight = self.flights.get_mut(index);
         let bytes = flight.take_bytes(step_bytes);
         if let Some(bytes) = &bytes {
             bytes.chunks(RADIO_FRAME_BYTES).for_each(|chunk| wire::put_data(self.out, flight.lane, chunk));
-            self.session.on_sent(bytes.len());
+            self.session.on_sent(cx.now, bytes.len());
         }
         if flight.stage != Stage::Sending(flight.contents().size()) {
             if !flight.has_bytes_at_hand() {
@@ -112,6 +126,6 @@ impl Upload<'_> {
             wire::put_batch_without_ids(self.out, flight.lane, &bytes);
             bytes.len()
         };
-        flight.stage = Stage::Sent(self.session.on_sent(sent));
+        flight.stage = Stage::Sent(self.session.on_sent(cx.now, sent));
     }
 }

@@ -22,6 +22,8 @@ const ARCHIVE_BYTES_PER_MS: u64 = 500;
 /// How late a word may be. There is no room for a lost packet: its second try is back before a rival's
 /// handshake is done, and by then the doubt has cost only a few small packets.
 const WORD_SLACK: Duration = Duration::from_millis(400);
+/// How many words in a row may be missing while the upload moves.
+const FLOW_INTERVALS: u32 = 3;
 /// A crawl is judged over this long.
 const CRAWL_WINDOW: Duration = Duration::from_secs(60);
 /// Slower than any link that we expect. It is there for an archive that drips on purpose.
@@ -56,7 +58,7 @@ impl Debt {
 /// Why a rival is being dialled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Doubt {
-    /// Nothing has been heard since this time. One word ends the doubt.
+    /// There has been no sign of life since this time. The next one ends the doubt.
     Silent(Now),
     /// It answers, but another would be quicker.
     Slow,
@@ -93,6 +95,8 @@ pub(super) struct Watch {
     debt: Option<(Debt, Now)>,
     /// When we asked for a prompt word, and how long that may take, until something is heard.
     prompt: Option<(Now, Duration)>,
+    /// When the upload last moved.
+    flowed_at: Now,
     doubt: Option<Doubt>,
     /// How much later its answers may be, for the queue that it says it has.
     excuse: Duration,
@@ -136,15 +140,25 @@ impl Watch {
         self.doubt = Some(doubt);
     }
 
-    pub fn standing_doubt(&self, heard_at: Now) -> Option<Doubt> {
-        self.doubt.filter(|doubt| !matches!(doubt, Doubt::Silent(since) if heard_at > *since))
+    pub fn on_flow(&mut self, now: Now) {
+        self.flowed_at = now;
+    }
+
+    pub fn standing_doubt(&self, open: &Conn) -> Option<Doubt> {
+        self.doubt.filter(|doubt| !matches!(doubt, Doubt::Silent(since) if self.alive_at(open) > *since))
+    }
+
+    /// The last sign of life. On a lossy link the archive's words can be held up for seconds while the upload
+    /// moves. But a frozen archive's host takes bytes too, so that counts only for a while.
+    fn alive_at(&self, open: &Conn) -> Now {
+        self.flowed_at.clamp(open.heard_at, open.heard_at + FLOW_INTERVALS * progress_interval(open.rtt))
     }
 
     pub fn judge(&mut self, cx: &mut Cx, open: &Conn, debt: Option<Debt>, patience: Patience) -> Verdict {
         self.prompt.take_if(|(asked_at, _)| open.heard_at >= *asked_at);
         let is_owed = debt.is_some() || self.expects_word();
         self.owed_since = is_owed.then(|| self.owed_since.unwrap_or(cx.now));
-        let standing = self.standing_doubt(open.heard_at).filter(|_| is_owed);
+        let standing = self.standing_doubt(open).filter(|_| is_owed);
         if std::mem::replace(&mut self.doubt, standing) != standing {
             cx.wake_by(cx.now);
             return Verdict::Spoke;
@@ -153,7 +167,7 @@ impl Watch {
     }
 
     fn silence(&self, cx: &mut Cx, open: &Conn, patience: Patience) -> Verdict {
-        let Some(since) = self.owed_since.map(|since| since.max(open.heard_at)) else {
+        let Some(since) = self.owed_since.map(|since| since.max(self.alive_at(open))) else {
             return Verdict::Unchanged;
         };
         let allowed = match self.prompt {
@@ -167,7 +181,7 @@ impl Watch {
         };
         match self.doubt {
             None if cx.is_due(since + allowed * patience.answers) => {
-                Verdict::Doubted(Doubt::Silent(open.heard_at))
+                Verdict::Doubted(Doubt::Silent(self.alive_at(open)))
             }
             Some(_) if cx.now > since + 2 * PARCEL_SILENCE => Verdict::Hopeless,
             _ => Verdict::Unchanged,

@@ -180,3 +180,24 @@ fn legs_that_were_saved_for_another_outbox_are_not_believed() {
     gateway.restart();
     assert_eq!(gateway.publisher.unreplicated(), 20);
 }
+
+#[test]
+fn what_is_saved_during_the_dial_does_not_leave_the_newest_of_the_backlog_behind() {
+    let mut gateway = Gateway::new();
+    let backlog = gateway.save_backlog(30);
+    gateway.publisher.on_nudge(&mut gateway.kit.cx());
+    gateway.do_tasks();
+    let reading = gateway.save(READING);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    assert_eq!(gateway.drain(conn)[..2], [backlog[29], reading]);
+    assert_eq!(gateway.runs(), 1);
+}
+
+#[test]
+fn little_of_the_backlog_goes_before_the_newest_page_may() {
+    let mut gateway = Gateway::new();
+    gateway.save_backlog(30);
+    gateway.save(READING);
+    let (conn, _) = gateway.connect(ARCHIVES[0]);
+    assert!((1..FILE).contains(&gateway.upload(conn).body_bytes));
+}

@@ -187,3 +187,17 @@ fn witnesses_that_were_named_on_a_dead_connection_are_named_again_on_the_next() 
     let (_, again) = gateway.challenge(ARCHIVES[1]);
     assert!(!lost.witnesses.is_empty() && again.witnesses == lost.witnesses);
 }
+
+#[test]
+fn an_upload_that_moves_excuses_silence_but_not_for_long() {
+    let mut gateway = Gateway::new();
+    gateway.save(2 << 20);
+    let (conn, mut rivals) = (gateway.check_in(ARCHIVES[0]), Vec::new());
+    for _ in 0..6 {
+        (0..5).for_each(|_| _ = gateway.turn(conn, &mut Upload::default()));
+        gateway.publisher.tick(&mut gateway.kit.cx());
+        rivals.push(dials(&gateway.kit.news()).len());
+        gateway.kit.advance(SECOND);
+    }
+    assert!(rivals[..4] == [0; 4] && rivals[5] > 0, "{rivals:?}");
+}
