@@ -67,11 +67,34 @@ fn a_gateway_over_its_budget_still_tells_what_waits() -> Result<()> {
 }
 
 #[test]
-fn a_gateway_that_boots_from_one_image_until_it_is_refused_is_noticed_and_can_be_cured() -> Result<()> {
+fn a_gateway_that_boots_from_one_image_for_ever_goes_on_replicating() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("first", b"0")?;
+    gateway.put("in the image", b"0")?;
+    let (image, mut saved) = (Image::of(gateway)?, 2);
+    for boot in 1..=40 {
+        image.restore(gateway)?;
+        // Each of these is a process of its own, and the second finds what the first has settled.
+        for (number, size) in [(1, 10), (2, 30_000 * (boot % 3))] {
+            gateway.put(&format!("day-{boot}-{number}"), &vec![boot as u8; size])?;
+            gateway.sync()?;
+            saved += 1;
+        }
+    }
+    assert_eq!(analyst.sync()?.objects.known, saved);
+    assert_eq!(analyst.get("gateway-0/day-40-1")?, [40; 10]);
+    assert_eq!(mesh["archive-0"].status()?.alerts.len(), 0);
+    Ok(())
+}
+
+#[test]
+fn a_gateway_that_forks_its_log_until_it_is_refused_is_noticed_and_can_be_cured() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
     gateway.put_replicated("first", b"0")?;
     let image = Image::of(gateway)?;
+    gateway.set_env("BLINDMESH_PLANT", "ignore-frontier");
     for boot in 1..=33 {
         image.restore(gateway)?;
         gateway.put(&format!("day-{boot}"), b"1.42")?;

@@ -19,14 +19,17 @@ impl Publisher {
         self.flights.unlanded()
     }
 
-    /// Says where an export starts. What leaves in it is asked about before it is ever sent by radio.
+    /// Says where in the outbox an export starts. What leaves in it is asked about before it is ever sent by radio.
     pub fn begin_export(&mut self, cx: &mut Cx) -> OutboxCursor {
         self.rewind(cx);
-        self.flights.legs().front()
+        let front = self.flights.legs().front();
+        OutboxCursor { position: front.position - self.flights.shift(), ..front }
     }
 
     /// The moment of publishing, for a courier.
     pub fn sign_for_export(&mut self, cx: &mut Cx, cut: &Cut, prev: Option<BatchId>) -> (BatchId, Parcel) {
+        let draft = Draft { first: cut.draft.first + self.flights.shift(), ..cut.draft.clone() };
+        let cut = &Cut { draft, capsule: cut.capsule.clone(), bodies: cut.bodies.clone() };
         let Signed { batch, cover, .. } = self.flights.sign_for_export(cx, cut, prev);
         // Only the batch comes back with its receipts, and our copy of it will need the cover too.
         if let Some(Err(error)) = cover.as_ref().map(|cover| cx.store.put_capsule(cover)) {
@@ -65,7 +68,7 @@ impl Publisher {
     }
 
     /// The pages of flights that were dropped may still be in the socket, where no removal could stop them.
-    fn recall(&self, cx: &mut Cx) {
+    pub(super) fn recall(&self, cx: &mut Cx) {
         self.session.iter().for_each(|session| cx.close(session.conn(), false));
     }
 }

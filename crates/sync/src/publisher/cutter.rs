@@ -1,6 +1,5 @@
 //! Reading the outbox: deciding what to cut or plan next, and when to jump. One task runs at a time.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
@@ -87,7 +86,7 @@ impl Cutter {
             flights.outbox().filter(|_| leg.uncut(flights.saved_end()) > 0 && flights.has_window(index))
             && let Some(max_bytes) = leg.adoption.cut_bytes(planned.unwrap_or(flights.pace().batch_bytes()))
         {
-            self.start(cx, Task::Cut { outbox: Arc::clone(outbox), from: leg.next_cut, max_bytes });
+            self.start(cx, Task::Cut { outbox: outbox.clone(), from: leg.next_cut, max_bytes });
         }
     }
 
@@ -205,7 +204,7 @@ impl Cutter {
         let link_up =
             self.link_up.filter(|&(end, at)| end > plan.cursor.position && cx.now < at + LINK_UP_FOR);
         let end = link_up.map_or(flights.saved_end(), |(end, _)| end);
-        let planning = Planning { outbox: Arc::clone(outbox), plan, end, eras: eras.clone(), mesh, producer };
+        let planning = Planning { outbox: outbox.clone(), plan, end, eras: eras.clone(), mesh, producer };
         self.start(cx, Task::Plan(Box::new(planning)));
     }
 

@@ -98,6 +98,13 @@ impl Eras {
         is_shared
     }
 
+    /// The present era, in which nothing is signed yet, is to begin at `start`, `by` positions further on.
+    pub(super) fn shift(&mut self, start: u64, by: u64) {
+        self.present.1.heard.iter_mut().for_each(|heard| heard.at += by);
+        (self.present.0, self.signed_end) = (start, start);
+        self.earlier.clear();
+    }
+
     /// Forgets the eras that end at or before `released`.
     pub fn release(&mut self, released: u64) {
         while self.earlier.get(1).unwrap_or(&self.present).0 <= released && !self.earlier.is_empty() {

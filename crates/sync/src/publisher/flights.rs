@@ -14,6 +14,7 @@ use super::landed::Landed;
 use super::legs::{Closure, Leg, Legs};
 use super::lineage::Lineage;
 use super::pace::Pace;
+use super::source::Source;
 use super::task::{Next, Task};
 use super::watch::Debt;
 use crate::cx::Cx;
@@ -26,7 +27,7 @@ use crate::{ConnId, Event};
 /// After a crash, what was in flight is found again by adoption.
 #[derive(Default)]
 pub(super) struct Flights {
-    outbox: Option<Arc<Outbox>>,
+    outbox: Option<Source>,
     /// Batches that were cut and are not yet replicated, or wait behind one of their leg that is not.
     /// Our own are in order of position, and cargo comes after them.
     queue: Vec<Flight>,
@@ -39,16 +40,13 @@ pub(super) struct Flights {
 
 impl Flights {
     pub fn new(outbox: Option<Arc<Outbox>>) -> Self {
-        let cursor = outbox.as_ref().map(|outbox| outbox.cursor()).unwrap_or_default();
-        let mut flights =
-            Self { outbox, legs: Legs::at(cursor), landed: Landed::at(cursor), ..Self::default() };
-        flights.rewind();
-        flights
+        Self { outbox: outbox.map(Source::new), ..Self::default() }
     }
 
     pub fn start(&mut self, cx: &mut Cx) {
-        if let Some(outbox) = &self.outbox {
+        if let Some(outbox) = &mut self.outbox {
             self.lineage.start(cx, outbox);
+            (self.legs, self.landed) = (Legs::at(outbox.cursor()), Landed::at(outbox.cursor()));
             self.legs.load(cx, outbox);
             self.lineage.note_signed(self.legs.newest().landed.position);
         }
@@ -64,7 +62,7 @@ impl Flights {
         &self.legs
     }
 
-    pub fn outbox(&self) -> Option<&Arc<Outbox>> {
+    pub fn outbox(&self) -> Option<&Source> {
         self.outbox.as_ref()
     }
 
@@ -73,7 +71,7 @@ impl Flights {
     }
 
     /// The lineage, and the outbox that it is of.
-    pub fn lineage_mut(&mut self) -> Option<(&mut Lineage, &Arc<Outbox>)> {
+    pub fn lineage_mut(&mut self) -> Option<(&mut Lineage, &Source)> {
         Some((&mut self.lineage, self.outbox.as_ref()?))
     }
 
@@ -224,6 +222,30 @@ impl Flights {
         self.land(cx);
     }
 
+    /// Shifts the outbox, if that is due, once all that an earlier life published of it has landed.
+    /// Says whether it did. Every flight is then to be cut again.
+    pub fn shift_if_due(&mut self, cx: &mut Cx) -> bool {
+        let is_adopting = self.legs.all().iter().any(|leg| !leg.adoption.is_over_at(leg.next_cut))
+            || self.iter().any(|flight| !flight.is_cargo && flight.signed.is_some());
+        if !self.legs.is_all_unlanded() {
+            self.lineage.cancel_shift();
+        }
+        let front = self.legs.front().position;
+        let outbox = self.outbox.as_mut().filter(|_| !is_adopting);
+        let Some(start) = outbox.and_then(|outbox| self.lineage.shift(cx, outbox, front)) else {
+            return false;
+        };
+        self.drop_if(|flight| !flight.is_cargo);
+        self.legs.start_over(cx, start);
+        self.landed.shift(start.position - front, start.prev);
+        true
+    }
+
+    /// How much greater a position is in the log than in the outbox.
+    pub fn shift(&self) -> u64 {
+        self.outbox.as_ref().map_or(0, Source::shift)
+    }
+
     /// Gives up a flight whose large object has rotted. True if part of it has been sent.
     pub fn lose(&mut self, cx: &mut Cx, index: usize) -> bool {
         let flight = self.queue.remove(index);
@@ -277,6 +299,10 @@ impl Flights {
 
     pub fn get_mut(&mut self, index: usize) -> &mut Flight {
         &mut self.queue[index]
+    }
+
+    pub fn may_sign(&self, index: usize) -> bool {
+        self.lineage.may_sign() && (self.queue[index].signed.is_some() || !self.lineage.is_shift_due())
     }
 
     /// Signs a flight that is leaving. An earlier signature is kept if it can still leave, so that the log
@@ -398,6 +424,7 @@ impl Flights {
     /// Forgets our own flights, as a restart would, and says whether there were any. Whatever archives have
     /// of them is adopted again.
     pub fn rewind(&mut self) -> bool {
+        self.lineage.cancel_shift();
         let saved_end = self.saved_end();
         for leg in self.legs.all_mut() {
             leg.next_cut = leg.landed.position;

@@ -1,7 +1,7 @@
 //! The replicated front of the log. The store gets a copy of it, and then the outbox lets it go.
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Capsule, CapsuleId};
+use blindmesh_seal::{BatchId, Capsule, CapsuleId};
 use blindmesh_store::{Bodies, CutBodies, Mark, OutboxCursor, Result, Store};
 
 use super::flight::Flight;
@@ -65,6 +65,12 @@ impl Landed {
         }
     }
 
+    /// Positions have become greater `by` this much, and the next object follows `prev`.
+    pub fn shift(&mut self, by: u64, prev: Option<BatchId>) {
+        self.cursor = OutboxCursor { position: self.cursor.position + by, prev };
+        self.released += by;
+    }
+
     pub fn is_unreleased(&self) -> bool {
         self.released < self.cursor.position
     }
@@ -78,7 +84,7 @@ impl Landed {
     }
 
     pub fn on_released(&mut self, cursor: OutboxCursor) {
-        (self.released, self.is_releasing) = (cursor.position, false);
+        (self.released, self.is_releasing) = (cursor.position.max(self.released), false);
     }
 }
 

@@ -7,10 +7,11 @@
 use std::time::Duration;
 
 use blindmesh_seal::{BatchId, ObjectId};
-use blindmesh_store::{Outbox, OutboxCursor};
+use blindmesh_store::OutboxCursor;
 use minicbor::{Decode, Encode};
 
 use super::adopt::Adoption;
+use super::source::Source;
 use crate::Now;
 use crate::cx::Cx;
 
@@ -100,7 +101,7 @@ impl Legs {
 
     /// Takes up the legs from before the restart. They say that objects need not be sent, so they are
     /// believed only of the very outbox that they were written for.
-    pub fn load(&mut self, cx: &Cx, outbox: &Outbox) {
+    pub fn load(&mut self, cx: &Cx, outbox: &Source) {
         let (Saved { legs, highest }, released) = (cx.load_state(FILE), outbox.cursor());
         let leg = |(position, prev, closed)| {
             Leg::new(
@@ -112,8 +113,7 @@ impl Legs {
         let fits =
             legs.last().is_some_and(|last| last.closed.is_none() && last.landed.position <= outbox.end())
                 && legs.windows(2).all(|pair| pair[0].end() <= pair[1].landed.position);
-        let is_ours =
-            |(position, id)| position < released.position || super::task::has_object(outbox, position, id);
+        let is_ours = |(position, id)| position < released.position || outbox.has(position, id);
         if fits && highest.is_none_or(is_ours) {
             (self.legs, self.highest) = (legs, highest);
         }
@@ -149,6 +149,17 @@ impl Legs {
     /// All before this is replicated.
     pub fn front(&self) -> OutboxCursor {
         self.legs[0].landed
+    }
+
+    /// Whether nothing has landed beyond the front.
+    pub fn is_all_unlanded(&self) -> bool {
+        self.legs.windows(2).all(|pair| pair[0].end() == pair[1].landed.position)
+    }
+
+    /// Makes one leg of all that is unlanded, which now begins at `start`.
+    pub fn start_over(&mut self, cx: &mut Cx, start: OutboxCursor) {
+        *self = Self { save_at: Some(cx.now), ..Self::at(start) };
+        self.save(cx);
     }
 
     /// When another jump may be made.

@@ -1,25 +1,31 @@
 //! Keeping this disk's [`Eras`]: weighing the frontier that an archive shows, and remembering the outcome.
 
-use std::sync::Arc;
-
 use blindmesh_seal::{Batch, Era, Point};
-use blindmesh_store::{Cut, Outbox};
+use blindmesh_store::{Cut, OutboxCursor};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use super::eras::Eras;
+use super::source::Source;
 use super::task::Task;
 use crate::cx::Cx;
 use crate::refusal::Handled;
 use crate::{Fault, Refusal};
 
 const FILE: &str = "eras";
+/// A disk that has missed this many eras is put back habitually. By then whatever its image had yet to send
+/// has been published at its own positions, where adoption finds it.
+const HABITUAL: u32 = 8;
+/// No outbox numbers this many objects, so a frontier that is further ahead is of another outbox.
+const MAX_SHIFT: u64 = 1 << 32;
 
 #[derive(Default)]
 pub(super) struct Lineage {
     saved: Saved,
     /// Whether a frontier is being compared with the outbox. Nothing is signed meanwhile.
     is_weighing: bool,
+    /// The end of the last life's log, if this disk is to shift its positions to follow it.
+    shift_to: Option<OutboxCursor>,
 }
 
 #[derive(Default, Encode, Decode)]
@@ -29,12 +35,16 @@ struct Saved {
     /// Whether a clone was noticed, and the operator has yet to write that off.
     #[n(1)]
     is_cloned: bool,
+    #[cbor(n(2), default)]
+    shift: u64,
 }
 
 impl Lineage {
-    pub fn start(&mut self, cx: &mut Cx, outbox: &Outbox) {
+    pub fn start(&mut self, cx: &mut Cx, outbox: &mut Source) {
+        let saved = cx.load_state::<Option<Saved>>(FILE);
+        outbox.set_shift(saved.as_ref().map_or(0, |saved| saved.shift.min(MAX_SHIFT)));
         let released = outbox.cursor().position;
-        match cx.load_state::<Option<Saved>>(FILE) {
+        match saved {
             Some(saved) => self.saved = Saved { eras: saved.eras.resumed(released), ..saved },
             None => {
                 self.saved.eras = Eras::first(released, random_tag(cx));
@@ -50,6 +60,27 @@ impl Lineage {
 
     pub fn may_sign(&self) -> bool {
         !self.is_weighing
+    }
+
+    /// Whether objects that have never been signed are about to get other positions.
+    pub fn is_shift_due(&self) -> bool {
+        self.shift_to.is_some()
+    }
+
+    pub fn cancel_shift(&mut self) {
+        self.shift_to = None;
+    }
+
+    /// Shifts the objects from `front` on, none of which is signed. Says where they now begin, if elsewhere.
+    pub fn shift(&mut self, cx: &mut Cx, outbox: &mut Source, front: u64) -> Option<OutboxCursor> {
+        let start = self.shift_to.take()?;
+        let by =
+            start.position.checked_sub(front).filter(|&by| by > 0 && outbox.shift() + by <= MAX_SHIFT)?;
+        outbox.set_shift(outbox.shift() + by);
+        self.saved.shift = outbox.shift();
+        self.saved.eras.shift(start.position, by);
+        cx.save_state(FILE, &self.saved);
+        Some(start)
     }
 
     pub fn eras(&self) -> &Eras {
@@ -68,7 +99,7 @@ impl Lineage {
     }
 
     /// The signature keeps an archive from making up a greater era than there is.
-    pub fn on_frontier(&mut self, cx: &mut Cx, outbox: &Arc<Outbox>, bytes: Bytes) -> Handled {
+    pub fn on_frontier(&mut self, cx: &mut Cx, outbox: &Source, bytes: Bytes) -> Handled {
         let batch = Batch::verify(cx.roster.mesh(), bytes).ok().filter(|batch| batch.producer() == cx.me());
         let batch = batch.ok_or(Refusal::BadStatement)?;
         if self.is_weighing || batch.point().is_none_or(|frontier| !self.saved.eras.is_news(frontier)) {
@@ -84,14 +115,17 @@ impl Lineage {
     }
 
     /// `is_own` if the outbox has the frontier's last object, at the same position.
-    pub fn on_weighed(&mut self, cx: &mut Cx, outbox: &Outbox, frontier: &Batch, is_own: bool) {
+    pub fn on_weighed(&mut self, cx: &mut Cx, outbox: &Source, frontier: &Batch, is_own: bool) {
         self.is_weighing = false;
-        let (Some(era), Saved { eras, is_cloned }) = (frontier.era(), &mut self.saved) else { return };
+        let (Some(era), Saved { eras, is_cloned, .. }) = (frontier.era(), &mut self.saved) else { return };
         // Adoption may have landed it meanwhile, and then the outbox no longer has it.
         if is_own || !eras.is_news(Point { era: era.id, end: frontier.end() }) {
             eras.recognise(era, frontier.end());
         } else {
+            let missed = era.id.number.saturating_sub(eras.at(outbox.end()).id.number);
             *is_cloned |= eras.succeed(era, frontier.end(), outbox.end(), random_tag(cx));
+            let end = OutboxCursor { position: frontier.end(), prev: Some(frontier.id()) };
+            self.shift_to = (missed >= HABITUAL).then_some(end);
         }
         eras.release(outbox.cursor().position);
         cx.save_state(FILE, &self.saved);

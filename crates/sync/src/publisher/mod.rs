@@ -15,7 +15,7 @@
 //! - `watch` judges it, and `failover` acts on that.
 //! - `witnesses` sees that every other archive is heard too, now and then.
 //!
-//! `task` is every use of the outbox's disk, which is done outside the engine.
+//! `source` is the outbox, and `task` is every use of the outbox's disk, which is done outside the engine.
 
 mod adopt;
 mod carried;
@@ -34,6 +34,7 @@ mod plan;
 mod replies;
 mod route;
 mod session;
+mod source;
 mod task;
 #[cfg(test)]
 mod tests;
@@ -52,6 +53,7 @@ pub use self::eras::Eras;
 use self::flights::Flights;
 use self::route::Route;
 use self::session::Session;
+use self::source::Source;
 pub(crate) use self::task::{Finished, Task};
 use self::upload::Upload;
 use self::watch::Doubt;
@@ -93,7 +95,7 @@ impl Publisher {
 
     /// The position after the last object saved. While some are held, that is not yet known.
     pub fn saved_end(&self) -> Option<u64> {
-        (self.flights.held() == 0).then(|| self.flights.saved_end())
+        (self.flights.held() == 0).then(|| self.flights.saved_end() - self.flights.shift())
     }
 
     /// How many saved objects lack three receipts.
@@ -102,7 +104,7 @@ impl Publisher {
     }
 
     pub fn outbox(&self) -> Option<&Outbox> {
-        self.flights.outbox().map(Arc::as_ref)
+        self.flights.outbox().map(Source::unshifted)
     }
 
     /// The alert for archives that answer, while nothing is replicated.
@@ -118,7 +120,7 @@ impl Publisher {
     /// If all before `position` is replicated and out of the outbox, when the last batch landed, by the
     /// engine's counter.
     pub fn landed_through(&self, cx: &mut Cx, position: u64) -> Option<u64> {
-        self.flights.landed().through(cx, position)
+        self.flights.landed().through(cx, position + self.flights.shift())
     }
 
     /// Whether an archive has welcomed a visit that was made after `number`, and the witnesses have had their
@@ -167,7 +169,7 @@ impl Publisher {
     pub fn on_faults(&mut self, cx: &mut Cx, faults: Faults) {
         self.faults = Some(faults);
         if let Some(outbox) = self.flights.outbox() {
-            self.reporter.watch(cx.now, outbox);
+            self.reporter.watch(cx.now, outbox.unshifted());
         }
         let can_visit = self.session.as_ref().is_some_and(|session| !session.is_visiting_since(0));
         if can_visit && self.reporter.wants_visit(cx.now, faults) {
@@ -240,6 +242,10 @@ impl Publisher {
 
     pub fn tick(&mut self, cx: &mut Cx) {
         self.begin_session(cx);
+        if self.flights.shift_if_due(cx) {
+            self.cutter.forget_plan();
+            self.recall(cx);
+        }
         let has_rested = self.flights.tick(cx) | self.cutter.tick(cx);
         match &self.session {
             Some(_) if has_rested => self.stir(cx),
@@ -350,7 +356,12 @@ impl Publisher {
     }
 
     fn report(&mut self, cx: &Cx) -> Option<Report> {
-        self.reporter.report(cx.now, self.faults?, self.flights.outbox()?, self.flights.unreplicated())
+        self.reporter.report(
+            cx.now,
+            self.faults?,
+            self.flights.outbox()?.unshifted(),
+            self.flights.unreplicated(),
+        )
     }
 
     /// Checks in, and finds out quickly whether a connection that was idle is still alive.

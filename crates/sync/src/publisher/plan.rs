@@ -6,13 +6,12 @@
 //!
 //! If the backlog needs a cover after all, or part of it rots, its ids are others. That costs one more run.
 
-use std::sync::Arc;
-
 use blindmesh_seal::{BatchId, MachineId, MeshId};
-use blindmesh_store::{Cut, Outbox, OutboxCursor, Result};
+use blindmesh_store::{Cut, OutboxCursor, Result};
 
 use super::eras::Eras;
 use super::flight::cost_of;
+use super::source::Source;
 
 /// The newest objects go alone in a batch of about this size, so that they wait for little.
 const NEWEST_BYTES: u64 = 8 << 10;
@@ -30,7 +29,7 @@ pub(crate) struct Plan {
 
 /// Takes a plan further.
 pub(crate) struct Planning {
-    pub outbox: Arc<Outbox>,
+    pub outbox: Source,
     pub plan: Plan,
     /// The newest objects are those just before this position.
     pub end: u64,

@@ -1,12 +1,11 @@
 //! The publisher's uses of the outbox. Each may wait for a slow card, so none is made inside the engine.
 
-use std::sync::Arc;
-
 use blindmesh_seal::{Batch, ObjectId};
-use blindmesh_store::{Cut, LargeFile, Outbox, OutboxCursor, Result};
+use blindmesh_store::{Cut, LargeFile, OutboxCursor, Result};
 use bytes::Bytes;
 
 use super::plan::{Planned, Planning};
+use super::source::Source;
 use crate::cx::Cx;
 use crate::job::Work;
 
@@ -14,11 +13,11 @@ use crate::job::Work;
 const READ_BYTES: usize = 256 << 10;
 
 pub(crate) enum Task {
-    Cut { outbox: Arc<Outbox>, from: u64, max_bytes: usize },
+    Cut { outbox: Source, from: u64, max_bytes: usize },
     Plan(Box<Planning>),
     Read { file: LargeFile, offset: u64 },
-    Release { outbox: Arc<Outbox>, cursor: OutboxCursor },
-    Weigh { outbox: Arc<Outbox>, frontier: Batch },
+    Release { outbox: Source, cursor: OutboxCursor },
+    Weigh { outbox: Source, frontier: Batch },
 }
 
 pub(crate) enum Finished {
@@ -64,12 +63,6 @@ impl Task {
 }
 
 /// Whether the outbox has a batch's last object, at the same position.
-fn has_last_of(outbox: &Outbox, batch: &Batch) -> bool {
-    batch.items().last().is_some_and(|last| has_object(outbox, batch.end() - 1, last.id))
-}
-
-/// An outbox that cannot be read has nothing.
-pub(super) fn has_object(outbox: &Outbox, position: u64, id: ObjectId) -> bool {
-    let ours = outbox.cut(position, 0).ok().flatten().filter(|cut| cut.draft.first == position);
-    ours.is_some_and(|cut| cut.draft.items[0].id == id)
+fn has_last_of(outbox: &Source, batch: &Batch) -> bool {
+    batch.items().last().is_some_and(|last| outbox.has(batch.end() - 1, last.id))
 }

@@ -80,7 +80,7 @@ impl Upload<'_> {
             if !flight.has_bytes_at_hand() {
                 self.cutter.read(cx, flight);
             }
-        } else if self.session.is_cleared() && self.flights.lineage().may_sign() {
+        } else if self.session.is_cleared() && self.flights.may_sign(index) {
             self.publish(cx, index);
         }
     }

@@ -1,0 +1,72 @@
+//! The outbox, numbered as in the producer's log.
+//!
+//! An object's position in the log is its position in the outbox. The exception is a disk that is put back
+//! from one image again and again, as a read-only root is at each boot. It would fork the log at the same
+//! place each time, until archives refused it. So it *shifts* its positions to follow what its last life
+//! published, and the log stays one run.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use blindmesh_seal::ObjectId;
+use blindmesh_store::{Cut, Outbox, OutboxCursor, Result};
+
+#[derive(Clone)]
+pub(crate) struct Source {
+    outbox: Arc<Outbox>,
+    shift: u64,
+}
+
+impl Source {
+    pub fn new(outbox: Arc<Outbox>) -> Self {
+        Self { outbox, shift: 0 }
+    }
+
+    /// The outbox itself, with its own numbering.
+    pub fn unshifted(&self) -> &Outbox {
+        &self.outbox
+    }
+
+    /// How much greater a position is in the log than in the outbox.
+    pub fn shift(&self) -> u64 {
+        self.shift
+    }
+
+    pub fn set_shift(&mut self, shift: u64) {
+        self.shift = shift;
+    }
+
+    pub fn cursor(&self) -> OutboxCursor {
+        let cursor = self.outbox.cursor();
+        OutboxCursor { position: cursor.position + self.shift, ..cursor }
+    }
+
+    pub fn held(&self) -> Range<u64> {
+        let held = self.outbox.held();
+        held.start + self.shift..held.end + self.shift
+    }
+
+    pub fn end(&self) -> u64 {
+        self.outbox.end() + self.shift
+    }
+
+    pub fn cut(&self, from: u64, max_bytes: usize) -> Result<Option<Cut>> {
+        let mut cut = self.outbox.cut(from.saturating_sub(self.shift), max_bytes)?;
+        cut.iter_mut().for_each(|cut| cut.draft.first += self.shift);
+        Ok(cut)
+    }
+
+    /// Whether this object is at this position. An outbox that cannot be read has nothing.
+    pub fn has(&self, position: u64, id: ObjectId) -> bool {
+        let ours = self.cut(position, 0).ok().flatten().filter(|cut| cut.draft.first == position);
+        ours.is_some_and(|cut| cut.draft.items[0].id == id)
+    }
+
+    pub fn mark_lost(&self, position: u64) {
+        self.outbox.mark_lost(position - self.shift);
+    }
+
+    pub fn release(&self, cursor: OutboxCursor) -> Result<()> {
+        self.outbox.release(OutboxCursor { position: cursor.position - self.shift, ..cursor })
+    }
+}
