@@ -143,15 +143,15 @@ impl Graph {
             .max_by_key(|grant| self.rank(grant.record))
     }
 
-    /// The other keys that `past` admitted under this profile's name.
-    pub(crate) fn namesakes(&self, profile: &Profile, past: &Past) -> impl Iterator<Item = MachineId> {
-        let hash = name_hash(&profile.name);
+    /// The keys that `past` admitted under a name.
+    pub(crate) fn namesakes(&self, name: &str, past: &Past) -> impl Iterator<Item = MachineId> {
+        let hash = name_hash(name);
         let admissions = self.names.range((hash, 0, 0)..=(hash, Index::MAX, u32::MAX));
         admissions
             .filter(|(_, record, _)| past.contains(*record))
             .map(|&(_, record, position)| self.admitted((record, position as usize)))
-            .filter(|other| other.name == profile.name && other.id != profile.id)
-            .map(|other| other.id)
+            .filter(move |profile| profile.name == name)
+            .map(|profile| profile.id)
     }
 
     /// How `past` has admitted this profile's key.

@@ -3,6 +3,7 @@
 //! Of concurrent admissions neither is first, since a thief can choose its past. The name is then
 //! *contested*: nobody has it, and each machine goes by `name~id`, until an admin settles it.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_seal::{MachineId, RecordId, planted};
@@ -87,15 +88,22 @@ impl Names {
         for (first, line) in stations.dissolve_crowded(entries) {
             disputes.entry(entries[first].member.name.clone()).or_default().machines.extend(line);
         }
-        for (at, entry) in entries.iter().enumerate() {
-            for name in rival_names(view, entry) {
+        let settlements = settlements(view, entries);
+        let members = entries.iter().filter(|entry| entry.standing == Standing::Member);
+        let in_use = LazyCell::new(|| BTreeSet::from_iter(members.map(|entry| entry.member.name.as_str())));
+        for (at, entry) in entries.iter().enumerate().filter(|(at, _)| !settlements.contains_key(at)) {
+            // A key that is out can never be admitted again to choose, so it must not hold up a member's name.
+            let names = rival_names(view, entry).into_iter();
+            for name in names.filter(|name| entry.standing == Standing::Member || !in_use.contains(name)) {
                 disputes.entry(name.to_owned()).or_default().machines.insert(at);
             }
         }
 
+        drop(in_use);
+
         let mut by_name: Vec<usize> = (0..entries.len()).collect();
         by_name.sort_by_key(|&at| &entries[at].member.name);
-        let court = Court { view, entries, stations: &stations, settlements: settlements(view, entries) };
+        let court = Court { view, entries, stations: &stations, settlements };
         let mut losers = Vec::<usize>::new();
         for namesakes in by_name.chunk_by(|&a, &b| entries[a].member.name == entries[b].member.name) {
             let name = &entries[namesakes[0]].member.name;
@@ -222,25 +230,42 @@ impl Roster {
         Some(self.at(by_name[at]))
     }
 
-    /// The machine that an operator means. A name that several keys asked for will not do, whoever owns it,
-    /// since any of them may be a thief's decoy: it takes `name~id`, or the id.
+    /// The machine that an operator means, even if a thief has had it called something else. A name that
+    /// keys of several stations were admitted under will not do, whoever owns it, since any of them may be a
+    /// thief's decoy: it takes `name~id`, or the id.
     pub fn identify(&self, name_or_id: &str) -> Result<MachineId, Error> {
-        let (name, suffix) = name_or_id.split_once('~').unzip();
-        let name = name.unwrap_or(name_or_id);
-        let Some(dispute) = self.names().disputes.get(name).filter(|_| !planted::active("allow-renaming"))
-        else {
-            return Ok(self.find(name_or_id).ok_or_else(|| Error::UnknownName(name_or_id.to_owned()))?.id);
-        };
-        let entries = self.state().membership.entries();
-        let mut machines = dispute.machines.iter().map(|&at| (suffixed(name, entries, at), &entries[at]));
-        if suffix.is_some() {
-            let found = machines.find(|(name, _)| name == name_or_id);
-            return Ok(found.ok_or_else(|| Error::UnknownName(name_or_id.to_owned()))?.1.member.id);
+        let unknown = || Error::UnknownName(name_or_id.to_owned());
+        if name_or_id.parse::<MachineId>().is_ok() || planted::active("allow-renaming") {
+            return Ok(self.find(name_or_id).ok_or_else(unknown)?.id);
         }
-        let describe = |(name, Entry { member, standing, .. }): (String, &Entry)| {
-            format!("{name} ({}, {standing}, admitted by {})", member.role, self.name_of_admitter(member.id))
-        };
-        Err(Error::AmbiguousName { name: name.to_owned(), machines: machines.map(describe).collect() })
+        let (name, digits) = name_or_id.split_once('~').unwrap_or((name_or_id, ""));
+        let mut namesakes = self.namesakes(name);
+        namesakes.retain(|id| id.to_string().starts_with(digits));
+        let station = self
+            .machines_at(self.find(name_or_id).and_then(|it| self.station_of(it.id)).map_or("", |it| it.0));
+        match (&namesakes[..], self.find(name_or_id)) {
+            ([], _) => Err(unknown()),
+            ([only], _) => Ok(*only),
+            (all, Some(latest)) if all.iter().all(|&id| station.iter().any(|it| it.id == id)) => {
+                Ok(latest.id)
+            }
+            (all, _) => {
+                let machines = all.iter().filter_map(|&id| self.describe_namesake(name, id)).collect();
+                Err(Error::AmbiguousName { name: name.to_owned(), machines })
+            }
+        }
+    }
+
+    /// Every key that was ever admitted under a name, in order.
+    pub fn namesakes(&self, name: &str) -> Vec<MachineId> {
+        Vec::from_iter(BTreeSet::from_iter(self.graph().namesakes(name, &self.graph().all)))
+    }
+
+    fn describe_namesake(&self, name: &str, machine: MachineId) -> Option<String> {
+        let entries = self.state().membership.entries();
+        let at = position(entries, machine)?;
+        let (Entry { member, standing, .. }, admitter) = (&entries[at], self.name_of_admitter(machine));
+        Some(format!("{} ({}, {standing}, admitted by {admitter})", suffixed(name, entries, at), member.role))
     }
 
     /// The name of whoever first admitted a machine.

@@ -86,7 +86,7 @@ fn check_names(view: &View<'_>, machines: &[Profile], past: &Past) -> Result<(),
         let replaced = predecessors(view, machine)?;
         // A void machine gives way: it may be a thief's.
         let holds_name = |other| view.standing(other) != Standing::Void && !replaced.contains(&other);
-        if view.graph.namesakes(machine, past).any(holds_name) || !new_names.insert(&machine.name) {
+        if view.graph.namesakes(&machine.name, past).any(holds_name) || !new_names.insert(&machine.name) {
             return Err(Error::NameTaken(machine.name.clone()));
         }
     }

@@ -13,6 +13,7 @@ mod machine;
 mod network;
 #[cfg(test)]
 mod scenes;
+mod theft;
 #[cfg(test)]
 mod thin_lines;
 mod verdict;
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 pub use erasure::run_erasure;
 pub use ledger::Violation;
+pub use theft::run_theft;
 use world::World;
 
 /// What a run that kept every promise did.

@@ -8,6 +8,7 @@ use clap::Parser;
 
 /// Plays the real protocol and storage code under random faults, in virtual time.
 #[derive(Parser)]
+#[command(args_override_self = true)]
 struct Args {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1_000)]
@@ -21,6 +22,9 @@ struct Args {
     /// Also rewrap after removals, and erase the old seals.
     #[arg(long)]
     erasure: bool,
+    /// Play thefts instead: only rosters, with a thief who signs and an operator who answers.
+    #[arg(long, conflicts_with = "erasure")]
+    theft: bool,
     /// Instead, replay this one seed and tell its story.
     #[arg(long)]
     replay: Option<u64>,
@@ -28,7 +32,9 @@ struct Args {
 
 impl Args {
     fn run(&self, seed: u64, verbose: bool) -> Result<Tally, Violation> {
-        if self.erasure {
+        if self.theft {
+            blindmesh_sim::run_theft(seed, verbose)
+        } else if self.erasure {
             blindmesh_sim::run_erasure(seed, verbose)
         } else {
             blindmesh_sim::run(seed, verbose)

@@ -42,3 +42,12 @@ fn a_seal_that_is_not_erased_is_caught() {
     let violation = first_violation("keep-old-seals", &["--erasure"]);
     assert!(violation.contains(": revoked: "), "{violation}");
 }
+
+/// Each of these was once so: a rename, a thief's own removal, an unseen removal undone, and a flood of heads.
+#[test]
+fn the_search_for_thefts_finds_each_hole_that_is_put_back() {
+    for hole in ["allow-renaming", "trust-any-removal", "undo-unseen-removals", "ignore-floods"] {
+        let violation = first_violation(hole, &["--theft", "--seeds=20000"]);
+        assert!(violation.starts_with("seed "), "{hole}: {violation}");
+    }
+}

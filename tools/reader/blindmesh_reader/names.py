@@ -13,8 +13,11 @@ class Names:
         self._described = {id: self._describe(id) for id in state.grants}
         self.profiles = {id: record.grants[id].profile for id, record in self._described.items()}
         self._lines = self._find_lines()
-        for id in self.profiles:
-            self._contested |= self._rival_names(id)
+        self._settlements = [r for r in state.records if r.deed == Deed.SETTLE and state.has_authority(r.author)]
+        members = {id for id in self.profiles if state.standing(id) == "member"}
+        in_use = {self.profiles[id].name for id in members}
+        for id in set(self.profiles).difference(*(record.machines for record in self._settlements)):
+            self._contested |= self._rival_names(id) - (set() if id in members else in_use)
 
     def name(self, machine):
         asked = self.profiles[machine].name
@@ -98,8 +101,7 @@ class Names:
         def beats(winner, others, is_better):
             return all(self._lines[id][0] == self._lines[winner][0] or is_better(record) for record, id in others)
 
-        in_force = [r for r in state.records if r.deed == Deed.SETTLE and state.has_authority(r.author)]
-        if settled := [(record, id) for id in namesakes for record in in_force if id in record.machines]:
+        if settled := [(record, id) for id in namesakes for record in self._settlements if id in record.machines]:
             last, winner = max(settled, key=lambda pair: state.rank(pair[0]))
             return winner if beats(winner, settled, lambda other: state.seen(last, other)) else None
 

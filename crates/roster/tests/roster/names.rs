@@ -79,6 +79,14 @@ fn a_key_that_a_thief_renames_on_an_earlier_past_gets_its_name_back_with_the_rem
     assert!(is_owner(&roster.restates_on("a", "b"), "weir", "one"));
 }
 
+/// The search for thefts found this.
+#[test]
+fn a_removed_key_with_two_names_does_not_keep_a_member_from_either() {
+    let twice = names(&founded(), "b", "two", "weir").and(&names(&founded().mints("b"), "b", "two", "spare"));
+    let roster = names(&founded(), "a", "one", "weir").and(&twice).expels("a", "b").expels("a", "two");
+    assert!(is_owner(&roster, "weir", "one"));
+}
+
 #[test]
 fn a_replacement_goes_on_under_the_station_and_comes_later_there() {
     let first = founded().enrols("a", Role::Gateway, "weir");
