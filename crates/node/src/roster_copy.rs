@@ -133,6 +133,9 @@ impl Node {
         self.announce_change();
         self.tell(Event::Roster { members: roster.members().count() });
         let node = self.clone();
-        self.spawn_blocking(move || node.0.roster.save(node.folder(), node.alerts()));
+        self.spawn_blocking(move || {
+            node.0.saver.iter().for_each(|saver| saver.end_stale_chain(&node.roster()));
+            node.0.roster.save(node.folder(), node.alerts());
+        });
     }
 }

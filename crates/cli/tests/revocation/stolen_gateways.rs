@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindmesh_lab::harness::{Result, Role, wait_within};
+use blindmesh_lab::harness::{Result, Role, wait_until, wait_within};
 use blindmesh_lab::measure::disk_bytes;
 
 use crate::attacker::{Attacker, contents_under};
@@ -28,6 +28,21 @@ fn a_gateway_and_a_laptop_do_not_open_what_the_gateway_has_replicated() -> Resul
         assert!(files.iter().all(|file| memchr::memmem::find(file, &seal[..32]).is_none()));
     }
     Ok(())
+}
+
+#[test]
+fn a_running_gateway_lets_go_of_its_last_seal_when_it_hears_of_a_removal() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 2)?;
+    publish(&mesh["gateway-0"], "level")?;
+    let mut thief = Attacker::stealing(&[&mesh["analyst-1"]]);
+    thief.read_disk(&mesh["archive-0"]);
+    let seal = thief.reader_seals().pop().expect("an archive has it");
+    mesh["analyst-0"].remove("analyst-1", &[])?;
+    wait_until("the seal to leave the disk", || {
+        Ok(contents_under(mesh["gateway-0"].dir())
+            .iter()
+            .all(|file| memchr::memmem::find(file, &seal[..32]).is_none()))
+    })
 }
 
 #[test]

@@ -146,6 +146,16 @@ impl Saver {
         dated
     }
 
+    /// Ends a chain that a removal has made stale, so that its seal leaves the outbox before the next save.
+    /// If objects are being saved, that does it instead.
+    pub fn end_stale_chain(&self, roster: &Roster) {
+        let Some(mut current) = self.chain.try_lock() else { return };
+        if current.take_if(|dated| !dated.serves(roster)).is_some() {
+            // If a drained log cannot be deleted now, the next start does it.
+            self.outbox.expect_saves_under(None).ok();
+        }
+    }
+
     fn next_group(&self) -> Option<Vec<Queued>> {
         let mut queue = self.queue.lock();
         queue.is_draining = !queue.waiting.is_empty();

@@ -45,6 +45,19 @@ fn a_store_that_keeps_no_reader_seals_never_writes_one() {
 }
 
 #[test]
+fn a_store_that_once_kept_reader_seals_erases_them_and_keeps_its_batches() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let mut store = open(&disk, &options());
+    producer.fill(&mut store, &producer.small_log(1));
+    store.commit().unwrap();
+    drop(store);
+    let mut store = open(&disk, &Options { keep_reader_seals: false, ..options() });
+    store.commit().unwrap();
+    assert_eq!(store.objects(Shelf::Held, producer.id()), 3);
+    assert!(find(&disk, &producer.capsule.reader_seal().unwrap()[..32]).is_empty());
+}
+
+#[test]
 fn what_is_erased_leaves_the_files_and_the_last_way_in_does_not() {
     let (producer, disk) = (Producer::new(0), MemDisk::new());
     let (capsule, old, new) = (producer.capsule.id(), producer.rewrap(1), producer.rewrap(2));
