@@ -8,7 +8,7 @@ use crate::Result;
 use crate::catalog::{Object, Snapshot};
 use crate::layout::stretch;
 use crate::object::Located;
-use crate::versions::{Cause, Place, Rank, Stitched};
+use crate::versions::{Cause, History, Place, Rank, Stitched};
 use crate::visibility::Visibility;
 
 /// A read names no more than this many.
@@ -57,15 +57,14 @@ impl Rivals<'_> {
         let history = self.snapshot.history(self.latest.producer())?;
         let mut found =
             Vec::from_iter(self.file.and_then(|file| Some((file.ambiguous.as_ref()?.id, Cause::Branch))));
-        if let Some(forked) = history.forked(era) {
-            found.extend(self.across_fork(forked)?.map(|other| (other.key.id, Cause::Unordered)));
-        }
+        found.extend(self.across_fork(&history, self.latest)?);
         let past = history.past_of(Place { era, position: self.latest.position() });
         let mut rank = self.latest.key.rank;
         while let Some((other, place)) = self.latest_below(rank)?.filter(|_| found.len() < MAX_CONFLICTS) {
             let is_branch = self.is_same_file(&other) && !past.is_own(place);
             let cause = past.conflict_with(place).or(is_branch.then_some(Cause::Branch));
-            found.extend(cause.filter(|_| !self.has_all_of(&other)).map(|cause| (other.key.id, cause)));
+            let conflict = cause.filter(|_| !self.has_all_of(&other)).map(|cause| (other.key.id, cause));
+            found.extend(if conflict.is_some() { conflict } else { self.across_fork(&history, &other)? });
             rank = other.key.rank;
         }
         let name = &self.latest.key.name;
@@ -75,18 +74,18 @@ impl Rivals<'_> {
             .collect())
     }
 
-    /// A version of the same era that the other side of a fork may have saved.
-    fn across_fork(&self, forked: std::ops::Range<u64>) -> Result<Option<Object>> {
-        let (latest, mut found) = (self.latest, None);
-        let end = forked.end.min(latest.position() + 1);
-        self.snapshot.versions_below(&latest.key.name, latest.key.rank, end, |other| {
-            if other.key.rank != latest.key.rank || other.position() < forked.start {
+    /// A version, from `last` back in its era, that either side of a fork may have saved.
+    fn across_fork(&self, history: &History, last: &Object) -> Result<Option<(ObjectId, Cause)>> {
+        let Some(forked) = last.era().and_then(|era| history.forked(era)) else { return Ok(None) };
+        let (end, mut found) = (forked.end.min(last.position() + 1), None);
+        self.snapshot.versions_below(&last.key.name, last.key.rank, end, |other| {
+            if other.key.rank != last.key.rank || other.position() < forked.start {
                 return Ok(false);
             }
-            let is_same_disk = other.batches.iter().any(|batch| latest.batches.contains(batch));
-            found =
-                Some(other).filter(|it| !is_same_disk && self.visibility.shows(it) && !self.has_all_of(it));
-            Ok(found.is_none())
+            let is_same_disk = other.batches.iter().any(|batch| self.latest.batches.contains(batch));
+            let is_rival = !is_same_disk && self.visibility.shows(&other) && !self.has_all_of(&other);
+            found = is_rival.then_some((other.key.id, Cause::Unordered));
+            Ok(!is_rival)
         })?;
         Ok(found)
     }

@@ -272,7 +272,7 @@ pub(crate) fn describe(roster: &Roster, batch: &Batch, seeds: Option<(&Seed, Opt
     Arrival {
         batch: batch.reference(),
         era: batch.era(),
-        capsule: batch.capsule(),
+        link: (batch.capsule(), batch.first_link()),
         station: station_of(roster, producer),
         sealed: seeds.is_none(),
         objects: objects.collect(),

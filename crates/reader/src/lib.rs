@@ -14,6 +14,8 @@ mod intake;
 mod keys;
 mod layout;
 mod list;
+#[doc(hidden)]
+pub mod model;
 mod object;
 mod open;
 mod own;

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use blindmesh_roster::{Roster, Standing};
-use blindmesh_seal::{BatchRef, ObjectId, planted};
+use blindmesh_seal::{BatchRef, ObjectId};
 
 use crate::catalog::{Object, Snapshot};
 use crate::{Host, Result};
@@ -74,8 +74,7 @@ impl<'a> Visibility<'a> {
     /// the least era in which it was signed; but a thief's batches cannot move it.
     pub fn counts(&self, object: &Object) -> bool {
         let is_out = || self.roster.standing(object.producer()) != Standing::Member;
-        let mut twins = object.twins.iter().filter(|_| !planted::active("twin-takes-new-era"));
-        twins.all(|(era, batch)| {
+        object.twins.iter().all(|(era, batch)| {
             (self.is_suspect(object), object.era()) < (is_out() && self.is_suspect_batch(batch), *era)
         })
     }

@@ -28,7 +28,7 @@ pub mod scan;
 mod segment;
 mod store;
 
-pub use disk::{Backlog, Disk, File, FsDisk, MemDisk};
+pub use disk::{Backlog, Disk, File, FsDisk, MemDisk, Snapshot};
 pub use error::{Error, Result};
 pub use index::IndexLocation;
 pub use large::{LargeFile, LargeWriter, VerifiedFile};

@@ -65,6 +65,9 @@ pub enum Origin {
     /// The first format saved it as gzip, under another name. Nothing can be added to that.
     #[n(2)]
     Gzipped,
+    /// Some of it may never reach an archive.
+    #[n(3)]
+    Lost,
 }
 
 impl Cursor {
@@ -86,9 +89,14 @@ impl Cursor {
         self.saved.is_possible() && self.held.is_none_or(|held| held.from.len <= self.saved.len)
     }
 
-    /// Has the whole file saved again.
+    /// Has the whole file saved again. What was saved still serves to recognise it.
     pub fn start_over(&mut self) {
-        *self = Self { name: self.name, ..Self::new([0; 32].into(), self.stamp) };
+        (self.origin, self.is_announced, self.unsent_until, self.held) = (Origin::Lost, false, None, None);
+    }
+
+    /// What its next part follows.
+    pub fn next_from(&self) -> Fingerprint {
+        if self.origin == Origin::Lost { Fingerprint::EMPTY } else { self.saved }
     }
 }
 

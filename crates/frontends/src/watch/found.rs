@@ -6,8 +6,6 @@
 
 use std::time::{Duration, Instant};
 
-use blindmesh_seal::planted;
-
 use super::files::{self, Stamp};
 
 /// A file up to this long is read again whole whenever it changes. Of a longer one that has grown,
@@ -76,7 +74,7 @@ impl Found {
         let is_due = has_passed(SETTLING)
             || has_passed(self.finished_after)
             || is_watched_on && has_passed(last * BACKOFF);
-        is_due && self.is_worth_comparing() && !planted::active("trust-stamps")
+        is_due && self.is_worth_comparing()
     }
 
     pub fn note_compared(&mut self) {

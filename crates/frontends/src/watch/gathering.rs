@@ -10,7 +10,7 @@ use std::ops::Range;
 use blindmesh_seal::planted;
 use minicbor::{Decode, Encode};
 
-use super::cursors::Cursor;
+use super::cursors::{Cursor, Origin};
 use super::fingerprint::Fingerprint;
 use super::piece::Piece;
 
@@ -42,6 +42,7 @@ impl Cursor {
     pub fn note_saved(&mut self, piece: &Piece, position: u64, held: &Range<u64>) {
         let before = self.held_among(held).unwrap_or(Held { since: held.start, parts: 0, from: piece.from });
         self.held = held.contains(&position).then_some(Held { parts: before.parts + 1, ..before });
+        self.origin = if piece.from.len == 0 { Origin::Marked } else { self.origin };
         (self.saved, self.is_announced, self.unsent_until) = (piece.to, true, Some(position + 1));
     }
 }

@@ -20,6 +20,9 @@ pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<
     if !planted::active("trust-cursors") && cursors.update_where(is_ahead, Cursor::start_over) > 0 {
         cursors.sync_soon();
     }
+    // A crash may have hidden a first part. The file that is there now need not be that one.
+    let unbegun = cursors.iter().filter(|(_, cursor)| cursor.saved.len == 0 && !cursor.is_announced);
+    Vec::from_iter(unbegun.map(|(number, _)| number)).into_iter().for_each(|number| cursors.remove(number));
     if outbox.lost < cursors.losses() {
         cursors.set_losses(outbox.lost)?;
     }

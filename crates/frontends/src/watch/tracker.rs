@@ -159,7 +159,7 @@ impl Tracker {
         let Some((number, cursor)) = self.cursor_of(found).filter(|_| !self.is_saved(found)) else {
             return Ok(None);
         };
-        let (path, from) = (self.path_of(name), cursor.saved);
+        let (path, from) = (self.path_of(name), cursor.next_from());
         let file = files::open(&path)?;
         let name_alone = (!cursor.is_announced && from.len > 0).then_some(from.len);
         let Some(end) = end_of_piece(found, &file, from.len)?.or(name_alone) else { return Ok(None) };

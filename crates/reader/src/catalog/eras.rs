@@ -16,8 +16,7 @@ pub(super) fn note_batch(db: &Connection, producer: i64, arrival: &Arrival) -> R
         db.prepare_cached("UPDATE batches SET overlaps = TRUE WHERE number = ?")?.execute([other.number])?;
     }
     if let Some(era) = arrival.era {
-        // The same object always has the same capsule, and two disks never do.
-        let is_fork = |other: &&Other| other.era == Some(era.id) && other.capsule != arrival.capsule_prefix();
+        let is_fork = |other: &&Other| other.era == Some(era.id) && other.links != arrival.links();
         let forks = others.iter().filter(is_fork).map(|other| other.shared.clone());
         note_era(db, producer, era, forks)?;
     }
@@ -29,12 +28,12 @@ struct Other {
     number: i64,
     shared: Range<u64>,
     era: Option<EraId>,
-    capsule: i64,
+    links: i64,
 }
 
 fn overlapping(db: &Connection, producer: i64, positions: &Range<u64>) -> Result<Vec<Other>> {
     let mut select = db.prepare_cached(
-        "SELECT number, first, first + count, overlaps, capsule, era FROM batches
+        "SELECT number, first, first + count, overlaps, links, era FROM batches
         WHERE producer = ?1 AND first < ?2 AND first > ?3 - ?4 ORDER BY first DESC",
     )?;
     let mut rows = select.query(params![producer, positions.end, positions.start, MAX_BATCH_OBJECTS])?;
@@ -45,7 +44,7 @@ fn overlapping(db: &Connection, producer: i64, positions: &Range<u64>) -> Result
             others.push(Other {
                 number: row.get(0)?,
                 shared,
-                capsule: row.get(4)?,
+                links: row.get(4)?,
                 era: era_from(row.get(5)?),
             });
         } else if !row.get::<_, bool>(3)? {

@@ -14,7 +14,7 @@ CREATE TABLE batches (
     id       BLOB NOT NULL,
     sealed   INTEGER NOT NULL, -- Its labels could not be opened yet.
     era      INTEGER,
-    capsule  INTEGER NOT NULL, -- The start of its id.
+    links    INTEGER NOT NULL, -- Differs between batches that have other objects at one position.
     overlaps INTEGER NOT NULL  -- Another batch has one of its positions.
 );
 CREATE UNIQUE INDEX batches_by_position ON batches (producer, first, id);

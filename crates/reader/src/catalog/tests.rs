@@ -18,7 +18,14 @@ fn arrival(first: u64, cut: u8, labels: &[(&str, u64)]) -> Arrival {
         Described { id: id(position), size: 5, label: Some(label) }
     });
     let (station, capsule) = (Station { name: "gauge".to_owned(), place: 0 }, CapsuleId::from_bytes([0; 32]));
-    Arrival { batch, era: None, capsule, station, sealed: false, objects: objects.collect() }
+    Arrival {
+        batch,
+        era: None,
+        link: (capsule, first as u32),
+        station,
+        sealed: false,
+        objects: objects.collect(),
+    }
 }
 
 fn sealed(mut arrival: Arrival) -> Arrival {

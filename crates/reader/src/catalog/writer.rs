@@ -19,7 +19,8 @@ const CACHE_KIB: i64 = 96 << 10;
 pub(crate) struct Arrival {
     pub batch: BatchRef,
     pub era: Option<Era>,
-    pub capsule: CapsuleId,
+    /// Its capsule, and the link that wrapped its first key.
+    pub link: (CapsuleId, u32),
     pub station: Station,
     /// Its seeds were not to be had, so it is worth another try.
     pub sealed: bool,
@@ -27,9 +28,11 @@ pub(crate) struct Arrival {
 }
 
 impl Arrival {
-    /// Enough of its capsule's id to tell it from another of the same producer.
-    pub(super) fn capsule_prefix(&self) -> i64 {
-        i64::from_le_bytes(*self.capsule.as_bytes().first_chunk().expect("an id has 32 bytes"))
+    /// Stands for the link at each of its positions. An object has the same in every batch, and no other has.
+    pub(super) fn links(&self) -> i64 {
+        let (capsule, first_link) = self.link;
+        let prefix = u64::from_le_bytes(*capsule.as_bytes().first_chunk().expect("an id has 32 bytes"));
+        prefix.wrapping_add(first_link.into()).wrapping_sub(self.batch.first).cast_signed()
     }
 }
 
@@ -186,9 +189,9 @@ fn add_batch(db: &Connection, producer: i64, arrival: Arrival, new_hashes: &mut 
 fn insert_batch(db: &Connection, producer: i64, arrival: &Arrival) -> Result<i64> {
     let Arrival { batch: BatchRef { first, count, id, .. }, sealed, .. } = arrival;
     let overlaps = eras::note_batch(db, producer, arrival)?;
-    let (era, capsule) = (arrival.era.map(|era| eras::era_column(era.id)), arrival.capsule_prefix());
+    let (era, links) = (arrival.era.map(|era| eras::era_column(era.id)), arrival.links());
     let mut insert = db.prepare_cached("INSERT INTO batches VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?)")?;
-    Ok(insert.insert(params![producer, first, count, id.as_bytes(), sealed, era, capsule, overlaps])?)
+    Ok(insert.insert(params![producer, first, count, id.as_bytes(), sealed, era, links, overlaps])?)
 }
 
 fn add_producer(db: &Connection, id: MachineId, station: &Station) -> Result<(i64, Station)> {

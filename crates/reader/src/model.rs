@@ -1,0 +1,82 @@
+//! The model test's way in to the catalog, the order of versions and stitching. The program never calls it.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::{BatchRef, CapsuleId, Era, Label, ObjectId};
+
+use crate::Result;
+use crate::catalog::{Arrival, Catalog, Described, Snapshot, Station, Writer};
+use crate::layout::Layout;
+use crate::visibility::Visibility;
+
+const STATION: &str = "gauge";
+
+/// A catalog of one station, whose labels come already opened.
+pub struct Names {
+    catalog: Catalog,
+    writer: Writer,
+    roster: Arc<Roster>,
+}
+
+/// How one version is laid out.
+pub struct Answer {
+    /// The object that it is, or ends with.
+    pub id: ObjectId,
+    /// These bytes of each object in turn. A gap has no object.
+    pub pieces: Vec<(Option<ObjectId>, Range<u64>)>,
+    /// The versions that it warns of.
+    pub conflicts: Vec<ObjectId>,
+}
+
+impl Names {
+    /// An empty one.
+    pub fn create(folder: &Path, roster: Arc<Roster>) -> Result<Self> {
+        let catalog = Catalog::new(folder);
+        catalog.admit_readers();
+        Ok(Self { writer: catalog.writer()?, catalog, roster })
+    }
+
+    /// Takes in a batch, with each object's id, size and label.
+    pub fn add(
+        &mut self,
+        batch: BatchRef,
+        era: Era,
+        link: (CapsuleId, u32),
+        objects: impl Iterator<Item = (ObjectId, u64, Label)>,
+    ) -> Result<()> {
+        let objects = objects.map(|(id, size, label)| Described { id, size, label: Some(label) }).collect();
+        let station = Station { name: STATION.to_owned(), place: 0 };
+        self.writer.add(vec![Arrival { batch, era: Some(era), link, station, sealed: false, objects }], None)
+    }
+
+    /// What a name reads as.
+    pub fn latest(&self, name: &str) -> Result<Option<Answer>> {
+        self.answer(|snapshot, visibility| Layout::named(&format!("{STATION}/{name}"), snapshot, visibility))
+    }
+
+    /// What one of its versions does.
+    pub fn version(&self, name: &str, id: ObjectId) -> Result<Option<Answer>> {
+        self.answer(|snapshot, visibility| {
+            Layout::version(&format!("{STATION}/{name}"), id, snapshot, visibility)
+        })
+    }
+
+    fn answer(
+        &self,
+        find: impl FnOnce(&Snapshot, &Visibility) -> Result<Option<Layout>>,
+    ) -> Result<Option<Answer>> {
+        let visibility = Visibility::judging(self.roster.clone(), |_| false);
+        Ok(self.catalog.read(|snapshot| find(snapshot, &visibility))?.map(|layout| Answer {
+            id: layout.stat.id,
+            pieces: layout
+                .pieces
+                .into_iter()
+                .map(|piece| (piece.object.map(|it| it.id), piece.range))
+                .collect(),
+            conflicts: layout.conflicts.iter().map(|conflict| conflict.version).collect(),
+        }))
+    }
+}

@@ -1,0 +1,334 @@
+//! One disk of the gateway, and the process that runs on it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+use std::{fs, future};
+
+use anyhow::Result;
+use blindmesh_frontends::watch::Options;
+use blindmesh_frontends::watch::model::{Outlet, Piece, Tracker, Trouble, gather, round};
+use blindmesh_node::OutboxMarks;
+use blindmesh_seal::{
+    AccessRecord, Audience, Capsule, Chain, Heads, Label, LabelVersion, MachineId, MeshId, ObjectId,
+    OwnedItem, Readers, RecordId, SealingKey, SeededEntropy,
+};
+use blindmesh_store::outbox::{Saved, SavedBody};
+use blindmesh_store::{MemDisk, Outbox, Snapshot};
+use blindmesh_sync::Eras;
+use futures_util::FutureExt;
+
+use crate::logger::{Files, Logger};
+use crate::record::{Object, Record, brief, id_bytes, index_of};
+
+const MESH: MeshId = MeshId::from_bytes([1; 32]);
+pub const PRODUCER: MachineId = MachineId::from_bytes([2; 32]);
+pub const FINISHED_AFTER: Duration = Duration::from_secs(60);
+const BODY: [u8; 50] = [0; 50];
+
+/// The outbox wants a real one. Nothing opens it.
+static CAPSULE: LazyLock<Capsule> = LazyLock::new(|| {
+    let key = SealingKey::from_seed(&[3; 32]);
+    let readers = Readers::Generation(RecordId::from_bytes([4; 32]), key.clone());
+    let audience = Audience { heads: Heads::default(), recovery: key, readers };
+    Chain::start(MESH, PRODUCER, &audience, &mut SeededEntropy::new([5; 32])).capsule().clone()
+});
+
+/// What a disk has promised to publish, unless it rots.
+#[derive(Clone)]
+pub enum Debt {
+    /// The bytes of an object that was confirmed as saved.
+    Bytes(usize),
+    /// A file that the watcher deleted.
+    File(&'static str, Vec<u8>),
+}
+
+/// The last object that a disk's watcher saved under each name.
+pub type LastSaved = BTreeMap<String, usize>;
+
+/// All that is on a gateway's card.
+#[derive(Clone, Default)]
+pub struct Image {
+    pub outbox: Option<Arc<Snapshot>>,
+    pub cursors: Option<Vec<u8>>,
+    pub eras: Option<Eras>,
+    pub debts: Vec<Debt>,
+    pub last_saved: LastSaved,
+    pub files: Files,
+}
+
+pub struct Gateway {
+    pub disk: MemDisk,
+    pub logger: Logger,
+    /// As they were last saved.
+    pub saved_eras: Option<Eras>,
+    pub debts: Vec<Debt>,
+    pub last_saved: LastSaved,
+    /// What a power cut may set the cursors back to.
+    pub synced_cursors: Option<Vec<u8>>,
+    pub is_link_up: bool,
+    pub now: Instant,
+    pub process: Option<Process>,
+    state: PathBuf,
+    deletes: bool,
+}
+
+pub struct Process {
+    pub outbox: Outbox,
+    pub eras: Eras,
+    /// `None` while it is lent to a round.
+    tracker: Option<Tracker>,
+    number: u64,
+    next_link: Cell<u32>,
+}
+
+impl Gateway {
+    /// A gateway, not yet running, on a card with this image.
+    pub fn new(root: &Path, image: Image, deletes: bool, record: &mut Record) -> Result<Self> {
+        let (home, disk) =
+            (root.join(record.next_moment().to_string()), MemDisk::with_seed(record.dice.u64(..)));
+        fs::create_dir_all(home.join("watch"))?;
+        image.outbox.iter().for_each(|snapshot| disk.restore(snapshot));
+        let gateway = Self {
+            disk,
+            logger: Logger::with(home.join("logger"), image.files)?,
+            saved_eras: image.eras,
+            debts: image.debts,
+            last_saved: image.last_saved,
+            synced_cursors: image.cursors,
+            is_link_up: false,
+            now: Instant::now(),
+            process: None,
+            state: home.join("watch"),
+            deletes,
+        };
+        gateway.set_cursors(gateway.synced_cursors.as_deref())?;
+        Ok(gateway)
+    }
+
+    pub fn image(&self) -> Image {
+        let (outbox, eras) = (Some(Arc::new(self.disk.snapshot())), self.saved_eras.clone());
+        Image {
+            outbox,
+            cursors: self.cursors(),
+            eras,
+            debts: self.debts.clone(),
+            last_saved: self.last_saved.clone(),
+            files: self.logger.files.clone(),
+        }
+    }
+
+    pub fn cursors(&self) -> Option<Vec<u8>> {
+        fs::read(self.state.join("cursors")).ok()
+    }
+
+    pub fn set_cursors(&self, bytes: Option<&[u8]>) -> Result<()> {
+        Ok(fs::write(self.state.join("cursors"), bytes.unwrap_or_default())?)
+    }
+
+    /// Starts a process, unless one is running. With a full disk it may not start.
+    pub fn boot(&mut self, record: &mut Record) -> Result<()> {
+        if self.process.is_some() {
+            return Ok(());
+        }
+        let mut entropy = SeededEntropy::new(std::array::from_fn(|_| record.dice.u8(..)));
+        let Ok(outbox) = Outbox::open(Arc::new(self.disk.clone()), MESH, &mut entropy) else { return Ok(()) };
+        let (folder, released) = (self.logger.folder.clone(), outbox.cursor().position);
+        let options = Options {
+            folder,
+            interval: Duration::ZERO,
+            finished_after: FINISHED_AFTER,
+            delete: self.deletes,
+        };
+        let tracker = Some(Tracker::open(&self.state, options, OutboxMarks::of(&outbox), Box::new(entropy))?);
+        let eras = self.saved_eras.get_or_insert_with(|| Eras::first(released, record.dice.u32(..)));
+        let (eras, number) = (eras.clone().resumed(released), record.next_moment());
+        self.process = Some(Process { outbox, eras, tracker, number, next_link: Cell::new(0) });
+        Ok(())
+    }
+
+    /// One round of the watcher. If `is_rough`, the logger may write in the middle of it, or a kill end it.
+    pub fn watch(&mut self, is_rough: bool, record: &mut Record) {
+        self.lend_tracker(is_rough, record, |run, tracker| round(run, tracker).now_or_never());
+    }
+
+    /// Has the held rows go, as a link that returns does.
+    pub fn gather(&mut self, is_rough: bool, record: &mut Record) {
+        self.lend_tracker(is_rough, record, |run, tracker| gather(run, tracker).now_or_never());
+    }
+
+    pub fn put(&mut self, name: &str, record: &mut Record) {
+        self.gather(false, record);
+        let (Some(process), moment) = (&self.process, record.next_moment()) else { return };
+        let (label, bytes) = (Label::new(name, record.dice.u64(..)), format!("put {moment}\n").into_bytes());
+        let object = Object { label, whole: bytes.clone(), bytes, moment, process: process.number, link: 0 };
+        let saved = process.seal(object, record);
+        self.debts
+            .extend(process.outbox.save(&CAPSULE, std::slice::from_ref(&saved)).ok().map(|_| debt(&saved)));
+    }
+
+    fn lend_tracker(
+        &mut self,
+        is_rough: bool,
+        record: &mut Record,
+        work: impl FnOnce(&Run, Tracker) -> Option<Tracker>,
+    ) {
+        let Some(mut process) = self.process.take() else { return };
+        let tracker = process.tracker.take().expect("a process has its tracker between rounds");
+        let run = Run { process: &process, is_rough, both: RefCell::new((self, record)) };
+        process.tracker = work(&run, tracker);
+        self.note_deletions(record);
+        self.process = Some(process).filter(|process| process.tracker.is_some());
+    }
+
+    fn note_deletions(&mut self, record: &Record) {
+        for (name, file) in self.logger.take_deleted() {
+            record.tell(format_args!("the watcher deletes {name}"));
+            self.debts.push(Debt::File(name, file.bytes));
+            self.synced_cursors = self.cursors();
+        }
+    }
+}
+
+impl Process {
+    fn seal(&self, object: Object, record: &mut Record) -> Saved {
+        let (index, offset) = (record.objects.len(), object.label.part.map(|part| part.offset));
+        record.tell(format_args!(
+            "object {index} is {} at {offset:?}: {}",
+            object.label.name,
+            brief(&object.bytes)
+        ));
+        let link = self.next_link.replace(self.next_link.get() + 1);
+        record.objects.push(Object { link, ..object });
+        let (id, size) = (ObjectId::from_bytes(id_bytes(index)), BODY.len() as u64);
+        let item = OwnedItem { id, size, label: Vec::new(), label_version: LabelVersion::Two };
+        Saved {
+            item,
+            link,
+            record: AccessRecord::from_bytes([0; 32]),
+            body: SavedBody::Small(BODY[..].into()),
+        }
+    }
+}
+
+fn debt(saved: &Saved) -> Debt {
+    Debt::Bytes(index_of(&saved.item.id))
+}
+
+/// The watcher's outlet, for one round.
+struct Run<'a> {
+    process: &'a Process,
+    is_rough: bool,
+    both: RefCell<(&'a mut Gateway, &'a mut Record)>,
+}
+
+impl Run<'_> {
+    /// Between two steps of the watcher. After a kill this never returns.
+    async fn interlude(&self) {
+        if self.is_rough && self.interrupt() {
+            future::pending().await
+        }
+    }
+
+    fn interrupt(&self) -> bool {
+        let (gateway, record) = &mut *self.both.borrow_mut();
+        gateway.note_deletions(record);
+        if record.one_in(6) {
+            gateway.logger.act(record).expect("the logger's folder can be written");
+        }
+        record.one_in(8).then(|| record.tell(format_args!("the gateway is killed in mid-round"))).is_some()
+    }
+
+    /// `None` if its file has changed. `moment` is when its last byte was first saved, if that was earlier.
+    fn seal(&self, piece: &Piece, moment: Option<u64>) -> Option<Saved> {
+        let (mut reader, mut bytes, meta) = (piece.reader(), Vec::new(), piece.meta(&[6; 32]));
+        while !reader.is_done() {
+            bytes.extend(reader.next_block().expect("the logger's folder can be read")?);
+        }
+        let (gateway, record) = &mut *self.both.borrow_mut();
+        let offset = meta.part.expect("a piece is a part").offset as usize;
+        let before = gateway.logger.files.get(meta.name.as_str()).and_then(|file| file.bytes.get(..offset));
+        let whole = [before.unwrap_or_default(), &bytes].concat();
+        if offset == 0 || bytes.is_empty() {
+            // A name may have changed hands, and the watcher syncs its cursors before it saves that.
+            gateway.synced_cursors = gateway.cursors();
+        }
+        let label = Label { part: meta.part, ..Label::new(meta.name, record.dice.u64(..)) };
+        let moment = moment.unwrap_or_else(|| record.next_moment());
+        Some(
+            self.process
+                .seal(Object { label, bytes, whole, moment, process: self.process.number, link: 0 }, record),
+        )
+    }
+
+    fn confirm(&self, piece: &Piece, saved: &Saved) {
+        let gateway = &mut self.both.borrow_mut().0;
+        gateway.debts.push(debt(saved));
+        gateway.last_saved.insert(piece.name.clone(), index_of(&saved.item.id));
+    }
+
+    /// When this piece's file last had a row held.
+    fn last_held(&self, piece: &Piece, held: &Range<u64>) -> Option<u64> {
+        let cuts = held.clone().filter_map(|position| self.process.outbox.cut(position, 0).ok().flatten());
+        let (record, file) = (&self.both.borrow().1, piece.meta(&[0; 32]).part?.file);
+        let objects = cuts.map(|cut| &record.objects[index_of(&cut.draft.items[0].id)]);
+        objects.filter(|it| it.label.part.is_some_and(|part| part.file == file)).map(|it| it.moment).max()
+    }
+}
+
+impl Outlet for Run<'_> {
+    fn now(&self) -> Instant {
+        self.both.borrow().0.now
+    }
+
+    fn marks(&self) -> OutboxMarks {
+        OutboxMarks::of(&self.process.outbox)
+    }
+
+    fn is_link_up(&self) -> bool {
+        self.both.borrow().0.is_link_up
+    }
+
+    async fn blocking<R: Send + 'static>(&self, work: impl FnOnce() -> R + Send + 'static) -> R {
+        self.interlude().await;
+        work()
+    }
+
+    async fn save(&self, pieces: Vec<Piece>, hold: bool, _: &mut Trouble) -> Vec<(Piece, u64)> {
+        let (mut saved, write) = (Vec::new(), if hold { Outbox::hold } else { Outbox::save });
+        for piece in pieces {
+            self.interlude().await;
+            let Some(object) = self.seal(&piece, None) else { continue };
+            if let Ok(position) = write(&self.process.outbox, &CAPSULE, std::slice::from_ref(&object)) {
+                self.confirm(&piece, &object);
+                saved.push((piece, position));
+            }
+        }
+        saved
+    }
+
+    async fn replace_held(&self, held: Range<u64>, pieces: &[Piece]) -> bool {
+        self.interlude().await;
+        let objects: Option<Vec<_>> =
+            pieces.iter().map(|it| self.seal(it, self.last_held(it, &held))).collect();
+        let replace =
+            |objects: &Vec<_>| self.process.outbox.replace_held(held.clone(), &CAPSULE, objects).is_ok();
+        let (objects, mut is_replaced) = (objects.filter(replace), false);
+        for (piece, object) in pieces.iter().zip(objects.iter().flatten()) {
+            self.confirm(piece, object);
+            is_replaced = true;
+        }
+        let record = &mut self.both.borrow_mut().1;
+        record.tell(format_args!("{} held objects are replaced: {is_replaced}", held.count()));
+        record.gatherings += u64::from(is_replaced);
+        is_replaced
+    }
+
+    async fn let_go(&self) {
+        self.interlude().await;
+        self.process.outbox.let_go();
+    }
+}

@@ -1,0 +1,109 @@
+//! A data logger's folder, on a real file system, and a copy in memory of what is in it.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use crate::record::{Record, brief};
+
+pub const NAMES: [&str; 5] = ["a.csv", "a.csv.1", "b.csv", "state.txt", "photo.raw"];
+/// Every new file of rows begins alike, and every row is as wide as every other: the worst case for stitching.
+const HEADER: &[u8] = b"header\n";
+
+#[derive(Clone)]
+pub struct LoggedFile {
+    pub bytes: Vec<u8>,
+    written_at: u64,
+    /// When it was last written, or given its name.
+    pub changed_at: u64,
+}
+
+pub type Files = BTreeMap<&'static str, LoggedFile>;
+
+pub struct Logger {
+    pub folder: PathBuf,
+    pub files: Files,
+}
+
+impl Logger {
+    /// A new folder with faithful copies of these files.
+    pub fn with(folder: PathBuf, files: Files) -> io::Result<Self> {
+        fs::create_dir(&folder)?;
+        let logger = Self { folder, files };
+        logger.files.keys().try_for_each(|name| logger.write_out(name))?;
+        Ok(logger)
+    }
+
+    /// Does one thing that loggers do.
+    pub fn act(&mut self, record: &mut Record) -> io::Result<()> {
+        let (name, other) = (record.pick(&NAMES), record.pick(&NAMES));
+        match record.dice.u32(..24) {
+            0..12 => self.append_rows(record.pick(&["a.csv", "a.csv", "b.csv"]), 1, record),
+            12 => self.append_rows(name, record.pick(&[2, 700]), record),
+            13 => self.append(name, b"unen", record),
+            14 | 15 => self.rename("a.csv", "a.csv.1", record),
+            16 | 17 => self.rename(name, other, record),
+            18 => self.copy_and_truncate(record),
+            19 => self.rewrite(name, record.pick(&[HEADER, b""]).to_vec(), record),
+            20 | 21 => self.rewrite("state.txt", record.pick(&[b"good\n", b"fail\n"]).to_vec(), record),
+            22 => self.rewrite(name, [HEADER, &rows(2, record)].concat(), record),
+            _ => self.delete(name, record),
+        }
+    }
+
+    pub fn append_rows(&mut self, name: &'static str, count: usize, record: &mut Record) -> io::Result<()> {
+        let header = if self.files.contains_key(name) { &[][..] } else { HEADER };
+        self.append(name, &[header, &rows(count, record)].concat(), record)
+    }
+
+    fn append(&mut self, name: &'static str, more: &[u8], record: &mut Record) -> io::Result<()> {
+        let before = self.files.get(name).map_or(&[][..], |file| &file.bytes);
+        self.rewrite(name, [before, more].concat(), record)
+    }
+
+    /// In place, so that the file keeps its inode.
+    fn rewrite(&mut self, name: &'static str, bytes: Vec<u8>, record: &mut Record) -> io::Result<()> {
+        let now = record.next_moment();
+        record.tell(format_args!("{name} is now {}", brief(&bytes)));
+        self.files.insert(name, LoggedFile { bytes, written_at: now, changed_at: now });
+        self.write_out(name)
+    }
+
+    fn copy_and_truncate(&mut self, record: &mut Record) -> io::Result<()> {
+        let Some(file) = self.files.get("a.csv") else { return Ok(()) };
+        self.rewrite("a.csv.1", file.bytes.clone(), record)?;
+        self.rewrite("a.csv", HEADER.to_vec(), record)
+    }
+
+    fn rename(&mut self, from: &'static str, to: &'static str, record: &mut Record) -> io::Result<()> {
+        let Some(file) = self.files.get(from).filter(|_| from != to).cloned() else { return Ok(()) };
+        self.files.remove(from);
+        self.files.insert(to, LoggedFile { changed_at: record.next_moment(), ..file });
+        record.tell(format_args!("{from} is renamed to {to}"));
+        fs::rename(self.folder.join(from), self.folder.join(to))
+    }
+
+    fn delete(&mut self, name: &'static str, record: &mut Record) -> io::Result<()> {
+        record.tell(format_args!("{name} is deleted"));
+        self.files.remove(name).map_or(Ok(()), |_| fs::remove_file(self.folder.join(name)))
+    }
+
+    /// The files that the watcher has deleted since this was last asked.
+    pub fn take_deleted(&mut self) -> Vec<(&'static str, LoggedFile)> {
+        self.files.extract_if(.., |name, _| !self.folder.join(name).exists()).collect()
+    }
+
+    fn write_out(&self, name: &str) -> io::Result<()> {
+        let (mut file, LoggedFile { bytes, written_at, .. }) =
+            (File::create(self.folder.join(name))?, &self.files[name]);
+        file.write_all(bytes)?;
+        // The real clock would make a seed's history depend on the speed of the machine.
+        file.set_modified(UNIX_EPOCH + Duration::from_secs(*written_at))
+    }
+}
+
+fn rows(count: usize, record: &mut Record) -> Vec<u8> {
+    format!("{:06}\n", record.next_moment()).repeat(count).into()
+}

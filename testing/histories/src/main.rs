@@ -1,0 +1,72 @@
+//! Seeded lives of one gateway and its logger, with every read by name compared with a model.
+//!
+//! A logger appends, rotates, truncates and renames, while the gateway is killed, wiped, restored, cloned,
+//! filled and rotted, and its clock says anything at all.
+//!
+//! These are the product's own: the watcher, on real files; the outbox, on a disk in memory; the eras; and the
+//! catalog, with its order, stitching and conflicts. Encryption, the network and the archives are not: the
+//! simulator has those.
+//!
+//! - `logger` writes the files, `gateway` saves them, and `publish` signs batches into the `record`.
+//! - `history` chooses what happens, and `oracle` judges the reads.
+
+mod gateway;
+mod history;
+mod logger;
+mod oracle;
+mod publish;
+mod record;
+
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread;
+
+use clap::Parser;
+
+use crate::history::History;
+use crate::oracle::Tally;
+
+/// Plays seeded histories, and prints a line for each that breaks a rule.
+#[derive(Parser)]
+struct Args {
+    /// How many to play
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    #[arg(long, default_value_t = 2)]
+    threads: usize,
+    /// Stop at the first that fails
+    #[arg(long)]
+    fail_fast: bool,
+    /// Play only this seed, and tell its story
+    #[arg(long, value_name = "SEED")]
+    replay: Option<u64>,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let seeds = args.replay.map_or(args.from..args.from + args.seeds, |seed| seed..seed + 1);
+    let (next, failures, tally) =
+        (AtomicU64::new(seeds.start), AtomicU64::new(0), Mutex::new(Tally::default()));
+    let take_seed = || {
+        let goes_on = !args.fail_fast || failures.load(Relaxed) == 0;
+        Some(next.fetch_add(1, Relaxed)).filter(|seed| goes_on && seeds.contains(seed))
+    };
+    let play = || {
+        while let Some(seed) = take_seed() {
+            match History::play(seed, args.replay.is_some()) {
+                Ok(more) => tally.lock().expect("no player panics").add(&more),
+                Err(error) => {
+                    failures.fetch_add(1, Relaxed);
+                    println!("seed {seed}: {error:#}");
+                }
+            }
+        }
+    };
+    thread::scope(|scope| (0..args.threads).for_each(|_| _ = scope.spawn(play)));
+    println!("{} failed. {:?}", failures.load(Relaxed), tally.lock().expect("no player panics"));
+    if failures.into_inner() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,253 @@
+//! An analyst's real catalog, and the rules by which each of its answers is judged.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
+
+use anyhow::{Context, Result, ensure};
+use blindmesh_reader::model::{Answer, Names};
+use blindmesh_roster::{Request, Role, Roster};
+use blindmesh_seal::{BatchId, BatchRef, CapsuleId, MachineKey, ObjectId, SeededEntropy};
+use blindmesh_unseal::RecoveryKey;
+
+use crate::gateway::{Debt, PRODUCER};
+use crate::record::{Batch, Object, Record, brief, id_bytes, index_of};
+
+static ROSTER: LazyLock<Arc<Roster>> = LazyLock::new(|| {
+    let key = RecoveryKey::generate(&mut SeededEntropy::new([1; 32]));
+    let founder = Request::new(
+        &MachineKey::from_seed([2; 32]),
+        Role::Analyst,
+        "ada",
+        None,
+        None,
+        Some(key.sealing_key()),
+    );
+    Arc::new(
+        founder
+            .and_then(|founder| Roster::found(&key.signer(), key.sealing_key(), &founder))
+            .expect("a valid roster"),
+    )
+});
+
+/// What the histories came to. It shows that they reach the cases that matter.
+#[derive(Debug, Default)]
+pub struct Tally {
+    pub histories: u64,
+    pub reads: u64,
+    pub with_a_gap: u64,
+    pub with_a_conflict: u64,
+    /// Reads that gave another write than the last, and warned.
+    pub not_the_last_write: u64,
+    /// The same with no warning, because no published batch shows the fork.
+    pub behind_an_unseen_fork: u64,
+    pub gatherings: u64,
+}
+
+pub struct Oracle {
+    names: Names,
+    /// How many of the batches it has.
+    taken: usize,
+    pub tally: Tally,
+}
+
+/// What a name reads as.
+pub struct Read {
+    /// The object that it is, or ends with.
+    pub latest: usize,
+    pub has_gap: bool,
+    pub warns: bool,
+}
+
+impl Tally {
+    pub fn add(&mut self, more: &Self) {
+        self.histories += more.histories;
+        self.reads += more.reads;
+        self.with_a_gap += more.with_a_gap;
+        self.with_a_conflict += more.with_a_conflict;
+        self.not_the_last_write += more.not_the_last_write;
+        self.behind_an_unseen_fork += more.behind_an_unseen_fork;
+        self.gatherings += more.gatherings;
+    }
+}
+
+impl Oracle {
+    pub fn new(folder: &Path) -> Result<Self> {
+        Ok(Self { names: Names::create(folder, ROSTER.clone())?, taken: 0, tally: Tally::default() })
+    }
+
+    /// Takes in the new batches, in any order, and judges a read of every name. With `is_one_life`, only one disk
+    /// has ever written, and it has forgotten nothing.
+    pub fn check_reads(&mut self, is_one_life: bool, record: &mut Record) -> Result<()> {
+        let mut new: Vec<_> =
+            (std::mem::replace(&mut self.taken, record.batches.len())..self.taken).collect();
+        record.dice.shuffle(&mut new);
+        new.iter().try_for_each(|&index| self.take(index, record))?;
+        let names: BTreeSet<_> = record.published().map(|index| &record.objects[index].label.name).collect();
+        for name in names.into_iter().filter(|_| !new.is_empty()) {
+            self.check_order(name, is_one_life, record).with_context(|| name.clone())?;
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, index: usize, record: &Record) -> Result<()> {
+        let Batch { era, first, objects } = &record.batches[index];
+        let (id, count) = (BatchId::from_bytes(id_bytes(index)), objects.len() as u32);
+        let Object { process, link, .. } = record.objects[objects[0]];
+        let link = (CapsuleId::from_bytes(id_bytes(process as usize)), link);
+        let described = objects.iter().map(|&index| {
+            let Object { label, bytes, .. } = &record.objects[index];
+            (ObjectId::from_bytes(id_bytes(index)), bytes.len() as u64, label.clone())
+        });
+        Ok(self.names.add(
+            BatchRef { producer: PRODUCER, first: *first, count, id },
+            *era,
+            link,
+            described,
+        )?)
+    }
+
+    /// A read gives the last write that has been published, or warns.
+    fn check_order(&mut self, name: &str, is_one_life: bool, record: &Record) -> Result<()> {
+        let read = self.read(name, record)?.context("lost: it is not found")?;
+        let versions = record.published().filter(|&index| record.objects[index].label.name == name);
+        let last = versions.max_by_key(|&index| record.objects[index].moment).context("it has no version")?;
+        let (given, wanted) = (&record.objects[read.latest].whole, &record.objects[last].whole);
+        let is_right = if is_one_life { given == wanted } else { given.starts_with(wanted) };
+        let is_unseen = !is_right && !read.warns && !is_one_life && is_unseen_fork(read.latest, last, record);
+        self.tally.reads += 1;
+        self.tally.with_a_gap += u64::from(read.has_gap);
+        self.tally.with_a_conflict += u64::from(read.warns);
+        self.tally.not_the_last_write += u64::from(!is_right && read.warns);
+        self.tally.behind_an_unseen_fork += u64::from(is_unseen);
+        ensure!(
+            !(is_one_life && read.warns) || record.has_rotted,
+            "false alarm: it warns of a conflict, though one disk wrote all"
+        );
+        ensure!(
+            is_right || read.warns || is_unseen,
+            "stale: it reads as object {}, and not {last}",
+            read.latest
+        );
+        Ok(())
+    }
+
+    /// Reads a name, and each version that it warns of. None may be a mixture.
+    pub fn read(&self, name: &str, record: &Record) -> Result<Option<Read>> {
+        let Some(answer) = self.names.latest(name)? else { return Ok(None) };
+        for &rival in &answer.conflicts {
+            check_bytes(&self.names.version(name, rival)?.context("lost: a conflicting version")?, record)?;
+        }
+        let (has_gap, warns) = (check_bytes(&answer, record)?, !answer.conflicts.is_empty());
+        Ok(Some(Read { latest: index_of(&answer.id), has_gap, warns }))
+    }
+
+    /// What a disk confirmed has been published, and a file that it deleted can be read whole.
+    pub fn check_paid(&self, debt: &Debt, record: &Record) -> Result<()> {
+        match debt {
+            Debt::Bytes(index) => {
+                let owed = &record.objects[*index];
+                let is_paid = record.published().any(|other| contains(&record.objects[other], owed));
+                ensure!(is_paid, "lost: the bytes of object {index} were saved, and never published");
+            }
+            Debt::File(name, bytes) => {
+                let is_it = |it: &Object| it.label.name == *name && it.whole == *bytes;
+                let ends = record.published().filter(|&index| is_it(&record.objects[index]));
+                let answers =
+                    ends.flat_map(|end| self.names.version(name, ObjectId::from_bytes(id_bytes(end))));
+                let is_paid =
+                    answers.flatten().any(|answer| check_bytes(&answer, record).is_ok_and(|gap| !gap));
+                ensure!(
+                    is_paid || record.has_rotted,
+                    "lost: {name} was deleted with {}, and cannot be read whole",
+                    brief(bytes)
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Every byte of an answer is what its file had there. Says whether it has a gap.
+fn check_bytes(answer: &Answer, record: &Record) -> Result<bool> {
+    let (latest, mut at) = (index_of(&answer.id), 0);
+    let whole = &record.objects[latest].whole;
+    for (object, range) in &answer.pieces {
+        let range = range.start as usize..range.end as usize;
+        let bytes = object.map(|id| &record.objects[index_of(&id)].bytes[range.clone()]);
+        let is_true = bytes.is_none_or(|bytes| whole.get(at..at + range.len()) == Some(bytes));
+        ensure!(is_true, "mixed: the file that ends with object {latest} has another's bytes at {at}");
+        at += range.len();
+    }
+    ensure!(at == whole.len(), "mixed: the file that ends with object {latest} has {at} bytes");
+    Ok(answer.pieces.iter().any(|(object, _)| object.is_none()))
+}
+
+/// Whether one object is another, or a part that has its bytes among its own.
+fn contains(outer: &Object, inner: &Object) -> bool {
+    let begins_by =
+        |(outer, inner): (blindmesh_seal::Part, blindmesh_seal::Part)| outer.offset <= inner.offset;
+    let is_within = outer.label.part.zip(inner.label.part).is_some_and(begins_by);
+    inner.bytes.is_empty()
+        || outer.whole == inner.whole && outer.bytes == inner.bytes
+        || is_within && outer.whole.starts_with(&inner.whole)
+}
+
+/// The one known way for a later write to lose in silence. Two disks signed in one era, neither having heard of the
+/// other, and the one that is ahead never published anything at the other's position.
+fn is_unseen_fork(given: usize, last: usize, record: &Record) -> bool {
+    let place = |index| {
+        let places = record.batches.iter().filter_map(|batch| {
+            Some((batch.era.id, batch.first + batch.objects.iter().position(|&it| it == index)? as u64))
+        });
+        places.min().expect("it is published")
+    };
+    let ((era, _), (other_era, position)) = (place(given), place(last));
+    let mut rivals =
+        record.batches.iter().filter(|batch| batch.era.id == era).filter_map(|batch| batch.at(position));
+    era == other_era && rivals.all(|index| index == last)
+}
+
+#[cfg(test)]
+mod tests {
+    use blindmesh_seal::{Era, EraId, Label, Marks, Part};
+
+    use super::*;
+
+    /// Adds a batch in which each object's number is its position, and its size one byte.
+    fn add(names: &mut Names, era: u32, positions: std::ops::Range<u64>, part: impl Fn(u64) -> Option<Part>) {
+        let (first, count) = (positions.start, positions.clone().count() as u32);
+        let id = BatchId::from_bytes(id_bytes((u64::from(era) << 32 | first) as usize));
+        let era = Era { id: EraId { number: era, tag: 0 }, ..Era::default() };
+        let objects = positions.map(|at| {
+            (ObjectId::from_bytes(id_bytes(at as usize)), 1, Label { part: part(at), ..Label::new("a", 0) })
+        });
+        let link = (CapsuleId::from_bytes([0; 32]), first as u32);
+        names.add(BatchRef { producer: PRODUCER, first, count, id }, era, link, objects).unwrap();
+    }
+
+    #[test]
+    fn an_old_object_that_is_signed_again_in_a_new_era_stays_old() {
+        for eras in [[0, 1], [1, 0]] {
+            let folder = tempfile::tempdir().unwrap();
+            let mut names = Names::create(folder.path(), ROSTER.clone()).unwrap();
+            eras.into_iter().for_each(|era| add(&mut names, era, 0..2 - u64::from(era), |_| None));
+            let answer = names.latest("a").unwrap().unwrap();
+            assert_eq!((index_of(&answer.id), answer.conflicts), (1, vec![]));
+        }
+    }
+
+    #[test]
+    fn half_a_year_of_quarter_hourly_parts_is_laid_out_in_order() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut names = Names::create(folder.path(), ROSTER.clone()).unwrap();
+        let marks = |offset| Some(Marks { before: offset, after: offset + 1, follows_unmarked: false });
+        let part = |offset| Some(Part { file: 7, offset, marks: marks(offset) });
+        (0..17_500).step_by(500).for_each(|first| add(&mut names, 0, first..first + 500, part));
+
+        let began = std::time::Instant::now();
+        let pieces = names.latest("a").unwrap().unwrap().pieces;
+        println!("laid out in {:?}", began.elapsed());
+        assert!(pieces.iter().map(|(id, _)| id.as_ref().map(index_of)).eq((0..17_500).map(Some)));
+    }
+}

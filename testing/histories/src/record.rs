@@ -1,0 +1,106 @@
+//! The truth: all that was ever saved and published, and when.
+
+use blindmesh_seal::{Era, Label, ObjectId, Point};
+use fastrand::Rng;
+
+pub struct Record {
+    pub dice: Rng,
+    /// An object's id is made from its index here.
+    pub objects: Vec<Object>,
+    /// In the order in which they reached the archives.
+    pub batches: Vec<Batch>,
+    /// How often held rows were replaced.
+    pub gatherings: u64,
+    /// Rot can leave a gap in a file that is deleted later, and can make a disk take its own batch for another's.
+    pub has_rotted: bool,
+    /// Counts every write, on any disk. The product never sees it.
+    moment: u64,
+    is_told: bool,
+}
+
+pub struct Object {
+    pub label: Label,
+    pub bytes: Vec<u8>,
+    /// What its name should read as, while it is the latest.
+    pub whole: Vec<u8>,
+    pub moment: u64,
+    /// Stands for its capsule: the process that saved it.
+    pub process: u64,
+    pub link: u32,
+}
+
+pub struct Batch {
+    pub era: Era,
+    pub first: u64,
+    pub objects: Vec<usize>,
+}
+
+impl Record {
+    pub fn new(seed: u64, is_told: bool) -> Self {
+        Self {
+            dice: Rng::with_seed(seed),
+            objects: Vec::new(),
+            batches: Vec::new(),
+            gatherings: 0,
+            has_rotted: false,
+            moment: 0,
+            is_told,
+        }
+    }
+
+    pub fn next_moment(&mut self) -> u64 {
+        self.moment += 1;
+        self.moment
+    }
+
+    pub fn one_in(&mut self, times: u32) -> bool {
+        self.dice.u32(..times) == 0
+    }
+
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.dice.usize(..choices.len())]
+    }
+
+    /// Adds a line to the story, if that is being told.
+    pub fn tell(&self, line: std::fmt::Arguments) {
+        if self.is_told {
+            println!("{:>4}  {line}", self.moment);
+        }
+    }
+
+    pub fn published(&self) -> impl Iterator<Item = usize> {
+        self.batches.iter().flat_map(|batch| batch.objects.iter().copied())
+    }
+}
+
+impl Batch {
+    pub fn end(&self) -> u64 {
+        self.first + self.objects.len() as u64
+    }
+
+    pub fn point(&self) -> Point {
+        Point { era: self.era.id, end: self.end() }
+    }
+
+    pub fn at(&self, position: u64) -> Option<usize> {
+        self.objects.get(position.checked_sub(self.first)? as usize).copied()
+    }
+}
+
+/// Thirty-two bytes that [`index_of`] turns back into this number.
+pub fn id_bytes(index: usize) -> [u8; 32] {
+    std::array::from_fn(|at| (index as u64).to_le_bytes()[at % 8])
+}
+
+pub fn index_of(id: &ObjectId) -> usize {
+    u64::from_le_bytes(*id.as_bytes().first_chunk().expect("an id has 32 bytes")) as usize
+}
+
+/// Short enough for a line of the story.
+pub fn brief(bytes: &[u8]) -> String {
+    format!(
+        "{} bytes ending {:?}",
+        bytes.len(),
+        String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(28)..])
+    )
+}

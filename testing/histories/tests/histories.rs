@@ -1,0 +1,34 @@
+//! Five hundred histories keep every rule, and each old bug, put back, breaks one.
+
+use std::process::{Command, Output};
+
+/// A bug is planted for a whole process, so each run gets its own.
+fn play(seeds: u32, bug: &str) -> Output {
+    let mut histories = Command::new(env!("CARGO_BIN_EXE_blindmesh-histories"));
+    histories.arg(format!("--seeds={seeds}")).arg("--fail-fast").env("BLINDMESH_PLANT", bug).output().unwrap()
+}
+
+#[test]
+fn every_read_agrees_with_the_model() {
+    let played = play(500, "");
+    assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+}
+
+macro_rules! caught {
+    ($($name:ident: $bug:literal,)*) => {$(
+        #[test]
+        fn $name() {
+            assert!(String::from_utf8_lossy(&play(5000, $bug).stdout).starts_with("seed "));
+        }
+    )*};
+}
+
+caught! {
+    ordering_versions_by_the_clock_is_caught: "order-by-clock",
+    a_disk_that_ignores_its_predecessor_is_caught: "ignore-frontier",
+    stitching_by_offsets_alone_is_caught: "stitch-by-offset",
+    a_conflict_that_is_not_shown_is_caught: "hide-conflicts",
+    a_rename_that_is_not_saved_is_caught: "rename-unannounced",
+    cursors_that_are_believed_over_their_outbox_are_caught: "trust-cursors",
+    gathering_that_drops_rows_it_does_not_know_of_is_caught: "gather-without-counting",
+}
