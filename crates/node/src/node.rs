@@ -92,7 +92,7 @@ impl Node {
     pub async fn start(&self, options: NetOptions) -> Result<Option<SocketAddr>> {
         let listener = options.listen.map(net::listen).transpose()?;
         let address = listener.as_ref().map(|listener| listener.local_addr()).transpose()?;
-        let network = Network::new(&self.0.folder.machine_key()?, &options)?;
+        let network = Network::new(&self.0.folder.machine_key()?, self.role(), &options)?;
         self.reader_if_analyst()?;
         self.set_budget(options.monthly_bytes);
         self.0.network.set(network).map_err(|_| Error::InUse(self.0.folder.path().to_owned()))?;

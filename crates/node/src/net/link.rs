@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use blindmesh_seal::MachineId;
 use bytes::BytesMut;
@@ -56,6 +57,11 @@ impl Link {
         }
         let peer = tls::peer(&link.tls).ok_or(ErrorKind::InvalidData)?;
         Ok((link, peer))
+    }
+
+    /// If the handshake, which `took` this long, shows a radio, sends only what that can carry from now on.
+    pub fn look_for_radio(&mut self, took: Duration) {
+        self.socket.look_for_radio(took);
     }
 
     /// Encrypts `plaintext`, in records as full as it allows, to be sent.

@@ -13,6 +13,8 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use super::radio::Radio;
+
 /// A paced link moves this much time's worth of bytes at once.
 const BURST: Duration = Duration::from_millis(50);
 /// But never less than a packet, whose headers cost the same however little it carries.
@@ -35,10 +37,11 @@ struct Lane {
     free_at: Mutex<Instant>,
 }
 
-/// A TCP connection that answers to a [`Meter`].
+/// A TCP connection that answers to a [`Meter`], and to its [`Radio`] if it is on one.
 pub struct Metered {
     stream: TcpStream,
     meter: Arc<Meter>,
+    radio: Option<Box<Radio>>,
     send_pause: Option<Pin<Box<Sleep>>>,
     receive_pause: Option<Pin<Box<Sleep>>>,
 }
@@ -101,7 +104,11 @@ impl Lane {
 
 impl Metered {
     pub fn new(stream: TcpStream, meter: Arc<Meter>) -> Self {
-        Self { stream, meter, send_pause: None, receive_pause: None }
+        Self { stream, meter, radio: None, send_pause: None, receive_pause: None }
+    }
+
+    pub fn look_for_radio(&mut self, hellos: Duration) {
+        self.radio = Radio::detect(&self.stream, hellos).map(Box::new);
     }
 
     pub fn stream(&mut self) -> &mut TcpStream {
@@ -120,21 +127,28 @@ impl Metered {
 
     pub fn poll_write(&mut self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
         let allowed = ready!(self.meter.sent.poll_allowance(cx, &mut self.send_pause));
-        let stream = Pin::new(&mut self.stream);
-        let written = match parts.first() {
-            Some(first) if first.len() >= allowed => ready!(stream.poll_write(cx, &first[..allowed]))?,
-            _ => ready!(stream.poll_write_vectored(cx, whole_parts_within(parts, allowed)))?,
-        };
+        let allowed = allowed.min(ready!(self.poll_radio(cx)));
+        let written =
+            ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, &first_bytes(parts, allowed)))?;
         self.send_pause = None;
         self.meter.count(&self.meter.sent, written);
         Poll::Ready(Ok(written))
     }
+
+    fn poll_radio(&mut self, cx: &mut Context<'_>) -> Poll<usize> {
+        let Some(radio) = &mut self.radio else { return Poll::Ready(usize::MAX) };
+        let allowed = ready!(radio.poll_allowance(cx, &self.stream));
+        self.radio.take_if(|_| allowed.is_none());
+        Poll::Ready(allowed.unwrap_or(usize::MAX))
+    }
 }
 
-fn whole_parts_within<'a, 'b>(parts: &'a [IoSlice<'b>], bytes: usize) -> &'a [IoSlice<'b>] {
-    let ends = parts.iter().scan(0, |end, part| {
-        *end += part.len();
-        Some(*end)
+/// Cut in mid-part if need be, since a write that stopped at the end of one would leave a packet half empty.
+fn first_bytes<'a>(parts: &'a [IoSlice<'_>], bytes: usize) -> Vec<IoSlice<'a>> {
+    let cut = parts.iter().scan(bytes, |left, part| {
+        let len = part.len().min(*left);
+        *left -= len;
+        Some(&part[..len])
     });
-    &parts[..ends.take_while(|&end| end <= bytes).count()]
+    cut.filter(|part| !part.is_empty()).map(IoSlice::new).collect()
 }

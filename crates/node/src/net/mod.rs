@@ -4,11 +4,13 @@ mod connection;
 mod intake;
 mod link;
 mod meter;
+mod radio;
 mod records;
 mod tcp;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tls;
+mod window;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
@@ -23,7 +25,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_socks::tcp::Socks5Stream;
 
 pub use connection::Bell;
@@ -45,6 +47,7 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// What all of a node's connections share.
 pub struct Network {
+    role: Role,
     tls: Tls,
     proxy: Option<String>,
     pub meter: Arc<Meter>,
@@ -54,11 +57,11 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(key: &MachineKey, options: &NetOptions) -> Result<Self> {
+    pub fn new(key: &MachineKey, role: Role, options: &NetOptions) -> Result<Self> {
         raise_file_limit();
         let meter = Arc::new(Meter::new(options.bytes_per_s));
         let (intake, unreachable) = Default::default();
-        Ok(Self { tls: Tls::new(key)?, proxy: options.proxy.clone(), meter, intake, unreachable })
+        Ok(Self { role, tls: Tls::new(key)?, proxy: options.proxy.clone(), meter, intake, unreachable })
     }
 
     /// Calls `on_answer` when the other host has answered, and its handshake has yet to begin.
@@ -75,7 +78,13 @@ impl Network {
         }
         on_answer();
         let tls = self.tls.client(peer).map_err(io::Error::other)?;
-        Link::handshake(Metered::new(stream, self.meter.clone()), tls).await
+        let began = Instant::now();
+        let (mut link, peer) = Link::handshake(Metered::new(stream, self.meter.clone()), tls).await?;
+        // Any other machine has many connections on its line, and no one of them can judge it.
+        if self.role == Role::Gateway {
+            link.look_for_radio(began.elapsed());
+        }
+        Ok((link, peer))
     }
 
     async fn answer(&self, stream: TcpStream) -> io::Result<(Link, MachineId)> {

@@ -19,19 +19,83 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = socket_for(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    socket.listen(BACKLOG)
+    let listener = socket.listen(BACKLOG)?;
+    delay_acks(SockRef::from(&listener));
+    Ok(listener)
 }
 
 /// Tries each address of a `HOST:PORT` in turn.
 pub async fn connect(host_and_port: &str) -> io::Result<TcpStream> {
     let mut outcome = Err(io::Error::new(io::ErrorKind::NotFound, "the name has no address"));
     for address in lookup_host(host_and_port).await? {
-        outcome = async { socket_for(address)?.connect(address).await }.await;
+        outcome = connect_to(address).await;
         if outcome.is_ok() {
             break;
         }
     }
     outcome
+}
+
+async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = socket_for(address)?;
+    delay_acks(SockRef::from(&socket));
+    let stream = socket.connect(address).await?;
+    delay_acks(SockRef::from(&stream));
+    Ok(stream)
+}
+
+/// Each step of a handshake is answered at once, and its ACK can ride on the answer. The kernel would
+/// begin by sending each in a packet of its own.
+fn delay_acks(_socket: SockRef<'_>) {
+    #[cfg(target_os = "linux")]
+    _socket.set_tcp_quickack(false).ok();
+}
+
+/// How far a connection's sending has got, in bytes of payload.
+pub struct Progress {
+    pub written: u64,
+    /// With those that have arrived beyond a hole.
+    pub arrived: u64,
+    pub packet_bytes: usize,
+    pub least_round_trip: Duration,
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no crate of ours asks the kernel these")]
+pub fn progress(stream: &TcpStream) -> Option<Progress> {
+    let fd = std::os::fd::AsRawFd::as_raw_fd(stream);
+    // SAFETY: `tcp_info` holds only integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (mut len, mut unacked) = (size_of_val(&info) as libc::socklen_t, 0u32);
+    // SAFETY: the descriptor is open. The first call writes at most `len` bytes, and the second one `int`.
+    let failed = unsafe {
+        libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut len) < 0
+            || libc::ioctl(fd, libc::TIOCOUTQ, &raw mut unacked) < 0
+    };
+    let is_known = !failed && info.tcpi_snd_mss > 0 && (1..u32::MAX).contains(&info.tcpi_min_rtt);
+    is_known.then(|| Progress {
+        written: info.tcpi_bytes_acked + u64::from(unacked),
+        arrived: info.tcpi_bytes_acked + u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss),
+        packet_bytes: info.tcpi_snd_mss as usize,
+        least_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+    })
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn progress(_: &TcpStream) -> Option<Progress> {
+    None
+}
+
+/// Makes BBR forget what it has measured. The kernel starts it afresh only if another has run in between.
+pub fn restart_bbr(_stream: &TcpStream) {
+    #[cfg(target_os = "linux")]
+    {
+        let socket = SockRef::from(_stream);
+        // Where BBR is not allowed we could not come back from Reno.
+        if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr\0")) {
+            socket.set_tcp_congestion(b"reno").and_then(|()| socket.set_tcp_congestion(b"bbr")).ok();
+        }
+    }
 }
 
 /// Makes closing this connection drop what is unsent, where it would otherwise be sent and paid for.

@@ -15,8 +15,8 @@ fn key(seed: u8) -> MachineKey {
 impl Pair {
     fn new(client: &NetOptions) -> Self {
         Self {
-            server: Network::new(&key(1), &NetOptions::default()).unwrap(),
-            client: Network::new(&key(2), client).unwrap(),
+            server: Network::new(&key(1), Role::Archive, &NetOptions::default()).unwrap(),
+            client: Network::new(&key(2), Role::Gateway, client).unwrap(),
             listener: listen(([127, 0, 0, 1], 0).into()).unwrap(),
         }
     }
