@@ -40,29 +40,6 @@ pub(crate) struct Cx<'a> {
     pub out: &'a mut Outputs,
 }
 
-/// Borrows a [`Cx`] from an engine, and leaves its parts free to be borrowed too.
-macro_rules! cx {
-    ($engine:ident) => {
-        std::convert::identity(&mut $crate::cx::Cx {
-            now: $engine.now,
-            started_at: $engine.started_at,
-            role: $engine.role,
-            has_quorum: $engine.membership.has_quorum(),
-            embargo: $engine.membership.embargo(),
-            frugal: $engine.frugal,
-            config: &$engine.config,
-            signer: &$engine.signer,
-            roster: &$engine.roster,
-            conns: &$engine.conns,
-            store: &mut $engine.store,
-            entropy: &mut *$engine.entropy,
-            counters: &mut $engine.counters,
-            out: &mut $engine.out,
-        })
-    };
-}
-pub(crate) use cx;
-
 impl Cx<'_> {
     pub fn me(&self) -> MachineId {
         self.signer.id()

@@ -149,11 +149,6 @@ impl Kit {
         self.out.sleep_until(Now::MAX);
     }
 
-    /// The earliest tick that has been asked for since time last passed.
-    pub fn next_tick(&self) -> Option<Now> {
-        Some(self.out.next_tick()).filter(|&at| at != Now::MAX)
-    }
-
     /// Takes the messages queued on a connection.
     pub fn sent(&mut self, conn: ConnId) -> Vec<Message> {
         let message = |frame| if let Frame::Message(message) = frame { Some(message) } else { None };

@@ -18,18 +18,14 @@ mod action;
 mod alerts;
 mod config;
 pub mod courier;
-#[allow(dead_code, reason = "parts are still being moved onto it")]
 mod cx;
 mod disk;
-mod dispatch;
 mod engine;
 mod follower;
-mod goal;
 mod holder;
 mod job;
 mod keys;
 #[cfg(test)]
-#[allow(dead_code, reason = "parts are still being moved onto it")]
 mod kit;
 mod lies;
 pub mod limits;
@@ -37,7 +33,6 @@ mod line;
 mod membership;
 mod news;
 mod outputs;
-mod parcels;
 mod peers;
 mod publisher;
 mod query;
@@ -45,18 +40,16 @@ mod refusal;
 mod statement;
 mod status;
 mod transfer;
-mod transmit;
 pub mod wire;
 
 pub use action::{Action, ConnId, DialId, Event, QueryId, SyncId};
 pub use alerts::{Alert, Alerts, Fault, Faults, GatewayReport, LinkCosts};
 pub use config::{Config, Keep};
-pub use engine::Engine;
+pub use engine::{Engine, Reach, Unlisted};
 pub use job::{Done, Job};
 pub use membership::Embargo;
 pub use peers::affinity;
 pub use publisher::Eras;
-pub use query::{Reach, Unlisted};
 pub use refusal::Refusal;
 pub use statement::{Answer, BriefAnswer, Nonce, Receipt};
 pub use status::*;

@@ -1,4 +1,4 @@
-//! What one part has to tell the others, and who hears it.
+//! What one part has to tell the others. `engine/routes.rs` says who hears it.
 
 use std::time::Duration;
 
@@ -6,14 +6,12 @@ use blindmesh_roster::Roster;
 use blindmesh_seal::{BatchId, BatchRef, Heads, MachineId};
 use blindmesh_store::Run;
 
-use crate::cx::cx;
 use crate::membership::Share;
-use crate::parcels::holder_view;
-use crate::query::{Asker, View};
+use crate::query::Asker;
 use crate::statement::VerifiedReceipt;
 use crate::transfer::Stored;
 use crate::wire::{Query, Reply};
-use crate::{ConnId, Engine, Event, Nonce, Now};
+use crate::{ConnId, Nonce, Now};
 
 /// One part's output, and other parts' input. Grouped by the part that tells it.
 pub(crate) enum News {
@@ -112,105 +110,4 @@ pub(crate) enum News {
     // From queries.
     AuditReply(MachineId, Option<Reply>),
     SalvageReply(Option<Reply>),
-}
-
-impl Engine {
-    /// Hands on all news, in order, and any that its handlers add.
-    pub(crate) fn route_news(&mut self) {
-        while let Some(news) = self.out.next_news() {
-            self.route(news);
-        }
-    }
-
-    pub(crate) fn on_warmed(&mut self) {
-        self.disk_jobs.go_on_indexing(cx!(self));
-        self.transfer.on_warmed(cx!(self));
-        self.holder.on_warmed(cx!(self), holder_view!(self));
-        self.follower.on_warmed(cx!(self));
-        self.responder.on_warmed(cx!(self), View { follower: &self.follower, keys: &self.keys });
-        self.keys.on_warmed(cx!(self));
-        self.emit(Event::Warmed);
-    }
-
-    fn after_commit(&mut self) {
-        self.holder.on_committed(cx!(self));
-        self.publisher.on_committed(cx!(self));
-        self.keys.on_committed(cx!(self));
-        self.follower.fetch_soon(cx!(self));
-    }
-
-    fn route(&mut self, news: News) {
-        match news {
-            News::Close { conn, flush } => self.close(conn, flush),
-            News::Shun { conn, until } => self.conns.shun(conn, until),
-            News::Hold(conn) => self.conns.hold(conn),
-            // From membership.
-            News::Greeted(conn) => self.on_greeted(conn),
-            News::Declared { conn, heads } => self.on_declared(conn, heads),
-            News::Share(share) => self.on_share(share),
-            News::RosterGrew(roster) => self.on_roster_grew(roster),
-            News::RosterChanged => self.on_roster_changed(),
-            News::QuorumReached => {
-                self.welcome_visitors();
-                self.wake_by(self.now);
-            }
-            News::EmbargoLifted => self.publisher.on_roster_changed(cx!(self)),
-            // From the publisher.
-            News::Dial(archive) => self.dial(archive),
-            News::CancelDial(archive) => self.cancel_dials(|to, _| to == archive),
-            News::RosterIsFresh => self.membership.set_quorum_reached(),
-
-            // From transfer and the holder.
-            News::Stored(stored) => self.on_stored(stored),
-            News::Hashed(batch) => {
-                self.holder.advance(cx!(self), holder_view!(self), batch);
-                self.follower.fetch_soon(cx!(self));
-            }
-            News::Push { conn, batch, size } => self.transfer.push(cx!(self), conn, batch, size),
-            News::Unpush { conn, batch } => self.transfer.unpush(cx!(self), conn, batch),
-            News::Challenge { asker, to, nonce } => {
-                self.challenges.pass_on(cx!(self), asker, to, nonce, false)
-            }
-            News::Relayed(batch, receipts) => self.on_delivered(batch, &receipts),
-            News::Committed(held) => {
-                self.follower.on_committed(cx!(self), held);
-                self.after_commit();
-            }
-            News::Declined { conn, producer } => self.follower.on_declined(conn, producer),
-            News::Warmed => self.on_warmed(),
-            News::Indexed => {
-                if self.role != blindmesh_roster::Role::Gateway {
-                    self.keys.recount(cx!(self));
-                }
-                self.follower.reconsider(cx!(self));
-                self.wake_by(self.now);
-            }
-            News::CommitFailed => {
-                self.holder.on_commit_failed(cx!(self));
-                self.after_commit();
-            }
-
-            // From the follower.
-            News::RoundTrip { conn, rtt } => self.conns.set_rtt(conn, rtt),
-            News::Followed(conn) => {
-                self.sightings.share(cx!(self), conn);
-                self.reports.share(cx!(self), conn);
-            }
-            News::Answered { archive, heads } => self.membership.on_fresh_heads(cx!(self), archive, heads),
-            News::Ask { conn, asker, query } => _ = self.queries.put(cx!(self), conn, asker, query),
-            News::Discounted => self.follower.reconsider(cx!(self)),
-            News::ListsTheLost => self.publisher.refresh_summary(cx!(self)),
-            News::Damaged => {
-                cx!(self).commit_now();
-                if self.role != blindmesh_roster::Role::Gateway {
-                    self.keys.recount(cx!(self));
-                }
-                self.follower.reconsider(cx!(self));
-            }
-
-            // From queries.
-            News::AuditReply(archive, reply) => self.follower.on_audit_reply(cx!(self), archive, reply),
-            News::SalvageReply(reply) => self.follower.on_salvage_reply(cx!(self), reply),
-        }
-    }
 }

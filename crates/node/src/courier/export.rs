@@ -96,8 +96,8 @@ impl Export<'_> {
                 continue;
             }
             let prev = cursor.prev.filter(|_| cursor.position == positions.start);
-            let (batch, parcel) =
-                self.node.unless_embargoed(|engine, _| engine.sign_for_export(&cut, prev)).await?;
+            let signed = self.node.unless_embargoed(|engine, _| engine.sign_for_export(&cut, prev)).await?;
+            let Some((batch, parcel)) = signed else { break };
             self.write(&Entry::Parcel(parcel)).await?;
             self.done.objects += positions.end - positions.start;
             cursor = OutboxCursor { position: positions.end, prev: Some(batch) };

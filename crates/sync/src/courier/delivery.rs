@@ -5,16 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, BatchId, BatchRef};
-use blindmesh_store::{Bodies, CutBodies};
 
-use super::{Cargo, Proof};
-use crate::cx::cx;
+use super::Proof;
+use crate::Event;
+use crate::cx::Cx;
 use crate::limits::{COPIES, DELIVERIES, DELIVERY_BYTES};
-use crate::parcels::holder_view;
 use crate::statement::VerifiedReceipt;
-use crate::{Engine, Event, Now};
 
 #[derive(Default)]
 pub(crate) struct Deliveries {
@@ -34,74 +31,30 @@ pub struct Underway {
     pub has_room: bool,
 }
 
-impl Engine {
-    /// Begins a delivery. Wait for [`Underway::has_room`] first. One that is refused just yields no proof.
-    pub fn deliver(&mut self, now: Now, cargo: Cargo) {
-        self.now = now;
-        let batch = cargo.batch.clone();
-        if self.deliveries.open.insert(batch.id(), batch.clone()).is_some() {
-            return;
-        }
-        if self.role != Role::Archive {
-            self.publisher.take_cargo(cx!(self), cargo);
-        } else if self.store_cargo(cargo).is_some() {
-            self.holder.start_relay(
-                cx!(self),
-                holder_view!(self),
-                None,
-                batch.reference(),
-                batch.body_bytes(),
-            );
-        } else {
-            self.on_delivered(batch.id(), &[]);
-        }
+impl Deliveries {
+    /// False if it is under way already.
+    pub fn begin(&mut self, batch: &Batch) -> bool {
+        self.open.insert(batch.id(), batch.clone()).is_none()
     }
 
-    /// Says how the deliveries stand. [`Event::Delivered`] is a reason to ask again.
-    pub fn underway(&mut self) -> Underway {
-        let bytes = self.deliveries.open.values().map(Batch::body_bytes).sum();
-        let is_ready =
-            if self.role == Role::Archive { self.has_quorum() } else { self.publisher.has_room_for_cargo() };
-        Underway {
-            proofs: std::mem::take(&mut self.deliveries.proofs),
-            bytes,
-            sent: self.publisher.cargo_sent(),
-            has_room: is_ready && self.deliveries.open.len() < DELIVERIES && bytes < DELIVERY_BYTES,
-        }
+    /// `is_ready` if whoever carries them out can take another.
+    pub fn underway(&mut self, is_ready: bool, sent: u64) -> Underway {
+        let bytes = self.open.values().map(Batch::body_bytes).sum();
+        let has_room = is_ready && self.open.len() < DELIVERIES && bytes < DELIVERY_BYTES;
+        Underway { proofs: std::mem::take(&mut self.proofs), bytes, sent, has_room }
     }
 
-    /// Gives up on those that are open.
-    pub fn abandon_deliveries(&mut self, now: Now) {
-        self.now = now;
-        let abandoned = std::mem::take(&mut self.deliveries);
-        if !abandoned.open.is_empty() {
-            abandoned.open.into_keys().for_each(|id| self.holder.end_relay(cx!(self), id, None));
-            self.publisher.drop_cargo(cx!(self));
-        }
+    /// Returns those that were open.
+    pub fn abandon(&mut self) -> Vec<BatchId> {
+        std::mem::take(self).open.into_keys().collect()
     }
 
     /// A delivery has ended, with enough receipts or not.
-    pub(crate) fn on_delivered(&mut self, id: BatchId, receipts: &[VerifiedReceipt]) {
-        let Some(batch) = self.deliveries.open.remove(&id) else { return };
+    pub fn on_ended(&mut self, cx: &mut Cx, id: BatchId, receipts: &[VerifiedReceipt]) {
+        let Some(batch) = self.open.remove(&id) else { return };
         if receipts.len() >= COPIES {
-            self.deliveries.proofs.push((batch.reference(), Proof::new(&batch, receipts)));
+            self.proofs.push((batch.reference(), Proof::new(&batch, receipts)));
         }
-        self.emit(Event::Delivered);
-    }
-
-    fn store_cargo(&mut self, Cargo { batch, capsule, cover, bodies }: Cargo) -> Option<()> {
-        self.will_take(&batch).then_some(())?;
-        for capsule in std::iter::once(&capsule).chain(&cover) {
-            self.keys.take_capsule(cx!(self), capsule, Vec::new()).ok()?;
-        }
-        let bodies = match bodies {
-            CutBodies::Small(bytes) => Bodies::Small(batch.check_bodies(bytes).ok()?),
-            CutBodies::Large(file) => Bodies::Large(file.into_verified()),
-        };
-        self.store
-            .put_afresh(&batch, &bodies)
-            .inspect_err(|error| tracing::warn!(%error, "a batch could not be stored"))
-            .ok()?;
-        batch.capsules().all(|id| self.store.has_capsule(&id)).then_some(())
+        cx.emit(Event::Delivered);
     }
 }

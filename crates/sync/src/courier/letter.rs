@@ -6,13 +6,12 @@
 use std::ops::Range;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Domain, MachineId, MeshId, Signature};
+use blindmesh_seal::{Domain, MachineId, MeshId, Signature, Signer};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use super::Fault;
 use crate::wire::blob;
-use crate::{Engine, Now};
 
 /// What a courier's file begins with.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -32,6 +31,26 @@ pub struct Letter {
 }
 
 impl Letter {
+    pub(crate) fn sign(signer: &Signer, waiting: Range<u64>, roster: &Roster) -> Self {
+        let roster = Bytes::from(roster.to_bytes());
+        let signature = signer.sign(Domain::Letter, &signed_bytes(&waiting, &roster));
+        Self { mesh: signer.mesh(), author: signer.id(), waiting, roster, signature }
+    }
+
+    /// Merges as much of its roster as an admin who is still a member stands behind.
+    pub(crate) fn merge_into(&self, roster: &mut Roster) -> Result<(), Fault> {
+        if self.mesh != roster.mesh() {
+            return Err(Fault::OtherMesh);
+        }
+        let records: Vec<_> = Roster::split_bytes(&self.roster).map(|it| self.roster.slice_ref(it)).collect();
+        // An author that is new to us is admitted by what the first pass takes, and vouches in the second.
+        for _ in 0..2 {
+            let from_member = roster.member(self.author).is_some() && self.is_signed();
+            roster.merge(&records, from_member).or(Err(Fault::BadRoster))?;
+        }
+        if roster.has_all_of(&self.roster) { Ok(()) } else { Err(Fault::BadRoster) }
+    }
+
     /// Whether it is as its author wrote it.
     pub fn is_signed(&self) -> bool {
         let signed = signed_bytes(&self.waiting, &self.roster);
@@ -41,29 +60,4 @@ impl Letter {
 
 fn signed_bytes(waiting: &Range<u64>, roster: &[u8]) -> Vec<u8> {
     [&waiting.start.to_le_bytes(), &waiting.end.to_le_bytes(), roster].concat()
-}
-
-impl Engine {
-    /// This machine's letter.
-    pub fn letter(&self) -> Letter {
-        let (waiting, roster) = (self.publisher.unlanded(), Bytes::from(self.roster.to_bytes()));
-        let signature = self.signer.sign(Domain::Letter, &signed_bytes(&waiting, &roster));
-        Letter { mesh: self.roster.mesh(), author: self.me(), waiting, roster, signature }
-    }
-
-    /// Takes a letter's roster, or as much of it as an admin who is still a member stands behind.
-    pub fn take_letter(&mut self, now: Now, letter: &Letter) -> Result<(), Fault> {
-        self.now = now;
-        if letter.mesh != self.roster.mesh() {
-            return Err(Fault::OtherMesh);
-        }
-        let records: Vec<_> =
-            Roster::split_bytes(&letter.roster).map(|it| letter.roster.slice_ref(it)).collect();
-        // An author that is new to us is admitted by what the first pass takes, and vouches in the second.
-        for _ in 0..2 {
-            let from_member = self.roster.member(letter.author).is_some() && letter.is_signed();
-            self.change_roster(|roster| roster.merge(&records, from_member)).or(Err(Fault::BadRoster))?;
-        }
-        if self.roster.has_all_of(&letter.roster) { Ok(()) } else { Err(Fault::BadRoster) }
-    }
 }

@@ -20,6 +20,7 @@ pub use file::{Entry, Found, Scanner};
 pub use letter::Letter;
 pub use parcel::{Cargo, Parcel};
 pub use proof::Proof;
+pub(crate) use proof::check_receipts;
 
 /// Why an entry that arrived intact was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]

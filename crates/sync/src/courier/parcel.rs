@@ -1,15 +1,13 @@
 //! A batch as it travels in a file, and checking it there, before a link is spent on it.
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId};
-use blindmesh_store::{Cut, CutBodies, LargeFile, OutboxCursor};
+use blindmesh_seal::{Batch, Capsule, CapsuleId};
+use blindmesh_store::{Cut, CutBodies, LargeFile};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use super::Fault;
-use crate::cx::cx;
 use crate::wire::blob;
-use crate::{Engine, Now};
 
 /// A batch, with all that an archive needs to hold it. Capsules are repeated, so that each stands alone.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -70,18 +68,5 @@ impl Parcel {
             })
             .ok_or(Fault::BadCapsule)?;
         if roster.knows(capsule.heads()) { Ok(capsule) } else { Err(Fault::Withheld) }
-    }
-}
-
-impl Engine {
-    /// Says where an export starts. What leaves in it is asked about before it is ever sent by radio.
-    pub fn begin_export(&mut self, now: Now) -> OutboxCursor {
-        self.now = now;
-        self.publisher.begin_export(cx!(self))
-    }
-
-    /// The moment of publishing, for a courier.
-    pub fn sign_for_export(&mut self, cut: &Cut, prev: Option<BatchId>) -> (BatchId, Parcel) {
-        self.publisher.sign_for_export(cx!(self), cut, prev)
     }
 }

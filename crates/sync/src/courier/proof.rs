@@ -6,11 +6,10 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use super::Fault;
-use crate::cx::cx;
+use crate::Receipt;
 use crate::limits::COPIES;
 use crate::statement::VerifiedReceipt;
 use crate::wire::blob;
-use crate::{Engine, Now, Receipt};
 
 /// A batch, without its bodies or capsules, and archives' receipts for it.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -30,22 +29,12 @@ impl Proof {
     }
 }
 
-impl Engine {
-    /// Lets go of the objects that three receipts show to be replicated, and says how many they were.
-    pub fn take_receipts(&mut self, now: Now, batch: &Batch, receipts: Vec<Receipt>) -> Result<u64, Fault> {
-        self.now = now;
-        let waiting = self.publisher.unlanded();
-        if batch.producer() != self.me() || batch.end() <= waiting.start || waiting.end <= batch.first() {
-            return Ok(0);
-        }
-        let receipts = check(&self.roster, batch, receipts)?;
-        let landed = self.publisher.land_exported(cx!(self), batch, &receipts);
-        if landed > 0 { Ok(landed) } else { Err(Fault::OutOfTurn) }
-    }
-}
-
 /// The good receipts, one from each archive, if there are enough.
-fn check(roster: &Roster, batch: &Batch, receipts: Vec<Receipt>) -> Result<Vec<VerifiedReceipt>, Fault> {
+pub(crate) fn check_receipts(
+    roster: &Roster,
+    batch: &Batch,
+    receipts: Vec<Receipt>,
+) -> Result<Vec<VerifiedReceipt>, Fault> {
     let mut good: Vec<VerifiedReceipt> = Vec::new();
     // A few spare ones are honest, when an archive was removed on the way. More are only work.
     for receipt in receipts.into_iter().take(2 * COPIES) {

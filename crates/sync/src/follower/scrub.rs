@@ -85,7 +85,7 @@ impl Scrubber {
 }
 
 /// A scrub, ours or the operator's, found this many damaged records. They are fetched again.
-pub(super) fn note_damage(cx: &mut Cx, records: u64) {
+pub(crate) fn note_damage(cx: &mut Cx, records: u64) {
     if records > 0 {
         cx.counters.damaged += records;
         cx.emit(Event::Damaged { records });

@@ -29,7 +29,7 @@ use self::report::Reports;
 use self::retire::Retirement;
 use self::take::Source;
 use self::tree::Tree;
-pub(crate) use take::{VerifiedNotes, VerifyNotes, keyed};
+pub(crate) use take::{VerifiedNotes, VerifyNotes, keyed, take_bare_capsule};
 
 use crate::cx::Cx;
 use crate::peers::Peer;

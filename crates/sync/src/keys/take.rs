@@ -209,10 +209,10 @@ impl Keys {
         notes: Vec<Note>,
         new: &mut Vec<Note>,
     ) -> Stored<()> {
-        let mut sdeliveries = BTreeMap::<_, BTreeSet<NoteId>>::new();
-        here.iter().for_each(|note| _ = sdeliveries.entry(slot(note)).or_default().insert(note.id()));
+        let mut slots = BTreeMap::<_, BTreeSet<NoteId>>::new();
+        here.iter().for_each(|note| _ = slots.entry(slot(note)).or_default().insert(note.id()));
         for note in notes {
-            let ids = sdeliveries.entry(slot(&note)).or_default();
+            let ids = slots.entry(slot(&note)).or_default();
             if ids.first().is_none_or(|lowest| note.id() < *lowest) && cx.store.put_note(&note)? {
                 self.written = Some(cx.store.mark());
                 cx.commit_soon();
@@ -228,6 +228,13 @@ impl Keys {
             }
         }
         Ok(())
+    }
+}
+
+/// Stores a capsule on a gateway, which keeps nothing that opens those of others.
+pub(crate) fn take_bare_capsule(cx: &mut Cx, capsule: &Capsule) {
+    if let Err(error) = cx.store.put_capsule(&capsule.without_reader_seal()) {
+        tracing::warn!(%error, "a capsule could not be stored");
     }
 }
 

@@ -8,7 +8,6 @@
 //! The engine holds the roster itself, and replaces it on [`News::RosterGrew`].
 
 mod challenge;
-mod edge;
 mod exchange;
 mod quorum;
 mod storage;

@@ -7,10 +7,8 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{Heads, MachineId};
 
 use super::turnstile::Turnstile;
-use crate::cx::cx;
-use crate::limits::{BACKLOG_PAUSE_BYTES, SILENCE};
-use crate::wire::Message;
-use crate::{ConnId, Engine, Now};
+use crate::limits::SILENCE;
+use crate::{ConnId, Now};
 
 /// The member at the far end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -168,54 +166,6 @@ impl Conns {
     pub fn hold(&mut self, id: ConnId) {
         if let Some(conn) = self.get_mut(id) {
             conn.turnstile.set_checking(true);
-        }
-    }
-}
-
-impl std::ops::Index<ConnId> for Conns {
-    type Output = Conn;
-
-    /// For a connection known to be open, such as the one whose message is being handled.
-    fn index(&self, id: ConnId) -> &Conn {
-        &self.open[&id]
-    }
-}
-
-impl std::ops::IndexMut<ConnId> for Conns {
-    fn index_mut(&mut self, id: ConnId) -> &mut Conn {
-        self.open.get_mut(&id).expect("the connection is open")
-    }
-}
-
-impl Engine {
-    /// Whether to go on reading from a connection. If not, wait for [`Wake`](crate::Action::Wake).
-    pub fn wants_input(&self, conn: ConnId) -> bool {
-        // Two archives never stop reading for a backlog, since each could then wait for the other.
-        self.conns.get(conn).is_none_or(|open| {
-            (open.is_archive() || self.out.queued_bytes(conn) < BACKLOG_PAUSE_BYTES)
-                && self.transfer.wants_input(conn)
-                && !self.disk_jobs.is_pausing()
-        })
-    }
-
-    pub(crate) fn send(&mut self, conn: ConnId, message: &Message) {
-        cx!(self).send(conn, message);
-    }
-
-    pub(crate) fn wake(&mut self, conn: ConnId) {
-        self.out.wake(conn);
-    }
-
-    /// A connection that was closed with a flush still has its last messages here.
-    /// Appends whole control messages, up to the one that reaches `max_bytes`.
-    pub(crate) fn take_control(&mut self, conn: ConnId, out: &mut Vec<u8>, max_bytes: usize) {
-        if self.out.is_overflowing(conn) {
-            return self.close(conn, false);
-        }
-        let was_paused = !self.wants_input(conn);
-        self.out.take_frames(conn, out, max_bytes);
-        if was_paused && self.wants_input(conn) {
-            self.wake(conn);
         }
     }
 }

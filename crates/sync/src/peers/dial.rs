@@ -7,10 +7,10 @@ use std::time::Duration;
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
-use super::Conn;
-use crate::cx::cx;
+use super::{Conn, role_of};
+use crate::cx::Cx;
 use crate::limits::{DIAL_STAGGER, DIAL_TIMEOUT, REDIAL, REDIAL_OUT};
-use crate::{Action, DialId, Engine, Now};
+use crate::{Action, DialId, Now};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
 
@@ -31,6 +31,11 @@ struct Redial {
 }
 
 impl Dialler {
+    /// Whom a dial is to, unless it has been called off.
+    pub fn peer_of(&self, dial: DialId) -> Option<MachineId> {
+        self.dials.get(&dial).map(|&(peer, _)| peer)
+    }
+
     /// Whether a dial to this archive has failed outright since `since`.
     pub fn has_failed(&self, archive: MachineId, since: Now) -> bool {
         self.schedule.get(&archive).and_then(|redial| redial.failed_at).is_some_and(|at| at >= since)
@@ -41,118 +46,119 @@ impl Dialler {
         redial.at = now + REDIAL.min(FIRST_REDIAL * (1 << redial.failures.min(8)));
         redial.failures = redial.failures.saturating_add(1);
     }
-}
 
-impl Engine {
-    /// A dial has reached the peer's host, and the handshake comes next. A driver that cannot tell need not.
-    pub fn dial_answered(&mut self, now: Now, dial: DialId) {
-        self.now = now;
-        if let Some(&(peer, _)) = self.dialler.dials.get(&dial) {
-            self.publisher.on_dial_answered(cx!(self), peer);
+    pub fn dial(&mut self, cx: &mut Cx, peer: MachineId) {
+        if let Some(address) = cx.roster.machine(peer).and_then(|machine| machine.address.clone()) {
+            let dial = DialId(cx.next_number());
+            self.dials.insert(dial, (peer, cx.now));
+            cx.act(Action::Dial { dial, peer, address });
         }
     }
 
-    /// A dial came to nothing.
-    pub fn dial_failed(&mut self, now: Now, dial: DialId) {
-        self.now = now;
-        let Some((peer, _)) = self.dialler.dials.remove(&dial) else { return };
-        if self.role == Role::Gateway {
-            self.publisher.on_dial_failed(cx!(self), peer);
-        } else if self.role_of(peer).is_some() {
-            self.dialler.back_off(peer, now);
-            self.dialler.schedule.entry(peer).or_default().failed_at = Some(now);
+    /// Says whom the dial was to, unless it had been called off.
+    pub fn on_failed(&mut self, cx: &mut Cx, dial: DialId) -> Option<MachineId> {
+        let (peer, _) = self.dials.remove(&dial)?;
+        if cx.role != Role::Gateway && role_of(cx, peer).is_some() {
+            self.back_off(peer, cx.now);
+            self.schedule.entry(peer).or_default().failed_at = Some(cx.now);
         }
-        self.wake_by(now);
-    }
-
-    pub(crate) fn dial(&mut self, peer: MachineId) {
-        let Some(address) = self.roster.machine(peer).and_then(|machine| machine.address.clone()) else {
-            return;
-        };
-        let dial = DialId(self.next_number());
-        self.dialler.dials.insert(dial, (peer, self.now));
-        self.out.act(Action::Dial { dial, peer, address });
+        cx.wake_by(cx.now);
+        Some(peer)
     }
 
     /// Calls off the dials that this one makes needless, and says how long it took.
-    pub(super) fn dial_succeeded(&mut self, dial: DialId, peer: MachineId) -> Duration {
-        let began = self.dialler.dials.remove(&dial).map_or(self.now, |(_, began)| began);
-        self.cancel_dials(|to, _| to == peer);
-        self.now - began
+    pub fn on_succeeded(&mut self, cx: &mut Cx, dial: DialId, peer: MachineId) -> Duration {
+        let began = self.dials.remove(&dial).map_or(cx.now, |(_, began)| began);
+        self.cancel(cx, |to, _| to == peer);
+        cx.now - began
     }
 
-    pub(crate) fn cancel_dials(&mut self, needless: impl Fn(MachineId, Now) -> bool) {
-        let cancelled = self.dialler.dials.extract_if(.., |_, &mut (peer, began)| needless(peer, began));
-        cancelled.for_each(|(dial, _)| self.out.act(Action::CancelDial(dial)));
+    pub fn cancel(&mut self, cx: &mut Cx, is_needless: impl Fn(MachineId, Now) -> bool) {
+        let cancelled = self.dials.extract_if(.., |_, &mut (peer, began)| is_needless(peer, began));
+        cancelled.for_each(|(dial, _)| cx.act(Action::CancelDial(dial)));
     }
 
-    pub(super) fn redial_later(&mut self, ended: &Conn) {
-        if !self.dialler.dialable.contains(&ended.peer) {
+    pub fn can_dial(&self, archive: MachineId) -> bool {
+        self.dialable.contains(&archive)
+    }
+
+    pub fn on_closed(&mut self, cx: &Cx, ended: &Conn) {
+        if cx.role == Role::Gateway || !self.can_dial(ended.peer) {
             return;
         }
-        if self.role == Role::Gateway {
-            if ended.role.is_none() {
-                self.publisher.on_outside_visit(cx!(self), ended.peer);
-            }
-            return;
+        if cx.now > ended.opened_at + REDIAL {
+            self.schedule.remove(&ended.peer);
         }
-        if self.now > ended.opened_at + REDIAL {
-            self.dialler.schedule.remove(&ended.peer);
-        }
-        if self.role_of(ended.peer).is_some() {
-            self.dialler.back_off(ended.peer, self.now);
+        if role_of(cx, ended.peer).is_some() {
+            self.back_off(ended.peer, cx.now);
         } else {
-            self.dialler.schedule.entry(ended.peer).or_default().at = self.now + REDIAL_OUT;
+            self.schedule.entry(ended.peer).or_default().at = cx.now + REDIAL_OUT;
         }
     }
 
-    pub(crate) fn redial_now(&mut self) {
-        self.dialler.schedule.clear();
+    pub fn redial_now(&mut self, cx: &mut Cx) {
+        self.schedule.clear();
+        cx.wake_by(cx.now);
     }
 
-    /// An archive that was out, or that we were out for, need no longer wait its seldom turn.
-    pub(crate) fn redial_returned_archives(&mut self) {
-        let soon = self.now + REDIAL.max(DIAL_STAGGER);
-        for archive in self.dialable_archives() {
-            let is_put_off = self.dialler.schedule.get(&archive).is_some_and(|redial| redial.at > soon);
-            if is_put_off && self.role_of(archive).is_some() {
-                self.dialler.schedule.remove(&archive);
-            }
-        }
+    /// Also for a start. An archive that was out, or that we were out for, need no longer wait its seldom turn.
+    pub fn on_roster_changed(&mut self, cx: &Cx) {
+        let archives = cx.roster.machines().filter(|it| it.role == Role::Archive && it.address.is_some());
+        self.dialable = archives.map(|archive| archive.id).filter(|&id| id != cx.me()).collect();
+        let soon = cx.now + REDIAL.max(DIAL_STAGGER);
+        self.schedule.retain(|&archive, redial| redial.at <= soon || role_of(cx, archive).is_none());
     }
 
-    pub(crate) fn tick_dialler(&mut self) {
-        let now = self.now;
-        self.cancel_dials(|_, began| now > began + DIAL_TIMEOUT);
-        if self.role == Role::Gateway {
-            return;
-        }
-        for archive in self.unconnected_archives() {
-            let at = self.dialler.schedule.entry(archive).or_default().at;
-            if self.is_due(at) {
+    /// Archives that are out are dialled too, so that no split of the mesh is permanent.
+    pub fn tick(&mut self, cx: &mut Cx) {
+        let now = cx.now;
+        self.cancel(cx, |_, began| now > began + DIAL_TIMEOUT);
+        let unconnected = |id: &MachineId| cx.role != Role::Gateway && cx.conns.of_peer(*id).next().is_none();
+        for archive in self.dialable.iter().copied().filter(unconnected).collect::<Vec<_>>() {
+            let redial = self.schedule.entry(archive).or_default();
+            if cx.is_due(redial.at) {
                 // A dial into a partition hangs, so the next one does not wait for it to fail.
-                let wait = if self.role_of(archive).is_some() { DIAL_STAGGER } else { REDIAL_OUT };
-                self.dialler.schedule.entry(archive).or_default().at = now + wait;
-                self.dial(archive);
+                redial.at = now + if role_of(cx, archive).is_some() { DIAL_STAGGER } else { REDIAL_OUT };
+                self.dial(cx, archive);
             }
         }
     }
+}
 
-    /// Those that are out are included, so that no split of the mesh is permanent.
-    fn unconnected_archives(&self) -> Vec<MachineId> {
-        self.dialler.dialable.iter().copied().filter(|&id| self.conns.of_peer(id).next().is_none()).collect()
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kit::{ARCHIVES, GATEWAYS, Kit, id};
+
+    fn dials(kit: &mut Kit, dialler: &mut Dialler) -> Vec<(DialId, MachineId)> {
+        dialler.tick(&mut kit.cx());
+        let dial =
+            |action| if let Action::Dial { dial, peer, .. } = action { Some((dial, peer)) } else { None };
+        kit.take_actions(|_| true).into_iter().filter_map(dial).collect()
     }
 
-    pub(crate) fn dialable_archives(&self) -> Vec<MachineId> {
-        self.dialler.dialable.clone()
+    fn started(me: &str) -> (Kit, Dialler) {
+        let (mut kit, mut dialler) = (Kit::new(me), Dialler::default());
+        dialler.on_roster_changed(&kit.cx());
+        (kit, dialler)
     }
 
-    pub(crate) fn list_dialable_archives(&mut self) {
-        let archives = self
-            .roster
-            .machines()
-            .filter(|machine| machine.role == Role::Archive && machine.address.is_some());
-        self.dialler.dialable =
-            archives.map(|archive| archive.id).filter(|&id| id != self.signer.id()).collect();
+    #[test]
+    fn an_archive_dials_those_that_it_lacks_and_waits_longer_after_each_failure() {
+        let (mut kit, mut dialler) = started(ARCHIVES[0]);
+        ARCHIVES[2..].iter().for_each(|archive| _ = kit.connect(archive));
+        for wait in [FIRST_REDIAL, 2 * FIRST_REDIAL] {
+            let [(dial, peer)] = dials(&mut kit, &mut dialler)[..] else { panic!("one is lacking") };
+            assert_eq!((peer, dialler.on_failed(&mut kit.cx(), dial)), (id(ARCHIVES[1]), Some(peer)));
+            kit.advance(wait / 2);
+            assert!(dials(&mut kit, &mut dialler).is_empty());
+            kit.advance(wait / 2);
+        }
+    }
+
+    #[test]
+    fn a_gateway_dials_only_when_told_to() {
+        let (mut kit, mut dialler) = started(GATEWAYS[0]);
+        assert!(dials(&mut kit, &mut dialler).is_empty());
     }
 }

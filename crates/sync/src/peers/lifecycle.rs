@@ -1,4 +1,4 @@
-//! Connections opening, going quiet and closing.
+//! Which connections are kept: when a new one opens, and when one goes quiet.
 
 use std::time::Duration;
 
@@ -6,185 +6,118 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
 use super::Conn;
-use crate::cx::cx;
+use crate::cx::Cx;
 use crate::limits::{
     CONNS_PER_PEER, LIVE_FOR, OUTSIDER_CONNS, OUTSIDER_SILENCE, OUTSIDER_STAY, PARCEL_SILENCE,
 };
-use crate::parcels::holder_view;
-use crate::wire::{self, Message};
-use crate::{Action, ConnId, DialId, Engine, Event, Now, Refusal};
+use crate::{ConnId, Refusal};
 
 /// Connections that open this close together, in opposite directions, are two archives dialling at once.
 const CROSSED_DIALS: Duration = Duration::from_secs(2);
 /// A publisher that dials again has given up on any connection that was quiet for this long.
-/// One that follows us, or awaits receipts, may be a clone's, and quiet with good reason.
 const SUPERSEDED: Duration = Duration::from_millis(500);
 
-impl Engine {
-    /// A TLS handshake with `peer` is complete. It may be anyone: membership is decided here.
-    pub fn opened(&mut self, now: Now, peer: MachineId, dial: Option<DialId>) -> ConnId {
-        self.now = now;
-        let id = ConnId(self.next_number());
-        let dial_time = dial.map(|dial| self.dial_succeeded(dial, peer));
-        let conn = Conn::new(peer, self.role_of(peer), self.roster.heads().clone(), dial_time, now);
-        if !self.make_room_for(&conn) {
-            self.out.act(Action::Close { conn: id, flush: false });
-            return id;
-        }
-        let role = conn.role;
-        self.conns.insert(id, conn);
-        let heads = self.roster.heads().clone();
-        self.send(id, &Message::Hello { version: wire::VERSION, mesh: self.roster.mesh(), heads });
-        if role.is_some() {
-            self.emit(Event::Connected(peer));
-        }
-        if role == Some(Role::Archive) {
-            self.meet_archive(id);
-        }
-        self.wake_by(now);
-        id
-    }
+/// The role in which we deal with a peer: none, unless both of us are members.
+pub(crate) fn role_of(cx: &Cx, peer: MachineId) -> Option<Role> {
+    cx.roster.member(cx.me()).and(cx.roster.member(peer)).map(|member| member.role)
+}
 
-    /// Bytes arrived, though perhaps not a whole frame.
-    pub fn heard(&mut self, now: Now, conn: ConnId) {
-        self.now = now;
-        if let Some(open) = self.conns.get_mut(conn) {
-            open.heard_at = now;
+/// The connections that a new one replaces. `None` if it is the new one that has to go.
+///
+/// One that `is_in_use` follows us, or awaits receipts. It may be a clone's, and quiet with good reason.
+pub(crate) fn replaced_by(cx: &Cx, new: &Conn, is_in_use: impl Fn(ConnId) -> bool) -> Option<Vec<ConnId>> {
+    match new.role {
+        _ if new.peer == cx.me() => None,
+        None => {
+            // The oldest gives way, so that strangers cannot keep out a newly admitted machine by sitting still.
+            let mut outsiders = cx.conns.select(|conn| conn.role.is_none() && !conn.dialled);
+            outsiders.truncate((outsiders.len() + 1).saturating_sub(OUTSIDER_CONNS));
+            Some(outsiders)
         }
-    }
-
-    /// A connection has ended.
-    pub fn closed(&mut self, now: Now, conn: ConnId) {
-        self.now = now;
-        self.forget(conn, false);
-    }
-
-    /// Counts a peer's fault, and ends its connection. The driver reports framing faults here.
-    pub fn refuse(&mut self, conn: ConnId, reason: Refusal) {
-        if let Some(peer) = self.conns.get(conn).map(|open| open.peer) {
-            self.count_refusal(peer, reason);
-            self.close(conn, false);
+        Some(Role::Archive) => {
+            let old = cx.conns.to_archive(new.peer);
+            let is_outranked =
+                old.and_then(|old| cx.conns.get(old)).is_some_and(|old| outranks(cx, old, new));
+            (!is_outranked).then(|| old.into_iter().collect())
+        }
+        Some(_) if cx.role != Role::Archive => None,
+        Some(_) => {
+            let excess = (cx.conns.of_peer(new.peer).count() + 1).saturating_sub(CONNS_PER_PEER);
+            let older = cx.conns.of_peer(new.peer).enumerate();
+            let superseded = older
+                .filter(|&(n, (id, old))| n < excess || !is_in_use(id) && cx.now > old.heard_at + SUPERSEDED);
+            Some(superseded.map(|(_, (id, _))| id).collect())
         }
     }
+}
 
-    pub(crate) fn count_refusal(&mut self, peer: MachineId, reason: Refusal) {
-        *self.counters.refused.entry(reason).or_default() += 1;
-        self.emit(Event::Refused { peer, reason });
-    }
+/// When two archives dial each other at once, both keep the one that the lower key dialled.
+fn outranks(cx: &Cx, old: &Conn, new: &Conn) -> bool {
+    let crossed = old.dialled != new.dialled && cx.now < old.opened_at + CROSSED_DIALS;
+    crossed && old.dialled == (cx.me() < old.peer)
+}
 
-    pub(crate) fn close(&mut self, conn: ConnId, flush: bool) {
-        if self.conns.get(conn).is_some() {
-            self.out.act(Action::Close { conn, flush });
-            self.forget(conn, flush);
-        }
-    }
-
-    /// The role in which we deal with a peer: none, unless both of us are members.
-    pub(crate) fn role_of(&self, peer: MachineId) -> Option<Role> {
-        self.roster.member(self.me()).and(self.roster.member(peer)).map(|member| member.role)
-    }
-
-    fn meet_archive(&mut self, conn: ConnId) {
-        self.follower.on_opened(cx!(self), conn, self.conns[conn].peer);
-        if self.role == Role::Archive {
-            self.transfer.hint_spools(cx!(self), conn, None);
-        } else {
-            self.publisher.begin_session(cx!(self));
-        }
-    }
-
-    fn forget(&mut self, id: ConnId, flush: bool) {
-        if !flush {
-            self.out.take_queue(id);
-        }
-        let Some(conn) = self.conns.remove(id) else { return };
-        if conn.role.is_some() {
-            self.emit(Event::Disconnected(conn.peer));
-        }
-        self.follower.on_closed(cx!(self), id, conn.peer);
-        self.redial_later(&conn);
-        self.transfer.on_closed(id);
-        self.uplink.on_closed(cx!(self), id);
-        self.publisher.on_closed(cx!(self), id, conn.peer);
-        self.holder.on_closed(cx!(self), holder_view!(self), id);
-        self.queries.on_closed(cx!(self), id);
-        self.membership.on_closed(id);
-        self.keys.on_closed(id);
-        self.wake_by(self.now);
-    }
-
-    /// Closes whatever a new connection replaces. False if it is the new one that has to go.
-    fn make_room_for(&mut self, new: &Conn) -> bool {
-        let replaced = match new.role {
-            _ if new.peer == self.me()
-                || (new.role.is_some() && !new.is_archive() && self.role != Role::Archive) =>
-            {
-                return false;
-            }
-            None => self.outsiders_to_drop(),
-            Some(Role::Archive) if self.role == Role::Gateway => {
-                let is_accepted = self.publisher.accepts(cx!(self), new.peer);
-                self.route_news();
-                return is_accepted;
-            }
-            Some(Role::Archive) => match self.conns.to_archive(new.peer) {
-                Some(old) if self.outranks(&self.conns[old], new) => return false,
-                old => old.into_iter().collect(),
-            },
-            Some(_) => self.superseded_by(new),
-        };
-        replaced.into_iter().for_each(|conn| self.close(conn, false));
-        true
-    }
-
-    /// When two archives dial each other at once, both keep the one that the lower key dialled.
-    fn outranks(&self, old: &Conn, new: &Conn) -> bool {
-        let crossed = old.dialled != new.dialled && self.now < old.opened_at + CROSSED_DIALS;
-        crossed && old.dialled == (self.me() < old.peer)
-    }
-
-    /// The oldest gives way, so that strangers cannot keep out a newly admitted machine by sitting still.
-    fn outsiders_to_drop(&self) -> Vec<ConnId> {
-        let mut outsiders = self.conns.select(|conn| conn.role.is_none() && !conn.dialled);
-        outsiders.truncate((outsiders.len() + 1).saturating_sub(OUTSIDER_CONNS));
-        outsiders
-    }
-
-    fn superseded_by(&self, new: &Conn) -> Vec<ConnId> {
-        let excess = (self.conns.of_peer(new.peer).count() + 1).saturating_sub(CONNS_PER_PEER);
-        let older = self.conns.of_peer(new.peer).enumerate();
-        older
-            .filter(|(n, (id, old))| {
-                *n < excess
-                    || !self.follower.is_followed_on(*id)
-                        && !self.holder.owes_receipts(*id)
-                        && self.now > old.heard_at + SUPERSEDED
-            })
-            .map(|(_, (id, _))| id)
-            .collect()
-    }
-
-    pub(crate) fn expire_conns(&mut self) {
-        let expired =
-            self.conns.iter().filter(|&(id, conn)| self.out.is_overflowing(id) || self.has_expired(id, conn));
-        for conn in expired.map(|(id, _)| id).collect::<Vec<_>>() {
-            let open = &self.conns[conn];
-            if self.roster.member(open.peer).is_none() && !open.dialled {
-                self.count_refusal(open.peer, Refusal::Outsider);
-            }
-            self.close(conn, false);
-        }
-    }
-
-    /// An idle gateway's connection never expires: keeping it costs the radio nothing.
-    fn has_expired(&self, id: ConnId, conn: &Conn) -> bool {
-        let silent_for = self.now.saturating_sub(conn.heard_at);
-        match conn.role {
-            None => silent_for > OUTSIDER_SILENCE + 2 * conn.rtt || self.now > conn.opened_at + OUTSIDER_STAY,
+/// Closes those that do not read, or have been quiet for too long. An idle gateway's connection never
+/// expires: keeping it costs the radio nothing.
+pub(crate) fn expire(cx: &mut Cx, is_mid_parcel: impl Fn(ConnId) -> bool) {
+    for (id, conn) in cx.conns.iter() {
+        let silent_for = cx.now.saturating_sub(conn.heard_at);
+        let has_expired = match conn.role {
+            None => silent_for > OUTSIDER_SILENCE + 2 * conn.rtt || cx.now > conn.opened_at + OUTSIDER_STAY,
             // Heartbeats see to those.
             Some(Role::Archive) => false,
             Some(Role::Analyst) => silent_for > 2 * LIVE_FOR,
-            Some(Role::Gateway) => self.transfer.is_receiving(id) && silent_for > PARCEL_SILENCE,
+            Some(Role::Gateway) => silent_for > PARCEL_SILENCE && is_mid_parcel(id),
+        };
+        if has_expired || cx.out.is_overflowing(id) {
+            if cx.roster.member(conn.peer).is_none() && !conn.dialled {
+                cx.count_refusal(conn.peer, Refusal::Outsider);
+            }
+            cx.close(id, false);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kit::{ARCHIVES, GATEWAYS, Kit, id};
+    use crate::news::News;
+
+    fn replaced(kit: &mut Kit, peer: &str, dialled: bool, is_in_use: bool) -> Option<Vec<ConnId>> {
+        let (role, heads) = (role_of(&kit.cx(), id(peer)), kit.roster.heads().clone());
+        let new = Conn::new(id(peer), role, heads, dialled.then_some(Duration::ZERO), kit.now);
+        replaced_by(&kit.cx(), &new, |_| is_in_use)
+    }
+
+    #[test]
+    fn two_archives_that_dial_each_other_at_once_keep_the_same_connection() {
+        let keeps_its_own_dial = |me, other| {
+            let mut kit = Kit::new(me);
+            kit.connect(other);
+            replaced(&mut kit, other, true, false).is_some()
+        };
+        assert_ne!(
+            keeps_its_own_dial(ARCHIVES[0], ARCHIVES[1]),
+            keeps_its_own_dial(ARCHIVES[1], ARCHIVES[0])
+        );
+    }
+
+    #[test]
+    fn a_gateway_that_dials_again_replaces_its_quiet_connection_unless_that_is_in_use() {
+        let mut kit = Kit::new(ARCHIVES[0]);
+        let old = kit.connect(GATEWAYS[0]);
+        kit.advance(2 * SUPERSEDED);
+        assert_eq!(replaced(&mut kit, GATEWAYS[0], false, false), Some(vec![old]));
+        assert_eq!(replaced(&mut kit, GATEWAYS[0], false, true), Some(vec![]));
+    }
+
+    #[test]
+    fn silence_ends_a_strangers_connection_and_not_an_idle_gateways() {
+        let mut kit = Kit::new(ARCHIVES[0]);
+        let (stranger, _) = (kit.connect("stranger"), kit.connect(GATEWAYS[0]));
+        kit.advance(2 * PARCEL_SILENCE);
+        expire(&mut kit.cx(), |_| false);
+        assert!(matches!(kit.news()[..], [News::Close { conn, .. }] if conn == stranger));
     }
 }

@@ -6,22 +6,14 @@ mod lifecycle;
 mod sightings;
 mod turnstile;
 
-use blindmesh_roster::Role;
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
 pub(crate) use conn::{Conn, Conns, Peer};
 pub(crate) use dial::Dialler;
+pub(crate) use lifecycle::{expire, replaced_by, role_of};
 pub(crate) use sightings::Sightings;
 
-use crate::Engine;
 use crate::statement::prefix;
-
-impl Engine {
-    /// Whether a machine may have batches, as a member or not. An archive has none.
-    pub(crate) fn is_writer(&self, machine: MachineId) -> bool {
-        self.roster.machine(machine).is_some_and(|machine| machine.role != Role::Archive)
-    }
-}
 
 /// Ranks the archives for one producer, lowest first, the same way on every machine.
 ///

@@ -1,10 +1,9 @@
-//! Asking archives. `answer` is their side, and `reads` has what a read needs to know whom to ask for what.
+//! Asking archives. `answer` is their side.
 //!
 //! An analyst cannot dial an archive that has no address. So another archive passes its queries on.
 //! The analyst checks batches, capsules and bytes itself, and need not trust that one with them.
 
 mod answer;
-mod reads;
 
 use std::collections::BTreeMap;
 
@@ -12,7 +11,6 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{BatchRef, MachineId};
 
 pub(crate) use self::answer::{Responder, View};
-pub use self::reads::{Reach, Unlisted};
 use crate::cx::Cx;
 use crate::follower::{Follower, unheard_archives};
 use crate::limits::{PASSED_ON_QUERIES, QUERY_SILENCE, QUERY_TIMEOUT};

@@ -212,3 +212,25 @@ impl Transfer {
         Ok(())
     }
 }
+
+impl crate::follower::Arrivals for Transfer {
+    fn bulk_at(&self, conn: ConnId) -> Now {
+        self.bulk_at(conn)
+    }
+
+    fn bulk_bytes(&self, conn: ConnId) -> u64 {
+        self.bulk_bytes(conn)
+    }
+
+    fn is_receiving_large(&self, conn: ConnId, lane: Lane) -> bool {
+        self.is_receiving_large(conn, lane)
+    }
+
+    fn is_finishing_for(&self, producer: MachineId) -> bool {
+        self.is_finishing_for(producer)
+    }
+
+    fn hint_resumption(&self, cx: &mut Cx, conn: ConnId, producer: MachineId) {
+        self.hint_spools(cx, conn, Some(producer));
+    }
+}

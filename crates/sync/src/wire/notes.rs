@@ -117,3 +117,11 @@ impl Twig {
         self.0.checked_ilog2().unwrap_or(0) / 4
     }
 }
+
+impl NoteMessage {
+    /// The length of its notes, if it is one that carries any.
+    pub(crate) fn carried_bytes(&self) -> Option<u64> {
+        let (Self::Push(notes) | Self::Give { notes, .. }) = self else { return None };
+        Some(notes.iter().map(|note| note.len() as u64).sum())
+    }
+}

@@ -9,7 +9,6 @@ use std::ops::Range;
 use blindmesh_seal::{Batch, BatchRef, MachineId, Note};
 use blindmesh_store::{Bodies, Run, Shelf};
 
-use crate::cx::cx;
 use crate::follower::{can_meet, follows};
 use crate::wire::RewrapReport;
 use crate::{Engine, Now, Query, QueryId};
@@ -58,22 +57,22 @@ impl Engine {
     /// Stores envelopes that this machine made or was handed, and sends the new ones to the archives.
     pub fn add_notes(&mut self, now: Now, notes: &[Note]) -> blindmesh_store::Result<()> {
         self.now = now;
-        self.keys.add_notes(cx!(self), notes)
+        self.side.with_keys(|it| it.add_notes(cx!(self), notes).err()).map_or(Ok(()), Err)
     }
 
     /// Sends rewraps to one archive, which passes them on. An analyst keeps none.
     pub fn send_rewraps(&mut self, archive: MachineId, rewraps: &[Note]) {
-        self.keys.send_rewraps(cx!(self), archive, rewraps);
+        self.side.with_keys(|it| it.send_rewraps(cx!(self), archive, rewraps));
     }
 
     /// Changes whenever the envelopes here do.
     pub fn envelopes_digest(&mut self) -> [u8; 32] {
-        self.keys.envelopes_digest()
+        self.side.with_keys(|it| it.envelopes_digest())
     }
 
     /// How the rewrap stands on each connected archive that has the same roster as this node.
     pub fn rewrap_reports(&mut self) -> Vec<(MachineId, RewrapReport)> {
-        self.keys.rewrap_reports(cx!(self))
+        self.side.with_keys(|it| it.rewrap_reports(cx!(self)))
     }
 
     /// How each archive can be asked now.
@@ -89,9 +88,9 @@ impl Engine {
         let Some(holder) = self.follower.claims().get(archive).filter(|holder| !holder.is_discounted) else {
             return Reach::Gone;
         };
-        if let Some(conn) = self.conns.to_archive(archive) {
+        if let Some(open) = self.conns.to_archive(archive).and_then(|conn| self.conns.get(conn)) {
             // Until its roster has arrived, we would not know of all the producers that it has.
-            return match &self.conns[conn].their_heads {
+            return match &open.their_heads {
                 Some(heads) if self.roster.knows(heads) && is_follower => Reach::Followed,
                 Some(heads) if self.roster.knows(heads) => Reach::Unfollowed,
                 _ => Reach::Expected,
@@ -113,8 +112,7 @@ impl Engine {
     pub fn dial_if_alone(&mut self, now: Now) {
         self.now = now;
         if self.conns.archives().next().is_none() {
-            self.redial_now();
-            self.wake_by(now);
+            self.dialler.redial_now(cx!(self));
         }
     }
 
@@ -148,11 +146,11 @@ impl Engine {
             return Ok(());
         }
         // A disk with no room is left to say so itself.
-        if self.has_room() && !self.will_take(batch) {
+        if cx!(self).has_room() && !self.will_take(batch) {
             return Err(Unlisted::Declined);
         }
         self.store.put(batch, Bodies::Absent)?;
-        self.commit_soon();
+        cx!(self).commit_soon();
         Ok(())
     }
 }

@@ -2,7 +2,6 @@
 
 use blindmesh_roster::Role;
 
-use crate::cx::cx;
 use crate::limits::TRANSMIT_BYTES;
 use crate::line::Priority;
 use crate::peers::Peer;
@@ -25,7 +24,7 @@ impl Engine {
                 self.take_control(conn, out, usize::MAX);
                 // On a slow radio, a TLS record takes seconds, and none of it can be read before its end.
                 if out.len() == start {
-                    self.publisher.transmit(cx!(self), conn, out);
+                    self.side.with_publisher(|it| it.transmit(cx!(self), conn, out));
                 }
                 if let Some(peer) = peer {
                     self.transfer.transmit(cx!(self), peer, Priority::Bulk, out, start + TRANSMIT_BYTES);
@@ -53,5 +52,18 @@ impl Engine {
             self.transfer.transmit(cx!(self), peer, priority, out, start + turn_bytes);
         }
         self.uplink.end_turn(cx!(self), conn, priority, out.len() - start, out);
+    }
+
+    /// A connection that was closed with a flush still has its last messages here.
+    /// Appends whole control messages, up to the one that reaches `max_bytes`.
+    fn take_control(&mut self, conn: ConnId, out: &mut Vec<u8>, max_bytes: usize) {
+        if self.out.is_overflowing(conn) {
+            return self.close(conn, false);
+        }
+        let was_paused = !self.wants_input(conn);
+        self.out.take_frames(conn, out, max_bytes);
+        if was_paused && self.wants_input(conn) {
+            self.out.wake(conn);
+        }
     }
 }

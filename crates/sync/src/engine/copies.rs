@@ -1,4 +1,4 @@
-//! The engine's doors to the follower.
+//! What the driver may ask about copies.
 
 use std::collections::BTreeMap;
 
@@ -6,19 +6,23 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{BatchRef, MachineId};
 use rangemap::RangeSet;
 
-use super::{Arrivals, Snapshot, scrub};
-use crate::cx::{Cx, cx};
+use crate::follower::{Snapshot, note_damage};
 use crate::limits::COPIES;
-use crate::refusal::Handled;
-use crate::transfer::Transfer;
-use crate::wire::Lane;
-use crate::{ConnId, Engine, Now};
+use crate::publisher::Publisher;
+use crate::wire::Summary;
+use crate::{Engine, Fault, Now};
 
 impl Engine {
     /// Whether this node has the roster of three archives, and all that they had when it started.
-    /// Until then, and while its index is being rebuilt, it says that it is behind, and never that something does not exist.
+    /// Until then, and while its index is being rebuilt, it says that it is behind, and never that
+    /// something does not exist.
     pub fn is_caught_up(&self) -> bool {
         self.follower.is_caught_up(&self.store)
+    }
+
+    /// Whether a gateway has reported a fault, and not yet its end.
+    pub fn has_reported(&self, gateway: MachineId, fault: Fault) -> bool {
+        self.reports.with_fault(fault).any(|id| id == gateway)
     }
 
     /// Whether this machine's operator has given a batch up.
@@ -31,7 +35,7 @@ impl Engine {
         self.now = now;
         self.follower.refresh_liveness(cx!(self));
         match self.role {
-            Role::Gateway => COPIES.min(self.publisher.summary().live_archives as usize),
+            Role::Gateway => COPIES.min(self.heard_summary().live_archives as usize),
             Role::Archive | Role::Analyst => self.snapshot().holders_of(batch).len(),
         }
     }
@@ -62,40 +66,15 @@ impl Engine {
 
     /// The operator's scrub found this many damaged records. They are fetched again.
     pub fn note_damage(&mut self, records: u64) {
-        scrub::note_damage(cx!(self), records);
+        note_damage(cx!(self), records);
     }
 
-    pub(crate) fn snapshot(&self) -> Snapshot<'_> {
+    /// What an archive last told our publisher of the whole object set.
+    pub(super) fn heard_summary(&self) -> Summary {
+        self.side.publisher().map(Publisher::summary).unwrap_or_default()
+    }
+
+    pub(super) fn snapshot(&self) -> Snapshot<'_> {
         self.follower.snapshot(self.role, &self.config, &self.roster, &self.store)
-    }
-
-    pub(crate) fn tick_follower(&mut self) {
-        self.follower.tick(cx!(self), &self.transfer, &self.uplink);
-    }
-
-    pub(crate) fn on_served(&mut self, conn: ConnId, number: u64) -> Handled {
-        self.follower.on_served(cx!(self), &self.transfer, conn, number)
-    }
-}
-
-impl Arrivals for Transfer {
-    fn bulk_at(&self, conn: ConnId) -> Now {
-        self.bulk_at(conn)
-    }
-
-    fn bulk_bytes(&self, conn: ConnId) -> u64 {
-        self.bulk_bytes(conn)
-    }
-
-    fn is_receiving_large(&self, conn: ConnId, lane: Lane) -> bool {
-        self.is_receiving_large(conn, lane)
-    }
-
-    fn is_finishing_for(&self, producer: MachineId) -> bool {
-        self.is_finishing_for(producer)
-    }
-
-    fn hint_resumption(&self, cx: &mut Cx, conn: ConnId, producer: MachineId) {
-        self.hint_spools(cx, conn, Some(producer));
     }
 }

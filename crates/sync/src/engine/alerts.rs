@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 use blindmesh_seal::{BatchRef, MachineId, planted};
 use blindmesh_store::Shelf;
 
-use super::roster::roster_alerts;
-use super::{ArchiveStatus, State, Status};
-use crate::cx::cx;
+use super::roster_alerts::roster_alerts;
 use crate::limits::COPIES;
+use crate::status::{ArchiveStatus, State, Status};
 use crate::{Alert, Embargo, Engine, Fault, Keep};
 
 /// How many names an alert spells out.
@@ -41,10 +40,12 @@ impl Engine {
 
     /// What is wrong with this machine itself. It takes no census, so a gateway can ask often.
     pub(super) fn own_alerts(&self) -> Messages {
-        let (outbox, is_waiting) = (self.publisher.outbox(), self.publisher.unreplicated() > 0);
+        let publisher = self.side.publisher();
+        let (outbox, is_waiting) =
+            (publisher.and_then(|it| it.outbox()), publisher.is_some_and(|it| it.unreplicated() > 0));
         let embargo = |kinds: &[Embargo]| Some(self.embargo().filter(|it| kinds.contains(it))?.to_string());
         let mut messages = self.config.alerts.standing();
-        messages.extend(self.publisher.alert());
+        messages.extend(publisher.and_then(|it| it.alert()));
         messages.extend(standing([
             (Fault::RemovalUnstored, embargo(&[Embargo::Unstored, Embargo::Forgotten])),
             (Fault::RosterFlooded, embargo(&[Embargo::Flooded])),

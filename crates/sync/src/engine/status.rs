@@ -6,9 +6,8 @@ use blindmesh_roster::{Role, Standing};
 use blindmesh_seal::{Heads, MachineId};
 use blindmesh_store::Shelf;
 
-use super::{ArchiveStatus, Contact, Holders, Objects, RosterStatus, State, Status};
-use crate::cx::cx;
 use crate::limits::COPIES;
+use crate::status::{ArchiveStatus, Contact, Holders, Objects, RosterStatus, State, Status};
 use crate::{Engine, Keep, Now};
 
 impl Engine {
@@ -67,7 +66,7 @@ impl Engine {
             roster: self.roster_status(),
             objects: self.objects(),
             holders: self.holders(),
-            access: self.keys.access(cx!(self)),
+            access: self.side.with_keys(|it| it.access(cx!(self))),
             alerts: Vec::new(),
             copies: Vec::new(),
             below_three_by_producer: BTreeMap::new(),
@@ -97,10 +96,10 @@ impl Engine {
     fn objects(&mut self) -> Objects {
         // A node that keeps only its own objects is told of the whole set by an archive.
         let summary =
-            if self.config.keep == Keep::Own { self.publisher.summary() } else { self.snapshot().summary() };
+            if self.config.keep == Keep::Own { self.heard_summary() } else { self.snapshot().summary() };
         let producers: Vec<_> = self.store.producers().collect();
         let stored: u64 = producers.iter().map(|&id| self.store.objects(Shelf::Held, id)).sum();
-        let unreplicated = self.publisher.unreplicated();
+        let unreplicated = self.side.with_publisher(|it| it.unreplicated());
         Objects {
             known: summary.objects,
             digest: hex::encode(summary.digest),
@@ -114,7 +113,7 @@ impl Engine {
 
     fn holders(&self) -> Holders {
         let live = match self.role {
-            Role::Gateway => self.publisher.summary().live_archives as usize,
+            Role::Gateway => self.heard_summary().live_archives as usize,
             Role::Archive | Role::Analyst => self.follower.claims().live(),
         };
         Holders { live, total: self.roster.archives().count() }
@@ -145,7 +144,7 @@ impl Engine {
         }
         if self.snapshot().lists_the_lost(&census) {
             let agreed =
-                if self.role == Role::Archive { self.snapshot().summary() } else { self.publisher.summary() };
+                if self.role == Role::Archive { self.snapshot().summary() } else { self.heard_summary() };
             (status.objects.known, status.objects.digest) = (agreed.objects, hex::encode(agreed.digest));
         }
         status.archives = self.archive_statuses();

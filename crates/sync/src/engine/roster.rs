@@ -1,11 +1,11 @@
 //! What the engine's driver may ask about the roster, and how a change of it reaches the other parts.
 
-use blindmesh_roster::{Error, Role, Roster};
-use blindmesh_seal::{Heads, MachineId};
+use blindmesh_roster::{Error, Roster};
+use blindmesh_seal::Heads;
 use bytes::Bytes;
 
-use super::{Embargo, Share};
-use crate::cx::cx;
+use super::Side;
+use crate::membership::{Embargo, Share};
 use crate::refusal::Handled;
 use crate::wire::Message;
 use crate::{Answer, ConnId, Engine, Event, Nonce, Now, Refusal};
@@ -38,7 +38,7 @@ impl Engine {
         self.membership.is_stored(&self.roster)
     }
 
-    pub(crate) fn change_roster<T>(&mut self, change: impl FnOnce(&mut Roster) -> T) -> T {
+    pub(super) fn change_roster<T>(&mut self, change: impl FnOnce(&mut Roster) -> T) -> T {
         self.route_news();
         let mut roster = self.roster.clone();
         let outcome = change(&mut roster);
@@ -50,72 +50,68 @@ impl Engine {
     }
 
     /// What must be done before anything more is sent.
-    pub(crate) fn on_roster_grew(&mut self, roster: Roster) {
+    pub(super) fn on_roster_grew(&mut self, roster: Roster) {
         self.roster = roster;
         self.follower.on_roster_changed(cx!(self));
-        self.list_dialable_archives();
-        self.redial_returned_archives();
+        self.dialler.on_roster_changed(cx!(self));
         // First, so that if it hangs up on a page that must not leave, nothing flushes that connection.
-        self.publisher.on_roster_changed(cx!(self));
+        self.side.with_publisher(|it| it.on_roster_changed(cx!(self)));
         self.membership.on_roster_grew(cx!(self));
     }
 
-    pub(crate) fn on_roster_changed(&mut self) {
+    pub(super) fn on_roster_changed(&mut self) {
         // News must not sit in a connection that died silently.
         self.conns.archive_ids().into_iter().for_each(|conn| self.follower.ping(cx!(self), conn));
-        if self.role != Role::Gateway {
-            self.keys.on_roster_changed(cx!(self));
-        }
-        self.emit(Event::RosterChanged);
-        self.wake_by(self.now);
+        self.side.with_keys(|it| it.on_roster_changed(cx!(self)));
+        cx!(self).emit(Event::RosterChanged);
+        self.out.wake_by(self.now);
     }
 
-    pub(crate) fn on_greeted(&mut self, conn: ConnId) {
-        if self.role != Role::Gateway {
-            self.keys.on_greeted(cx!(self), conn);
-        }
+    pub(super) fn on_greeted(&mut self, conn: ConnId) {
+        self.side.with_keys(|it| it.on_greeted(cx!(self), conn));
         if self.conns.get(conn).is_some_and(|open| open.is_archive()) {
             // Last, so that its answer shows that all that went before has arrived.
             self.follower.ping(cx!(self), conn);
         }
     }
 
-    pub(crate) fn on_declared(&mut self, conn: ConnId, heads: Heads) {
+    pub(super) fn on_declared(&mut self, conn: ConnId, heads: Heads) {
         let Some(open) = self.conns.get_mut(conn) else { return };
         open.their_heads = Some(heads.clone());
         let peer = open.peer;
         self.sightings.sight(cx!(self), peer, heads);
     }
 
-    pub(crate) fn on_challenge(&mut self, conn: ConnId, nonce: Nonce, with_list: bool) -> Handled {
+    pub(super) fn on_challenge(&mut self, conn: ConnId, nonce: Nonce, with_list: bool) -> Handled {
         let list = with_list.then(|| self.follower.announced_digest(cx!(self), conn));
-        self.send(conn, &Message::Answer(Answer::sign(&self.signer, nonce, self.roster.heads(), list)));
-        Ok(())
-    }
-
-    pub(crate) fn on_probe(&mut self, conn: ConnId, nonce: Nonce, archive: MachineId) -> Handled {
-        self.challenges.on_probe(cx!(self), conn, nonce, archive);
+        let answer = Answer::sign(&self.signer, nonce, self.roster.heads(), list);
+        cx!(self).send(conn, &Message::Answer(answer));
         Ok(())
     }
 
     /// Hands an answer to whichever part asked.
-    pub(crate) fn on_answer(&mut self, conn: ConnId, answer: Answer) -> Handled {
+    pub(super) fn on_answer(&mut self, conn: ConnId, answer: Answer) -> Handled {
         if !answer.is_signed(self.roster.mesh()) {
             return Err(Refusal::BadStatement);
         }
-        match self.challenges.asker(cx!(self), conn, &answer) {
-            _ if self.follower.has_probed(answer.nonce) => self.follower.on_answer(cx!(self), conn, answer),
-            Some(asker) if answer.list.is_some() => self.follower.pass_on_heartbeat(cx!(self), asker, answer),
-            Some(asker) => self.holder.on_answer(cx!(self), asker, answer),
-            None => {}
+        if self.follower.has_probed(answer.nonce) {
+            self.follower.on_answer(cx!(self), conn, answer);
+        } else if let Side::Archive { holder, challenges, .. } = &mut self.side {
+            match challenges.asker(cx!(self), conn, &answer) {
+                Some(asker) if answer.list.is_some() => {
+                    self.follower.pass_on_heartbeat(cx!(self), asker, answer)
+                }
+                Some(asker) => holder.on_answer(cx!(self), asker, answer),
+                None => {}
+            }
         }
         Ok(())
     }
 
-    pub(crate) fn on_share(&mut self, share: Share) {
+    pub(super) fn on_share(&mut self, share: Share) {
         let Some(open) = self.conns.get_mut(share.conn) else { return };
         open.our_heads = share.heads.clone();
-        self.keys.send_envelopes_ahead(cx!(self), share.conn, &share.records);
+        self.side.with_keys(|it| it.send_envelopes_ahead(cx!(self), share.conn, &share.records));
         share.send(cx!(self));
     }
 }

@@ -1,11 +1,6 @@
-//! What a node says of itself and of the mesh. `gather` fills it in, and `alerts` says what is wrong.
+//! What a node says of itself and of the mesh. The engine fills it in.
 
 #![allow(missing_docs, reason = "docs/INTERFACE.md defines the plain fields")]
-
-mod alerts;
-mod gather;
-mod report;
-mod roster;
 
 use std::collections::BTreeMap;
 

@@ -1,0 +1,146 @@
+//! Connections opening, going quiet and closing, and which parts hear of it.
+
+use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
+
+use super::{Engine, Side};
+use crate::limits::BACKLOG_PAUSE_BYTES;
+use crate::peers::{self, Conn, role_of};
+use crate::wire::{self, Message};
+use crate::{Action, ConnId, DialId, Event, Now, Refusal};
+
+impl Engine {
+    /// A dial has reached the peer's host, and the handshake comes next. A driver that cannot tell need not.
+    pub fn dial_answered(&mut self, now: Now, dial: DialId) {
+        self.now = now;
+        if let Some(peer) = self.dialler.peer_of(dial) {
+            self.side.with_publisher(|it| it.on_dial_answered(cx!(self), peer));
+        }
+    }
+
+    /// A dial came to nothing.
+    pub fn dial_failed(&mut self, now: Now, dial: DialId) {
+        self.now = now;
+        if let Some(archive) = self.dialler.on_failed(cx!(self), dial)
+            && let Side::Gateway { publisher } = &mut self.side
+        {
+            publisher.on_dial_failed(cx!(self), archive);
+        }
+    }
+
+    /// A TLS handshake with `peer` is complete. It may be anyone: membership is decided here.
+    pub fn opened(&mut self, now: Now, peer: MachineId, dial: Option<DialId>) -> ConnId {
+        self.now = now;
+        let (id, role) = (ConnId(self.out.next_number()), role_of(cx!(self), peer));
+        let dial_time = dial.map(|dial| self.dialler.on_succeeded(cx!(self), dial, peer));
+        let (mesh, heads) = (self.roster.mesh(), self.roster.heads().clone());
+        let conn = Conn::new(peer, role, heads.clone(), dial_time, now);
+        if !self.make_room_for(&conn) {
+            self.out.act(Action::Close { conn: id, flush: false });
+            return id;
+        }
+        self.conns.insert(id, conn);
+        cx!(self).send(id, &Message::Hello { version: wire::VERSION, mesh, heads });
+        if role.is_some() {
+            cx!(self).emit(Event::Connected(peer));
+        }
+        if role == Some(Role::Archive) {
+            self.follower.on_opened(cx!(self), id, peer);
+            match &mut self.side {
+                Side::Archive { .. } => self.transfer.hint_spools(cx!(self), id, None),
+                side => side.with_publisher(|it| it.begin_session(cx!(self))),
+            }
+        }
+        self.out.wake_by(now);
+        id
+    }
+
+    /// Closes whatever a new connection replaces. False if it is the new one that has to go.
+    fn make_room_for(&mut self, new: &Conn) -> bool {
+        if let (Side::Gateway { publisher }, true) = (&mut self.side, new.is_archive()) {
+            let is_accepted = publisher.accepts(cx!(self), new.peer);
+            self.route_news();
+            return is_accepted;
+        }
+        let is_in_use = |conn| {
+            self.follower.is_followed_on(conn)
+                || matches!(&self.side, Side::Archive { holder, .. } if holder.owes_receipts(conn))
+        };
+        let Some(replaced) = peers::replaced_by(cx!(self), new, is_in_use) else { return false };
+        replaced.into_iter().for_each(|conn| self.close(conn, false));
+        true
+    }
+
+    /// Bytes arrived, though perhaps not a whole frame.
+    pub fn heard(&mut self, now: Now, conn: ConnId) {
+        self.now = now;
+        if let Some(open) = self.conns.get_mut(conn) {
+            open.heard_at = now;
+        }
+    }
+
+    /// Whether to go on reading from a connection. If not, wait for [`Action::Wake`].
+    pub fn wants_input(&self, conn: ConnId) -> bool {
+        // Two archives never stop reading for a backlog, since each could then wait for the other.
+        self.conns.get(conn).is_none_or(|open| {
+            (open.is_archive() || self.out.queued_bytes(conn) < BACKLOG_PAUSE_BYTES)
+                && self.transfer.wants_input(conn)
+                && !self.disk_jobs.is_pausing()
+        })
+    }
+
+    /// The memory that a connection's unfinished parcels take.
+    pub fn staged_bytes(&self, conn: ConnId) -> usize {
+        self.transfer.staged_bytes(conn)
+    }
+
+    /// A connection has ended.
+    pub fn closed(&mut self, now: Now, conn: ConnId) {
+        self.now = now;
+        self.forget(conn, false);
+    }
+
+    /// Counts a peer's fault, and ends its connection. The driver reports framing faults here.
+    pub fn refuse(&mut self, conn: ConnId, reason: Refusal) {
+        if let Some(peer) = self.conns.get(conn).map(|open| open.peer) {
+            cx!(self).count_refusal(peer, reason);
+            self.close(conn, false);
+        }
+    }
+
+    pub(super) fn expire_conns(&mut self) {
+        peers::expire(cx!(self), |conn| self.transfer.is_receiving(conn));
+        self.route_news();
+    }
+
+    pub(super) fn close(&mut self, conn: ConnId, flush: bool) {
+        if self.conns.get(conn).is_some() {
+            self.out.act(Action::Close { conn, flush });
+            self.forget(conn, flush);
+        }
+    }
+
+    /// With `flush`, the connection's queued messages can still be transmitted.
+    fn forget(&mut self, id: ConnId, flush: bool) {
+        if !flush {
+            self.out.take_queue(id);
+        }
+        let Some(conn) = self.conns.remove(id) else { return };
+        if conn.role.is_some() {
+            cx!(self).emit(Event::Disconnected(conn.peer));
+        } else if let (Side::Gateway { publisher }, true) = (&mut self.side, self.dialler.can_dial(conn.peer))
+        {
+            publisher.on_outside_visit(cx!(self), conn.peer);
+        }
+        self.follower.on_closed(cx!(self), id, conn.peer);
+        self.dialler.on_closed(cx!(self), &conn);
+        self.transfer.on_closed(id);
+        self.uplink.on_closed(cx!(self), id);
+        self.side.with_publisher(|it| it.on_closed(cx!(self), id, conn.peer));
+        self.side.with_holder(|it| it.on_closed(cx!(self), holder_view!(self), id));
+        self.side.with_keys(|it| it.on_closed(id));
+        self.queries.on_closed(cx!(self), id);
+        self.membership.on_closed(id);
+        self.out.wake_by(self.now);
+    }
+}

@@ -1,0 +1,94 @@
+//! The routes for a courier's files: out of the publisher, and into it or the holder.
+
+use blindmesh_seal::{Batch, BatchId};
+use blindmesh_store::{Bodies, Cut, CutBodies, OutboxCursor};
+
+use super::{Engine, Side};
+use crate::courier::{Cargo, Fault, Letter, Parcel, Underway, check_receipts};
+use crate::{Now, Receipt};
+
+impl Engine {
+    /// This machine's letter.
+    pub fn letter(&self) -> Letter {
+        Letter::sign(&self.signer, self.side.publisher().map_or(0..0, |it| it.unlanded()), &self.roster)
+    }
+
+    /// Takes a letter's roster, or as much of it as an admin who is still a member stands behind.
+    pub fn take_letter(&mut self, now: Now, letter: &Letter) -> Result<(), Fault> {
+        self.now = now;
+        self.change_roster(|roster| letter.merge_into(roster))
+    }
+
+    /// Says where an export starts. What leaves in it is asked about before it is ever sent by radio.
+    pub fn begin_export(&mut self, now: Now) -> OutboxCursor {
+        self.now = now;
+        self.side.with_publisher(|it| it.begin_export(cx!(self)))
+    }
+
+    /// The moment of publishing, for a courier. `None` on an archive, which publishes nothing.
+    pub fn sign_for_export(&mut self, cut: &Cut, prev: Option<BatchId>) -> Option<(BatchId, Parcel)> {
+        self.side.with_publisher(|it| Some(it.sign_for_export(cx!(self), cut, prev)))
+    }
+
+    /// Lets go of the objects that three receipts show to be replicated, and says how many they were.
+    pub fn take_receipts(&mut self, now: Now, batch: &Batch, receipts: Vec<Receipt>) -> Result<u64, Fault> {
+        self.now = now;
+        let waiting = self.side.with_publisher(|it| it.unlanded());
+        if batch.producer() != self.me() || batch.end() <= waiting.start || waiting.end <= batch.first() {
+            return Ok(0);
+        }
+        let receipts = check_receipts(&self.roster, batch, receipts)?;
+        let landed = self.side.with_publisher(|it| it.land_exported(cx!(self), batch, &receipts));
+        if landed > 0 { Ok(landed) } else { Err(Fault::OutOfTurn) }
+    }
+
+    /// Begins a delivery. Wait for [`Underway::has_room`] first. One that is refused just yields no proof.
+    pub fn deliver(&mut self, now: Now, cargo: Cargo) {
+        self.now = now;
+        let (batch, size) = (cargo.batch.reference(), cargo.batch.body_bytes());
+        if !self.deliveries.begin(&cargo.batch) {
+            return;
+        }
+        if let Side::Gateway { publisher } | Side::Analyst { publisher, .. } = &mut self.side {
+            publisher.take_cargo(cx!(self), cargo);
+        } else if self.store_cargo(cargo).is_some() {
+            self.side.with_holder(|it| it.start_relay(cx!(self), holder_view!(self), None, batch, size));
+        } else {
+            self.deliveries.on_ended(cx!(self), batch.id, &[]);
+        }
+    }
+
+    /// Says how the deliveries stand. [`Event::Delivered`](crate::Event::Delivered) is a reason to ask again.
+    pub fn underway(&mut self) -> Underway {
+        match self.side.publisher() {
+            Some(publisher) => {
+                self.deliveries.underway(publisher.has_room_for_cargo(), publisher.cargo_sent())
+            }
+            None => self.deliveries.underway(self.membership.has_quorum(), 0),
+        }
+    }
+
+    /// Gives up on those that are open.
+    pub fn abandon_deliveries(&mut self, now: Now) {
+        self.now = now;
+        let open = self.deliveries.abandon();
+        if !open.is_empty() {
+            self.side.with_holder(|it| open.into_iter().for_each(|id| it.end_relay(cx!(self), id, None)));
+            self.side.with_publisher(|it| it.drop_cargo(cx!(self)));
+        }
+    }
+
+    fn store_cargo(&mut self, Cargo { batch, capsule, cover, bodies }: Cargo) -> Option<()> {
+        self.will_take(&batch).then_some(())?;
+        for capsule in std::iter::once(&capsule).chain(&cover) {
+            self.take_capsule(capsule, Vec::new()).ok()?;
+        }
+        let bodies = match bodies {
+            CutBodies::Small(bytes) => Bodies::Small(batch.check_bodies(bytes).ok()?),
+            CutBodies::Large(file) => Bodies::Large(file.into_verified()),
+        };
+        let stored = self.store.put_afresh(&batch, &bodies);
+        stored.inspect_err(|error| tracing::warn!(%error, "a batch could not be stored")).ok()?;
+        batch.capsules().all(|id| self.store.has_capsule(&id)).then_some(())
+    }
+}

@@ -1,0 +1,313 @@
+//! The router. It owns the parts, lends each a [`Cx`](crate::cx::Cx), and carries what one says to another.
+//!
+//! - `receive` has the table of who may send what, and `transmit` the order in which bytes leave.
+//! - `routes` hands on news and the outcomes of jobs; `conns`, `roster` and `parcels` have the longer routes.
+//! - `goals`, `status`, `alerts`, `copies`, `reads` and `courier` answer the driver from several parts at once.
+
+/// Borrows a `Cx` from an engine, and leaves its parts free to be borrowed too.
+macro_rules! cx {
+    ($engine:ident) => {
+        std::convert::identity(&mut $crate::cx::Cx {
+            now: $engine.now,
+            started_at: $engine.started_at,
+            role: $engine.role,
+            has_quorum: $engine.membership.has_quorum(),
+            embargo: $engine.membership.embargo(),
+            frugal: $engine.frugal,
+            config: &$engine.config,
+            signer: &$engine.signer,
+            roster: &$engine.roster,
+            conns: &$engine.conns,
+            store: &mut $engine.store,
+            entropy: &mut *$engine.entropy,
+            counters: &mut $engine.counters,
+            out: &mut $engine.out,
+        })
+    };
+}
+
+/// Borrows what the holder reads of the other parts.
+macro_rules! holder_view {
+    ($engine:ident) => {
+        $crate::holder::View {
+            claims: $engine.follower.claims(),
+            transfer: &$engine.transfer,
+            uplink: &$engine.uplink,
+            load: $engine.follower.load(),
+            committing_for: $engine.disk_jobs.committing_for($engine.now),
+        }
+    };
+}
+
+mod alerts;
+mod conns;
+mod copies;
+mod courier;
+mod goals;
+mod parcels;
+mod reads;
+mod receive;
+mod roster;
+mod roster_alerts;
+mod routes;
+mod side;
+mod status;
+mod transmit;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindmesh_roster::{Role, Roster};
+use blindmesh_seal::{Entropy, MachineId, Signer};
+use blindmesh_store::{Holdings, Outbox, Store};
+
+use self::goals::Goals;
+pub use self::reads::{Reach, Unlisted};
+use self::side::Side;
+use crate::alerts::Reports;
+use crate::courier::Deliveries;
+use crate::disk::DiskJobs;
+use crate::follower::Follower;
+use crate::limits::HOUSEKEEPING;
+use crate::line::Uplink;
+use crate::membership::Membership;
+use crate::outputs::Outputs;
+use crate::peers::{Conns, Dialler, Sightings};
+use crate::query::Queries;
+use crate::transfer::Transfer;
+use crate::{Action, Config, Counters, LinkCosts, Now, SyncId};
+
+/// One machine's side of the protocol. After any call, drain [`poll`](Self::poll).
+pub struct Engine {
+    // What every part is lent.
+    config: Config,
+    signer: Signer,
+    role: Role,
+    roster: Roster,
+    conns: Conns,
+    store: Store,
+    entropy: Box<dyn Entropy>,
+    now: Now,
+    started_at: Now,
+    frugal: bool,
+    out: Outputs,
+    counters: Counters,
+
+    // The parts.
+    dialler: Dialler,
+    membership: Membership,
+    sightings: Sightings,
+    reports: Reports,
+    transfer: Transfer,
+    uplink: Uplink,
+    follower: Follower,
+    queries: Queries,
+    deliveries: Deliveries,
+    disk_jobs: DiskJobs,
+    side: Side,
+
+    goals: Goals,
+    next_housekeeping: Now,
+}
+
+impl Engine {
+    /// Starts from what the disk has. Every start is treated as if that disk had been rolled back.
+    pub fn new(
+        config: Config,
+        signer: Signer,
+        mut roster: Roster,
+        store: Store,
+        outbox: Option<Arc<Outbox>>,
+        entropy: Box<dyn Entropy>,
+        now: Now,
+    ) -> Self {
+        let side = Side::new(roster.machine(signer.id()).map_or(Role::Gateway, |me| me.role), outbox);
+        let mut engine = Self {
+            membership: Membership::load(&mut roster, &**store.disk()),
+            transfer: Transfer::new(&store),
+            config,
+            signer,
+            role: side.role(),
+            roster,
+            conns: Conns::default(),
+            store,
+            entropy,
+            now,
+            started_at: now,
+            frugal: false,
+            out: Outputs::default(),
+            counters: Counters::default(),
+            dialler: Dialler::default(),
+            sightings: Sightings::default(),
+            reports: Reports::default(),
+            uplink: Uplink::default(),
+            follower: Follower::default(),
+            queries: Queries::default(),
+            deliveries: Deliveries::default(),
+            disk_jobs: DiskJobs::default(),
+            side,
+            goals: Goals::default(),
+            next_housekeeping: now,
+        };
+        engine.start();
+        engine
+    }
+
+    fn start(&mut self) {
+        self.out.sleep_until(self.now);
+        self.dialler.on_roster_changed(cx!(self));
+        self.membership.start(cx!(self));
+        self.side.with_publisher(|it| it.start(cx!(self)));
+        self.follower.start(cx!(self));
+        self.side.with_keys(|it| it.start(cx!(self)));
+        self.reports.start(cx!(self));
+        self.set_goal(None);
+    }
+
+    /// The roster as this node knows it.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// What this node has stored, for local reads.
+    pub fn holdings(&mut self) -> Holdings<'_> {
+        self.store.holdings()
+    }
+
+    /// Lets an attack put in the store what no peer could.
+    #[cfg(feature = "testing")]
+    pub fn tamper(&mut self) -> &mut Store {
+        &mut self.store
+    }
+
+    /// This machine's key.
+    pub fn signer(&self) -> &Signer {
+        &self.signer
+    }
+
+    /// The link is up: try now. [`Event::Synced`](crate::Event::Synced) follows once this node has caught
+    /// up, and all that it has saved so far is replicated.
+    pub fn sync(&mut self, now: Now) -> SyncId {
+        self.now = now;
+        let id = SyncId(self.out.next_number());
+        self.dialler.redial_now(cx!(self));
+        self.side.with_publisher(|it| it.on_nudge(cx!(self)));
+        self.set_goal(Some(id));
+        id
+    }
+
+    /// The outbox has grown.
+    pub fn saved(&mut self, now: Now) {
+        self.now = now;
+        self.side.with_publisher(|it| it.on_saved(cx!(self)));
+    }
+
+    /// Whether what is saved now would be sent now.
+    pub fn is_publishing(&mut self) -> bool {
+        self.side.with_publisher(|it| it.is_publishing(cx!(self)))
+    }
+
+    /// Ends the alert that this machine has a clone, until the next sign of one.
+    pub fn write_off_clone(&mut self) -> bool {
+        self.side.with_publisher(|it| it.write_off_clone(cx!(self)))
+    }
+
+    /// Says what the link has cost, for the next report.
+    pub fn set_link_costs(&mut self, costs: LinkCosts) {
+        self.side.with_publisher(|it| it.set_link_costs(costs));
+    }
+
+    /// Says whether the link's budget is spent. While it is, only the roster is exchanged.
+    pub fn set_frugal(&mut self, now: Now, frugal: bool) {
+        self.now = now;
+        if std::mem::replace(&mut self.frugal, frugal) != frugal {
+            self.conns.ids().into_iter().for_each(|conn| self.close(conn, true));
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self, now: Now) -> Option<Action> {
+        self.now = now;
+        self.route_news();
+        if !self.out.has_actions() {
+            self.disk_jobs.start_due_jobs(cx!(self));
+        }
+        self.out.next_action()
+    }
+
+    /// Makes everything durable, and blocks until it is. For a clean shutdown.
+    pub fn flush(&mut self) {
+        self.store.set_blocking(true);
+        self.membership.flush(cx!(self));
+        self.follower.save(cx!(self));
+        self.reports.save(cx!(self));
+        self.store.checkpoint_next();
+        // The first may be one that was put off for want of room.
+        for _ in 0..2 {
+            let Some(commit) = self.store.begin_commit() else { break };
+            self.disk_jobs.on_committed(cx!(self), commit.run());
+            self.route_news();
+        }
+        self.side.with_publisher(|it| it.flush(cx!(self)));
+    }
+
+    /// When to call [`tick`](Self::tick). Any other call may bring it forward.
+    pub fn next_tick(&self) -> Now {
+        self.out.next_tick()
+    }
+
+    /// Lets time pass. From the first tick until [`flush`](Self::flush), the store does not block.
+    pub fn tick(&mut self, now: Now) {
+        self.now = now;
+        self.store.set_blocking(false);
+        if now >= self.next_housekeeping {
+            self.next_housekeeping = now + self.housekeeping_interval();
+            self.keep_house();
+        }
+        self.out.sleep_until(self.next_housekeeping);
+        self.dialler.tick(cx!(self));
+        if self.role == Role::Gateway {
+            let faults = self.own_alerts().into_keys().collect();
+            self.side.with_publisher(|it| it.on_faults(cx!(self), faults));
+        }
+        self.side.with_publisher(|it| it.tick(cx!(self)));
+        self.route_news();
+        self.welcome_visitors();
+        self.follower.tick(cx!(self), &self.transfer, &self.uplink);
+        self.side.with_keys(|it| it.tick(cx!(self)));
+        self.tick_goals();
+        self.route_news();
+    }
+
+    /// A gateway may run on a battery, and has few slow deadlines.
+    fn housekeeping_interval(&self) -> Duration {
+        if self.role == Role::Gateway { 4 * HOUSEKEEPING } else { HOUSEKEEPING }
+    }
+
+    fn keep_house(&mut self) {
+        self.expire_conns();
+        self.membership.tick(cx!(self));
+        self.queries.expire(cx!(self));
+        // Waits for cold bytes run out here, and a read that found no room in the backlog is asked for again.
+        self.on_warmed();
+        self.uplink.housekeeping(cx!(self));
+        let relay_wait = self.side.with_holder(|it| it.usual_wait());
+        self.follower.keep_house(cx!(self), relay_wait, &self.uplink);
+        self.route_news();
+        self.disk_jobs.keep_house(cx!(self));
+        if let Side::Archive { holder, challenges, .. } = &mut self.side {
+            challenges.expire(self.now, |asker, nonce| holder.awaits_answers(asker, nonce));
+            holder.housekeeping(cx!(self), holder_view!(self));
+        }
+        if self.role != Role::Gateway {
+            let followers = self.follower.census_takers(cx!(self));
+            self.sightings.tick(cx!(self), &followers);
+            self.reports.tick(cx!(self), &followers);
+        }
+        self.side.with_keys(|it| it.keep_house(cx!(self)));
+    }
+
+    fn me(&self) -> MachineId {
+        self.signer.id()
+    }
+}

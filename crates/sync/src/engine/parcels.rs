@@ -1,0 +1,107 @@
+//! The engine's routes for a parcel: from `transfer`, past the parts that have a say, to the holder.
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{Batch, Capsule};
+use blindmesh_store::Run;
+use bytes::Bytes;
+
+use super::Side;
+use crate::Engine;
+use crate::keys::take_bare_capsule;
+use crate::limits::RUNS_PER_PRODUCER;
+use crate::peers::Peer;
+use crate::refusal::Handled;
+use crate::transfer::{ResumePoint, Stored, VerifiedParcel};
+use crate::wire::{Challenge, Contents, Lane};
+
+impl Engine {
+    /// A large object is written to the disk as it comes, so its publisher's allowance is asked first.
+    pub(super) fn on_offer(
+        &mut self,
+        sender: Peer,
+        lane: Lane,
+        contents: Contents,
+        from: ResumePoint,
+    ) -> Handled {
+        if let Contents::Large { id, size } = contents
+            && lane != Lane::Bulk
+            && !sender.is_archive()
+            && !self.follower.has_room_for_upload(cx!(self), sender.id, id, size)
+        {
+            self.close(sender.conn, true);
+            return Ok(());
+        }
+        self.transfer.on_offer(cx!(self), sender, lane, contents, from)
+    }
+
+    pub(super) fn on_verified_parcel(&mut self, verified: VerifiedParcel) -> Handled {
+        let mut parcel = self.transfer.on_verified(cx!(self), verified)?;
+        if !self.will_take(parcel.batch()) {
+            self.transfer.decline(cx!(self), parcel);
+            return Ok(());
+        }
+        for (capsule, rewraps) in parcel.take_capsules() {
+            if self.role == Role::Archive && self.is_caught_up() && !self.store.has_capsule(&capsule.id()) {
+                self.follower.charge(capsule.producer(), capsule.to_bytes().len() as u64);
+            }
+            self.take_capsule(&capsule, rewraps)?;
+        }
+        self.transfer.accept(cx!(self), parcel);
+        Ok(())
+    }
+
+    pub(super) fn take_capsule(&mut self, capsule: &Capsule, rewraps: Vec<Bytes>) -> Handled {
+        match &mut self.side {
+            Side::Analyst { keys, .. } | Side::Archive { keys, .. } => {
+                keys.take_capsule(cx!(self), capsule, rewraps)
+            }
+            Side::Gateway { .. } => {
+                take_bare_capsule(cx!(self), capsule);
+                Ok(())
+            }
+        }
+    }
+
+    pub(super) fn will_take(&mut self, batch: &Batch) -> bool {
+        cx!(self).is_writer(batch.producer())
+            && cx!(self).has_room()
+            && self.follower.admits(cx!(self), batch)
+    }
+
+    pub(super) fn on_stored(&mut self, stored: Stored) {
+        if stored.lane == Lane::Bulk {
+            self.follower.on_fetched(cx!(self));
+        } else {
+            self.follower.on_first_copy(cx!(self), stored.size);
+            self.side.with_holder(|it| it.on_stored(cx!(self), holder_view!(self), stored));
+        }
+    }
+
+    pub(super) fn on_visit(
+        &mut self,
+        visitor: Peer,
+        challenge: Option<Challenge>,
+        mut runs: Vec<Run>,
+        tip: Option<blindmesh_seal::Point>,
+        progress_ms: u16,
+    ) -> Handled {
+        runs.retain(|run| run.start < run.end);
+        runs.truncate(RUNS_PER_PRODUCER);
+        let Some(open) = self.conns.get(visitor.conn) else { return Ok(()) };
+        let heads = open.their_heads.clone().unwrap_or_default();
+        self.sightings.sight(cx!(self), visitor.id, heads);
+        self.side
+            .with_holder(|it| it.on_visit(cx!(self), visitor.conn, challenge, (tip, &runs), progress_ms));
+        self.follower.on_offer(cx!(self), visitor.conn, runs);
+        self.welcome_visitors();
+        Ok(())
+    }
+
+    pub(super) fn welcome_visitors(&mut self) {
+        if self.side.with_holder(|it| it.greet(cx!(self), holder_view!(self))) {
+            let summary = self.snapshot().summary();
+            let over_allowance = self.follower.over_allowance(cx!(self));
+            self.side.with_holder(|it| it.welcome(cx!(self), summary, &over_allowance));
+        }
+    }
+}

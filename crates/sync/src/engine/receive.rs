@@ -1,0 +1,189 @@
+//! Where frames come in: who may say what to whom, and which rule hears it.
+
+use blindmesh_roster::Role;
+use bytes::Bytes;
+
+use super::Side;
+use crate::peers::Peer;
+use crate::query::View;
+use crate::refusal::Handled;
+use crate::transfer::ResumePoint;
+use crate::wire::{Frame, Message};
+use crate::{ConnId, Engine, Now, Refusal};
+
+impl Engine {
+    /// Takes one frame, as `split_frame` gave it.
+    pub fn receive(&mut self, now: Now, conn: ConnId, frame: Bytes) {
+        self.heard(now, conn);
+        let Some(open) = self.conns.get_mut(conn) else { return };
+        open.framed_at = now;
+        if let Some(frame) = open.turnstile.admit(frame) {
+            self.take_frame(conn, frame);
+        }
+    }
+
+    pub(super) fn take_frame(&mut self, conn: ConnId, frame: Bytes) {
+        if let Err(reason) = Frame::decode(frame).and_then(|frame| self.on_frame(conn, frame)) {
+            self.refuse(conn, reason);
+        }
+        self.route_news();
+    }
+
+    fn on_frame(&mut self, conn: ConnId, frame: Frame) -> Handled {
+        let Some(open) = self.conns.get(conn) else { return Ok(()) };
+        let (greeted, peer) = (open.their_heads.is_some(), self.conns.peer(conn));
+        match (frame, peer) {
+            (Frame::Message(Message::Hello { version, mesh, heads }), _) if !greeted => {
+                self.membership.on_hello(cx!(self), conn, version, mesh, heads)
+            }
+            _ if !greeted => Err(Refusal::Unexpected),
+            (Frame::Message(Message::Records { records, heads }), _) => {
+                self.membership.on_records(cx!(self), conn, records, heads)
+            }
+            (Frame::Message(Message::KnownRecords(ids)), _) => {
+                self.membership.on_known_records(cx!(self), conn, ids)
+            }
+            // Even from a stranger: the records that make it a member may be waiting for the echo.
+            (Frame::Message(Message::Mark), _) => {
+                cx!(self).send(conn, &Message::Echo);
+                Ok(())
+            }
+            // It may have been admitted by a record that is still on its way, and be speaking in good faith.
+            (_, None) => Ok(()),
+            (Frame::Data(lane, bytes), Some(peer)) => self.transfer.on_data(cx!(self), peer, lane, &bytes),
+            (Frame::Batch(lane, bytes), Some(peer)) => self.transfer.on_batch(cx!(self), peer, lane, bytes),
+            (Frame::Message(message), Some(peer)) => self.on_message(peer, message),
+        }
+    }
+
+    /// One table of our side, the sender's role and the message, so that none is heard where it may not be sent.
+    #[rustfmt::skip]
+    fn on_message(&mut self, peer: Peer, message: Message) -> Handled {
+        use Message::*;
+        use Role::{Analyst, Archive, Gateway};
+        let conn = peer.conn;
+        if matches!(message, Lack(_) | Decline { .. }) {
+            self.transfer.forget_capsules(conn);
+        }
+        match (&mut self.side, peer.role, message) {
+            // Parcels, and requests for them.
+            (_, _, Offer { lane, contents, offset, producer }) => {
+                self.on_offer(peer, lane, contents, ResumePoint { offset, owner: producer })
+            }
+            (_, _, Abort(lane)) => self.transfer.on_abort(conn, lane),
+            (_, _, Capsule(keyed)) => self.transfer.on_capsule(cx!(self), conn, keyed),
+            (side, _, Resume { contents, offset, owner }) => {
+                side.with_publisher(|it| it.on_resume(conn, contents, offset));
+                self.transfer.on_resume(cx!(self), peer, contents, ResumePoint { offset, owner })
+            }
+            (Side::Archive { .. }, Archive, Forward { producer, id, size, offset, bytes }) => {
+                self.transfer.on_forward(cx!(self), conn, producer, (id, size), offset, &bytes)
+            }
+            (Side::Archive { .. }, _, Want(want)) if self.transfer.is_booked_up(&self.uplink) => {
+                self.reply(conn, Later(want.number))
+            }
+            (_, _, Want(want) | Insist(want)) => self.transfer.on_want(cx!(self), &self.uplink, conn, want),
+            (_, _, Withdraw(number)) => self.transfer.on_withdraw(cx!(self), conn, number),
+            (_, _, Served(number)) => self.follower.on_served(cx!(self), &self.transfer, conn, number),
+            (_, Archive, Later(number)) => self.follower.on_later(cx!(self), conn, number),
+            (_, Archive, Full) => self.follower.on_full(cx!(self), conn),
+            (_, _, Echo) => self.uplink.on_echo(cx!(self), conn),
+
+            // An archive and its partners.
+            (Side::Archive { holder, .. }, Archive, Attest(batch)) => {
+                holder.on_partner_attest(cx!(self), conn, batch)
+            }
+            (Side::Archive { holder, .. }, Archive, Receipts { batch, receipts }) => {
+                holder.on_partner_receipts(cx!(self), peer, batch, receipts)
+            }
+            (Side::Archive { holder, .. }, Archive, Lack(batch)) => {
+                holder.on_partner_lack(cx!(self), holder_view!(self), conn, batch)
+            }
+            (Side::Archive { holder, .. }, Archive, Decline { batch, takes_others }) => {
+                holder.on_partner_decline(cx!(self), holder_view!(self), conn, batch, takes_others)
+            }
+
+            // A publisher, to its archive.
+            (Side::Archive { .. }, Gateway | Analyst, Visit { challenge, runs, progress_ms, report, tip }) => {
+                self.reports.on_visit(cx!(self), conn, report);
+                self.on_visit(peer, challenge, runs, tip, progress_ms)
+            }
+            (Side::Archive { .. }, Gateway | Analyst, Knock) => {
+                self.reply(conn, Progress(self.transfer.received_bytes(conn)))
+            }
+            (Side::Archive { holder, .. }, Gateway | Analyst, Attest(batch)) => {
+                holder.on_publisher_attest(cx!(self), holder_view!(self), conn, batch)
+            }
+            (Side::Archive { .. }, Gateway | Analyst, Lack(_)) => Ok(()),
+
+            // Who is alive, and who has what.
+            (Side::Archive { .. }, _, Ping(number)) => self.follower.on_ping(cx!(self), conn, number),
+            (_, Archive, Pong(number)) => self.follower.on_pong(cx!(self), conn, number),
+            (Side::Archive { .. }, Archive, Challenge { nonce, with_list }) => {
+                self.on_challenge(conn, nonce, with_list)
+            }
+            (Side::Archive { challenges, .. }, Archive | Analyst, Probe { nonce, archive }) => {
+                challenges.on_probe(cx!(self), conn, nonce, archive);
+                Ok(())
+            }
+            (_, Archive, Answer(answer)) => self.on_answer(conn, answer),
+            (_, Archive, Deaf(archives)) => self.follower.on_deaf(cx!(self), conn, archives),
+            (_, Archive, Sightings(sightings)) => self.sightings.on_sightings(cx!(self), sightings),
+            (Side::Archive { .. } | Side::Analyst { .. }, Archive, Reports(reports)) => {
+                self.reports.on_relayed(cx!(self), reports)
+            }
+            (Side::Archive { .. }, _, Follow(digest)) => self.follower.on_follow(cx!(self), conn, digest),
+            (_, Archive, Have { changes, fresh, of }) => {
+                self.follower.on_have(cx!(self), conn, changes, fresh, of)
+            }
+            (Side::Archive { .. } | Side::Analyst { .. }, Archive, Stranded { archive, runs }) => {
+                self.follower.on_stranded(cx!(self), archive, runs)
+            }
+            (_, Archive, Busy) => self.follower.on_busy(cx!(self)),
+
+            // Reads and keys.
+            (Side::Archive { responder, keys, .. }, _, Query { number, query }) => {
+                if matches!(query, crate::Query::Runs(_)) {
+                    self.follower.announce_to(cx!(self), conn);
+                }
+                responder.on_query(cx!(self), View { follower: &self.follower, keys }, peer, number, query)
+            }
+            (Side::Archive { .. }, Analyst, PassOn { number, archive, query }) => {
+                self.queries.on_pass_on(cx!(self), conn, number, archive, query)
+            }
+            (side, Archive, Reply { number, reply })
+                if !side.publisher().is_some_and(|it| it.awaits_reply(conn, number)) =>
+            {
+                self.queries.on_reply(cx!(self), conn, number, reply)
+            }
+            (Side::Archive { keys, .. } | Side::Analyst { keys, .. }, Archive | Analyst, Notes(message)) => {
+                // What is beyond an analyst's allowance is dropped, and asked for again later.
+                let is_admitted = peer.is_archive() || message.carried_bytes().is_none_or(|bytes| {
+                    self.follower.admits_bytes(cx!(self), peer.id, bytes)
+                });
+                if is_admitted { keys.on_message(cx!(self), peer, message) } else { Ok(()) }
+            }
+
+            // An archive, to its publisher.
+            (Side::Gateway { publisher } | Side::Analyst { publisher, .. }, Archive, message) => match message {
+                Frontier(batch) => publisher.on_frontier(cx!(self), batch),
+                Welcome { summary, has_room } => publisher.on_welcome(cx!(self), conn, summary, has_room),
+                Answers { answers, is_last } => publisher.on_answers(cx!(self), conn, answers, is_last),
+                Crowded => publisher.on_crowded(cx!(self), conn),
+                Queue(length) => publisher.on_queue(conn, length),
+                Progress(bytes) => publisher.on_progress(conn, bytes),
+                Receipts { batch, receipts } => publisher.on_receipts(cx!(self), conn, batch, receipts),
+                Lack(batch) => publisher.on_lack(cx!(self), conn, batch),
+                Decline { takes_others, .. } => publisher.on_decline(cx!(self), conn, takes_others),
+                Reply { number, reply } => publisher.on_reply(cx!(self), number, reply),
+                _ => Err(Refusal::Unexpected),
+            },
+            _ => Err(Refusal::Unexpected),
+        }
+    }
+
+    fn reply(&mut self, conn: ConnId, message: Message) -> Handled {
+        cx!(self).send(conn, &message);
+        Ok(())
+    }
+}

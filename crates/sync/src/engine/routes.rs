@@ -1,0 +1,163 @@
+//! Who hears each piece of news, and the outcome of each job.
+
+use super::{Engine, Side};
+use crate::job::Outcome;
+use crate::news::News;
+use crate::query::View;
+use crate::refusal::Handled;
+use crate::{ConnId, Done, Event, Now};
+
+impl Engine {
+    /// Takes the result of a job.
+    pub fn finished(&mut self, now: Now, done: Done) {
+        self.now = now;
+        match done.holds {
+            Some(conn) => self.end_check(conn, done.outcome),
+            // Only the outcome of a check has a connection to refuse.
+            None => self.route_outcome(done.outcome).unwrap_or_default(),
+        }
+        self.route_news();
+    }
+
+    /// Bytes that were cold have been fetched, so what waited for them need not wait for housekeeping.
+    pub fn warmed(&mut self, now: Now) {
+        self.now = now;
+        self.on_warmed();
+    }
+
+    /// Routes the outcome of a check, and then the frames that waited for it.
+    fn end_check(&mut self, conn: ConnId, outcome: Outcome) {
+        let Some(open) = self.conns.get_mut(conn) else { return };
+        open.turnstile.set_checking(false);
+        if let Err(reason) = self.route_outcome(outcome) {
+            self.refuse(conn, reason);
+        }
+        self.route_news();
+        while let Some(frame) = self.conns.get_mut(conn).and_then(|open| open.turnstile.next()) {
+            self.take_frame(conn, frame);
+        }
+    }
+
+    fn route_outcome(&mut self, outcome: Outcome) -> Handled {
+        let side = &mut self.side;
+        match outcome {
+            Outcome::Committed(committed) => self.disk_jobs.on_committed(cx!(self), committed),
+            Outcome::BacklogRun(has_warmed) => self.disk_jobs.on_backlog_run(cx!(self), has_warmed),
+            Outcome::RosterSaved(saved) => self.membership.on_saved(cx!(self), saved),
+            Outcome::Publisher(finished) => side.with_publisher(|it| it.on_finished(cx!(self), finished)),
+            Outcome::VerifiedParcel(parcel) => self.on_verified_parcel(parcel?)?,
+            Outcome::Hashed(hashed) => self.transfer.on_hashed(cx!(self), hashed),
+            Outcome::PartnerReceipt(receipt) => {
+                let receipt = receipt?;
+                side.with_holder(|it| it.on_partner_receipt(cx!(self), holder_view!(self), receipt));
+            }
+            Outcome::Signed(signed) => side.with_holder(|it| it.on_signed(cx!(self), signed)),
+            Outcome::Reread(read) => side.with_holder(|it| it.on_reread(cx!(self), holder_view!(self), read)),
+            Outcome::Salvaged(salvaged) => self.follower.on_salvaged(cx!(self), salvaged),
+            Outcome::VerifiedNotes(notes) => {
+                side.with_keys(|it| it.on_verified(cx!(self), notes).err()).map_or(Ok(()), Err)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Hands on all news, in order, and any that its handlers add.
+    pub(super) fn route_news(&mut self) {
+        while let Some(news) = self.out.next_news() {
+            self.route(news);
+        }
+    }
+
+    fn route(&mut self, news: News) {
+        let side = &mut self.side;
+        match news {
+            News::Close { conn, flush } => self.close(conn, flush),
+            News::Shun { conn, until } => self.conns.shun(conn, until),
+            News::Hold(conn) => self.conns.hold(conn),
+
+            // From membership.
+            News::Greeted(conn) => self.on_greeted(conn),
+            News::Declared { conn, heads } => self.on_declared(conn, heads),
+            News::Share(share) => self.on_share(share),
+            News::RosterGrew(roster) => self.on_roster_grew(roster),
+            News::RosterChanged => self.on_roster_changed(),
+            News::QuorumReached => {
+                self.welcome_visitors();
+                self.out.wake_by(self.now);
+            }
+            News::EmbargoLifted => side.with_publisher(|it| it.on_roster_changed(cx!(self))),
+
+            // From the publisher.
+            News::Dial(archive) => self.dialler.dial(cx!(self), archive),
+            News::CancelDial(archive) => self.dialler.cancel(cx!(self), |to, _| to == archive),
+            News::RosterIsFresh => self.membership.set_quorum_reached(),
+
+            // From transfer and the holder.
+            News::Stored(stored) => self.on_stored(stored),
+            News::Hashed(batch) => {
+                side.with_holder(|it| it.advance(cx!(self), holder_view!(self), batch));
+                self.follower.fetch_soon(cx!(self));
+            }
+            News::Declined { conn, producer } => self.follower.on_declined(conn, producer),
+            News::Push { conn, batch, size } => self.transfer.push(cx!(self), conn, batch, size),
+            News::Unpush { conn, batch } => self.transfer.unpush(cx!(self), conn, batch),
+            News::Challenge { asker, to, nonce } => {
+                if let Side::Archive { challenges, .. } = side {
+                    challenges.pass_on(cx!(self), asker, to, nonce, false);
+                }
+            }
+            News::Relayed(batch, receipts) => self.deliveries.on_ended(cx!(self), batch, &receipts),
+
+            // From the disk.
+            News::Committed(held) => {
+                self.follower.on_committed(cx!(self), held);
+                self.after_commit();
+            }
+            News::CommitFailed => {
+                side.with_holder(|it| it.on_commit_failed(cx!(self)));
+                self.after_commit();
+            }
+            News::Warmed => self.on_warmed(),
+            News::Indexed | News::Damaged => {
+                cx!(self).commit_now();
+                side.with_keys(|it| it.recount(cx!(self)));
+                self.follower.reconsider(cx!(self));
+                self.out.wake_by(self.now);
+            }
+
+            // From the follower.
+            News::RoundTrip { conn, rtt } => self.conns.set_rtt(conn, rtt),
+            News::Followed(conn) => {
+                self.sightings.share(cx!(self), conn);
+                self.reports.share(cx!(self), conn);
+            }
+            News::Answered { archive, heads } => self.membership.on_fresh_heads(cx!(self), archive, heads),
+            News::Ask { conn, asker, query } => _ = self.queries.put(cx!(self), conn, asker, query),
+            News::Discounted => self.follower.reconsider(cx!(self)),
+            News::ListsTheLost => side.with_publisher(|it| it.refresh_summary(cx!(self))),
+
+            // From queries.
+            News::AuditReply(archive, reply) => self.follower.on_audit_reply(cx!(self), archive, reply),
+            News::SalvageReply(reply) => self.follower.on_salvage_reply(cx!(self), reply),
+        }
+    }
+
+    fn after_commit(&mut self) {
+        self.side.with_holder(|it| it.on_committed(cx!(self)));
+        self.side.with_publisher(|it| it.on_committed(cx!(self)));
+        self.side.with_keys(|it| it.on_committed(cx!(self)));
+        self.follower.fetch_soon(cx!(self));
+    }
+
+    pub(super) fn on_warmed(&mut self) {
+        self.disk_jobs.go_on_indexing(cx!(self));
+        self.transfer.on_warmed(cx!(self));
+        self.follower.on_warmed(cx!(self));
+        self.side.with_keys(|it| it.on_warmed(cx!(self)));
+        if let Side::Archive { holder, responder, keys, .. } = &mut self.side {
+            holder.on_warmed(cx!(self), holder_view!(self));
+            responder.on_warmed(cx!(self), View { follower: &self.follower, keys });
+        }
+        cx!(self).emit(Event::Warmed);
+    }
+}
