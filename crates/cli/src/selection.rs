@@ -48,6 +48,12 @@ impl Selection {
         Ok(Self { pattern: pattern.to_owned(), glob, period, wrong_clocks: 0 })
     }
 
+    /// All that starts with `prefix`, in which no character is a wildcard.
+    pub fn of_prefix(prefix: &str) -> Self {
+        let period = Period { since: None, until: None };
+        Self { pattern: prefix.to_owned(), glob: None, period, wrong_clocks: 0 }
+    }
+
     /// Whether it is more than a prefix.
     pub fn needs_names(&self) -> bool {
         self.glob.is_some() || !self.period.is_all_time()
@@ -55,6 +61,9 @@ impl Selection {
 
     /// Prefixes that take in all that it selects, in order and apart. So `*/2027/01/*` reads one month of each producer.
     pub fn prefixes(&self, reader: &Reader) -> Vec<String> {
+        if self.glob.is_none() {
+            return vec![self.pattern.clone()];
+        }
         let Some((first, rest)) = self.pattern.split_once('/').filter(|(first, _)| first.contains(WILDCARDS))
         else {
             return vec![literal_start(&self.pattern).to_owned()];

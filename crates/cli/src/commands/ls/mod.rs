@@ -27,6 +27,9 @@ pub struct Args {
     /// List each name once, as it reads [default on an analyst, without --json]
     #[arg(long, group = "view")]
     names: bool,
+    /// List one folder: its names, and each folder in it once. The pattern is taken as it is, with no wildcards
+    #[arg(long, group = "view", conflicts_with_all = ["since", "until"])]
+    shallow: bool,
     /// List each name's versions, the latest first, with a file that grew as one
     #[arg(long, group = "view")]
     versions: bool,
@@ -41,6 +44,7 @@ pub struct Args {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum View {
     Names,
+    Shallow,
     Versions,
     Objects,
 }
@@ -57,20 +61,23 @@ pub struct List {
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let Self { pattern, period, stale, .. } = self;
-        Selection::new(&pattern, period).map_err(|error| usage(&error.to_string()))?;
         let is_analyst = context.folder.role()? == Role::Analyst;
         let view = match (self.versions, self.names || is_analyst && !context.json && !self.objects) {
+            _ if self.shallow => View::Shallow,
             (true, _) => View::Versions,
             (false, true) => View::Names,
             (false, false) => View::Objects,
         };
+        let list = List { pattern, period, view, stale };
+        list.selection().map_err(|error| usage(&error.to_string()))?;
         let client = context.client()?;
         if is_analyst {
             client.go_online()?;
         }
-        let replies = client.call(&List { pattern, period, view, stale })?;
+        let replies = client.call(&list)?;
         match view {
             View::Names => print(replies, context, names::HEADING, names::Line::describe),
+            View::Shallow => print(replies, context, names::HEADING, names::Entry::describe),
             View::Versions => print(replies, context, versions::HEADING, versions::Line::describe),
             View::Objects => {
                 if !client.is_running() && !context.json {
@@ -102,6 +109,13 @@ fn print<L: DeserializeOwned>(
 }
 
 impl List {
+    fn selection(&self) -> Result<Selection> {
+        match self.view {
+            View::Shallow => Ok(Selection::of_prefix(&self.pattern)),
+            _ => Selection::new(&self.pattern, self.period),
+        }
+    }
+
     /// The doubts that leave this listing short. A list of objects has a line for each that cannot be opened, if it
     /// takes in their whole folder, and one that a gateway says that it has lost was never among them.
     fn lacks(&self, selection: &Selection, doubts: Doubts) -> Doubts {
@@ -111,7 +125,7 @@ impl List {
                 doubts.without(&Absence::Reported).without(&Absence::Sealed)
             }
             View::Objects => doubts.without(&Absence::Reported),
-            View::Names | View::Versions => doubts,
+            View::Names | View::Shallow | View::Versions => doubts,
         }
     }
 }
@@ -122,7 +136,7 @@ impl Call for List {
 
     /// What is at hand is listed even if it is not whole. The failure follows it.
     async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
-        let mut selection = Selection::new(&self.pattern, self.period)?;
+        let mut selection = self.selection()?;
         if node.role() != Role::Analyst && self.view == View::Objects && self.period.is_all_time() {
             return objects::list_blind(node, &selection, output).await;
         }
@@ -130,7 +144,8 @@ impl Call for List {
         let doubts = selection.check(&reader).await?;
         let verdict = reader.accept(self.lacks(&selection, doubts.clone()));
         match self.view {
-            View::Names => names::list(&reader, &mut selection, output).await?,
+            View::Names => names::list(&reader, &mut selection, None, output).await?,
+            View::Shallow => names::list(&reader, &mut selection, Some("/"), output).await?,
             View::Versions => versions::list(&reader, &mut selection, output).await?,
             View::Objects => objects::list_named(node, &reader, &mut selection, output).await?,
         }

@@ -25,13 +25,31 @@ pub struct Line {
     id: ObjectId,
 }
 
-pub async fn list(reader: &Reader, selection: &mut Selection, output: &mut Output) -> Result<()> {
+/// A line of `--shallow`.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Entry {
+    File(Line),
+    Folder { folder: String },
+}
+
+/// Names that have the delimiter after the selection's prefix are rolled up into folders.
+pub async fn list(
+    reader: &Reader,
+    selection: &mut Selection,
+    delimiter: Option<&str>,
+    output: &mut Output,
+) -> Result<()> {
     let mut hidden = 0;
     for prefix in selection.prefixes(reader) {
-        let mut request = Some(Browse { prefix, limit: PAGE_FILES, ..Browse::default() });
+        let delimiter = delimiter.map(str::to_owned);
+        let mut request = Some(Browse { prefix, delimiter, after: None, limit: PAGE_FILES });
         while let Some(asked) = request {
             let page = reader.browse(asked.clone()).await?;
             hidden += page.hidden;
+            for folder in page.folders {
+                output.message(&Entry::Folder { folder }).await?;
+            }
             for Stat { name, size, time_ns, id, .. } in page.files {
                 if selection.has(&name, time_ns) {
                     output
@@ -58,5 +76,14 @@ impl Line {
             write!(out, "  {}", paint(BAD, "wrong clock"))?;
         }
         writeln!(out)
+    }
+}
+
+impl Entry {
+    pub fn describe(&self, out: &mut dyn Write) -> io::Result<()> {
+        match self {
+            Self::File(line) => line.describe(out),
+            Self::Folder { folder } => writeln!(out, "{:33}{}", "", printable(folder)),
+        }
     }
 }
