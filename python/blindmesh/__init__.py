@@ -1,0 +1,11 @@
+"""Reads a mesh from Python, on an analyst's machine.
+
+    pandas.read_csv("blindmesh://gauge-7/level.csv")
+
+It asks the `blindmesh` program, so there is no endpoint or credential to set up, and the node need not be running.
+"""
+
+from .filesystem import FileSystem
+from .program import Doubt, Error, NotWhole
+
+__all__ = ["Doubt", "Error", "FileSystem", "NotWhole"]

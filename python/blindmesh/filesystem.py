@@ -1,0 +1,174 @@
+"""The mesh as an fsspec file system. It only reads, and remembers no listing, so each answer is a fresh one."""
+
+import re
+from datetime import datetime, timezone
+
+from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
+from fsspec.utils import glob_translate
+
+from .program import Error, NotWhole, Program
+
+# Each block costs a process and a round trip to the archives, so blocks are large.
+BLOCK_BYTES = 16 << 20
+
+
+class FileSystem(AbstractFileSystem):
+    """Names are those of `blindmesh ls`: `gauge-7/2027/01/04.csv`.
+
+    dir: the machine's folder, as `--dir`. By default `$BLINDMESH_DIR`, or else the platform's.
+    stale: take what is at hand, with a warning, where `NotWhole` would be raised.
+    """
+
+    protocol = "blindmesh"
+    cachable = False
+
+    def __init__(self, dir=None, stale=False, **options):
+        super().__init__(**options)
+        self._program = Program(dir)
+        self._flags = ["--stale"] if stale else []
+
+    @classmethod
+    def _strip_protocol(cls, path):
+        if isinstance(path, list):
+            return [cls._strip_protocol(each) for each in path]
+        return super()._strip_protocol(path).lstrip("/")
+
+    def ls(self, path, detail=True, **_):
+        path = self._strip_protocol(path)
+        entries = self._list("--shallow", _as_folder(path))
+        if path and not entries:
+            entries = [self.info(path)]
+        return entries if detail else [entry["name"] for entry in entries]
+
+    def info(self, path, version=None, **_):
+        path = self._strip_protocol(path)
+        if not path:
+            return _folder("")
+        if version is not None:
+            entries = [entry for entry in self.versions(path) if entry["version"] == version]
+        else:
+            entries = [entry for entry in self._list("--shallow", path) if entry["name"] == path]
+        if not entries:
+            self._raise_if_unsure(path)
+            raise FileNotFoundError(path)
+        # A name can be both, as in S3.
+        return min(entries, key=lambda entry: entry["type"] != "file")
+
+    def versions(self, path):
+        """Every version of a name, the latest first. `open` takes the `version` of any."""
+        path = self._strip_protocol(path)
+        return [entry for entry in self._list("--versions", _escape(path)) if entry["name"] == path]
+
+    def find(self, path, maxdepth=None, withdirs=False, detail=False, since=None, until=None, **_):
+        """All the files under a folder, in one listing. `since` and `until` are as on the command line."""
+        path = self._strip_protocol(path)
+        is_within = re.compile(rf"{re.escape(path)}(/.*)?" if path else ".+", re.DOTALL).fullmatch
+        top = _as_folder(path).count("/")
+
+        def is_wanted(name):
+            return is_within(name) and (maxdepth is None or name.count("/") < top + maxdepth)
+
+        return self._search(_escape(path), is_wanted, withdirs, detail, since, until)
+
+    def glob(self, path, maxdepth=None, detail=False, since=None, until=None, **_):
+        """The node does the searching, so `gauge-*/2027/01/*` reads one month of each gateway, and not all."""
+        pattern = self._strip_protocol(path)
+        matches = re.compile(glob_translate(pattern)).match
+        top = pattern.split("**")[0].count("/")
+
+        def is_wanted(name):
+            return matches(name) and (maxdepth is None or "**" not in pattern or name.count("/") < top + maxdepth)
+
+        # The two differ on brackets and braces, so the program gets only the part that has neither.
+        plain = re.split(r"[\[{\\]", pattern)[0]
+        return self._search(plain if plain == pattern else plain.rstrip("*") + "*", is_wanted, True, detail, since, until)
+
+    # fsspec's own answer "no" to these three on any failure.
+    def exists(self, path, **_):
+        return self._type(path) is not None
+
+    def isfile(self, path):
+        return self._type(path) == "file"
+
+    def isdir(self, path):
+        return self._type(path) == "directory"
+
+    def modified(self, path):
+        return self.info(path)["mtime"]
+
+    def _open(self, path, mode="rb", block_size=None, autocommit=True, version=None, **options):
+        if mode != "rb":
+            raise PermissionError("this file system only reads: save with `blindmesh put`, or through S3")
+        details = self.info(path, version)
+        if details["type"] != "file":
+            raise IsADirectoryError(path)
+        return File(self, details, block_size or BLOCK_BYTES, options.get("cache_type", "readahead"))
+
+    def _read(self, details, start, end):
+        arguments = ["--version", details["version"], f"--range={start}-{end - 1}", "--", details["name"]]
+        data = self._program.output("get", *self._flags, *arguments)
+        # With `stale`, the program leaves a gap out. Here that would move all the bytes after it.
+        if len(data) != end - start:
+            raise NotWhole(f"{details['name']} has a gap in bytes {start} to {end - 1}: read around it")
+        return data
+
+    def _list(self, view, pattern, *flags):
+        lines = self._program.lines("ls", view, *self._flags, *flags, "--", pattern)
+        return [_folder(line["folder"][:-1]) if "folder" in line else _file(line) for line in lines]
+
+    def _search(self, pattern, is_wanted, withdirs, detail, since, until):
+        period = [f"--{flag}={_moment(when)}" for flag, when in [("since", since), ("until", until)] if when]
+        files = {file["name"]: file for file in self._list("--names", pattern, *period)}
+        folders = {name[: slash.start()] for name in files for slash in re.finditer("/", name)} if withdirs else ()
+        entries = {name: _folder(name) for name in folders} | files
+        found = {name: entries[name] for name in sorted(entries) if is_wanted(name)}
+        return found if detail else list(found)
+
+    def _type(self, path):
+        try:
+            return self.info(path)["type"]
+        except FileNotFoundError:
+            return None
+
+    def _raise_if_unsure(self, path):
+        """A listing only warns when archives are dark. A read says whether they could be hiding this name."""
+        try:
+            self._program.output("get", *self._flags, "--range=0-0", "--", path)
+        except NotWhole:
+            raise
+        except Error:
+            pass
+
+
+class File(AbstractBufferedFile):
+    """One version of a name, as it was when it was opened, however the name grows or changes meanwhile."""
+
+    def __init__(self, filesystem, details, block_size, cache_type):
+        self.details = details
+        super().__init__(filesystem, details["name"], block_size=block_size, cache_type=cache_type, size=details["size"])
+
+    def _fetch_range(self, start, end):
+        end = min(end, self.size)
+        return self.fs._read(self.details, start, end) if start < end else b""
+
+
+def _file(line):
+    mtime = datetime.fromtimestamp(line["time_ns"] / 1e9, timezone.utc)
+    marks = {mark: line[mark] for mark in ["time_doubtful", "latest", "suspect", "retracted"] if mark in line}
+    return {"name": line["name"], "type": "file", "size": line["size"], "mtime": mtime, "version": line["id"], **marks}
+
+
+def _folder(name):
+    return {"name": name, "type": "directory", "size": 0}
+
+
+def _as_folder(path):
+    return f"{path}/" if path else ""
+
+
+def _escape(name):
+    return re.sub(r"[*?\[\]{}\\]", r"\\\g<0>", name)
+
+
+def _moment(when):
+    return when if isinstance(when, str) else when.isoformat()

@@ -1,0 +1,170 @@
+"""Builds the wheel, installs it in a folder of its own, and reads the demo's mesh with the real libraries."""
+
+import contextlib
+import csv
+import os
+import signal
+import subprocess
+import sys
+import sysconfig
+import tempfile
+import time
+import unittest
+import warnings
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+PROGRAM = Path(os.environ.get("BLINDMESH_PROGRAMS", REPOSITORY / "target/debug"), "blindmesh").resolve()
+STORM = "rain-gauge/2014/07/24.csv"
+TABLE = (REPOSITORY / "crates/cli/src/demo/schwingbach.csv").read_text().splitlines()
+ROWS = list(csv.DictReader(line for line in TABLE if not line.startswith("#")))
+STORM_RAIN = [float(row["rain_mmday"]) for row in ROWS if row["time"].startswith("2014-07-24")]
+
+
+def run(*command, **options):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, **options).stdout
+
+
+def install(folder):
+    """Returns the program that came with the wheel."""
+    environment = {**os.environ, "BLINDMESH_PACKAGE_TEST_BUILD": "1"}
+    wheel = run(REPOSITORY / "scripts/build-wheel.sh", folder, PROGRAM, env=environment).decode().strip()
+    pip = [sys.executable, "-m", "pip", "--quiet", "--disable-pip-version-check"]
+    run(*pip, "install", "--no-index", "--no-deps", "--ignore-installed", "--prefix", folder, wheel)
+    os.environ["PYTHONPATH"] = sysconfig.get_path("platlib", vars={"platbase": folder})
+    sys.path.insert(0, os.environ["PYTHONPATH"])
+    return folder / "bin/blindmesh"
+
+
+@contextlib.contextmanager
+def demo(program, temporary):
+    """Two of its five archives are dead by the time that it stays."""
+    environment = {**os.environ, "TMPDIR": str(temporary)}
+    with subprocess.Popen([program, "demo", "--stay"], stdout=subprocess.PIPE, env=environment) as process:
+        try:
+            assert any(b"Ctrl-C" in line for line in process.stdout), "the demo ended early"
+            yield next(temporary.glob("*/ben")).parent
+        finally:
+            process.send_signal(signal.SIGINT)
+
+
+class Reading(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.temporary = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        cls.program = install(cls.temporary / "installed")
+        cls.root = cls.enterClassContext(demo(cls.program, cls.temporary))
+        os.environ["BLINDMESH_DIR"] = str(cls.root / "ben")
+
+    def setUp(self):
+        # It looks for file systems as it is imported, so that must come after the wheel.
+        import fsspec
+
+        self.mesh = fsspec.filesystem("blindmesh")
+        self.enterContext(warnings.catch_warnings())
+        warnings.simplefilter("ignore", sys.modules["blindmesh"].Doubt)
+
+    def put(self, name, data):
+        run(self.program, "--dir", self.root / "barometer", "put", "--wait", "--name", name, "-", input=data)
+        return f"barometer/{name}"
+
+    def enrol(self, role, name):
+        folder, request, ticket = (self.temporary / f"{name}{ending}" for ending in ["", ".request", ".ticket"])
+        request.write_bytes(run(self.program, "--dir", folder, "request", "--role", role, "--name", name))
+        run(self.program, "--dir", self.root / "ada", "admit", "--role", role, "--out", ticket, request)
+        run(self.program, "--dir", folder, "join", ticket)
+        return folder
+
+    def wait_for_size(self, name, size):
+        deadline = time.monotonic() + 120
+        while not (self.mesh.exists(name) and self.mesh.size(name) == size):
+            self.assertLess(time.monotonic(), deadline, f"{name} never came to {size} bytes")
+            time.sleep(0.2)
+
+    def test_pandas(self):
+        import pandas
+
+        self.assertEqual(list(pandas.read_csv(f"blindmesh://{STORM}")["rain_mmday"]), STORM_RAIN)
+        name = self.put("storm.parquet", pandas.DataFrame({"rain": STORM_RAIN}).to_parquet())
+        self.assertEqual(list(pandas.read_parquet(f"blindmesh://{name}")["rain"]), STORM_RAIN)
+
+    def test_polars(self):
+        import polars
+
+        with self.mesh.open(STORM) as file:
+            self.assertEqual(list(polars.read_csv(file)["rain_mmday"]), STORM_RAIN)
+
+    def test_xarray(self):
+        import xarray
+
+        name = self.put("storm.nc", bytes(xarray.Dataset({"rain": ("hour", STORM_RAIN)}).to_netcdf(engine="h5netcdf")))
+        with xarray.open_dataset(f"blindmesh://{name}", engine="h5netcdf") as dataset:
+            self.assertEqual(list(dataset["rain"].values), STORM_RAIN)
+
+    def test_duckdb(self):
+        import duckdb
+
+        database = duckdb.connect()
+        database.register_filesystem(self.mesh)
+        found = database.sql("select count(*), max(gwhead_m) from read_csv('blindmesh://well/2014/*/*.csv')")
+        self.assertEqual(found.fetchone(), (len(ROWS), max(float(row["gwhead_m"]) for row in ROWS)))
+
+    def test_the_example_plots_the_last_seven_days(self):
+        picture = self.temporary / "hydrograph.png"
+        said = run(sys.executable, "-W", "ignore", REPOSITORY / "python/examples/hydrograph.py", picture).decode()
+        highest = max(float(row["gwhead_m"]) for row in ROWS[-168:])
+        self.assertEqual(said, f"168 readings, from {ROWS[-168]['time']} to {ROWS[-1]['time']}; the highest is {highest} m\n")
+        self.assertTrue(picture.read_bytes().startswith(b"\x89PNG"))
+
+    def test_folders_globs_and_dates(self):
+        days = [f"well/2014/07/{day}.csv" for day in range(20, 32)]
+        self.assertIn("well", self.mesh.ls("/", detail=False))
+        self.assertEqual(self.mesh.ls("well", detail=False), ["well/2014"])
+        self.assertEqual(self.mesh.ls("well/2014/07/", detail=False), days)
+        self.assertEqual((self.mesh.find("well"), self.mesh.find("wel"), self.mesh.find("well", maxdepth=2)), (days, [], []))
+        self.assertEqual(self.mesh.glob("w*/*/07/3[01].csv"), days[-2:])
+        self.assertEqual(self.mesh.glob("well/*"), ["well/2014"])
+        self.assertEqual(self.mesh.glob("well/**/*.csv", until="2020-01-01"), [])
+        self.assertEqual([self.mesh.isdir("well/2014"), self.mesh.isfile(days[0]), self.mesh.exists("well/20")], [True, True, False])
+        self.assertRaises(FileNotFoundError, self.mesh.cat, "well/2014/07/32.csv")
+        self.assertRaises(PermissionError, self.mesh.pipe, "ben/note.txt", b"")
+
+    def test_an_open_file_stays_one_version(self):
+        name = self.put("odd [name]{*.txt", b"0123456789")
+        with self.mesh.open(name, cache_type="none") as file:
+            self.assertEqual(file.read(4), b"0123")
+            self.put("odd [name]{*.txt", b"abcdefghijkl")
+            self.assertEqual(file.read(), b"456789")
+        self.assertEqual(self.mesh.cat_file(name, -2), b"kl")
+        _, first = self.mesh.versions(name)
+        self.assertEqual(self.mesh.cat_file(name, version=first["version"]), b"0123456789")
+        self.assertEqual(self.mesh.cat_file(self.put("empty", b"")), b"")
+
+    def test_a_file_that_grows_while_it_is_open_ends_where_it_did(self):
+        logger, name = self.temporary / "logger", "weir/level.csv"
+        logger.mkdir()
+        (logger / "level.csv").write_bytes(b"level\n1.42\n")
+        command = [self.program, "--dir", self.enrol("gateway", "weir"), "run", "--watch", logger]
+        self.addCleanup(self.enterContext(subprocess.Popen(command, stderr=subprocess.DEVNULL)).terminate)
+        self.wait_for_size(name, 11)
+        with self.mesh.open(name) as file, open(logger / "level.csv", "ab", buffering=0) as rows:
+            rows.write(b"1.57\n")
+            self.wait_for_size(name, 16)
+            self.assertEqual(file.read(), b"level\n1.42\n")
+        self.assertEqual(self.mesh.cat(name), b"level\n1.42\n1.57\n")
+
+    def test_many_threads_read_at_once(self):
+        with ThreadPoolExecutor(8) as threads:
+            self.assertEqual(len(set(threads.map(self.mesh.cat_file, [STORM] * 16))), 1)
+
+    def test_with_no_archive_in_reach_nothing_is_called_missing(self):
+        import blindmesh
+
+        laptop = self.enrol("analyst", "train")
+        (laptop / "config.toml").write_text('proxy = "socks5://127.0.0.1:1"\n')
+        offline = blindmesh.FileSystem(laptop)
+        for ask in [offline.exists, offline.glob, offline.cat]:
+            self.assertRaises(blindmesh.NotWhole, ask, STORM)
+        with self.assertWarns(blindmesh.Doubt):
+            self.assertFalse(blindmesh.FileSystem(laptop, stale=True).exists(STORM))
