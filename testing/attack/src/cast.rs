@@ -33,14 +33,19 @@ pub struct Cast {
 }
 
 /// The cast.
-pub static CAST: LazyLock<Cast> = LazyLock::new(|| cast(&[]));
+pub static CAST: LazyLock<Cast> = LazyLock::new(|| cast(&[], &[]));
 
 /// The same machines in another roster, where these archives have no address.
 pub fn roster_with_dial_only(archives: &[Who]) -> Roster {
-    cast(archives).roster
+    cast(archives, &[]).roster
 }
 
-fn cast(dial_only: &[Who]) -> Cast {
+/// The same machines in another roster, where these archives share a site.
+pub fn roster_with_site(archives: &[Who]) -> Roster {
+    cast(&[], archives).roster
+}
+
+fn cast(dial_only: &[Who], at_one_site: &[Who]) -> Cast {
     let mut entropy = SeededEntropy::new([1; 32]);
     let recovery = RecoveryKey::generate(&mut entropy);
     let (mut requests, mut signers) = (Vec::new(), Vec::new());
@@ -53,7 +58,8 @@ fn cast(dial_only: &[Who]) -> Cast {
         let (key, name) = (MachineKey::generate(&mut entropy), format!("{role}-{who}"));
         let address = (role == Role::Archive && !dial_only.contains(&who)).then(|| format!("{name}:1"));
         let sealing_key = (role == Role::Analyst).then(|| OpeningKey::generate(&mut entropy).sealing_key());
-        requests.push(Request::new(&key, role, &name, address.as_deref(), None, sealing_key).unwrap());
+        let site = at_one_site.contains(&who).then_some("valley");
+        requests.push(Request::new(&key, role, &name, address.as_deref(), site, sealing_key).unwrap());
         signers.push(Signer::new(key, recovery.mesh_id()));
     }
     let mut roster = Roster::found(&recovery.signer(), recovery.sealing_key(), &requests[ADMIN]).unwrap();

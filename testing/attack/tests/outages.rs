@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use blindmesh_attack::*;
+use blindmesh_sync::affinity;
 use blindmesh_sync::wire::{Frame, Message};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -76,6 +77,25 @@ fn an_upload_goes_on_at_another_archive_when_the_first_is_lost() {
     let left = carry_only(&mut ring, SIZE / 2);
     ring.stop(home);
     ring.run_for(5 * SECOND);
+    assert!(ring.replicated.contains(&object) && left.get() > 0);
+}
+
+#[test]
+fn an_upload_goes_on_at_another_site_when_a_whole_one_is_lost() {
+    let mut favourites = ARCHIVES;
+    favourites.sort_by_key(|&archive| affinity(CAST.signers[GATEWAY].id(), CAST.signers[archive].id()));
+    let site = &favourites[..2];
+    let mut ring = Ring::under(roster_with_site(site), ARCHIVES.into_iter().chain([GATEWAY]), |_| {});
+    let object = ring.save_sized(GATEWAY, SIZE);
+    carry_only(&mut ring, SIZE * 3 / 4);
+    ring.run_for(SECOND);
+    site.iter().rev().for_each(|&archive| ring.stop(archive));
+    let left = carry_only(&mut ring, SIZE / 2);
+    ring.run_for(2 * SECOND);
+
+    // Three receipts need a third archive, which has an empty disk.
+    ring.start(site[0], |_| {});
+    ring.run_for(10 * SECOND);
     assert!(ring.replicated.contains(&object) && left.get() > 0);
 }
 
