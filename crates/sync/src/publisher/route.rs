@@ -241,7 +241,12 @@ impl Route {
             let round = self.plan_round(cx, wanted);
             self.dials.begin_round(cx, round);
         }
-        self.dials.dial_next(cx, !matches!(wanted, Wanted::Home) || self.failures > 0);
+        let is_after_trouble = match wanted {
+            Wanted::Home => self.failures > 0,
+            Wanted::Any { is_home_better } => !is_home_better,
+            Wanted::Another => true,
+        };
+        self.dials.dial_next(cx, is_after_trouble);
     }
 
     /// Archives that are out come last. They are there for their records, so that no split is permanent.
