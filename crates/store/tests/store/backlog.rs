@@ -126,3 +126,10 @@ fn a_large_file_that_has_gone_before_it_could_be_linked_is_never_reported_durabl
     assert!(matches!(store.commit(), Err(Error::Damaged)) && !store.is_failed());
     assert_eq!(store.commit().unwrap().held[0].1.last().unwrap().end, log[0].batch.end());
 }
+
+#[test]
+fn a_flood_of_empty_spools_makes_a_stalled_disk_count_as_full() {
+    let (producer, mut store) = (Producer::new(0), nonblocking(&MemDisk::new(), &options()));
+    let mut ids = (0..10_000u32).map(|number| blindmesh_seal::ObjectId::of(&number.to_le_bytes()));
+    assert!(ids.any(|id| matches!(store.spool(producer.id(), id, 1 << 20), Err(Error::Full))));
+}

@@ -97,7 +97,8 @@ impl Holder {
         while let Some((partner, has_it)) = relay.next_partner(cx, view, relay.held && is_disk_prompt) {
             relay.asked.insert(partner);
             relay.awaited.insert(partner, (cx.now, cx.now));
-            if has_it {
+            // A batch that we were only asked about may well be there, and anyone can ask again and again.
+            if has_it || relay.size == 0 {
                 cx.send(partner, &Message::Attest(relay.batch));
             } else {
                 relay.push_to(cx, view, partner);

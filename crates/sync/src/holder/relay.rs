@@ -21,6 +21,7 @@ use crate::{ConnId, Now, Refusal};
 /// One batch on its way to three receipts.
 pub(super) struct Relay {
     pub batch: BatchRef,
+    /// Zero if it was not sent to us, and we were only asked for its receipts.
     pub size: u64,
     /// `None` if it came in a courier's file.
     pub publisher: Option<ConnId>,

@@ -77,7 +77,9 @@ impl Landed {
 
     /// What the outbox is to let go of now, if anything. A store that can take no copy is not waited for.
     pub fn begin_release(&mut self, store: &Store) -> Option<OutboxCursor> {
-        let is_stored = self.stored_at <= store.durable() || store.is_failed() || store.is_full();
+        // The store may have yet to link to a large file of the outbox.
+        let is_full = store.is_full() && store.backlog_bytes() == 0;
+        let is_stored = self.stored_at <= store.durable() || store.is_failed() || is_full;
         let is_due = self.is_unreleased() && is_stored && !self.is_releasing;
         self.is_releasing |= is_due;
         is_due.then_some(self.cursor)

@@ -9,7 +9,7 @@
 mod answers;
 mod handle;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
@@ -23,6 +23,9 @@ use handle::{Handle, QueuedFile};
 const WRITE_AT_BYTES: u64 = 256 << 10;
 /// With this much queued the disk has stalled, and it counts as full.
 const MAX_QUEUED_BYTES: u64 = 64 << 20;
+
+/// What any change counts for on top of its bytes, so that a flood of empty files is bounded too.
+const CHANGE_BYTES: u64 = 8 << 10;
 
 /// Clones are the same disk.
 #[derive(Clone)]
@@ -70,12 +73,17 @@ impl Change {
         }
     }
 
+    fn paths(&self) -> impl Iterator<Item = &str> {
+        let (first, second) = match self {
+            Self::Create(handle) | Self::Write(handle) | Self::Truncate(handle, _) => (&handle.path, None),
+            Self::CreateDir(path) | Self::Remove(path) => (path, None),
+            Self::Link(from, to) => (from, Some(to)),
+        };
+        std::iter::once(first).chain(second).map(String::as_str)
+    }
+
     fn touches(&self, path: &str) -> bool {
-        match self {
-            Self::Link(from, to) => from == path || to == path,
-            Self::Remove(removed) => removed == path,
-            _ => self.handle().is_some_and(|handle| handle.path == path),
-        }
+        self.paths().any(|touched| touched == path)
     }
 }
 
@@ -115,7 +123,7 @@ impl NonBlocking {
 
     /// What has been written and is only in memory, unless it is waiting for room.
     pub fn queued_bytes(&self) -> u64 {
-        Some(self.state()).filter(|state| !state.is_stuck).map_or(0, |state| state.queued_bytes)
+        Some(self.state()).filter(|state| !state.is_stuck).map_or(0, |state| state.weight())
     }
 
     /// Forgets the older answers, and has the next backlog look at the disk afresh.
@@ -180,11 +188,12 @@ impl NonBlocking {
     fn make_room(&self) {
         let mut state = self.state();
         let all = std::mem::take(&mut state.changes);
-        let is_alone = |path| all.iter().filter(|change| change.touches(path)).count() == 1;
+        let mut uses = BTreeMap::<_, usize>::new();
+        all.iter().flat_map(Change::paths).for_each(|path| *uses.entry(path).or_default() += 1);
         let mut removals = Vec::new();
         for change in &all {
             match change {
-                Change::Remove(path) if is_alone(path) => removals.push(path),
+                Change::Remove(path) if uses[path.as_str()] == 1 => removals.push(path),
                 change => state.changes.push_back(change.clone()),
             }
         }
@@ -243,8 +252,12 @@ impl NonBlocking {
 }
 
 impl State {
+    fn weight(&self) -> u64 {
+        self.queued_bytes + self.changes.len() as u64 * CHANGE_BYTES
+    }
+
     fn free_bytes(&self) -> u64 {
-        let is_full = self.is_stuck || self.queued_bytes >= MAX_QUEUED_BYTES;
+        let is_full = self.is_stuck || self.weight() >= MAX_QUEUED_BYTES;
         if is_full { 0 } else { self.free_bytes.unwrap_or(u64::MAX).saturating_sub(self.queued_bytes) }
     }
 }
