@@ -153,6 +153,21 @@ impl Node {
             timeout(COLD_RETRY, warmed).await.ok();
         }
     }
+
+    /// Returns once the store has committed all that it was given so far, for a command that is about to say so.
+    pub async fn wait_for_commit(&self) -> crate::Result<()> {
+        if !self.is_started() {
+            self.with_engine(|engine, _| engine.flush());
+        }
+        let (mark, deadline) = (self.with_holdings(|store| store.mark()), Instant::now() + COLD_PATIENCE);
+        while self.with_holdings(|store| store.durable() < mark) {
+            if Instant::now() >= deadline {
+                return Err(store::Error::Failed.into());
+            }
+            tokio::time::sleep(COLD_RETRY).await;
+        }
+        Ok(())
+    }
 }
 
 pub(crate) fn positions_of(cut: &Cut) -> Range<u64> {

@@ -42,6 +42,7 @@ impl Call for WriteOff {
             "only a running archive or analyst that hears every archive can tell what is lost: \
              bring the dark ones back, or remove them"
         );
+        node.wait_for_commit().await?;
         caller
             .output
             .message(&WrittenOff { objects: own + node.status().objects.lost.saturating_sub(before) })
