@@ -5,20 +5,16 @@ use std::sync::Arc;
 
 use blindmesh_seal::ObjectId;
 use bytes::Bytes;
+use futures_util::future::ready;
 use futures_util::stream::{self, BoxStream};
-use futures_util::{Stream, StreamExt, TryStreamExt};
+use futures_util::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Object, is_unsent};
 use crate::layout::Layout;
-use crate::object::{Located, Opened};
-use crate::slices::{Joiner, Portion, Slice, stretches};
-use crate::tasks::{ahead, blocking};
-use crate::{Doubt, Doubts, Error, Reader, Result};
-
-/// A read keeps this many slices on their way, and opens as many objects ahead of those. It unpacks
-/// as many blocks at once.
-const WINDOW: usize = 16;
+use crate::object::Located;
+use crate::tasks::ahead;
+use crate::{Doubt, Doubts, Error, Reader, Result, Step};
 
 /// What to read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,15 +70,16 @@ impl Stat {
 }
 
 /// One version of a name, or one object. Later writes do not change it.
+#[derive(Clone)]
 pub struct File {
     reader: Reader,
-    layout: Layout,
+    layout: Arc<Layout>,
     doubts: Doubts,
 }
 
 impl File {
     pub(crate) fn new(reader: &Reader, layout: Layout, doubts: Doubts) -> Self {
-        Self { reader: reader.clone(), layout, doubts }
+        Self { reader: reader.clone(), layout: layout.into(), doubts }
     }
 
     pub(crate) fn is_same_as(&self, other: &Self) -> bool {
@@ -132,56 +129,38 @@ impl File {
 
     /// Starts to read a range, and fetches nothing beyond the chunks that hold it.
     pub fn read(&self, range: Range<u64>) -> Result<Contents> {
-        if range.start > range.end || range.end > self.stat().size {
-            return Err(Error::OutOfRange { size: self.stat().size });
-        }
-        let slices = self.open_ahead(self.layout.objects_in(&range)?);
-        let reader = self.reader.clone();
-        let reads = slices.map_ok(move |(object, slice)| {
-            let reader = reader.clone();
-            ahead(async move {
-                Ok((object.id, reader.read_payload(&object, slice.payload.clone()).await?, slice))
-            })
-        });
-        let mut joiner = Joiner::default();
-        let portions = reads.try_buffered(WINDOW).map_ok(move |(id, bytes, slice)| {
-            stream::iter(joiner.push(slice, bytes).into_iter().map(move |portion| Ok(unpack(id, portion))))
-        });
-        Ok(Contents(portions.try_flatten().try_buffered(WINDOW).boxed()))
+        // So that a range which cannot be read fails here, before any of it is sent.
+        drop(self.clone().objects_in(vec![range.clone()])?);
+        let steps = self.reader.read_many(stream::iter([((), Ok((self.clone(), vec![range])))]));
+        Ok(Contents(
+            steps
+                .filter_map(|step| ready(if let Step::More(bytes) = step { Some(bytes) } else { None }))
+                .boxed(),
+        ))
     }
 
-    /// Opens each object, and plans the start of its read, while those before it are being fetched.
-    fn open_ahead(&self, objects: Vec<(Located, Range<u64>)>) -> impl Stream<Item = Result<Planned>> + use<> {
-        let reader = self.reader.clone();
-        let opened = stream::iter(objects).map(move |(located, range)| {
-            let reader = reader.clone();
-            ahead(async move {
-                let object = reader.open_object(&located).await?;
-                let (first, rest) = slices(reader, object.into(), range).boxed().into_future().await;
-                Ok::<_, Error>(stream::iter(first).chain(rest))
-            })
-        });
-        opened.buffered(WINDOW).try_flatten()
-    }
-}
-
-type Planned = (Arc<Opened>, Slice);
-
-fn slices(reader: Reader, object: Arc<Opened>, range: Range<u64>) -> impl Stream<Item = Result<Planned>> {
-    let plans = stream::iter(stretches(range)).then(move |stretch| {
-        let (reader, object) = (reader.clone(), object.clone());
-        async move {
-            let slices = reader.plan(&object, stretch).await?;
-            Ok::<_, Error>(stream::iter(slices.into_iter().map(move |slice| Ok((object.clone(), slice)))))
+    /// The objects that hold some ranges, and which of their bytes. It fails if one of the ranges touches a gap.
+    pub(crate) fn objects_in(
+        self,
+        ranges: Vec<Range<u64>>,
+    ) -> Result<impl Iterator<Item = (Located, Range<u64>)>> {
+        let size = self.stat().size;
+        if ranges.iter().any(|range| range.start > range.end || range.end > size) {
+            return Err(Error::OutOfRange { size });
         }
-    });
-    plans.try_flatten()
-}
-
-async fn unpack(id: ObjectId, portion: Portion) -> Result<Bytes> {
-    match portion {
-        Portion::Plain(bytes) => Ok(bytes),
-        packed => blocking(|| packed.into_plaintext()).await.map_err(|_| Error::Garbage(id)),
+        let is_touched =
+            |gap: &Range<u64>| ranges.iter().any(|it| it.start.max(gap.start) < it.end.min(gap.end));
+        if let Some(gap) = self.gaps().find(is_touched) {
+            return Err(Error::Incomplete { name: self.stat().name.clone(), gap });
+        }
+        Ok(ranges.into_iter().flat_map(move |range| {
+            let layout = self.layout.clone();
+            let first = layout.pieces.partition_point(|piece| piece.end() <= range.start);
+            (first..layout.pieces.partition_point(|piece| piece.start < range.end)).filter_map(move |index| {
+                let piece = &layout.pieces[index];
+                Some((piece.object.clone()?, piece.clip(&range))).filter(|(_, bytes)| !bytes.is_empty())
+            })
+        }))
     }
 }
 

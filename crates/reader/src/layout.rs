@@ -1,7 +1,5 @@
 //! One version of a name, as the catalog has it: which bytes of which objects, and in what order.
 
-use std::ops::Range;
-
 use blindmesh_seal::ObjectId;
 use serde::{Deserialize, Serialize};
 
@@ -91,17 +89,6 @@ impl Layout {
         doubts.extend(self.conflicts.iter().cloned().map(Doubt::Conflict));
         doubts.extend(self.has_later_suspect.then_some(Doubt::LaterSuspect));
         doubts
-    }
-
-    pub fn objects_in(&self, range: &Range<u64>) -> Result<Vec<(Located, Range<u64>)>> {
-        let touched = self.pieces.iter().filter(|piece| !piece.clip(range).is_empty());
-        let gap = |piece: &Piece<_>| Error::Incomplete {
-            name: self.stat.name.clone(),
-            gap: piece.start..piece.end(),
-        };
-        touched
-            .map(|piece| Ok((piece.object.clone().ok_or_else(|| gap(piece))?, piece.clip(range))))
-            .collect()
     }
 }
 

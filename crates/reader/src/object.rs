@@ -4,20 +4,18 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_seal::object::CHUNK_BYTES;
-use blindmesh_seal::{Batch, BatchRef, Item, Label, MachineId, ObjectId, ObjectKey, range};
+use blindmesh_seal::{Batch, BatchRef, Item, Label, MachineId, ObjectId, ObjectKey};
 use blindmesh_store::LargeFile;
-use blindmesh_sync::{Query, Reply};
 use blindmesh_unseal::{RangeDecryptor, object_key, open_label};
 use bytes::Bytes;
 use futures_util::future::try_join;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
-use crate::canvass::Verdict;
 use crate::catalog::is_unsent;
 use crate::intake::folder_of;
 use crate::keys::Shut;
-use crate::seeds::Effort;
+use crate::ranges::Ciphertext;
 use crate::slices::{Shape, Slice};
 use crate::{Demand, Error, Reader, Result};
 
@@ -26,6 +24,8 @@ const READ_PATIENCE: Duration = Duration::from_secs(10);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
+const RECENT_BATCHES: usize = 16;
+
 /// An object, and the batches that may hold it, each with its index there.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Located {
@@ -33,15 +33,6 @@ pub(crate) struct Located {
     /// When it was saved, if it was found by its name.
     pub time_ns: u64,
     pub places: Vec<(BatchRef, u32)>,
-}
-
-/// An object's bytes, in one of its batches.
-#[derive(Clone, Copy)]
-pub(crate) struct Ciphertext {
-    pub id: ObjectId,
-    pub size: u64,
-    pub batch: BatchRef,
-    pub index: u32,
 }
 
 /// An object whose key is known.
@@ -123,7 +114,7 @@ impl Reader {
         };
         let item = batch.items().nth(index as usize).filter(|item| item.id == id);
         let item = item.ok_or_else(|| Error::NotFound(id.to_string()))?;
-        let seeds = self.seeds_for(std::slice::from_ref(&batch), Effort::Thorough).await;
+        let seeds = self.seeds_of(&batch).await;
         let (seed, cover) = seeds.of(&batch).ok_or_else(|| match seeds.shut(&batch) {
             Some(Shut::NoKey) => Error::NoKey(id),
             Some(Shut::Garbage) => Error::Garbage(id),
@@ -142,10 +133,17 @@ impl Reader {
 
     fn listed_batch(&self, batch: &BatchRef, id: ObjectId) -> Result<Batch> {
         use blindmesh_store::Error::{Damaged, Missing};
-        match self.0.host.batch(batch) {
-            Err(Damaged | Missing) => Err(Error::Unlisted(id)),
-            other => Ok(other?),
+        if let Some(recent) = self.0.recent_batches.lock().iter().find(|recent| recent.id() == batch.id) {
+            return Ok(recent.clone());
         }
+        let batch = match self.0.host.batch(batch) {
+            Err(Damaged | Missing) => return Err(Error::Unlisted(id)),
+            read => read?,
+        };
+        let mut recent = self.0.recent_batches.lock();
+        recent.truncate(RECENT_BATCHES - 1);
+        recent.push_front(batch.clone());
+        Ok(batch)
     }
 
     /// The slices to fetch for a stretch of the plaintext.
@@ -223,25 +221,6 @@ impl Reader {
             Err(Error::Unreachable(object.id))
         })
         .await
-    }
-
-    /// Tries this node's store, and then each archive once.
-    pub(crate) async fn fetch_from(&self, object: Ciphertext, range: &Range<u64>) -> Option<Bytes> {
-        let (host, Ciphertext { id, size, batch, index }) = (&self.0.host, object);
-        let check = |proof: Bytes| range::check(id, size, range.clone(), &proof).ok();
-        let local = host.is_held(&batch).then(|| host.prove(&batch, index, range.clone()).ok()).flatten();
-        let mut bytes = local.and_then(check);
-        if bytes.is_none() {
-            let archives = host.sources(Some(&batch));
-            let ask = |archive| host.ask(archive, Query::Range { batch, index, range: range.clone() });
-            let judge = |reply| {
-                let Reply::Range(proof) = reply else { return Verdict::Lacking };
-                bytes = check(proof);
-                if bytes.is_some() { Verdict::Enough } else { Verdict::False }
-            };
-            self.0.canvasser.canvass(archives, ask, judge).await;
-        }
-        bytes
     }
 
     /// Tries again for a while after any failure that the mesh may mend by itself.

@@ -1,6 +1,7 @@
 //! Finding what a name or an id stands for, while the archives are asked whether there is anything newer.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use blindmesh_seal::{Label, ObjectId};
 use futures_util::future::join;
@@ -9,6 +10,9 @@ use crate::intake::folder_of;
 use crate::layout::Layout;
 use crate::object::{Located, Opened};
 use crate::{Absence, Contents, Doubts, Error, File, Reader, Result, Stat, Target};
+
+const FILES_AT_ONCE: usize = 256;
+const PIECES_AT_ONCE: usize = 4096;
 
 impl Reader {
     /// Finds a name or an id. A node that cannot be sure that it is missing says that it is behind.
@@ -50,8 +54,41 @@ impl Reader {
     /// Opens the latest version of a name, given the doubts of a [`check`](Self::check) that covered it.
     pub async fn open_checked(&self, name: &str, doubts: &Doubts) -> Result<File> {
         let wanted = name.to_owned();
-        let found =
-            self.query(move |snapshot, visibility| Layout::named(&wanted, snapshot, visibility)).await;
+        self.judge(
+            name,
+            self.query(move |snapshot, visibility| Layout::named(&wanted, snapshot, visibility)).await,
+            doubts,
+        )
+    }
+
+    /// The same for the first few of some names, and at least one. It takes as many as one query should.
+    pub async fn open_some(
+        &self,
+        names: impl IntoIterator<Item = &str>,
+        doubts: &Doubts,
+    ) -> Vec<Result<File>> {
+        let names: Arc<[String]> = names.into_iter().take(FILES_AT_ONCE).map(str::to_owned).collect();
+        let wanted = names.clone();
+        let found = self.query(move |snapshot, visibility| {
+            let (mut found, mut pieces) = (Vec::new(), 0);
+            for name in wanted.iter() {
+                let layout = match Layout::named(name, snapshot, visibility) {
+                    Err(error) if !matches!(error, Error::Hidden(_)) => return Err(error),
+                    layout => layout,
+                };
+                pieces += layout.iter().flatten().map(|layout| layout.pieces.len()).sum::<usize>();
+                found.push(layout);
+                if pieces >= PIECES_AT_ONCE {
+                    break;
+                }
+            }
+            Ok(found)
+        });
+        let found = found.await.unwrap_or_else(|error| vec![Err(error)]);
+        names.iter().zip(found).map(|(name, found)| self.judge(name, found, doubts)).collect()
+    }
+
+    fn judge(&self, name: &str, found: Result<Option<Layout>>, doubts: &Doubts) -> Result<File> {
         let mut doubts = doubts.clone();
         doubts.extend(self.rotten_under(name));
         match found {

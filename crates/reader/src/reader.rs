@@ -1,9 +1,10 @@
 //! The [`Reader`] handle, and what its parts share.
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 
-use blindmesh_seal::{MeshId, Signer};
+use blindmesh_seal::{Batch, MeshId, Signer};
 use blindmesh_unseal::OpeningKey;
 use parking_lot::Mutex;
 
@@ -12,10 +13,12 @@ use crate::catalog::{Catalog, Snapshot};
 use crate::intake::Intake;
 use crate::keys::Keyring;
 use crate::pins::Pins;
-use crate::seeds::SeedCache;
+use crate::ranges::Ranges;
+use crate::seeds::{SeedCache, WantedSeeds};
 use crate::tasks::blocking;
 use crate::visibility::Visibility;
 use crate::whole::{Fetching, RollCalls};
+use crate::window::Window;
 use crate::{Demand, Error, Host, Result};
 
 /// An analyst's view of the dataset. Clones are cheap, and are the same reader.
@@ -30,6 +33,11 @@ pub(crate) struct Shared {
     pub seeds: Mutex<SeedCache>,
     pub canvasser: Canvasser,
     pub catalog: Catalog,
+    pub ranges: Ranges,
+    pub wanted_seeds: WantedSeeds,
+    pub window: Window,
+    /// The batches that were read last, since neighbouring objects mostly share one.
+    pub recent_batches: Mutex<VecDeque<Batch>>,
     pub pins: Pins,
     pub intake: Intake,
     pub roll_calls: RollCalls,
@@ -48,6 +56,10 @@ impl Reader {
             canvasser: Canvasser::default(),
             catalog: Catalog::new(&folder.join("catalog")),
             pins: Pins::new(&folder.join("pins")),
+            ranges: Ranges::default(),
+            wanted_seeds: WantedSeeds::default(),
+            window: Window::default(),
+            recent_batches: Mutex::default(),
             intake: Intake::default(),
             roll_calls: RollCalls::default(),
             fetching: Fetching::default(),
@@ -75,6 +87,8 @@ impl Reader {
                 reader.retry_sealed(),
                 reader.forget_seeds(),
                 reader.keep_keys(),
+                reader.fetch_ranges(),
+                reader.fetch_wanted_seeds(),
                 reader.keep_pins()
             );
         }

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Reader;
 use crate::canvass::Verdict;
+use crate::gather::{Asked, Gatherer};
 use crate::keys::Shut;
 
 /// Long enough to serve a burst of reads. A laptop that is stolen asleep holds no more than that.
@@ -89,20 +90,47 @@ impl SeedCache {
     }
 }
 
+/// The batches whose seeds reads are waiting for.
+pub(crate) type WantedSeeds = Gatherer<Batch, Arc<Seeds>>;
+
 /// The capsules that a fetch still lacks, and how many archives have shown each to be beyond our keys.
 type Wanted = BTreeMap<CapsuleId, usize>;
 
 impl Reader {
     /// The seeds that these batches need, as far as they are to be had now.
     pub(crate) async fn seeds_for(&self, batches: &[Batch], effort: Effort<'_>) -> Seeds {
-        let (mut cached, mut missing) = (BTreeMap::new(), capsules_of(batches));
-        missing.retain(|capsule, _| {
-            let seed = self.0.seeds.lock().seeds.get(capsule).cloned();
-            seed.map(|seed| cached.insert(*capsule, Ok(seed))).is_none()
-        });
+        let (mut cached, missing) = self.cached_seeds(batches);
         let mut seeds = self.open_afresh(missing, effort).await;
-        seeds.opened.append(&mut cached);
+        seeds.opened.append(&mut cached.opened);
         seeds
+    }
+
+    /// The same for one batch of a read, whose neighbours' are fetched along with it.
+    pub(crate) async fn seeds_of(&self, batch: &Batch) -> Arc<Seeds> {
+        match self.cached_seeds(std::slice::from_ref(batch)) {
+            (cached, missing) if missing.is_empty() => Arc::new(cached),
+            _ => self.0.wanted_seeds.ask(batch.clone()).await.unwrap_or_default(),
+        }
+    }
+
+    pub(crate) async fn fetch_wanted_seeds(&self) {
+        let fetch = |lot: Vec<Asked<Batch, Arc<Seeds>>>| {
+            let (reader, (batches, answers)): (_, (Vec<_>, Vec<_>)) = (self.clone(), lot.into_iter().unzip());
+            async move {
+                let seeds = Arc::new(reader.seeds_for(&batches, Effort::Thorough).await);
+                answers.into_iter().for_each(|answer| drop(answer.send(seeds.clone())));
+            }
+        };
+        self.0.wanted_seeds.serve(|lot| vec![fetch(lot)]).await;
+    }
+
+    /// The seeds that are in memory, and the capsules of the rest.
+    fn cached_seeds(&self, batches: &[Batch]) -> (Seeds, BTreeMap<CapsuleId, BatchRef>) {
+        let (mut cached, mut missing, cache) = (Seeds::default(), capsules_of(batches), self.0.seeds.lock());
+        missing.retain(|id, _| {
+            cache.seeds.get(id).map(|seed| cached.opened.insert(*id, Ok(seed.clone()))).is_none()
+        });
+        (cached, missing)
     }
 
     /// Opens capsules from what a pin has kept, or else from what archives send.

@@ -73,6 +73,7 @@ pub(crate) fn about_reply(reply: Reply) -> Reply {
     let flip = |bytes: &Bytes| bytes.iter().map(|byte| byte ^ 1).collect();
     match reply {
         Reply::Range(proof) => Reply::Range(flip(&proof)),
+        Reply::Ranges(proofs) => Reply::Ranges(proofs.iter().map(flip).collect()),
         Reply::Capsules(mut found) => {
             found.iter_mut().for_each(|keyed| keyed.capsule = flip(&keyed.capsule));
             Reply::Capsules(found)

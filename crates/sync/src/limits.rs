@@ -168,7 +168,11 @@ pub const QUERY_TIMEOUT: Duration = millis(60_000);
 /// The most ciphertext that one query asks for.
 pub const QUERY_RANGE_BYTES: u64 = 256 << 10;
 /// Queries of one analyst's connection that we have passed on to other archives, and await replies to.
-pub const PASSED_ON_QUERIES: usize = 64;
+pub const PASSED_ON_QUERIES: usize = 48;
+/// Queries of one connection that wait for earlier answers to leave.
+pub const QUEUED_QUERIES: usize = 512;
+/// The most ranges that one query asks for.
+pub const QUERY_RANGES: usize = 128;
 /// The most capsules that one query asks for.
 pub const QUERY_CAPSULES: usize = 64;
 /// A reply stops growing at this size.

@@ -137,8 +137,9 @@ fn an_analyst_admitted_without_a_generation_lists_by_id_until_another_grants_it(
     fleet.converge()?;
     fleet["gateway-0"].put_replicated("level.csv", b"1.42")?;
     fleet["analyst-0"].stop();
+    std::fs::write(fleet["analyst-1"].dir().join("config.toml"), "proxy = 'socks5://127.0.0.1:1'")?;
     let newcomer = fleet.enrol_by("analyst-1", Role::Analyst, 1)?.remove(0);
-    // Its admitter has not heard of the new generation, and must not be the one to grant it.
+    // Its admitter has no link, so it has not heard of the new generation, and must not be the one to grant it.
     newcomer.start()?;
     newcomer.sync()?;
     assert_eq!(names(&newcomer)?, ["?", "gateway-0/early.csv"]);

@@ -32,7 +32,7 @@ pub(super) fn add(
     Arrival { batch, station, objects, .. }: Arrival,
 ) -> Result<()> {
     db.prepare_cached(
-        "INSERT OR IGNORE INTO batches (number, producer, first, count, id, sealed, capsule, overlaps)
+        "INSERT OR IGNORE INTO batches (number, producer, first, count, id, sealed, links, overlaps)
         VALUES (?, ?, 0, 0, ?, FALSE, 0, FALSE)",
     )?
     .execute(params![NUMBER, producer, ID.as_bytes()])?;

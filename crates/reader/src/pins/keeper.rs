@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::Walk;
 use super::locker::BLOCK_BYTES;
 use crate::intake::describe;
-use crate::object::Ciphertext;
+use crate::ranges::Ciphertext;
 use crate::seeds::{Effort, Seeds, capsules_of};
 use crate::tasks::blocking;
 use crate::whole::producers_under;

@@ -140,6 +140,9 @@ impl Engine {
         self.side.with_holder(|it| it.on_closed(cx!(self), holder_view!(self), id));
         self.side.with_keys(|it| it.on_closed(id));
         self.queries.on_closed(cx!(self), id);
+        if let Side::Archive { responder, .. } = &mut self.side {
+            responder.on_closed(id);
+        }
         self.membership.on_closed(id);
         self.out.wake_by(self.now);
     }

@@ -2,9 +2,11 @@
 
 use blindmesh_roster::Role;
 
+use super::side::Side;
 use crate::limits::TRANSMIT_BYTES;
 use crate::line::Priority;
 use crate::peers::Peer;
+use crate::query::View;
 use crate::{ConnId, Engine, Now};
 
 /// Control messages wait for no turn while there are no more of them than this.
@@ -62,6 +64,9 @@ impl Engine {
         }
         let was_paused = !self.wants_input(conn);
         self.out.take_frames(conn, out, max_bytes);
+        if let Side::Archive { responder, keys, .. } = &mut self.side {
+            responder.on_sent(cx!(self), View { follower: &self.follower, keys }, conn);
+        }
         if was_paused && self.wants_input(conn) {
             self.out.wake(conn);
         }

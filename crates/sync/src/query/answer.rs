@@ -1,28 +1,38 @@
 //! An archive's answers to queries. One that is behind says so, and never that something is missing.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Batch, CapsuleId, MAX_POSITION, MachineId, ObjectId};
+use blindmesh_seal::{Batch, BatchRef, CapsuleId, MAX_POSITION, MachineId, ObjectId};
 use blindmesh_store::{Error, Run, Shelf};
 use bytes::Bytes;
 
 use crate::cx::Cx;
 use crate::follower::Follower;
 use crate::keys::{Keys, keyed};
-use crate::limits::{COLD_WAIT, COLD_WAITERS, QUERY_CAPSULES, QUERY_RANGE_BYTES, REPLY_BYTES, WANT_BATCHES};
+use crate::limits::{
+    BACKLOG_PAUSE_BYTES, COLD_WAIT, COLD_WAITERS, QUERY_CAPSULES, QUERY_RANGE_BYTES, QUEUED_QUERIES,
+    REPLY_BYTES, WANT_BATCHES,
+};
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::wire::{Message, ProducerRuns, Query, Reply};
-use crate::{Now, Refusal, lies};
+use crate::{ConnId, Now, Refusal, lies};
 
 /// A reply with a producer's own batches crosses its radio, so it is kept short.
 const PUBLISHED_BYTES: usize = 64 << 10;
 
-/// The queries that wait for the disk: whose, its number, and until when.
+/// How many of one connection's queries may wait for the disk at once.
+const COLD_READS: usize = 8;
+
+/// The queries that cannot be answered yet, each with its asker and its number.
 #[derive(Default)]
 pub(crate) struct Responder {
+    /// They wait for the disk, until the time given.
     cold: Vec<(Peer, u64, Query, Now)>,
+    /// They wait for earlier answers to leave. So a long read takes little memory here, and holds up no heartbeat.
+    queued: BTreeMap<ConnId, VecDeque<(Peer, u64, Query)>>,
 }
 
 /// What answers are made of, besides the store.
@@ -37,7 +47,14 @@ impl Responder {
         if !may_ask(asker.role, &query) {
             return Err(Refusal::TooMuch);
         }
-        self.answer(cx, view, asker, number, query, cx.now + COLD_WAIT);
+        let is_bulky = matches!(query, Query::Ranges(_) | Query::Capsules(_) | Query::Batches { .. });
+        let queued = self.queued.entry(asker.conn).or_default();
+        match is_bulky {
+            true if queued.len() < QUEUED_QUERIES => queued.push_back((asker, number, query)),
+            true => cx.send(asker.conn, &Message::Reply { number, reply: Reply::Behind }),
+            false => self.answer(cx, view, asker, number, query, cx.now + COLD_WAIT),
+        }
+        self.on_sent(cx, view, asker.conn);
         Ok(())
     }
 
@@ -45,6 +62,29 @@ impl Responder {
         for (asker, number, query, deadline) in std::mem::take(&mut self.cold) {
             self.answer(cx, view, asker, number, query, deadline);
         }
+        Vec::from_iter(self.queued.keys().copied()).into_iter().for_each(|conn| self.on_sent(cx, view, conn));
+    }
+
+    /// Some of a connection's answers have left.
+    pub fn on_sent(&mut self, cx: &mut Cx, view: View, conn: ConnId) {
+        while self.queued.contains_key(&conn)
+            && self.has_room(cx, conn)
+            && let Some((asker, number, query)) = self.queued.get_mut(&conn).and_then(VecDeque::pop_front)
+        {
+            self.answer(cx, view, asker, number, query, cx.now + COLD_WAIT);
+        }
+        self.queued.retain(|_, queued| !queued.is_empty());
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.queued.remove(&conn);
+    }
+
+    /// Few may wait for the disk at once. What it reads for them is kept only briefly, so many would push out each
+    /// other's bytes, and none would ever be answered.
+    fn has_room(&self, cx: &Cx, conn: ConnId) -> bool {
+        let cold = self.cold.iter().filter(|(asker, .., deadline)| asker.conn == conn && cx.now < *deadline);
+        cx.out.queued_bytes(conn) < BACKLOG_PAUSE_BYTES / 2 && cold.count() < COLD_READS
     }
 
     /// If the bytes are on their way from the disk, it waits for them until the deadline.
@@ -53,6 +93,7 @@ impl Responder {
             Query::Capsules(ids) => view.capsules(cx, &ids),
             Query::Range { batch, index, range } => cx.store.prove(&batch, index, range).map(Reply::Range),
             Query::Published { position, id, end } => view.published(cx, asker.id, position, id, end),
+            Query::Ranges(ranges) => prove_all(cx, ranges, deadline),
             Query::Runs(producers) => Ok(view.runs(cx, producers)),
             Query::Batches { producer, run, positions } => view.batches(cx, producer, &run, positions),
             Query::Due(after) => Ok(view.keys.due_capsules(cx, after)),
@@ -171,6 +212,16 @@ impl View<'_> {
     }
 }
 
+/// All are asked for before any error is given, so that those that are cold are fetched together.
+fn prove_all(cx: &mut Cx, ranges: Vec<(BatchRef, u32, Range<u64>)>, deadline: Now) -> Result<Reply, Error> {
+    let proofs: Vec<_> =
+        ranges.into_iter().map(|(batch, index, range)| cx.store.prove(&batch, index, range)).collect();
+    if cx.now < deadline && proofs.iter().any(|proof| matches!(proof, Err(Error::Cold))) {
+        return Err(Error::Cold);
+    }
+    Ok(Reply::Ranges(proofs.into_iter().map(Result::unwrap_or_default).collect()))
+}
+
 /// Whether a query is within its bounds, and is one that this role may put.
 pub(super) fn may_ask(asker: Role, query: &Query) -> bool {
     let is_legal = |range: &Range<u64>, most| range.start < range.end && range.end - range.start <= most;
@@ -179,8 +230,39 @@ pub(super) fn may_ask(asker: Role, query: &Query) -> bool {
         Query::Published { .. } => true,
         _ if asker == Role::Gateway => false,
         Query::Capsules(ids) => ids.len() <= QUERY_CAPSULES,
+        Query::Ranges(ranges) => {
+            ranges
+                .iter()
+                .all(|(batch, _, range)| batch.first < MAX_POSITION && is_legal(range, QUERY_RANGE_BYTES))
+                && ranges.iter().map(|(.., range)| range.end - range.start).sum::<u64>() <= QUERY_RANGE_BYTES
+        }
         Query::Runs(_) => true,
         Query::Batches { run, positions, .. } => run.end <= MAX_POSITION && is_legal(positions, MAX_POSITION),
         Query::Due(_) | Query::Rewrapped(_) => asker == Role::Analyst,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kit::{ADMIN, ARCHIVES, Kit};
+
+    #[test]
+    fn a_bulky_answer_waits_for_earlier_ones_to_leave_and_a_brief_one_does_not() {
+        let (mut kit, mut responder) = (Kit::new(ARCHIVES[0]), Responder::default());
+        let (follower, keys, conn) = (Follower::default(), Keys::default(), kit.connect(ADMIN));
+        let (view, asker) = (View { follower: &follower, keys: &keys }, kit.cx().conns.peer(conn).unwrap());
+        let answered = |kit: &mut Kit| -> Vec<u64> {
+            let number =
+                |message| if let Message::Reply { number, .. } = message { Some(number) } else { None };
+            kit.sent(conn).into_iter().filter_map(number).collect()
+        };
+        let reply = Reply::Range(vec![0; BACKLOG_PAUSE_BYTES / 2].into());
+        kit.cx().send(conn, &Message::Reply { number: 0, reply });
+        responder.on_query(&mut kit.cx(), view, asker, 1, Query::Ranges(Vec::new())).unwrap();
+        responder.on_query(&mut kit.cx(), view, asker, 2, Query::Runs(Vec::new())).unwrap();
+        assert_eq!(answered(&mut kit), [0, 2]);
+        responder.on_sent(&mut kit.cx(), view, conn);
+        assert_eq!(answered(&mut kit), [1]);
     }
 }

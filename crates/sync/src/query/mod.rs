@@ -22,7 +22,11 @@ use crate::{Action, ConnId, Now, QueryId, Refusal};
 
 /// Our queries that await a reply.
 #[derive(Default)]
-pub(crate) struct Queries(BTreeMap<u64, Open>);
+pub(crate) struct Queries {
+    open: BTreeMap<u64, Open>,
+    /// How many replies each connection has brought in about the last second.
+    replies: BTreeMap<ConnId, usize>,
+}
 
 struct Open {
     conn: ConnId,
@@ -42,11 +46,19 @@ pub(crate) enum Asker {
 
 impl Queries {
     fn on(&self, conn: ConnId) -> usize {
-        self.0.values().filter(|open| open.conn == conn).count()
+        self.open.values().filter(|open| open.conn == conn).count()
+    }
+
+    /// About how long a new query would wait, in thousandths of a second. So each archive is asked as much as it answers.
+    fn wait_on(&self, conn: ConnId) -> usize {
+        self.on(conn) * 1000 / (self.replies.get(&conn).unwrap_or(&0) + 4)
     }
 
     fn passed_on_for(&self, conn: ConnId) -> usize {
-        self.0.values().filter(|open| matches!(open.asker, Asker::Analyst(asker, _) if asker == conn)).count()
+        self.open
+            .values()
+            .filter(|open| matches!(open.asker, Asker::Analyst(asker, _) if asker == conn))
+            .count()
     }
 
     /// The archives to ask about a batch, or about anything, best first.
@@ -61,7 +73,7 @@ impl Queries {
                 let shuffled = prefix(conn.peer.as_bytes()) ^ turn;
                 let rank = (
                     follower.claims().is_last_choice(conn, cx.now),
-                    self.on(id),
+                    self.wait_on(id),
                     conn.rtt.as_millis() / 50,
                     shuffled,
                 );
@@ -84,7 +96,7 @@ impl Queries {
             cx.act(Action::Reply { query, reply: None });
             return query;
         };
-        let number = self.open(cx, conn, Asker::Driver);
+        let number = self.begin(cx, conn, Asker::Driver);
         cx.send(conn, &Message::PassOn { number, archive, query });
         QueryId(number)
     }
@@ -98,14 +110,14 @@ impl Queries {
     }
 
     pub fn put(&mut self, cx: &mut Cx, conn: ConnId, asker: Asker, query: Query) -> QueryId {
-        let number = self.open(cx, conn, asker);
+        let number = self.begin(cx, conn, asker);
         cx.send(conn, &Message::Query { number, query });
         QueryId(number)
     }
 
-    fn open(&mut self, cx: &mut Cx, conn: ConnId, asker: Asker) -> u64 {
+    fn begin(&mut self, cx: &mut Cx, conn: ConnId, asker: Asker) -> u64 {
         let number = cx.next_number();
-        self.0.insert(number, Open { conn, asker, at: cx.now });
+        self.open.insert(number, Open { conn, asker, at: cx.now });
         number
     }
 
@@ -129,7 +141,8 @@ impl Queries {
     }
 
     pub fn on_reply(&mut self, cx: &mut Cx, conn: ConnId, number: u64, reply: Reply) -> Handled {
-        if self.0.get(&number).is_some_and(|open| open.conn == conn) {
+        if self.open.get(&number).is_some_and(|open| open.conn == conn) {
+            *self.replies.entry(conn).or_default() += 1;
             self.end(cx, number, Some(reply).filter(|reply| !matches!(reply, Reply::Unreached)));
         }
         Ok(())
@@ -137,18 +150,20 @@ impl Queries {
 
     pub fn on_closed(&mut self, cx: &mut Cx, conn: ConnId) {
         let failed: Vec<_> =
-            self.0.iter().filter(|(_, open)| open.conn == conn).map(|(&number, _)| number).collect();
+            self.open.iter().filter(|(_, open)| open.conn == conn).map(|(&number, _)| number).collect();
         failed.into_iter().for_each(|number| self.end(cx, number, None));
     }
 
     pub fn expire(&mut self, cx: &mut Cx) {
+        self.replies.values_mut().for_each(|replies| *replies = *replies * 3 / 4);
+        self.replies.retain(|_, replies| *replies > 0);
         let is_late = |open: &Open| {
             let Some(conn) = cx.conns.get(open.conn) else { return true };
             let is_silent = cx.now > open.at.max(conn.heard_at) + QUERY_SILENCE + 3 * conn.rtt;
             is_silent || cx.now > open.at + QUERY_TIMEOUT
         };
         let late: Vec<_> =
-            self.0.iter().filter(|(_, open)| is_late(open)).map(|(&n, open)| (n, open.conn)).collect();
+            self.open.iter().filter(|(_, open)| is_late(open)).map(|(&n, open)| (n, open.conn)).collect();
         for (number, conn) in late {
             cx.shun(conn);
             self.end(cx, number, None);
@@ -156,7 +171,7 @@ impl Queries {
     }
 
     fn end(&mut self, cx: &mut Cx, number: u64, reply: Option<Reply>) {
-        match self.0.remove(&number).map(|open| open.asker) {
+        match self.open.remove(&number).map(|open| open.asker) {
             Some(Asker::Driver) => cx.act(Action::Reply { query: QueryId(number), reply }),
             Some(Asker::Audit(archive)) => cx.tell(News::AuditReply(archive, reply)),
             Some(Asker::Salvage) => cx.tell(News::SalvageReply(reply)),

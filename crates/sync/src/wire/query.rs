@@ -10,7 +10,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use super::{ProducerRuns, Serial, blob, bounded};
-use crate::limits::{QUERY_CAPSULES, REWRAPS_PER_CAPSULE};
+use crate::limits::{QUERY_CAPSULES, QUERY_RANGES, REWRAPS_PER_CAPSULE};
 
 /// A question.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -27,6 +27,8 @@ pub enum Query {
     #[n(5)] Runs(#[n(0)] Vec<MachineId>),
     /// The batches at `positions` on the chain behind a run's tip, without their bodies, from the last backwards.
     #[n(6)] Batches { #[n(0)] producer: MachineId, #[n(1)] run: Run, #[n(2)] positions: Range<u64> },
+    /// What several `Range`s would, and no more bytes in all than one.
+    #[n(7)] Ranges(#[cbor(n(0), decode_with = "bounded::list::<_, _, QUERY_RANGES>")] Vec<(BatchRef, u32, Range<u64>)>),
     /// A page of the capsules that await a rewrap, by id, after this one.
     #[n(10)] Due(#[n(0)] Option<CapsuleId>),
     /// A page of the live rewraps whose old seals are not erased yet, from the changes after this one.
@@ -48,6 +50,8 @@ pub enum Reply {
     #[n(5)] Runs { #[n(0)] runs: Vec<ProducerRuns>, #[n(1)] is_caught_up: bool },
     /// The query was to be passed on, and that brought no answer.
     #[n(6)] Unreached,
+    /// A proof of each range, which is empty if the archive lacks that.
+    #[n(7)] Ranges(#[cbor(n(0), with = "blob::list")] Vec<Bytes>),
     #[n(10)] Due(#[n(0)] Vec<CapsuleId>),
     #[n(11)] Rewrapped { #[cbor(n(0), with = "blob::list")] notes: Vec<Bytes>, #[n(1)] through: Serial },
 }

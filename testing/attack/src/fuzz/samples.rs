@@ -48,6 +48,7 @@ fn rare_messages() -> Vec<Message> {
         Query::Capsules(vec![FORGED.capsule.id()]),
         Query::Range { batch, index: 0, range: 0..1 },
         Query::Published { position: 0, id, end: 1 },
+        Query::Ranges(vec![(batch, 0, 0..1)]),
         Query::Runs(vec![producer]),
         Query::Batches { producer, run, positions: 0..1 },
         Query::Due(None),

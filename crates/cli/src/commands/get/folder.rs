@@ -6,24 +6,23 @@
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::mem;
+use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
-use blindmesh_node::{Browse, Doubt, Doubts, File, Node, Reader, Stat};
-use futures_util::{StreamExt, stream};
+use blindmesh_node::{Browse, Doubt, Doubts, File, Node, ReadError, Reader, Stat, Step};
+use futures_util::{Stream, StreamExt, stream};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{Begun, copy, length, stretches};
+use super::{copy, length, stretches};
 use crate::destination::{Destination, Stamp};
-use crate::local::{Call, Caller, Client, Failure, Output, Receiver, Sender};
+use crate::local::{Call, Caller, Client, Failure, Receiver, Sender};
 use crate::output::{self, BAD, count, paint, printable, say, say_json, size};
 use crate::selection::{Period, Selection};
 
-/// This many files are fetched at once, as far as their first bytes.
-const FILES_AHEAD: usize = 32;
 const PAGE_FILES: usize = 4096;
 
 /// Under `--follow`, the pause after a pass is this long, or as many times longer than the pass took.
@@ -233,19 +232,40 @@ async fn send_page(
     output.message(&Reply::Page(page.collect())).await?;
     output.flush().await?;
     let wanted: Vec<Wanted> = input.message().await?.unwrap_or_default();
-    let mut files = stream::iter(wanted).map(|wanted| begin(reader, wanted, doubts)).buffered(FILES_AHEAD);
-    while let Some((heading, begun)) = output.flush_unless_ready(files.next()).await? {
-        send_file(heading, begun, output).await?;
+    let (mut steps, mut is_open) =
+        (reader.read_many(open_all(reader.clone(), wanted, doubts.clone())), false);
+    while let Some(step) = output.flush_unless_ready(steps.next()).await? {
+        match step {
+            Step::Begin((heading, warnings)) => {
+                if mem::replace(&mut is_open, true) {
+                    output.end(Ok(())).await?;
+                }
+                output.warn(&warnings).await?;
+                output.message(&heading).await?;
+            }
+            Step::More(Ok(bytes)) => output.data(&bytes).await?,
+            Step::More(Err(error)) => {
+                is_open = false;
+                output.end(Err(error.into())).await?;
+            }
+        }
     }
-    Ok(())
+    if is_open { output.end(Ok(())).await } else { Ok(()) }
 }
 
-async fn send_file(heading: Reply, begun: Result<Begun>, output: &mut Output) -> Result<()> {
-    let warnings = begun.as_ref().map(|begun| own_warnings(&begun.file)).unwrap_or_default();
-    output.warn(&warnings).await?;
-    output.message(&heading).await?;
-    let sent = async { begun?.send(output).await }.await;
-    output.end(sent).await
+/// What goes before a file's bytes, and which bytes those are.
+type Planned = ((Reply, String), Result<(File, Vec<Range<u64>>), ReadError>);
+
+fn open_all(reader: Reader, wanted: Vec<Wanted>, doubts: Doubts) -> impl Stream<Item = Planned> {
+    let some = stream::unfold((reader, wanted, doubts), async |(reader, mut wanted, doubts)| {
+        wanted.first()?;
+        let files =
+            reader.open_some(wanted.iter().map(|wanted| &*wanted.name).collect::<Vec<_>>(), &doubts).await;
+        let planned: Vec<_> =
+            wanted.drain(..files.len()).zip(files).map(|(it, file)| plan(&reader, it, file)).collect();
+        Some((stream::iter(planned), (reader, wanted, doubts)))
+    });
+    some.flatten()
 }
 
 /// What the warnings about the whole folder do not say.
@@ -258,10 +278,12 @@ fn own_warnings(file: &File) -> String {
     file.doubts().iter().filter_map(line).collect()
 }
 
-async fn begin(reader: &Reader, Wanted { name, stamp }: Wanted, doubts: &Doubts) -> (Reply, Result<Begun>) {
-    let file = match reader.open_checked(&name, doubts).await {
+fn plan(reader: &Reader, Wanted { name, stamp }: Wanted, file: Result<File, ReadError>) -> Planned {
+    let file = match file {
         Ok(file) => file,
-        Err(error) => return (Reply::File { name, at: 0, stamp: Stamp::default() }, Err(error.into())),
+        Err(error) => {
+            return ((Reply::File { name, at: 0, stamp: Stamp::default() }, String::new()), Err(error));
+        }
     };
     let is_earlier = |old: &Stamp| {
         file.ending_at(old.size).is_some_and(|(id, time_ns)| Stamp::new(id, time_ns, old.size) == *old)
@@ -270,5 +292,5 @@ async fn begin(reader: &Reader, Wanted { name, stamp }: Wanted, doubts: &Doubts)
     let stretches = stretches(reader, &file, at..file.stat().size);
     // With a gap left out it is shorter than the file, and so is fetched again next time.
     let stamp = Stamp { size: at + length(&stretches), ..Stamp::of(file.stat()) };
-    (Reply::File { name, at, stamp }, Begun::start(file, stretches, None).await)
+    ((Reply::File { name, at, stamp }, own_warnings(&file)), Ok((file, stretches)))
 }

@@ -5,12 +5,10 @@ mod folder;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::vec;
 
 use anyhow::{Context as _, Result};
-use blindmesh_node::{Contents, Demand, File, Node, ObjectId, Reader, Target};
+use blindmesh_node::{Demand, File, Node, ObjectId, Reader, Target};
 use blindmesh_roster::Role;
-use bytes::Bytes;
 use indicatif::ProgressBar;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -18,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use self::folder::Mirror;
 use super::{Context, usage};
 use crate::byte_range::ByteRange;
-use crate::local::{Call, Caller, Client, Output, Receiver};
+use crate::local::{Call, Caller, Client, Receiver};
 use crate::output;
 use crate::selection::{Period, Selection};
 use crate::whole_file::WholeFile;
@@ -155,7 +153,14 @@ impl Call for Read {
         output.warn(&file.doubts().to_string()).await?;
         let stretches = stretches(&reader, &file, wanted(&file));
         output.message(&Heading { name: self.target, size: length(&stretches) }).await?;
-        Begun::start(file, stretches, first).await?.send(output).await
+        let later = stretches.into_iter().skip(1).map(|stretch| file.read(stretch));
+        for contents in first.map(Ok).into_iter().chain(later) {
+            let mut contents = contents?;
+            while let Some(bytes) = contents.next().await? {
+                output.data(&bytes).await?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -172,45 +177,4 @@ fn stretches(reader: &Reader, file: &File, wanted: Range<u64>) -> Vec<Range<u64>
 
 fn length(stretches: &[Range<u64>]) -> u64 {
     stretches.iter().map(|stretch| stretch.end - stretch.start).sum()
-}
-
-/// A read whose first bytes have come.
-struct Begun {
-    file: File,
-    first: Option<Bytes>,
-    contents: Option<Contents>,
-    later: vec::IntoIter<Range<u64>>,
-}
-
-impl Begun {
-    /// `contents` is the first stretch, if that has been asked for already.
-    async fn start(file: File, stretches: Vec<Range<u64>>, contents: Option<Contents>) -> Result<Self> {
-        let mut begun = Self { file, first: None, contents, later: stretches.into_iter() };
-        if begun.contents.is_some() {
-            begun.later.next();
-        }
-        begun.first = begun.next().await?;
-        Ok(begun)
-    }
-
-    async fn next(&mut self) -> Result<Option<Bytes>> {
-        loop {
-            if let Some(contents) = &mut self.contents
-                && let Some(bytes) = contents.next().await?
-            {
-                return Ok(Some(bytes));
-            }
-            let Some(stretch) = self.later.next() else { return Ok(None) };
-            self.contents = Some(self.file.read(stretch)?);
-        }
-    }
-
-    async fn send(mut self, output: &mut Output) -> Result<()> {
-        let mut next = self.first.take();
-        while let Some(bytes) = next {
-            output.data(&bytes).await?;
-            next = self.next().await?;
-        }
-        Ok(())
-    }
 }

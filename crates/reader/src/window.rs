@@ -1,0 +1,155 @@
+//! How far ahead a read fetches.
+//!
+//! A fixed window is too small for a fast link that is far away, and on a slow one it queues for minutes. So it follows what
+//! the link delivers in a round trip, with room to find out whether it could deliver more.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+use futures_util::stream::{self, FuturesOrdered};
+use futures_util::{Stream, StreamExt};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// The least for each read, and the most for all together.
+const MIN_BYTES: u64 = 2 << 20;
+const MAX_BYTES: u64 = 48 << 20;
+/// The window is this many round trips' worth.
+const GAIN: f64 = 3.0;
+
+/// A shorter round trip than this says more about the scheduler than about the link.
+const SHORTEST_TRIP: Duration = Duration::from_millis(10);
+/// The rate is the best of late, so that one stall does not close the window. This much of it is left after each round trip.
+const MEMORY: f64 = 0.9;
+/// After this many round trips with nothing delivered, and no read under way, the link may be another.
+const IDLE_TRIPS: u32 = 100;
+
+/// Clones are the same window.
+#[derive(Clone, Default)]
+pub(crate) struct Window(Arc<Mutex<Link>>);
+
+#[derive(Default)]
+struct Link {
+    reads: u64,
+    /// Each archive's quickest answer.
+    quickest: BTreeMap<MachineId, Duration>,
+    /// The average of those, over the archives that are answering.
+    trip: Duration,
+    bytes_per_s: f64,
+    /// What has been delivered since when.
+    sample: Option<(Instant, u64)>,
+}
+
+/// One read's share of the window, for as long as it is kept.
+pub(crate) struct Share(Window);
+
+impl Window {
+    pub fn share(&self) -> Share {
+        let mut link = self.0.lock();
+        if link.reads == 0 && link.sample.is_some_and(|(since, _)| since.elapsed() > link.trip * IDLE_TRIPS) {
+            *link = Link::default();
+        }
+        link.reads += 1;
+        Share(self.clone())
+    }
+
+    pub fn note_answer(&self, archive: MachineId, took: Duration) {
+        let mut link = self.0.lock();
+        let quickest = *link.quickest.entry(archive).and_modify(|it| *it = took.min(*it)).or_insert(took);
+        let trip = if link.trip.is_zero() { quickest } else { (link.trip * 7 + quickest) / 8 };
+        link.trip = trip.max(SHORTEST_TRIP);
+    }
+
+    pub fn note_delivery(&self, bytes: u64) {
+        let (mut link, now) = (self.0.lock(), Instant::now());
+        let trip = link.trip.max(SHORTEST_TRIP);
+        let (since, delivered) = link.sample.get_or_insert((now, 0));
+        *delivered += bytes;
+        let (elapsed, delivered) = (now - *since, *delivered);
+        // Even part of a round trip shows that at least so much comes in one.
+        let rate = delivered as f64 / elapsed.max(trip).as_secs_f64();
+        if elapsed >= trip {
+            (link.sample, link.bytes_per_s) = (Some((now, 0)), link.bytes_per_s * MEMORY);
+        }
+        link.bytes_per_s = link.bytes_per_s.max(rate);
+    }
+}
+
+impl Share {
+    pub fn bytes(&self) -> u64 {
+        let link = self.0.0.lock();
+        let all = (link.bytes_per_s * link.trip.max(SHORTEST_TRIP).as_secs_f64() * GAIN) as u64;
+        (all.min(MAX_BYTES) / link.reads).max(MIN_BYTES)
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.0.0.lock().reads -= 1;
+    }
+}
+
+/// Gives the results of `work` in order. It takes on more while the sizes of those not yet given are below `limit`.
+pub(crate) fn read_ahead<F: Future>(
+    work: impl Stream<Item = (u64, F)>,
+    limit: impl Fn() -> u64,
+) -> impl Stream<Item = F::Output> {
+    let (mut work, mut begun, mut taken) = (Box::pin(work.fuse()), FuturesOrdered::new(), 0);
+    stream::poll_fn(move |context| {
+        let limit = limit();
+        while taken < limit
+            && let Poll::Ready(Some((size, future))) = work.poll_next_unpin(context)
+        {
+            taken += size;
+            begun.push_back(async move { (size, future.await) });
+        }
+        match begun.poll_next_unpin(context) {
+            Poll::Ready(Some((size, result))) => {
+                taken -= size;
+                Poll::Ready(Some(result))
+            }
+            Poll::Ready(None) if work.is_done() => Poll::Ready(None),
+            _ => Poll::Pending,
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// The window after reading for a while over a link of 50 ms.
+    async fn settles_at(bytes_per_s: u64) -> u64 {
+        let (window, trip) = (Window::default(), Duration::from_millis(50));
+        let share = window.share();
+        for _ in 0..40 {
+            let delivered = share.bytes().min(bytes_per_s / 20);
+            sleep(trip).await;
+            window.note_answer(MachineId::from_bytes([1; 32]), trip);
+            window.note_delivery(delivered);
+        }
+        share.bytes()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_window_follows_the_link_between_its_bounds() {
+        assert_eq!(settles_at(32_000).await, MIN_BYTES);
+        assert!((12_000_000..=31_000_000).contains(&settles_at(100_000_000).await));
+        assert_eq!(settles_at(2_000_000_000).await, MAX_BYTES);
+    }
+
+    #[tokio::test]
+    async fn no_more_is_begun_than_the_limit_allows_and_results_keep_their_order() {
+        let begun = std::cell::Cell::new(0);
+        let work =
+            stream::iter(0..100).inspect(|_| begun.set(begun.get() + 1)).map(|n| (10, async move { n }));
+        let mut results = Box::pin(read_ahead(work, || 30));
+        assert_eq!((results.next().await, begun.get()), (Some(0), 3));
+        assert_eq!(results.collect::<Vec<_>>().await, Vec::from_iter(1..100));
+    }
+}
