@@ -35,7 +35,13 @@ impl History {
             history.step()?;
         }
         history.finish()?;
-        Ok(Tally { histories: 1, gatherings: history.record.gatherings, ..history.oracle.tally })
+        let Record { gatherings, wrong_before_a_gap, .. } = history.record;
+        Ok(Tally {
+            histories: 1,
+            gatherings,
+            wrong_before_a_gap: wrong_before_a_gap.get(),
+            ..history.oracle.tally
+        })
     }
 
     fn new(mut record: Record) -> Result<Self> {
@@ -90,6 +96,7 @@ impl History {
             "lost cursors",
         ]);
         record.tell(format_args!("{fault}"));
+        record.was_full |= fault == "a full card";
         match fault {
             "a kill" => gateway.process = None,
             "a power cut" => {

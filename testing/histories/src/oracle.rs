@@ -41,6 +41,8 @@ pub struct Tally {
     pub not_the_last_write: u64,
     /// The same with no warning, because no published batch shows the fork.
     pub behind_an_unseen_fork: u64,
+    /// Parts that were offered before a gap, and were of another history of the file.
+    pub wrong_before_a_gap: u64,
     pub gatherings: u64,
 }
 
@@ -67,6 +69,7 @@ impl Tally {
         self.with_a_conflict += more.with_a_conflict;
         self.not_the_last_write += more.not_the_last_write;
         self.behind_an_unseen_fork += more.behind_an_unseen_fork;
+        self.wrong_before_a_gap += more.wrong_before_a_gap;
         self.gatherings += more.gatherings;
     }
 }
@@ -94,7 +97,7 @@ impl Oracle {
         let Batch { era, first, objects } = &record.batches[index];
         let (id, count) = (BatchId::from_bytes(id_bytes(index)), objects.len() as u32);
         let Object { process, link, .. } = record.objects[objects[0]];
-        let link = (CapsuleId::from_bytes(id_bytes(process as usize)), link);
+        let link = (CapsuleId::from_bytes(id_bytes((process as usize) << 20)), link);
         let described = objects.iter().map(|&index| {
             let Object { label, bytes, .. } = &record.objects[index];
             (ObjectId::from_bytes(id_bytes(index)), bytes.len() as u64, label.clone())
@@ -113,7 +116,8 @@ impl Oracle {
         let versions = record.published().filter(|&index| record.objects[index].label.name == name);
         let last = versions.max_by_key(|&index| record.objects[index].moment).context("it has no version")?;
         let (given, wanted) = (&record.objects[read.latest].whole, &record.objects[last].whole);
-        let is_right = if is_one_life { given == wanted } else { given.starts_with(wanted) };
+        let is_right =
+            if is_one_life && !record.has_rotted { given == wanted } else { given.starts_with(wanted) };
         let is_unseen = !is_right && !read.warns && !is_one_life && is_unseen_fork(read.latest, last, record);
         self.tally.reads += 1;
         self.tally.with_a_gap += u64::from(read.has_gap);
@@ -121,7 +125,7 @@ impl Oracle {
         self.tally.not_the_last_write += u64::from(!is_right && read.warns);
         self.tally.behind_an_unseen_fork += u64::from(is_unseen);
         ensure!(
-            !(is_one_life && read.warns) || record.has_rotted,
+            !(is_one_life && read.warns) || record.has_rotted || record.was_full,
             "false alarm: it warns of a conflict, though one disk wrote all"
         );
         ensure!(
@@ -169,18 +173,26 @@ impl Oracle {
 }
 
 /// Every byte of an answer is what its file had there. Says whether it has a gap.
+///
+/// Marks prove nothing across a gap, so what is before one is a guess. Such a file cannot be read whole.
 fn check_bytes(answer: &Answer, record: &Record) -> Result<bool> {
     let (latest, mut at) = (index_of(&answer.id), 0);
     let whole = &record.objects[latest].whole;
-    for (object, range) in &answer.pieces {
+    let last_gap = answer.pieces.iter().rposition(|(object, _)| object.is_none());
+    for (index, (object, range)) in answer.pieces.iter().enumerate() {
         let range = range.start as usize..range.end as usize;
         let bytes = object.map(|id| &record.objects[index_of(&id)].bytes[range.clone()]);
         let is_true = bytes.is_none_or(|bytes| whole.get(at..at + range.len()) == Some(bytes));
-        ensure!(is_true, "mixed: the file that ends with object {latest} has another's bytes at {at}");
+        let is_guess = !is_true && last_gap.is_some_and(|gap| index < gap);
+        record.wrong_before_a_gap.update(|count| count + u64::from(is_guess));
+        ensure!(
+            is_true || is_guess,
+            "mixed: the file that ends with object {latest} has another's bytes at {at}"
+        );
         at += range.len();
     }
     ensure!(at == whole.len(), "mixed: the file that ends with object {latest} has {at} bytes");
-    Ok(answer.pieces.iter().any(|(object, _)| object.is_none()))
+    Ok(last_gap.is_some())
 }
 
 /// Whether one object is another, or a part that has its bytes among its own.
@@ -203,9 +215,14 @@ fn is_unseen_fork(given: usize, last: usize, record: &Record) -> bool {
         places.min().expect("it is published")
     };
     let ((era, _), (other_era, position)) = (place(given), place(last));
-    let mut rivals =
-        record.batches.iter().filter(|batch| batch.era.id == era).filter_map(|batch| batch.at(position));
-    era == other_era && rivals.all(|index| index == last)
+    let mut rivals = record
+        .batches
+        .iter()
+        .filter(|batch| batch.era.id == other_era)
+        .filter_map(|batch| batch.at(position));
+    let is_parent =
+        |batch: &Batch| batch.era.parent.is_some_and(|it| it.era == other_era && it.end > position);
+    (era == other_era || record.batches.iter().any(is_parent)) && rivals.all(|index| index == last)
 }
 
 #[cfg(test)]

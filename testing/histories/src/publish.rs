@@ -55,9 +55,9 @@ impl Process {
         let Some(frontier) = frontier.filter(|batch| self.eras.is_news(batch.point())) else { return false };
         let last = frontier.end() - 1;
         let ours = self.outbox.cut(last, 0).ok().flatten().filter(|cut| cut.draft.first == last);
-        if ours.is_some_and(|cut| Some(index_of(&cut.draft.items[0].id)) == frontier.at(last)) {
-            self.eras.recognise(frontier.era, frontier.end());
-        } else {
+        let is_in_outbox =
+            ours.is_some_and(|cut| Some(index_of(&cut.draft.items[0].id)) == frontier.at(last));
+        if !(is_in_outbox && self.eras.recognise(frontier.point())) {
             self.eras.succeed(frontier.era, frontier.end(), self.outbox.end(), tag);
         }
         self.eras.release(self.outbox.cursor().position);

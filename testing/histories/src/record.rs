@@ -1,5 +1,7 @@
 //! The truth: all that was ever saved and published, and when.
 
+use std::cell::Cell;
+
 use blindmesh_seal::{Era, Label, ObjectId, Point};
 use fastrand::Rng;
 
@@ -11,8 +13,11 @@ pub struct Record {
     pub batches: Vec<Batch>,
     /// How often held rows were replaced.
     pub gatherings: u64,
+    pub wrong_before_a_gap: Cell<u64>,
     /// Rot can leave a gap in a file that is deleted later, and can make a disk take its own batch for another's.
     pub has_rotted: bool,
+    /// On a full card, rows that were let go can be held again after a restart. Gathering them forks the log.
+    pub was_full: bool,
     /// Counts every write, on any disk. The product never sees it.
     moment: u64,
     is_told: bool,
@@ -42,7 +47,9 @@ impl Record {
             objects: Vec::new(),
             batches: Vec::new(),
             gatherings: 0,
+            wrong_before_a_gap: Cell::new(0),
             has_rotted: false,
+            was_full: false,
             moment: 0,
             is_told,
         }

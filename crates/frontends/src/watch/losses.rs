@@ -16,7 +16,12 @@ const ONE_OUTBOX: u64 = 1 << 31;
 /// before anything more is saved, which would hide it.
 pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<()> {
     let possible = outbox.released.saturating_sub(ONE_OUTBOX)..=outbox.end;
-    let is_ahead = |cursor: &Cursor| cursor.unsent_until.is_some_and(|end| !possible.contains(&end));
+    // Held objects that were gathered meanwhile have given their positions to others.
+    let is_gathered =
+        |cursor: &Cursor, end: u64| end > outbox.held().start && cursor.held_among(&outbox.held()).is_none();
+    let is_ahead = |cursor: &Cursor| {
+        cursor.unsent_until.is_some_and(|end| !possible.contains(&end) || is_gathered(cursor, end))
+    };
     if !planted::active("trust-cursors") && cursors.update_where(is_ahead, Cursor::start_over) > 0 {
         cursors.sync_soon();
     }

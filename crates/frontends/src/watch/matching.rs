@@ -93,8 +93,9 @@ impl Matcher {
         }
         let fits =
             if is_whole { cursor.saved.matches_all(&file)? } else { cursor.saved.matches_end(&file)? };
-        // Something else may have been saved under its name, and a crash or a restore have hidden that.
-        let may_have_been_replaced = self.is_first_scan && stamp.was_written_since(cursor.stamp);
+        // More, or something else, may have been saved under its name, and a crash or a restore have hidden that.
+        let may_have_been_replaced =
+            stamp.len < cursor.stamp.len || self.is_first_scan && stamp.was_written_since(cursor.stamp);
         if fits {
             is_whole.then(|| found.note_compared());
             scan.cursors.update(number, |cursor| {

@@ -70,13 +70,14 @@ impl Eras {
         frontier.is_beyond(self.tip()) && !is_heard && !planted::active("ignore-frontier")
     }
 
-    /// The frontier is a batch of this very disk, which a crash made it forget.
-    pub fn recognise(&mut self, era: Era, end: u64) {
-        if era.id > self.present.1.id || self.tip().is_none() {
-            let start = era.parent.map_or(self.present.0.min(end - 1), |parent| parent.end);
-            self.begin(start, era);
+    /// The frontier has objects of this disk's outbox. Says whether it is this disk's own batch, which a crash made
+    /// it forget. In any other era it may be a copy's, and what that copy had heard says nothing of this one.
+    pub fn recognise(&mut self, frontier: Point) -> bool {
+        let is_own = frontier.era == self.at(frontier.end - 1).id;
+        if is_own {
+            self.note_signed(frontier.end);
         }
-        self.note_signed(end);
+        is_own
     }
 
     /// The frontier is another disk's batch, which ends at `end`. This disk's outbox now ends at `saved_end`.
@@ -171,11 +172,9 @@ mod tests {
     }
 
     #[test]
-    fn an_era_that_was_forgotten_is_taken_up_again() {
-        let (dead, mut wiped) = (published(500, 510, 9), Eras::first(3, 1));
-        visit(&mut wiped, &dead);
-        let mut forgetful = Eras::first(3, 2);
-        forgetful.recognise(wiped.at(3), 4);
-        assert_eq!((forgetful.at(4), forgetful.tip()), (wiped.at(4), wiped.tip()));
+    fn a_batch_is_recognised_only_in_the_era_that_this_disk_would_have_signed_it_in() {
+        let (frontier, mut crashed) = (published(0, 10, 9).tip().unwrap(), Eras::first(0, 9));
+        assert!(crashed.recognise(frontier) && !crashed.is_news(frontier));
+        assert!(!Eras::first(0, 2).recognise(frontier));
     }
 }

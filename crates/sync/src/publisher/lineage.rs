@@ -119,9 +119,8 @@ impl Lineage {
         self.is_weighing = false;
         let (Some(era), Saved { eras, is_cloned, .. }) = (frontier.era(), &mut self.saved) else { return };
         // Adoption may have landed it meanwhile, and then the outbox no longer has it.
-        if is_own || !eras.is_news(Point { era: era.id, end: frontier.end() }) {
-            eras.recognise(era, frontier.end());
-        } else {
+        let point = Point { era: era.id, end: frontier.end() };
+        if eras.is_news(point) && !(is_own && eras.recognise(point)) {
             let missed = era.id.number.saturating_sub(eras.at(outbox.end()).id.number);
             *is_cloned |= eras.succeed(era, frontier.end(), outbox.end(), random_tag(cx));
             let end = OutboxCursor { position: frontier.end(), prev: Some(frontier.id()) };
