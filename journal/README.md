@@ -57,6 +57,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |
 | [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
 | [Pins](pins.md) | Reading with no link, and what a thief gains by it |
+| [Gathering rows](gathering.md) | Hold them at the end of the outbox, and replace them with one rename |
 | [The watched folder](watched-folder.md) | A file is known by its bytes |
 
 ## Knowing that it works
@@ -68,4 +69,5 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |
 | [The simulator](simulation.md) | A seed replays a run; what 100,000 of them found |
+| [Lives of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |

@@ -59,3 +59,24 @@ overlapping parts agree. The reader spliced the two in mid-row. The options:
 | **Walk back from the end, through parts that meet exactly** | Chosen. It changes nothing where parts agree, and needs no new byte. |
 
 The shorter history's rows can then be read only by id, and a name reads as the old life until the new one outgrows it.
+
+## With marks, the promise could go
+
+All of the above is the first release. Its parts had only offsets, so no two may ever have differed at one offset: hence
+the promise, two rewrites of a cursor file for each row, and a stitching rule that still mixed rows of one width. A part
+now carries marks of the bytes before it ([the second format](second-format.md)), and a cursor that is behind costs only
+bytes. So a cursor is one sector, overwritten in place with no fsync. It is synced only where being behind would give a
+wrong answer or cost much: when a name changes hands, after a loss, a deletion or a gathering, and after 64 kB.
+
+One 100 B row on a live link took 55 kB of writes and ten fsyncs. With the outbox's own changes it takes 16 to 25 kB
+(three rows, by `write_bytes`, on a busy machine) and two fsyncs, neither of them the watcher's.
+
+**Marks are keyed by a secret of the gateway's.** The design keyed them by the file's number, which is in the label too.
+A stolen laptop's catalog would then have let a thief guess a file row by row, with no body and no key. The price is that
+a reader can only compare marks. So it cannot check an upgraded file's old parts against the first new one, and warns
+instead if any of those overlap. The gain is that marks compare across files: a wiped gateway that saves the same files
+again causes no conflict.
+
+**Stamps lie.** FAT's times tick every two seconds, and a store through a memory map may move none. Reading everything at
+each scan would drain a battery. A file is compared three seconds after it last changed, when it is finished, and, if it is
+short, at four times that, and so on.

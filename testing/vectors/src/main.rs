@@ -1,6 +1,6 @@
 //! Writes the vectors. Every key comes from a fixed seed, so only new cases should show in the diff.
 
-use std::{error::Error, fs};
+use std::{error::Error, fs, path::Path};
 
 use blindmesh_vectors::{KINDS, THREE_CHUNKS, cases, folder};
 
@@ -10,10 +10,16 @@ fn main() -> Result<(), Box<dyn Error>> {
         let json = serde_json::to_string_pretty(&make().into_cases(judge))?;
         fs::write(folder().join(format!("{kind}.json")), json + "\n")?;
     }
-    // Its logs have random names, so it is made only once.
-    if !folder().join("archive").exists() {
-        let contents = cases::write_archive(&folder().join("archive/data"))?;
-        fs::write(folder().join("archive.json"), serde_json::to_string_pretty(&contents)? + "\n")?;
+    // Their logs have random names, so each is made only once.
+    for (name, write) in [("archive", cases::write_archive as fn(&Path) -> _), ("lives", cases::write_lives)]
+    {
+        if !folder().join(name).exists() {
+            let contents = write(&folder().join(name).join("data"))?;
+            fs::write(
+                folder().join(format!("{name}.json")),
+                serde_json::to_string_pretty(&contents)? + "\n",
+            )?;
+        }
     }
     Ok(())
 }

@@ -55,6 +55,8 @@ def main():
     files = dataset.files()
     folder_names = {str(parent) for name in files for parent in Path(name).parents}
     for name, latest in sorted(files.items()):
+        if rivals := dataset.conflicts(latest):
+            print(name, f"has a conflicting version, from another disk: {rivals[-1].id.hex()}", file=sys.stderr)
         try:
             free_name = f"{name}~{latest.id.hex()[:8]}" if name in folder_names else name
             write_whole(arguments.out, free_name, dataset.contents(latest), written)

@@ -8,6 +8,7 @@ from blake3 import blake3
 from . import labels, objects
 from .batches import Batch, Item
 from .capsules import Capsule
+from .conflicts import History
 from .conventions import Refused, derive
 from .folder import Place
 from .roster import Roster
@@ -65,7 +66,12 @@ class Dataset:
         self._producers = {id for id, machine in self.roster.machines.items() if only in (None, machine.station)}
         if only and not self._producers:
             raise Unreadable(f"no machine is called {only}")
-        self.objects = self._read_objects(self._open_capsules(), *self._read_batches())
+        batches, places = self._read_batches()
+        self.objects = self._read_objects(self._open_capsules(), batches, places)
+        self._histories = {id: History(b for b in batches.values() if b.producer == id) for id in self._producers}
+        self._versions = defaultdict(list)
+        for version in (o for o in self.objects if not o.hidden):
+            self._versions[version.producer, version.label.name].append(version)
         self._parts = defaultdict(list)
         for part in sorted((o for o in self.objects if o.label.part), key=lambda o: o.label.part.offset):
             self._parts[part.producer, part.label.part.file].append(part)
@@ -74,6 +80,17 @@ class Dataset:
         """The latest object under each full name."""
         shown = sorted((o for o in self.objects if not o.hidden), key=self._lateness)
         return {f"{self.roster.machines[o.producer].station}/{o.label.name}": o for o in shown}
+
+    def conflicts(self, latest):
+        """Its producer's other versions of its name that it is not known to have replaced."""
+        prefixes = set()
+        if latest.label.part and _has_marks(latest):
+            prefixes = {(0, 0), (latest.end(), latest.label.part.after)}
+            for part in sorted(self._parts[latest.producer, latest.label.part.file], key=Object.end, reverse=True):
+                if (part.end(), part.label.part.after) in prefixes:
+                    prefixes.add((part.label.part.offset, part.label.part.before))
+        versions = self._versions[latest.producer, latest.label.name]
+        return self._histories[latest.producer].conflicts(latest, versions, prefixes)
 
     def contents(self, latest):
         """Yields, piece by piece, the file whose latest object this is."""

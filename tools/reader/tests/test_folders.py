@@ -42,6 +42,13 @@ class FrozenArchive(unittest.TestCase):
         self.assertIn("gauge-7/rotten.txt was not written", complaints)
         self.assertEqual(code, 3)
 
+    def test_the_last_life_of_a_gateway_wins_and_each_conflict_is_named(self):
+        lives = json.loads((VECTORS / "lives.json").read_text())
+        code, complaints, files = read(lives["phrase"], VECTORS / "lives")
+        self.assertEqual({name: data.decode() for name, data in files.items()}, lives["files"])
+        self.assertEqual([line.split()[0] for line in complaints.splitlines()], lives["conflicts"])
+        self.assertEqual(code, 0)
+
     def test_a_second_folder_fills_a_hole_in_the_roster_of_the_first(self):
         with tempfile.TemporaryDirectory() as holed:
             twice = (VECTORS / "archive/data/files/roster").read_bytes()

@@ -159,7 +159,7 @@ def outcome(run, given):
 
 class FrozenVectors(unittest.TestCase):
     def test_no_file_of_cases_is_left_out(self):
-        self.assertEqual({path.stem for path in VECTORS.glob("*.json")}, {"archive", *RUNNERS})
+        self.assertEqual({path.stem for path in VECTORS.glob("*.json")}, {"archive", "lives", *RUNNERS})
 
     def test_each_case_gives_its_result_or_is_refused_for_its_reason(self):
         for file, run in RUNNERS.items():

@@ -1,6 +1,9 @@
 //! What was written last on a machine wins, whatever its clock said, and two lives are never mixed.
 
 use std::fs;
+use std::io::Write;
+use std::path::Path;
+use std::process::{Command, Stdio};
 
 use blindmesh_lab::harness::copy_folder;
 
@@ -169,7 +172,7 @@ fn clones_are_never_spliced_and_raise_an_alert_once_they_take_turns() -> Result<
     Image::of(station.gateway())?.restore(&twin)?;
     copy_folder(&station.logger, &other)?;
     let lives = [(station.gateway(), &station.logger, "AAAA"), (&*twin, &other, "BBBB")];
-    let file = |folder: &std::path::Path| fs::read_to_string(folder.join("level.csv"));
+    let file = |folder: &Path| fs::read_to_string(folder.join("level.csv"));
 
     for (turn, (gateway, folder, site)) in lives.iter().cycle().take(4).enumerate() {
         watch(gateway, folder, &OFFLINE)?;
@@ -187,6 +190,28 @@ fn clones_are_never_spliced_and_raise_an_alert_once_they_take_turns() -> Result<
     wait_for_alert(station.analyst(), "gateway_cloned")?;
     twin.output(twin.command(["write-off"]))?;
     wait_for_no_alert(station.analyst(), "gateway_cloned")
+}
+
+#[test]
+fn the_frozen_lives_of_a_gateway_read_as_they_always_have() -> Result<()> {
+    let (vectors, out) =
+        (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/vectors/frozen"), tempfile::tempdir()?);
+    let frozen: serde_json::Value =
+        serde_json::from_slice(&fs::read(vectors.join("lives.json"))?).expect("JSON");
+    let mut read = Command::new(BINARY);
+    read.args(["recover", "read", "--from"]).arg(vectors.join("lives")).arg("-o").arg(out.path());
+    let mut read = read.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+    writeln!(read.stdin.take().expect("it is piped"), "{}", frozen["phrase"].as_str().expect("text"))?;
+    let said = String::from_utf8_lossy(&read.wait_with_output()?.stderr).into_owned();
+
+    let files = frozen["files"].as_object().expect("a map");
+    assert_eq!(files_under(out.path()).len(), files.len(), "{said}");
+    for (name, text) in files {
+        assert_eq!(fs::read_to_string(out.path().join(name))?, *text);
+        let has_conflict = frozen["conflicts"].as_array().expect("a list").contains(&name.as_str().into());
+        assert_eq!(said.contains(&format!("{name} has a conflicting")), has_conflict, "{name}: {said}");
+    }
+    Ok(())
 }
 
 #[test]

@@ -3,15 +3,17 @@
 use std::{error::Error, fs, path::Path, sync::Arc};
 
 use blindmesh_roster::{Roster, Tip, Trust};
-use blindmesh_seal::{Batch, Chain, Cipher, Draft, LARGE_OBJECT_BYTES, Label, Part, SealingKey};
+use blindmesh_seal::{
+    Batch, Chain, Cipher, Draft, Encryptor, Era, LARGE_OBJECT_BYTES, Label, Part, Point, SealingKey,
+};
 use blindmesh_store::{Bodies, Disk, FsDisk, LargeWriter, Options, Store};
 use serde_json::{Value, json};
 
 use super::{Mesh, first_version, flipped, rosters::Founded};
 
-type Result<T> = std::result::Result<T, Box<dyn Error>>;
+pub(super) type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
-const FIRST_POSITION: u64 = 1 << 40;
+pub(super) const FIRST_POSITION: u64 = 1 << 40;
 
 /// Fills `data`, and returns the phrase and the files that can be read by name.
 pub fn write_archive(data: &Path) -> Result<Value> {
@@ -73,28 +75,28 @@ impl Mesh {
     }
 }
 
-struct Archive {
+pub(super) struct Archive {
     mesh: Mesh,
     disk: Arc<FsDisk>,
     store: Store,
     chain: Chain,
-    last: Option<Batch>,
+    published: Vec<Batch>,
 }
 
 impl Archive {
-    fn new(mut mesh: Mesh, roster: &Roster, data: &Path) -> Result<Self> {
+    pub(super) fn new(mut mesh: Mesh, roster: &Roster, data: &Path) -> Result<Self> {
         let disk = Arc::new(FsDisk::new(data));
         let store = Store::open(disk.clone(), mesh.id, Options::default())?;
-        Ok(Self { chain: mesh.chain_in(roster), mesh, disk, store, last: None })
+        Ok(Self { chain: mesh.chain_in(roster), mesh, disk, store, published: Vec::new() })
     }
 
     /// Stores the gateway's next batch. Returns it, and its bodies.
-    fn publish(
+    pub(super) fn publish(
         &mut self,
         objects: &[(Label, Vec<u8>)],
         mut cover: Option<&mut Chain>,
     ) -> Result<(Batch, Vec<u8>)> {
-        let first = self.last.as_ref().map_or(FIRST_POSITION, Batch::end);
+        let first = self.published.last().map_or(FIRST_POSITION, Batch::end);
         let (capsule, first_link) = (self.chain.capsule().id(), self.chain.next_link());
         let (mut draft, mut bytes) = (Draft::new(first, capsule, first_link), vec![]);
         for (label, plaintext) in objects {
@@ -106,18 +108,35 @@ impl Archive {
         let batch = first_version::sign(
             &draft,
             &self.mesh.gateway,
-            self.last.as_ref().map(Batch::id),
+            self.published.last().map(Batch::id),
             cover.as_deref_mut(),
         );
         for chain in [Some(&self.chain), cover.as_deref()].into_iter().flatten() {
             self.store.put_capsule(chain.capsule())?;
         }
         self.put(&batch, &bytes)?;
-        self.last = Some(batch.clone());
         Ok((batch, bytes))
     }
 
+    /// Stores a batch of version 2, from position `first` on. Returns where it ends.
+    pub(super) fn publish_in(&mut self, era: Era, first: u64, objects: &[(Label, Vec<u8>)]) -> Result<Point> {
+        let (mut draft, mut bytes) =
+            (Draft { era, ..Draft::new(first, self.chain.capsule().id(), self.chain.next_link()) }, vec![]);
+        for (label, plaintext) in objects {
+            let mut encryptor = Encryptor::new(self.mesh.id, self.mesh.gateway.id(), &mut self.mesh.entropy);
+            encryptor.update(plaintext, &mut bytes);
+            let sealed = encryptor.finish(label, &mut bytes)?;
+            draft.records.push(self.chain.wrap(&sealed.key, &sealed.item.id).1);
+            draft.items.push(sealed.item);
+        }
+        let prev = self.published.iter().find(|batch| batch.end() == first).map(Batch::id);
+        let batch = draft.sign(&self.mesh.gateway, prev, None);
+        self.put(&batch, &bytes)?;
+        Ok(Point { era: era.id, end: batch.end() })
+    }
+
     fn put(&mut self, batch: &Batch, bytes: &[u8]) -> Result<()> {
+        self.published.push(batch.clone());
         if batch.is_large() {
             let mut writer = LargeWriter::create(&*self.disk, "draft")?;
             writer.append(bytes)?;
@@ -130,7 +149,7 @@ impl Archive {
     }
 
     /// Returns the recovery phrase.
-    fn close(mut self, roster: &Roster) -> Result<String> {
+    pub(super) fn close(mut self, roster: &Roster) -> Result<String> {
         self.store.save_file("roster", &roster.to_bytes())?;
         self.store.commit()?;
         Ok(self.mesh.recovery.phrase().to_string())

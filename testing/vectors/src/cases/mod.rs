@@ -5,6 +5,7 @@ mod batches;
 mod first_version;
 mod keys;
 mod labels;
+mod lives;
 mod objects;
 mod packing;
 mod rosters;
@@ -17,6 +18,7 @@ use blindmesh_unseal::{OpeningKey, RecoveryKey};
 use serde_json::Value;
 
 pub use archive::write_archive;
+pub use lives::write_lives;
 pub use objects::three_chunks;
 
 use crate::{Case, Judge, Verdict};

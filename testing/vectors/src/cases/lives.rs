@@ -1,0 +1,88 @@
+//! An archive's folder with the lives of one gateway: upgraded, restored from an image, and wiped.
+
+use std::{fs, path::Path};
+
+use blindmesh_seal::{Era, EraId, Heard, Label, Marks, ObjectId, Part, Point};
+use serde_json::{Value, json};
+
+use super::archive::{Archive, FIRST_POSITION, Result};
+use super::rosters::Founded;
+
+/// Every clock is wrong in the same way: the later the write, the earlier its time.
+fn whole(name: &str, text: &str, life: u64) -> (Label, Vec<u8>) {
+    (Label::new(name, (9 - life) * 1_000_000_000), text.into())
+}
+
+/// `"ab|cd"` is the part `cd`, of a file that begins `abcd`. With `>` it follows parts of version 1.
+fn part(name: &str, file: u64, story: &str) -> (Label, Vec<u8>) {
+    let mark = |text: &str| {
+        u64::from_le_bytes(*ObjectId::of(text.as_bytes()).as_bytes().first_chunk().expect("32 bytes"))
+    };
+    let (before, text) = story.split_once(['|', '>']).expect("a story has a place");
+    let marks = Marks {
+        before: mark(before),
+        after: mark(&[before, text].concat()),
+        follows_unmarked: story.contains('>'),
+    };
+    let part = Some(Part { file, offset: before.len() as u64, marks: Some(marks) });
+    (Label { part, ..Label::new(name, 0) }, text.into())
+}
+
+fn era(number: u32, parent: Option<Point>, heard: Option<(Point, u64)>) -> Era {
+    let heard = heard.map(|(frontier, at)| Heard { frontier, at });
+    Era { id: EraId { number, tag: 9 - number }, parent, heard, is_shared: false }
+}
+
+/// Fills `data`, and returns the phrase, what each name reads as, and the names that have a conflict.
+pub fn write_lives(data: &Path) -> Result<Value> {
+    fs::create_dir_all(data)?;
+    let founded = Founded::new();
+    let mut roster = founded.roster();
+    let Founded { mesh, ada, .. } = founded;
+    let gateway = mesh.gateway.id();
+    let mut archive = Archive::new(mesh, &roster, data)?;
+    let unmarked = Label { part: Some(Part { file: 5, offset: 0, marks: None }), ..Label::new("old.csv", 9) };
+    archive.publish(&[(unmarked, b"ab".into()), whole("config", "first release", 0)], None)?;
+
+    let first = era(0, None, None);
+    let upgraded = [
+        part("old.csv", 5, "ab>cd"),
+        part("level.csv", 6, "|h"),
+        part("wrong.csv", 7, "|x"),
+        part("wrong.csv", 7, "x|y"),
+    ];
+    let image = archive.publish_in(first, FIRST_POSITION + 2, &upgraded)?;
+    let died = [
+        part("level.csv", 6, "h|a1"),
+        part("level.csv", 6, "ha1|a2"),
+        whole("config", "first life", 1),
+        whole("guess", "first life", 1),
+    ];
+    let frontier = archive.publish_in(first, image.end, &died)?;
+
+    let restored = era(1, Some(image), Some((frontier, image.end + 2)));
+    let rows = [whole("guess", "restored", 2), part("level.csv", 6, "h|b1"), whole("config", "restored", 2)];
+    let frontier = archive.publish_in(restored, image.end, &rows)?;
+
+    let rows = [
+        part("new.csv", 8, "|a"),
+        part("new.csv", 8, "a|b"),
+        part("new.csv", 8, "a|bc"),
+        part("renamed.csv", 8, "abc|"),
+        whole("config", "wiped", 3),
+    ];
+    archive.publish_in(era(2, None, Some((frontier, 7))), 7, &rows)?;
+    roster.retract(&ada, &[ObjectId::of_file(gateway, 7)])?;
+
+    let files = json!({
+        "gauge-7/config": "wiped",
+        "gauge-7/guess": "restored",
+        "gauge-7/level.csv": "hb1",
+        "gauge-7/new.csv": "abc",
+        "gauge-7/old.csv": "abcd",
+        "gauge-7/renamed.csv": "abc",
+    });
+    Ok(
+        json!({ "phrase": archive.close(&roster)?, "files": files, "conflicts": ["gauge-7/guess", "gauge-7/level.csv"] }),
+    )
+}
