@@ -206,7 +206,8 @@ fn contains(outer: &Object, inner: &Object) -> bool {
 }
 
 /// The one known way for a later write to lose in silence. Two disks signed in one era, neither having heard of the
-/// other, and the one that is ahead never published anything at the other's position.
+/// other, and the one that got further has published nothing at the other's position. So the write passes for an
+/// early one of that disk's.
 fn is_unseen_fork(given: usize, last: usize, record: &Record) -> bool {
     let place = |index| {
         let places = record.batches.iter().filter_map(|batch| {
@@ -214,15 +215,14 @@ fn is_unseen_fork(given: usize, last: usize, record: &Record) -> bool {
         });
         places.min().expect("it is published")
     };
-    let ((era, _), (other_era, position)) = (place(given), place(last));
-    let mut rivals = record
-        .batches
-        .iter()
-        .filter(|batch| batch.era.id == other_era)
-        .filter_map(|batch| batch.at(position));
-    let is_parent =
-        |batch: &Batch| batch.era.parent.is_some_and(|it| it.era == other_era && it.end > position);
-    (era == other_era || record.batches.iter().any(is_parent)) && rivals.all(|index| index == last)
+    let ((given_era, _), (era, position)) = (place(given), place(last));
+    let rivals =
+        record.batches.iter().filter(|batch| batch.era.id == era).filter_map(|batch| batch.at(position));
+    let earlier = record.batches.iter().take_while(|batch| !batch.objects.contains(&last));
+    let mut points =
+        earlier.flat_map(|batch| [batch.era.parent, batch.era.heard.map(|it| it.frontier)]).flatten();
+    let is_passed = given_era == era || points.any(|point| point.era == era && point.end > position);
+    is_passed && rivals.into_iter().all(|index| index == last)
 }
 
 #[cfg(test)]
