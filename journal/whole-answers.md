@@ -33,6 +33,11 @@ apart at no cost in bytes: backlog names the batch before it, and after a loss t
 it could be a later version of *any* older file of that gateway. All of those then exit 3 until `write-off`. That is harsh, and we
 tried to narrow it. What is safe is that a loss cannot affect a file written after it.
 
+Backlog on a gateway that is then wiped or removed is lost too, and at first stopped reads in the same way. A fault test showed what
+that means: one dead card made a station's whole history, and every listing, exit 3 on every laptop. Had the gateway sent in order,
+the same loss would have left no sign, so sending the newest first would have made reads worse. It now warns. A growing file with
+such a gap still exits 3.
+
 `recover read` cannot ask anybody. It writes all that it can, even what may be an old version, and then exits 3.
 
 ## Wrong guesses

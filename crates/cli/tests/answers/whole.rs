@@ -244,6 +244,34 @@ fn a_file_whose_last_part_rotted_unsent_never_reads_short_unasked() -> Result<()
     Ok(())
 }
 
+#[test]
+fn backlog_that_is_on_its_way_or_was_wiped_stops_no_read_of_what_has_arrived() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("old", b"1.21")?;
+    gateway.put_many(
+        &[],
+        (0..100).map(|number| (format!("photo-{number}"), noise_bytes(number, 100_000))),
+        drop,
+    )?;
+    gateway.put("newest", b"1.42")?;
+    gateway.set_flags(["--rate-limit", "20kB"]);
+    gateway.start()?;
+    wait_until("the newest", || Ok(analyst.get("gateway-0/newest").is_ok()))?;
+    gateway.kill();
+    let (text, warning) = answer(analyst, &["get", "gateway-0/old"])?;
+    assert!(text == "1.21" && warning.contains("still on the way"), "{warning}");
+    assert_eq!(sure(analyst, "gateway-0/newest")?, "1.42");
+
+    gateway.wipe()?;
+    gateway.put_replicated("later", b"1.57")?;
+    let (text, warning) = answer(analyst, &["get", "gateway-0/old"])?;
+    assert!(text == "1.21" && warning.contains("wiped"), "{warning}");
+    assert!(answer(analyst, &["ls"])?.1.contains("wiped"));
+    assert_eq!(sure(analyst, "gateway-0/later")?, "1.57");
+    Ok(())
+}
+
 /// The exit code of `recover read`, what it wrote, and what it said.
 fn rescue(mesh: &Fleet, flags: &[&str]) -> Result<(i32, BTreeMap<String, String>, String)> {
     let (phrase, out) = (mesh.root().join("phrase"), tempfile::tempdir()?);

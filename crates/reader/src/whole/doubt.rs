@@ -69,7 +69,9 @@ pub struct Absent {
 pub enum Absence {
     /// Their producer has sent later ones first.
     OnTheirWay,
-    /// They rotted on their producer, or it was removed or wiped, before it could send them.
+    /// The same, and it has since been removed or wiped. Had it sent in order, nothing would have shown that.
+    Abandoned,
+    /// They rotted on their producer before it could send them.
     Lost,
     /// Archives say that their producer has reported them lost. Its log does not show that yet.
     Reported,
@@ -98,7 +100,10 @@ impl Doubt {
                 | Self::Gap(_)
                 | Self::Conflict(_)
                 | Self::LaterSuspect
-                | Self::Absent(Absent { why: Absence::OnTheirWay | Absence::WrittenOff, .. })
+                | Self::Absent(Absent {
+                    why: Absence::OnTheirWay | Absence::Abandoned | Absence::WrittenOff,
+                    ..
+                })
         )
     }
 
@@ -113,7 +118,7 @@ impl Doubt {
             Self::Damaged(_) => "damaged",
             Self::Absent(absent) => match absent.why {
                 Absence::OnTheirWay => "unsent",
-                Absence::Lost | Absence::Reported | Absence::WrittenOff => "lost",
+                Absence::Abandoned | Absence::Lost | Absence::Reported | Absence::WrittenOff => "lost",
                 Absence::Unfetched | Absence::Unstored(_) => "behind",
                 Absence::Sealed => "sealed",
                 Absence::NotInFolder => "damaged",
@@ -303,6 +308,7 @@ impl Display for Absent {
                 "lost, having never left it. Any of its older files may be short, or an old version. \
                  On an analyst, `blindmesh write-off` accepts that.",
             ),
+            Absence::Abandoned => f.write_str("lost: it was removed or wiped before it had sent its backlog."),
             Absence::WrittenOff => f.write_str("lost, and written off."),
             Absence::Unfetched => f.write_str(
                 "missing: this node is behind, and no archive in reach hands that over. See `blindmesh status`.",

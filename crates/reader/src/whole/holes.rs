@@ -28,6 +28,8 @@ pub(crate) struct Hole {
     pub positions: Range<u64>,
     /// Whether its producer went on without them, and so will never send them.
     pub is_loss: bool,
+    /// Whether it is backlog that will never come.
+    is_abandoned: bool,
     /// Where the outbox that its producer has now begins, if that is a later one.
     next_outbox: Option<u64>,
 }
@@ -48,6 +50,7 @@ pub(crate) fn holes_in(runs: &[Run]) -> impl Iterator<Item = Hole> {
         (start < run.start).then(|| Hole {
             positions: start..run.start,
             is_loss: run.base.is_none(),
+            is_abandoned: false,
             next_outbox: None,
         })
     })
@@ -64,13 +67,13 @@ fn holes_of(host: &dyn Host, producer: MachineId) -> Vec<Hole> {
             (host.roster().member(producer).is_none(), present_outbox(host, producer, &runs));
         for hole in &mut holes {
             hole.next_outbox = present.filter(|start| start.abs_diff(hole.positions.end) >= ONE_OUTBOX);
-            hole.is_loss |= is_out || hole.next_outbox.is_some();
+            hole.is_abandoned = is_out || hole.next_outbox.is_some();
         }
     }
     // Until it sends something later, only its report tells of a loss at the end of its log.
     if has_reported && !holes.iter().any(|hole| hole.is_loss) {
         let end = runs.iter().map(|run| run.end).max().unwrap_or(0);
-        holes.push(Hole { positions: end..end + 1, is_loss: true, next_outbox: None });
+        holes.push(Hole { positions: end..end + 1, is_loss: true, is_abandoned: false, next_outbox: None });
     }
     holes
 }
@@ -102,6 +105,7 @@ impl Reader {
         for (producer, holes) in holed {
             let runs = self.runs_of(producer);
             let why = |hole: &Hole| match hole.is_loss {
+                false if hole.is_abandoned => Absence::Abandoned,
                 false => Absence::OnTheirWay,
                 true if written_off.contains(&(producer, hole.positions.start)) => Absence::WrittenOff,
                 true if runs.iter().all(|run| run.end <= hole.positions.start) => Absence::Reported,
