@@ -44,13 +44,13 @@ pub fn looks_packable(block: &[u8]) -> bool {
 
 /// Packs a block, unless that would not shrink it. What this returns has been unpacked and compared.
 pub fn pack_block(block: &[u8], effort: Effort) -> Option<Vec<u8>> {
-    let mut candidates = match effort {
-        Effort::Quick => [(ZSTD, zstd::compress(block, QUICK_LEVEL)), (COLUMNS, None)],
-        Effort::Thorough => {
-            [(ZSTD, zstd::compress(block, zstd::BEST_LEVEL)), (COLUMNS, columns::pack(block))]
-        }
-    }
-    .map(|(method, body)| Some([&[method], &body?[..]].concat()));
+    // Columns come first, and have freed their memory by the time that zstd takes its own.
+    let (columns, level) = match effort {
+        Effort::Quick => (None, QUICK_LEVEL),
+        Effort::Thorough => (columns::pack(block), zstd::BEST_LEVEL),
+    };
+    let mut candidates = [(ZSTD, zstd::compress(block, level)), (COLUMNS, columns)]
+        .map(|(method, body)| Some([&[method], &body?[..]].concat()));
     candidates.sort_by_key(|packed| packed.as_ref().map(Vec::len));
     let saves_enough = |packed: &Vec<u8>| packed.len() + MIN_SAVING_BYTES <= block.len();
     let best = candidates.into_iter().flatten().filter(saves_enough).find(|packed| gives_back(packed, block));

@@ -9,7 +9,6 @@ const WORD_BITS: u32 = 32;
 /// Plain bits go through the state this many at a time, lowest first.
 const PIECE_BITS: u32 = 24;
 
-#[derive(Default)]
 pub(super) struct Encoder {
     shares: Vec<Share>,
 }
@@ -22,6 +21,10 @@ struct Share {
 }
 
 impl Encoder {
+    pub fn with_capacity(shares: usize) -> Self {
+        Self { shares: Vec::with_capacity(shares) }
+    }
+
     pub fn put_symbol(&mut self, odds: &mut Odds, symbol: usize) {
         let (start, len) = odds.share(symbol);
         self.shares.push(Share { start, len: len as u16, bits: TOTAL_BITS as u8 });

@@ -29,10 +29,10 @@ use crate::Result;
 #[derive(Clone, Copy, Debug, Default)]
 struct Cell {
     /// Among the links of the column before.
-    link: usize,
+    link: u16,
     value: i64,
     /// Among the forms of its own column.
-    form: usize,
+    form: u16,
     /// What a form with slack adds to the digits.
     correction: i64,
 }
@@ -40,13 +40,13 @@ struct Cell {
 /// `None` if the text has too few numbers to be worth it.
 pub(crate) fn pack(text: &[u8]) -> Option<Vec<u8>> {
     let (table, cells) = find::table(text)?;
-    let (mut model, mut encoder, mut at) = (Model::new(&table), Encoder::default(), 0);
+    let (mut model, mut encoder, mut at) = (Model::new(&table), Encoder::with_capacity(3 * cells.len()), 0);
     for cell in &cells {
-        model.put_link(&mut encoder, at, cell.link);
-        at = table.columns[at].links[cell.link].to;
+        model.put_link(&mut encoder, at, cell.link.into());
+        at = table.columns[at].links[usize::from(cell.link)].to;
         model.put_value(&mut encoder, at, cell.value);
-        model.put_form(&mut encoder, at, cell.form);
-        encoder.put_signed(table.columns[at].forms[cell.form].slack_bits, cell.correction);
+        model.put_form(&mut encoder, at, cell.form.into());
+        encoder.put_signed(table.columns[at].forms[usize::from(cell.form)].slack_bits, cell.correction);
     }
     Some([table.to_bytes()?, encoder.finish()].concat())
 }

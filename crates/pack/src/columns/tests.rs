@@ -104,13 +104,14 @@ fn size_of(row: impl Fn(i64, i64) -> String) -> usize {
 /// Each level has four bits that cannot be predicted, which makes 250 bytes. zstd needs 1,000 or more.
 #[test]
 fn a_reading_costs_about_the_same_however_it_is_written() {
-    let rows: [fn(i64, i64) -> String; 11] = [
+    let rows: [fn(i64, i64) -> String; 12] = [
         |at, level| format!("2027-01-{:02} {:02}:{:02},{level}\n", at / 1440 + 1, at / 60 % 24, at % 60),
         |at, level| format!("\"{}:{:02} {}/1/27\",\"{level}\"\r\n", at / 60 % 24, at % 60, at / 1440 + 1),
         |at, level| format!("{:02}.01.2027;{at};{},{:02}\n", at / 1440 + 1, level / 100, level % 100),
         |at, level| format!("{at:6}{:10.2}\n", level as f64 / 100.0),
         |at, level| format!("USGS\t{at}\t{}\tA\n", level as f64 / 100.0),
         |at, level| format!("{{\"time\":{},\"level\":{level}}},", 1_800_000_000 + 60 * at),
+        |at, level| format!("[{at},{level}],"),
         |at, level| format!("{at},{:.8}\n", level as f64 / 1200.0),
         |at, level| format!("{at},{}\n", level as f64 / 1200.0),
         |at, level| format!("{at},{}\n", level as f64 * 0.01),

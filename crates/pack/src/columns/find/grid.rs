@@ -32,35 +32,44 @@ struct Grid {
     rounding: Rounding,
 }
 
-/// A column with no links or predictor yet; and for each number, where its padding starts and its cell.
-pub(super) fn fit(text: &[u8], numbers: &[Number]) -> Option<(Column, Vec<(usize, Cell)>)> {
+/// A column with no links or predictor yet. `found` is told each number's cell, and the number with its padding.
+pub(super) fn fit(
+    text: &[u8],
+    numbers: &[Number],
+    mut found: impl FnMut(usize, Number, Cell),
+) -> Option<Column> {
     let sample = sample(numbers);
     let largest = numbers.iter().map(|number| magnitude(number.decimal())).fold(1.0, f64::max);
     let grid = Grid::best(&sample, numbers.len(), largest);
     let styles = Styles::of(text, numbers);
 
-    let (mut cells, mut forms) = (Vec::new(), Vec::new());
+    let value = |number: &Number| grid.value(number.decimal());
+    let mut forms = Vec::with_capacity(numbers.len());
     for number in numbers {
-        let decimal = number.decimal().trimmed();
-        let value = grid.value(decimal);
-        let (form, correction) =
-            grid.form(value, decimal).map(|form| (form, 0)).or_else(|| grid.slack(value, decimal))?;
-        let (start, style) = styles.of_number(text, number);
-        forms.push(Form { style, ..form });
-        cells.push((start, Cell { value, correction, ..Cell::default() }));
+        let (value, decimal) = (value(number), number.decimal().trimmed());
+        let form = grid.form(value, decimal).or_else(|| grid.slack(value, decimal))?;
+        forms.push(Form { style: styles.of_number(text, number), ..form });
     }
-    let (forms, choices) = by_frequency(forms.into_iter());
-    cells.iter_mut().zip(choices).for_each(|((_, cell), choice)| cell.form = choice);
-    let ladder = ladder(cells.iter().map(|(_, cell)| cell.value));
-    Some((Column { forms, divisor: grid.divisor, ladder, ..Column::default() }, cells))
+    let (distinct, choices) = by_frequency(forms.iter().copied());
+    for (nth, number) in numbers.iter().enumerate() {
+        let (value, Form { rounding, slack_bits, style, .. }) = (value(number), forms[nth]);
+        let correction = match slack_bits {
+            0 => 0,
+            _ => number.decimal().trimmed().digits - rounding.apply(value, grid.divisor)?.digits,
+        };
+        found(nth, number.padded_to(style.width), Cell { value, form: choices[nth], correction, link: 0 });
+    }
+    let ladder = ladder(numbers.iter().map(value));
+    Some(Column { forms: distinct, divisor: grid.divisor, ladder, ..Column::default() })
 }
 
 /// Some of the numbers that are not zero, which fits any steps. They are taken at uneven distances, or
 /// they might all be of one time of day.
 fn sample(numbers: &[Number]) -> Vec<Decimal> {
-    let all: Vec<Decimal> = numbers.iter().map(Number::decimal).filter(|number| number.digits != 0).collect();
+    let all: Vec<&Number> = numbers.iter().filter(|number| number.decimal().digits != 0).collect();
     let count = all.len().min(SAMPLE);
-    let pick = |nth: usize| all[nth * all.len() / count + nth * nth / 2 % (all.len() / count)].trimmed();
+    let pick =
+        |nth: usize| all[nth * all.len() / count + nth * nth / 2 % (all.len() / count)].decimal().trimmed();
     (0..count).map(pick).collect()
 }
 
@@ -133,8 +142,8 @@ impl Grid {
         })
     }
 
-    /// A form for a number between two steps, and its correction.
-    fn slack(self, value: i64, number: Decimal) -> Option<(Form, i64)> {
+    /// A form for a number between two steps.
+    fn slack(self, value: i64, number: Decimal) -> Option<Form> {
         let rounding = Rounding { is_single: false, places: number.places, digits: MAX_DIGITS };
         let rounded =
             rounding.apply(value, self.divisor).filter(|rounded| rounded.places == number.places)?;
@@ -143,7 +152,7 @@ impl Grid {
         let step =
             (TENS[usize::from(number.places)] / u128::from(self.divisor)).min(VALUE_BOUND.into()) as u64;
         let slack_bits = bit_length(step.max(2 * correction.unsigned_abs())) as u8;
-        Some((Form { rounding, slack_bits, ..Form::default() }, correction))
+        Some(Form { rounding, slack_bits, ..Form::default() })
     }
 }
 
@@ -226,8 +235,8 @@ impl Styles {
         Self { usual }
     }
 
-    /// Where the number's padding starts, and its style: the usual one, as far as that will do.
-    fn of_number(&self, text: &[u8], number: &Number) -> (usize, Style) {
+    /// A number's style: the usual one, as far as that will do.
+    fn of_number(&self, text: &[u8], number: &Number) -> Style {
         let (span, mut style) = (number.span(), self.usual);
         let needed_places = number.decimal().trimmed().places;
         if needed_places.max(style.min_places) != number.places {
@@ -243,10 +252,7 @@ impl Styles {
             style.sign = Some(text[span.start]).filter(|first| b"+-".contains(first));
         }
         let padding = usize::from(style.width).saturating_sub(span.len());
-        if padding > spaces_before(text, number) {
-            return (span.start, Style { width: 0, ..style });
-        }
-        (span.start - padding, style)
+        if padding > spaces_before(text, number) { Style { width: 0, ..style } } else { style }
     }
 }
 

@@ -15,78 +15,75 @@ use super::Cell;
 use super::header::{Link, Table};
 use scan::Number;
 
-/// Beyond this, a block's cells would take more memory than a gateway can spare.
-const MAX_CELLS: usize = 48 * 1024;
+/// Which cells are a column's.
+type Members = Vec<u16>;
 
 /// A table, and the cells that give the text and then one number more, which the decoder cuts off.
 pub(super) fn table(text: &[u8]) -> Option<(Table, Vec<Cell>)> {
-    let numbers = scan::numbers(text);
+    let mut numbers = scan::numbers(text);
     let count = numbers.iter().map(|number| usize::from(number.column) + 1).max()?;
-    if numbers.len() > MAX_CELLS {
-        return None;
+    let mut members = vec![Members::new(); count];
+    for (at, number) in numbers.iter().enumerate() {
+        members[usize::from(number.column)].push(at as u16);
     }
-    let mut members = vec![Vec::new(); count];
-    numbers.iter().enumerate().for_each(|(at, number)| members[usize::from(number.column)].push(at));
-
-    let mut cells = vec![Cell::default(); numbers.len()];
-    let (mut starts, mut table) = (vec![0; numbers.len()], Table::default());
+    let (mut cells, mut table) = (vec![Cell::default(); numbers.len() + 1], Table::default());
     for members in &members {
-        let own: Vec<Number> = members.iter().map(|&at| numbers[at]).collect();
-        let (column, fitted) = grid::fit(text, &own)?;
-        for (&at, (start, cell)) in members.iter().zip(fitted) {
-            (starts[at], cells[at]) = (start, cell);
-        }
-        table.columns.push(column);
+        let own: Vec<Number> = members.iter().map(|&at| numbers[usize::from(at)]).collect();
+        let column = grid::fit(text, &own, |nth, padded, cell| {
+            let at = usize::from(members[nth]);
+            (numbers[at], cells[at]) = (padded, cell);
+        });
+        table.columns.push(column?);
     }
     regress::fit(&mut table, &members, &cells);
-    link(text, &numbers, &starts, &mut table, &mut cells);
+    link(text, &numbers, &members, &mut table, &mut cells);
     Some((table, cells))
 }
 
-/// Gives each column its links, and each cell its own. `starts` says where each number's padding starts.
-fn link(text: &[u8], numbers: &[Number], starts: &[usize], table: &mut Table, cells: &mut Vec<Cell>) {
-    let mut leaving = vec![Vec::new(); table.columns.len()];
-    let (mut from, mut end) = (0, 0);
-    for (at, (number, &start)) in numbers.iter().zip(starts).enumerate() {
-        let to = usize::from(number.column);
-        leaving[from].push((at, (&text[end..start], to)));
-        (from, end) = (to, number.span().end);
-    }
-    // Any link will do for the end, if it begins with the bytes that are left.
-    let mut usual = leaving[from].iter().rev().map(|&(_, link)| link);
-    let last = usual.find(|(bytes, _)| bytes.starts_with(&text[end..])).unwrap_or((&text[end..], from));
-    leaving[from].push((numbers.len(), last));
-    let like = numbers.iter().rposition(|number| usize::from(number.column) == last.1);
-    cells.push(cells[like.unwrap_or_default()]);
+/// Gives each column its links, and each cell its own. The last cell is made here.
+fn link(text: &[u8], numbers: &[Number], members: &[Members], table: &mut Table, cells: &mut [Cell]) {
+    let end_before = |at: usize| at.checked_sub(1).map_or(0, |before| numbers[before].span().end);
+    let link_to =
+        |at: usize| (&text[end_before(at)..numbers[at].span().start], usize::from(numbers[at].column));
+    // The cells that follow a column's own. The text begins as if it followed the first column.
+    let following = |column: usize| {
+        members[column].iter().map(|&at| usize::from(at) + 1).chain((column == 0).then_some(0))
+    };
 
-    for (column, leaving) in table.columns.iter_mut().zip(leaving) {
-        let (links, choices) = by_frequency(leaving.iter().map(|&(_, link)| link));
+    // Any link will do for the end, if it begins with the bytes that are left.
+    let (end, last_column) = (numbers.len(), usize::from(numbers[numbers.len() - 1].column));
+    let rest = &text[end_before(end)..];
+    let like = following(last_column).rfind(|&at| at < end && link_to(at).0.starts_with(rest));
+    let last = like.map_or((rest, last_column), link_to);
+    cells[end] = cells[members[last.1].last().map_or(0, |&at| at.into())];
+
+    for (number, column) in table.columns.iter_mut().enumerate() {
+        let (links, choices) =
+            by_frequency(following(number).map(|at| if at < end { link_to(at) } else { last }));
         column.links = links.into_iter().map(|(text, to)| Link { text: text.to_vec(), to }).collect();
-        leaving.iter().zip(choices).for_each(|(&(at, _), choice)| cells[at].link = choice);
+        following(number).zip(choices).for_each(|(at, choice)| cells[at].link = choice);
     }
 }
 
 /// The distinct items with the commonest first, and where each item is in that list.
-fn by_frequency<T: Copy + Eq + Hash>(items: impl Iterator<Item = T>) -> (Vec<T>, Vec<usize>) {
-    let (mut distinct, mut numbers) = (Vec::<(T, usize)>::new(), HashMap::new());
+fn by_frequency<T: Copy + Eq + Hash>(items: impl Iterator<Item = T>) -> (Vec<T>, Vec<u16>) {
+    let (mut distinct, mut numbers) = (Vec::<(T, u16)>::new(), HashMap::new());
     let mut last = 0;
-    let mut number = |item| {
+    let number = |item| {
         if distinct.get(last).is_none_or(|&(known, _)| known != item) {
             last = *numbers.entry(item).or_insert(distinct.len());
             distinct.extend((last == distinct.len()).then_some((item, 0)));
         }
         distinct[last].1 += 1;
-        last
+        last as u16
     };
-    let numbered: Vec<usize> = items.map(&mut number).collect();
+    let mut choices: Vec<u16> = items.map(number).collect();
     let mut order: Vec<usize> = (0..distinct.len()).collect();
     order.sort_by_key(|&number| std::cmp::Reverse(distinct[number].1));
     let mut places = vec![0; order.len()];
-    order.iter().enumerate().for_each(|(place, &number)| places[number] = place);
-    (
-        order.iter().map(|&number| distinct[number].0).collect(),
-        numbered.iter().map(|&number| places[number]).collect(),
-    )
+    order.iter().zip(0..).for_each(|(&number, place)| places[number] = place);
+    choices.iter_mut().for_each(|choice| *choice = places[usize::from(*choice)]);
+    (order.iter().map(|&number| distinct[number].0).collect(), choices)
 }
 
 /// The commonest item.

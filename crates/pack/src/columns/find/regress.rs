@@ -2,7 +2,7 @@
 //!
 //! This also discovers the calendar: hours go up when minutes go down, in whatever order they are written.
 
-use super::mode;
+use super::{Members, mode};
 use crate::columns::Cell;
 use crate::columns::header::{MAX_SHIFT, MAX_TERMS, Table};
 use crate::columns::model::bit_length;
@@ -12,15 +12,15 @@ use crate::columns::series::{Inputs, Predictor, Term, VALUE_BOUND};
 const BEFORE: usize = 12;
 const AFTER: usize = 4;
 /// A predictor is fitted to at most this many of a column's cells.
-const MAX_ROWS: usize = 4096;
+const MAX_ROWS: usize = 2048;
 /// About what a term adds to the table.
 const TERM_BITS: f64 = 24.0;
 
 /// Sets each column's predictor. `members` lists each column's cells.
-pub(super) fn fit(table: &mut Table, members: &[Vec<usize>], cells: &[Cell]) {
+pub(super) fn fit(table: &mut Table, members: &[Members], cells: &[Cell]) {
     for (number, column) in table.columns.iter_mut().enumerate() {
         let rows = Rows::of(number, members, cells);
-        let plain = Predictor { start: cells[members[number][0]].value, ..Predictor::default() };
+        let plain = Predictor { start: cells[usize::from(members[number][0])].value, ..Predictor::default() };
         let round = Predictor { period: rows.period().unwrap_or_default(), ..plain.clone() };
         let fitted = [rows.regress(&round, false), rows.regress(&plain, true)];
         let candidates = [Some(plain.clone()), rows.counter(&round)].into_iter().chain(fitted).flatten();
@@ -43,22 +43,24 @@ struct Rows {
 }
 
 impl Rows {
-    fn of(column: usize, members: &[Vec<usize>], cells: &[Cell]) -> Self {
+    fn of(column: usize, members: &[Members], cells: &[Cell]) -> Self {
         let own = &members[column][..members[column].len().min(MAX_ROWS)];
         let near = column.saturating_sub(BEFORE)..members.len().min(column + AFTER + 1);
         let inputs: Vec<usize> = (Inputs::change_of(near.start)..Inputs::change_of(near.end)).collect();
         let (mut state, mut seen) = (Inputs::new(members.len()), vec![0; members.len()]);
-        let mut rows = Self { column, inputs, known: Vec::new(), values: Vec::new(), changes: Vec::new() };
+        let (known, value) =
+            (Vec::with_capacity(own.len() * inputs.len()), |at: u16| cells[usize::from(at)].value);
+        let mut rows = Self { column, inputs, known, values: Vec::new(), changes: Vec::new() };
         for &at in own {
             for other in near.clone() {
                 while let Some(&earlier) = members[other].get(seen[other]).filter(|&&earlier| earlier < at) {
-                    state.record(other, cells[earlier].value - cells[members[other][0]].value);
+                    state.record(other, value(earlier) - value(members[other][0]));
                     seen[other] += 1;
                 }
             }
             rows.known.extend(rows.inputs.iter().map(|&input| state.get(input)));
-            rows.changes.push(cells[at].value - rows.values.last().unwrap_or(&cells[at].value));
-            rows.values.push(cells[at].value);
+            rows.changes.push(value(at) - rows.values.last().unwrap_or(&value(at)));
+            rows.values.push(value(at));
         }
         rows
     }

@@ -11,6 +11,11 @@ use crate::columns::header::MAX_COLUMNS;
 
 /// A column with fewer numbers is cheaper as text.
 const MIN_CELLS: u32 = 6;
+/// These bound the memory that a block takes. Numbers beyond them are left as text.
+const MAX_NUMBERS: usize = 48 * 1024;
+const MAX_KEYS: usize = 4 * MAX_COLUMNS;
+/// A line with more fields than this is a list, whose numbers are all of one kind.
+const MAX_FIELDS: u32 = 500;
 const DELIMITERS: [u8; 4] = [b'\t', b';', b'|', b','];
 
 /// A number as it was written.
@@ -28,6 +33,12 @@ pub(super) struct Number {
 impl Number {
     pub fn span(&self) -> Range<usize> {
         self.start as usize..self.start as usize + usize::from(self.len)
+    }
+
+    /// The same number, with as many of the spaces before it as make up `width`.
+    pub fn padded_to(self, width: u8) -> Self {
+        let len = self.len.max(width);
+        Self { start: self.start - u32::from(len - self.len), len, ..self }
     }
 
     pub fn decimal(&self) -> Decimal {
@@ -48,7 +59,7 @@ struct Key<'a> {
 
 /// The numbers that are worth a column. Columns are numbered in the order in which they appear.
 pub(super) fn numbers(text: &[u8]) -> Vec<Number> {
-    let (mut numbers, mut keys) = (Vec::new(), HashMap::new());
+    let (mut numbers, mut keys) = (Vec::with_capacity(MAX_NUMBERS.min(text.len() / 4)), HashMap::new());
     let (mut start, mut kind) = (0, Kind::default());
     for line in text.split_inclusive(|&byte| byte == b'\n' || byte == b'\r') {
         // A line that the block cuts short is probably like the one before it.
@@ -56,9 +67,9 @@ pub(super) fn numbers(text: &[u8]) -> Vec<Number> {
             kind = Kind::of(line);
         }
         kind.scan(line, &mut |key, mut number| {
-            let next = keys.len();
-            if let Ok(column) = u16::try_from(*keys.entry(key).or_insert(next)) {
-                (number.start, number.column) = (number.start + start, column);
+            if keys.len() < MAX_KEYS && numbers.len() < MAX_NUMBERS {
+                let next = keys.len() as u16;
+                (number.start, number.column) = (number.start + start, *keys.entry(key).or_insert(next));
                 numbers.push(number);
             }
         });
@@ -107,7 +118,9 @@ impl Kind {
             if let Some(name) = name_before(line, at) {
                 key = Key { name, fields: 0, field: 0, nth: 0 };
             } else if self.ends_field(line, at) {
-                (key.field, key.nth) = (key.field + 1, 0);
+                (key.field, key.nth) = (MAX_FIELDS.min(key.field + 1), 0);
+            } else if line[at] == b'[' {
+                (key.field, key.nth) = (0, 0);
             }
             at += 1;
         }
