@@ -3,7 +3,7 @@ use ring::aead::Aad;
 use crate::{
     Cipher, Entropy, Error, Label, LabelCipher, LabelVersion, MAX_OBJECT_BYTES, MachineId, MeshId, ObjectId,
     ObjectKey, OwnedItem,
-    object::{CHUNK_BYTES, chunk_nonce},
+    object::{CHUNK_BYTES, HEADER_BYTES, TAG_BYTES, chunk_nonce},
     secret::{CIPHER_STACK_BYTES, leaving_no_trace},
     small::{self, SmallCipher},
 };
@@ -61,10 +61,12 @@ impl Encryptor {
     pub fn finish(mut self, label: &Label, out: &mut Vec<u8>) -> Result<Sealed, Error> {
         let start = out.len();
         if self.may_be_small && self.chunks == 0 && self.pending.len() <= small::MAX_PAYLOAD_BYTES {
+            out.reserve_exact(HEADER_BYTES + self.pending.len());
             let payload = std::mem::take(&mut self.pending);
             let seal = || SmallCipher::new(&self.key, self.mesh, self.producer).seal(payload, out);
             leaving_no_trace::<CIPHER_STACK_BYTES, _>(seal);
         } else {
+            out.reserve_exact(HEADER_BYTES * usize::from(self.chunks == 0) + self.pending.len() + TAG_BYTES);
             self.seal_chunk(&[], true, out);
         }
         let id = ObjectId::from_bytes(self.hasher.update(&out[start..]).finalize().into());

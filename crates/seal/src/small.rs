@@ -12,8 +12,8 @@ use crate::{MachineId, MeshId, ObjectKey, VERSION};
 
 /// The first two bytes of an object of this suite.
 pub const PREAMBLE: [u8; 2] = [VERSION, 3];
-/// The most payload that it is used for. Above this, 16 bytes are worth less than a faster cipher.
-pub const MAX_PAYLOAD_BYTES: usize = 8 * 1024;
+/// The most payload that it is used for. Above this, hashing it twice costs more than 16 bytes do.
+pub const MAX_PAYLOAD_BYTES: usize = 1024;
 /// The longest object of this suite.
 pub const MAX_SIZE: u64 = (HEADER_BYTES + MAX_PAYLOAD_BYTES) as u64;
 

@@ -9,7 +9,7 @@ from .conventions import Fields, Refused, chacha20, keyed, require
 HEADER_BYTES = 34
 CHUNK_BYTES = 65536
 TAG_BYTES = 16
-MOST_SHORT_BYTES = HEADER_BYTES + 8192
+MOST_SHORT_BYTES = HEADER_BYTES + 1024
 
 _CIPHERS = {1: AESGCM, 2: ChaCha20Poly1305}
 _SHORT_SUITE = 3

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use blindmesh_pack::BLOCK_BYTES;
 use blindmesh_seal::{Encryptor, LARGE_OBJECT_BYTES, Label, OsEntropy};
 use blindmesh_store::outbox::{SavedBody, StagedWriter};
 use tokio::task::JoinHandle;
@@ -102,7 +103,9 @@ impl Upload {
             .end_block(&self.node, |payload| self.encryptor.update(payload, &mut self.ciphertext))
             .await;
         if self.ciphertext.len() >= SPILL_BYTES {
-            self.file.append(&self.saver, std::mem::take(&mut self.ciphertext)).await?;
+            // With all its room at once, since a gateway copies and wipes a buffer each time that it grows.
+            let next = Vec::with_capacity(SPILL_BYTES + BLOCK_BYTES);
+            self.file.append(&self.saver, std::mem::replace(&mut self.ciphertext, next)).await?;
         }
         Ok(())
     }
