@@ -42,7 +42,7 @@ impl Radio {
     /// How much may be written now, in whole packets. `None` once the kernel had better be left to it.
     pub fn poll_allowance(&mut self, cx: &mut Context<'_>, stream: &TcpStream) -> Poll<Option<usize>> {
         loop {
-            let Some(progress) = tcp::progress(stream).filter(|_| !self.window.is_crowded_out()) else {
+            let Some(progress) = tcp::progress(stream).filter(|_| !self.window.is_unsuited()) else {
                 return Poll::Ready(None);
             };
             let now = Instant::now();

@@ -1,0 +1,41 @@
+//! A gateway's connection on a real packet link.
+
+use blindmesh_links::{Kind, skip_test};
+
+use crate::net::*;
+
+const ROUND_TRIP: Duration = Duration::from_secs(1);
+const BYTES_PER_S: u64 = 6_000;
+
+#[test]
+fn the_first_flight_fits_a_thin_links_queue_and_the_rest_follows() {
+    let links = match blindmesh_links::Network::start(Kind::Packet, 1) {
+        Ok(links) => links,
+        Err(error) => return skip_test(error),
+    };
+    let [near, far] = [(); 2].map(|()| links.add_node().unwrap());
+    near.set_link(blindmesh_links::Link::new(ROUND_TRIP, Some(8 * BYTES_PER_S)));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let listener = far.enter(|| runtime.block_on(async { listen(far.address()) })).unwrap().unwrap();
+    let [ours, theirs] = [1, 2].map(|seed| MachineKey::from_seed([seed; 32]));
+    let gateway = Network::new(&ours, Role::Gateway, &NetOptions::default()).unwrap();
+    let archive = Network::new(&theirs, Role::Archive, &NetOptions::default()).unwrap();
+    let upload: Vec<u8> = (0..6_000u32).flat_map(u32::to_le_bytes).collect();
+
+    let send = async {
+        let (mut link, _) = gateway.connect(theirs.id(), &far.address().to_string(), || {}).await.unwrap();
+        link.queue(&upload).unwrap();
+        link.flush().await.unwrap();
+        link
+    };
+    let receive = async {
+        let (mut link, _) = archive.answer(listener.accept().await.unwrap().0).await.unwrap();
+        // The link holds one round trip's worth, and its queue another. Nothing can have been acknowledged yet.
+        assert!(gateway.meter.sent() < 2 * BYTES_PER_S, "{:?}", gateway.meter);
+        while link.inbox.len() < upload.len() {
+            link.progress(true).await.unwrap();
+        }
+        assert!(link.inbox == upload);
+    };
+    near.enter(|| runtime.block_on(async { drop(tokio::join!(send, receive)) })).unwrap();
+}
