@@ -11,7 +11,7 @@ pub enum Refusal {
     Oversized,
     #[error("a frame that does not decode")]
     Malformed,
-    #[error("an unknown protocol version")]
+    #[error("a machine that speaks another version of the protocol: upgrade the older one")]
     Version,
     #[error("a machine of another mesh")]
     OtherMesh,

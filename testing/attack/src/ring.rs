@@ -153,11 +153,16 @@ impl Ring {
 
     /// Connects to a machine with a stolen key, and says `Hello`.
     pub fn break_in(&mut self, stolen: Who, victim: Who) -> Line {
+        self.break_in_speaking(wire::VERSION, stolen, victim)
+    }
+
+    /// The same, in any version of the protocol.
+    pub fn break_in_speaking(&mut self, version: u32, stolen: Who, victim: Who) -> Line {
         let now = self.now;
         let line = (victim, self.engine(victim).opened(now, CAST.signers[stolen].id(), None));
         self.ends.insert(line, FarEnd::Thief(Vec::new()));
         let (mesh, heads) = (CAST.roster.mesh(), self.roster.heads().clone());
-        self.say(line, &Message::Hello { version: wire::VERSION, mesh, heads });
+        self.say(line, &Message::Hello { version, mesh, heads });
         line
     }
 

@@ -56,6 +56,9 @@ faults! {
     NotReplicating = 10, "not_replicating",
         "archives answer, but one after another fails to replicate this machine's objects",
         "Run `blindmesh status` on an archive. Three must be live, have room, and reach each other.";
+    OtherVersion = 52, "other_version",
+        "members speak another version of the protocol, so nothing is exchanged with them",
+        "Upgrade the older side. Whatever it has saved is kept, and is sent afterwards.";
     TooFewArchives = 11, "too_few_archives",
         "objects are waiting, and the mesh has fewer than three archives",
         "Admit more: blindmesh admit --help";

@@ -8,6 +8,7 @@ use blindmesh_store::Shelf;
 use super::roster_alerts::roster_alerts;
 use crate::limits::COPIES;
 use crate::status::{ArchiveStatus, State, Status};
+use crate::wire::VERSION;
 use crate::{Alert, Embargo, Engine, Fault, Keep};
 
 /// How many names an alert spells out.
@@ -29,6 +30,7 @@ impl Engine {
             (Fault::AuditFailed, audit_failed(&status.archives)),
             (Fault::OneSite, self.one_site(&status.archives)),
             (Fault::ForkRefused, self.fork_refused()),
+            (Fault::OtherVersion, self.other_version()),
             (Fault::Damaged, self.damaged()),
             (Fault::OverAllowance, self.over_allowance()),
             (Fault::SuspectCap, self.suspect_cap()),
@@ -79,6 +81,13 @@ impl Engine {
         let sites: Vec<_> = live.map(|archive| self.roster.machine(archive.id)?.site.as_deref()).collect();
         let site = sites.first()?.filter(|_| sites.len() >= COPIES)?;
         sites.iter().all(|other| *other == Some(site)).then(|| format!("{}: {site}", Fault::OneSite.cause()))
+    }
+
+    fn other_version(&self) -> Option<String> {
+        let others = self.membership.other_versions().iter();
+        let named = others
+            .filter_map(|(&id, version)| Some(format!("{} has {version}", self.roster.member(id)?.name)));
+        Some(format!("{}: this machine has {VERSION}, and {}", Fault::OtherVersion.cause(), list(named)?))
     }
 
     fn fork_refused(&self) -> Option<String> {

@@ -14,6 +14,8 @@ mod storage;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Heads, MachineId, MeshId, RecordId};
 use bytes::Bytes;
@@ -53,6 +55,8 @@ pub(crate) struct Membership {
     storage: Storage,
     embargo: Option<Embargo>,
     was_full: bool,
+    /// The members whose last `Hello` was of another version, and that version.
+    other_versions: BTreeMap<MachineId, u32>,
 }
 
 impl Membership {
@@ -87,6 +91,10 @@ impl Membership {
         self.storage.is_stored(roster)
     }
 
+    pub fn other_versions(&self) -> &BTreeMap<MachineId, u32> {
+        &self.other_versions
+    }
+
     pub fn on_hello(
         &mut self,
         cx: &mut Cx,
@@ -95,9 +103,12 @@ impl Membership {
         mesh: MeshId,
         heads: Heads,
     ) -> Handled {
+        let member = cx.conns.peer(conn).map(|peer| peer.id);
         if version != wire::VERSION {
+            self.other_versions.extend(member.map(|id| (id, version)));
             return Err(Refusal::Version);
         }
+        self.other_versions.retain(|&id, _| Some(id) != member);
         if mesh != cx.roster.mesh() {
             return Err(Refusal::OtherMesh);
         }

@@ -1,6 +1,7 @@
 //! Frames: a three-byte big-endian length, a kind byte, and a payload.
 //!
 //! Bodies and batches travel bare, so that they are never copied to be decoded. All else is CBOR.
+//! docs/PROTOCOL.md is the specification.
 
 mod batch;
 pub(crate) mod blob;
@@ -21,7 +22,7 @@ use crate::Refusal;
 use crate::limits::FRAME_BYTES;
 
 /// The version of the protocol, stated in every `Hello`.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 const LENGTH_BYTES: usize = 3;
 const KIND_MESSAGE: u8 = 0x00;
@@ -133,5 +134,32 @@ mod tests {
         for frame in [&[][..], &[0x01], &[0x14], &[0x40], &[0x00, 0xff]] {
             assert!(Frame::decode(Bytes::copy_from_slice(frame)).is_err(), "{frame:?}");
         }
+    }
+
+    #[test]
+    fn the_specification_has_every_message_under_its_number() {
+        let specification = include_str!("../../../../docs/PROTOCOL.md");
+        assert!(specification.contains(&format!("This is version {VERSION} ")));
+        let sources = [
+            (include_str!("message.rs"), "Message"),
+            (include_str!("query.rs"), "Query"),
+            (include_str!("notes.rs"), "NoteMessage"),
+        ];
+        let variants = sources.into_iter().flat_map(|(source, name)| {
+            let lines = source.split_once(&format!("pub enum {name} {{")).unwrap().1.lines();
+            lines
+                .take_while(|line| *line != "}")
+                .filter_map(|line| line.strip_prefix("    #[n(")?.split_once(")] "))
+        });
+        let mut in_code: Vec<_> = variants
+            .map(|(number, rest)| (number, rest.split(|c: char| !c.is_alphabetic()).next().unwrap()))
+            .collect();
+        let rows = specification
+            .lines()
+            .filter_map(|line| line.strip_prefix("| ")?.split_once("` |")?.0.split_once(" | `"));
+        let mut in_tables: Vec<_> = rows.filter(|(number, _)| number.parse::<u8>().is_ok()).collect();
+        in_code.sort();
+        in_tables.sort();
+        assert_eq!(in_code, in_tables);
     }
 }

@@ -3,7 +3,7 @@
 use blindmesh_roster::{Deed, Error, Record};
 use blindmesh_seal::ObjectId;
 use blindmesh_sync::limits::OUTSIDER_CONNS;
-use blindmesh_sync::wire::{Lane, Message};
+use blindmesh_sync::wire::{Lane, Message, VERSION};
 use bytes::Bytes;
 
 use crate::*;
@@ -23,6 +23,19 @@ fn strangers_are_few_are_told_nothing_and_store_nothing() {
     });
     assert!(ring.lines().len() <= honest + 2 + ARCHIVES.len() * OUTSIDER_CONNS);
     assert_eq!(runs(&mut ring, ARCHIVES[0], STRANGER), []);
+}
+
+#[test]
+fn another_version_raises_an_alert_only_if_a_member_speaks_it_and_until_it_is_upgraded() {
+    let mut ring = archives();
+    let mut is_raised_after = |version, who| {
+        ring.break_in_speaking(version, who, ARCHIVES[0]);
+        let now = ring.now;
+        ring.engine(ARCHIVES[0]).status(now).alerts.iter().any(|alert| alert.code == "other_version")
+    };
+    assert!(!is_raised_after(1, STRANGER));
+    assert!(is_raised_after(1, GATEWAY));
+    assert!(!is_raised_after(VERSION, GATEWAY));
 }
 
 /// Checking the signatures of a whole lot would stop the engine for seconds.
