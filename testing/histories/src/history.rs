@@ -35,13 +35,8 @@ impl History {
             history.step()?;
         }
         history.finish()?;
-        let Record { gatherings, wrong_before_a_gap, .. } = history.record;
-        Ok(Tally {
-            histories: 1,
-            gatherings,
-            wrong_before_a_gap: wrong_before_a_gap.get(),
-            ..history.oracle.tally
-        })
+        let Record { gatherings, .. } = history.record;
+        Ok(Tally { histories: 1, gatherings, ..history.oracle.tally })
     }
 
     fn new(mut record: Record) -> Result<Self> {

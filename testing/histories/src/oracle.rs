@@ -39,10 +39,6 @@ pub struct Tally {
     pub with_a_conflict: u64,
     /// Reads that gave another write than the last, and warned.
     pub not_the_last_write: u64,
-    /// The same with no warning, because no published batch shows the fork.
-    pub behind_an_unseen_fork: u64,
-    /// Parts that were offered before a gap, and were of another history of the file.
-    pub wrong_before_a_gap: u64,
     pub gatherings: u64,
 }
 
@@ -68,8 +64,6 @@ impl Tally {
         self.with_a_gap += more.with_a_gap;
         self.with_a_conflict += more.with_a_conflict;
         self.not_the_last_write += more.not_the_last_write;
-        self.behind_an_unseen_fork += more.behind_an_unseen_fork;
-        self.wrong_before_a_gap += more.wrong_before_a_gap;
         self.gatherings += more.gatherings;
     }
 }
@@ -118,20 +112,19 @@ impl Oracle {
         let (given, wanted) = (&record.objects[read.latest].whole, &record.objects[last].whole);
         let is_right =
             if is_one_life && !record.has_rotted { given == wanted } else { given.starts_with(wanted) };
-        let is_unseen = !is_right && !read.warns && !is_one_life && is_unseen_fork(read.latest, last, record);
         self.tally.reads += 1;
         self.tally.with_a_gap += u64::from(read.has_gap);
         self.tally.with_a_conflict += u64::from(read.warns);
         self.tally.not_the_last_write += u64::from(!is_right && read.warns);
-        self.tally.behind_an_unseen_fork += u64::from(is_unseen);
         ensure!(
             !(is_one_life && read.warns) || record.has_rotted || record.was_full,
             "false alarm: it warns of a conflict, though one disk wrote all"
         );
         ensure!(
-            is_right || read.warns || is_unseen,
-            "stale: it reads as object {}, and not {last}",
-            read.latest
+            is_right || read.warns,
+            "stale: it reads as object {}, and not {last}{}",
+            read.latest,
+            if is_unseen_fork(read.latest, last, record) { ", behind an unseen fork" } else { "" }
         );
         Ok(())
     }
@@ -173,8 +166,6 @@ impl Oracle {
 }
 
 /// Every byte of an answer is what its file had there. Says whether it has a gap.
-///
-/// Marks prove nothing across a gap, so what is before one is a guess. Such a file cannot be read whole.
 fn check_bytes(answer: &Answer, record: &Record) -> Result<bool> {
     let (latest, mut at) = (index_of(&answer.id), 0);
     let whole = &record.objects[latest].whole;
@@ -183,12 +174,8 @@ fn check_bytes(answer: &Answer, record: &Record) -> Result<bool> {
         let range = range.start as usize..range.end as usize;
         let bytes = object.map(|id| &record.objects[index_of(&id)].bytes[range.clone()]);
         let is_true = bytes.is_none_or(|bytes| whole.get(at..at + range.len()) == Some(bytes));
-        let is_guess = !is_true && last_gap.is_some_and(|gap| index < gap);
-        record.wrong_before_a_gap.update(|count| count + u64::from(is_guess));
-        ensure!(
-            is_true || is_guess,
-            "mixed: the file that ends with object {latest} has another's bytes at {at}"
-        );
+        let place = if last_gap.is_some_and(|gap| index < gap) { ", before a gap" } else { "" };
+        ensure!(is_true, "mixed: the file that ends with object {latest} has another's bytes at {at}{place}");
         at += range.len();
     }
     ensure!(at == whole.len(), "mixed: the file that ends with object {latest} has {at} bytes");
@@ -207,7 +194,7 @@ fn contains(outer: &Object, inner: &Object) -> bool {
 
 /// The one known way for a later write to lose in silence. Two disks signed in one era, neither having heard of the
 /// other, and the one that got further has published nothing at the other's position. So the write passes for an
-/// early one of that disk's.
+/// early one of that disk's. This only names the failure: it does not excuse it.
 fn is_unseen_fork(given: usize, last: usize, record: &Record) -> bool {
     let place = |index| {
         let places = record.batches.iter().filter_map(|batch| {

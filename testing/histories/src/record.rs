@@ -1,7 +1,5 @@
 //! The truth: all that was ever saved and published, and when.
 
-use std::cell::Cell;
-
 use blindmesh_seal::{Era, Label, ObjectId, Point};
 use fastrand::Rng;
 
@@ -13,7 +11,6 @@ pub struct Record {
     pub batches: Vec<Batch>,
     /// How often held rows were replaced.
     pub gatherings: u64,
-    pub wrong_before_a_gap: Cell<u64>,
     /// Rot can leave a gap in a file that is deleted later, and can make a disk take its own batch for another's.
     pub has_rotted: bool,
     /// On a full card, rows that were let go can be held again after a restart. Gathering them forks the log.
@@ -47,7 +44,6 @@ impl Record {
             objects: Vec::new(),
             batches: Vec::new(),
             gatherings: 0,
-            wrong_before_a_gap: Cell::new(0),
             has_rotted: false,
             was_full: false,
             moment: 0,
