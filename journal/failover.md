@@ -42,3 +42,37 @@ do that at most twice in a row, since everyone may be behind.
   sends it again to an archive that cannot get it.
 
 These deadlines were still wrong when every archive is slow at once: see [overload](overload.md).
+
+## On packet links
+
+**The dials choked the radio.** With no round trip known, a gateway began a dial every second until a handshake was done,
+and the kernel repeats each SYN every second. A trace of a 9,600 bit/s link showed nine dials before the first was through.
+Now the first host that answers calls the others off. With that and the changes below, `bad-links.toml` went from 2.67 times its floor
+to 1.34, and its worst gateway from 4.6 to 1.8 (one run each, the second on a busy machine).
+
+**One debt, not five timers.** The watch had a deadline each for the roster, withheld records, receipts and a crawl, and none
+for a reply. It now times whatever the archive owes first, and silence.
+
+**Then we tried to make a failover cheaper, and mostly could not.** [`slow-failover.toml`](../experiments/warm-standby/README.md)
+has 80 gateways at 120 kbit/s, 1.4 s and 2.5% loss, and loses four of ten archives. *Late* is the mean, over gateways, of the last wait
+less its floor: first for those whose link stays up, then for those whose link drops too. Two runs each, ten side by side on 8 cores.
+
+| | Late, s | Late, with an outage | p99 over floor | Link bytes |
+|---|---|---|---|---|
+| **Word every two round trips, and a rival soon after one is missed** | 8.6, 6.6 | 10.8, 12.4 | 1.39, 1.50 | 1.248, 1.245 |
+| Every three, and the old slack | 9.8, 10.4 | 11.6, 11.2 | 1.37, 1.28 | 1.265, 1.268 |
+| The first, but an upload that moves is no sign of life | 9.5, 6.7 | 11.3, 11.4 | 1.31, 1.30 | 1.274, 1.257 |
+| The first, in steps of 4 KiB and not 16 | 9.3, 7.8 | 11.0, 12.8 | 1.29, 1.42 | 1.258, 1.249 |
+| The first, with a warm standby: a second connection, knocked at on doubt | 7.4, 8.7 | 12.6, 12.5 | 1.39, 1.40 | 1.257, 1.272 |
+| The first, before the sender had [a window of its own](transport.md) | 13.7, 11.8 | 17.1, 16.8 | 1.46, 1.45 | 1.307, 1.293 |
+
+The p99 is a handful of gateways, and says little; by it our choice looks the worst. We chose by bytes and by the mean.
+The warm standby gains nothing that can be told from noise, and costs a handshake in every drain, so it lost. A model had
+promised more, but it knew when an archive had failed. On a lossy link a gateway does not, and the handshake that the standby
+saves is also the time in which a false doubt ends by itself.
+
+**Wrong guess.** We took the timers for the bottleneck, and shortening them first made `rough-storm.toml` worse (1.40 to 1.6,
+one run each). The logs showed gateways leaving healthy archives. But the last row shows where the time was: TCP overran the queue at
+every new connection, and delivered nothing in order for seconds.
+
+**Left.** A failed archive still costs about five round trips, not one or two: two to notice, two to dial, one to check in.

@@ -63,5 +63,5 @@ whoever brings the rest resumes it: the gateway, the relay, or the heir's own fe
   out. A claim can be wrong, and the two archives would then have asked and refused for ever.
 
 **Left as it is.** If the heir has fetched the object by itself, a relay that resumes it finds no spool, and
-the two archives reconnect. That happened twice in the overloaded run. The heir is chosen without regard to
-sites, so a lost site may take both.
+the two archives reconnect. That happened twice in the overloaded run. The heir, which is now called the standby,
+was at first chosen without regard to sites. Both ends now prefer one at another site.
