@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use blindmesh_roster::Role;
+use blindmesh_store::Mark;
 
 use super::Side;
 use crate::follower::CatchUp;
@@ -24,6 +25,8 @@ struct Goal {
     /// A gateway needs a summary from after this point of the engine's counter.
     summary_after: Option<u64>,
     catch_up: CatchUp,
+    /// An archive has caught up only once what it fetched is on its disk.
+    fetched_through: Option<Mark>,
 }
 
 impl Engine {
@@ -33,7 +36,13 @@ impl Engine {
         }
         let saved_end = sync.and(self.side.publisher()).map_or(Some(0), |it| it.saved_end());
         let catch_up = self.follower.begin_catching_up(cx!(self));
-        self.goals.open.push_back(Goal { sync, saved_end, summary_after: None, catch_up });
+        self.goals.open.push_back(Goal {
+            sync,
+            saved_end,
+            summary_after: None,
+            catch_up,
+            fetched_through: None,
+        });
     }
 
     pub(super) fn tick_goals(&mut self) {
@@ -56,6 +65,16 @@ impl Engine {
             && self.roster.member(self.me()).is_some()
             && !self.side.with_keys(|it| !it.are_shared(cx!(self)))
             && self.follower.has_fetched(cx!(self), &self.dialler, &mut goal.catch_up)
+            && self.is_durable(goal)
+    }
+
+    fn is_durable(&mut self, goal: &mut Goal) -> bool {
+        let mark = *goal.fetched_through.get_or_insert(self.store.mark());
+        let is_durable = self.role != Role::Archive || mark <= self.store.durable() || !cx!(self).has_room();
+        if !is_durable {
+            cx!(self).commit_now();
+        }
+        is_durable
     }
 
     /// Whether what was saved is replicated and, on a gateway, an archive has since told of the whole set.

@@ -147,6 +147,9 @@ impl Engine {
         self.side.with_publisher(|it| it.on_committed(cx!(self)));
         self.side.with_keys(|it| it.on_committed(cx!(self)));
         self.follower.fetch_soon(cx!(self));
+        if !self.is_caught_up() {
+            self.out.wake_by(self.now);
+        }
     }
 
     pub(super) fn on_warmed(&mut self) {
