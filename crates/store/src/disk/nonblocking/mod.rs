@@ -22,7 +22,7 @@ use handle::{Handle, QueuedFile};
 /// Less than this is left for the next commit to write, which saves waking a thread.
 const WRITE_AT_BYTES: u64 = 256 << 10;
 /// With this much queued the disk has stalled, and it counts as full.
-const MAX_QUEUED_BYTES: u64 = 64 << 20;
+const MAX_QUEUED_BYTES: u64 = 32 << 20;
 
 /// What any change counts for on top of its bytes, so that a flood of empty files is bounded too.
 const CHANGE_BYTES: u64 = 8 << 10;
