@@ -8,8 +8,8 @@ out=$(realpath -m "${1:-$repo/target}")
 binary=$(realpath -m "${2:-${CARGO_TARGET_DIR:-$repo/target}/release/blindmesh}")
 cd "$repo"
 [ $# -ge 2 ] || cargo build --release --locked -p blindmesh
-if [[ $("$binary" --version) == *"TEST BUILD"* && -z ${BLINDMESH_PACKAGE_TEST_BUILD:-} ]]; then
-    echo "$binary was built by 'cargo test', and has bugs planted in it: run 'cargo build --release'" >&2
+if [[ $("$binary" --version) == *"TEST BUILD"* ]]; then
+    echo "$binary is for tests, and has bugs planted in it: run 'cargo build --release'" >&2
     exit 1
 fi
 

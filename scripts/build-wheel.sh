@@ -8,8 +8,8 @@ binary=$(realpath -m "${2:-${CARGO_TARGET_DIR:-$repo/target}/release/blindmesh}"
 cd "$repo"
 [ $# -ge 2 ] || cargo build --release --locked -p blindmesh
 # It may be for another kind of machine, so it is searched and not run.
-if grep -q "TEST BUILD" "$binary" && [ -z "${BLINDMESH_PACKAGE_TEST_BUILD:-}" ]; then
-    echo "$binary was built by 'cargo test', and has bugs planted in it: run 'cargo build --release'" >&2
+if grep -q "TEST BUILD" "$binary"; then
+    echo "$binary is for tests, and has bugs planted in it: run 'cargo build --release'" >&2
     exit 1
 fi
 

@@ -60,8 +60,8 @@ def pack(args):
         is_test = built["target"]["kind"] == ["test"]
         copy = args.dir / ("tests" if is_test else "") / built["target"]["name"]
         subprocess.run(["strip", "--strip-debug", "-o", copy, built["executable"]], check=True)
-        if copy == args.dir / "blindmesh":
-            expected["blindmesh"] = built["executable"]
+        if copy.parent == args.dir and copy.name in ("blindmesh", "blindmesh-planted"):
+            expected[copy.name] = built["executable"]
     (args.dir / EXPECTED_PATHS).write_text(json.dumps(expected))
     shutil.copy(__file__, args.dir)
     print(f"Packed {len(list_tests(args.dir, ''))} tests in {args.dir}")

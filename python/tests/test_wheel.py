@@ -28,8 +28,7 @@ def run(*command, **options):
 
 def install(folder):
     """Returns the program that came with the wheel."""
-    environment = {**os.environ, "BLINDMESH_PACKAGE_TEST_BUILD": "1"}
-    wheel = run(REPOSITORY / "scripts/build-wheel.sh", folder, PROGRAM, env=environment).decode().strip()
+    wheel = run(REPOSITORY / "scripts/build-wheel.sh", folder, PROGRAM).decode().strip()
     pip = [sys.executable, "-m", "pip", "--quiet", "--disable-pip-version-check"]
     run(*pip, "install", "--no-index", "--no-deps", "--ignore-installed", "--prefix", folder, wheel)
     os.environ["PYTHONPATH"] = sysconfig.get_path("platlib", vars={"platbase": folder})
@@ -41,7 +40,7 @@ def install(folder):
 def demo(program, temporary):
     """Two of its five archives are dead by the time that it stays."""
     environment = {**os.environ, "TMPDIR": str(temporary)}
-    with subprocess.Popen([program, "demo", "--stay"], stdout=subprocess.PIPE, env=environment) as process:
+    with subprocess.Popen([program, "demo", "--stay"], stdout=subprocess.PIPE) as process:
         try:
             assert any(b"Ctrl-C" in line for line in process.stdout), "the demo ended early"
             yield next(temporary.glob("*/ben")).parent

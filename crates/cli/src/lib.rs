@@ -5,6 +5,7 @@ mod commands;
 mod demo;
 mod destination;
 mod folder;
+#[cfg(feature = "testing")]
 #[doc(hidden)]
 pub mod fuzz;
 mod local;
@@ -29,12 +30,6 @@ use crate::local::Failure;
 use crate::output::{BAD, paint};
 use crate::settings::Settings;
 
-/// `scripts/build-deb.sh` looks for these words.
-const VERSION: &str = match blindmesh_seal::planted::COMPILED_IN {
-    true => concat!(clap::crate_version!(), " (TEST BUILD with planted bugs: never deploy it)"),
-    false => clap::crate_version!(),
-};
-
 const EXIT_FAILED: u8 = 1;
 const EXIT_UNHEALTHY: u8 = 3;
 
@@ -42,7 +37,7 @@ const EXIT_UNHEALTHY: u8 = 3;
 #[derive(Parser)]
 #[command(
     name = "blindmesh",
-    version = VERSION,
+    version,
     max_term_width = 110,
     after_help = "New here? Try `blindmesh demo`.\nExit codes: 0 done, 1 failed, 2 bad usage, 3 unhealthy, or the answer is not whole."
 )]

@@ -20,16 +20,16 @@ fn shell(folder: &Path, script: &str) -> String {
     succeed(Command::new("bash").args(["-e", "-c", script]).current_dir(folder))
 }
 
-fn build_deb(folder: &Path) -> Command {
+fn build_deb(folder: &Path, binary: &str) -> Command {
     let mut command = Command::new(format!("{REPOSITORY}/scripts/build-deb.sh"));
-    command.arg(folder).arg(BINARY);
+    command.arg(folder).arg(binary);
     command
 }
 
 #[test]
 fn a_build_with_planted_bugs_is_not_packaged() {
     let temp = tempfile::tempdir().unwrap();
-    let refused = build_deb(temp.path()).output().unwrap();
+    let refused = build_deb(temp.path(), env!("CARGO_BIN_EXE_blindmesh-planted")).output().unwrap();
     assert!(String::from_utf8_lossy(&refused.stderr).contains("bugs planted"), "{refused:?}");
     assert_eq!((refused.status.code(), fs::read_dir(&temp).unwrap().count()), (Some(1), 0));
 }
@@ -38,7 +38,7 @@ fn a_build_with_planted_bugs_is_not_packaged() {
 fn it_has_a_working_program_a_hardened_unit_completions_and_man_pages() {
     let temp = tempfile::tempdir().unwrap();
     let root = temp.path();
-    succeed(build_deb(root).env("BLINDMESH_PACKAGE_TEST_BUILD", "1"));
+    succeed(&mut build_deb(root, BINARY));
     shell(root, "dpkg-deb --raw-extract blindmesh_*.deb .; for s in DEBIAN/p*; do sh -n $s; done");
     assert!(shell(root, "dpkg-deb --field blindmesh_*.deb Depends").contains("libc6 (>="));
     assert!(shell(root, "usr/bin/blindmesh --dir node init --name ada").contains("Founded"));

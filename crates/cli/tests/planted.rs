@@ -1,5 +1,5 @@
 //! A checker that cannot fail proves nothing. Each test here plants a bug in the nodes, and requires the
-//! lab to catch it. Only test builds have these bugs, and only `BLINDMESH_PLANT` switches them on.
+//! lab to catch it. Only `blindmesh-planted` has these bugs, and only `BLINDMESH_PLANT` switches them on.
 
 use std::time::Duration;
 
@@ -124,4 +124,19 @@ fn a_backlog_that_is_not_sealed_again_after_a_removal_is_caught() {
 fn a_dark_archive_that_nobody_reports_is_caught() {
     let kill = r#"{ at = "100%", do = "kill", nodes = "archive-0" }"#;
     assert_caught(&plant("never-dark", &[CONNECT, kill]), Noticed, "did not report 1 dark");
+}
+
+#[test]
+fn the_program_itself_heeds_no_plant_even_as_the_tests_build_it() -> blindmesh_lab::harness::Result<()> {
+    let fleet = blindmesh_lab::harness::Fleet::found(env!("CARGO_BIN_EXE_blindmesh"))?;
+    let logs_its_seed = |program: &str| {
+        let mut put = std::process::Command::new(program);
+        put.env("BLINDMESH_PLANT", "seed-on-disk").arg("--dir").arg(fleet["analyst-0"].dir());
+        let output = put.args(["put", "Cargo.toml"]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        std::str::from_utf8(&output.stderr).is_err()
+    };
+    assert!(logs_its_seed(env!("CARGO_BIN_EXE_blindmesh-planted")));
+    assert!(!logs_its_seed(env!("CARGO_BIN_EXE_blindmesh")));
+    Ok(())
 }

@@ -13,6 +13,7 @@ mod driver;
 mod error;
 mod events;
 mod folder;
+#[cfg(feature = "testing")]
 #[doc(hidden)]
 pub mod fuzz;
 mod known;

@@ -34,6 +34,7 @@ mod visibility;
 mod whole;
 mod window;
 
+#[cfg(feature = "testing")]
 #[doc(hidden)]
 pub use catalog::fuzz;
 pub use conflict::Conflict;

@@ -35,6 +35,7 @@ pub use large::{LargeFile, LargeWriter, VerifiedFile};
 pub use outbox::{Cut, CutBodies, Outbox, OutboxCursor, Saved, SavedBody};
 pub use run::{Run, Shelf};
 pub use store::files;
+#[cfg(feature = "testing")]
 #[doc(hidden)]
 pub use store::fuzz;
 pub use store::{

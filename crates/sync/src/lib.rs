@@ -11,7 +11,8 @@
 //! 4. `publisher` checks the receipts.
 //!
 //! From there `follower` takes over: it spreads the batch to every archive, and keeps count.
-//! `peers` is what all this stands on: who is connected, who is a member, and who is alive.
+//! `peers` and `membership` are what all this stands on, and `keys` retires what a removed analyst could open.
+//! Each is a part with state of its own. `cx` is what they are lent, and `engine` routes between them.
 //! `courier` goes the same way with a file in place of the first hop.
 
 mod action;

@@ -10,6 +10,7 @@
 mod bucket;
 mod cache;
 mod disk;
+#[cfg(feature = "testing")]
 #[doc(hidden)]
 pub mod fuzz;
 mod mover;

@@ -183,6 +183,7 @@ pub async fn dispatch(name: &str, node: &Node, caller: &mut Caller) -> Result<()
 }
 
 /// For the fuzzer: the name of every call, and what decodes it and its reply.
+#[cfg(feature = "testing")]
 pub fn decoders() -> Vec<(&'static str, crate::fuzz::Decode)> {
     macro_rules! each_of {
         ($($call:ty,)*) => { vec![$((<$call>::NAME, crate::fuzz::decode::<$call> as _),)*] };

@@ -8,7 +8,6 @@ use std::{future, io, thread};
 use anyhow::{Context as _, Result, ensure};
 use blindmesh_frontends::{dashboard, s3, watch};
 use blindmesh_node::{Folder, NetOptions, Node, Options};
-use blindmesh_seal::planted;
 use sd_notify::NotifyState;
 use tokio::net::UnixListener;
 use tokio::net::unix::pipe;
@@ -74,11 +73,6 @@ impl Args {
 
         let listening = listening.map(tracing::field::display);
         tracing::info!(name = node.name(), role = %node.role(), listening, version = clap::crate_version!(), "running");
-        if planted::COMPILED_IN {
-            tracing::warn!(
-                "this is a test build, with bugs planted in it: deploy one from `cargo build --release`"
-            );
-        }
         let _ = sd_notify::notify(false, &[NotifyState::Ready]);
         tokio::select! {
             () = local::accept(socket, node.clone()) => {}

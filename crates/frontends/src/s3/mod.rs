@@ -8,6 +8,7 @@ mod bucket;
 mod credentials;
 mod doubt;
 mod error;
+#[cfg(feature = "testing")]
 #[doc(hidden)]
 pub mod fuzz;
 mod guard;

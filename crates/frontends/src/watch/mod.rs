@@ -10,6 +10,7 @@ mod cursors;
 mod files;
 mod fingerprint;
 mod found;
+#[cfg(feature = "testing")]
 #[doc(hidden)]
 pub mod fuzz;
 mod gathering;

@@ -4,6 +4,7 @@
 //! synced or repaired: at the first doubt it is thrown away and rebuilt.
 
 mod eras;
+#[cfg(feature = "testing")]
 pub mod fuzz;
 mod hashes;
 mod query;

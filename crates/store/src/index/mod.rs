@@ -3,6 +3,7 @@
 //! Changes collect in memory, and reach SQLite in a [`Checkpoint`] only after all that they describe
 //! is durable. So a write never waits for SQLite, and no crash leaves the index ahead of the logs.
 
+#[cfg(feature = "testing")]
 mod fuzz;
 mod recent;
 pub(crate) mod rows;

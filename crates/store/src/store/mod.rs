@@ -6,6 +6,7 @@ mod commit;
 mod erase;
 pub mod files;
 mod flush;
+#[cfg(feature = "testing")]
 pub mod fuzz;
 mod holdings;
 mod indexing;

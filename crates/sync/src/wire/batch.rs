@@ -6,6 +6,7 @@
 use blindmesh_seal::{Batch, Error, MeshId, VerifiedBodies};
 use bytes::Bytes;
 
+#[cfg(any(test, feature = "testing"))]
 use super::{Frame, Lane, Message};
 use crate::Refusal;
 
@@ -51,10 +52,12 @@ impl SentBatch {
 
 /// For tests that listen in: finds the batches in what one machine sends to another.
 #[derive(Default)]
+#[cfg(any(test, feature = "testing"))]
 pub struct Listener {
     bodies: [Vec<u8>; Lane::ALL.len()],
 }
 
+#[cfg(any(test, feature = "testing"))]
 impl Listener {
     /// Takes the next frame, and gives its batch if it has one.
     pub fn hear(&mut self, mesh: MeshId, frame: &Frame) -> Option<Result<Batch, Refusal>> {

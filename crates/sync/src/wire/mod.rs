@@ -11,7 +11,9 @@ mod notes;
 mod query;
 mod report;
 
-pub use batch::{Listener, SentBatch};
+#[cfg(any(test, feature = "testing"))]
+pub use batch::Listener;
+pub use batch::SentBatch;
 use bytes::{Buf, Bytes, BytesMut};
 pub use message::{Challenge, Contents, Lane, Message, ProducerRuns, Sighting, Summary, Want};
 pub use notes::{Branch, Digest, KeyReport, NoteMessage, RewrapReport, Serial, Topic, Twig};

@@ -8,6 +8,8 @@ use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process_group};
 
+const PLANT: &str = "BLINDMESH_PLANT";
+
 /// Makes `blindmesh` commands, all in one process group.
 ///
 /// The group's leader is a shell that waits on a pipe from this process and then kills the group. So
@@ -40,8 +42,17 @@ impl Launcher {
 
     /// The binary, with no arguments yet and nothing on its standard input.
     pub fn command(&self) -> Command {
-        let mut command = Command::new(&self.binary);
-        command.envs(self.env.iter().cloned()).stdin(Stdio::null());
+        self.command_with(&[])
+    }
+
+    /// The same with more variables. If any plants a bug, it is `blindmesh-planted`, beside the binary.
+    pub fn command_with(&self, env: &[(String, String)]) -> Command {
+        let is_planted = std::env::var_os(PLANT).is_some()
+            || self.env.iter().any(|(key, _)| key == PLANT)
+            || env.iter().any(|(key, _)| key == PLANT);
+        let planted = is_planted.then(|| self.binary.with_file_name("blindmesh-planted"));
+        let mut command = Command::new(planted.as_ref().unwrap_or(&self.binary));
+        command.envs(self.env.iter().cloned()).envs(env.iter().cloned()).stdin(Stdio::null());
         command.process_group(self.group().as_raw_nonzero().get());
         command
     }

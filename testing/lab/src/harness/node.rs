@@ -108,8 +108,8 @@ impl Node {
 
     /// The same without `--json`.
     pub fn plain_command(&self, args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
-        let mut command = self.launcher.command();
-        command.arg("--dir").arg(&self.dir).args(args).envs(self.env.lock().iter().cloned());
+        let mut command = self.launcher.command_with(&self.env.lock());
+        command.arg("--dir").arg(&self.dir).args(args);
         command
     }
 
