@@ -54,6 +54,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 |---|---|
 | [Threads and memory](threads-and-memory.md) | Four threads on a gateway, and where the bytes go |
 | [The engine's lock](engine-lock.md) | Signatures are checked outside it, and a catch-up is paced |
+| [The engine's parts](engine-parts.md) | Each owns its state, and none waits for the disk |
 | [The command line](command-line.md) | How a command reaches its node; the dashboard |
 | [Alerts](alerts.md) | Raised where faults come from, and carried in a bit each |
 | [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |

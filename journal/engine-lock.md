@@ -29,7 +29,7 @@ than the CPU used, and varies more.
 | Check frames before the lock is taken | Not built. The bodies are staged in the engine, a receipt names its batch by eight bytes that only the engine can complete, and a stranger could have us check signatures that the engine would never look at. |
 | Several engines, each with some producers | Not built. The roster, the connections, the log and its fsync are all shared. |
 | Check many signatures at once, or only the last of a chain | Not built. The first accepts signatures that the strict check refuses, and the second stores and serves signatures that nobody checked. Either could split the replicas. |
-| **Cut a rule in two** | `sync/aside.rs`. The engine hands back a brief job, which the same thread does with the lock let go. A connection's later frames wait for it inside the engine, so a driver cannot get the order wrong, and the simulator delays these jobs like any other. |
+| **Cut a rule in two** | The engine hands back a brief job, which the same thread does with the lock let go. A connection's later frames wait for it inside the engine, so a driver cannot get the order wrong, and the simulator delays these jobs like any other. |
 
 Batches, their bodies, partners' receipts and rewraps are checked that way, and receipts signed. Threads are woken
 after the lock is let go. And the index remembers SQLite's last 4,096 answers, with the gaps between rows that
