@@ -51,8 +51,8 @@ faults! {
         "the index cannot be rebuilt, or old data cannot be dropped",
         "Check that the disk has room and can be written. The node tries again by itself.";
     BatchRefused = 9, "batch_refused",
-        "archives refuse this machine's objects, as they do once its folder has been put back to one image 32 times",
-        "Keep its folder on a disk that outlives a boot. Then stop it, move `data` aside, and save again what was waiting.";
+        "archives refuse this machine's objects, as they do beyond its allowance, or once its folder has been put back to one image 32 times",
+        "If an archive has the alert over_allowance, raise that, and nothing is lost. If it has fork_refused, keep this folder on a disk that outlives a boot; then stop it, move `data` aside, and save again what was waiting.";
     NotReplicating = 10, "not_replicating",
         "archives answer, but one after another fails to replicate this machine's objects",
         "Run `blindmesh status` on an archive. Three must be live, have room, and reach each other.";
