@@ -60,6 +60,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Alerts](alerts.md) | Raised where faults come from, and carried in a bit each |
 | [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |
 | [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
+| [Reading fast](reading-speed.md) | Shared queries, and a window that follows the link |
+| [Folders](folders.md) | Knowing that a copy is current, with no record beside it |
 | [Pins](pins.md) | Reading with no link, and what a thief gains by it |
 | [Gathering rows](gathering.md) | Hold them at the end of the outbox, and replace them with one rename |
 | [The watched folder](watched-folder.md) | A file is known by its bytes |
