@@ -64,9 +64,10 @@ less its floor: first for those whose link stays up, then for those whose link d
 | The first, but an upload that moves is no sign of life | 9.5, 6.7 | 11.3, 11.4 | 1.31, 1.30 | 1.274, 1.257 |
 | The first, in steps of 4 KiB and not 16 | 9.3, 7.8 | 11.0, 12.8 | 1.29, 1.42 | 1.258, 1.249 |
 | The first, with a warm standby: a second connection, knocked at on doubt | 7.4, 8.7 | 12.6, 12.5 | 1.39, 1.40 | 1.257, 1.272 |
-| The first, before the sender had [a window of its own](transport.md) | 13.7, 11.8 | 17.1, 16.8 | 1.46, 1.45 | 1.307, 1.293 |
+| The first, before the sender had a window of its own | 13.7, 11.8 | 17.1, 16.8 | 1.46, 1.45 | 1.307, 1.293 |
 
-The p99 is a handful of gateways, and says little; by it our choice looks the worst. We chose by bytes and by the mean.
+The p99 is a handful of gateways, and says little; by it our choice looks the worst. We chose by bytes and by the mean, and weakly: a
+third set of runs, on a busy machine, put the first four rows within 1.255 to 1.261 link bytes, and 1.8 s of each other.
 The warm standby gains nothing that can be told from noise, and costs a handshake in every drain, so it lost. A model had
 promised more, but it knew when an archive had failed. On a lossy link a gateway does not, and the handshake that the standby
 saves is also the time in which a false doubt ends by itself.
