@@ -173,7 +173,12 @@ impl Transfer {
             cx.wake(sender.conn);
         }
         match file {
-            Ok(file) => self.store(cx, *arrival, Bodies::Large(file)),
+            Ok(file) => {
+                if let Contents::Large { id, .. } = Contents::of(&arrival.batch) {
+                    self.staging.discard_spools(cx, id);
+                }
+                self.store(cx, *arrival, Bodies::Large(file));
+            }
             Err(Error::Damaged) => {
                 // An earlier sender may have written the bad part, so this one gets to start again.
                 if arrival.is_all_its_own {

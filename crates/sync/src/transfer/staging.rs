@@ -121,6 +121,15 @@ impl Staging {
         self.idle_spools.retain(|&(_, idle), _| idle != id);
     }
 
+    /// A large object is whole, so what other senders left of it is of no use.
+    pub fn discard_spools(&mut self, cx: &mut Cx, id: ObjectId) {
+        self.take_spool(id);
+        for (owner, ..) in cx.store.spools().into_iter().filter(|spool| spool.1 == id) {
+            // One that stays is only wasted room, and makes way for later ones.
+            cx.store.discard_spool(owner, id).ok();
+        }
+    }
+
     /// Keeps what arrived, for the sender to resume from.
     pub fn keep(&mut self, staged: Staged) {
         match (staged.place, staged.contents) {
