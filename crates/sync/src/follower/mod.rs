@@ -27,6 +27,8 @@ mod probe;
 mod salvage;
 mod scrub;
 mod suspect;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -1,0 +1,175 @@
+//! The follower alone: what it asks for, of whom, and what it tells.
+
+use std::time::Duration;
+
+use blindmesh_seal::{BatchId, MachineId};
+use blindmesh_store::Run;
+
+use super::{Arrivals, Follower};
+use crate::cx::Cx;
+use crate::kit::{ARCHIVES, GATEWAYS, Kit, id};
+use crate::limits::LIVE_FOR;
+use crate::line::Uplink;
+use crate::wire::{Lane, Message, ProducerRuns};
+use crate::{ConnId, Now};
+
+const STEP: Duration = Duration::from_millis(250);
+
+struct NothingArrives;
+
+impl Arrivals for NothingArrives {
+    fn bulk_at(&self, _: ConnId) -> Now {
+        Now::ZERO
+    }
+
+    fn bulk_bytes(&self, _: ConnId) -> u64 {
+        0
+    }
+
+    fn is_receiving_large(&self, _: ConnId, _: Lane) -> bool {
+        false
+    }
+
+    fn is_finishing_for(&self, _: MachineId) -> bool {
+        false
+    }
+
+    fn hint_resumption(&self, _: &mut Cx, _: ConnId, _: MachineId) {}
+}
+
+/// An archive with an empty disk, and four peers that answer its pings.
+struct Scene {
+    kit: Kit,
+    follower: Follower,
+    peers: Vec<ConnId>,
+}
+
+fn runs(end: u64) -> Vec<Run> {
+    vec![Run { start: 0, end, base: None, tip: BatchId::from_bytes([end as u8; 32]) }]
+}
+
+impl Scene {
+    fn new() -> Self {
+        let (mut kit, mut follower) = (Kit::new(ARCHIVES[0]), Follower::default());
+        follower.start(&mut kit.cx());
+        let peers: Vec<_> = ARCHIVES[1..].iter().map(|name| kit.connect(name)).collect();
+        peers.iter().for_each(|&conn| follower.ping(&mut kit.cx(), conn));
+        let mut scene = Self { kit, follower, peers };
+        scene.run_for(STEP);
+        scene
+    }
+
+    fn claim(&mut self, peer: usize, end: u64) {
+        let changes = vec![ProducerRuns { producer: id(GATEWAYS[0]), runs: runs(end) }];
+        self.follower.on_have(&mut self.kit.cx(), self.peers[peer], changes, false, None).unwrap();
+    }
+
+    fn lose(&mut self, peer: usize) {
+        self.kit.disconnect(self.peers[peer]);
+        self.follower.on_closed(&self.kit.cx(), self.peers[peer], id(ARCHIVES[1 + peer]));
+    }
+
+    /// What was sent meanwhile, and to which peer.
+    fn run_for(&mut self, time: Duration) -> Vec<(usize, Message)> {
+        let (end, uplink, mut sent) = (self.kit.now + time, Uplink::default(), Vec::new());
+        while self.kit.now < end {
+            self.kit.advance(STEP);
+            self.follower.keep_house(&mut self.kit.cx(), Duration::ZERO, &uplink);
+            self.follower.tick(&mut self.kit.cx(), &NothingArrives, &uplink);
+            for (peer, &conn) in self.peers.iter().enumerate() {
+                for message in self.kit.sent(conn) {
+                    match message {
+                        Message::Ping(n) => self.follower.on_pong(&mut self.kit.cx(), conn, n).unwrap(),
+                        other => sent.push((peer, other)),
+                    }
+                }
+            }
+        }
+        sent
+    }
+
+    /// The next request: to whom, its number, and whether it insists.
+    fn request(&mut self) -> (usize, u64, bool) {
+        let request = |(peer, message)| match message {
+            Message::Want(want) => Some((peer, want.number, false)),
+            Message::Insist(want) => Some((peer, want.number, true)),
+            _ => None,
+        };
+        (0..100).find_map(|_| self.run_for(STEP).into_iter().find_map(request)).expect("a request")
+    }
+}
+
+#[test]
+fn archives_whose_lines_are_full_are_asked_only_once_the_others_have_put_us_off() {
+    let mut scene = Scene::new();
+    (0..4).for_each(|peer| scene.claim(peer, 10));
+    (0..3).for_each(|peer| scene.follower.on_full(&scene.kit.cx(), scene.peers[peer]).unwrap());
+    let (peer, number, _) = scene.request();
+    assert_eq!(peer, 3);
+    scene.follower.on_later(&mut scene.kit.cx(), scene.peers[peer], number).unwrap();
+    assert_ne!(scene.request().0, 3);
+}
+
+#[test]
+fn a_request_that_is_given_up_is_withdrawn_before_another_archive_is_asked() {
+    let mut scene = Scene::new();
+    (0..3).for_each(|peer| scene.claim(peer, 10));
+    let (silent, number, _) = scene.request();
+    let mut sent = scene.run_for(Duration::from_secs(7));
+    sent.retain(|(_, message)| matches!(message, Message::Want(_) | Message::Withdraw(_)));
+    assert_eq!(sent.len(), 2, "{sent:?}");
+    assert!(sent.iter().all(|(peer, message)| match message {
+        Message::Withdraw(withdrawn) => (*peer, *withdrawn) == (silent, number),
+        _ => *peer != silent,
+    }));
+}
+
+#[test]
+fn an_archive_cannot_hide_a_made_up_claim_by_putting_us_off() {
+    let mut scene = Scene::new();
+    scene.claim(0, 10);
+    let mut insisted = 0;
+    while !scene.follower.claims().is_discounted(id(ARCHIVES[1])) {
+        let (peer, number, insists) = scene.request();
+        scene.follower.on_later(&mut scene.kit.cx(), scene.peers[peer], number).unwrap();
+        insisted += u32::from(insists);
+        assert!(scene.kit.now < Duration::from_secs(120));
+    }
+    assert!(insisted > 1 && scene.kit.now > Duration::from_secs(30), "an honest one may be busy for a while");
+}
+
+#[test]
+fn only_what_no_live_archive_claims_is_told_as_stranded_and_only_once() {
+    let mut scene = Scene::new();
+    scene.follower.on_follow(&mut scene.kit.cx(), scene.peers[3], None).unwrap();
+    (0..3).for_each(|peer| scene.claim(peer, 10));
+    let told_after_losing = |scene: &mut Scene, peers: &[usize]| {
+        peers.iter().for_each(|&peer| scene.lose(peer));
+        scene
+            .run_for(LIVE_FOR)
+            .iter()
+            .filter(|(_, message)| matches!(message, Message::Stranded { .. }))
+            .count()
+    };
+    assert_eq!(told_after_losing(&mut scene, &[0]), 0);
+    assert_eq!(told_after_losing(&mut scene, &[1, 2]), 1);
+    let (census, is_alarming) = scene.follower.take_census(&mut scene.kit.cx());
+    let copies: Vec<_> = census[&id(GATEWAYS[0])].stretches.iter().map(|it| (it.len(), it.copies)).collect();
+    assert_eq!((copies, is_alarming), (vec![(10, 0)], true));
+}
+
+#[test]
+fn a_heartbeat_follows_every_change_to_our_list_even_between_announcements() {
+    let mut scene = Scene::new();
+    let conn = scene.peers[0];
+    scene.follower.on_follow(&mut scene.kit.cx(), conn, None).unwrap();
+    scene.run_for(STEP);
+    (1..=3)
+        .for_each(|end| scene.follower.on_committed(&mut scene.kit.cx(), vec![(id(GATEWAYS[0]), runs(end))]));
+    scene.follower.on_ping(&mut scene.kit.cx(), conn, 7).unwrap();
+    let sent = scene.kit.sent(conn);
+    assert!(
+        matches!(&sent[..], [Message::Have { changes, .. }, Message::Pong(7)] if changes[0].runs == runs(3))
+    );
+    assert!(!scene.run_for(4 * STEP).iter().any(|(_, message)| matches!(message, Message::Have { .. })));
+}
