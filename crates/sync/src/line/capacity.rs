@@ -17,6 +17,7 @@ const FIRST_BYTES_PER_S: f64 = 200e3;
 const LEAST_BYTES_PER_S: f64 = 4e3;
 /// How much of the way down to a lower rate we go in one round trip.
 const GAIN_DOWN: f64 = 0.5;
+const PEAK_HALF_LIFE: Duration = Duration::from_secs(8);
 
 pub(crate) struct Capacity {
     bytes_per_s: f64,
@@ -29,6 +30,10 @@ pub(crate) struct Capacity {
     record: Record,
     /// When the line itself last made pieces late.
     full_at: Option<Now>,
+    /// When the last piece that came through in time had set out.
+    clear_at: Now,
+    /// When the peak was last aged.
+    peak_at: Now,
 }
 
 /// Bytes in flight. They take up the line until they are handed back.
@@ -50,11 +55,17 @@ impl Piece {
     pub fn is_late(&self, now: Now) -> bool {
         now > self.since + self.allowed
     }
+
+    /// Its part of a round trip's worth of pieces at this rate, and so of what those teach us.
+    fn share_of(&self, bytes_per_s: f64) -> f64 {
+        self.bytes_per_s as f64 / bytes_per_s.max(self.all_bytes_per_s as f64)
+    }
 }
 
 impl Default for Capacity {
     fn default() -> Self {
-        let (peak_bytes_per_s, taken_bytes_per_s, round_trips, record, full_at) = Default::default();
+        let (peak_bytes_per_s, taken_bytes_per_s, round_trips, record, full_at, clear_at, peak_at) =
+            Default::default();
         Self {
             bytes_per_s: FIRST_BYTES_PER_S,
             peak_bytes_per_s,
@@ -62,6 +73,8 @@ impl Default for Capacity {
             round_trips,
             record,
             full_at,
+            clear_at,
+            peak_at,
         }
     }
 }
@@ -125,9 +138,10 @@ impl Capacity {
         now > piece.since + piece.allowed.mul_f64(3.0 * crowding)
     }
 
-    /// We have stopped waiting for a piece. It may yet be on the line, so that counts against the rate.
+    /// We have stopped waiting for a piece. It may yet be on the line, so that counts against the rate,
+    /// unless a later piece has shown that the line is clear.
     pub fn abandon(&mut self, cx: &Cx, piece: Piece) {
-        if piece.is_late(cx.now) {
+        if piece.is_late(cx.now) && self.clear_at <= piece.since {
             self.learn(cx, &piece);
         }
         self.forget(piece);
@@ -142,6 +156,14 @@ impl Capacity {
         self.round_trips.remove(&conn);
     }
 
+    /// A line can get thinner, so its peak is forgotten while pieces are late.
+    fn age_peak(&mut self, now: Now, is_late: bool) {
+        let passed = (now - std::mem::replace(&mut self.peak_at, now)).min(Duration::from_secs(1));
+        if is_late {
+            self.peak_bytes_per_s *= 0.5f64.powf(passed.div_duration_f64(PEAK_HALF_LIFE));
+        }
+    }
+
     fn learn_round_trip(&mut self, cx: &Cx, piece: &Piece) {
         // A delay that stays when we send next to nothing is not our queue, and yielding would not cure it.
         let is_anothers = piece.is_late(cx.now) && piece.all_bytes_per_s <= 2 * piece.bytes_per_s;
@@ -152,26 +174,39 @@ impl Capacity {
 
     /// Moves the rate towards what the line carried while a piece crossed it, and returns that.
     fn learn(&mut self, cx: &Cx, piece: &Piece) -> f64 {
+        let (took, is_late) = ((cx.now - piece.since).max(Duration::from_micros(1)), piece.is_late(cx.now));
+        let carried = piece.all_bytes_per_s as f64 * piece.allowed.div_duration_f64(took);
         self.learn_round_trip(cx, piece);
-        let now = cx.now;
-        let took = (now - piece.since).max(Duration::from_micros(1));
-        let (rate, all) = (self.bytes_per_s, piece.all_bytes_per_s as f64);
-        let carried = all * piece.allowed.div_duration_f64(took);
-        let is_late = piece.is_late(now);
+        self.age_peak(cx.now, is_late);
         self.record.note(piece.conn, is_late);
-        let share = |of: f64| piece.bytes_per_s as f64 / of;
-        self.bytes_per_s = LEAST_BYTES_PER_S.max(match is_late {
-            // A line that is mostly idle says little of what it would carry.
-            false => rate + share(rate.max(all)) * (carried.min(2.0 * rate).min(4.0 * all) - rate).max(0.0),
-            // What we sent was too much already, whatever we would have allowed.
-            true if self.record.blames_our_line() => {
-                self.full_at = Some(now);
-                let rate = rate.min(all);
-                rate - GAIN_DOWN * share(all) * (rate - carried).max(0.0)
-            }
-            true => rate - GAIN_DOWN * share(rate.max(all)) * (rate - carried).max(0.0),
-        });
+        if is_late {
+            self.slow_down(cx.now, piece, carried);
+        } else {
+            self.clear_at = self.clear_at.max(piece.since);
+            self.speed_up(piece, carried);
+        }
         carried
+    }
+
+    fn speed_up(&mut self, piece: &Piece, carried: f64) {
+        let (rate, all) = (self.bytes_per_s, piece.all_bytes_per_s as f64);
+        // A line that is mostly idle says little of what it would carry.
+        let target = carried.min(2.0 * rate).min(4.0 * all);
+        self.bytes_per_s += piece.share_of(rate) * (target - rate).max(0.0);
+    }
+
+    fn slow_down(&mut self, now: Now, piece: &Piece, carried: f64) {
+        let (mut rate, all) = (self.bytes_per_s, piece.all_bytes_per_s as f64);
+        // Busy processors and disks make pieces late too, and smaller pieces would only make them busier.
+        let least = LEAST_BYTES_PER_S.max(self.peak_bytes_per_s / 3.0).min(rate);
+        if self.record.blames_our_line() {
+            if 2.0 * all >= rate {
+                self.full_at = Some(now);
+            }
+            // What we sent was too much already, whatever we would have allowed.
+            rate = rate.min(all);
+        }
+        self.bytes_per_s = least.max(rate - GAIN_DOWN * piece.share_of(rate) * (rate - carried).max(0.0));
     }
 }
 
