@@ -98,7 +98,7 @@ impl Engine {
         let summary =
             if self.config.keep == Keep::Own { self.heard_summary() } else { self.snapshot().summary() };
         let producers: Vec<_> = self.store.producers().collect();
-        let stored: u64 = producers.iter().map(|&id| self.store.objects(Shelf::Held, id)).sum();
+        let stored: u64 = producers.iter().map(|&id| self.snapshot().held_objects(self.me(), id)).sum();
         let unreplicated = self.side.with_publisher(|it| it.unreplicated());
         Objects {
             known: summary.objects,

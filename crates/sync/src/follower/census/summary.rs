@@ -9,6 +9,7 @@ use rangemap::RangeSet;
 
 use super::Snapshot;
 use crate::follower::claims::Holder;
+use crate::follower::have::length;
 use crate::follower::need::Ours;
 use crate::follower::producers;
 use crate::wire::Summary;
@@ -47,6 +48,14 @@ impl Snapshot<'_> {
         }
         let digest = blake3::derive_key("blindmesh 1 object set", &bytes);
         Summary { objects, digest, live_archives: self.claims.live() as u32 }
+    }
+
+    /// How many of a producer's objects are on our disk. An archive leaves out those that still wait to
+    /// be committed, since a kill would lose them.
+    pub fn held_objects(&self, me: MachineId, producer: MachineId) -> u64 {
+        let stored = self.store.objects(Shelf::Held, producer);
+        let durable = self.claims.list_of(me).filter(|_| self.store.durable() < self.store.mark());
+        durable.map_or(stored, |list| stored.min(length(list.runs(producer))))
     }
 
     /// Where two end together, the first names the stretch. A follower may list a twin that no archive has
