@@ -84,7 +84,7 @@ pub(crate) enum News {
         producer: MachineId,
     },
     // From the follower.
-    /// A heartbeat has given a connection's round trip anew.
+    /// A heartbeat took this long.
     RoundTrip {
         conn: ConnId,
         rtt: Duration,

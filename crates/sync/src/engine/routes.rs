@@ -126,7 +126,7 @@ impl Engine {
             }
 
             // From the follower.
-            News::RoundTrip { conn, rtt } => self.conns.set_rtt(conn, rtt),
+            News::RoundTrip { conn, rtt } => self.conns.note_rtt(conn, rtt),
             News::Followed(conn) => {
                 self.sightings.share(cx!(self), conn);
                 self.reports.share(cx!(self), conn);

@@ -43,11 +43,11 @@ impl Heartbeats {
 
     /// Says when the ping that this answers was sent.
     pub fn on_pong(&mut self, cx: &mut Cx, conn: ConnId, number: u32) -> Result<Now, Refusal> {
-        let (pulse, open) = self.0.get_mut(&conn).zip(cx.conns.get(conn)).ok_or(Refusal::Unexpected)?;
+        let pulse = self.0.get_mut(&conn).ok_or(Refusal::Unexpected)?;
         let asked = pulse.unanswered.pop_front_if(|(expected, _)| *expected == number);
         let (_, asked_at) = asked.ok_or(Refusal::Unexpected)?;
-        let (sample, is_first) = (cx.now - asked_at, pulse.answered.replace(asked_at).is_none());
-        cx.tell(News::RoundTrip { conn, rtt: if is_first { sample } else { (3 * open.rtt + sample) / 4 } });
+        pulse.answered = Some(asked_at);
+        cx.tell(News::RoundTrip { conn, rtt: cx.now - asked_at });
         Ok(asked_at)
     }
 

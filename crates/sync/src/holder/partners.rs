@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use blindmesh_seal::{BatchId, BatchRef, Heads, MachineId, MeshId};
 
-use super::relay::Relay;
+use super::relay::{Relay, Third};
 use super::{Asker, Holder, View};
 use crate::cx::Cx;
 use crate::job::Work;
 use crate::limits::{COPIES, HEDGE, PROGRESS, SHUN};
 use crate::news::News;
-use crate::peers::{Peer, affinity};
+use crate::peers::{Conn, Peer, affinity};
 use crate::refusal::Handled;
 use crate::statement::{VerifiedReceipt, prefix};
 use crate::wire::Message;
@@ -20,6 +20,9 @@ use crate::{ConnId, Receipt, Refusal};
 /// The rate below which a partner that is taking a large batch counts as late.
 const PARTNER_BYTES_PER_S: u64 = 2 << 20;
 
+/// A partner that is this little farther away than the nearest is as good.
+const NEAR: Duration = Duration::from_millis(10);
+
 /// A job: checking the signature of a partner's receipt.
 pub(crate) struct VerifyReceipt {
     partner: Peer,
@@ -27,31 +30,50 @@ pub(crate) struct VerifyReceipt {
     declared: Heads,
     mesh: MeshId,
     batch: BatchId,
-    receipt: Receipt,
+    receipts: Vec<Receipt>,
+    /// Who may have signed them. A partner that found the third archive passes on its receipt too.
+    archives: Vec<MachineId>,
 }
 
-pub(crate) struct PartnerReceipt(ConnId, BatchId, VerifiedReceipt);
+pub(crate) struct PartnerReceipt(ConnId, BatchId, Vec<VerifiedReceipt>);
 
 impl VerifyReceipt {
     pub fn run(self) -> Result<PartnerReceipt, Refusal> {
-        let receipt = self.receipt.verify_by(self.partner.id, self.mesh, self.batch, &self.declared);
-        Ok(PartnerReceipt(self.partner.conn, self.batch, receipt.ok_or(Refusal::BadStatement)?))
+        let verify = |receipt: &Receipt| {
+            let mut signers = self.archives.iter();
+            signers.find_map(|&signer| receipt.verify_by(signer, self.mesh, self.batch, &self.declared))
+        };
+        let verified: Vec<_> = self.receipts.iter().take(COPIES).filter_map(verify).collect();
+        if verified.is_empty() {
+            return Err(Refusal::BadStatement);
+        }
+        Ok(PartnerReceipt(self.partner.conn, self.batch, verified))
     }
 }
 
 impl Relay {
     /// Prefers one that is prompt, then one that has it already, then one at another site, then one
-    /// whose line has room.
+    /// whose line has room, then a near one.
     fn next_partner(&self, cx: &Cx, view: View, will_sign: bool) -> Option<(ConnId, bool)> {
         let signed = self.receipts.iter().map(VerifiedReceipt::signer);
         let awaited = self.awaited.keys().filter_map(|&conn| Some(cx.conns.get(conn)?.peer));
-        let holders: BTreeSet<_> = signed.chain(awaited).chain(will_sign.then(|| cx.me())).collect();
-        if holders.len() >= COPIES {
+        let mut holders: BTreeSet<_> = signed.chain(awaited).chain(will_sign.then(|| cx.me())).collect();
+        let mut promised = 0;
+        match self.third {
+            Third::Planned(conn) | Third::Delegated(conn) => {
+                promised += usize::from(self.awaited.contains_key(&conn))
+            }
+            Third::For(first) => _ = holders.insert(first),
+            Third::Ours => {}
+        }
+        if holders.len() + promised >= COPIES {
             return None;
         }
         let site = |archive: MachineId| cx.roster.member(archive).and_then(|member| member.site.as_deref());
         let shares_site =
             |archive| site(archive).is_some() && holders.iter().any(|&h| site(h) == site(archive));
+        let nearest = cx.conns.archives().map(|(_, conn)| conn.least_rtt).min().unwrap_or_default();
+        let is_far = |conn: &Conn| conn.least_rtt > nearest + nearest / 8 + NEAR;
         let fresh = cx.conns.archives().filter(|(id, conn)| {
             !self.asked.contains(id) && !holders.contains(&conn.peer) && !view.claims.is_discounted(conn.peer)
         });
@@ -60,12 +82,26 @@ impl Relay {
             let is_last_choice = cx.now < conn.shunned_until || !view.claims.counts(conn.peer);
             let affinity = affinity(self.batch.producer, conn.peer);
             (has_it || self.held).then_some((
-                (is_last_choice, !has_it, shares_site(conn.peer), view.load.is_full(id, cx.now), affinity),
+                (
+                    is_last_choice,
+                    !has_it,
+                    shares_site(conn.peer),
+                    view.load.is_full(id, cx.now),
+                    is_far(conn),
+                    affinity,
+                ),
                 id,
                 has_it,
             ))
         });
         ranked.min().map(|(_, id, has_it)| (id, has_it))
+    }
+
+    /// Whether our line is full, and the first partner that is sent the batch has room and a choice of others.
+    fn had_better_delegate(&self, cx: &Cx, view: View, partner: ConnId) -> bool {
+        let is_first = self.pushed.is_empty() && self.third == Third::Ours;
+        let has_room = !view.load.is_full(partner, cx.now) && cx.conns.archives().count() >= COPIES;
+        is_first && has_room && view.load.is_ours_full(cx.now)
     }
 
     /// Sends a partner the batch, once. If that cannot be done, we stop counting on it.
@@ -101,6 +137,9 @@ impl Holder {
             if has_it || relay.size == 0 {
                 cx.send(partner, &Message::Attest(relay.batch));
             } else {
+                if relay.had_better_delegate(cx, view, partner) {
+                    relay.third = Third::Planned(partner);
+                }
                 relay.push_to(cx, view, partner);
             }
         }
@@ -149,10 +188,13 @@ impl Holder {
         let mut lowest = [0; 32];
         lowest[..8].copy_from_slice(&start.to_be_bytes());
         let first = self.relays.range(BatchId::from_bytes(lowest)..).next();
-        let Some((&batch, _)) = first.filter(|(id, _)| prefix(id.as_bytes()) == start) else { return Ok(()) };
+        let Some((&batch, _)) = first.filter(|(id, _)| prefix(id.as_bytes()) == start) else {
+            return Ok(());
+        };
         let declared = cx.conns.get(partner.conn).and_then(|open| open.their_heads.clone());
-        let (declared, receipt) = declared.zip(receipts.into_iter().next()).ok_or(Refusal::BadStatement)?;
-        let job = VerifyReceipt { partner, declared, mesh: cx.roster.mesh(), batch, receipt };
+        let archives = cx.roster.archives().map(|archive| archive.id).collect();
+        let declared = declared.ok_or(Refusal::BadStatement)?;
+        let job = VerifyReceipt { partner, declared, mesh: cx.roster.mesh(), batch, receipts, archives };
         cx.check(partner.conn, Work::VerifyReceipt(job));
         Ok(())
     }
@@ -161,7 +203,7 @@ impl Holder {
         &mut self,
         cx: &mut Cx,
         view: View,
-        PartnerReceipt(conn, id, receipt): PartnerReceipt,
+        PartnerReceipt(conn, id, receipts): PartnerReceipt,
     ) {
         let Some(relay) = self.relays.get_mut(&id) else { return };
         let is_first = relay.receipts.iter().all(|earlier| earlier.signer() == cx.me());
@@ -170,8 +212,13 @@ impl Holder {
         {
             self.usual_wait = (7 * self.usual_wait + (cx.now - asked_at)) / 8;
         }
+        if relay.third == Third::Planned(conn) {
+            relay.third = Third::Delegated(conn);
+            relay.awaited.insert(conn, (cx.now, cx.now));
+            cx.send(conn, &Message::Delegate { batch: relay.batch, size: relay.size });
+        }
         // Heads that we cannot supply would make the publisher take us for the one who withholds them.
-        if cx.roster.knows(receipt.heads()) {
+        for receipt in receipts.into_iter().filter(|receipt| cx.roster.knows(receipt.heads())) {
             self.add_receipt(cx, id, receipt);
         }
         self.advance(cx, view, id);

@@ -6,7 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindmesh_seal::{BatchId, BatchRef};
+use blindmesh_seal::{BatchId, BatchRef, MachineId};
+
+use blindmesh_store::Shelf;
 
 use super::receipts::send_receipts;
 use super::{Asker, Holder, View};
@@ -17,6 +19,9 @@ use crate::refusal::Handled;
 use crate::statement::VerifiedReceipt;
 use crate::wire::Message;
 use crate::{ConnId, Now, Refusal};
+
+/// A delegated batch's size is only its sender's word, and sets how long its partners may take.
+const MOST_DELEGATED_BYTES: u64 = 64 << 20;
 
 /// One batch on its way to three receipts.
 pub(super) struct Relay {
@@ -38,9 +43,29 @@ pub(super) struct Relay {
     /// Partners that were asked, and those that were sent the batch.
     pub asked: BTreeSet<ConnId>,
     pub pushed: BTreeSet<ConnId>,
+    pub third: Third,
+}
+
+/// Who finds the third archive. A first archive on a thin line sends a batch once, and leaves the rest to
+/// a partner that has room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Third {
+    /// We do.
+    Ours,
+    /// This partner is to, once it has signed.
+    Planned(ConnId),
+    /// This partner has been asked to.
+    Delegated(ConnId),
+    /// We do, for this first archive, which is the relay's publisher.
+    For(MachineId),
 }
 
 impl Relay {
+    /// A first archive that has delegated a batch signs for it by itself.
+    fn is_complete(&self) -> bool {
+        self.receipts.len() + usize::from(matches!(self.third, Third::For(_))) >= COPIES
+    }
+
     fn new(batch: BatchRef, size: u64, publisher: Option<ConnId>, since: Now) -> Self {
         let (held, is_unreadable, receipts, reported, awaited, asked, pushed) = Default::default();
         Self {
@@ -55,6 +80,7 @@ impl Relay {
             awaited,
             asked,
             pushed,
+            third: Third::Ours,
         }
     }
 
@@ -99,6 +125,28 @@ impl Holder {
             self.open_relay(cx, Some(conn), batch, 0)?;
         }
         self.advance(cx, view, batch.id);
+        Ok(())
+    }
+
+    /// A first archive leaves it to us to find the third. If we do not, it asks another itself.
+    pub fn on_delegate(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        conn: ConnId,
+        batch: BatchRef,
+        size: u64,
+    ) -> Handled {
+        batch.first.checked_add(batch.count.into()).ok_or(Refusal::Unexpected)?;
+        let Some(first) = cx.conns.get(conn).filter(|_| !self.relays.contains_key(&batch.id)) else {
+            return Ok(());
+        };
+        let is_booked_up = self.visits.visitor(cx, conn).is_none_or(|visitor| visitor.relays >= FLIGHTS);
+        if !is_booked_up && cx.store.contains(Shelf::Held, &batch) {
+            self.open_relay(cx, Some(conn), batch, size.min(MOST_DELEGATED_BYTES))?;
+            self.relays.entry(batch.id).and_modify(|relay| relay.third = Third::For(first.peer));
+            self.advance(cx, view, batch.id);
+        }
         Ok(())
     }
 
@@ -159,7 +207,7 @@ impl Holder {
         if relay.receipts.iter().all(|earlier| earlier.signer() != receipt.signer()) {
             relay.receipts.push(receipt);
         }
-        if relay.receipts.len() >= COPIES {
+        if relay.is_complete() {
             relay.report_receipts(cx);
             self.end_relay(cx, id, None);
         }
@@ -167,8 +215,9 @@ impl Holder {
 
     pub fn end_relay(&mut self, cx: &mut Cx, id: BatchId, last_word: Option<Message>) {
         let Some(relay) = self.relays.remove(&id) else { return };
+        let is_complete = relay.is_complete();
         let Relay { batch, publisher, receipts, mut pushed, .. } = relay;
-        if receipts.len() >= COPIES {
+        if is_complete {
             // Those that were late can fetch it, from whoever has room.
             pushed.retain(|&conn| {
                 cx.conns.get(conn).is_some_and(|open| receipts.iter().all(|it| it.signer() != open.peer))

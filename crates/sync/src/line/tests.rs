@@ -33,7 +33,7 @@ impl Bench {
         let (mut kit, round_trip) = (Kit::new(ARCHIVES[0]), Duration::from_millis(60));
         let peer = |(name, priority): (&&str, _)| {
             let conn = kit.connect(name);
-            kit.conns.set_rtt(conn, round_trip);
+            kit.conns.note_rtt(conn, round_trip);
             Peer { conn, priority, is_frozen: false, sent_bytes: 0 }
         };
         let peers = ARCHIVES[1..].iter().zip(priorities).map(peer).collect();

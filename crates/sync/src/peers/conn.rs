@@ -10,6 +10,9 @@ use super::turnstile::Turnstile;
 use crate::limits::SILENCE;
 use crate::{ConnId, Now};
 
+/// Stands for the round trip of a peer that has yet to answer a heartbeat.
+const UNMEASURED: Duration = Duration::from_secs(3600);
+
 /// The member at the far end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Peer {
@@ -37,6 +40,8 @@ pub(crate) struct Conn {
     pub framed_at: Now,
     pub sent_at: Now,
     pub rtt: Duration,
+    /// The quickest heartbeat so far, which says how far away the peer is.
+    pub least_rtt: Duration,
     /// Until then, this peer is the last choice for anything.
     pub shunned_until: Now,
 
@@ -66,6 +71,7 @@ impl Conn {
             sent_at: now,
             // A dial takes one round trip for TCP, and one for TLS.
             rtt: dial_time.map_or(Duration::from_millis(500), |time| time / 2),
+            least_rtt: UNMEASURED,
             shunned_until: Now::ZERO,
             their_heads: None,
             our_heads: heads,
@@ -153,8 +159,11 @@ impl Conns {
         Some(conn)
     }
 
-    pub fn set_rtt(&mut self, id: ConnId, rtt: Duration) {
-        self.open.entry(id).and_modify(|conn| conn.rtt = rtt);
+    /// Takes in how long a heartbeat took.
+    pub fn note_rtt(&mut self, id: ConnId, sample: Duration) {
+        let Some(conn) = self.open.get_mut(&id) else { return };
+        conn.rtt = if conn.least_rtt == UNMEASURED { sample } else { (3 * conn.rtt + sample) / 4 };
+        conn.least_rtt = conn.least_rtt.min(sample);
     }
 
     pub fn shun(&mut self, id: ConnId, until: Now) {
