@@ -47,3 +47,5 @@ an edit that failed to apply.
 It had a second cost. Archives that fetch gently fall behind the others, which they took for a thin line, and sent
 gateways elsewhere: some 50 needless reconnects in a healthy storm, and 1.107 link bytes on packet links. They now
 do so only if their relays are slow as well.
+
+The window, and the precedence of relays, have since given way to [one budget for the line](thin-lines.md).
