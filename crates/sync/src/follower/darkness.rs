@@ -20,11 +20,12 @@ const STRANDED_FILE: &str = "stranded";
 /// By dark archive, and then in the order of the producers.
 type Stranded = BTreeMap<MachineId, Vec<ProducerRuns>>;
 
-/// As our followers last heard it.
 #[derive(Default)]
 pub(super) struct Darkness {
+    /// As our followers last heard them.
     deaf_to: Vec<MachineId>,
     stranded: Stranded,
+    saved: Stranded,
 }
 
 impl Darkness {
@@ -74,9 +75,16 @@ impl Darkness {
             cx.send_all(followers, &Message::Deaf(deaf_to));
         }
         lies::about_others(cx, claims, followers);
-        let stranded = find_stranded(cx, claims);
+        // Those that are live now may be dark by our next start, so what we save does not count on them.
+        let saved = find_stranded(cx, claims, |_| RangeSet::new());
+        if saved != self.saved {
+            cx.save_state(STRANDED_FILE, &saved);
+            self.saved = saved;
+        }
+        let live =
+            |producer| claims.live_runs(producer).flat_map(|(_, runs)| runs).map(Run::positions).collect();
+        let stranded = find_stranded(cx, claims, live);
         if stranded != self.stranded {
-            cx.save_state(STRANDED_FILE, &stranded);
             send_stranded(cx, followers, self.news_in(&stranded));
             self.stranded = stranded;
         }
@@ -95,10 +103,10 @@ impl Darkness {
     }
 }
 
-/// The dark archives' runs in which we know of an object from nobody else. One archive's word for each is
-/// enough. A node that is far behind, and takes twenty archives for dark, would otherwise have twenty
+/// The dark archives' runs that have an object which is neither ours nor `elsewhere`. One archive's word for
+/// each is enough. A node that is far behind, and takes twenty archives for dark, would otherwise have twenty
 /// whole have-lists to tell.
-fn find_stranded(cx: &Cx, claims: &Claims) -> Stranded {
+fn find_stranded(cx: &Cx, claims: &Claims, elsewhere: impl Fn(MachineId) -> RangeSet<u64>) -> Stranded {
     let mut stranded = Stranded::new();
     let mut known = BTreeMap::<MachineId, RangeSet<u64>>::new();
     for (archive, holder) in claims.iter().filter(|(_, holder)| !holder.is_live && !holder.is_discounted) {
@@ -107,8 +115,7 @@ fn find_stranded(cx: &Cx, claims: &Claims) -> Stranded {
             if unknown.is_empty() {
                 continue;
             }
-            let live = || claims.live_runs(producer).flat_map(|(_, runs)| runs).map(Run::positions).collect();
-            let known = known.entry(producer).or_insert_with(live);
+            let known = known.entry(producer).or_insert_with(|| elsewhere(producer));
             known.iter().for_each(|positions| unknown.remove(positions.clone()));
             if !unknown.is_empty() {
                 let runs = runs_to_tell(claimed, &unknown);

@@ -173,3 +173,15 @@ fn a_heartbeat_follows_every_change_to_our_list_even_between_announcements() {
     );
     assert!(!scene.run_for(4 * STEP).iter().any(|(_, message)| matches!(message, Message::Have { .. })));
 }
+
+#[test]
+fn what_a_dark_archive_claimed_is_known_after_a_restart_though_others_had_it_too() {
+    let mut scene = Scene::new();
+    (0..3).for_each(|peer| scene.claim(peer, 10));
+    scene.lose(0);
+    scene.run_for(LIVE_FOR);
+    scene.kit.store.commit().unwrap();
+    let mut restarted = Follower::default();
+    restarted.start(&mut scene.kit.cx());
+    assert_eq!(restarted.claims().runs(id(ARCHIVES[1]), id(GATEWAYS[0])), runs(10));
+}
