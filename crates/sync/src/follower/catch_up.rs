@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
-use blindmesh_store::{Mark, Run};
+use blindmesh_store::Run;
 
 use super::need::Ours;
 use super::{Follower, can_meet, follows};
@@ -21,8 +21,6 @@ pub(crate) struct CatchUp {
     since: Now,
     /// What archives claimed, once they had answered, and we still lack.
     targets: Option<Vec<(MachineId, MachineId, Vec<Run>)>>,
-    /// The last write, once we had all of that.
-    fetched_through: Option<Mark>,
 }
 
 impl Follower {
@@ -31,7 +29,7 @@ impl Follower {
         for (conn, _) in cx.conns.archives().filter(|(_, open)| open.their_heads.is_some()) {
             self.ping(cx, conn);
         }
-        CatchUp { since: cx.now, targets: None, fetched_through: None }
+        CatchUp { since: cx.now, targets: None }
     }
 
     pub fn has_fetched(&mut self, cx: &mut Cx, dialler: &Dialler, wait: &mut CatchUp) -> bool {
@@ -55,14 +53,7 @@ impl Follower {
             }
             targets.pop();
         }
-        // Writes wait in memory, and an archive that says that it is ready must not lose them to a kill.
-        let through = *wait.fetched_through.get_or_insert(cx.store.mark());
-        let is_done = cx.role != Role::Archive || cx.store.durable() >= through || cx.store.is_failed();
-        if !is_done {
-            cx.commit_now();
-            cx.wake_by(cx.now + CHECK_EVERY);
-        }
-        is_done
+        true
     }
 
     /// Every archive that can be reached has sent its have-list since `since`, and one has our roster.
