@@ -49,9 +49,22 @@ Askers cannot do it alone: each is modest, and there are twenty of them. Only th
 
 ## On real processes
 
-Packet links, 8 cores, one run each. The last row has the changes to gateways of the same hours too.
+Packet links, 8 cores, one run each. "After" also has what changed in gateways, the store and TCP in the same hours.
 
-REAL
+| | p99 over floor | Worst gateway | Link bytes | Converged, s |
+|---|---|---|---|---|
+| `home-servers`: before | 1.92 | 6.7 | 1.127 | 120 |
+| After | 1.17 | 4.6 | 1.114 | 114 |
+| `sick-archives`: before | | | | Not in 7 minutes |
+| After | 1.62 | 8.1 | 1.204 | 264 |
+| `overload`: before | 4.20 | 45 | 1.131 | 102 |
+| After | 5.14 | 57 | 1.218 | 120 |
+| `flood` at a fifth, on stream links: before | 1.13 | 1.13 | 1.68 | 8.6 |
+| After | 2.01 | 2.01 | 1.43 | 24 |
+
+**The last two got worse.** With an early form of this change and little else, `overload` was at 4.54 and 101 s, and `flood`
+at two fifths went from 2.7 and 23 s to 3.7 and 31 s. So part of the loss is ours. We suspect that where processors are
+the limit, their delays shrink the budgets, and have not shown it.
 
 Sending once was chosen on `field.toml`, whose home servers have 50 Mbit/s down and 5 up: with it the median wait was 8.7 s
 and convergence 60 s, and without it 11.2 s and 82 s. Its worst gateway was worse, 9.2 against 6.9. On the even lines of
