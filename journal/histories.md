@@ -34,4 +34,4 @@ mistake, and each now fails its history. The 100,000 have not been played again 
 
 - After rot, a file that `--watch-delete` deleted may keep a gap, and a read may give more than the last write.
 - After rot or a full card, one disk alone may warn of a conflict.
-- A `put` never uses a watched name. If it does, and the logger then writes the same bytes as before, they are not saved again.
+- A `put` to a watched name may stay the latest version if the logger then writes the same bytes as before.

@@ -139,7 +139,7 @@ fn file_ending_with(
 
 pub(crate) fn stretch<T>(row: &Object, object: T, is_hidden: bool) -> Option<Stretch<T>> {
     let (size, time_ns) = (row.details.size, row.details.time_ns);
-    row.details.part.map(|part| Stretch { object, part, size, era: row.era(), time_ns, is_hidden })
+    row.details.part.map(|part| Stretch { object, part, size, time_ns, is_hidden })
 }
 
 fn locate(object: &Object) -> Located {

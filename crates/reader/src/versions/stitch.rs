@@ -7,7 +7,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
-use blindmesh_seal::{EraId, Mark, Part, planted};
+use blindmesh_seal::{Mark, Part, planted};
 
 use super::unmarked;
 
@@ -17,7 +17,6 @@ pub(crate) struct Stretch<T> {
     pub object: T,
     pub part: Part,
     pub size: u64,
-    pub era: Option<EraId>,
     pub time_ns: u64,
     /// Suspect or retracted.
     pub is_hidden: bool,
@@ -104,7 +103,7 @@ pub(crate) fn stitch<T: Clone>(parts: Vec<Stretch<T>>, last: &Stretch<T>) -> Sti
     marked.sort_by_key(|part| (part.end(), part.size == 0));
     let graph = Graph::new(&marked);
     let mut joints = HashSet::new();
-    let steps = graph.walk_back(end, last.era, &mut joints);
+    let steps = graph.walk_back(end, &mut joints);
 
     let (mut pieces, mut ambiguous, mut reached) = (Vec::new(), None, 0);
     if let Some(first) = steps.last().filter(|first| first.follows_unmarked()) {
@@ -161,37 +160,18 @@ impl<'a, T> Graph<'a, T> {
         Self { parts, best }
     }
 
-    /// The parts that lead back from `end`, last first.
-    fn walk_back(&self, end: Joint, era: Option<EraId>, joints: &mut HashSet<Joint>) -> Vec<&'a Stretch<T>> {
+    /// The parts that lead back from `end`, last first, as far as a gap. Marks prove nothing across one, so
+    /// whatever lies before it is a version of its own.
+    fn walk_back(&self, end: Joint, joints: &mut HashSet<Joint>) -> Vec<&'a Stretch<T>> {
         let (mut steps, mut next) = (Vec::new(), Some(end));
-        let forks_at = self.first_fork();
         while let Some(joint) = next.filter(|&(offset, _)| offset > 0) {
             joints.insert(joint);
-            next = match self.best.get(&joint) {
-                Some(&(_, part)) => {
-                    steps.push(part);
-                    part.start_joint().filter(|_| !part.follows_unmarked())
-                }
-                None => self.before_gap(joint.0, era).filter(|_| joint.0 <= forks_at),
-            };
+            let Some(&(_, part)) = self.best.get(&joint) else { break };
+            steps.push(part);
+            next = part.start_joint().filter(|_| !part.follows_unmarked());
         }
         self.add_ancestors(joints);
         steps
-    }
-
-    /// Where to go on from, below a gap that ends at `offset`. Marks prove nothing across it, so only a part
-    /// of the same disk's same era will do.
-    fn before_gap(&self, offset: u64, era: Option<EraId>) -> Option<Joint> {
-        let earlier = &self.parts[..self.parts.partition_point(|part| part.end() < offset)];
-        earlier.last().filter(|part| part.era == era)?.end_joint()
-    }
-
-    /// The least offset at which two parts overlap, after which the file may have two histories.
-    fn first_fork(&self) -> u64 {
-        let parts = self.parts.iter().filter(|part| part.size > 0);
-        let pairs = parts.clone().zip(parts.skip(1));
-        let overlapping = pairs.filter(|(a, b)| b.part.offset < a.end() && a.end_joint() != b.end_joint());
-        overlapping.map(|(_, b)| b.part.offset).min().unwrap_or(u64::MAX)
     }
 
     /// Adds the joints on every other way back, such as those of rows that were later saved again as one.
@@ -237,7 +217,7 @@ pub(super) mod tests {
     /// A part with no marks. Capitals are hidden.
     pub fn unmarked(offset: u64, text: &'static str, time_ns: u64) -> Text {
         let (part, is_hidden) = (Part { file: 1, offset, marks: None }, text.contains(char::is_uppercase));
-        Stretch { object: text, part, size: text.len() as u64, era: None, time_ns, is_hidden }
+        Stretch { object: text, part, size: text.len() as u64, time_ns, is_hidden }
     }
 
     /// `"ab|cd"` is the part `cd`, of a file that begins `abcd`. With `>` it follows unmarked parts.
@@ -290,12 +270,10 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn what_is_before_a_gap_is_given_only_if_the_file_has_one_history() {
-        assert_eq!(read(&["|ab", "abcd|e", "abcdef|g"]), "ab??e?g");
-        assert_eq!(read(&["|ab", "abcd|"]), "ab??");
-        assert_eq!(read(&["|a", "a|b", "a|x", "abcd|e"]), "????e");
-        let other_life = Stretch { era: Some(EraId::default()), ..part("|xy") };
-        assert_eq!(text(&ending_with_last(vec![other_life, part("abcd|e")]).pieces, 0..99), "????e");
+    fn nothing_is_given_from_before_a_gap() {
+        assert_eq!(read(&["|ab", "abcd|e", "abcdef|g", "abcdefg|h"]), "??????gh");
+        assert_eq!(read(&["|ab", "abcd|"]), "????");
+        assert_eq!(read(&["|xy", "abcd|e"]), "????e");
     }
 
     #[test]
