@@ -258,3 +258,23 @@ fn a_node_will_not_watch_its_own_keys_or_a_folder_that_is_not_there() -> Result<
     }
     Ok(())
 }
+
+#[test]
+fn a_laptop_reads_its_own_rows_while_they_wait_and_after_they_have_left() -> Result<()> {
+    let site = Site::new(&[])?;
+    let laptop = &site.fleet["analyst-0"];
+    site.fleet.nodes().iter().for_each(|node| node.kill());
+    laptop.add_flags([format!("--watch={}", site.folder.display()), "--watch-interval=5ms".to_owned()]);
+    laptop.start()?;
+    let mut written = String::new();
+    let mut append_and_read = |tag: &str| {
+        site.append("notes.csv", &rows(tag, 1))?;
+        written += &rows(tag, 1);
+        let get = || laptop.output(laptop.plain_command(["get", "--stale", "analyst-0/notes.csv"]));
+        wait_until(tag, || Ok(get().is_ok_and(|bytes| bytes == written.as_bytes())))
+    };
+    ["one", "two", "three", "four", "five"].into_iter().try_for_each(&mut append_and_read)?;
+    site.fleet.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    laptop.sync()?;
+    append_and_read("six")
+}

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::{Saving, Unsaved};
 use crate::threads::blocking;
-use crate::{Error, Node, Result};
+use crate::{Error, Node, Result, Role};
 
 /// After this long the held objects go as they are, so that a logger's hung card holds up nothing else.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -51,9 +51,10 @@ impl Node {
         self.with_engine(|engine, _| engine.is_publishing())
     }
 
-    /// Like [`queue`](Self::queue), but the object is held if it can be.
+    /// Like [`queue`](Self::queue), but the object is held if it can be. Only a gateway's can: an analyst reads
+    /// its own outbox by position, so nothing there may be replaced.
     pub async fn queue_held(&self, object: Unsaved) -> Result<Saving> {
-        self.saver()?.queue(self, object, true).await
+        self.saver()?.queue(self, object, self.role() == Role::Gateway).await
     }
 
     /// Puts these objects in place of all that are held, if those are still the ones at `held`, and lets them go.
