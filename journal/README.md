@@ -48,7 +48,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Live writes during a removal](live-writes-during-removal.md) | Dead connections, and a rewrap that held the lock |
 | [Cryptography](cryptography.md) | Post-quantum sealing, shared among many objects |
 | [Ciphers](ciphers.md) | AES-GCM or ChaCha20-Poly1305: the producer chooses |
-| [Compression](compression.md) | Worth it, and off unless asked for |
+| [Compression](compression.md) | Columns of numbers, unasked: half of what zstd makes. Context mixing lost |
 
 ## The running node
 
