@@ -20,7 +20,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Witnesses](witnesses.md) | Why no set of archives can keep a removal from a gateway |
 | [Long uploads](long-uploads.md) | Resuming a large object after an outage, or at another archive |
 | [The last resort](last-resort.md) | When a gateway publishes on one archive's roster |
-| [Transport](transport.md) | TCP and TLS 1.3 with raw keys, and not QUIC |
+| [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |
 | [Couriers](couriers.md) | A stick in place of the first hop |
 
 ## Keeping every copy
