@@ -14,6 +14,15 @@ fn every_read_agrees_with_the_model() {
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
 
+#[test]
+fn the_rest_of_a_batch_that_forks_is_a_conflict_too() {
+    for seed in ["--from=22265", "--from=90796"] {
+        let mut histories = Command::new(env!("CARGO_BIN_EXE_blindmesh-histories"));
+        let played = histories.args([seed, "--seeds=1"]).output().unwrap();
+        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+    }
+}
+
 macro_rules! caught {
     ($($name:ident: $bug:literal,)*) => {$(
         #[test]

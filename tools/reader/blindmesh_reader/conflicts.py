@@ -1,6 +1,7 @@
 """FORMAT.md, "Reading a dataset": the versions that the latest is not known to have replaced."""
 
 from collections import defaultdict
+from itertools import dropwhile
 
 
 class History:
@@ -15,7 +16,10 @@ class History:
         for batch in batches:
             for index in range(len(batch.items)):
                 links[batch.era.id, batch.first + index].add((batch.capsule, batch.first_link + index))
-        self._forked = {place for place, found in links.items() if len(found) > 1}
+        self._forked = set()
+        for batch in batches:
+            places = ((batch.era.id, batch.first + index) for index in range(len(batch.items)))
+            self._forked.update(dropwhile(lambda place: len(links[place]) == 1, places))
 
     def conflicts(self, latest, versions, prefixes):
         """Those of `versions` that conflict. `prefixes` are the ends and marks that `latest` is known to begin with."""

@@ -17,7 +17,7 @@ pub(super) fn note_batch(db: &Connection, producer: i64, arrival: &Arrival) -> R
     }
     if let Some(era) = arrival.era {
         let is_fork = |other: &&Other| other.era == Some(era.id) && other.links != arrival.links();
-        let forks = others.iter().filter(is_fork).map(|other| other.shared.clone());
+        let forks = others.iter().filter(is_fork).map(|other| other.from_overlap.clone());
         note_era(db, producer, era, forks)?;
     }
     Ok(!others.is_empty())
@@ -26,7 +26,8 @@ pub(super) fn note_batch(db: &Connection, producer: i64, arrival: &Arrival) -> R
 /// A batch that has some of the positions that were asked about.
 struct Other {
     number: i64,
-    shared: Range<u64>,
+    /// From the first position that both have, to the end of the longer. Histories that part do not meet again.
+    from_overlap: Range<u64>,
     era: Option<EraId>,
     links: i64,
 }
@@ -39,11 +40,11 @@ fn overlapping(db: &Connection, producer: i64, positions: &Range<u64>) -> Result
     let mut rows = select.query(params![producer, positions.end, positions.start, MAX_BATCH_OBJECTS])?;
     let mut others = Vec::new();
     while let Some(row) = rows.next()? {
-        let shared = positions.start.max(row.get(1)?)..positions.end.min(row.get(2)?);
-        if !shared.is_empty() {
+        let (start, end): (u64, u64) = (positions.start.max(row.get(1)?), row.get(2)?);
+        if start < end.min(positions.end) {
             others.push(Other {
                 number: row.get(0)?,
-                shared,
+                from_overlap: start..end.max(positions.end),
                 links: row.get(4)?,
                 era: era_from(row.get(5)?),
             });
