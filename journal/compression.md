@@ -125,9 +125,9 @@ sample of at most 512 bytes tells that a block is not worth trying. The first at
 from suite 3 and from a buffer that grew by doubling. A laptop saves rows at 100 MB/s, and makes them 3 times smaller where a
 gateway makes them 6.5; a gateway saves them at 2 MB/s.
 
-`flood`, at a quarter of its size, drained more slowly than with the first release: a p99 of 3.3 s against 2.5, and a
-gateway's memory was 31.5 MiB against 26.6. That is one run each, across every change since. Random objects are never packed, and
-the drain hashes no more than it did, but the cause has not been found.
+`flood`, at a quarter of its size, drained more slowly than with the first release, in two turns each: a p99 of 3.28 and
+3.34 s against 2.48 and 2.47. A gateway's memory was 31.5 and 32.6 MiB against 26.6. Those are misses. They span every change
+since that release; random objects are never packed, and the drain hashes no more than it did, but the cause has not been found.
 
 Two surprises. Making a zstd context runs `cpuid`, which a virtual machine traps: that was 5% of reading back, so
 threads keep their contexts. But a kept context holds plaintext, and zstd's `malloc` is not the allocator that a gateway wipes. So
