@@ -39,7 +39,7 @@ Askers cannot do it alone: each is modest, and there are twenty of them. Only th
 - **A first guess of 1 MB/s** put ten seconds of bytes ahead of a 0.5 Mbit/s line's heartbeats. It is 200 kB/s now.
 - **Lowering the rate by each late piece's share** took 30 s to find a line 16 times thinner, since we were sending less
   than we allowed ourselves. When several peers are late together, the rate now falls to what was in flight.
-- **Then everything looked thin.** `dark-third` went from 1.41 to 1.77, and its repair from 30 s to 54. Dark peers no
+- **Then everything looked thin.** `dark-third` went from 1.41 to 1.77, and its repair from 30 s to 54. That was mended only in part. Dark peers no
   longer count if a later piece came through, and the rate stays above a third of the line's recent best.
 - **Replacing late partners fed on itself:** 1,565 replacements for 160 batches, all waiting for our own line.
 - **Budgeting replies to analysts deadlocked.** We stop reading from an analyst that has much waiting, and so missed the
@@ -57,14 +57,19 @@ Packet links, 8 cores, one run each. "After" also has what changed in gateways, 
 | After | 1.17 | 4.6 | 1.114 | 114 |
 | `sick-archives`: before | | | | Not in 7 minutes |
 | After | 1.62 | 8.1 | 1.204 | 264 |
+| `dark-third`: before | 1.41 | 4.2 | 1.261 | 166 |
+| After | 1.55 | 6.5 | 1.203 | 169 |
 | `overload`: before | 4.20 | 45 | 1.131 | 102 |
 | After | 5.14 | 57 | 1.218 | 120 |
 | `flood` at a fifth, on stream links: before | 1.13 | 1.13 | 1.68 | 8.6 |
 | After | 2.01 | 2.01 | 1.43 | 24 |
+| With three times the slack on lines that have carried 25 MB/s | 2.57 | 2.62 | 1.43 | 14 |
 
-**The last two got worse.** With an early form of this change and little else, `overload` was at 4.54 and 101 s, and `flood`
-at two fifths went from 2.7 and 23 s to 3.7 and 31 s. So part of the loss is ours. We suspect that where processors are
-the limit, their delays shrink the budgets, and have not shown it.
+**The last three got worse, and that is not cured.** In `dark-third` the repair takes 63 s where it took 30, and the alarm
+20 s where it took 14. We suspect that requests for what is short of copies are put off like any others. With an early form
+of this change and little else, `overload` was at 4.54 and 101 s, and `flood` at two fifths went from 2.7 and 23 s to 3.7
+and 31 s. So part of the loss is ours. More slack on every line brought `flood` to 1.76 and 11 s, but `home-servers` to
+124 s, so only fast lines get it.
 
 Sending once was chosen on `field.toml`, whose home servers have 50 Mbit/s down and 5 up: with it the median wait was 8.7 s
 and convergence 60 s, and without it 11.2 s and 82 s. Its worst gateway was worse, 9.2 against 6.9. On the even lines of

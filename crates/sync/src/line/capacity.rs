@@ -17,6 +17,8 @@ const FIRST_BYTES_PER_S: f64 = 200e3;
 const LEAST_BYTES_PER_S: f64 = 4e3;
 /// How much of the way down to a lower rate we go in one round trip.
 const GAIN_DOWN: f64 = 0.5;
+/// On a line that has carried this much, delays are mostly those of processors and disks, and need more slack.
+const FAST_BYTES_PER_S: f64 = 25e6;
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(8);
 
 pub(crate) struct Capacity {
@@ -114,7 +116,8 @@ impl Capacity {
     }
 
     fn allowed(&self, cx: &Cx, conn: ConnId, slack: Duration) -> Duration {
-        self.round_trip(cx, conn) * 3 / 2 + slack
+        let is_fast = self.peak_bytes_per_s > FAST_BYTES_PER_S;
+        self.round_trip(cx, conn) * 3 / 2 + if is_fast { 3 * slack } else { slack }
     }
 
     /// Puts bytes in flight, whether or not there is room.
