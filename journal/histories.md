@@ -11,7 +11,7 @@ Nothing confirmed is lost. The tests play 500 seeds; `blindmesh-histories --repl
 rename, 0; ignoring the frontier, 3; gathering rows uncounted, 3; stitching by offsets, 15; hiding conflicts, 18; trusting
 cursors over their outbox, 22. An eighth, a twin that takes a new era, was not caught in 1,500, and has a unit test.
 
-**It found six new ones,** all mended:
+**It found six new ones** at first, all mended:
 
 - A fork in an earlier era hid a conflict.
 - Gathering hid a fork.
@@ -20,15 +20,19 @@ cursors over their outbox, 22. An eighth, a twin that takes a new era, was not c
 - A file that shrank back to its cursor after a crash was not saved again.
 - A backup that was made before a gathering, and restored after it, kept cursors that were wrong.
 
-**100,000 histories do not pass.** They made 4.4 million reads and 117,000 gatherings, and two bugs are left:
+**Two more had been excused** by the oracle, which was a mistake. Now every wrong answer fails its history.
 
-- **An unseen fork.** Two disks sign in one era, and the one that got further has published nothing at the other's position.
-  The other's later write then loses with no warning. Seeds 25299, 43691, 85313 and 90796 failed so, and 30 reads in others.
-- **Bytes before a gap** were of another history, twice. Marks prove nothing across a gap. A read of the whole file fails,
-  but a range or `--stale` gives those bytes.
+- Bytes before a gap were a guess, and twice in 100,000 histories a wrong one. They are now a version of their own.
+- Where two batches fork, only their overlap counted as forked. Now the rest of each does too.
 
-In that run the oracle only counted the 30 reads and the two, so between 4 and 36 histories fail. Excusing them was a
-mistake, and each now fails its history. The 100,000 have not been played again since.
+**Of 100,000 histories, 20 still fail.** The rest made 4.4 million reads and 117,000 gatherings. Each failure is an **unseen
+fork**. Two copies of one disk sign in one era, and the one that got further has published nothing at the other's position: it
+sent its newest first and died, or that object rotted. The other's later write fills the hole, passes for an early one, and
+loses with no warning. It is still listed among the versions. The seeds are 16434, 25299, 27376, 37578, 38738, 42777, 43691,
+58813, 59750, 62096, 69790, 74150, 75824, 79337, 85313, 87713, 87984, 96868, 98889 and 99381.
+
+A warning at every hole would fire whenever a backlog is sent newest first. Two cures are untried. A disk could begin a new era
+whenever it signs past a hole; but a read costs a step for each era. Or a batch could name the capsules of what it skips.
 
 **What the oracle still allows.** Each was added when a seed failed, and wants a second opinion:
 
