@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use blindmesh_lab::harness::files_under;
 use blindmesh_lab::harness::{Node, Result, Role};
@@ -19,6 +19,8 @@ use blindmesh_unseal::{OpeningKey, Seed, object_key, open_plaintext};
 use bytes::{Bytes, BytesMut};
 
 use crate::mesh::{Mesh, Written, await_reads, publish};
+
+const UNFLOODED_ROSTER_BYTES: usize = 64 << 10;
 
 pub struct Attacker {
     roster: Roster,
@@ -45,10 +47,12 @@ impl Attacker {
         for laptop in laptops {
             let folder = Folder::new(laptop.dir());
             attacker.laptops.push((folder.machine_key().unwrap().id(), folder.opening_key().unwrap()));
-            // After a flood, the roster is megabytes of public ids and signatures.
-            let is_roster = |path: &std::path::PathBuf| path.file_stem().is_some_and(|stem| stem == "roster");
-            let files = files_under(laptop.dir()).into_iter().filter(|path| !is_roster(path));
-            attacker.stolen_files.extend(files.filter_map(|path| fs::read(path).ok()));
+            // A flooded roster is megabytes of public ids and signatures, too many to try as keys.
+            let is_flood = |path: &Path, bytes: &[u8]| {
+                path.file_stem().is_some_and(|stem| stem == "roster") && bytes.len() > UNFLOODED_ROSTER_BYTES
+            };
+            let read = |path: PathBuf| fs::read(&path).ok().filter(|bytes| !is_flood(&path, bytes));
+            attacker.stolen_files.extend(files_under(laptop.dir()).into_iter().filter_map(read));
             let envelopes = folder.read_identity(IdentityFile::Envelopes).unwrap().unwrap();
             for line in str::from_utf8(&envelopes).unwrap().lines() {
                 attacker
