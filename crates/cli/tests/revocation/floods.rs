@@ -11,6 +11,8 @@ use crate::field::{MIB, wait_for_alert, wait_for_no_alert};
 use crate::forger::{Forger, junk, made_up};
 use crate::mesh::*;
 
+const RELEASE_AT_REST_BYTES: u64 = 18 * MIB as u64;
+
 /// Lets the thief forge, and hands its records to the archives. `analyst-0` is shut meanwhile.
 fn flooded(forge: impl FnOnce(&mut Forger, Heads)) -> Result<Mesh> {
     let mesh = Mesh::running(2, 3, 2)?;
@@ -106,10 +108,12 @@ fn fill_and_restate(count: usize, deed: impl Fn(usize) -> Deed) -> Result<()> {
     mesh["analyst-1"].stop();
     assert_publishes_nothing(gateway)?;
     for _life in 0..2 {
-        // Of a gateway's 32 MiB, half is left for all else. The whole would count this build's larger code.
-        let growth = peak_bytes(gateway) - at_rest;
+        let peak = peak_bytes(gateway);
+        let growth = peak - at_rest;
         println!("{} MiB at rest, and {} more with a full roster", at_rest >> 20, growth >> 20);
-        assert!(growth < 16 * MIB as u64, "the roster took {} MiB", growth >> 20);
+        // A test build has more code, so it is judged as if it rested where a release does.
+        let peak = if cfg!(debug_assertions) { RELEASE_AT_REST_BYTES + growth } else { peak };
+        assert!(peak < 32 * MIB as u64, "the gateway took {} KiB", peak >> 10);
         gateway.stop();
         gateway.start()?;
     }
