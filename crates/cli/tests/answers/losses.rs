@@ -34,6 +34,7 @@ fn rot_in_what_was_confirmed_just_before_a_kill_is_not_taken_for_a_torn_write() 
     assert_eq!((exit_code(gateway, &["verify"])?, exit_code(gateway, &["sync"])?), (UNHEALTHY, 1));
     analyst.sync()?;
     assert_eq!(exit_code(analyst, &["get", "gateway-0/row-0"])?, UNHEALTHY);
+    assert_eq!(exit_code(analyst, &["ls", "--names"])?, UNHEALTHY);
     assert_eq!(listed(&mesh["archive-0"])?, saved[..saved.len() - 100].iter().copied().collect());
     assert_eq!(lost(gateway)?, counted - (saved.len() as u64 - 100));
     assert!(analyst.status()?.has_alert("gateway_saved_lost"));
