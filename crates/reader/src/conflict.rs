@@ -109,7 +109,15 @@ impl Rivals<'_> {
     }
 
     /// Whether what was read is known to begin with all the bytes of this other version.
+    ///
+    /// Every file begins with nothing, so another file that is empty may be this one, emptied later.
     fn has_all_of(&self, other: &Object) -> bool {
-        self.file.zip(stretch(other, (), false)).is_some_and(|(file, other)| file.descends_from(&other))
+        let is_empty = |object| stretch(object, (), false).is_some_and(|part| part.end() == 0);
+        let may_be_emptied = is_empty(other) && !is_empty(self.latest) && !self.is_same_file(other);
+        !may_be_emptied
+            && self
+                .file
+                .zip(stretch(other, (), false))
+                .is_some_and(|(file, other)| file.descends_from(&other))
     }
 }

@@ -228,7 +228,7 @@ fn rot(gateway: &mut Gateway, record: &mut Record) {
         // Most of a short log is its capsule, which it has twice.
         gateway.disk.flip_bit(&path, 8 * (len - 1 - record.dice.u64(..len.min(800))));
         gateway.debts.clear();
-        record.has_rotted = true;
+        record.rotted_at = Some(record.upcoming_moment());
     }
 }
 

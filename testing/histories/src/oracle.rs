@@ -109,15 +109,15 @@ impl Oracle {
         let read = self.read(name, record)?.context("lost: it is not found")?;
         let versions = record.published().filter(|&index| record.objects[index].label.name == name);
         let last = versions.max_by_key(|&index| record.objects[index].moment).context("it has no version")?;
-        let (given, wanted) = (&record.objects[read.latest].whole, &record.objects[last].whole);
-        let is_right =
-            if is_one_life && !record.has_rotted { given == wanted } else { given.starts_with(wanted) };
+        let (given, wanted) = (&record.objects[read.latest], &record.objects[last]);
+        let may_have_forked = !is_one_life || record.rotted_at.is_some();
+        let is_right = given.whole == wanted.whole || may_have_forked && goes_on_from(given, wanted);
         self.tally.reads += 1;
         self.tally.with_a_gap += u64::from(read.has_gap);
         self.tally.with_a_conflict += u64::from(read.warns);
         self.tally.not_the_last_write += u64::from(!is_right && read.warns);
         ensure!(
-            !(is_one_life && read.warns) || record.has_rotted || record.was_full,
+            !(is_one_life && read.warns) || record.rotted_at.is_some() || record.was_full,
             "false alarm: it warns of a conflict, though one disk wrote all"
         );
         ensure!(
@@ -155,7 +155,7 @@ impl Oracle {
                 let is_paid =
                     answers.flatten().any(|answer| check_bytes(&answer, record).is_ok_and(|gap| !gap));
                 ensure!(
-                    is_paid || record.has_rotted,
+                    is_paid || has_rotted_part(bytes, record),
                     "lost: {name} was deleted with {}, and cannot be read whole",
                     brief(bytes)
                 );
@@ -180,6 +180,20 @@ fn check_bytes(answer: &Answer, record: &Record) -> Result<bool> {
     }
     ensure!(at == whole.len(), "mixed: the file that ends with object {latest} has {at} bytes");
     Ok(last_gap.is_some())
+}
+
+/// Whether one version begins with all of another. The format calls that no conflict, unless the other is a
+/// different file, and empty.
+fn goes_on_from(given: &Object, wanted: &Object) -> bool {
+    let file = |object: &Object| object.label.part.map(|part| part.file);
+    given.whole.starts_with(&wanted.whole) && (!wanted.whole.is_empty() || file(given) == file(wanted))
+}
+
+/// Whether a part of the file with these bytes was saved before the card rotted, and never published.
+fn has_rotted_part(bytes: &[u8], record: &Record) -> bool {
+    let published: BTreeSet<_> = record.published().collect();
+    let mut unpublished = record.objects.iter().enumerate().filter(|(index, _)| !published.contains(index));
+    unpublished.any(|(_, it)| Some(it.moment) < record.rotted_at && bytes.starts_with(&it.whole))
 }
 
 /// Whether one object is another, or a part that has its bytes among its own.

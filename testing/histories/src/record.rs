@@ -11,8 +11,9 @@ pub struct Record {
     pub batches: Vec<Batch>,
     /// How often held rows were replaced.
     pub gatherings: u64,
+    /// When a card last rotted.
     /// Rot can leave a gap in a file that is deleted later, and can make a disk take its own batch for another's.
-    pub has_rotted: bool,
+    pub rotted_at: Option<u64>,
     /// On a full card, rows that were let go can be held again after a restart. Gathering them forks the log.
     pub was_full: bool,
     /// Counts every write, on any disk. The product never sees it.
@@ -44,7 +45,7 @@ impl Record {
             objects: Vec::new(),
             batches: Vec::new(),
             gatherings: 0,
-            has_rotted: false,
+            rotted_at: None,
             was_full: false,
             moment: 0,
             is_told,
@@ -54,6 +55,11 @@ impl Record {
     pub fn next_moment(&mut self) -> u64 {
         self.moment += 1;
         self.moment
+    }
+
+    /// A moment after all so far. It is not used up, since rows are made from moments.
+    pub fn upcoming_moment(&self) -> u64 {
+        self.moment + 1
     }
 
     pub fn one_in(&mut self, times: u32) -> bool {

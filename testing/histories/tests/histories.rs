@@ -23,6 +23,15 @@ fn the_rest_of_a_batch_that_forks_is_a_conflict_too() {
     }
 }
 
+#[test]
+fn a_file_that_another_disk_emptied_is_a_conflict() {
+    for seed in ["--from=495", "--from=641", "--from=1424"] {
+        let mut histories = Command::new(env!("CARGO_BIN_EXE_blindmesh-histories"));
+        let played = histories.args([seed, "--seeds=1"]).output().unwrap();
+        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+    }
+}
+
 macro_rules! caught {
     ($($name:ident: $bug:literal,)*) => {$(
         #[test]

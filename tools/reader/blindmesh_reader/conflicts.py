@@ -27,13 +27,15 @@ class History:
 
         def conflicts(other):
             part = other.label.part
-            if other is latest or not other.era or (part and (other.end(), part.after) in prefixes):
+            is_branch = part and latest.label.part and part.file == latest.label.part.file
+            is_prefix = part and (other.end(), part.after) in prefixes
+            may_be_emptied = is_prefix and other.end() == 0 < latest.end() and not is_branch
+            if other is latest or not other.era or (is_prefix and not may_be_emptied):
                 return False
             if (other.era, other.position) in self._forked:
                 return True
             if other.position < own.get(other.era, 0):
                 return False
-            is_branch = part and latest.label.part and part.file == latest.label.part.file
             is_clones = {other.era, latest.era} <= self._shared
             return is_branch or is_clones or other.position >= heard.get(other.era, 0)
 
