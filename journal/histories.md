@@ -34,8 +34,16 @@ loses with no warning. It is still listed among the versions. The seeds are 1643
 A warning at every hole would fire whenever a backlog is sent newest first. Two cures are untried. A disk could begin a new era
 whenever it signs past a hole; but a read costs a step for each era. Or a batch could name the capsules of what it skips.
 
-**What the oracle still allows.** Each was added when a seed failed, and wants a second opinion:
+**A second reader of the oracle found another.** With several disks, it let any read pass that began with the last write. So a
+file that was emptied last could read as its older bytes, in silence: 6 of the first 2,000 seeds. That is now a conflict.
 
-- After rot, a file that `--watch-delete` deleted may keep a gap, and a read may give more than the last write.
-- After rot or a full card, one disk alone may warn of a conflict.
-- A `put` to a watched name may stay the latest version if the logger then writes the same bytes as before.
+**What the oracle still allows:**
+
+- After rot, or with several disks, a read may go on from the last write, since the format calls a prefix no conflict. That is
+  right for a wiped gateway whose files have grown. It is **wrong** where another disk later cut the file back to its header:
+  no byte is lost, but the older version is read with no warning (seeds 433 and 1150, of the first 2,000).
+- A file that `--watch-delete` deleted may keep a gap, if a part of it was saved before rot and never published.
+- Rot excuses all that was then in the outbox, and not only the object that it hit.
+- After rot or a full card, one disk alone may warn of a conflict. The bytes are right, and the warning is false.
+- A `put` to a watched name, or another disk's version, may stay the latest if the logger then writes the same bytes as before
+  (seeds 1016 and 2974).
