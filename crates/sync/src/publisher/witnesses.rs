@@ -138,6 +138,8 @@ impl Witnesses {
     /// `home` is the archive of the session, and `rtt` its round trip.
     pub fn tick(&mut self, cx: &mut Cx, home: MachineId, rtt: Duration, is_uploading: bool) {
         let Some(round) = &mut self.round else { return };
+        // Its own session hears from it, perhaps since before this round began.
+        round.unheard.remove(&home);
         round.end_finished_visits(cx, home, rtt);
         if round.hearsay == Hearsay::Over && !is_uploading || cx.is_due(round.began_at + HEARSAY_WAIT) {
             while round.dialled.len() < DIALS_AT_ONCE

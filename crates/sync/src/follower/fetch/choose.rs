@@ -163,8 +163,9 @@ impl Fetcher {
         claims: &Claims,
         producer: MachineId,
     ) -> Option<(ConnId, Run, Range<u64>)> {
-        let (conn, _) = cx.conns.of_peer(producer).last()?;
-        let (offered, _) = self.offers.get(&conn)?;
+        // It may have other connections, on which it has only come to trade records.
+        let offers = cx.conns.of_peer(producer).filter_map(|(conn, _)| Some((conn, self.offers.get(&conn)?)));
+        let (conn, (offered, _)) = offers.last()?;
         let mut gaps = Ours::of(cx, producer).gaps(offered);
         if !gaps.is_empty() {
             claims
