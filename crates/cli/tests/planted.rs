@@ -132,7 +132,7 @@ fn the_program_itself_heeds_no_plant_even_as_the_tests_build_it() -> blindmesh_l
     let logs_its_seed = |program: &str| {
         let mut put = std::process::Command::new(program);
         put.env("BLINDMESH_PLANT", "seed-on-disk").arg("--dir").arg(fleet["analyst-0"].dir());
-        let output = put.args(["put", "Cargo.toml"]).output().unwrap();
+        let output = put.args(["put", "--name", "empty", "-"]).output().unwrap();
         assert!(output.status.success(), "{output:?}");
         std::str::from_utf8(&output.stderr).is_err()
     };

@@ -238,7 +238,10 @@ fn an_archive_whose_disk_stalls_still_has_heartbeats_roster_news_and_status() ->
     let stall = disk.stall().expect("a mounted disk can be frozen");
     ids.extend(put_many(gateway, "during", 2_000, 10 * KIB)?);
     ids.push(gateway.put_replicated("radar", &bytes(0, 3 * MIB))?.id);
-    archive.wait_for("it to take batches", |status| status.objects.held > 100)?;
+    let received =
+        || Ok::<_, Error>(archive.json::<blindmesh_node::Status>(&["status"])?.counters.objects_received);
+    wait_until("it to take batches", || Ok(received()? > 100))?;
+    assert_eq!(archive.status()?.objects.held, 100, "it says that it holds what its disk has not got");
     analyst.remove("gateway-1", &[])?;
     let roster = analyst.status()?.roster.digest;
     archive.wait_for("it to hear of the removal", |status| status.roster.digest == roster)?;
