@@ -177,6 +177,13 @@ impl Outbox {
         self.remove_released(&mut cursor_file)
     }
 
+    /// Blocks until no power cut can bring back what has been released, and says how far that is.
+    pub fn settle(&self) -> Result<OutboxCursor> {
+        let mut cursor_file = self.cursor_file.lock();
+        cursor_file.settle()?;
+        Ok(self.cursor())
+    }
+
     /// Says that more saves will come under a capsule, or that none will. While they will, a log that is
     /// wholly released stays open for them: a new one would cost two copies of the capsule, and two fsyncs.
     /// Once they will not, it goes at once, and the capsule's seals with it.

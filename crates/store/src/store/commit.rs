@@ -102,6 +102,11 @@ impl Store {
         self.progress.durable
     }
 
+    /// False once the disk has failed, and while a commit is put off for want of room.
+    pub fn can_commit(&self) -> bool {
+        !self.progress.failed && self.progress.postponed.is_none()
+    }
+
     /// How much has been written and is not yet durable.
     pub fn unsynced_bytes(&self) -> u64 {
         self.progress.unsynced_bytes

@@ -175,10 +175,14 @@ impl Flights {
             .or(self.queries().min().map(Debt::Reply))
     }
 
-    /// Says whether adoption has more to ask.
+    /// Says whether a wait has ended: adoption has more to ask, or signing may go on.
     pub fn tick(&mut self, cx: &mut Cx) -> bool {
         self.legs.tick(cx);
-        self.legs.all_mut().iter_mut().fold(false, |has_rested, leg| leg.adoption.tick(cx) | has_rested)
+        let may_sign_again = self.lineage.tick(cx);
+        self.legs
+            .all_mut()
+            .iter_mut()
+            .fold(may_sign_again, |has_rested, leg| leg.adoption.tick(cx) | has_rested)
     }
 }
 
@@ -222,7 +226,7 @@ impl Flights {
         self.land(cx);
     }
 
-    /// Shifts the outbox, if that is due, once all that an earlier life published of it has landed.
+    /// Shifts the outbox, if that is due, once all that an earlier life published of it has left it.
     /// Says whether it did. Every flight is then to be cut again.
     pub fn shift_if_due(&mut self, cx: &mut Cx) -> bool {
         let is_adopting = self.legs.all().iter().any(|leg| !leg.adoption.is_over_at(leg.next_cut))
@@ -231,7 +235,7 @@ impl Flights {
             self.lineage.cancel_shift();
         }
         let front = self.legs.front().position;
-        let outbox = self.outbox.as_mut().filter(|_| !is_adopting);
+        let outbox = self.outbox.as_mut().filter(|_| !is_adopting && !self.landed.is_unreleased());
         let Some(start) = outbox.and_then(|outbox| self.lineage.shift(cx, outbox, front)) else {
             return false;
         };

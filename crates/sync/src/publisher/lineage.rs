@@ -1,7 +1,7 @@
 //! Keeping this disk's [`Eras`]: weighing the frontier that an archive shows, and remembering the outcome.
 
 use blindmesh_seal::{Batch, Era, Point};
-use blindmesh_store::{Cut, OutboxCursor};
+use blindmesh_store::{Cut, Mark, OutboxCursor};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
@@ -25,7 +25,19 @@ pub(super) struct Lineage {
     /// Whether a frontier is being compared with the outbox. Nothing is signed meanwhile.
     is_weighing: bool,
     /// The end of the last life's log, if this disk is to shift its positions to follow it.
-    shift_to: Option<OutboxCursor>,
+    shift_to: Option<(OutboxCursor, Front)>,
+    /// A shift has been made, and is saved once this mark is durable. Nothing is signed until then: a disk
+    /// that forgot it would publish the same objects again, at other positions.
+    shifted_at: Option<Mark>,
+}
+
+/// Where the outbox would begin after a power cut. A shift moves all from there on, so that must be past
+/// every object that has been published.
+#[derive(Clone, Copy)]
+enum Front {
+    Unknown,
+    Settling,
+    At(u64),
 }
 
 #[derive(Default, Encode, Decode)]
@@ -59,7 +71,7 @@ impl Lineage {
     }
 
     pub fn may_sign(&self) -> bool {
-        !self.is_weighing
+        !self.is_weighing && self.shifted_at.is_none()
     }
 
     /// Whether objects that have never been signed are about to get other positions.
@@ -72,15 +84,35 @@ impl Lineage {
     }
 
     /// Shifts the objects from `front` on, none of which is signed. Says where they now begin, if elsewhere.
+    ///
+    /// The outbox must have let go of all before them. The first call only has it make that durable.
     pub fn shift(&mut self, cx: &mut Cx, outbox: &mut Source, front: u64) -> Option<OutboxCursor> {
-        let start = self.shift_to.take()?;
-        let by =
-            start.position.checked_sub(front).filter(|&by| by > 0 && outbox.shift() + by <= MAX_SHIFT)?;
+        let (start, durable) = self.shift_to?;
+        if let Front::Unknown = durable {
+            self.shift_to = Some((start, Front::Settling));
+            Task::Settle { outbox: outbox.clone() }.start(cx);
+        }
+        let Front::At(durable) = durable else { return None };
+        self.shift_to = None;
+        let is_possible = |&by: &u64| durable == front && by > 0 && outbox.shift() + by <= MAX_SHIFT;
+        let by = start.position.checked_sub(front).filter(is_possible)?;
         outbox.set_shift(outbox.shift() + by);
         self.saved.shift = outbox.shift();
         self.saved.eras.shift(start.position, by);
         cx.save_state(FILE, &self.saved);
+        self.shifted_at = Some(cx.store.mark());
         Some(start)
+    }
+
+    /// `front` is `None` if the disk failed. Then the log forks, which gives no wrong answer.
+    pub fn on_settled(&mut self, front: Option<u64>) {
+        self.shift_to = self.shift_to.zip(front).map(|((start, _), front)| (start, Front::At(front)));
+    }
+
+    /// Says whether the wait for a shift to be saved has ended. A disk that can save nothing is not waited
+    /// for, since its objects are safe only once they have left it.
+    pub fn tick(&mut self, cx: &Cx) -> bool {
+        self.shifted_at.take_if(|mark| *mark <= cx.store.durable() || !cx.store.can_commit()).is_some()
     }
 
     pub fn eras(&self) -> &Eras {
@@ -124,7 +156,7 @@ impl Lineage {
             let missed = era.id.number.saturating_sub(eras.at(outbox.end()).id.number);
             *is_cloned |= eras.succeed(era, frontier.end(), outbox.end(), random_tag(cx));
             let end = OutboxCursor { position: frontier.end(), prev: Some(frontier.id()) };
-            self.shift_to = (missed >= HABITUAL).then_some(end);
+            self.shift_to = (missed >= HABITUAL).then_some((end, Front::Unknown));
         }
         eras.release(outbox.cursor().position);
         cx.save_state(FILE, &self.saved);

@@ -189,6 +189,9 @@ impl Publisher {
 
     pub fn on_committed(&mut self, cx: &mut Cx) {
         self.flights.release(cx);
+        if !self.flights.lineage().may_sign() {
+            cx.wake_by(cx.now);
+        }
     }
 
     pub fn on_finished(&mut self, cx: &mut Cx, finished: Finished) {
@@ -212,6 +215,11 @@ impl Publisher {
                 }
             }
             Finished::Released { cursor, result } => self.flights.on_released(cx, cursor, result),
+            Finished::Settled(front) => {
+                if let Some((lineage, _)) = self.flights.lineage_mut() {
+                    lineage.on_settled(front.ok());
+                }
+            }
             Finished::Weighed { frontier, is_own } => {
                 if let Some((lineage, outbox)) = self.flights.lineage_mut() {
                     lineage.on_weighed(cx, outbox, &frontier, is_own);
@@ -242,11 +250,13 @@ impl Publisher {
 
     pub fn tick(&mut self, cx: &mut Cx) {
         self.begin_session(cx);
+        let was_shift_due = self.flights.lineage().is_shift_due();
         if self.flights.shift_if_due(cx) {
             self.cutter.forget_plan();
             self.recall(cx);
         }
-        let has_rested = self.flights.tick(cx) | self.cutter.tick(cx);
+        let is_shift_over = was_shift_due && !self.flights.lineage().is_shift_due();
+        let has_rested = is_shift_over | self.flights.tick(cx) | self.cutter.tick(cx);
         match &self.session {
             Some(_) if has_rested => self.stir(cx),
             Some(_) if !cx.frugal => self.cutter.look_ahead(cx, &self.flights),

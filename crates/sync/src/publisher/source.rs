@@ -66,6 +66,10 @@ impl Source {
         self.outbox.mark_lost(position - self.shift);
     }
 
+    pub fn settle(&self) -> Result<u64> {
+        Ok(self.outbox.settle()?.position + self.shift)
+    }
+
     pub fn release(&self, cursor: OutboxCursor) -> Result<()> {
         self.outbox.release(OutboxCursor { position: cursor.position - self.shift, ..cursor })
     }

@@ -17,6 +17,7 @@ pub(crate) enum Task {
     Plan(Box<Planning>),
     Read { file: LargeFile, offset: u64 },
     Release { outbox: Source, cursor: OutboxCursor },
+    Settle { outbox: Source },
     Weigh { outbox: Source, frontier: Batch },
 }
 
@@ -25,6 +26,7 @@ pub(crate) enum Finished {
     Planned(Result<Planned>),
     Read { object: ObjectId, offset: u64, bytes: Result<Bytes> },
     Released { cursor: OutboxCursor, result: Result<()> },
+    Settled(Result<u64>),
     Weighed { frontier: Batch, is_own: bool },
 }
 
@@ -55,6 +57,7 @@ impl Task {
                 Finished::Read { object: file.id(), offset, bytes: file.read(offset, READ_BYTES) }
             }
             Self::Release { outbox, cursor } => Finished::Released { cursor, result: outbox.release(cursor) },
+            Self::Settle { outbox } => Finished::Settled(outbox.settle()),
             Self::Weigh { outbox, frontier } => {
                 Finished::Weighed { is_own: has_last_of(&outbox, &frontier), frontier }
             }

@@ -2,6 +2,7 @@
 
 mod newest;
 mod sessions;
+mod shifts;
 
 use std::time::Duration;
 
@@ -172,6 +173,13 @@ impl Gateway {
         }
         self.publisher.tick(&mut self.kit.cx());
         self.kit.news()
+    }
+
+    fn commit(&mut self) {
+        if let Some(commit) = self.kit.store.begin_commit() {
+            self.kit.store.end_commit(commit.run()).unwrap();
+        }
+        self.publisher.on_committed(&mut self.kit.cx());
     }
 
     fn remove_an_archive(&mut self) {

@@ -40,13 +40,6 @@ impl Gateway {
         std::iter::from_fn(|| self.replicate_one(conn)).flatten().collect()
     }
 
-    fn commit(&mut self) {
-        if let Some(commit) = self.kit.store.begin_commit() {
-            self.kit.store.end_commit(commit.run()).unwrap();
-        }
-        self.publisher.on_committed(&mut self.kit.cx());
-    }
-
     fn runs(&self) -> usize {
         self.kit.store.runs(Shelf::Held, kit::id(ME)).len()
     }

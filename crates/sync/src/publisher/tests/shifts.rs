@@ -1,0 +1,88 @@
+//! Power cuts around a shift. An object at two positions would be counted twice.
+
+use blindmesh_seal::{Era, EraId};
+use blindmesh_store::{Options, Store};
+
+use super::super::cover::Cover;
+use super::*;
+
+/// How many ways of losing unsynced writes are tried.
+const POWER_CUTS: u64 = 16;
+
+impl Gateway {
+    /// Hears that a life many eras later has published up to 100 positions beyond this outbox.
+    fn hear_of_a_much_later_life(&mut self) -> u64 {
+        let mut cut = self.outbox.cut(self.outbox.end() - 1, 0).unwrap().unwrap();
+        cut.draft.first += 100;
+        let era = Era { id: EraId { number: 20, tag: 1 }, ..Era::default() };
+        let frontier = Cover::default().sign(&mut self.kit.cx(), &cut, era, None).batch;
+        self.publisher.on_frontier(&mut self.kit.cx(), frontier.bytes().clone()).unwrap();
+        frontier.end()
+    }
+
+    /// Does all that can be done without a commit, and gives the batches that leave.
+    fn carry_on(&mut self, conn: ConnId) -> Vec<Batch> {
+        let mut batches = Vec::new();
+        for _ in 0..4 {
+            batches.extend(self.upload(conn).batches);
+            self.publisher.tick(&mut self.kit.cx());
+        }
+        batches
+    }
+
+    /// Uploads until a batch leaves, with no more commits than that takes.
+    fn next_batch(&mut self, conn: ConnId) -> Batch {
+        let attempt = |_| {
+            let batch = self.carry_on(conn).into_iter().next();
+            if batch.is_none() {
+                self.commit();
+            }
+            batch
+        };
+        (0..4).find_map(attempt).expect("it publishes in the end")
+    }
+
+    fn lose_power(&mut self, seed: u64) {
+        self.kit.disk.crash(seed);
+        let (disk, mesh) = (Arc::new(self.kit.disk.clone()), self.kit.roster.mesh());
+        self.outbox = Arc::new(Outbox::open(disk.clone(), mesh, &mut self.entropy).unwrap());
+        self.kit.store = Store::open(disk, mesh, Options::default()).unwrap();
+        self.restart();
+    }
+
+    /// The first object that it has yet to see replicated, and that object's position in the log.
+    fn first_unlanded(&self) -> (u64, ObjectId) {
+        let outbox = self.publisher.flights.outbox().unwrap();
+        let cut = outbox.cut(self.publisher.unlanded().start, 0).unwrap().unwrap();
+        (cut.draft.first, cut.draft.items[0].id)
+    }
+}
+
+#[test]
+fn an_object_that_has_left_at_a_shifted_position_keeps_it_through_a_power_cut() {
+    for seed in 0..POWER_CUTS {
+        let mut gateway = Gateway::new();
+        gateway.kit.store.set_blocking(false);
+        let (object, conn) = (gateway.save(100), gateway.check_in(ARCHIVES[0]));
+        let end = gateway.hear_of_a_much_later_life();
+        assert_eq!(gateway.next_batch(conn).first(), end);
+        gateway.lose_power(seed);
+        assert_eq!(gateway.first_unlanded(), (end, object), "seed {seed}");
+    }
+}
+
+#[test]
+fn what_was_published_before_a_shift_does_not_come_back_to_be_shifted() {
+    for seed in 0..POWER_CUTS {
+        let mut gateway = Gateway::new();
+        gateway.save(100);
+        let conn = gateway.check_in(ARCHIVES[0]);
+        let published = gateway.next_batch(conn);
+        let object = gateway.save(100);
+        gateway.receipts(conn, &published, &ARCHIVES[..3]);
+        let end = gateway.hear_of_a_much_later_life();
+        assert_eq!(gateway.next_batch(conn).first(), end);
+        gateway.lose_power(seed);
+        assert_eq!(gateway.first_unlanded(), (end, object), "seed {seed}");
+    }
+}
