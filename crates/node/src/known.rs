@@ -128,15 +128,16 @@ fn twins_in_store(store: &mut Holdings, walk: &ProducerWalk, batch: &Batch) -> s
 
 /// A position that was listed from the outbox is the same object, unless the outbox shows a fork.
 async fn twins_in_outbox(node: &Node, listed: &[Range<u64>], batch: &Batch) -> Result<BTreeSet<u64>> {
-    let positions = batch.reference().positions();
-    let mut twins: BTreeSet<_> =
-        positions.clone().filter(|at| listed.iter().any(|run| run.contains(at))).collect();
+    let shift = node.with_engine(|engine, _| engine.outbox_shift());
+    let positions = batch.first().saturating_sub(shift)..batch.end().saturating_sub(shift);
+    let is_listed = |at: &u64| listed.iter().any(|run| run.contains(at));
+    let mut twins: BTreeSet<_> = positions.clone().filter(is_listed).map(|at| at + shift).collect();
     let Some(mut outbox) = OutboxWalk::over(node, positions).filter(|_| !twins.is_empty()) else {
         return Ok(twins);
     };
     let ids = ids_by_position(batch);
     while let Some(cut) = outbox.next().await? {
-        for (position, item) in positions_of(&cut).zip(&cut.draft.items) {
+        for (position, item) in positions_of(&cut).map(|at| at + shift).zip(&cut.draft.items) {
             if ids.get(&position) != Some(&item.id) {
                 twins.remove(&position);
             }

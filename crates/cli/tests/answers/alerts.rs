@@ -1,5 +1,6 @@
 //! Whatever keeps data from being saved or replicated is an alert, with its cause and its cure.
 
+use std::collections::HashSet;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
@@ -85,6 +86,32 @@ fn a_gateway_that_boots_from_one_image_for_ever_goes_on_replicating() -> Result<
     assert_eq!(analyst.sync()?.objects.known, saved);
     assert_eq!(analyst.get("gateway-0/day-40-1")?, [40; 10]);
     assert_eq!(mesh["archive-0"].status()?.alerts.len(), 0);
+    Ok(())
+}
+
+#[test]
+fn a_gateway_that_has_shifted_lists_each_object_once_and_reports_all_its_backlog() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("first", b"0")?;
+    let image = Image::of(gateway)?;
+    for boot in 1..=12 {
+        image.restore(gateway)?;
+        gateway.put_replicated(&format!("day-{boot}"), b"1.21")?;
+    }
+    let photos = (0..100).map(|number| (format!("photo-{number}"), noise_bytes(number, 100_000)));
+    gateway.put_many(&[], photos, drop)?;
+    gateway.put("newest", b"1.42")?;
+    gateway.set_flags(["--rate-limit", "20kB"]);
+    gateway.start()?;
+    analyst.start()?;
+    wait_until("the newest to overtake", || Ok(gateway.status()?.objects.unreplicated <= 100))?;
+
+    let listed: Vec<_> = gateway.ls()?.into_iter().map(|object| object.id).collect();
+    assert_eq!(listed.iter().collect::<HashSet<_>>().len(), listed.len());
+    wait_until("the report", || Ok(report_of_gateway(analyst)?["waiting_objects"].as_u64() > Some(0)))?;
+    let waiting = report_of_gateway(analyst)?["waiting_objects"].as_u64();
+    assert!(waiting > Some(90), "{waiting:?}");
     Ok(())
 }
 

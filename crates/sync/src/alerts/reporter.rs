@@ -64,13 +64,19 @@ impl Reporter {
         is_wanted
     }
 
-    /// The report for a visit, unless there is nothing to say. `unreplicated` counts the waiting objects.
-    pub fn report(&mut self, now: Now, faults: Faults, outbox: &Outbox, unreplicated: u64) -> Option<Report> {
+    /// The report for a visit, unless there is nothing to say. If objects are waiting, `waiting_from` is
+    /// the position in the log at which the outbox begins.
+    pub fn report(
+        &mut self,
+        now: Now,
+        faults: Faults,
+        outbox: &Outbox,
+        waiting_from: Option<u64>,
+    ) -> Option<Report> {
         self.watch(now, outbox);
-        let first = outbox.cursor().position;
-        let backlog = (unreplicated > 0).then(|| Backlog {
+        let backlog = waiting_from.map(|first| Backlog {
             first,
-            objects: saturated(outbox.end() - first),
+            objects: saturated(outbox.end() - outbox.cursor().position),
             size_kb: kb(outbox.pending_bytes()),
         });
         let report = Report {
@@ -116,7 +122,7 @@ mod tests {
     fn a_fault_is_told_at_every_visit_and_good_health_at_none() {
         let (mut reporter, outbox) = (Reporter::default(), empty_outbox());
         let (well, ill) = (Faults::default(), Faults::from_iter([Fault::WatchGone]));
-        let told = [well, ill, ill, well].map(|faults| reporter.report(Now::ZERO, faults, &outbox, 0));
+        let told = [well, ill, ill, well].map(|faults| reporter.report(Now::ZERO, faults, &outbox, None));
         assert_eq!(told.map(|report| report.map(|report| report.faults)), [None, Some(ill), Some(ill), None]);
         assert!(!reporter.wants_visit(Now::ZERO, well));
     }
@@ -124,12 +130,12 @@ mod tests {
     #[test]
     fn an_alert_that_flaps_causes_few_visits() {
         let (mut reporter, outbox) = (Reporter::default(), empty_outbox());
-        reporter.report(Now::ZERO, Faults::default(), &outbox, 0);
+        reporter.report(Now::ZERO, Faults::default(), &outbox, None);
         let mut visits = 0;
         for second in 0..3_600 {
             let (now, faults) = (Now::from_secs(second), (second % 2 == 0).then_some(Fault::WatchGone));
             if reporter.wants_visit(now, faults.into_iter().collect()) {
-                reporter.report(now, faults.into_iter().collect(), &outbox, 0);
+                reporter.report(now, faults.into_iter().collect(), &outbox, None);
                 visits += 1;
             }
         }

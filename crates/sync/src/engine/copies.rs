@@ -52,6 +52,11 @@ impl Engine {
         (self.follower.claims().live() > 0).then(|| self.snapshot().resting_on(archives))
     }
 
+    /// How much greater a position is in this machine's log than in its outbox.
+    pub fn outbox_shift(&self) -> u64 {
+        self.side.publisher().map_or(0, |publisher| publisher.shift())
+    }
+
     /// Whether a batch's producer is out, and nobody has vouched for the batch.
     pub fn is_suspect(&mut self, batch: &BatchRef) -> bool {
         self.snapshot().is_suspect(batch)

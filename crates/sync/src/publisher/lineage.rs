@@ -1,5 +1,6 @@
 //! Keeping this disk's [`Eras`]: weighing the frontier that an archive shows, and remembering the outcome.
 
+use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, Era, Point};
 use blindmesh_store::{Cut, Mark, OutboxCursor};
 use bytes::Bytes;
@@ -156,7 +157,8 @@ impl Lineage {
             let missed = era.id.number.saturating_sub(eras.at(outbox.end()).id.number);
             *is_cloned |= eras.succeed(era, frontier.end(), outbox.end(), random_tag(cx));
             let end = OutboxCursor { position: frontier.end(), prev: Some(frontier.id()) };
-            self.shift_to = (missed >= HABITUAL).then_some((end, Front::Unknown));
+            // An analyst's catalog has its unsent objects under the outbox's positions.
+            self.shift_to = (missed >= HABITUAL && cx.role == Role::Gateway).then_some((end, Front::Unknown));
         }
         eras.release(outbox.cursor().position);
         cx.save_state(FILE, &self.saved);

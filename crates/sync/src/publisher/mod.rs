@@ -107,6 +107,11 @@ impl Publisher {
         self.flights.outbox().map(Source::unshifted)
     }
 
+    /// How much greater a position is in the log than in the outbox.
+    pub fn shift(&self) -> u64 {
+        self.flights.shift()
+    }
+
     /// The alert for archives that answer, while nothing is replicated.
     pub fn alert(&self) -> Option<(Fault, String)> {
         self.setbacks.alert().filter(|_| self.unreplicated() > 0)
@@ -366,12 +371,9 @@ impl Publisher {
     }
 
     fn report(&mut self, cx: &Cx) -> Option<Report> {
-        self.reporter.report(
-            cx.now,
-            self.faults?,
-            self.flights.outbox()?.unshifted(),
-            self.flights.unreplicated(),
-        )
+        let outbox = self.flights.outbox()?;
+        let waiting_from = (self.unreplicated() > 0).then(|| outbox.cursor().position);
+        self.reporter.report(cx.now, self.faults?, outbox.unshifted(), waiting_from)
     }
 
     /// Checks in, and finds out quickly whether a connection that was idle is still alive.
