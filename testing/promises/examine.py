@@ -8,7 +8,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).parents[2] / "tools/reader"))
 
 from blake3 import blake3
-from blindmesh_reader import objects
+from blindmesh_reader import labels, objects
 from blindmesh_reader.batches import Batch
 from blindmesh_reader.capsules import Capsule, Note
 from blindmesh_reader.conventions import OpeningKey, Refused, digest
@@ -75,7 +75,7 @@ def stolen(mesh, folder, laptop):
     for batch in (Batch(mesh, data) for data, _ in folder.batches()):
         with suppress(Refused):
             for item, key in zip(batch.items, batch.keys(chains)):
-                objects.open_label(objects.bind(key, mesh, batch.producer), item.id, item.label)
+                labels.open_label(objects.bind(key, mesh, batch.producer), item.id, item.label, item.label_version)
                 yield item.id.hex()
 
 

@@ -141,11 +141,12 @@ class Run:
         fleet.rejoin(apart)
         self._remove(first, fleet.gateways[1])
         if len(fleet.archives) > 5:
-            self._remove(second, self.unlucky[0])
+            # In the midst of faults, it may be one of only three copies in the admin's sight.
+            self._remove(second, self.unlucky[0], "--force")
 
-    def _remove(self, admin, target):
+    def _remove(self, admin, target, *flags):
         with admin.fault_lock:
-            answer = admin.ask("remove", target.name, "--yes", "--sync-timeout", "1s")
+            answer = admin.ask("remove", target.name, "--yes", "--sync-timeout", "1s", *flags)
             self.record.note("remove", machine=admin.name, target=target.name, **answer.facts())
             self.fleet.removed.add(target.name)
             # A removal that no other machine has yet would be lost with this disk.
