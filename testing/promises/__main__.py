@@ -7,7 +7,7 @@ from collections import Counter
 from math import inf
 
 from history import History
-from judge import closed_to, judge
+from judge import closed_to, judge, short_files, short_listings, stale_reads
 from options import parse_options
 from play import play
 from record import load
@@ -35,6 +35,13 @@ def tally(entries):
         "of them, struck on their way": sum(was_struck(history, saved) for saved in large),
         "lost unreplicated with their producer": len(history.objects.keys() - history.survivors),
         "reads that gave bytes": len(history.all("get", code=0)),
+        "reads by name, by exit code": Counter(get["code"] for get in history.all("get", by="name")),
+        "listings, by exit code": Counter(ls["code"] for ls in history.all("ls")),
+        "reads of watched files, by exit code": Counter(get["code"] for get in history.all("get watched")),
+        "ranges that gave bytes": sum(get["size"] > 0 for get in history.all("get range", code=0)),
+        "answers that were out of date": sum(len(list(f(history))) for f in (stale_reads, short_listings, short_files)),
+        "writes by loggers": len(history.all("rows")),
+        "objects in backlogs": sum("/backlog-" in saved.name for saved in history.objects.values()),
         "disks read": len(history.all("disk")),
         "must be closed to a thief": len({id for thief in thieves for id in closed_to(history, thief)}),
         "earlier ones that a thief opened": len(set().union(*stolen)),

@@ -3,10 +3,13 @@
 import io
 import itertools
 import tarfile
+import time
 
 from blake3 import blake3
 
 MARK = "for-analysts-only"
+LATEST = f"{MARK}/latest"
+_ODD_VALUES = ["", "NAN", "-0.000", "-9999", "+1.50", "1e-07", ".5", "007", "9" * 25]
 
 
 class Clients:
@@ -21,6 +24,7 @@ class Clients:
         actions = {
             lambda: self.put(writer, dice): 45,
             lambda: self.put(writer, dice, wait=True): 8,
+            lambda: self.overwrite_and_read(writer, analyst, dice): 6,
             lambda: self.sync(writer, "2s"): 6,
             lambda: self.members(writer): 12,
             lambda: self.get(analyst, self._recent(dice), dice.choice(["id", "name"])): 18,
@@ -33,13 +37,55 @@ class Clients:
     def put(self, machine, dice, wait=False):
         files = {f"{MARK}/{next(self._serial)}": _contents(dice) for _ in range(dice.choice([1, 1, 3, 20]))}
         if dice.random() < 0.3:
-            files[f"{MARK}/latest"] = _contents(dice)
+            files[LATEST] = _contents(dice)
         self._put(machine, files, wait)
 
     def put_large(self, machine, dice):
         """One object that takes seconds to cross a slow link."""
-        contents = MARK.encode() + dice.randbytes(dice.randint(400_000, 2_500_000))
+        contents = _noise(dice, dice.randint(400_000, 2_500_000))
         self._put(machine, {f"{MARK}/large-{next(self._serial)}": contents}, wait=False)
+
+    def put_backlog(self, machine, dice):
+        """Enough to keep a slow link busy for some seconds, with versions of one name at both ends."""
+        backlog = {f"{MARK}/backlog-{next(self._serial)}": _noise(dice, 15_000) for _ in range(dice.randint(60, 200))}
+        self._put(machine, {LATEST: _contents(dice), **backlog}, wait=False)
+        self.overwrite(machine, dice, wait=False)
+
+    def overwrite(self, machine, dice, wait=True):
+        """Gives the ids that were saved."""
+        return self._put(machine, {LATEST: _contents(dice)}, wait)
+
+    def overwrite_and_read(self, writer, analyst, dice):
+        self.overwrite(writer, dice)
+        self.read_latest(writer, analyst, dice)
+
+    def read_latest(self, writer, analyst, dice, patience_s=15, **labels):
+        """Whichever comes first has to find out what is new."""
+        reads = [
+            lambda: self.get(analyst, (None, f"{writer.name}/{LATEST}"), "name", patience_s, **labels),
+            lambda: self.ls(analyst, prefix=f"{writer.name}/", **labels),
+        ]
+        for read in dice.sample(reads, 2):
+            read()
+
+    def get_watched(self, machine, name, patience_s=10, **labels):
+        if answer := machine.ask("get", name, patience_s=patience_s):
+            self._note_watched(machine, name, answer, **labels)
+
+    def get_range(self, machine, name, dice):
+        first, most = (dice.randrange(dice.choice([100, 5_000, 200_000])) for _ in range(2))
+        if answer := machine.ask("get", name, "--range", f"{first}-{first + most}", patience_s=10):
+            self._note_watched(machine, name, answer, "get range", first=first)
+
+    def update_copies(self, machine, logger, patience_s=10, **labels):
+        """`get -r` into a folder that is kept from one call to the next. Each file there counts as a read."""
+        with logger.copies_lock:
+            names, glob = list(logger.names), f"{logger.gateway.name}/{MARK}/*.csv"
+            if answer := machine.ask("get", "-r", glob, "-o", logger.copies, patience_s=patience_s):
+                copies = {path.name: path.read_bytes() for path in logger.copies.rglob("*.csv")}
+                for name in names:
+                    copy = answer._replace(out=copies.get(name.split("/")[-1], b""))
+                    self._note_watched(machine, name, copy, is_copy=True, **labels)
 
     def get(self, machine, target, by, patience_s=3, **labels):
         if target is None:
@@ -68,7 +114,7 @@ class Clients:
     def ls(self, machine, prefix=None, **labels):
         if answer := machine.ask("ls", *([prefix] if prefix else [])):
             listed = [[line["id"], line.get("name"), line["copies"]] for line in answer.lines()]
-            self._record.note("ls", machine=machine.name, listed=listed, **labels, **answer.facts())
+            self._record.note("ls", machine=machine.name, prefix=prefix, listed=listed, **labels, **answer.facts())
 
     def sample(self, dice, count):
         return dice.sample(self._saved, min(count, len(self._saved)))
@@ -80,6 +126,11 @@ class Clients:
             saved = {line["id"]: _full(machine, line["name"]) for line in answer.lines()}
             self._record.note("put", machine=machine.name, wait=wait, sent=sent, saved=saved, **answer.facts())
             self._saved += saved.items()
+            return list(saved)
+
+    def _note_watched(self, machine, name, answer, kind="get watched", **labels):
+        got = {"got": blake3(answer.out).hexdigest(), "size": len(answer.out)}
+        self._record.note(kind, machine=machine.name, name=name, **got, **labels, **answer.facts())
 
     def _recent(self, dice):
         return dice.choice(self._saved[-dice.choice([30, 300, 100_000]) :] or [None])
@@ -92,7 +143,23 @@ def _full(machine, name):
 def _contents(dice):
     # Past 256 KiB an object is stored and sent in another way.
     least, most = dice.choices([(0, 300), (300, 20_000), (260_000, 900_000)], [930, 68, 2])[0]
-    return MARK.encode() + dice.randbytes(dice.randint(least, most) + 8)
+    size = dice.randint(least, most) + 8
+    return rows(dice, 1 + size // 40).encode() if dice.random() < 0.5 else _noise(dice, size)
+
+
+def _noise(dice, size):
+    return MARK.encode() + dice.randbytes(size)
+
+
+def rows(dice, count):
+    """A logger's text, which is packed as columns, with the odd values that real ones write."""
+    lines, second, level = [f"# {MARK} {dice.getrandbits(64):016x}\n"], dice.randrange(1 << 31), dice.uniform(-2, 9)
+    for _ in range(count):
+        second, level = second + 60, level + dice.gauss(0, 0.02)
+        flow = dice.choice(_ODD_VALUES) if dice.random() < 0.03 else f"{level * level:.4g}"
+        when = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(second))
+        lines.append(f"{when},{level:.3f},{flow},{dice.randrange(1200):04}\n")
+    return "".join(lines)
 
 
 def _tar(files):

@@ -46,12 +46,13 @@ def held(mesh, folder):
 
 
 def recovered(key, folder):
-    """What the phrase gives back: the name and the plaintext's hash of each object."""
+    """What the phrase gives back: the name and the plaintext's hash of each object, and where a part lies."""
     dataset = Dataset(key, [folder], _ignore, with_hidden=True)
     for found in dataset.objects:
         if place := found.sound_place():
             name = f"{dataset.roster.machines[found.producer].name}/{found.label.name}"
-            yield found.id.hex(), [name, blake3(b"".join(found.plaintext(place))).hexdigest()]
+            span = found.label.part and [found.label.part.offset, found.end()]
+            yield found.id.hex(), [name, blake3(b"".join(found.plaintext(place))).hexdigest(), span]
 
 
 def stolen(mesh, folder, laptop):

@@ -30,6 +30,7 @@ class Fleet:
         self.machines = [Machine(options.program, root, name, _address(n), record) for n, name in enumerate(names)]
         self.analysts, self.archives, self.gateways = ([m for m in self.machines if m.role == r] for r in counts)
         self.admins, self.slow = self.analysts[:2], self.gateways[:-1:20]
+        self.logging = [*self.gateways[:-1:8], *self.gateways[2:-1:40], self.gateways[-1]]
         self._cuts, self._cuts_lock = [], threading.Lock()
         addresses = [machine.address for machine in self.machines]
         self._proxy = subprocess.Popen([sys.executable, HERE / "proxy.py", *addresses], stdin=PIPE, stdout=PIPE)
@@ -52,6 +53,8 @@ class Fleet:
                 print(f'proxy = "socks5://{machine.address}:{proxy.PORT}"', file=config)
                 if machine in self.archives[:-1]:
                     print(f'listen = "{machine.address}:{ARCHIVE_PORT}"', file=config)
+                if machine in self.logging:
+                    print(f'watch = "{machine.watched}"\nwatch-interval = "500ms"', file=config)
                 config.flush()
                 os.fsync(config.fileno())
         self._arrange()

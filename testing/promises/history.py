@@ -4,6 +4,8 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from math import inf
 
+from watched import Watched
+
 
 @dataclass
 class Saved:
@@ -31,7 +33,11 @@ class History:
         self.sent, self.objects, self.by_name = defaultdict(set), {}, defaultdict(list)
         for put in self.all("put"):
             self._take(put)
+        self.by_machine = defaultdict(list)
+        for saved in self.objects.values():
+            self.by_machine[saved.machine].append(saved)
         self._confirm()
+        self.watched = Watched(self.all("rows"))
         self.final_disks = self.all("disk", occasion="end")
         self.survivors = set().union(*(disk["held"] for disk in self.final_disks))
 
@@ -48,6 +54,10 @@ class History:
         """Whether the driver took this object off its producer's disk."""
         losses = (fault["loses_since"] for fault in self.faults(saved.machine, saved.began, until))
         return any(since is not None and since <= saved.ended for since in losses)
+
+    def replicated_before(self, read, versions):
+        """Those of these that a read has to know of. A removed producer's may be suspect, and so hidden."""
+        return [saved for saved in versions if saved.replicated_at < read["began"] and saved.machine not in self.removed]
 
     def _take(self, put):
         for name, hash in put["sent"].items():

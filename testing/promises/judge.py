@@ -1,13 +1,16 @@
 """Checks a record against docs/PROMISES.md. Each check yields a sentence for each breach that it finds."""
 
+import re
 from collections import Counter, defaultdict
 from math import inf
 
 from history import History
+from loggers import STEADY
 
 # Heartbeats expire within 30 s. The rest allows for the node's next look at its clock.
 NOTICE_S = 32
 NOT_FOUND = "was not found"
+DARK = re.compile(r"(\d+) archives are dark")
 CHECKS = []
 
 
@@ -122,7 +125,8 @@ def listings_are_true(history):
         if len({id for id, _, _ in ls["listed"]}) != len(ls["listed"]):
             yield f"{ls['machine']} lists an object twice at {ls['t']:.1f} s"
         for id, name, _ in ls["listed"]:
-            if name and (name not in history.sent or id in history.objects and history.objects[id].name != name):
+            was_written = name in history.sent or name in history.watched
+            if name and (not was_written or id in history.objects and history.objects[id].name != name):
                 yield f"{ls['machine']} lists {id} as {name}"
 
 
@@ -196,13 +200,96 @@ def what_is_replicated_is_never_not_found(history):
             yield f"replicated by {saved.replicated_at:.2f} s, but {get}"
 
 
+def stale_reads(history):
+    """The reads by name that gave a version which a replicated write had replaced, or said that there was none."""
+    for get in history.all("get", by="name"):
+        versions = history.by_name[get["name"]]
+        known = history.replicated_before(get, versions)
+        given = [saved for saved in versions if saved.hash == get["got"]] if get["code"] == 0 else []
+        if known and NOT_FOUND in get["error"] or any(old.ended < new.began for old in given for new in known):
+            yield get
+
+
+def short_listings(history):
+    """The listings that succeeded without an object that was replicated before they began, and one such object."""
+    for ls in (ls for ls in history.all("ls", code=0) if ls.get("prefix")):
+        listed = {id for id, _, _ in ls["listed"]}
+        known = history.replicated_before(ls, history.by_machine[ls["prefix"].rstrip("/")])
+        if missing := next((saved for saved in known if saved.id not in listed), None):
+            yield ls, missing
+
+
+def short_files(history):
+    """The reads of a file that only grows, which succeeded without a part that was replicated before they began."""
+    parts = {id: part for disk in history.final_disks for id, part in disk.get("recovered", {}).items() if part[2]}
+    reached = defaultdict(list)
+    for event in history.all("replicated"):
+        for name, _, (_, end) in (parts[id] for id in event["ids"] if id in parts):
+            reached[name].append((event["t"], end))
+    for get in (get for get in history.all("get watched") if get["name"].endswith(STEADY)):
+        least = max((end for told_at, end in reached[get["name"]] if told_at < get["began"]), default=0)
+        if get["size"] < least and (get["code"] == 0 or NOT_FOUND in get["error"]):
+            yield get, least
+
+
+def was_warned(read):
+    """With three archives dark, a read may be stale if it says so. It may never say "not found"."""
+    return read["code"] == 0 and not read.get("two_dark") and any(int(count) > 2 for count in DARK.findall(read["error"]))
+
+
+@check
+def reads_by_name_are_fresh(history):
+    yield from (f"stale: {get}" for get in stale_reads(history) if not was_warned(get))
+
+
+@check
+def listings_are_fresh(history):
+    for ls, missing in short_listings(history):
+        if not was_warned(ls):
+            yield f"{ls['machine']} at {ls['began']:.2f} s said {ls['error']!r}, and left out {missing}"
+
+
+@check
+def two_dark_archives_stop_no_read(history):
+    for read in history.all("get", two_dark=True) + history.all("ls", two_dark=True):
+        if read["code"]:
+            yield f"{read['machine']} at {read['began']:.2f} s ended with {read['code']}: {read['error']}"
+
+
+@check
+def watched_files_read_as_they_were_written(history):
+    for get in history.all("get watched", code=0):
+        if not history.watched.had(get["name"], 0, get["size"], get["got"]):
+            yield f"no such file was ever there: {get}"
+
+
+@check
+def ranges_read_as_they_were_written(history):
+    for get in history.all("get range", code=0):
+        if not history.watched.had(get["name"], get["first"], get["first"] + get["size"], get["got"], is_range=True):
+            yield f"no such bytes were ever there: {get}"
+
+
+@check
+def watched_files_are_fresh(history):
+    yield from (f"{least} bytes were replicated, but {get}" for get, least in short_files(history) if not was_warned(get))
+
+
+@check
+def watched_files_lose_no_row(history):
+    for get in history.all("get watched", final=True):
+        if get["code"] or get["got"] != history.watched.last_hash(get["name"]):
+            yield f"not the whole file, in a healthy mesh: {get}"
+
+
 @check
 def the_phrase_and_one_archive_give_everything_back(history):
     for disk in (disk for disk in history.final_disks if "recovered" in disk):
         for id in history.survivors:
-            name, hash = disk["recovered"].get(id, (None, None))
+            name, hash, span = disk["recovered"].get(id, (None, None, None))
             saved = history.objects.get(id)
-            if hash not in history.sent[name] or saved and (saved.name, saved.hash) != (name, hash):
+            was_written = history.watched.had(name, *span, hash) if span else hash in history.sent[name]
+            if not was_written or saved and (saved.name, saved.hash) != (name, hash):
                 yield f"{disk['machine']} gives {id} back as {name}, {hash}"
 
 

@@ -23,14 +23,14 @@ class Answer(NamedTuple):
         return [json.loads(line) for line in self.out.split(b"\n")[:-1]]
 
     def facts(self):
-        return {"began": self.began, "code": self.code, "error": self.error[-300:]}
+        return {"began": self.began, "code": self.code, "error": self.error[-2000:]}
 
 
 class Machine:
     def __init__(self, program, root, name, address, record):
         self.name, self.role, self.address = name, name.split("-")[0], address
         self.mount, self.log, self.image = root / name, root / f"{name}.log", root / f"{name}.image"
-        self.folder, self.disk = self.mount / "node", None
+        self.folder, self.watched, self.disk = self.mount / "node", root / f"{name}.watched", None
         self.mount.mkdir()
         self.fault_lock = threading.Lock()
         self._prefix, self._record = [program, "--json", "--dir", self.folder], record

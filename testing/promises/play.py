@@ -10,10 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
-from clients import MARK, Clients
+from clients import LATEST, Clients
 from faults import Faults
 from fleet import Fleet, each
 from judge import NOTICE_S, disagreements
+from loggers import Logger
 from machine import Machine
 from record import Record
 
@@ -38,9 +39,11 @@ class Run:
         self.faults = Faults(fleet, self.unlucky, self.over)
         # These save a backlog with no link, and first connect when the archives know of every removal.
         self.offline = fleet.gateways[-max(1, len(fleet.gateways) // 20) :]
+        self.loggers = [Logger(gateway, self.record) for gateway in fleet.logging]
 
     def play(self):
-        for act in (self.begin, self.storm, self.heal, self.read_back, self.darken, self.examine_disks):
+        acts = self.begin, self.storm, self.heal, self.read_in_the_dark, self.read_back, self.darken, self.examine_disks
+        for act in acts:
             print(f"{self.record.now():5.0f} s  {act.__name__.replace('_', ' ')}", file=sys.stderr)
             act()
 
@@ -61,6 +64,8 @@ class Run:
         loops = [(self.clients.act, 0.1)] * (6 + size // 12) + [(self.faults.act, 1)] * (4 + size // 25)
         loops += [(lambda dice: self.faults.partition(dice, dice.uniform(0, min(20, seconds / 3))), seconds / 4)]
         loops += [(self._send_large, 0.5)] * (1 + size // 75) + [(self.faults.decay, 6)]
+        loops += [(self._drain_backlog, 2)] * (1 + size // 150) + [(self._log, 0.05)] * (1 + size // 150)
+        loops += [(self._read_watched, 0.2)] * (1 + size // 100) + [(self._strike_logger, 1)] * (1 + size // 150)
         with ThreadPoolExecutor(len(loops) + 2) as pool:
             jobs = [pool.submit(self._repeat, *loop, random.Random(self.dice.random())) for loop in loops]
             jobs += [pool.submit(self._remove_machines), pool.submit(self._black_out)]
@@ -78,15 +83,34 @@ class Run:
         self._settle(fleet.members(fleet.archives + fleet.analysts), "backbone")
         self.record.note("first link", machines=[gateway.name for gateway in self.offline])
         fleet.rejoin(self.offline)
-        self._settle(fleet.members(), "fleet")
+        self._settle(fleet.members(), "healed")
 
     def read_back(self):
         fleet, clients = self.fleet, self.clients
         readers = fleet.members(fleet.analysts)
         each(lambda machine: clients.ls(machine, final=True), readers + fleet.members(fleet.archives)[:2], at_once=4)
         gets = [(self.dice.choice(readers), target, "id") for target in clients.sample(self.dice, 3 * len(fleet.machines))]
-        gets += [(reader, (None, f"{g.name}/{MARK}/latest"), "name") for g in fleet.gateways[::4] for reader in readers]
+        gets += [(reader, (None, f"{g.name}/{LATEST}"), "name") for g in fleet.gateways[::4] for reader in readers]
         each(lambda get: clients.get(*get, patience_s=60, final=True), gets)
+        watched = [(self.dice.choice(readers), name) for logger in self.loggers for name in logger.names]
+        each(lambda get: clients.get_watched(*get, patience_s=60, final=True), watched)
+        each(lambda logger: clients.update_copies(readers[0], logger, patience_s=60, final=True), self.loggers)
+
+    def read_in_the_dark(self):
+        """A laptop misses a write, and comes back when two of the archives that signed for it have gone."""
+        fleet = self.fleet
+        for _ in range(1 + len(fleet.machines) // 25):
+            writer, analyst = (self.dice.choice(fleet.members(pool)) for pool in (fleet.gateways, fleet.analysts))
+            away = [analyst]
+            fleet.cut_off(away)
+            dark = self.dice.sample(self._await_signers(*self.clients.overwrite(writer, self.dice, wait=False)), 2)
+            fleet.cut_off(dark)
+            if self.dice.random() < 0.5:
+                analyst.start()
+            fleet.rejoin(away)
+            self.clients.read_latest(writer, analyst, self.dice, patience_s=60, two_dark=True)
+            fleet.rejoin(dark)
+        self._settle(fleet.members(), "fleet")
 
     def darken(self):
         """Leaves two archives, so that every object is below three. Odd seeds do it silently."""
@@ -125,6 +149,45 @@ class Run:
         if dice.random() < 0.3:
             self.faults.strike(gateway, dice)
         self.clients.sync(gateway, "5s")
+
+    def _drain_backlog(self, dice):
+        """A backlog that the newest object jumps, and often a fault before the hole behind it has filled."""
+        fleet = self.fleet
+        gateway = dice.choice([gateway for gateway in fleet.slow if gateway not in self.offline])
+        away = [gateway]
+        fleet.cut_off(away)
+        self.clients.put_backlog(gateway, dice)
+        fleet.rejoin(away)
+        self.clients.sync(gateway, "2s")
+        self.clients.overwrite_and_read(gateway, dice.choice(fleet.analysts), dice)
+        if dice.random() < 0.7:
+            self.faults.strike(gateway, dice)
+        self.clients.sync(gateway, "10s")
+
+    def _log(self, dice):
+        dice.choice(self.loggers).act(dice)
+
+    def _strike_logger(self, dice):
+        self.faults.strike(dice.choice(self.loggers).gateway, dice)
+
+    def _read_watched(self, dice):
+        logger, analyst = dice.choice(self.loggers), dice.choice(self.fleet.analysts)
+        reads = [
+            lambda: self.clients.get_watched(analyst, dice.choice(logger.names)),
+            lambda: self.clients.get_range(analyst, dice.choice(logger.names), dice),
+            lambda: self.clients.update_copies(analyst, logger),
+        ]
+        if logger.names:
+            dice.choice(reads)()
+
+    def _await_signers(self, id):
+        deadline = time.monotonic() + self.options.patience
+        while time.monotonic() < deadline:
+            for entry in reversed(self.record.entries):
+                if entry["kind"] == "replicated" and id in entry["ids"]:
+                    return [archive for archive in self.fleet.archives if archive.name in entry["holders"]]
+            time.sleep(0.02)
+        raise RuntimeError(f"{id} was not replicated in a healthy mesh")
 
     def _black_out(self):
         if not self.over.wait(self.options.seconds * 0.65):

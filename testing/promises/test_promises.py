@@ -5,8 +5,11 @@ import os
 import unittest
 from pathlib import Path
 
+from blake3 import blake3
+
 from history import History
 from judge import CHECKS, NOT_FOUND, judge
+from loggers import STEADY
 from options import parse_options
 from play import play
 
@@ -32,6 +35,11 @@ class Forgery:
     def add_get(self, **facts):
         get = {"machine": "analyst-0", "id": "id", "name": "gateway-x/a", "by": "id", "got": "", "error": ""}
         self.add("get", **{**get, "began": 2, "code": 0, **facts})
+
+    def add_read_of_rows(self, read, kind="get watched", **labels):
+        name, got = f"gateway-x/{STEADY}", {"got": blake3(read).hexdigest(), "size": len(read)}
+        self.add("rows", machine="gateway-x", name=name, life=0, text="1\n2\n3\n")
+        self.add(kind, machine="analyst-0", name=name, began=2, code=0, error="", **got, **labels)
 
     def saved_objects_reach_the_archives(self):
         pass
@@ -77,6 +85,32 @@ class Forgery:
     def what_is_replicated_is_never_not_found(self):
         self.put["wait"] = True
         self.add_get(code=1, error=NOT_FOUND)
+
+    def reads_by_name_are_fresh(self):
+        later = {"sent": {"gateway-x/a": "later hash"}, "saved": {"later id": "gateway-x/a"}, "wait": True}
+        self.entries.append({**self.put, **later, "began": 1.1, "t": 1.2})
+        self.add_get(by="name", got="hash")
+
+    def listings_are_fresh(self):
+        self.put["wait"] = True
+        self.add("ls", machine="analyst-0", prefix="gateway-x/", listed=[], began=2, code=0, error="")
+
+    def two_dark_archives_stop_no_read(self):
+        self.history.all("get", two_dark=True)[0]["code"] = 3
+
+    def watched_files_read_as_they_were_written(self):
+        self.add_read_of_rows(b"1\n3\n")
+
+    def ranges_read_as_they_were_written(self):
+        self.add_read_of_rows(b"3\n", "get range", first=2)
+
+    def watched_files_are_fresh(self):
+        self.disk["recovered"]["part"] = [f"gateway-x/{STEADY}", "hash", [2, 4]]
+        self.add("replicated", machine="gateway-x", ids=["part"], holders=["archive-0", "archive-1", "archive-2"])
+        self.add_read_of_rows(b"1\n")
+
+    def watched_files_lose_no_row(self):
+        self.add_read_of_rows(b"1\n", final=True)
 
     def the_phrase_and_one_archive_give_everything_back(self):
         self.disk["recovered"].popitem()
