@@ -40,7 +40,7 @@ def install(folder):
 def demo(program, temporary):
     """Two of its five archives are dead by the time that it stays."""
     environment = {**os.environ, "TMPDIR": str(temporary)}
-    with subprocess.Popen([program, "demo", "--stay"], stdout=subprocess.PIPE) as process:
+    with subprocess.Popen([program, "demo", "--stay"], stdout=subprocess.PIPE, env=environment) as process:
         try:
             assert any(b"Ctrl-C" in line for line in process.stdout), "the demo ended early"
             yield next(temporary.glob("*/ben")).parent
