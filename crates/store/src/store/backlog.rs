@@ -1,5 +1,6 @@
 //! Keeping the store's owner from waiting for the disk.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::Store;
@@ -39,6 +40,11 @@ impl Store {
     /// How much has been written that the disk has yet to be given.
     pub fn backlog_bytes(&self) -> u64 {
         self.queue.queued_bytes()
+    }
+
+    /// The changes that the disk has yet to be given, numbered in the order in which they came.
+    pub fn backlog_changes(&self) -> Range<u64> {
+        self.queue.queued_changes()
     }
 
     /// Lets go of what backlogs read before the last call, and has the next one measure the free space.

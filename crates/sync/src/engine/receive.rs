@@ -77,7 +77,7 @@ impl Engine {
                 self.transfer.on_resume(cx!(self), peer, contents, ResumePoint { offset, owner })
             }
             (Side::Archive { .. }, Archive, Forward { producer, id, size, offset, bytes }) => {
-                self.transfer.on_forward(cx!(self), conn, producer, (id, size), offset, &bytes)
+                self.transfer.on_forward(cx!(self), peer, producer, (id, size), offset, &bytes)
             }
             (Side::Archive { .. }, _, Want(want)) if self.transfer.is_booked_up(&self.uplink) => {
                 self.reply(conn, Later(want.number))

@@ -9,12 +9,12 @@ use blindmesh_store::Error;
 
 use super::staging::{Place, Staged};
 use super::{ResumePoint, Transfer};
+use crate::Refusal;
 use crate::cx::Cx;
 use crate::limits::{DATA_FRAME_BYTES, LANE_BATCHES};
 use crate::peers::{Peer, succession};
 use crate::refusal::Handled;
 use crate::wire::{self, Contents, Lane, Message};
-use crate::{ConnId, Refusal};
 
 /// An upload earns a frame for each of these, so a standby that is behind catches up, and one that keeps
 /// nothing costs little.
@@ -66,7 +66,7 @@ impl Transfer {
     pub fn on_forward(
         &mut self,
         cx: &mut Cx,
-        conn: ConnId,
+        sender: Peer,
         producer: MachineId,
         (id, size): (ObjectId, u64),
         offset: u64,
@@ -75,10 +75,10 @@ impl Transfer {
         let end =
             offset.checked_add(bytes.len() as u64).filter(|&end| end <= size && size > LARGE_OBJECT_BYTES);
         let end = end.ok_or(Refusal::Malformed)?;
-        let kept = self.keep_forwarded(cx, producer, (id, size), offset, bytes).unwrap_or(0);
+        let kept = self.keep_forwarded(cx, sender.id, producer, (id, size), offset, bytes).unwrap_or(0);
         if kept != end {
             let contents = Contents::Large { id, size };
-            cx.send(conn, &Message::Resume { contents, offset: kept, owner: Some(producer) });
+            cx.send(sender.conn, &Message::Resume { contents, offset: kept, owner: Some(producer) });
         }
         Ok(())
     }
@@ -87,12 +87,16 @@ impl Transfer {
     fn keep_forwarded(
         &mut self,
         cx: &mut Cx,
+        sender: MachineId,
         producer: MachineId,
         (id, size): (ObjectId, u64),
         offset: u64,
         bytes: &[u8],
     ) -> Option<u64> {
-        let mut spool = cx.is_writer(producer).then(|| cx.store.spool(producer, id, size))?.ok()?;
+        let mut spool = cx
+            .is_writer(producer)
+            .then(|| self.spooler.open(cx.store, sender, producer, (id, size)))?
+            .ok()?;
         if let Some(news) =
             spool.len().checked_sub(offset).and_then(|held| bytes.get(usize::try_from(held).ok()?..))
         {

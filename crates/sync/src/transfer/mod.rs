@@ -3,13 +3,14 @@
 //! The batch comes last, because it holds the page, and a page must follow its bodies. Until then the
 //! bytes are unverified, and wait in memory or in a spool file.
 //!
-//! `receive` and `staging` take the bytes in, and `accept` checks and stores them. `send` reads parcels
-//! out of the store. `forward` passes on what is still arriving.
+//! `receive`, `staging` and `spooler` take the bytes in, and `accept` checks and stores them. `send` reads
+//! parcels out of the store. `forward` passes on what is still arriving.
 
 mod accept;
 mod forward;
 mod receive;
 mod send;
+mod spooler;
 mod staging;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use blindmesh_store::Bodies;
 use receive::Inbound;
 use send::Outbound;
 pub(crate) use send::ResumePoint;
+use spooler::Spooler;
 use staging::Staging;
 
 use crate::cx::Cx;
@@ -34,6 +36,7 @@ pub(crate) struct Transfer {
     inbound: BTreeMap<ConnId, Inbound>,
     outbound: BTreeMap<ConnId, Outbound>,
     staging: Staging,
+    spooler: Spooler,
     /// Parcels that cannot be stored until the disk has been read, and how long they may wait.
     cold: Vec<(Arrival, Bodies, Now)>,
 }
@@ -41,8 +44,8 @@ pub(crate) struct Transfer {
 impl Transfer {
     /// `store` is asked which large objects had begun to arrive before the restart.
     pub fn new(store: &blindmesh_store::Store) -> Self {
-        let (inbound, outbound, cold) = Default::default();
-        Self { inbound, outbound, staging: Staging::new(store.spools()), cold }
+        let (inbound, outbound, spooler, cold) = Default::default();
+        Self { inbound, outbound, staging: Staging::new(store.spools()), spooler, cold }
     }
 
     /// Goes on with whatever was waiting for the disk.

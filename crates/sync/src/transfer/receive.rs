@@ -152,7 +152,7 @@ impl Transfer {
         self.staging.take_spool(id);
         // Any archive may have forwarded what is there, and could spoil every new attempt in the same way.
         let cleared = if offset == 0 { cx.store.discard_spool(producer, id) } else { Ok(()) };
-        match cleared.and_then(|()| cx.store.spool(producer, id, size)) {
+        match cleared.and_then(|()| self.spooler.open(cx.store, sender.id, producer, (id, size))) {
             Ok(spool) => (offset <= spool.len()).then_some(Place::Spool(spool)),
             Err(error) => {
                 tracing::warn!(%error, "a large object could not be spooled");

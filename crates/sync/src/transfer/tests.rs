@@ -145,3 +145,27 @@ fn nothing_is_kept_for_a_connection_that_has_closed() {
     scene.transfer.push(&mut scene.kit.cx(), closed, sample.batch.reference(), 1_000);
     assert!(!scene.transfer.is_sending(closed) && !scene.transfer.is_receiving(closed));
 }
+
+#[test]
+fn a_flood_of_offers_neither_pauses_nor_fills_the_store_for_others() {
+    let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, LARGE));
+    scene.kit.store.set_blocking(false);
+    let start = || ResumePoint { offset: 0, owner: None };
+    let offer = |scene: &mut Scene, n: u32| {
+        let thief = scene.kit.peer(GATEWAYS[1]);
+        let contents = Contents::Large { id: blindmesh_seal::ObjectId::of(&n.to_le_bytes()), size: 1 << 20 };
+        scene.transfer.on_offer(&mut scene.kit.cx(), thief, Lane::UrgentLarge, contents, start()).unwrap();
+        let is_taken = scene.transfer.is_receiving(thief.conn);
+        scene.kit.disconnect(thief.conn);
+        scene.transfer.on_closed(thief.conn);
+        is_taken
+    };
+    (0..2_000).for_each(|n| _ = offer(&mut scene, n));
+    assert!(scene.kit.store.backlog_bytes() < crate::limits::UNWRITTEN_PAUSE_BYTES);
+
+    scene.upload(&sample, 0, sample.body.len()).unwrap();
+    scene.send_capsule(&sample);
+    scene.finish(&sample).unwrap();
+    assert!(scene.has_stored(&sample));
+    assert!(offer(&mut scene, 0), "the disk has caught up, and the share is not given back");
+}

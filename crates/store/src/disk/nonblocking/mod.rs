@@ -11,6 +11,7 @@ mod handle;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -43,6 +44,8 @@ struct Shared {
 struct State {
     /// The first stays here until it has been made.
     changes: VecDeque<Change>,
+    /// How many have left the queue.
+    made: u64,
     queued_bytes: u64,
     /// The disk had no room for the first change, which will be tried again.
     is_stuck: bool,
@@ -126,6 +129,12 @@ impl NonBlocking {
         Some(self.state()).filter(|state| !state.is_stuck).map_or(0, |state| state.weight())
     }
 
+    /// The changes that wait, numbered in the order in which they came.
+    pub fn queued_changes(&self) -> Range<u64> {
+        let state = self.state();
+        state.made..state.made + state.changes.len() as u64
+    }
+
     /// Forgets the older answers, and has the next backlog look at the disk afresh.
     pub fn age(&self) {
         let mut state = self.state();
@@ -181,6 +190,7 @@ impl NonBlocking {
             (Ok(()), _) => {}
         }
         state.changes.pop_front();
+        state.made += 1;
         Ok(())
     }
 
@@ -197,6 +207,7 @@ impl NonBlocking {
                 change => state.changes.push_back(change.clone()),
             }
         }
+        state.made += removals.len() as u64;
         drop(state);
         for path in removals {
             if let Err(error) = self.0.disk.remove(path) {
