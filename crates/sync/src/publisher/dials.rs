@@ -63,6 +63,12 @@ impl Dials {
         (self.round, self.round_began) = (archives.into(), began);
     }
 
+    /// Whether this archive is next, and a dial to another may yet be answered.
+    pub fn would_race(&self, cx: &mut Cx, archive: MachineId) -> bool {
+        let latest = self.pending.values().map(|dial| dial.began).max();
+        self.round.front() == Some(&archive) && latest.is_some_and(|began| !cx.is_due(began + REDIAL_AFTER))
+    }
+
     /// Dials the next archive. After trouble, others may have failed too, so several go in one round trip.
     pub fn dial_next(&mut self, cx: &mut Cx, is_after_trouble: bool) {
         let is_hurried = is_after_trouble || !self.pending.is_empty();
