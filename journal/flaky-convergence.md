@@ -15,3 +15,18 @@ answer to its `put`, and excused only objects whose answers it already had. The 
 damaged, whenever their answers come, and no others.
 
 `scripts/repeat-fault-tests.py` repeats every fault test in this way.
+
+## Every fault test, a hundred times
+
+260 tests, 100 runs each, eight at a time on 8-core machines, at `d2d231f`.
+
+| Failed | Test | Why |
+|---|---|---|
+| 39 | A stolen gateway's floods | Its offers kept the disk's queue full, so the archive declined honest batches. Each member now has a share. |
+| 31 | Objects that are lost for good | Mostly, a gateway dialled its own archive as a witness, and the second connection hid the first one's offer to mend. We first blamed the seals that a gateway now erases, and then its cold reads. Two runs failed in another way: the analyst never listed what was then lost. |
+| 100 | A disk that stalls | Two changes disagreed on whether `held` counts what is not committed. It does not, and the test now checks that. |
+| 100 | The program heeds no plant | The test read a file that is not packed with it. |
+| 7 | An empty archive refills from several peers | One peer sent just under a tenth. |
+| 2 | A full roster | A gateway passed 32 MiB. A release build did too, and is now smaller. |
+| 2 | A full archive signs nothing | |
+| 1 each | The fewest copies first; rotten disks are refilled; 2 GiB in little memory (the analyst took 64.4 MiB); a garbage rewrap is undone | |

@@ -35,8 +35,8 @@ Twelve faults, of which three gave a wrong answer with no warning.
 | A replacement follows the gateway that it replaces. | Two admins replace the same one, and a live gateway's writes lose. | A station with two members is contested. |
 | Each held row's mark is kept on the gateway. | A thief guesses a deleted file a row at a time. | One fingerprint for each file's held stretch. |
 | Held rows get positions only when they are sent. | A crash or a restore gives one id two positions. | They are the outbox's last log, and are replaced by a rename. |
-| Nothing before a gap belongs to the file. | The newest row goes first, the gateway is stolen, and a year's file cannot be read. | It can, if the file has one history. |
-| A jump ahead follows a plan of the backlog's batches. | Any removal voids every plan. | See the page on sending the newest first. |
+| Nothing before a gap belongs to the file. | The newest row goes first, the gateway is stolen, and a year's file cannot be read. | We let it, if the file has one history. [The model](histories.md) then found wrong bytes there, so what lies before a gap is now a version of its own. |
+| A jump ahead follows a plan of the backlog's batches. | Any removal voids every plan. | A plan that is void costs one more run, and no more: see [the newest first](newest-first.md). |
 
 What held: the short check on labels, the small suite, leaving ids off the radio, and the cover check at the moment of leaving.
 

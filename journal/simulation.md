@@ -34,6 +34,9 @@ A liar is an honest engine whose frames are rewritten, so the product has no cod
 | 100,000, at `20e2afa` | 0 | 6.9 million objects, and 1.55 million faults drawn, of which some found nothing to act on |
 | 3,000, with [forwarding](long-uploads.md) | 11 | An honest sender blamed for forwarded rot. A stray seed also found an archive that kept a gateway for ever |
 | 100,000, at `7935704` | 0 | 6.9 million objects, and 1.27 million faults applied. 5,000 more with `--erasure` passed too |
+| 85,000, at `0b27b38`, with shared lines | 8 | A lying archive that was much the nearest won every race of dials. It now waits for the others' dials |
+| 11,000 with `--erasure`, at the same | 3 | One was that liar. **Two are not understood:** 94032 (an alert stands) and 95261 (an archive never finishes its rewrap). They pass since, which may only be because a change to the protocol changes what a seed does |
+| 100,800, with the fix for the liar | 0 | 6.9 million objects |
 
 The fourth row is the lesson. That bug showed in one seed of 50,000, and had passed 500 seeds and every process
 test. The 300 seeds in the tests are a smoke alarm: run 100,000 after any change to the protocol.
