@@ -106,7 +106,7 @@ impl Fetcher {
         let Some(open) = cx.conns.get(conn) else { return };
         let (source, received) = (self.sources.entry(conn).or_default(), view.arrivals.bulk_bytes(conn));
         let bytes = received - std::mem::replace(&mut source.served_bytes, received);
-        source.served_at = cx.now;
+        source.note_served(cx.now, view.load.is_full(conn, cx.now));
         let declined = source.declined.take();
         let Some((producer, request)) = self.take_request(conn, number) else { return };
         let Request { positions, before, piece, .. } = request;

@@ -32,6 +32,15 @@ impl Source {
     pub fn put_off(&mut self, cx: &mut Cx) {
         self.rests_until = cx.now + REST + Duration::from_millis(cx.random_below(REST.as_millis() as u64));
     }
+
+    /// It has ended an answer. If it put us off with a line that is not full, then it had yet to learn its
+    /// rate, or was waiting for ours, and what it had taken on has now moved. So its rest is over.
+    pub fn note_served(&mut self, now: Now, is_full: bool) {
+        self.served_at = now;
+        if !is_full {
+            self.rests_until = now;
+        }
+    }
 }
 
 impl Fetcher {
