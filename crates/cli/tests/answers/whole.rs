@@ -90,6 +90,7 @@ fn frozen_and_dead_archives_cost_no_replicated_write_and_only_warn() -> Result<(
         assert!(text == version && warning.contains(dead), "{text} {warning}");
     }
     assert!(answer(analyst, &["ls", "gateway-0/nothing"])?.1.contains("dark"));
+    assert_not_whole(analyst, &["get", "-r", "gateway-0/nothing"], "may exist")?;
     assert_not_whole(analyst, &["get", "gateway-0/nothing"], "may exist")
 }
 

@@ -93,6 +93,14 @@ impl Reader {
         }
     }
 
+    /// Fails unless this node is sure that `what`, which it did not find, does not exist.
+    pub fn accept_absence(&self, what: &str, doubts: &Doubts) -> Result<()> {
+        match doubts.may_hide_replicated() {
+            true => Err(self.not_found(what.to_owned(), doubts.clone())),
+            false => Ok(()),
+        }
+    }
+
     /// The error for something that was not found. Only a node that is sure says that it does not exist.
     pub(crate) fn not_found(&self, what: String, doubts: Doubts) -> Error {
         match self.demand() {

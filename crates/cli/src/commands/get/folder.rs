@@ -173,12 +173,16 @@ impl Call for Mirror {
             changes.mark_unchanged();
             let doubts = selection.check(&reader).await?;
             let (verdict, began) = (reader.accept(doubts.clone()), Instant::now());
-            if verdict.is_ok() || !doubts.is_cut_off() {
-                send_changes(&reader, &mut selection, &doubts, caller).await?;
-            }
+            let matched = match verdict.is_ok() || !doubts.is_cut_off() {
+                true => send_changes(&reader, &mut selection, &doubts, caller).await?,
+                false => 0,
+            };
             caller.output.message(&Reply::Passed).await?;
             if !self.follow {
                 verdict?;
+                if matched == 0 && self.period.is_all_time() {
+                    reader.accept_absence(&self.pattern, &doubts)?;
+                }
             }
             let warning = format!("{doubts}\n{}", selection.take_warning()).trim().to_owned();
             if mem::replace(&mut warned, warning) != warned {
@@ -201,25 +205,29 @@ impl Call for Mirror {
     }
 }
 
+/// Returns how many files matched, changed or not.
 async fn send_changes(
     reader: &Reader,
     selection: &mut Selection,
     doubts: &Doubts,
     caller: &mut Caller,
-) -> Result<()> {
-    let mut listed = Vec::new();
+) -> Result<usize> {
+    let (mut listed, mut matched) = (Vec::new(), 0);
     for prefix in selection.prefixes(reader) {
         let mut request = Some(Browse { prefix, limit: PAGE_FILES, ..Browse::default() });
         while let Some(asked) = request {
             let page = reader.browse(asked.clone()).await?;
             listed.extend(page.files.into_iter().filter(|file| selection.has(&file.name, file.time_ns)));
             if listed.len() >= PAGE_FILES {
+                matched += listed.len();
                 send_page(reader, mem::take(&mut listed), doubts, caller).await?;
             }
             request = page.next.map(|last| Browse { after: Some(last), ..asked });
         }
     }
-    send_page(reader, listed, doubts, caller).await
+    matched += listed.len();
+    send_page(reader, listed, doubts, caller).await?;
+    Ok(matched)
 }
 
 async fn send_page(
