@@ -9,7 +9,7 @@ from loggers import STEADY
 
 # Heartbeats expire within 30 s. The rest allows for the node's next look at its clock.
 NOTICE_S = 32
-NOT_FOUND = "was not found"
+NOT_FOUND, NO_MATCH = "was not found", "no name matches"
 DARK = re.compile(r"(\d+) archives are dark")
 CHECKS = []
 
@@ -228,13 +228,21 @@ def short_files(history):
             reached[name].append((event["t"], end))
     for get in (get for get in history.all("get watched") if get["name"].endswith(STEADY)):
         least = max((end for told_at, end in reached[get["name"]] if told_at < get["began"]), default=0)
-        if get["size"] < least and (get["code"] == 0 or NOT_FOUND in get["error"]):
+        if get["size"] < least and (get["code"] == 0 or says_missing(get)):
             yield get, least
+
+
+def says_missing(read):
+    return NOT_FOUND in read["error"] or NO_MATCH in read["error"]
+
+
+def says_three_are_dark(read):
+    return any(int(count) > 2 for count in DARK.findall(read["error"]))
 
 
 def was_warned(read):
     """With three archives dark, a read may be stale if it says so. It may never say "not found"."""
-    return read["code"] == 0 and not read.get("two_dark") and any(int(count) > 2 for count in DARK.findall(read["error"]))
+    return read["code"] == 0 and not read.get("two_dark") and says_three_are_dark(read)
 
 
 @check
@@ -247,6 +255,13 @@ def listings_are_fresh(history):
     for ls, missing in short_listings(history):
         if not was_warned(ls):
             yield f"{ls['machine']} at {ls['began']:.2f} s said {ls['error']!r}, and left out {missing}"
+
+
+@check
+def nothing_is_called_missing_with_three_archives_dark(history):
+    for get in history.all("get", code=1) + history.all("get watched", code=1) + history.all("get range", code=1):
+        if says_missing(get) and says_three_are_dark(get):
+            yield f"{get}"
 
 
 @check

@@ -8,7 +8,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from history import History
-from judge import CHECKS, NOT_FOUND, judge
+from judge import CHECKS, NO_MATCH, NOT_FOUND, judge
 from loggers import STEADY
 from options import parse_options
 from play import play
@@ -94,6 +94,9 @@ class Forgery:
     def listings_are_fresh(self):
         self.put["wait"] = True
         self.add("ls", machine="analyst-0", prefix="gateway-x/", listed=[], began=2, code=0, error="")
+
+    def nothing_is_called_missing_with_three_archives_dark(self):
+        self.add_get(code=1, error=f"3 archives are dark. {NO_MATCH}")
 
     def two_dark_archives_stop_no_read(self):
         self.history.all("get", two_dark=True)[0]["code"] = 3
