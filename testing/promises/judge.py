@@ -293,7 +293,7 @@ def watched_files_are_fresh(history):
 @check
 def watched_files_lose_no_row(history):
     for get in history.all("get watched", final=True):
-        if get["code"] or get["got"] != history.watched.last_hash(get["name"]):
+        if history.watched.is_left(get["name"]) and (get["code"] or get["got"] != history.watched.last_hash(get["name"])):
             yield f"not the whole file, in a healthy mesh: {get}"
 
 

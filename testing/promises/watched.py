@@ -9,10 +9,11 @@ class Watched:
     """A *life* is one file, from its first row on, under whatever names it has had."""
 
     def __init__(self, notes):
-        self._bytes, self._lives = defaultdict(bytearray), defaultdict(list)
+        self._bytes, self._lives, self._last_names = defaultdict(bytearray), defaultdict(list), {}
         for note in notes:
             life = note["machine"], note["life"]
             self._bytes[life] += note["text"].encode()
+            self._last_names[life] = note["name"]
             if life not in self._lives[note["name"]]:
                 self._lives[note["name"]].append(life)
 
@@ -24,6 +25,10 @@ class Watched:
         lives = (self._bytes[life] for life in self._lives.get(name, []))
         matches = (data for data in lives if blake3(data[start:end]).hexdigest() == hash)
         return any(is_range or _is_line_end(data, end) for data in matches)
+
+    def is_left(self, name):
+        """Whether a file has this name at the end. One that was renamed has all its rows under the new name only."""
+        return name in self._last_names.values()
 
     def last_hash(self, name):
         return blake3(self._bytes[self._lives[name][-1]]).hexdigest()
