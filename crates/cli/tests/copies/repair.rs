@@ -96,6 +96,8 @@ fn an_archive_whose_disk_is_full_says_so_signs_nothing_and_is_drained_around() -
         let mut ids = replicate(gateway, 0..2000, 26 * KIB)?;
         wait_for(full, "the alert", |status| alert(status, "disk_full").is_some())?;
         assert_eq!(exit_code(full, &["status", "--check"])?, Some(3));
+        // The alert comes at once, while receipts for what it took before still wait for their fsync.
+        mesh[BUSY].sync()?;
 
         // Not even when it is the only archive that the gateway can reach.
         let events = gateway.events()?;
@@ -117,7 +119,7 @@ fn an_archive_whose_disk_is_full_says_so_signs_nothing_and_is_drained_around() -
                 break;
             }
         }
-        assert!(status(full)?.counters.receipts_signed == signed && unreported == 0);
+        assert_eq!((status(full)?.counters.receipts_signed, unreported), (signed, 0));
 
         // What it does claim, it has.
         ids.extend(later);
