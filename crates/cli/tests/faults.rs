@@ -96,6 +96,24 @@ fn empty_old_and_rotten_disks_are_refilled() {
 }
 
 #[test]
+fn objects_that_rot_unsent_cost_no_others() {
+    holds(
+        &[Authentic],
+        r#"
+        name = "unsent"
+        seed = 3
+        fleet = { gateways = 2, archives = 3, analysts = 2 }
+        objects = { size = { median = "4KiB", sigma = 1.5, max = "512KiB" }, skew = 0.0 }
+        history = { objects = 100, per_sync = 50 }
+        backlog = { objects = 200, gateways = 2 }
+        events = [
+          { at = "0s", do = "corrupt", nodes = "gateway-1", share = "5%" },
+          { at = "1s", do = "connect", nodes = "gateway-0..1" },
+        ]"#,
+    );
+}
+
+#[test]
 fn laptops_removed_in_a_partition_open_nothing_that_is_published_later() {
     let report = holds(
         &[Revoked],

@@ -177,6 +177,7 @@ impl Stage {
         self.await_agreement()?;
         calls.converged.give();
         let (metered, roster) = (joined(meter), joined(roster)?);
+        self.write_off_rot();
         Ok(Played { clock, metered, converged_at, catalog_at, cost, alarm, repairs, roster })
     }
 

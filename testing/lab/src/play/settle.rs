@@ -172,6 +172,38 @@ impl Stage {
         }
     }
 
+    /// Does what an operator must once an object has rotted unsent, for until then its gateway's `sync`
+    /// fails, and so do reads by name. Nothing is written off unless the lab caused the loss.
+    pub(super) fn write_off_rot(&self) {
+        let mut is_any_lost = false;
+        for gateway in self.members(Role::Gateway) {
+            let rotted = self.record.book(gateway.name.number).rotted_unsent();
+            if rotted > 0 && gateway.status().is_some_and(|status| status.has_alert("saved_lost")) {
+                self.write_off(gateway, rotted);
+                self.sync(gateway);
+                is_any_lost = true;
+            }
+        }
+        if is_any_lost {
+            let casualties = self.record.casualties().len() as u64;
+            side_by_side(&self.members(Role::Analyst), |analyst| self.write_off(analyst, casualties));
+        }
+    }
+
+    fn write_off(&self, machine: &Machine, at_most: u64) {
+        let reply = machine.visit(|node| node.json::<serde_json::Value>(&["write-off"]));
+        match reply.and_then(|reply| reply.ok()?["objects"].as_u64()) {
+            Some(objects) if objects <= at_most => {
+                self.record.note(format_args!("{} writes off {objects} objects", machine.name))
+            }
+            Some(objects) => self.findings.broken(
+                Promise::Saved,
+                format!("{} wrote off {objects} objects, and the lab took {at_most}", machine.name),
+            ),
+            None => self.findings.broken(Promise::Converges, format!("{} cannot write off", machine.name)),
+        }
+    }
+
     /// Runs `sync` to its end, and says whether it succeeded.
     pub(super) fn sync(&self, gateway: &Machine) -> bool {
         let timeout = format!("{}s", (STANDSTILL_BEFORE_HEALING + self.slowest_step).as_secs());

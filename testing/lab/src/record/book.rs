@@ -165,6 +165,11 @@ impl Book {
         self.waiting
     }
 
+    /// How many objects the lab damaged that the gateway has not called replicated.
+    pub fn rotted_unsent(&self) -> u64 {
+        self.rotted.iter().filter(|id| self.open.contains_key(id)).count() as u64
+    }
+
     /// When the link first came up.
     pub fn first_connect(&self) -> Option<Instant> {
         self.link_changes.first().map(|(at, _)| *at)
