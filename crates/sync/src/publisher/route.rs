@@ -241,8 +241,10 @@ impl Route {
             let round = self.plan_round(cx, wanted);
             self.dials.begin_round(cx, round);
         }
-        // The one that last let us down may be much the nearest, and would then win every race.
-        if self.shunned.last().is_some_and(|&last| self.is_shunned(last) && self.dials.would_race(cx, last)) {
+        // The one that last let us down may be much the nearest, and would then win every race. A nudge
+        // forgives it, or frequent ones would keep it waiting for ever.
+        let suspect = self.shunned.last().filter(|&&last| self.failures > 0 && self.is_shunned(last));
+        if suspect.is_some_and(|&last| self.dials.would_race(cx, last)) {
             return;
         }
         let is_after_trouble = match wanted {
