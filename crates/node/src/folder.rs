@@ -29,7 +29,15 @@ pub struct Folder {
 /// The sole right to change a folder. The kernel takes it back when the process ends, however it ends.
 #[derive(Debug)]
 pub struct FolderLock {
-    _file: File,
+    file: File,
+}
+
+/// Closing is not enough: a process that another thread is starting shares the file until it has begun.
+impl Drop for FolderLock {
+    fn drop(&mut self) {
+        // If this fails, closing the file still frees it, a moment later.
+        self.file.unlock().ok();
+    }
 }
 
 /// The files of `identity/`: all that a machine needs to be itself again with an empty disk.
@@ -106,7 +114,7 @@ impl Folder {
         let started = Instant::now();
         loop {
             match file.try_lock() {
-                Ok(()) => return check_locked(&path).map(|()| FolderLock { _file: file }),
+                Ok(()) => return check_locked(&path).map(|()| FolderLock { file }),
                 Err(TryLockError::WouldBlock) if started.elapsed() < patience => {
                     std::thread::sleep(LOCK_RETRY)
                 }
