@@ -15,12 +15,13 @@ cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- -D warnings
 cargo test --workspace --locked --no-fail-fast "$@"
 
-# The driver for separate machines, the reader written from FORMAT.md, the wheel, and the independent check of the promises,
-# on the programs that were just built.
+# The driver for separate machines, the reader written from FORMAT.md, the wheel, the independent check of the promises,
+# and a few histories of every feature together, on the programs that were just built.
 if [ $# = 0 ]; then
     export BLINDMESH_PROGRAMS="${CARGO_TARGET_DIR:-target}/debug"
     python3 -m unittest discover --start-directory testing/drivers
     python3 -m unittest discover --start-directory tools/reader
     python3 -m unittest discover --start-directory python/tests
-    python3 -m unittest discover --start-directory testing/promises
+    python3 -m unittest testing.promises.test_promises
+    python3 -m unittest testing.together.test_{oracle,coverage}
 fi

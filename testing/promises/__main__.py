@@ -6,11 +6,11 @@ import sys
 from collections import Counter
 from math import inf
 
-from history import History
-from judge import closed_to, judge, short_files, short_listings, stale_reads
-from options import parse_options
-from play import play
-from record import load
+from .history import History
+from .judge import closed_to, judge, short_files, short_listings, stale_reads
+from .options import parse_options
+from .play import play
+from .record import load
 
 
 def was_struck(history, saved):

@@ -1,15 +1,13 @@
 """The commands that users run. Each notes what it sent and got back, and judges nothing."""
 
-import io
 import itertools
-import tarfile
-import time
 
 from blake3 import blake3
 
+from ..nodes.samples import rows, tar
+
 MARK = "for-analysts-only"
 LATEST = f"{MARK}/latest"
-_ODD_VALUES = ["", "NAN", "-0.000", "-9999", "+1.50", "1e-07", ".5", "007", "9" * 25]
 
 
 class Clients:
@@ -121,7 +119,7 @@ class Clients:
 
     def _put(self, machine, files, wait):
         flags, patience = (["--wait"], {"patience_s": 3}) if wait else ([], {})
-        if answer := machine.ask("put", *flags, "--tar", "-", send=_tar(files), **patience):
+        if answer := machine.ask("put", *flags, "--tar", "-", send=tar(files), **patience):
             sent = {f"{machine.name}/{name}": blake3(data).hexdigest() for name, data in files.items()}
             saved = {line["id"]: _full(machine, line["name"]) for line in answer.lines()}
             self._record.note("put", machine=machine.name, wait=wait, sent=sent, saved=saved, **answer.facts())
@@ -144,29 +142,8 @@ def _contents(dice):
     # Past 256 KiB an object is stored and sent in another way.
     least, most = dice.choices([(0, 300), (300, 20_000), (260_000, 900_000)], [930, 68, 2])[0]
     size = dice.randint(least, most) + 8
-    return rows(dice, 1 + size // 40).encode() if dice.random() < 0.5 else _noise(dice, size)
+    return rows(dice, 1 + size // 40, MARK).encode() if dice.random() < 0.5 else _noise(dice, size)
 
 
 def _noise(dice, size):
     return MARK.encode() + dice.randbytes(size)
-
-
-def rows(dice, count):
-    """A logger's text, which is packed as columns, with the odd values that real ones write."""
-    lines, second, level = [f"# {MARK} {dice.getrandbits(64):016x}\n"], dice.randrange(1 << 31), dice.uniform(-2, 9)
-    for _ in range(count):
-        second, level = second + 60, level + dice.gauss(0, 0.02)
-        flow = dice.choice(_ODD_VALUES) if dice.random() < 0.03 else f"{level * level:.4g}"
-        when = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(second))
-        lines.append(f"{when},{level:.3f},{flow},{dice.randrange(1200):04}\n")
-    return "".join(lines)
-
-
-def _tar(files):
-    stream = io.BytesIO()
-    with tarfile.open(fileobj=stream, mode="w") as tar:
-        for name, data in files.items():
-            header = tarfile.TarInfo(name)
-            header.size = len(data)
-            tar.addfile(header, io.BytesIO(data))
-    return stream.getvalue()

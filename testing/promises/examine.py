@@ -16,7 +16,7 @@ from blindmesh_reader.dataset import Dataset, _hash_at
 from blindmesh_reader.folder import Folder, Place
 from blindmesh_reader.phrase import RecoveryKey
 
-from clients import MARK
+from .clients import MARK
 
 _CAPSULE, _READER_SEAL, _NOTE = 1, 2, 3
 

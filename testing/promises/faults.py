@@ -4,8 +4,8 @@ import shutil
 import subprocess
 from contextlib import ExitStack, contextmanager
 
-from fleet import each
-from machine import Machine
+from .fleet import each
+from .machine import Machine
 
 
 class Faults:

@@ -7,13 +7,12 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from subprocess import PIPE
 
-import proxy
-from disk import Disk, can_mount
-from machine import Machine
+from ..nodes import proxy
+from .disk import Disk, can_mount
+from .machine import Machine
 
-HERE = Path(__file__).parent
+ROOT = Path(__file__).parents[2]
 ARCHIVE_PORT = 7411
 
 
@@ -32,9 +31,7 @@ class Fleet:
         self.admins, self.slow = self.analysts[:2], self.gateways[:-1:20]
         self.logging = [*self.gateways[:-1:8], *self.gateways[2:-1:40], self.gateways[-1]]
         self._cuts, self._cuts_lock = [], threading.Lock()
-        addresses = [machine.address for machine in self.machines]
-        self._proxy = subprocess.Popen([sys.executable, HERE / "proxy.py", *addresses], stdin=PIPE, stdout=PIPE)
-        self._proxy.stdin.write(json.dumps([gateway.address for gateway in self.slow]).encode() + b"\n")
+        self._proxy = proxy.Proxy([machine.address for machine in self.machines])
 
     def members(self, machines=None):
         return [machine for machine in machines or self.machines if machine.name not in self.removed]
@@ -74,13 +71,13 @@ class Fleet:
         """Notes what a stopped machine's disk holds, as read without the program."""
         began = self.record.now()
         task = {"folder": str(machine.folder), "log": str(machine.log), "phrase": self.phrase, **wanted}
-        found = subprocess.check_output([sys.executable, HERE / "examine.py"], input=json.dumps(task).encode())
+        command = [sys.executable, "-m", "testing.promises.examine"]
+        found = subprocess.check_output(command, input=json.dumps(task).encode(), cwd=ROOT)
         self.record.note("disk", machine=machine.name, began=began, **json.loads(found))
 
     def close(self):
         each(Machine.switch_off, self.machines)
-        with self._proxy:
-            self._proxy.kill()
+        self._proxy.close()
         each(Disk.discard, [machine.disk for machine in self.machines if machine.disk])
 
     def _admit(self, machines, *flags):
@@ -99,9 +96,7 @@ class Fleet:
     def _arrange(self):
         cuts = [set(cut) for cut in self._cuts]
         sides = {m.address: sum(1 << n for n, cut in enumerate(cuts) if m in cut) for m in self.machines}
-        self._proxy.stdin.write(json.dumps(sides).encode() + b"\n")
-        self._proxy.stdin.flush()
-        self._proxy.stdout.readline()
+        self._proxy.arrange(sides, slow=[gateway.address for gateway in self.slow])
 
 
 def _address(number):

@@ -4,7 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from math import inf
 
-from watched import Watched
+from .watched import Watched
 
 
 @dataclass

@@ -4,8 +4,8 @@ import re
 from collections import Counter, defaultdict
 from math import inf
 
-from history import History
-from loggers import STEADY
+from .history import History
+from .loggers import STEADY
 
 # Heartbeats expire within 30 s. The rest allows for the node's next look at its clock.
 NOTICE_S = 32

@@ -2,7 +2,8 @@
 
 import threading
 
-from clients import MARK, rows
+from ..nodes.samples import rows
+from .clients import MARK
 
 STEADY, ROTATED = f"{MARK}/steady.csv", f"{MARK}/rotated.csv"
 
@@ -21,7 +22,7 @@ class Logger:
         with self._lock:
             if dice.random() < 0.05 and (self.gateway.watched / ROTATED).exists():
                 self._rotate()
-            self._append(dice.choice([STEADY, ROTATED]), rows(dice, dice.choices([1, 20, 4000], [70, 29, 1])[0]))
+            self._append(dice.choice([STEADY, ROTATED]), rows(dice, dice.choices([1, 20, 4000], [70, 29, 1])[0], MARK))
 
     def _append(self, name, text):
         self._note(name, self._lives[name], text)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 
 def parse_options(arguments=None):
-    parser = argparse.ArgumentParser(prog="testing/promises", description=__doc__)
+    parser = argparse.ArgumentParser(prog="python3 -m testing.promises", description=__doc__)
     parser.add_argument("--program", type=Path, default="target/release/blindmesh")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--gateways", type=int, default=420, help="at least 3")

@@ -10,13 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
-from clients import LATEST, Clients
-from faults import Faults
-from fleet import Fleet, each
-from judge import NOTICE_S, disagreements
-from loggers import Logger
-from machine import Machine
-from record import Record
+from .clients import LATEST, Clients
+from .faults import Faults
+from .fleet import Fleet, each
+from .judge import NOTICE_S, disagreements
+from .loggers import Logger
+from .machine import Machine
+from .record import Record
 
 
 def play(options):

@@ -7,11 +7,11 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from history import History
-from judge import CHECKS, NO_MATCH, NOT_FOUND, judge
-from loggers import STEADY
-from options import parse_options
-from play import play
+from .history import History
+from .judge import CHECKS, NO_MATCH, NOT_FOUND, judge
+from .loggers import STEADY
+from .options import parse_options
+from .play import play
 
 PROGRAM = Path(os.environ.get("BLINDMESH_PROGRAMS", "target/debug"), "blindmesh").resolve()
 SMALL_RUN = f"--program {PROGRAM} --seed 2 --gateways 8 --archives 5 --analysts 4 --seconds 6"

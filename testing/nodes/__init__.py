@@ -1,0 +1,1 @@
+"""What `together` and `promises` share: running the program, cutting links, and things to save."""

@@ -1,0 +1,106 @@
+"""A SOCKS5 proxy for each machine, through which links are cut or slowed. It runs as a process of its own.
+
+Its arguments are the machines' loopback addresses. Each line of its input is the state of all links: see `Proxy.arrange`.
+"""
+
+import asyncio
+import json
+import socket
+import subprocess
+import sys
+from contextlib import closing, suppress
+from functools import partial
+
+PORT = 1080
+SLOW_BYTES_PER_S = 256 << 10
+
+
+class Proxy:
+    """The process, as its owner sees it."""
+
+    def __init__(self, addresses):
+        command = [sys.executable, __file__, *addresses]
+        self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    def arrange(self, sides, slow=(), down=()):
+        """Bytes between different `sides` are held silently, as by a dead radio, and flow again when the sides rejoin.
+
+        Addresses in `slow` send slowly. Those that are `down` have their connections closed, as by a modem that hangs up.
+        """
+        print(json.dumps({"sides": sides, "slow": list(slow), "down": list(down)}), file=self._process.stdin, flush=True)
+        if not self._process.stdout.readline():
+            raise RuntimeError("the proxy has ended")
+
+    def close(self):
+        with self._process:
+            self._process.kill()
+
+
+class Links:
+    def __init__(self):
+        self._sides, self._slow, self._down = {}, set(), set()
+        self._changed, self._open = asyncio.Event(), {}
+
+    def arrange(self, sides, slow, down):
+        self._changed.set()
+        self._sides, self._slow, self._down, self._changed = sides, set(slow), set(down), asyncio.Event()
+        for writer, source in self._open.items():
+            if source in self._down:
+                writer.transport.abort()
+
+    async def serve(self, source, reader, writer):
+        self._open[writer] = source
+        with closing(writer), suppress(OSError, EOFError):
+            if source not in self._down:
+                await self._connect(source, reader, writer)
+        del self._open[writer]
+
+    async def _connect(self, source, reader, writer):
+        host, port = await _request(reader, writer)
+        while not self._is_joined(source, host):
+            if reader.at_eof():
+                return
+            await asyncio.sleep(0.25)
+        far_reader, far_writer = await asyncio.open_connection(host, port)
+        writer.write(b"\5\0\0\1" + bytes(6))
+        await asyncio.gather(self._carry(source, host, reader, far_writer), self._carry(host, source, far_reader, writer))
+
+    def _is_joined(self, one, other):
+        return self._sides.get(one) == self._sides.get(other)
+
+    async def _carry(self, one, other, reader, writer):
+        with closing(writer), suppress(OSError):
+            while True:
+                data = await reader.read(1 << 14 if one in self._slow else 1 << 18)
+                if one in self._slow:
+                    await asyncio.sleep(len(data) / SLOW_BYTES_PER_S)
+                while not self._is_joined(one, other):
+                    await self._changed.wait()
+                if not data or one in self._down:
+                    return
+                writer.write(data)
+                await writer.drain()
+
+
+async def _request(reader, writer):
+    _, methods = await reader.readexactly(2)
+    await reader.readexactly(methods)
+    writer.write(b"\5\0")
+    if (await reader.readexactly(4))[3] == 1:
+        host = socket.inet_ntoa(await reader.readexactly(4))
+    else:
+        host = (await reader.readexactly((await reader.readexactly(1))[0])).decode()
+    return host, int.from_bytes(await reader.readexactly(2), "big")
+
+
+async def main(addresses):
+    links = Links()
+    for address in addresses:
+        await asyncio.start_server(partial(links.serve, address), address, PORT)
+    while line := await asyncio.to_thread(sys.stdin.readline):
+        links.arrange(**json.loads(line))
+        print("arranged", flush=True)
+
+
+if __name__ == "__main__":
+    asyncio.run(main(sys.argv[1:]))

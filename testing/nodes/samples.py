@@ -1,0 +1,28 @@
+"""Things to save."""
+
+import io
+import tarfile
+import time
+
+_ODD_VALUES = ["", "NAN", "-0.000", "-9999", "+1.50", "1e-07", ".5", "007", "9" * 25]
+
+
+def rows(dice, count, heading):
+    """A logger's text, which is packed as columns, with the odd values that real ones write."""
+    lines, second, level = [f"# {heading} {dice.getrandbits(64):016x}\n"], dice.randrange(1 << 31), dice.uniform(-2, 9)
+    for _ in range(count):
+        second, level = second + 60, level + dice.gauss(0, 0.02)
+        flow = dice.choice(_ODD_VALUES) if dice.random() < 0.03 else f"{level * level:.4g}"
+        when = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(second))
+        lines.append(f"{when},{level:.3f},{flow},{dice.randrange(1200):04}\n")
+    return "".join(lines)
+
+
+def tar(files, modified_s=0):
+    stream = io.BytesIO()
+    with tarfile.open(fileobj=stream, mode="w") as archive:
+        for name, data in files.items():
+            header = tarfile.TarInfo(name)
+            header.size, header.mtime = len(data), modified_s
+            archive.addfile(header, io.BytesIO(data))
+    return stream.getvalue()

@@ -1,0 +1,1 @@
+"""The recorded check of a whole fleet: see docs/PROMISES.md."""

@@ -1,0 +1,69 @@
+"""Every command and flag is either drawn by some history, or listed here with the reason why it is not.
+
+test_coverage.py walks `--help` to check that. A long run checks the other half: that all which is said to be drawn, was.
+"""
+
+import re
+import subprocess
+
+from . import reads, settle, ways
+from .features import ALL
+
+EVERYWHERE = {"--dir", "--json", "--help"}
+
+NOT_DRAWN = {
+    "demo --stay --exit": "It makes a mesh of its own. See crates/cli/tests/demo.rs.",
+    "completions": "It touches no mesh.",
+    "run --http": "The dashboard shows no names or contents. See crates/cli/tests/dashboard.",
+    "run --cold-store --hot-bytes": "It needs a bucket, and segments of hundreds of megabytes. See crates/cli/tests/cold_store.rs.",
+    "run --stale": "It makes every read one with `--stale`, which is drawn. See crates/cli/tests/reading/offline.rs.",
+    "run --watch-delete --watch-finished-after": (
+        "The model cannot know whether a file was deleted just before the logger added to it. See testing/histories, "
+        "which owns the clock."
+    ),
+    "get --raw": "It gives ciphertext, which the model does not have. testing/promises checks it against the id.",
+    "get --since --until": "They choose files by the code that `ls` uses, where they are drawn.",
+    "ls --shallow --stale": "The Python reads use both.",
+    "status --timeout": "It only bounds a wait.",
+    "passphrase --from --remove": "It changes how keys are kept, and no answer. See crates/cli/tests/command_line.",
+    "remove --admitted-by --keep --force": "Rosters with rival admins are searched by testing/sim, and played by crates/cli/tests/revocation.",
+    "keep --admitted-by --yes --dry-run --sync-timeout": "The same.",
+    "readmit --all --admin --sync-timeout": "The same.",
+    "recover restate --keep --undo-removals --dry-run --sync-timeout": "The same.",
+    "recover read --suspect --versions": "They write what no read by name gives. See crates/cli/tests/revocation/recovery.rs.",
+    "vouch --trust-before --trust-through": "They choose batches by the code that `remove` uses, where they are drawn.",
+    "remove --sync-timeout": "It only bounds a wait.",
+    "allow --sync-timeout": "It only bounds a wait.",
+    "vouch --sync-timeout": "It only bounds a wait.",
+    "retract --sync-timeout": "It only bounds a wait.",
+    "recover join --sync-timeout": "It only bounds a wait.",
+    "recover keys --sync-timeout": "It only bounds a wait.",
+}
+
+
+def drawn():
+    lists = [ways.DRAWS, reads.DRAWS, settle.DRAWS, *(feature.draws for feature in ALL.values())]
+    return _spell_out(line for lines in lists for line in lines)
+
+
+def excused():
+    return _spell_out(NOT_DRAWN)
+
+
+def offered(program, command=()):
+    """What `--help` offers, as "put" and "put --wait"."""
+    text = subprocess.check_output([program, *command, "-h"], text=True)
+    _, has_commands, rest = text.partition("\nCommands:\n")
+    if has_commands:
+        names = re.findall(r"^  (\S+)", rest.partition("\n\n")[0], re.MULTILINE)
+        return set().union(*(offered(program, [*command, name]) for name in names if name != "help"))
+    flags = set(re.findall(r"^ {2,6}(?:-\w, )?(--[\w-]+)", text, re.MULTILINE)) - EVERYWHERE
+    return _spell_out([" ".join([*command, *flags])])
+
+
+def _spell_out(lines):
+    uses = set()
+    for line in lines:
+        command, *flags = line.split(" --")
+        uses.update([command], (f"{command} --{flag}" for flag in flags))
+    return uses

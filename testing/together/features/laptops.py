@@ -1,0 +1,44 @@
+"""An admin's laptop is stolen. What the thief does with it ends with its removal."""
+
+from ..model import Known
+from ..story import only_if
+from .feature import Feature, step
+
+
+class Laptops(Feature):
+    draws = ["recover join --name --from --phrase-file"]
+    draws += ["recover restate --without --yes --phrase-file", "recover keys --phrase-file"]
+
+    @step(1.5)
+    def steal_and_remove(self, dice):
+        mesh, thief = self.mesh, self.mesh.analysts[1]
+        only_if(all(archive.is_running for archive in mesh.archives) and thief.troubles.keys() <= {"stopped"})
+        mesh.tell(f"{thief.name} is stolen", depth=2)
+        mesh.alerts |= {"unaccounted_members", "removed"}
+        hidden = [write for write in mesh.stations[0].all_writes() if write.id and write.must_show][-1:]
+        for write in hidden:
+            mesh.administer("retract", write.id, by=thief)
+        thief.stop(kill=True)
+        mesh.analysts.remove(thief)
+        if dice.random() < 0.3:
+            mesh.administer("recover", "restate", "--without", thief.name, "--yes", "--phrase-file", mesh.phrase)
+        else:
+            mesh.administer("remove", thief.name, "--yes")
+        for write in hidden:
+            write.retracted = Known.NO
+        self._enrol_another(dice)
+
+    def _enrol_another(self, dice):
+        mesh = self.mesh
+        laptop = mesh.new_machine(mesh.scratch("laptop").name)
+        if dice.random() < 0.3:
+            laptop.must("recover", "join", "--name", laptop.name, "--from", mesh.archives[-1].folder, "--phrase-file", mesh.phrase)
+            laptop.must("recover", "keys", "--phrase-file", mesh.phrase)
+        else:
+            mesh.admit("analyst", [laptop], "--admin")
+        laptop.use_proxy_and_serve_s3()
+        mesh.spread_roster(mesh.admin)
+        mesh.analysts.append(laptop)
+        laptop.start()
+        mesh.sync(laptop)
+        mesh.await_all_archives(laptop)

@@ -1,0 +1,65 @@
+"""Bits flip: in what an archive holds, which is repaired; or in what a gateway has yet to send, which is reported."""
+
+from ..oracle import ROTTED
+from ..settle import catch_up
+from ..story import Failure, only_if
+from .acts import PUT_NAMES, put_one, write_something
+from .feature import Feature, step
+from .kills import darken
+
+
+class Rot(Feature):
+    draws = ["verify", "write-off"]
+
+    @step(1.5)
+    def on_an_archive(self, dice):
+        mesh, archive = self.mesh, self.mesh.archives[1]
+        only_if(all(other.is_running for other in mesh.archives))
+        files = sorted(path for kind in ("segments", "large") for path in archive.folder.glob(f"data/{kind}/*"))
+        only_if(files)
+        darken(mesh)
+        mesh.alerts |= {"damaged", "audit_failed"}
+        mesh.tell(f"a bit flips on {archive.name}", depth=2)
+        _flip_a_bit(dice.choice(files), dice.random())
+        archive.ask("verify")
+
+    @step(1.5)
+    def on_a_gateway(self, dice):
+        """The loss is made known at once, so that nothing else can hide it."""
+        mesh, gateway = self.mesh, self.mesh.pick_gateway(dice, without=["stolen", "cloned"])
+        only_if(mesh.can_replicate(gateway) and gateway.is_running)
+        catch_up(mesh, gateway)
+        mesh.set_link(gateway, "down")
+        known = set(gateway.folder.glob("data/outbox/**/*"))
+        lost = put_one(mesh, gateway, PUT_NAMES[1], dice.randbytes(2 << 20))
+        gateway.stop()
+        new = set(gateway.folder.glob("data/outbox/**/*")) - known
+        mesh.tell(f"{lost} rots", depth=2)
+        _flip_a_bit(max(new, key=lambda path: path.stat().st_size), 0.5)
+        gateway.disk.outbox.remove(lost)
+        gateway.station.abandoned.add(lost)
+        gateway.start()
+        write_something(mesh, gateway, dice)
+        mesh.causes.add(ROTTED)
+        mesh.alerts.add("saved_lost")
+        mesh.set_link(gateway, "up")
+        if not gateway.ask("sync", "--timeout", "25s").code or "saved_lost" not in gateway.alerts():
+            raise Failure("no alert", f"{gateway.name} has lost {lost}")
+        gateway.must("write-off")
+        put_one(mesh, gateway, PUT_NAMES[1], mesh.contents(dice), "--wait")
+        for analyst in mesh.analysts:
+            analyst.troubles["rot"] = lambda analyst=analyst: self._accept(analyst)
+
+    def _accept(self, analyst):
+        self.mesh.sync(analyst)
+        self.mesh.await_all_archives(analyst)
+        analyst.must("write-off")
+
+
+def _flip_a_bit(path, share):
+    with open(path, "r+b") as file:
+        at = int(share * file.seek(0, 2))
+        file.seek(at)
+        flipped = bytes(byte ^ 1 for byte in file.read(1))
+        file.seek(at)
+        file.write(flipped)

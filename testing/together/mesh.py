@@ -1,0 +1,194 @@
+"""A small mesh of real processes on loopback, enrolled as docs/OPERATIONS.md says, and the model that goes with it."""
+
+import os
+import subprocess
+import time
+from contextlib import contextmanager
+from itertools import count
+
+from ..nodes.proxy import Proxy
+from ..nodes.samples import rows
+from .machine import Gateway, Machine
+from .model import Disk, Producer, Station
+from .oracle import Name
+from .story import PATIENCE_S, Failure, only_if, wait_until
+
+ARCHIVE_PORT = 7433
+ADDRESSES = 40
+# A gateway with any other trouble may be unable to get what it saves to three archives.
+HARMLESS = {"stopped", "stolen", "cloned", "wrong clock"}
+
+
+class Mesh:
+    def __init__(self, options, root, story):
+        self.options, self.root, self.story, self.tell = options, root, story, story.tell
+        # Addresses of its own keep each machine's ports free, beside other histories and across restarts.
+        addresses = [f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}.{n + 1}" for n in range(ADDRESSES)]
+        self._proxy, self._addresses, self._serial = Proxy(addresses), iter(addresses), count()
+        self._everyone, self._mounts, self._links = [], [], {}
+        self.archives = [self.new_machine(f"archive-{n}") for n in range(4)]
+        self.analysts = [self.new_machine(name) for name in ("ada", "ben")]
+        self.admin = self.analysts[0]
+        self.stations = [Station(name) for name in ("weir", "ford")]
+        self.gateways = [self.new_gateway(Disk(Producer(station.name, station))) for station in self.stations]
+        # The causes of warnings that concern every read, and the alerts that have a cause, until the mesh next settles.
+        self.causes, self.alerts = set(), set()
+
+    @property
+    def machines(self):
+        return self.archives + self.analysts + self.gateways
+
+    def new_machine(self, name):
+        self._everyone.append(Machine(name, self.scratch(name), next(self._addresses), self.options.program, self.story))
+        return self._everyone[-1]
+
+    def new_gateway(self, disk, name=None):
+        name = name or disk.producer.name
+        self._everyone.append(Gateway(name, self.scratch(name), next(self._addresses), self.options.program, self.story, disk))
+        return self._everyone[-1]
+
+    def scratch(self, name):
+        return self.root / f"{name}-{next(self._serial)}"
+
+    def enrol(self):
+        self.phrase = self.scratch("phrase")
+        self.phrase.write_text(self.admin.must("init", "--name", self.admin.name, quietly=True)[0]["recovery_phrase"])
+        for n, archive in enumerate(self.archives):
+            archive.settings["listen"] = f"{archive.address}:{ARCHIVE_PORT}"
+            archive.request = ["--address", archive.settings["listen"], "--site", f"site-{n}"]
+        self.admit("archive", self.archives)
+        self.admit("analyst", self.analysts[1:], "--admin")
+        self.admit("gateway", self.gateways)
+        for analyst in self.analysts:
+            analyst.use_proxy_and_serve_s3()
+        self._arrange_links()
+        for machine in self.machines:
+            machine.start()
+        for machine in self.analysts + self.gateways:
+            self.sync(machine, quietly=True)
+
+    def admit(self, role, machines, *flags, by=None):
+        ticket, requests = self.scratch("ticket"), b""
+        for machine in machines:
+            where = machine.request if role == "archive" else []
+            request = machine.must("request", "--role", role, "--name", machine.name, *where, quietly=True)[0]["request"]
+            requests += f"{request}\n".encode()
+        admin = by or self.admin
+        # Only the first release's `admit` never syncs, and before the archives run there is nobody to sync with.
+        offline = [] if admin.is_running or admin.program != self.options.program else ["--sync-timeout", "0s"]
+        admin.must("admit", "--role", role, *flags, *offline, "--out", ticket, "-", send=requests)
+        for machine in machines:
+            machine.must("join", ticket, quietly=True)
+
+    def pick_gateway(self, dice, without=()):
+        """Most things happen to one station, so that they meet."""
+        station = self.stations[0] if dice.random() < 0.9 else self.stations[1]
+        fit = [it for it in self.gateways if it.station is station and not it.troubles.keys() & set(without)]
+        only_if(fit)
+        return dice.choice(fit)
+
+    def contents(self, dice):
+        """Bytes that no other write has. Past 256 KiB an object is stored and sent in another way."""
+        size = dice.choices([40, 3_000, 300_000], [70, 27, 3])[0]
+        return self.rows(dice, dice.randint(1, size // 40)) if dice.random() < 0.5 else dice.randbytes(dice.randint(20, size))
+
+    def rows(self, dice, count):
+        return rows(dice, count, "logger").encode()
+
+    def name(self, name, causes=()):
+        station = next(station for station in self.stations if name.startswith(f"{station.name}/"))
+        return Name(station, name, {*self.causes, *causes})
+
+    @property
+    def has_three_archives(self):
+        return sum(archive.is_running for archive in self.archives) >= 3
+
+    def can_replicate(self, gateway):
+        return self.has_three_archives and gateway.troubles.keys() <= HARMLESS
+
+    def sync(self, machine, quietly=False):
+        reply = machine.ask("sync", "--timeout", f"{PATIENCE_S}s", quietly=quietly)
+        if reply.code:
+            raise Failure("stands still", f"sync on {machine.name}: {reply.error}\n  Its log ends: {machine.last_words()}")
+        if machine in self.gateways:
+            machine.disk.confirm_outbox()
+
+    def administer(self, *arguments, by=None):
+        """Changes the roster, and lets every analyst hear of it, as the handbook says."""
+        admin = by or self.admin
+        self.sync(admin, quietly=True)
+        lines = admin.must(*arguments)
+        self.spread_roster(admin)
+        return lines
+
+    def spread_roster(self, admin):
+        for machine in [admin, *self.archives, *self.analysts]:
+            if machine.is_running or machine in self.analysts:
+                self.sync(machine, quietly=True)
+
+    def await_all_archives(self, analyst):
+        """An analyst whose link has returned counts archives as dark until it has dialled them again."""
+        running = sum(archive.is_running for archive in self.archives)
+        if analyst.is_running:
+            wait_until("stands still", lambda: analyst.status()["holders"]["live"] < running and "archives stay dark")
+
+    def set_link(self, machine, state):
+        """`state` is "up", "slow", "silent" or "down"."""
+        self.tell(f"the link of {machine.name} is {state}", depth=2)
+        self._links[machine.address] = state
+        self._arrange_links()
+
+    def impair_link(self, gateway, state):
+        self.set_link(gateway, state)
+        self.alerts.add("not_replicating")
+        gateway.troubles["link"] = lambda: self.set_link(gateway, "up")
+
+    @contextmanager
+    def stopped(self, machine, kill=False):
+        """Afterwards it runs again, if it did before."""
+        was_running = machine.is_running
+        machine.stop(kill)
+        yield
+        if was_running:
+            machine.start()
+
+    def retire(self, gateway):
+        """It is switched off for good."""
+        gateway.stop(kill=True)
+        gateway.disk.lose()
+        gateway.troubles.clear()
+        self.gateways.remove(gateway)
+
+    def let_watcher_scan(self):
+        """Only makes it likely that a change is saved before the next. Nothing is judged by it."""
+        time.sleep(0.25)
+
+    def mount(self, path):
+        """Gives the empty folder a file system of its own. That needs root, so it says whether it could."""
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2g", "together", path], capture_output=True).returncode:
+            self.tell("nothing can be mounted here, so the steps that need it are left out")
+            return False
+        self._mounts.append(path)
+        return True
+
+    def move_mount(self, source, target):
+        subprocess.run(["mount", "--bind", source, target], check=True)
+        self._mounts.append(target)
+        self._unmount(source)
+
+    def close(self):
+        for machine in self._everyone:
+            machine.discard()
+        self._proxy.close()
+        while self._mounts:
+            self._unmount(self._mounts[-1])
+
+    def _unmount(self, path):
+        subprocess.run(["umount", "--lazy", path], check=True)
+        self._mounts.remove(path)
+
+    def _arrange_links(self):
+        def those(state):
+            return [address for address, it in self._links.items() if it == state]
+
+        self._proxy.arrange({address: address for address in those("silent")}, those("slow"), those("down"))

@@ -1,0 +1,189 @@
+"""Reading in every way, and holding each answer against the model."""
+
+import time
+from collections import defaultdict
+
+from . import ways
+from .model import Known
+from .oracle import ABANDONED, LEFT_OUT, SENDING, Answer
+from .story import Failure
+
+DRAWS = ["get --recursive", "ls --names --since --until", "recover read --from --output --phrase-file"]
+
+# Under this, a gateway's card has files that are no part of the model: see `settle.await_scans`.
+TICKS = "ticks"
+# Times are compared this roughly. The histories move them by days.
+HOUR_S = 3600
+
+
+class Reads:
+    def __init__(self, mesh):
+        self._mesh = mesh
+        # For each analyst, the folder that it keeps current, and what each file in it held after the last time.
+        self._mirrors = defaultdict(lambda: (mesh.scratch("mirror"), {}))
+
+    def judge(self, reader, name, answer, causes=()):
+        self._mesh.tell(f"{reader.name} reads {name}: {answer}", depth=2)
+        expected = self._mesh.name(name, causes)
+        expected.judge(answer)
+        if answer.data is not None:
+            expected.judge_word(answer)
+        return answer
+
+    def one_way(self, reader, name, dice):
+        return self.judge(reader, name, dice.choice(ways.whole_ways(reader))(self._mesh, reader, name))
+
+    def every_way(self, reader, name):
+        return [self.judge(reader, name, way(self._mesh, reader, name)) for way in ways.whole_ways(reader)]
+
+    def some_bytes(self, reader, name, dice):
+        """The range lies within every version, since one beyond the end is an error."""
+        mesh = self._mesh
+        expected = mesh.name(name)
+        shortest = min(len(write.data) for write in expected.writes)
+        if shortest < 2:
+            return
+        first = dice.randrange(shortest - 1)
+        bounded = slice(first, dice.randrange(first + 1, shortest))
+        reads = [(ways.get_range, bounded), (ways.s3 if reader.is_running else ways.get_range, bounded)]
+        # Where a file ends is known only if none of it is on its way.
+        if not expected.may_refuse:
+            reads += [(ways.get_range, slice(first, None)), (ways.get_range, slice(-1 - first, None))]
+        way, part = dice.choice(reads)
+        self.judge(reader, name, way(mesh, reader, name, part))
+
+    def listing(self, reader, station, dice):
+        """Gives the size of each name. Sizes and dates must be those of a version that a read could give."""
+        reply = reader.ask("ls", "--names", f"{station.name}/")
+        names = self._names(station)
+        self._judge_summary("ls", reply, station, names.values())
+        listed = {line["name"]: line for line in reply.lines()}
+        self._reject_strangers(station, listed)
+        for name, expected in names.items():
+            if name in listed:
+                _judge_entry(expected, listed[name])
+            elif not expected.may_be_absent and not reply.code:
+                expected.fail("replicated name not listed", reply.error)
+        if listed and not station.is_sending:
+            self._list_by_date(reader, station, listed, dice.choice(sorted(listed)))
+        return {name: line["size"] for name, line in listed.items()}
+
+    def mirror(self, reader, station):
+        """`get -r` into a folder that is kept from one call to the next."""
+        folder, held = self._mirrors[reader]
+        reply = reader.ask("get", "--recursive", f"{station.name}/", "--output", folder)
+        self._reject_strangers(station, (str(path.relative_to(folder)) for path in _files(folder / station.name)))
+        names, answers, has_own_cause = self._names(station), {}, False
+        for name, expected in names.items():
+            before, after = held.get(name), _read(folder / name)
+            held[name], is_named = after, name in reply.error
+            is_left = before == after and (is_named or reply.code == 3)
+            has_own_cause |= _judge_change(expected, before, after, is_named)
+            if is_left and (reply.code and expected.may_refuse or expected.may_be_absent):
+                continue
+            answers[name] = Answer("get -r", after, _about(name, reply.error, names))
+            expected.judge(answers[name])
+        is_empty = reply.code == 1 and all(expected.may_be_absent for expected in names.values())
+        if not has_own_cause and not is_empty:
+            self._judge_summary("get -r", reply, station, names.values())
+        return answers
+
+    def rescue(self, archive, station):
+        """`recover read`, from the folder of an archive that has caught up."""
+        mesh, folder = self._mesh, self._mesh.scratch("rescued")
+        flags = ["--from", archive.folder, "--output", folder, "--phrase-file", mesh.phrase]
+        reply = archive.ask("recover", "read", *flags, f"{station.name}/")
+        doubts = {line["name"]: line["doubts"] for line in reply.lines()}
+        self._reject_strangers(station, doubts)
+        names, answers = self._names(station), {}
+        for name, expected in names.items():
+            # It always says how many earlier versions it left out, which warns of nothing.
+            said = _about(name, reply.error, names) if reply.code or name in reply.error else ""
+            word = f"{doubts.get(name) or ''}{said}"
+            answer = Answer("recover read", _read(folder / name), word, is_stale=True)
+            answer.is_refused = answer.data is None and name in reply.error and expected.may_refuse
+            expected.judge(answer)
+            if doubts.get(name):
+                expected.judge_word(answer)
+            answers[name] = answer
+        if reply.code and not station.abandoned and not any(it.may_refuse or it.may_be_absent for it in names.values()):
+            raise Failure("refusal with no cause", f"recover read: {reply.error}")
+        return answers
+
+    def _names(self, station):
+        return {name: self._mesh.name(name) for name in station.writes}
+
+    def _judge_summary(self, way, reply, station, names):
+        """What is said of a whole folder needs a cause in the mesh, in the station, or in one of its names."""
+        causes = self._mesh.causes.union(*(expected.causes for expected in names))
+        causes |= {ABANDONED} if station.abandoned else set()
+        causes |= {LEFT_OUT} if any(expected.may_be_absent for expected in names) else set()
+        causes |= {SENDING} if station.is_sending else set()
+        if reply.code and not any(cause.may_refuse for cause in causes):
+            raise Failure("refusal with no cause", f"{way} {station.name}/: {reply.error}")
+        if reply.error and not causes and names:
+            raise Failure("warning with no cause", f"{way} {station.name}/: {reply.error}")
+
+    def _reject_strangers(self, station, names):
+        for name in names:
+            if name not in station.writes and not name.startswith(f"{station.name}/{TICKS}/"):
+                raise Failure("name that nobody wrote", name)
+
+    def _list_by_date(self, reader, station, listed, around):
+        """The dates that `ls` chooses by are those that it shows. It may also say what it left out for a wrong clock."""
+        middle_s = listed[around]["time_ns"] // 10**9
+        since_s, until_s = max(0, middle_s - HOUR_S), middle_s + HOUR_S
+        period = [f"--{flag}={_utc(when_s)}" for flag, when_s in [("since", since_s), ("until", until_s)]]
+        reply = reader.ask("ls", "--names", f"{station.name}/", *period)
+        chosen = {line["name"] for line in reply.lines()}
+        for name, line in listed.items():
+            is_within = since_s <= line["time_ns"] / 1e9 < until_s
+            if is_within != (name in chosen) and not (line["time_doubtful"] and reply.error):
+                raise Failure("ways disagree", f"{name} is dated {_utc(line['time_ns'] / 1e9)}, and `ls {period}` gave {chosen}")
+
+
+def _judge_entry(expected, line):
+    versions = [write for write in expected.writes if write.may_show] if expected.may_be_older else expected.latest
+    if expected.may_refuse:
+        return  # Only part of it may be here.
+    versions = [write for write in versions if len(write.data) == line["size"]]
+    if not versions:
+        expected.fail("wrong size listed", line)
+    if not any(abs(line["time_ns"] / 1e9 - time_s) < HOUR_S for write in versions for time_s in write.times_s):
+        written = [_utc(time_s) for write in versions for time_s in write.times_s]
+        expected.fail("wrong date listed", f"{_utc(line['time_ns'] / 1e9)}, though it was written at {written}")
+
+
+def _judge_change(expected, before, after, is_named):
+    """`get -r` never loses rows, or keeps what is hidden, without naming the file. Gives whether it may name this one."""
+    if before is None:
+        return False
+    were = [write for write in expected.writes if Answer("", before).is_of(write)]
+    if after == before:
+        if were and not any(write.may_show for write in were) and not is_named:
+            expected.fail("get -r keeps hidden bytes without a word", f"the copy has {len(before)} bytes")
+        return any(write.suspect != Known.NO or write.retracted != Known.NO for write in were)
+    if after is not None and after.startswith(before):
+        return False
+    are = [write for write in expected.writes if Answer("", after or b"").is_of(write)]
+    is_replaced = any(old in new.own_past or new.is_later_than(old) and not old.file for old in were for new in are)
+    if were and not is_replaced and not is_named:
+        expected.fail("get -r loses rows without a word", f"the copy had {len(before)} bytes, and has {len(after or b'')}")
+    return True
+
+
+def _about(name, error, names):
+    """The lines that name this file, or no file at all."""
+    return "\n".join(line for line in error.splitlines() if name in line or not any(other in line for other in names))
+
+
+def _read(path):
+    return path.read_bytes() if path.is_file() else None
+
+
+def _files(folder):
+    return (path for path in folder.rglob("*") if path.is_file())
+
+
+def _utc(time_s):
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time_s))

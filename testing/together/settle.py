@@ -1,0 +1,135 @@
+"""Curing every trouble, and then requiring that all arrives, that no alert stays, and that every way of reading agrees."""
+
+from .reads import TICKS
+from .story import PATIENCE_S, Failure, wait_until
+
+DRAWS = ["ls --versions --objects", "get --version", "sync --timeout", "status --check"]
+
+# A scan saves at least this much of each file.
+SCAN_BYTES = 16 << 20
+# An archive can count as dark for 20 s after its last heartbeat, and an alert about copies comes after 30 s.
+ALERT_PATIENCE_S = 30 + PATIENCE_S
+# Of the names in one folder, such as a backlog, only so many are read in every way.
+NAMES_READ = 6
+
+
+def settle(mesh):
+    while troubled := [machine for machine in mesh.machines if machine.troubles]:
+        troubled[0].cure(min(troubled[0].troubles, key=_urgency))
+    for gateway in mesh.gateways:
+        catch_up(mesh, gateway)
+    wait_until("stands still", lambda: _disagreement(mesh))
+    for gateway in mesh.gateways:
+        mesh.sync(gateway, quietly=True)
+        gateway.disk.heard.update(gateway.disk.producer.writes())
+    wait_until("alert outlasts its cure", lambda: _alert(mesh), ALERT_PATIENCE_S)
+    mesh.admin.must("status", "--check", quietly=True)
+    _learn_what_arrived(mesh)
+    mesh.causes.clear()
+    mesh.alerts.clear()
+    for station in mesh.stations:
+        station.is_sending = False
+
+
+def catch_up(mesh, gateway):
+    """Waits until all that a running gateway has, in its outbox and on its card, is replicated."""
+    disk = gateway.disk
+    mesh.sync(gateway)
+    if disk.is_saving_again:
+        await_scans(mesh, gateway, 3 + max((len(write.data) for write in disk.files.values()), default=0) // SCAN_BYTES)
+    for write in disk.unscanned.values():
+        wait_until("watched file never arrives", lambda: _not_arrived(mesh, gateway, write.name, write.data))
+    mesh.sync(gateway, quietly=True)
+    disk.confirm_files()
+
+
+def await_scans(mesh, gateway, scans):
+    """A file that is made after one scan's file has arrived can only be found by a later scan."""
+    (gateway.card / TICKS).mkdir(exist_ok=True)
+    for _ in range(scans):
+        name = f"{TICKS}/{mesh.scratch('tick').name}.csv"
+        (gateway.card / name).write_bytes(b"tick\n")
+        wait_until("watched file never arrives", lambda: _not_arrived(mesh, gateway, f"{gateway.station.name}/{name}", b"tick\n"))
+        (gateway.card / name).unlink()
+
+
+def compare_all_ways(mesh, reads, dice):
+    for station in mesh.stations:
+        reader = dice.choice(mesh.analysts)
+        sizes = reads.listing(reader, station, dice)
+        # The first two archives may have rotted, and `recover read` rightly says so even after a repair.
+        folders = [reads.mirror(mesh.admin, station), reads.rescue(dice.choice(mesh.archives[2:]), station)]
+        # Those that were written most often come first.
+        names = sorted(station.writes, key=lambda name: -len(station.writes[name]))
+        for name in names[:NAMES_READ]:
+            answers = reads.every_way(reader, name) + [folder[name] for folder in folders if name in folder]
+            _require_agreement(mesh.name(name), answers, sizes.get(name))
+            reads.some_bytes(reader, name, dice)
+
+
+def _require_agreement(expected, answers, listed_size):
+    plain = answers[0]
+    for answer in answers[1:]:
+        if plain.is_refused:
+            agrees = answer.data is None or bool(answer.word)
+        else:
+            agrees = answer.data == plain.data and (plain.data is None or bool(answer.word) >= bool(plain.word))
+        if not agrees:
+            expected.fail("ways disagree", f"{plain}; but {answer}")
+    if not plain.is_refused and listed_size != (None if plain.data is None else len(plain.data)):
+        expected.fail("ways disagree", f"{plain}; but `ls` gave the size {listed_size}")
+
+
+def _urgency(trouble):
+    """The cures that need the network come last."""
+    return trouble in ("over allowance", "stolen", "rot", "cloned"), trouble == "stopped", trouble
+
+
+def _not_arrived(mesh, gateway, name, data):
+    mesh.sync(gateway, quietly=True)
+    versions = mesh.admin.ask("ls", "--versions", name, quietly=True).lines()
+    for version in versions:
+        if version["name"] == name and version["size"] >= len(data):
+            if mesh.admin.ask("get", name, "--version", version["id"], quietly=True).out.startswith(data):
+                return None
+    return f"{name} has {len(data)} bytes, and its versions {[it['size'] for it in versions]}. Alerts: {gateway.alerts()}"
+
+
+def _disagreement(mesh):
+    statuses = {}
+    for machine in mesh.archives + mesh.analysts:
+        statuses[machine.name] = machine.must("sync", "--timeout", f"{PATIENCE_S}s", quietly=True)[0]
+    views = {name: (it["roster"]["digest"][:8], it["objects"]["digest"][:8]) for name, it in statuses.items()}
+    if len(set(views.values())) > 1:
+        return f"the digests differ: {views}"
+    for archive in mesh.archives:
+        objects = statuses[archive.name]["objects"]
+        if objects["held"] != objects["known"]:
+            return f"{archive.name} has {objects}"
+    for analyst in mesh.analysts:
+        holders = statuses[analyst.name]["holders"]
+        if holders["live"] != holders["total"]:
+            return f"{analyst.name} counts {holders}"
+    return None
+
+
+def _alert(mesh):
+    for machine in mesh.gateways + mesh.archives + mesh.analysts:
+        if alerts := machine.alerts():
+            # A gateway's alerts end on other machines at its next sync.
+            for gateway in mesh.gateways:
+                mesh.sync(gateway, quietly=True)
+            return f"{machine.name} has {alerts}"
+    return None
+
+
+def _learn_what_arrived(mesh):
+    """A put that was in doubt when its disk was lost is replicated now, if it arrived at all. No other may be missing."""
+    ids = {line["id"] for line in mesh.admin.ask("ls", "--objects", quietly=True).lines()}
+    for station in mesh.stations:
+        for write in station.all_writes():
+            if write.id in ids:
+                write.is_replicated = True
+            elif write.id and write.is_replicated:
+                raise Failure("replicated object lost", f"{write.name}: {write}")
+        station.abandoned = {write for write in station.abandoned if not write.is_replicated}

@@ -1,0 +1,31 @@
+"""A few histories: the fewest, from seed 0 on, in which every feature is switched on."""
+
+import os
+import unittest
+from itertools import count
+from pathlib import Path
+
+from .__main__ import parse_options, run
+from .features import OPTIONAL, WRITERS
+from .history import draw
+
+PROGRAM = Path(os.environ.get("BLINDMESH_PROGRAMS", "target/debug"), "blindmesh").resolve()
+FIRST_RELEASE = os.environ.get("BLINDMESH_FIRST_RELEASE")
+
+
+class Histories(unittest.TestCase):
+    def test_every_answer_agrees_with_the_model(self):
+        arguments = ["--program", str(PROGRAM), "--histories", str(_enough_for_every_feature())]
+        arguments += ["--old-program", FIRST_RELEASE] if FIRST_RELEASE else []
+        self.assertEqual(run(parse_options(arguments)), {})
+
+    def test_a_seed_always_draws_the_same_steps(self):
+        self.assertEqual(draw(7), draw(7, draw(7).features))
+
+
+def _enough_for_every_feature():
+    unseen = {*WRITERS, *OPTIONAL}
+    for seed in count():
+        unseen -= set(draw(seed).features)
+        if not unseen:
+            return seed + 1

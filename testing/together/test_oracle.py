@@ -1,0 +1,95 @@
+"""The oracle can fail: each kind of wrong answer is put to it, beside the right one."""
+
+import unittest
+
+from .model import Disk, Known, Producer, Station
+from .oracle import DARK, OFFLINE, Answer, Name
+from .story import Failure
+
+
+class Oracle(unittest.TestCase):
+    def setUp(self):
+        self.station = Station("weir")
+        self.disk = Disk(Producer("weir", self.station))
+
+    def put(self, data):
+        write = self.disk.save("a", data, [0], "id")
+        self.settle()
+        return write
+
+    def log(self, rows):
+        add = self.disk.append if self.disk.files else self.disk.write_file
+        write = add("a", rows, [0])
+        self.settle()
+        return write
+
+    def settle(self):
+        self.disk.confirm_outbox()
+        self.disk.confirm_files()
+        self.station.is_sending = False
+
+    def verdict(self, data, word="", causes=(), **more):
+        name, answer = Name(self.station, "weir/a", causes), Answer("get", data, word, **more)
+        try:
+            name.judge(answer)
+            name.judge_word(answer)
+        except Failure as failure:
+            return failure.kind
+        return "right"
+
+    def test_only_the_last_write_passes_in_silence(self):
+        self.put(b"old")
+        self.put(b"new")
+        self.assertEqual(self.verdict(b"new"), "right")
+        self.assertEqual(self.verdict(b"old"), "older version without a word")
+        self.assertEqual(self.verdict(b"ne"), "short file without a word")
+        self.assertEqual(self.verdict(b"now"), "wrong bytes")
+        self.assertEqual(self.verdict(b"ol", part=slice(0, 2)), "older version without a word")
+        self.assertEqual(self.verdict(None), "replicated name not found")
+
+    def test_a_write_that_is_on_its_way_may_or_may_not_be_read(self):
+        self.put(b"old")
+        self.disk.save("a", b"new", [0], "id")
+        self.assertEqual([self.verdict(b"old"), self.verdict(b"new")], ["right", "right"])
+
+    def test_a_warning_or_a_refusal_needs_a_cause(self):
+        self.put(b"new")
+        self.assertEqual(self.verdict(b"new", "beware"), "warning with no cause")
+        self.assertEqual(self.verdict(b"new", "beware", [DARK]), "right")
+        self.assertEqual(self.verdict(None, "no", [DARK], is_refused=True), "refusal with no cause")
+
+    def test_a_warning_excuses_an_older_version_only_if_its_cause_does(self):
+        self.put(b"old")
+        self.put(b"new")
+        self.assertEqual(self.verdict(b"old", "beware", [DARK]), "older version")
+        self.assertEqual(self.verdict(b"old", "beware", [OFFLINE]), "right")
+
+    def test_rows_are_never_missing_from_the_middle_or_the_end(self):
+        for row in (b"1\n", b"2\n", b"3\n"):
+            self.log(row)
+        self.assertEqual(self.verdict(b"1\n3\n"), "wrong bytes")
+        self.assertEqual(self.verdict(b"1\n3\n", "beware", [DARK], is_stale=True), "wrong bytes")
+        self.assertEqual(self.verdict(b"1\n2\n"), "older version without a word")
+
+    def test_saving_a_file_again_does_not_shorten_it(self):
+        self.log(b"1\n2\n3\n")
+        old, self.disk = self.disk, Disk(self.disk.producer)
+        self.disk.find_files(old.files)
+        self.assertEqual(self.verdict(b"1\n2\n", "more follows"), "short file")
+
+    def test_a_thiefs_write_is_neither_read_nor_passed_over_in_silence(self):
+        self.put(b"honest")
+        self.put(b"forged").suspect = Known.YES
+        self.assertEqual(self.verdict(b"forged", "beware"), "suspect or retracted bytes")
+        self.assertEqual(self.verdict(b"honest"), "suspect version left out without a word")
+        self.assertEqual(self.verdict(b"honest", "beware"), "right")
+
+    def test_a_wiped_gateways_write_wins_and_the_warning_ends_once_it_has_heard(self):
+        old = self.put(b"old")
+        self.disk = Disk(self.disk.producer)
+        self.put(b"new")
+        self.assertEqual(self.verdict(b"new", "conflict"), "right")
+        self.assertEqual(self.verdict(b"old", "conflict"), "older version")
+        self.disk.heard.add(old)
+        self.put(b"newer")
+        self.assertEqual(self.verdict(b"newer", "conflict"), "warning with no cause")

@@ -1,0 +1,87 @@
+"""Every way of reading one name. Each gives an `Answer`, and judges nothing."""
+
+import warnings
+from functools import cache
+
+import boto3
+from botocore.config import Config
+from botocore.exceptions import ClientError
+
+from .machine import S3_PORT
+from .oracle import Answer
+from .story import PATIENCE_S
+
+DRAWS = ["get --output --stale --range", "s3-credentials", "run --s3"]
+
+
+def get(mesh, reader, name, *flags):
+    reply = reader.ask("get", name, *flags, quietly=True)
+    data = None if reply.code else reply.out
+    way = " ".join(["get", *flags])
+    return Answer(way, data, reply.error, is_refused=reply.code == 3, is_stale="--stale" in flags)
+
+
+def get_stale(mesh, reader, name):
+    return get(mesh, reader, name, "--stale")
+
+
+def get_to_file(mesh, reader, name):
+    path = mesh.scratch("read")
+    reply = reader.ask("get", name, "--output", path, quietly=True)
+    data = path.read_bytes() if path.exists() else None
+    path.unlink(missing_ok=True)
+    return Answer("get --output", data, reply.error, is_refused=reply.code == 3 and data is None)
+
+
+def get_range(mesh, reader, name, part):
+    text = str(part.start) if part.start < 0 else f"{part.start}-{'' if part.stop is None else part.stop - 1}"
+    answer = get(mesh, reader, name, f"--range={text}")
+    answer.part = part
+    return answer
+
+
+def s3(mesh, reader, name, part=None):
+    only = {"Range": f"bytes={part.start}-{part.stop - 1}"} if part else {}
+    way = " ".join(["S3", *only.values()])
+    try:
+        reply = s3_client(reader).get_object(Bucket="blindmesh", Key=name, **only)
+    except ClientError as error:
+        status = error.response["ResponseMetadata"]["HTTPStatusCode"]
+        return Answer(way, None, str(error), is_refused=status != 404)
+    doubt = reply["ResponseMetadata"]["HTTPHeaders"].get("x-blindmesh-doubt", "")
+    return Answer(way, reply["Body"].read(), doubt, part=part)
+
+
+def python(mesh, reader, name, stale=False):
+    # Which copy of the package this is, is known only once the options have been read.
+    import blindmesh
+
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        try:
+            data = blindmesh.FileSystem(dir=reader.folder, stale=stale).cat_file(name)
+        except FileNotFoundError:
+            return Answer("Python")
+        except blindmesh.Error as error:
+            return Answer("Python", None, str(error), is_refused=True)
+    return Answer("Python", data, " ".join(str(it.message) for it in caught if it.category is blindmesh.Doubt))
+
+
+def whole_ways(reader):
+    return [get, get_stale, get_to_file, python] + ([s3] if reader.is_running else [])
+
+
+@cache
+def s3_client(machine):
+    keys = machine.must("s3-credentials", quietly=True)[0]
+    client = boto3.client(
+        "s3",
+        endpoint_url=f"http://{machine.address}:{S3_PORT}",
+        aws_access_key_id=keys["access_key"],
+        aws_secret_access_key=keys["secret_key"],
+        region_name="us-east-1",
+        config=Config(retries={"total_max_attempts": 1}, read_timeout=PATIENCE_S, proxies={}),
+    )
+    # Nodes restart, and no failure is tried again, so no connection may be used twice.
+    client.meta.events.register("before-send", lambda request, **_: request.headers.update(Connection="close"))
+    return client
