@@ -21,6 +21,7 @@ class Part(NamedTuple):
     before: int | None = None
     after: int | None = None
     follows_unmarked: bool = False
+    more_follows: bool = False
 
 
 class Label(NamedTuple):
@@ -43,11 +44,11 @@ def _version_2(bound, object_id, sealed):
     require(check == keyed(keyed(bound, b"label check" + object_id), ciphertext)[:4], "bad-label")
     fields = Fields(chacha20(keyed(bound, b"label stream" + object_id), ciphertext))
     flags = fields.varint()
-    require(flags < 128 and (flags & 2 or not flags & 16), "malformed")
+    require(flags < 256 and (flags & 2 or not flags & (16 | 128)), "malformed")
     return Label(
         time_ns=min(fields.uint(48) * 10**6, 2**64 - 1),
         media_type=_media_type(fields.take(fields.varint())) if flags & 1 else None,
-        part=_marked_part(fields, bool(flags & 16)) if flags & 2 else None,
+        part=_marked_part(fields, flags) if flags & 2 else None,
         md5=fields.take(16) if flags & 4 else None,
         packed=_at_most(fields.varint(), 2**44) if flags & 8 else None,
         checksum=_checksum(fields) if flags & 32 else None,
@@ -82,9 +83,9 @@ def _media_type(text):
     return text.decode()
 
 
-def _marked_part(fields, follows_unmarked):
+def _marked_part(fields, flags):
     file, offset = fields.uint(64), _at_most(fields.varint(), 2**62)
-    return Part(file, offset, fields.uint(64) if offset else 0, fields.uint(64), follows_unmarked)
+    return Part(file, offset, fields.uint(64) if offset else 0, fields.uint(64), bool(flags & 16), bool(flags & 128))
 
 
 def _checksum(fields):

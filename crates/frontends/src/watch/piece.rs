@@ -21,6 +21,8 @@ pub struct Piece {
     pub(super) origin: Origin,
     pub(super) from: Fingerprint,
     pub(super) to: Fingerprint,
+    /// Whether the file had more than one part can take.
+    pub(super) more_follows: bool,
 }
 
 /// Reads a piece a block at a time, and only if its bytes are still the ones that the scan saw.
@@ -42,7 +44,8 @@ impl Piece {
         let offset = self.from.len;
         let follows_unmarked = offset > 0 && self.origin == Origin::Unmarked(offset);
         let marks = Some(Marks { before: self.from.mark(key), after: self.to.mark(key), follows_unmarked });
-        Meta { part: Some(Part { file: self.number, offset, marks }), ..Meta::named(&self.name) }
+        let part = Part { file: self.number, offset, marks, more_follows: self.more_follows };
+        Meta { part: Some(part), ..Meta::named(&self.name) }
     }
 
     /// Starts to read it.

@@ -92,7 +92,15 @@ impl Tracker {
     pub(super) fn gathered(&self, held: &Range<u64>) -> Option<Vec<Piece>> {
         let pieces = self.listed().filter_map(|(name, number, cursor)| {
             let (path, from, to) = (self.path_of(name), cursor.held_among(held)?.from, cursor.saved);
-            Some(Piece { path, name: name.to_owned(), number, origin: cursor.origin, from, to })
+            Some(Piece {
+                path,
+                name: name.to_owned(),
+                number,
+                origin: cursor.origin,
+                from,
+                to,
+                more_follows: false,
+            })
         });
         let is_whole = gathering::are_all_of(self.listed().map(|(_, _, cursor)| cursor), held);
         Some(Vec::from_iter(pieces))
@@ -164,7 +172,8 @@ impl Tracker {
         let name_alone = (!cursor.is_announced && from.len > 0).then_some(from.len);
         let Some(end) = end_of_piece(found, &file, from.len)?.or(name_alone) else { return Ok(None) };
         let (name, origin) = (name.to_owned(), cursor.origin);
-        Ok(from.extend(&file, end)?.map(|to| Piece { path, name, number, origin, from, to }))
+        let more_follows = end < found.stamp.len && found.stamp.len - from.len > MAX_PART_BYTES;
+        Ok(from.extend(&file, end)?.map(|to| Piece { path, name, number, origin, from, to, more_follows }))
     }
 
     pub(super) fn is_deletion_due(&self) -> bool {

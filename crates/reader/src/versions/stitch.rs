@@ -216,7 +216,8 @@ pub(super) mod tests {
 
     /// A part with no marks. Capitals are hidden.
     pub fn unmarked(offset: u64, text: &'static str, time_ns: u64) -> Text {
-        let (part, is_hidden) = (Part { file: 1, offset, marks: None }, text.contains(char::is_uppercase));
+        let (part, is_hidden) =
+            (Part { file: 1, offset, marks: None, more_follows: false }, text.contains(char::is_uppercase));
         Stretch { object: text, part, size: text.len() as u64, time_ns, is_hidden }
     }
 

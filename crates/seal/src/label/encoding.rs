@@ -11,7 +11,8 @@ const IS_PACKED: u64 = 8;
 const FOLLOWS_UNMARKED: u64 = 16;
 const HAS_CHECKSUM: u64 = 32;
 const HAS_HEADERS: u64 = 64;
-const ALL_FLAGS: u64 = 127;
+const MORE_FOLLOWS: u64 = 128;
+const ALL_FLAGS: u64 = 255;
 
 const TIME_BYTES: usize = 6;
 const NS_PER_MS: u64 = 1_000_000;
@@ -46,6 +47,7 @@ impl Label {
             | flag(HAS_CHECKSUM, self.checksum.is_some())
             | flag(HAS_HEADERS, !self.headers.is_empty())
             | flag(FOLLOWS_UNMARKED, marks.is_some_and(|marks| marks.follows_unmarked))
+            | flag(MORE_FOLLOWS, self.part.is_some_and(|part| part.more_follows))
     }
 
     /// Reads a label's plaintext. Its producer may have been stolen, so it is checked like any input.
@@ -62,7 +64,7 @@ impl Label {
 fn read(fields: &mut Fields) -> Result<Label, Error> {
     let flags = fields.varint()?;
     let has = |flag| flags & flag != 0;
-    if has(!ALL_FLAGS) || has(FOLLOWS_UNMARKED) && !has(HAS_PART) {
+    if has(!ALL_FLAGS) || has(FOLLOWS_UNMARKED | MORE_FOLLOWS) && !has(HAS_PART) {
         return Err(Error::Malformed("label flags"));
     }
     let mut time_ms = [0; 8];
@@ -70,7 +72,7 @@ fn read(fields: &mut Fields) -> Result<Label, Error> {
     Ok(Label {
         time_ns: u64::from_le_bytes(time_ms).saturating_mul(NS_PER_MS),
         media_type: fields.optional(has(HAS_MEDIA_TYPE), |fields| read_text(fields, "media type"))?,
-        part: fields.optional(has(HAS_PART), |fields| read_part(fields, has(FOLLOWS_UNMARKED)))?,
+        part: fields.optional(has(HAS_PART), |fields| read_part(fields, flags))?,
         md5: fields.optional(has(HAS_MD5), Fields::array)?,
         packed: fields.optional(has(IS_PACKED), Fields::varint)?,
         checksum: fields.optional(has(HAS_CHECKSUM), Checksum::read)?,
@@ -92,7 +94,7 @@ fn read_first_version(fields: &mut Fields) -> Result<Label, Error> {
             utf8(fields.take(len.into())?, "media type")
         })?,
         part: fields.optional(has(HAS_PART), |fields| {
-            Ok(Part { file: fields.u64()?, offset: fields.u64()?, marks: None })
+            Ok(Part { file: fields.u64()?, offset: fields.u64()?, marks: None, more_follows: false })
         })?,
         md5: fields.optional(has(HAS_MD5), Fields::array)?,
         name: read_name(fields)?,
@@ -111,10 +113,11 @@ fn put_part(out: &mut Vec<u8>, part: &Part) -> Result<(), Error> {
     Ok(())
 }
 
-fn read_part(fields: &mut Fields, follows_unmarked: bool) -> Result<Part, Error> {
+fn read_part(fields: &mut Fields, flags: u64) -> Result<Part, Error> {
     let (file, offset) = (fields.u64()?, fields.varint()?);
     let before = fields.optional(offset > 0, Fields::u64)?.unwrap_or(0);
-    Ok(Part { file, offset, marks: Some(Marks { before, after: fields.u64()?, follows_unmarked }) })
+    let marks = Marks { before, after: fields.u64()?, follows_unmarked: flags & FOLLOWS_UNMARKED != 0 };
+    Ok(Part { file, offset, marks: Some(marks), more_follows: flags & MORE_FOLLOWS != 0 })
 }
 
 fn read_headers(fields: &mut Fields) -> Result<Vec<(String, String)>, Error> {

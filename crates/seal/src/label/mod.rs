@@ -74,6 +74,9 @@ pub struct Part {
     /// What it follows, and what it makes. Only a label of version 1 has none.
     #[n(2)]
     pub marks: Option<Marks>,
+    /// Whether the file was already longer than one part can take, so that what ends here is only its start.
+    #[n(3)]
+    pub more_follows: bool,
 }
 
 /// Stands for all of a file's bytes up to some offset, however they were cut into parts.

@@ -61,11 +61,12 @@ fn piece() -> impl Strategy<Value = usize> {
 }
 
 fn part() -> impl Strategy<Value = Part> {
-    (any::<(u64, u64, u64, bool)>(), 1..1u64 << 62).prop_map(
-        |((file, before, after, follows_unmarked), offset)| Part {
+    (any::<(u64, u64, u64, bool, bool)>(), 1..1u64 << 62).prop_map(
+        |((file, before, after, follows_unmarked, more_follows), offset)| Part {
             file,
             offset,
             marks: Some(Marks { before, after, follows_unmarked }),
+            more_follows,
         },
     )
 }

@@ -13,7 +13,12 @@ fn with_every_field() -> Label {
     let headers = [("content-encoding", "identity"), ("x-amz-meta-river", "Lahn bei Gießen")];
     Label {
         media_type: Some("text/csv".into()),
-        part: Some(Part { file: 0xfedc_ba98_7654_3210, offset: 4096, marks: Some(marks) }),
+        part: Some(Part {
+            file: 0xfedc_ba98_7654_3210,
+            offset: 4096,
+            marks: Some(marks),
+            more_follows: true,
+        }),
         md5: Some([0x5d; 16]),
         packed: Some(29_000),
         checksum: Some(Checksum::Crc64Nvme([0x64; 8])),
@@ -50,7 +55,8 @@ pub(super) fn labels() -> Cases {
     let many_headers = [varint(129), b"\x01a\0".repeat(129)].concat();
     for (reason, name, flags, fields) in [
         ("truncated", "half a part", 2, &[0; 4][..]),
-        ("malformed", "an unknown flag", 128, b""),
+        ("malformed", "an unknown flag", 1 << 13, b""),
+        ("malformed", "more follows, and is no part", 128, b""),
         ("malformed", "follows unmarked parts, and is no part", 16, b""),
         ("malformed", "a media type that would split an HTTP header", 1, b"\x03a\r\n"),
         ("malformed", "an unknown checksum", 32, b"\x06"),
