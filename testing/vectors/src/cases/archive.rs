@@ -4,7 +4,8 @@ use std::{error::Error, fs, path::Path, sync::Arc};
 
 use blindmesh_roster::{Roster, Tip, Trust};
 use blindmesh_seal::{
-    Batch, Chain, Cipher, Draft, Encryptor, Era, LARGE_OBJECT_BYTES, Label, Part, Point, SealingKey,
+    Batch, Chain, Cipher, Dot, Draft, Encryptor, Era, LARGE_OBJECT_BYTES, Label, Part, Point, SealingKey,
+    life_of,
 };
 use blindmesh_store::{Bodies, Disk, FsDisk, LargeWriter, Options, Store};
 use serde_json::{Value, json};
@@ -118,7 +119,20 @@ impl Archive {
         Ok((batch, bytes))
     }
 
-    /// Stores a batch of version 2, from position `first` on. Returns where it ends.
+    /// Begins a chain, as a process does that knows these objects to have been saved.
+    pub(super) fn begin_life(&mut self, roster: &Roster, after: &[Dot]) -> Result<()> {
+        let Mesh { id, gateway, entropy, .. } = &mut self.mesh;
+        self.chain = Chain::start_after(*id, gateway.id(), &roster.audience(), after, entropy);
+        self.store.put_capsule(self.chain.capsule())?;
+        Ok(())
+    }
+
+    /// All that the present chain has saved, as the same disk knows it.
+    pub(super) fn saved(&self) -> Dot {
+        Dot { life: life_of(self.chain.capsule().id()), end: self.chain.next_link(), is_heard: false }
+    }
+
+    /// Stores a batch that has an era, from position `first` on. Returns where it ends.
     pub(super) fn publish_in(&mut self, era: Era, first: u64, objects: &[(Label, Vec<u8>)]) -> Result<Point> {
         let (mut draft, mut bytes) =
             (Draft { era, ..Draft::new(first, self.chain.capsule().id(), self.chain.next_link()) }, vec![]);
