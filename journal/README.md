@@ -66,6 +66,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Pins](pins.md) | Reading with no link, and what a thief gains by it |
 | [Gathering rows](gathering.md) | Hold them at the end of the outbox, and replace them with one rename |
 | [The watched folder](watched-folder.md) | A file is known by its bytes |
+| [Random marks](random-marks.md) | A catalog keeps nothing against which a guess can be checked |
 
 ## Knowing that it works
 

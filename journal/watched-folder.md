@@ -80,3 +80,5 @@ again causes no conflict.
 **Stamps lie.** FAT's times tick every two seconds, and a store through a memory map may move none. Reading everything at
 each scan would drain a battery. A file is compared three seconds after it last changed, when it is finished, and, if it is
 short, at four times that, and so on.
+
+[Marks have since become random](random-marks.md), because the gateway's secret can be stolen too.

@@ -47,8 +47,8 @@ pub struct Stat {
     pub time_ns: u64,
     /// If its producer gave one.
     pub media_type: Option<String>,
-    /// If it was saved through S3.
-    pub md5: Option<[u8; 16]>,
+    /// Whether it was saved through S3, so that [`Reader::attributes`] has more to say.
+    pub has_attributes: bool,
     /// If it is a file that grew, the id by which all its parts are retracted at once.
     pub file: Option<ObjectId>,
 }
@@ -63,7 +63,7 @@ impl Stat {
             size: latest.part_end().unwrap_or(details.size),
             time_ns: details.time_ns,
             media_type: details.media_type.clone(),
-            md5: details.md5.filter(|_| latest.part_end().is_none()),
+            has_attributes: details.has_attributes && details.part.is_none(),
             file: details.part.map(|part| ObjectId::of_file(latest.producer(), part.file)),
         }
     }

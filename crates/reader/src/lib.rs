@@ -13,6 +13,7 @@ mod gather;
 mod host;
 mod intake;
 mod keys;
+mod labels;
 mod layout;
 mod list;
 #[doc(hidden)]
@@ -41,6 +42,7 @@ pub use conflict::Conflict;
 pub use error::{Error, Result};
 pub use file::{Contents, File, Stat, Target};
 pub use host::{Host, Replica};
+pub use labels::Attributes;
 pub use layout::Version;
 pub use list::{Browse, Listed, Listing, Page};
 pub use pins::Pinned;

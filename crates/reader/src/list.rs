@@ -26,8 +26,10 @@ pub struct Listed {
     pub name: Option<String>,
     /// Of the plaintext.
     pub size: u64,
-    /// When it was saved, once its label has been opened.
+    /// When it was last written, once its label has been opened.
     pub time_ns: Option<u64>,
+    /// When it was saved, likewise. That is later, if it was read from a file.
+    pub saved_ns: Option<u64>,
     /// Whether its bytes are on this node.
     pub held: bool,
     /// How many live archives hold it.
@@ -188,6 +190,7 @@ impl Reader {
             producer: object.producer(),
             size: object.details.size,
             time_ns: object.key.is_named().then_some(object.details.time_ns),
+            saved_ns: object.key.is_named().then_some(object.details.saved_ns()),
             held: is_in_outbox(&object) || object.all_batches().any(|batch| holding(batch).0),
             copies: object
                 .all_batches()

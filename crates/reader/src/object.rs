@@ -93,7 +93,7 @@ impl Reader {
         .await
     }
 
-    async fn open_at(&self, located: &Located, (batch, index): (BatchRef, u32)) -> Result<Opened> {
+    pub(crate) async fn open_at(&self, located: &Located, (batch, index): (BatchRef, u32)) -> Result<Opened> {
         let id = located.id;
         if is_unsent(&batch) {
             if let Some(opened) = self.open_in_outbox(id, batch.first).await? {

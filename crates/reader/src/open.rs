@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use blindmesh_seal::{Label, ObjectId};
-use futures_util::future::join;
+use blindmesh_seal::ObjectId;
+use futures_util::future::{join, join_all};
 
+use crate::catalog::Details;
 use crate::intake::folder_of;
 use crate::layout::Layout;
 use crate::object::{Located, Opened};
@@ -59,6 +60,7 @@ impl Reader {
             self.query(move |snapshot, visibility| Layout::named(&wanted, snapshot, visibility)).await,
             doubts,
         )
+        .await
     }
 
     /// The same for the first few of some names, and at least one. It takes as many as one query should.
@@ -85,14 +87,15 @@ impl Reader {
             Ok(found)
         });
         let found = found.await.unwrap_or_else(|error| vec![Err(error)]);
-        names.iter().zip(found).map(|(name, found)| self.judge(name, found, doubts)).collect()
+        join_all(names.iter().zip(found).map(|(name, found)| self.judge(name, found, doubts))).await
     }
 
-    fn judge(&self, name: &str, found: Result<Option<Layout>>, doubts: &Doubts) -> Result<File> {
+    async fn judge(&self, name: &str, found: Result<Option<Layout>>, doubts: &Doubts) -> Result<File> {
         let mut doubts = doubts.clone();
         doubts.extend(self.rotten_under(name));
         match found {
             Ok(Some(layout)) => {
+                let layout = layout.without_copies(|id| self.digest_of(id)).await;
                 let doubts = self.accept(layout.doubts_among(&doubts))?;
                 Ok(File::new(self, layout, doubts))
             }
@@ -144,8 +147,9 @@ impl Reader {
     }
 
     fn stat_of(&self, object: &Opened) -> Stat {
-        let Label { name, time_ns, media_type, md5, .. } = object.label.clone();
-        let name = format!("{}/{name}", folder_of(&self.0.host.roster(), object.producer));
-        Stat { name, id: object.id, size: object.plaintext_len(), time_ns, media_type, md5, file: None }
+        let Details { size, time_ns, media_type, has_attributes, .. } =
+            Details::new(object.plaintext_len(), object.label.clone());
+        let name = format!("{}/{}", folder_of(&self.0.host.roster(), object.producer), object.label.name);
+        Stat { name, id: object.id, size, time_ns, media_type, has_attributes, file: None }
     }
 }

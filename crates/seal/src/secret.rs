@@ -6,6 +6,8 @@ use zeroize::{Zeroizing, zeroize_stack};
 pub(crate) const CIPHER_STACK_BYTES: usize = 16 << 10;
 /// More stack than sealing to a public key takes.
 pub(crate) const SEALING_STACK_BYTES: usize = 128 << 10;
+/// More stack than hashing a long input takes.
+const PLAINTEXT_STACK_BYTES: usize = 32 << 10;
 
 /// Does `work`, and then overwrites the stack that it used.
 ///
@@ -19,6 +21,11 @@ pub(crate) fn leaving_no_trace<const STACK_BYTES: usize, T>(work: impl FnOnce() 
     let result = in_a_deeper_frame(work);
     zeroize_stack::<STACK_BYTES>();
     result
+}
+
+/// Does `work`, which hashes or packs plaintext, and then overwrites the copies that it left on the stack.
+pub fn leaving_no_plaintext<T>(work: impl FnOnce() -> T) -> T {
+    leaving_no_trace::<PLAINTEXT_STACK_BYTES, T>(work)
 }
 
 /// Thirty-two secret bytes, from which others are derived. Wiped on drop, and never printed.

@@ -33,6 +33,8 @@ class Label(NamedTuple):
     packed: int | None = None
     checksum: bytes | None = None
     headers: tuple = ()
+    written_ns: int | None = None
+    digest: int | None = None
 
 
 def open_label(bound, object_id, sealed, version):
@@ -44,11 +46,13 @@ def _version_2(bound, object_id, sealed):
     require(check == keyed(keyed(bound, b"label check" + object_id), ciphertext)[:4], "bad-label")
     fields = Fields(chacha20(keyed(bound, b"label stream" + object_id), ciphertext))
     flags = fields.varint()
-    require(flags < 256 and (flags & 2 or not flags & (16 | 128)), "malformed")
+    require(flags < 1024 and (flags & 2 or not flags & (16 | 128 | 256)), "malformed")
     return Label(
-        time_ns=min(fields.uint(48) * 10**6, 2**64 - 1),
+        time_ns=_time(fields),
+        written_ns=_time(fields) if flags & 512 else None,
         media_type=_media_type(fields.take(fields.varint())) if flags & 1 else None,
         part=_marked_part(fields, flags) if flags & 2 else None,
+        digest=fields.uint(64) if flags & 256 else None,
         md5=fields.take(16) if flags & 4 else None,
         packed=_at_most(fields.varint(), 2**44) if flags & 8 else None,
         checksum=_checksum(fields) if flags & 32 else None,
@@ -71,6 +75,10 @@ def _version_1(bound, object_id, sealed):
         md5=fields.take(16) if flags & 4 else None,
         name=_name(fields.rest()),
     )
+
+
+def _time(fields):
+    return min(fields.uint(48) * 10**6, 2**64 - 1)
 
 
 def _at_most(number, most):

@@ -5,6 +5,7 @@ mod alerts;
 mod gathering;
 mod losses;
 mod order;
+mod times;
 mod watching;
 mod whole;
 

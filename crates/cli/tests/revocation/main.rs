@@ -11,6 +11,7 @@ mod field;
 mod floods;
 mod forger;
 mod full_disks;
+mod guesses;
 mod memory;
 mod mesh;
 mod names;

@@ -1,9 +1,10 @@
 //! A gateway that is stolen while it runs. The thief reads all of its memory.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 
-use blindmesh_lab::harness::{Node, Result, noise_bytes, wait_until};
+use blindmesh_lab::harness::{Error, Node, Result, noise_bytes, wait_until};
 use memchr::memmem;
 
 use crate::attacker::Attacker;
@@ -88,7 +89,26 @@ fn a_running_gateways_memory_opens_nothing_that_it_has_saved() -> Result<()> {
     Ok(())
 }
 
-/// Shows that the test above can fail.
+#[test]
+fn a_running_gateways_memory_has_no_row_of_a_watched_file() -> Result<()> {
+    let mesh = Mesh::enrolled(1, 3, 1)?;
+    let (gateway, logger) = (&mesh["gateway-0"], tempfile::tempdir()?);
+    gateway.add_flags([format!("--watch={}", logger.path().display()), "--watch-interval=20ms".to_owned()]);
+    mesh.start_all()?;
+    let mut file = File::create(logger.path().join("level.csv"))?;
+    for (saved, count) in (1..).zip([1, 1, 30, 1, 3000, 1, 1, 200, 1]) {
+        let row = |row| format!("2027-01-04T09:{saved:02}:00Z,telltale,{row},1.{}\n", row * 7919 % 1000);
+        file.write_all((0..count).map(row).collect::<String>().as_bytes())?;
+        gateway.wait_for("the rows", |status| status.objects.held >= saved)?;
+        gateway.sync()?;
+        // The file is read again a few seconds after each change, and may be in memory just then.
+        let is_clean = || Ok::<_, Error>(holding(&memory_of(gateway)?, b"telltale").next().is_none());
+        assert!(is_clean()? || is_clean()?, "a row is in memory after part {saved}");
+    }
+    Ok(())
+}
+
+/// Shows that the tests above can fail.
 #[test]
 fn the_scan_finds_plaintext_on_a_gateway_that_does_not_wipe_what_it_frees() -> Result<()> {
     let mesh = Mesh::enrolled(1, 3, 1)?;

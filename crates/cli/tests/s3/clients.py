@@ -130,6 +130,22 @@ def boto3_writes_on_a_gateway_and_reads_on_an_analyst():
     assert get("analyst-0/notes") == b"wet"
 
 
+def a_laptop_gives_md5s_as_etags_and_keeps_none():
+    gateway, analyst = client("gateway-0"), client("analyst-0")
+    readings = {f"gateway-0/{number}": b"1.4%d\n" % number for number in range(10)}
+    for key, reading in readings.items():
+        gateway.put_object(Bucket=BUCKET, Key=key, Body=reading)
+    settle()
+    listed = analyst.list_objects_v2(Bucket=BUCKET)["Contents"]
+    md5s = {key: hashlib.md5(reading) for key, reading in readings.items()}
+    assert {file["Key"]: file["ETag"] for file in listed} == {key: f'"{md5.hexdigest()}"' for key, md5 in md5s.items()}
+    assert all(analyst.head_object(Bucket=BUCKET, Key=file["Key"])["ETag"] == file["ETag"] for file in listed)
+
+    disk = b"".join(path.read_bytes() for path in Path(NODES["analyst-0"]["dir"]).rglob("*") if path.is_file())
+    assert b"gateway-0/9" in disk
+    assert not [key for key, md5 in md5s.items() if md5.digest() in disk or md5.hexdigest().encode() in disk]
+
+
 def only_an_etag_shows_that_a_file_has_not_changed():
     """A client may hold a time that came from a gateway's clock when that was years ahead."""
     level, analyst = {"Bucket": BUCKET, "Key": "gateway-0/level"}, client("analyst-0")

@@ -61,6 +61,7 @@ macro_rules! tests {
 tests! {
     boto3_writes_on_a_gateway_and_reads_on_an_analyst: 1,
     boto3_lists_with_prefixes_delimiters_and_pages: 2,
+    a_laptop_gives_md5s_as_etags_and_keeps_none: 1,
     only_an_etag_shows_that_a_file_has_not_changed: 1,
     what_is_not_allowed_gets_a_proper_error: 1,
     a_body_that_is_not_what_it_claims_is_not_saved: 1,

@@ -1,6 +1,6 @@
 //! `ListObjectsV2`, and the older `ListObjects` in terms of it.
 
-use blindmesh_node::{Browse, Doubts, Page, Stat};
+use blindmesh_node::{Attributes, Browse, Doubts, Page, Stat};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
 use s3s::{S3Response, S3Result, s3_error};
@@ -41,6 +41,7 @@ impl Bucket {
             max_keys.try_into().or(Err(s3_error!(InvalidArgument, "max-keys cannot be negative.")))?;
         let request = Browse { prefix: prefix.clone(), delimiter: input.delimiter.clone(), after, limit };
         let (Page { files, folders, next, .. }, doubts) = self.browse(request).await.map_err(to_s3)?;
+        let attributes = self.node.reader().map_err(to_s3)?.attributes_of_each(&files).await;
         let (next, folder) =
             (next.filter(|_| limit > 0), |name| CommonPrefix { prefix: Some(encoding.apply(name)) });
         let output = ListObjectsV2Output {
@@ -54,7 +55,13 @@ impl Bucket {
             key_count: Some((files.len() + folders.len()) as i32),
             is_truncated: Some(next.is_some()),
             next_continuation_token: next.map(hex::encode),
-            contents: Some(files.into_iter().map(|file| describe(file, encoding)).collect()),
+            contents: Some(
+                files
+                    .into_iter()
+                    .zip(attributes)
+                    .map(|(file, more)| describe(file, more, encoding))
+                    .collect(),
+            ),
             common_prefixes: Some(folders.into_iter().map(folder).collect()),
             request_charged: None,
         };
@@ -105,10 +112,10 @@ pub(super) fn from_token(token: &str) -> S3Result<String> {
     name.ok_or(s3_error!(InvalidArgument, "The continuation token is not one of ours."))
 }
 
-fn describe(file: Stat, encoding: Encoding) -> Object {
+fn describe(file: Stat, attributes: Option<Attributes>, encoding: Encoding) -> Object {
     Object {
         size: Some(signed(file.size)),
-        e_tag: Some(tag(&file)),
+        e_tag: Some(tag(&file, attributes)),
         last_modified: Some(modified(&file)),
         storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
         key: Some(encoding.apply(file.name)),

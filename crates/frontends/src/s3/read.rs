@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use blindmesh_node::{Contents, File, Stat, Target};
+use blindmesh_node::{Attributes, Contents, File, Stat, Target};
 use futures_util::{StreamExt, stream};
 use hyper::header::HeaderValue;
 use parking_lot::Mutex;
@@ -17,14 +17,16 @@ use super::write::md5_tag;
 impl Bucket {
     pub(super) async fn head(&self, input: HeadObjectInput) -> Answer<HeadObjectOutput> {
         let target = target(&input.key, input.version_id.as_deref(), input.part_number)?;
-        let file = self.node.reader().map_err(to_s3)?.open(&target).await.map_err(to_s3)?;
+        let reader = self.node.reader().map_err(to_s3)?;
+        let file = reader.open(&target).await.map_err(to_s3)?;
         let stat = expect_named(file.stat(), &input.key)?;
-        expect_unchanged(stat, input.if_match, input.if_unmodified_since)?;
-        expect_changed(stat, input.if_none_match)?;
+        let tag = tag(stat, reader.attributes(stat).await);
+        expect_unchanged(stat, &tag, input.if_match, input.if_unmodified_since)?;
+        expect_changed(&tag, input.if_none_match)?;
         let output = HeadObjectOutput {
             content_length: Some(signed(stat.size)),
             content_type: Some(media_type(stat)),
-            e_tag: Some(tag(stat)),
+            e_tag: Some(tag),
             last_modified: Some(modified(stat)),
             accept_ranges: Some("bytes".to_owned()),
             ..Default::default()
@@ -34,22 +36,29 @@ impl Bucket {
 
     pub(super) async fn get(&self, input: GetObjectInput) -> Answer<GetObjectOutput> {
         let target = target(&input.key, input.version_id.as_deref(), input.part_number)?;
-        let choose =
-            |file: &File| Some(wanted_range(&input, file.stat()).ok()?.unwrap_or(0..file.stat().size));
-        let (file, contents) =
-            self.node.reader().map_err(to_s3)?.read(&target, choose).await.map_err(to_s3)?;
+        // The bytes are fetched while the archives are asked, unless the client may have them already.
+        let choose = |file: &File| {
+            let range = wanted_range(&input, file.stat()).ok()?.unwrap_or(0..file.stat().size);
+            input.if_none_match.is_none().then_some(range)
+        };
+        let reader = self.node.reader().map_err(to_s3)?;
+        let (file, contents) = reader.read(&target, choose).await.map_err(to_s3)?;
         let stat = expect_named(file.stat(), &input.key)?;
+        let tag = tag(stat, reader.attributes(stat).await);
+        expect_unchanged(stat, &tag, input.if_match.clone(), input.if_unmodified_since.clone())?;
+        expect_changed(&tag, input.if_none_match.clone())?;
         let asked = wanted_range(&input, stat)?;
         let range = asked.clone().unwrap_or(0..stat.size);
+        let contents = contents.map_or_else(|| file.read(range.clone()), Ok).map_err(to_s3)?;
         let output = GetObjectOutput {
             content_length: Some(signed(range.end - range.start)),
             content_range: asked
                 .map(|range| format!("bytes {}-{}/{}", range.start, range.end - 1, stat.size)),
             content_type: Some(media_type(stat)),
-            e_tag: Some(tag(stat)),
+            e_tag: Some(tag),
             last_modified: Some(modified(stat)),
             accept_ranges: Some("bytes".to_owned()),
-            body: Some(body(contents.ok_or(s3_error!(InternalError))?).await?),
+            body: Some(body(contents).await?),
             ..Default::default()
         };
         Ok(doubt::reply(output, file.doubts()))
@@ -73,8 +82,6 @@ fn expect_named<'a>(stat: &'a Stat, key: &str) -> S3Result<&'a Stat> {
 
 /// The range that a request asks for, if it is for less than all; or why it gets no bytes.
 fn wanted_range(input: &GetObjectInput, stat: &Stat) -> S3Result<Option<std::ops::Range<u64>>> {
-    expect_unchanged(stat, input.if_match.clone(), input.if_unmodified_since.clone())?;
-    expect_changed(stat, input.if_none_match.clone())?;
     Ok(input.range.map(|range| range.check(stat.size)).transpose()?.filter(|range| !range.is_empty()))
 }
 
@@ -88,9 +95,14 @@ async fn body(mut contents: Contents) -> S3Result<StreamingBlob> {
     Ok(StreamingBlob::wrap(stream::iter(first.map(Ok)).chain(rest)))
 }
 
-fn expect_unchanged(stat: &Stat, from: Option<ETagCondition>, since: Option<Timestamp>) -> S3Result<()> {
+fn expect_unchanged(
+    stat: &Stat,
+    tag: &ETag,
+    from: Option<ETagCondition>,
+    since: Option<Timestamp>,
+) -> S3Result<()> {
     let is_changed = match from {
-        Some(condition) => !matches(stat, &condition),
+        Some(condition) => !matches(tag, &condition),
         None => since.is_some_and(|since| modified(stat) > since),
     };
     if is_changed { Err(s3_error!(PreconditionFailed)) } else { Ok(()) }
@@ -98,22 +110,22 @@ fn expect_unchanged(stat: &Stat, from: Option<ETagCondition>, since: Option<Time
 
 /// Only a tag shows that a file is the same. A later version can have an earlier time, by a wrong clock, so
 /// `If-Modified-Since` is ignored.
-fn expect_changed(stat: &Stat, from: Option<ETagCondition>) -> S3Result<()> {
-    if from.is_some_and(|condition| matches(stat, &condition)) { Err(s3_error!(NotModified)) } else { Ok(()) }
+fn expect_changed(tag: &ETag, from: Option<ETagCondition>) -> S3Result<()> {
+    if from.is_some_and(|condition| matches(tag, &condition)) { Err(s3_error!(NotModified)) } else { Ok(()) }
 }
 
-fn matches(stat: &Stat, condition: &ETagCondition) -> bool {
-    condition.as_etag().is_none_or(|expected| expected.weak_cmp(&tag(stat)))
+fn matches(tag: &ETag, condition: &ETagCondition) -> bool {
+    condition.as_etag().is_none_or(|expected| expected.weak_cmp(tag))
 }
 
 /// The MD5 where there is one. Otherwise it has a dash, which tells clients that it is not.
-pub(super) fn tag(stat: &Stat) -> ETag {
+pub(super) fn tag(stat: &Stat, attributes: Option<Attributes>) -> ETag {
     let made_up = || {
         // A retracted part changes a file's size, and not its last part.
         let hash = blake3::keyed_hash(stat.id.as_bytes(), &stat.size.to_le_bytes());
         ETag::Strong(format!("{}-1", &hash.to_hex()[..32]))
     };
-    stat.md5.map_or_else(made_up, md5_tag)
+    attributes.and_then(|it| it.md5).map_or_else(made_up, md5_tag)
 }
 
 /// In whole seconds, as HTTP has it, so that a listing and a `HEAD` agree.

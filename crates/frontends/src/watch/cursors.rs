@@ -9,6 +9,7 @@ use std::io::{self, BufReader, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use blindmesh_seal::Mark;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
@@ -51,6 +52,9 @@ pub struct Cursor {
     pub origin: Origin,
     #[n(7)]
     pub held: Option<Held>,
+    /// The mark of what has been saved.
+    #[n(8)]
+    pub mark: Mark,
 }
 
 /// How the start of a file was saved.
@@ -82,6 +86,7 @@ impl Cursor {
             unsent_until: None,
             origin,
             held: None,
+            mark: 0,
         }
     }
 
@@ -95,8 +100,8 @@ impl Cursor {
     }
 
     /// What its next part follows.
-    pub fn next_from(&self) -> Fingerprint {
-        if self.origin == Origin::Lost { Fingerprint::EMPTY } else { self.saved }
+    pub fn next_from(&self) -> (Fingerprint, Mark) {
+        if self.origin == Origin::Lost { (Fingerprint::EMPTY, 0) } else { (self.saved, self.mark) }
     }
 }
 

@@ -48,6 +48,12 @@ impl Stamp {
         }
     }
 
+    /// The modification time, in nanoseconds since 1970.
+    pub fn written_ns(self) -> Option<u64> {
+        let (seconds, nanoseconds) = self.written?;
+        seconds.checked_mul(1_000_000_000)?.checked_add(nanoseconds)?.try_into().ok()
+    }
+
     /// Whether the file was written to, and not just moved, copied or mounted again.
     pub fn was_written_since(self, earlier: Self) -> bool {
         earlier.written.is_some() && earlier.written != self.written

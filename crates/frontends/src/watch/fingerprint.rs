@@ -4,13 +4,13 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use blindmesh_seal::Mark;
+use blindmesh_seal::leaving_no_plaintext;
 use minicbor::{Decode, Encode};
 
 const BLOCK_BYTES: u64 = 64 << 10;
 
-/// A secret of the machine's. Without it, a stolen catalog's marks would let a thief guess a file row by row.
-pub type MarkKey = [u8; 32];
+/// A secret of the machine's. Without it, whoever opened one label could guess at the file's earlier rows.
+pub type DigestKey = [u8; 32];
 
 /// A hash of a file's first `len` bytes, chained block by block so that it can be extended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -50,13 +50,9 @@ impl Fingerprint {
     }
 
     /// What a part's label says of these bytes.
-    pub fn mark(&self, key: &MarkKey) -> Mark {
+    pub fn digest(&self, key: &DigestKey) -> u64 {
         let hash = blake3::keyed_hash(key, &self.at_end);
-        if self.len == 0 {
-            0
-        } else {
-            Mark::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
-        }
+        u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
     }
 
     /// Whether one that was read from a disk leaves room to be added to.
@@ -97,7 +93,7 @@ impl Walk {
             read => read?,
         }
         let chain = self.reached.at_end;
-        let link = |bytes: &[u8]| *blake3::keyed_hash(&chain, bytes).as_bytes();
+        let link = |bytes: &[u8]| leaving_no_plaintext(|| *blake3::keyed_hash(&chain, bytes).as_bytes());
         let known = self.from.len.saturating_sub(self.offset);
         if (1..=block.len() as u64).contains(&known) && link(&block[..known as usize]) != self.from.at_end {
             return Ok(None);

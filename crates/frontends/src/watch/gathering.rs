@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::planted;
+use blindmesh_seal::{Mark, planted};
 use minicbor::{Decode, Encode};
 
 use super::cursors::{Cursor, Origin};
@@ -31,6 +31,12 @@ pub struct Held {
     /// The file, before the first of those.
     #[n(2)]
     pub from: Fingerprint,
+    /// The mark of that.
+    #[n(3)]
+    pub before: Mark,
+    /// The file's own time, as of the last of them.
+    #[n(4)]
+    pub written_ns: Option<u64>,
 }
 
 impl Cursor {
@@ -40,8 +46,12 @@ impl Cursor {
 
     /// Notes a piece that has been saved at `position`.
     pub fn note_saved(&mut self, piece: &Piece, position: u64, held: &Range<u64>) {
-        let before = self.held_among(held).unwrap_or(Held { since: held.start, parts: 0, from: piece.from });
-        self.held = held.contains(&position).then_some(Held { parts: before.parts + 1, ..before });
+        let &Piece { from, before, written_ns, .. } = piece;
+        let so_far =
+            self.held_among(held).unwrap_or(Held { since: held.start, parts: 0, from, before, written_ns });
+        self.held =
+            held.contains(&position).then_some(Held { parts: so_far.parts + 1, written_ns, ..so_far });
+        self.mark = piece.after;
         self.origin = if piece.from.len == 0 { Origin::Marked } else { self.origin };
         (self.saved, self.is_announced, self.unsent_until) = (piece.to, true, Some(position + 1));
     }

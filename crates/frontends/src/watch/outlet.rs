@@ -49,7 +49,7 @@ impl Outlet for Node {
         let mut parts = Vec::new();
         for piece in pieces {
             let Ok(Some(upload)) = read(self, piece).await else { return false };
-            let Ok(part) = upload.seal(piece.meta(&self.mark_key())).await else { return false };
+            let Ok(part) = upload.seal(piece.meta(&self.digest_key())).await else { return false };
             parts.push(part);
         }
         Node::replace_held(self, held, parts).await.is_ok()
@@ -62,7 +62,7 @@ impl Outlet for Node {
 
 async fn queue(node: &Node, piece: &Piece, hold: bool) -> Result<Option<Saving>, Error> {
     let Some(upload) = read(node, piece).await? else { return Ok(None) };
-    let part = upload.seal(piece.meta(&node.mark_key())).await?;
+    let part = upload.seal(piece.meta(&node.digest_key())).await?;
     Ok(Some(if hold { node.queue_held(part).await? } else { node.queue(part).await? }))
 }
 

@@ -5,11 +5,11 @@ use std::io;
 use std::path::PathBuf;
 
 use blindmesh_node::Meta;
-use blindmesh_seal::{Marks, Part};
+use blindmesh_seal::{Mark, Marks, Part, planted};
 
 use super::cursors::Origin;
 use super::files;
-use super::fingerprint::{Fingerprint, MarkKey, Walk};
+use super::fingerprint::{DigestKey, Fingerprint, Walk};
 
 /// The bytes of a file between two fingerprints. There are none if only its name is new.
 #[derive(Clone)]
@@ -21,6 +21,11 @@ pub struct Piece {
     pub(super) origin: Origin,
     pub(super) from: Fingerprint,
     pub(super) to: Fingerprint,
+    /// The marks of `from` and `to`.
+    pub(super) before: Mark,
+    pub(super) after: Mark,
+    /// The file's own time, when the scan found these bytes.
+    pub(super) written_ns: Option<u64>,
     /// Whether the file had more than one part can take.
     pub(super) more_follows: bool,
 }
@@ -40,12 +45,17 @@ impl Piece {
     }
 
     /// What to say of its object.
-    pub fn meta(&self, key: &MarkKey) -> Meta {
+    pub fn meta(&self, key: &DigestKey) -> Meta {
         let offset = self.from.len;
         let follows_unmarked = offset > 0 && self.origin == Origin::Unmarked(offset);
-        let marks = Some(Marks { before: self.from.mark(key), after: self.to.mark(key), follows_unmarked });
+        let mut marks = Some(Marks { before: self.before, after: self.after, follows_unmarked });
+        if planted::active("marks-from-contents") {
+            marks =
+                Some(Marks { before: self.from.digest(key), after: self.to.digest(key), follows_unmarked });
+        }
         let part = Part { file: self.number, offset, marks, more_follows: self.more_follows };
-        Meta { part: Some(part), ..Meta::named(&self.name) }
+        let (written_ns, digest) = (self.written_ns, Some(self.to.digest(key)));
+        Meta { part: Some(part), written_ns, digest, ..Meta::named(&self.name) }
     }
 
     /// Starts to read it.

@@ -10,6 +10,7 @@ use blindmesh_node::{Alerts, OutboxMarks};
 use blindmesh_seal::{OsEntropy, Part};
 use tempfile::TempDir;
 
+use super::cursors::SLOT_BYTES;
 use super::piece::Piece;
 use super::{Options, Tracker};
 
@@ -248,12 +249,23 @@ fn a_file_rewritten_between_the_scan_and_the_save_is_not_saved_as_the_old_one() 
 #[test]
 fn a_card_that_is_taken_out_and_put_back_is_not_saved_again() {
     let mut logger = Logger::new();
-    logger.append("a.csv", "1\n");
+    logger.append("a.csv", &rows("old", 1000));
     logger.round();
     fs::remove_file(logger.path("a.csv")).unwrap();
     logger.round();
-    logger.append("a.csv", "1\n2\n");
+    logger.append("a.csv", &(rows("old", 1000) + "2\n"));
     assert_eq!(logger.round(), 2);
+}
+
+#[test]
+fn nothing_stays_of_a_short_file_that_has_gone_against_which_to_check_a_guess() {
+    let mut logger = Logger::new();
+    logger.append("a.csv", "1.42\n");
+    logger.round();
+    fs::remove_file(logger.path("a.csv")).unwrap();
+    logger.round();
+    let cursors = fs::read(logger.dir.path().join("state/cursors")).unwrap();
+    assert!(cursors[SLOT_BYTES..].iter().all(|&byte| byte == 0));
 }
 
 #[test]

@@ -13,7 +13,8 @@ use blindmesh_seal::Entropy;
 use super::cursors::{Cursor, Cursors};
 use super::files::{self, Lister, Stamp};
 use super::found::Found;
-use super::matching::{Matcher, Scan};
+use super::gathering::Held;
+use super::matching::{Matcher, Scan, random};
 use super::piece::Piece;
 use super::trouble::Trouble;
 use super::{Options, gathering, losses, upgrade};
@@ -33,6 +34,7 @@ pub struct Tracker {
     cursors: Cursors,
     lister: Lister,
     matcher: Matcher,
+    entropy: Box<dyn Entropy>,
     found: BTreeMap<String, Found>,
     has_backlog: bool,
     /// Whether the last look found a file in the place of another.
@@ -52,8 +54,8 @@ impl Tracker {
         upgrade::take_over(state, &mut cursors)?;
         losses::check_at_start(&mut cursors, outbox)?;
         let (lister, found, has_backlog, has_displaced, trouble) = Default::default();
-        let matcher = Matcher::new(!options.delete, entropy);
-        Ok(Self { options, cursors, lister, matcher, found, has_backlog, has_displaced, trouble })
+        let matcher = Matcher::new(!options.delete);
+        Ok(Self { options, cursors, lister, matcher, entropy, found, has_backlog, has_displaced, trouble })
     }
 
     /// Finds what is new.
@@ -91,14 +93,17 @@ impl Tracker {
     /// A piece for each file with held rows, if every such file is still here and that makes fewer objects.
     pub(super) fn gathered(&self, held: &Range<u64>) -> Option<Vec<Piece>> {
         let pieces = self.listed().filter_map(|(name, number, cursor)| {
-            let (path, from, to) = (self.path_of(name), cursor.held_among(held)?.from, cursor.saved);
+            let Held { from, before, written_ns, .. } = cursor.held_among(held)?;
             Some(Piece {
-                path,
+                path: self.path_of(name),
                 name: name.to_owned(),
                 number,
                 origin: cursor.origin,
                 from,
-                to,
+                to: cursor.saved,
+                before,
+                after: cursor.mark,
+                written_ns,
                 more_follows: false,
             })
         });
@@ -139,6 +144,7 @@ impl Tracker {
                 folder,
                 cursors: &mut self.cursors,
                 trouble: &mut self.trouble,
+                entropy: &mut *self.entropy,
                 now,
                 has_displaced: false,
             };
@@ -152,7 +158,10 @@ impl Tracker {
         self.has_backlog = false;
         for (name, found) in &self.found {
             let piece = self.new_piece(name, found);
-            let Some(piece) = self.trouble.attempt(name, piece) else { continue };
+            let Some(mut piece) = self.trouble.attempt(name, piece) else { continue };
+            if self.cursors.get(piece.number).is_none_or(|cursor| cursor.saved != piece.to) {
+                piece.after = random(&mut *self.entropy);
+            }
             self.has_backlog |= found.stamp.len.saturating_sub(piece.from.len) > MAX_PART_BYTES;
             pieces.push(piece);
             if pieces.len() == MAX_PIECES {
@@ -163,17 +172,30 @@ impl Tracker {
         pieces
     }
 
+    /// Its `after` is the cursor's mark, which is right only if it ends with the same bytes as that.
     fn new_piece(&self, name: &str, found: &Found) -> io::Result<Option<Piece>> {
         let Some((number, cursor)) = self.cursor_of(found).filter(|_| !self.is_saved(found)) else {
             return Ok(None);
         };
-        let (path, from) = (self.path_of(name), cursor.next_from());
+        let (path, (from, before)) = (self.path_of(name), cursor.next_from());
         let file = files::open(&path)?;
         let name_alone = (!cursor.is_announced && from.len > 0).then_some(from.len);
         let Some(end) = end_of_piece(found, &file, from.len)?.or(name_alone) else { return Ok(None) };
         let (name, origin) = (name.to_owned(), cursor.origin);
         let more_follows = end < found.stamp.len && found.stamp.len - from.len > MAX_PART_BYTES;
-        Ok(from.extend(&file, end)?.map(|to| Piece { path, name, number, origin, from, to, more_follows }))
+        let (after, written_ns) = (cursor.mark, found.stamp.written_ns());
+        Ok(from.extend(&file, end)?.map(|to| Piece {
+            path,
+            name,
+            number,
+            origin,
+            from,
+            to,
+            before,
+            after,
+            written_ns,
+            more_follows,
+        }))
     }
 
     pub(super) fn is_deletion_due(&self) -> bool {

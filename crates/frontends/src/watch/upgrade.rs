@@ -48,7 +48,7 @@ pub fn take_over(dir: &Path, cursors: &mut Cursors) -> io::Result<()> {
     let highest: HashMap<_, _> = named.collect();
     for (&number, cursor) in old.iter().filter(|(_, it)| !it.may_have_gap && it.saved.is_possible()) {
         let name = cursor.names.last().copied().filter(|name| highest[name] == number);
-        cursors.insert(number, cursor.upgraded(name, released));
+        cursors.insert(number, cursor.upgraded(number, name, released));
     }
     cursors.set_losses(losses)?;
     shards.into_iter().try_for_each(fs::remove_file)?;
@@ -57,11 +57,22 @@ pub fn take_over(dir: &Path, cursors: &mut Cursors) -> io::Result<()> {
 }
 
 impl OldCursor {
-    fn upgraded(&self, name: Option<NameHash>, released: u64) -> Cursor {
+    fn upgraded(&self, number: u64, name: Option<NameHash>, released: u64) -> Cursor {
         let &Self { is_announced, stamp, saved, .. } = self;
         let origin = if self.is_compressed { Origin::Gzipped } else { Origin::Unmarked(saved.len) };
         let unsent_until = Some(self.outbox_end).filter(|&end| end > released);
-        Cursor { name, is_announced, stamp, saved, is_unchecked: true, unsent_until, origin, held: None }
+        // Any mark will do that no other file has.
+        Cursor {
+            name,
+            is_announced,
+            stamp,
+            saved,
+            is_unchecked: true,
+            unsent_until,
+            origin,
+            held: None,
+            mark: number,
+        }
     }
 }
 

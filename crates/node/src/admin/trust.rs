@@ -103,7 +103,8 @@ impl Node {
         let mut listing = self.reader()?.objects(&format!("{}/", self.name_of(producer)));
         let mut late = BTreeSet::new();
         while let Some(page) = listing.next_page().await? {
-            let is_late = |object: &&crate::Listed| object.time_ns.is_none_or(|saved_ns| saved_ns >= time_ns);
+            let is_late =
+                |object: &&crate::Listed| object.saved_ns.is_none_or(|saved_ns| saved_ns >= time_ns);
             late.extend(page.iter().filter(is_late).map(|object| object.id));
         }
         Ok(late)

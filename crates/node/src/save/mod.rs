@@ -28,10 +28,14 @@ use crate::{Error, Node, Result};
 pub struct Meta {
     /// A relative path, without this machine's name.
     pub name: String,
+    /// When the file that it is read from was last written, in nanoseconds since 1970.
+    pub written_ns: Option<u64>,
     /// Such as `text/csv`.
     pub media_type: Option<String>,
     /// Set if the object is a piece of a file that grows.
     pub part: Option<Part>,
+    /// Of a part: a hash of its file up to the part's end, under [`Node::digest_key`].
+    pub digest: Option<u64>,
     /// The plaintext's MD5, for S3 clients.
     pub md5: Option<[u8; 16]>,
 }
@@ -81,9 +85,9 @@ impl Node {
         self.0.saver.clone().ok_or(Error::CannotWrite)
     }
 
-    /// The secret under which the parts of this machine's growing files are marked. It outlasts a wiped disk.
-    pub fn mark_key(&self) -> [u8; 32] {
-        blake3::derive_key("blindmesh/2 marks", &*self.0.signer.key().to_seed())
+    /// The secret under which this machine's growing files are hashed. It outlasts a wiped disk.
+    pub fn digest_key(&self) -> [u8; 32] {
+        blake3::derive_key("blindmesh/3 digests", &*self.0.signer.key().to_seed())
     }
 
     /// Waits until something has been saved since it last returned.

@@ -1,6 +1,7 @@
 //! Turning an object's plaintext into its payload, a block at a time.
 
 use blindmesh_pack::{BLOCK_BYTES, Effort, Index, looks_packable, pack_block};
+use blindmesh_seal::leaving_no_plaintext;
 
 use crate::Node;
 use crate::threads::blocking;
@@ -45,13 +46,14 @@ impl Packer {
     async fn pack(&mut self, node: &Node) -> Option<Vec<u8>> {
         let effort = self.effort.filter(|_| looks_packable(&self.block))?;
         if effort == Effort::Quick || self.block.len() <= BRIEF_BYTES {
-            return pack_block(&self.block, effort);
+            return leaving_no_plaintext(|| pack_block(&self.block, effort));
         }
         // Taking turns bounds the memory too: a block needs several megabytes.
         let _turn = node.long_turn().await;
         let block = std::mem::take(&mut self.block);
         let packed;
-        (packed, self.block) = blocking(move || (pack_block(&block, effort), block)).await;
+        (packed, self.block) =
+            blocking(move || (leaving_no_plaintext(|| pack_block(&block, effort)), block)).await;
         packed
     }
 }

@@ -75,9 +75,19 @@ impl Upload {
         self.end_block().await?;
         let Self { node, saver, packer, mut encryptor, size, mut ciphertext, mut file, .. } = self;
         let index = packer.finish().inspect(|index| encryptor.update(index, &mut ciphertext));
-        let Meta { name, media_type, part, md5 } = meta;
+        let Meta { name, written_ns, media_type, part, digest, md5 } = meta;
         let packed = index.map(|_| size);
-        let label = Label { name, time_ns: now_ns(), media_type, part, md5, packed, ..Label::default() };
+        let label = Label {
+            name,
+            time_ns: now_ns(),
+            written_ns,
+            media_type,
+            part,
+            digest,
+            md5,
+            packed,
+            ..Label::default()
+        };
         let sealed = encryptor.finish(&label, &mut ciphertext)?;
         planted::scribble(&node, "name-on-disk", label.name.as_bytes());
         planted::scribble(&node, "key-on-disk", sealed.key.as_bytes());

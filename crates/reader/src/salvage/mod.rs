@@ -17,12 +17,15 @@ use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchId, BatchRef, CapsuleId, ObjectId};
 use blindmesh_store::{Disk, scan};
 use blindmesh_unseal::{RangeDecryptor, RecoveryKey, Seed, object_key, open_label};
+use futures_util::FutureExt;
+use futures_util::future::ready;
 use tempfile::TempDir;
 
 use self::chains::Chains;
 use self::shelf::{Ciphertext, Shelf};
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Snapshot};
 use crate::intake::describe;
+use crate::labels::Digest;
 use crate::layout::{Layout, each_version};
 use crate::object::Located;
 use crate::slices::{Joiner, Shape, stretches};
@@ -128,7 +131,10 @@ impl Salvage {
                 Latest::Hidden => return Ok(vec![Salvaged::Hidden]),
                 Latest::None => return Ok(Vec::new()),
             };
-            let layout = Layout::latest(&latest, snapshot, &visibility)?;
+            let layout = Layout::latest(&latest, snapshot, &visibility)?
+                .without_copies(|id| ready(self.digest_of(id, snapshot)))
+                .now_or_never()
+                .expect("every digest is at hand");
             let mut found = vec![Salvaged::File(SalvagedFile { salvage: self, layout })];
             each_version(name, snapshot, &visibility, |last| {
                 let is_hidden = visibility.is_hidden(&last);
@@ -138,6 +144,17 @@ impl Salvage {
             })?;
             Ok(found)
         })
+    }
+
+    /// Why it cannot be had is not told: the conflict that it might have ended then stands.
+    fn digest_of(&self, id: ObjectId, snapshot: &Snapshot) -> Option<Digest> {
+        let (batch, index) = snapshot.places(&id).ok()?.pop()?;
+        let batch = self.shelf.batch(batch.id).ok()??;
+        let (seed, cover) = self.seeds_of(&batch).ok()??;
+        let item = batch.items().nth(index as usize).filter(|item| item.id == id)?;
+        let key = object_key(&batch, index, &seed, cover.as_deref()).ok()?;
+        let label = open_label(self.roster.mesh(), batch.producer(), &key, &item).ok()?;
+        Digest::of(&label, label.packed.or(item.payload_len())?)
     }
 
     fn visibility(&self) -> Visibility<'_> {

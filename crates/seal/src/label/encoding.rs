@@ -12,7 +12,9 @@ const FOLLOWS_UNMARKED: u64 = 16;
 const HAS_CHECKSUM: u64 = 32;
 const HAS_HEADERS: u64 = 64;
 const MORE_FOLLOWS: u64 = 128;
-const ALL_FLAGS: u64 = 255;
+const HAS_DIGEST: u64 = 256;
+const HAS_WRITTEN: u64 = 512;
+const ALL_FLAGS: u64 = 1023;
 
 const TIME_BYTES: usize = 6;
 const NS_PER_MS: u64 = 1_000_000;
@@ -23,9 +25,11 @@ impl Label {
         self.validate()?;
         let mut out = Vec::with_capacity(48 + self.name.len());
         put_varint(&mut out, self.flags());
-        out.extend_from_slice(&(self.time_ns / NS_PER_MS).to_le_bytes()[..TIME_BYTES]);
+        put_time(&mut out, self.time_ns);
+        self.written_ns.iter().for_each(|&written_ns| put_time(&mut out, written_ns));
         self.media_type.iter().for_each(|media_type| put_text(&mut out, media_type));
         self.part.iter().try_for_each(|part| put_part(&mut out, part))?;
+        out.extend(self.digest.iter().flat_map(|digest| digest.to_le_bytes()));
         out.extend(self.md5.iter().flatten());
         self.packed.iter().for_each(|&size| put_varint(&mut out, size));
         self.checksum.iter().for_each(|checksum| checksum.put(&mut out));
@@ -42,6 +46,8 @@ impl Label {
         let marks = self.part.and_then(|part| part.marks);
         flag(HAS_MEDIA_TYPE, self.media_type.is_some())
             | flag(HAS_PART, self.part.is_some())
+            | flag(HAS_DIGEST, self.digest.is_some())
+            | flag(HAS_WRITTEN, self.written_ns.is_some())
             | flag(HAS_MD5, self.md5.is_some())
             | flag(IS_PACKED, self.packed.is_some())
             | flag(HAS_CHECKSUM, self.checksum.is_some())
@@ -64,15 +70,15 @@ impl Label {
 fn read(fields: &mut Fields) -> Result<Label, Error> {
     let flags = fields.varint()?;
     let has = |flag| flags & flag != 0;
-    if has(!ALL_FLAGS) || has(FOLLOWS_UNMARKED | MORE_FOLLOWS) && !has(HAS_PART) {
+    if has(!ALL_FLAGS) || has(FOLLOWS_UNMARKED | MORE_FOLLOWS | HAS_DIGEST) && !has(HAS_PART) {
         return Err(Error::Malformed("label flags"));
     }
-    let mut time_ms = [0; 8];
-    time_ms[..TIME_BYTES].copy_from_slice(fields.take(TIME_BYTES)?);
     Ok(Label {
-        time_ns: u64::from_le_bytes(time_ms).saturating_mul(NS_PER_MS),
+        time_ns: read_time(fields)?,
+        written_ns: fields.optional(has(HAS_WRITTEN), read_time)?,
         media_type: fields.optional(has(HAS_MEDIA_TYPE), |fields| read_text(fields, "media type"))?,
         part: fields.optional(has(HAS_PART), |fields| read_part(fields, flags))?,
+        digest: fields.optional(has(HAS_DIGEST), Fields::u64)?,
         md5: fields.optional(has(HAS_MD5), Fields::array)?,
         packed: fields.optional(has(IS_PACKED), Fields::varint)?,
         checksum: fields.optional(has(HAS_CHECKSUM), Checksum::read)?,
@@ -100,6 +106,16 @@ fn read_first_version(fields: &mut Fields) -> Result<Label, Error> {
         name: read_name(fields)?,
         ..Label::default()
     })
+}
+
+fn put_time(out: &mut Vec<u8>, time_ns: u64) {
+    out.extend_from_slice(&(time_ns / NS_PER_MS).to_le_bytes()[..TIME_BYTES]);
+}
+
+fn read_time(fields: &mut Fields) -> Result<u64, Error> {
+    let mut time_ms = [0; 8];
+    time_ms[..TIME_BYTES].copy_from_slice(fields.take(TIME_BYTES)?);
+    Ok(u64::from_le_bytes(time_ms).saturating_mul(NS_PER_MS))
 }
 
 fn put_part(out: &mut Vec<u8>, part: &Part) -> Result<(), Error> {

@@ -48,10 +48,15 @@ pub struct Label {
     pub name: String,
     /// Nanoseconds since 1970, by the producer's clock, right or wrong. Only whole milliseconds are saved.
     pub time_ns: u64,
+    /// When the file that it was read from had last been written, by that file's own time, in the same units.
+    pub written_ns: Option<u64>,
     /// Such as `text/csv`: 1 to 255 bytes of printable ASCII.
     pub media_type: Option<String>,
     /// Set if the object is a piece of a file that grows.
     pub part: Option<Part>,
+    /// Of a part: a keyed hash of all its file's bytes up to the part's end. A guess can be checked against this,
+    /// as against the MD5 and the checksum, so a reader stores none of them.
+    pub digest: Option<u64>,
     /// The plaintext's MD5, which S3 clients expect as an ETag. Nothing trusts it.
     pub md5: Option<[u8; 16]>,
     /// Set if the object's chunks hold packed blocks: the length of the plaintext that those unpack to.
@@ -79,7 +84,7 @@ pub struct Part {
     pub more_follows: bool,
 }
 
-/// Stands for all of a file's bytes up to some offset, however they were cut into parts.
+/// A random number that stands for all of a file's bytes up to some offset, and says nothing of what they are.
 pub type Mark = u64;
 
 /// What ties a part to the bytes before it, so that two histories of one file can never be mixed.

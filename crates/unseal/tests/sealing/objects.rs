@@ -77,12 +77,16 @@ prop_compose! {
         time_ms in 0..1u64 << 44,
         media_type in prop::option::of("[ -~]{1,255}"),
         part in prop::option::of(part()),
+        written_ms in proptest::option::of(0..1u64 << 44),
+        digest in any::<Option<u64>>(),
         md5 in any::<Option<[u8; 16]>>(),
         packed in prop::option::of(0..1u64 << 44),
         checksum in prop::option::of(any::<[u8; 20]>().prop_map(Checksum::Sha1)),
         headers in prop::collection::vec(("[a-z-]{1,200}", "[ -~é]{0,200}"), 0..6),
     ) -> Label {
-        Label { name, time_ns: time_ms * 1_000_000, media_type, part, md5, packed, checksum, headers }
+        let (time_ns, written_ns) = (time_ms * 1_000_000, written_ms.map(|ms| ms * 1_000_000));
+        let digest = digest.filter(|_| part.is_some());
+        Label { name, time_ns, written_ns, media_type, part, digest, md5, packed, checksum, headers }
     }
 }
 

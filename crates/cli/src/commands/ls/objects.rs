@@ -35,7 +35,7 @@ pub async fn list_named(
     for prefix in selection.prefixes(reader) {
         let mut listing = reader.objects(&prefix);
         while let Some(page) = listing.next_page().await? {
-            for Listed { id, producer, name, size, time_ns, held, copies, suspect, retracted } in page {
+            for Listed { id, producer, name, size, time_ns, held, copies, suspect, retracted, .. } in page {
                 let named = name.as_ref().zip(time_ns);
                 if named.map_or(!selection.needs_names(), |(name, time_ns)| selection.has(name, time_ns)) {
                     let object =

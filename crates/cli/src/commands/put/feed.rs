@@ -1,14 +1,17 @@
 //! Reading files, folders and tar streams, and sending them to the node.
 
 use std::cell::RefCell;
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
 use std::path::{Component, Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use walkdir::WalkDir;
 
+use super::Heading;
 use crate::local::{CHUNK_BYTES, Sender};
 use crate::output::{WARN, paint};
 
@@ -59,6 +62,31 @@ impl Source {
     }
 }
 
+/// Refuses if two files would get one name, since the second would then hide the first.
+pub fn check_names(sources: &[Source]) -> Result<()> {
+    if sources.len() < 2 {
+        return Ok(());
+    }
+    let mut taken = HashMap::new();
+    for source in sources {
+        let (Source::File { path: root, name } | Source::Folder { path: root, name }) = source else {
+            continue;
+        };
+        // What cannot be read is reported when its turn comes to be saved.
+        for file in WalkDir::new(root).into_iter().flatten().filter(|entry| entry.path().is_file()) {
+            let name = PathBuf::from_iter(name.join(file.path().strip_prefix(root)?).components());
+            let path = file.into_path();
+            if let Some(other) = taken.insert(name.clone(), path.clone()).filter(|other| *other != path) {
+                bail!(
+                    "{other:?} and {path:?} would both be saved as {name:?}, so nothing was saved. \
+                     Put a folder that holds them both, or put each on its own with --name."
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Sends every source. A failure is reported before the node can notice that its input was cut.
 pub fn all(sources: &[Source], sender: Sender, progress: &ProgressBar, report: impl FnOnce(anyhow::Error)) {
     let sender = RefCell::new(sender);
@@ -75,7 +103,7 @@ impl Feed<'_> {
     fn source(&mut self, source: &Source) -> Result<()> {
         let within = |path: &Path| path.display().to_string();
         match source {
-            Source::Stdin { name } => self.object(name, io::stdin().lock(), None),
+            Source::Stdin { name } => self.object(name, None, io::stdin().lock(), None),
             Source::Tar(None) => self.tar(io::stdin().lock()).context("the tar stream"),
             Source::Tar(Some(path)) => self.tar(File::open(path).with_context(|| within(path))?),
             Source::File { path, name } => self.file(path, name),
@@ -96,7 +124,11 @@ impl Feed<'_> {
     }
 
     fn file(&mut self, path: &Path, name: &Path) -> Result<()> {
-        let mut send = || self.object(&object_name(name)?, File::open(path)?, None);
+        let mut send = || {
+            let file = File::open(path)?;
+            let written = file.metadata()?.modified()?.duration_since(UNIX_EPOCH).ok();
+            self.object(&object_name(name)?, written, file, None)
+        };
         send().with_context(|| path.display().to_string())
     }
 
@@ -107,7 +139,8 @@ impl Feed<'_> {
             let kind = entry.header().entry_type();
             if kind.is_file() || kind.is_gnu_sparse() || kind.is_contiguous() {
                 let (name, size) = (object_name(&entry.path()?)?, entry.size());
-                self.object(&name, entry, Some(size))?;
+                let written = entry.header().mtime().ok().map(Duration::from_secs);
+                self.object(&name, written, entry, Some(size))?;
             } else if !kind.is_dir() && !kind.is_pax_global_extensions() {
                 self.skip(&entry.path()?);
             }
@@ -116,8 +149,16 @@ impl Feed<'_> {
     }
 
     /// An object that falls short of `expected_size` is never ended, and so never saved.
-    fn object(&mut self, name: &str, mut bytes: impl Read, expected_size: Option<u64>) -> Result<()> {
-        self.send(|sender| sender.message(&name))?;
+    fn object(
+        &mut self,
+        name: &str,
+        written: Option<Duration>,
+        mut bytes: impl Read,
+        expected_size: Option<u64>,
+    ) -> Result<()> {
+        // Programs that make tar streams give 0 for no time at all.
+        let written_ns = written.and_then(|time| time.as_nanos().try_into().ok()).filter(|&ns| ns > 0);
+        self.send(|sender| sender.message(&Heading { name: name.to_owned(), written_ns }))?;
         let mut size = 0;
         loop {
             let len = match bytes.read(&mut self.chunk) {

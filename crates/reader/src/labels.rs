@@ -1,0 +1,115 @@
+//! What labels say that the catalog must not keep.
+//!
+//! A guess at an object's contents can be checked against its MD5, its checksum or its digest, and a removed laptop
+//! keeps its catalog for good. So these are read from the label whenever they are needed. That takes its capsule's
+//! seed, as reading the object would.
+
+use blindmesh_seal::{Checksum, Label, ObjectId};
+use futures_util::future::join_all;
+
+use crate::conflict::{Conflict, MAX_CONFLICTS};
+use crate::layout::Layout;
+use crate::object::{Located, Opened};
+use crate::versions::Cause;
+use crate::{Reader, Stat};
+
+/// What was given with an object that was saved through S3.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Attributes {
+    /// Of the plaintext.
+    pub md5: Option<[u8; 16]>,
+    /// The checksum that the client gave.
+    pub checksum: Option<Checksum>,
+    /// HTTP headers, such as the user's own metadata.
+    pub headers: Vec<(String, String)>,
+}
+
+/// Stands for a growing file's first `end` bytes, whichever of its producer's disks saved them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Digest {
+    end: u64,
+    hash: u64,
+}
+
+impl Attributes {
+    pub(crate) fn of(label: &Label) -> Option<Self> {
+        let has_any = label.md5.is_some() || label.checksum.is_some() || !label.headers.is_empty();
+        has_any.then(|| Self { md5: label.md5, checksum: label.checksum, headers: label.headers.clone() })
+    }
+}
+
+impl Digest {
+    /// Of a part with this label, and this many bytes.
+    pub fn of(label: &Label, size: u64) -> Option<Self> {
+        Some(Self { end: label.part?.offset.saturating_add(size), hash: label.digest? })
+    }
+}
+
+impl Reader {
+    /// `None` if the file has none, or if its label cannot be opened now, and so neither can its bytes.
+    pub async fn attributes(&self, file: &Stat) -> Option<Attributes> {
+        if !file.has_attributes {
+            return None;
+        }
+        Attributes::of(&self.open_label(file.id).await?.label)
+    }
+
+    /// The same for each of many files. Their seeds are fetched together.
+    pub async fn attributes_of_each(&self, files: &[Stat]) -> Vec<Option<Attributes>> {
+        join_all(files.iter().map(|file| self.attributes(file))).await
+    }
+
+    pub(crate) async fn digest_of(&self, part: ObjectId) -> Option<Digest> {
+        let part = self.open_label(part).await?;
+        Digest::of(&part.label, part.plaintext_len())
+    }
+
+    /// Tries once. Why it failed is not told, since every caller has a safe answer without the label.
+    async fn open_label(&self, id: ObjectId) -> Option<Opened> {
+        let places = self.query(move |snapshot, _| snapshot.places(&id)).await.ok()?;
+        let located = Located { id, time_ns: 0, places };
+        for place in &located.places {
+            if let Ok(opened) = self.open_at(&located, *place).await {
+                return Some(opened);
+            }
+        }
+        None
+    }
+}
+
+impl Layout {
+    /// Drops the conflicts with versions that only repeat this one's bytes, as when a wiped gateway has saved its
+    /// files again. Marks cannot show that, since they are random. A conflict stays if a digest is not to be had.
+    pub async fn without_copies<F: Future<Output = Option<Digest>>>(
+        mut self,
+        digest_of: impl Fn(ObjectId) -> F,
+    ) -> Self {
+        let mut standing = Vec::new();
+        for conflict in std::mem::take(&mut self.conflicts) {
+            if standing.len() == MAX_CONFLICTS {
+                break;
+            }
+            if self.is_copy(&conflict, &digest_of).await != Some(true) {
+                standing.push(conflict);
+            }
+        }
+        Self { conflicts: standing.into(), ..self }
+    }
+
+    async fn is_copy<F: Future<Output = Option<Digest>>>(
+        &self,
+        conflict: &Conflict,
+        digest_of: &impl Fn(ObjectId) -> F,
+    ) -> Option<bool> {
+        // Only the parts of a file that grew have digests.
+        self.stat.file?;
+        let theirs = digest_of(conflict.version).await?;
+        let ours = if conflict.cause == Cause::Branch && theirs.end < self.stat.size {
+            // The order is known, and the only doubt is whether the other has rows that this lacks.
+            self.pieces.iter().find(|piece| piece.end() == theirs.end)?.object.as_ref()?.id
+        } else {
+            self.stat.id
+        };
+        Some(digest_of(ours).await? == theirs)
+    }
+}
