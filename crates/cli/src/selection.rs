@@ -71,9 +71,8 @@ impl Selection {
         let Some(folders) = compile(first).ok().filter(|_| !first.contains("**")) else {
             return vec![literal_start(first).to_owned()];
         };
-        let matching = reader.folders().into_iter().filter(|folder| folders.is_match(folder));
-        let mut prefixes: Vec<_> =
-            matching.map(|folder| format!("{folder}/{}", literal_start(rest))).collect();
+        let matching = reader.folders().into_iter().filter(|folder| folders.is_match(folder.as_str()));
+        let mut prefixes: Vec<_> = matching.map(|folder| folder.full_name(literal_start(rest))).collect();
         prefixes.sort();
         prefixes
     }

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use blindmesh_seal::{Batch, Item, ObjectId};
+use blindmesh_roster::Roster;
+use blindmesh_seal::{Batch, Item, MachineId, ObjectId};
 use blindmesh_store::{self as store, Cut, Holdings, Shelf};
 use serde::{Deserialize, Serialize};
 
 use crate::walk::{OutboxWalk, ProducerWalk, StoreWalk, positions_of};
-use crate::{Node, Result};
+use crate::{MachineName, Node, Result, StationName};
 
 /// An object in a listing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +17,9 @@ pub struct KnownObject {
     /// The hash of its ciphertext.
     pub id: ObjectId,
     /// The name of the machine that saved it.
-    pub producer: String,
+    pub producer: MachineName,
+    /// The folder that its name is in.
+    pub station: StationName,
     /// The length of its payload, which is less than its plaintext's if that was packed.
     pub size: u64,
     /// Whether its ciphertext is on this machine.
@@ -78,21 +81,22 @@ impl Known {
             Some(last) if last.end == positions.start => last.end = positions.end,
             _ => self.from_outbox.push(positions),
         }
-        let producer = self.node.name_of(self.node.id());
-        let list = |item| KnownObject { held: true, ..KnownObject::new(item, &producer) };
+        let (roster, producer) = (self.node.roster(), self.node.id());
+        let list = |item| KnownObject { held: true, ..KnownObject::new(item, &roster, producer) };
         cut.draft.items.iter().map(|item| list(item.as_item())).collect()
     }
 }
 
 impl KnownObject {
-    fn new(item: Item<'_>, producer: &str) -> Self {
+    fn new(item: Item<'_>, roster: &Roster, producer: MachineId) -> Self {
         let size = item.payload_len().unwrap_or_default();
-        Self { id: item.id, producer: producer.to_owned(), size, held: false, copies: 0, suspect: false }
+        let (station, producer) = (roster.station_of(producer).name, roster.name_of(producer));
+        Self { id: item.id, producer, station, size, held: false, copies: 0, suspect: false }
     }
 }
 
 fn list_batch(node: &Node, batch: &Batch, twins: &Twins) -> impl Iterator<Item = KnownObject> {
-    let (reference, producer) = (batch.reference(), node.name_of(batch.producer()));
+    let (reference, roster, producer) = (batch.reference(), node.roster(), batch.producer());
     let (held, copies, suspect) = node.with_engine(|engine, now| {
         let held = engine.holdings().contains(Shelf::Held, &reference);
         (held, engine.copies(now, &reference), engine.is_suspect(&reference))
@@ -100,7 +104,7 @@ fn list_batch(node: &Node, batch: &Batch, twins: &Twins) -> impl Iterator<Item =
     let items = (batch.first()..).zip(batch.items());
     items.filter(|(position, _)| !twins.listed_earlier.contains(position)).map(move |(position, item)| {
         let held = held || twins.held_elsewhere.contains(&position);
-        KnownObject { held, copies, suspect, ..KnownObject::new(item, &producer) }
+        KnownObject { held, copies, suspect, ..KnownObject::new(item, &roster, producer) }
     })
 }
 

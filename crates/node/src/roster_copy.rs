@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use blindmesh_roster::{Role, Roster, Standing};
+use blindmesh_roster::{MachineName, Role, Roster, Standing, StationName};
 use blindmesh_seal::{MachineId, MeshId};
 use blindmesh_store::{FsDisk, scan};
 use blindmesh_sync::ROSTER_FILE;
@@ -23,7 +23,7 @@ pub struct Machine {
     /// Its key.
     pub id: MachineId,
     /// Its name.
-    pub name: String,
+    pub name: MachineName,
     /// Its role.
     pub role: Role,
     /// Whether it may admit and remove.
@@ -39,7 +39,7 @@ pub struct Machine {
     /// The name of the admin that first admitted it.
     pub admitted_by: String,
     /// The prefix of its objects' names. It is its own name, unless it replaced another gateway.
-    pub station: String,
+    pub station: StationName,
 }
 
 impl RosterCopy {
@@ -104,14 +104,19 @@ impl Node {
             address: machine.address.clone(),
             site: machine.site.clone(),
             admitted_by: roster.name_of_admitter(machine.id).to_owned(),
-            station: roster.station_of(machine.id).map_or(machine.name.as_str(), |(name, _)| name).to_owned(),
+            station: roster.station_of(machine.id).name,
         });
         machines.collect()
     }
 
     /// A machine's name, or its id if the roster has never heard of it.
-    pub fn name_of(&self, machine: MachineId) -> String {
-        self.roster().machine(machine).map_or_else(|| machine.to_string(), |machine| machine.name.clone())
+    pub fn name_of(&self, machine: MachineId) -> MachineName {
+        self.roster().name_of(machine)
+    }
+
+    /// The folder that a machine's files are in.
+    pub fn station_of(&self, machine: MachineId) -> StationName {
+        self.roster().station_of(machine).name
     }
 
     /// Waits until the store has been given the whole roster, and fails if its disk refused.

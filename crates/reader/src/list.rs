@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use blindmesh_roster::StationName;
 use blindmesh_seal::{BatchRef, MachineId, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot, is_unsent};
-use crate::intake::folder_of;
 use crate::layout::{Layout, Version, each_version};
 use crate::visibility::{Latest, Visibility};
 use crate::whole::producers_under;
@@ -79,9 +79,9 @@ impl Reader {
     }
 
     /// What names can start with, before their first slash.
-    pub fn folders(&self) -> BTreeSet<String> {
+    pub fn folders(&self) -> BTreeSet<StationName> {
         let roster = self.0.host.roster();
-        producers_under(&roster, "").into_iter().map(|producer| folder_of(&roster, producer)).collect()
+        producers_under(&roster, "").into_iter().map(|producer| roster.station_of(producer).name).collect()
     }
 
     /// The versions of one full name, the latest first, as this node knows them.

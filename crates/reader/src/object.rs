@@ -13,7 +13,6 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::is_unsent;
-use crate::intake::folder_of;
 use crate::keys::Shut;
 use crate::ranges::Ciphertext;
 use crate::slices::{Shape, Slice};
@@ -106,7 +105,7 @@ impl Reader {
         }
         let batch = match self.listed_batch(&batch, id) {
             Err(Error::Unlisted(_)) => {
-                let folder = folder_of(&self.0.host.roster(), batch.producer) + "/";
+                let folder = self.0.host.roster().station_of(batch.producer).name.prefix();
                 Box::pin(self.check(&folder)).await?;
                 self.listed_batch(&batch, id)?
             }

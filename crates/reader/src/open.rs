@@ -6,7 +6,6 @@ use std::sync::Arc;
 use blindmesh_seal::{Label, ObjectId};
 use futures_util::future::join;
 
-use crate::intake::folder_of;
 use crate::layout::Layout;
 use crate::object::{Located, Opened};
 use crate::{Absence, Contents, Doubts, Error, File, Reader, Result, Stat, Target};
@@ -145,7 +144,7 @@ impl Reader {
 
     fn stat_of(&self, object: &Opened) -> Stat {
         let Label { name, time_ns, media_type, md5, .. } = object.label.clone();
-        let name = format!("{}/{name}", folder_of(&self.0.host.roster(), object.producer));
+        let name = self.0.host.roster().station_of(object.producer).name.full_name(&name);
         Stat { name, id: object.id, size: object.plaintext_len(), time_ns, media_type, md5, file: None }
     }
 }

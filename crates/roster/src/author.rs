@@ -42,8 +42,7 @@ impl Roster {
         request: &Request,
         old: MachineId,
     ) -> Result<Vec<Record>, Error> {
-        let station = self.station_of(old).map(|(station, _)| self.machines_at(station)).unwrap_or_default();
-        if station.last().is_none_or(|last| last.id != old && last.id != request.id()) {
+        if self.station_mates(old).last().is_none_or(|last| last.id != old && last.id != request.id()) {
             return Err(Error::CannotReplace(request.name().to_owned()));
         }
         self.admit_profiles(

@@ -33,7 +33,9 @@ pub enum Error {
     #[error("the key of {0} is already a member, in another way; make a new request in an empty folder")]
     AlreadyMember(String),
     /// Objects live under their producer's name, so a name is never given twice.
-    #[error("the name {0} belongs, or once belonged, to another machine; make a request with a new name")]
+    #[error(
+        "the name {0} belongs, or once belonged, to another machine. If this gateway takes the place of that one, remove that one first, and then admit this one with `--replaces {0}`. Otherwise make a request with a new name"
+    )]
     NameTaken(String),
     /// Only a gateway replaces another, and only one that is removed.
     #[error(

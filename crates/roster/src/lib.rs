@@ -26,6 +26,7 @@ pub mod limits;
 mod member;
 mod membership;
 mod merge;
+mod name;
 mod names;
 mod past;
 mod record;
@@ -40,6 +41,7 @@ mod view;
 
 pub use error::Error;
 pub use member::{Member, Role, Standing};
+pub use name::{MachineName, Station, StationName};
 pub use record::{Deed, Profile, Record, Seat, Tip, Trust};
 pub use request::Request;
 pub use roster::Roster;

@@ -7,7 +7,7 @@ use blindmesh_seal::{MachineId, SealingKey};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Error, MachineName};
 
 /// What a machine does.
 #[derive(
@@ -63,7 +63,7 @@ pub struct Member {
     pub id: MachineId,
     /// Unique in the roster. A machine that does not own the name that it asked for
     /// carries a suffix: `gauge-7~3fa1c2d4`.
-    pub name: String,
+    pub name: MachineName,
     /// What it does.
     pub role: Role,
     /// Whether it may sign records.

@@ -5,7 +5,7 @@ use blindmesh_seal::MachineId;
 use crate::graph::Grant;
 use crate::names::Names;
 use crate::view::View;
-use crate::{Member, Role, Standing};
+use crate::{MachineName, Member, Role, Standing};
 
 pub(crate) struct Entry {
     pub member: Member,
@@ -78,7 +78,7 @@ fn describe(view: &View<'_>, machine: MachineId) -> Option<Entry> {
     let profile = graph.profile(&grant);
     let member = Member {
         id: machine,
-        name: profile.name.clone(),
+        name: MachineName::new(profile.name.clone()),
         role: profile.role,
         admin: grants.iter().any(|grant| grant.admin),
         address: profile.address.clone(),

@@ -13,7 +13,7 @@ use crate::membership::{Entry, position, telling_grants, weight};
 use crate::past::Index;
 use crate::stations::Stations;
 use crate::view::View;
-use crate::{Deed, Error, Member, Roster, Standing};
+use crate::{Deed, Error, MachineName, Member, Roster, Standing, Station, StationName};
 
 /// How many digits of its id follow a name that a machine does not own.
 const SUFFIX_DIGITS: usize = 8;
@@ -86,7 +86,7 @@ impl Names {
         let mut stations = Stations::of(view, entries);
         let mut disputes = BTreeMap::<String, Dispute>::new();
         for (first, line) in stations.dissolve_crowded(entries) {
-            disputes.entry(entries[first].member.name.clone()).or_default().machines.extend(line);
+            disputes.entry(entries[first].member.name.to_string()).or_default().machines.extend(line);
         }
         let settlements = settlements(view, entries);
         let members = entries.iter().filter(|entry| entry.standing == Standing::Member);
@@ -106,19 +106,20 @@ impl Names {
         let court = Court { view, entries, stations: &stations, settlements };
         let mut losers = Vec::<usize>::new();
         for namesakes in by_name.chunk_by(|&a, &b| entries[a].member.name == entries[b].member.name) {
-            let name = &entries[namesakes[0]].member.name;
+            let name = entries[namesakes[0]].member.name.as_str();
             let owner = if disputes.contains_key(name) { None } else { court.owner(namesakes) };
             losers.extend(namesakes.iter().filter(|&&at| Some(at) != owner));
             if owner
                 .is_none_or(|owner| namesakes.iter().any(|&at| stations.first(at) != stations.first(owner)))
             {
-                let dispute = disputes.entry(name.clone()).or_default();
+                let dispute = disputes.entry(name.to_owned()).or_default();
                 dispute.machines.extend(namesakes);
                 dispute.owner = owner;
             }
         }
         for at in losers {
-            entries[at].member.name = suffixed(&entries[at].member.name, entries, at);
+            entries[at].member.name =
+                MachineName::new(suffixed(entries[at].member.name.as_str(), entries, at));
         }
         by_name.sort_by_key(|&at| &entries[at].member.name);
         Self { by_name, disputes, stations }
@@ -226,7 +227,7 @@ impl Roster {
             return self.machine(id);
         }
         let by_name = &self.names().by_name;
-        let at = by_name.binary_search_by_key(&name_or_id, |&at| &self.at(at).name).ok()?;
+        let at = by_name.binary_search_by_key(&name_or_id, |&at| self.at(at).name.as_str()).ok()?;
         Some(self.at(by_name[at]))
     }
 
@@ -241,8 +242,7 @@ impl Roster {
         let (name, digits) = name_or_id.split_once('~').unwrap_or((name_or_id, ""));
         let mut namesakes = self.namesakes(name);
         namesakes.retain(|id| id.to_string().starts_with(digits));
-        let station = self
-            .machines_at(self.find(name_or_id).and_then(|it| self.station_of(it.id)).map_or("", |it| it.0));
+        let station = self.find(name_or_id).map(|it| self.station_mates(it.id)).unwrap_or_default();
         match (&namesakes[..], self.find(name_or_id)) {
             ([], _) => Err(unknown()),
             ([only], _) => Ok(*only),
@@ -271,7 +271,7 @@ impl Roster {
     /// The name of whoever first admitted a machine.
     pub fn name_of_admitter(&self, machine: MachineId) -> &str {
         let admitter = self.admitted_by(machine).and_then(|admitter| self.machine(admitter));
-        admitter.map_or("the recovery phrase", |admitter| &admitter.name)
+        admitter.map_or("the recovery phrase", |admitter| admitter.name.as_str())
     }
 
     /// Each name that several machines asked for, with its owner, if it has one, and those machines.
@@ -288,24 +288,28 @@ impl Roster {
         dispute.into_iter().flat_map(|dispute| &dispute.machines).map(|&at| self.at(at)).collect()
     }
 
-    /// The prefix under which a machine's objects are named, and its place among the gateways that have
-    /// written under it. Where two wrote one name, the greater place wins.
-    pub fn station_of(&self, machine: MachineId) -> Option<(&str, usize)> {
-        let (entries, stations) = (self.state().membership.entries(), &self.names().stations);
-        let at = position(entries, machine)?;
-        let first = &entries[stations.first(at)];
-        // The first gateway has a suffix if a later one took its name as well.
-        let asked = &self.graph().profile(&first.grant).name;
-        let is_kept = stations.line(at).iter().any(|&other| self.at(other).name == *asked);
-        Some((if is_kept { asked } else { &first.member.name }, stations.place(at)))
+    /// A machine's name, or its id if it was never admitted.
+    pub fn name_of(&self, machine: MachineId) -> MachineName {
+        self.machine(machine).map_or_else(|| MachineName::new(machine.to_string()), |it| it.name.clone())
     }
 
-    /// The machines that have written under a prefix, in the order of their places.
-    pub fn machines_at(&self, station: &str) -> Vec<&Member> {
-        let entries = self.state().membership.entries();
-        let named =
-            self.find(station).filter(|it| self.station_of(it.id).is_some_and(|(name, _)| name == station));
-        let Some(at) = named.and_then(|machine| position(entries, machine.id)) else { return Vec::new() };
+    /// Where a machine's objects are filed. Those of a machine that was never admitted go under its id.
+    pub fn station_of(&self, machine: MachineId) -> Station {
+        let (entries, stations) = (self.state().membership.entries(), &self.names().stations);
+        let Some(at) = position(entries, machine) else {
+            return Station { name: StationName::from_stored(machine.to_string()), place: 0 };
+        };
+        let first = &entries[stations.first(at)];
+        // The first gateway has a suffix if a later one took its name as well.
+        let asked = self.graph().profile(&first.grant).name.as_str();
+        let is_kept = stations.line(at).iter().any(|&other| self.at(other).name == asked);
+        let name = if is_kept { asked } else { first.member.name.as_str() };
+        Station { name: StationName::from_stored(name.to_owned()), place: stations.place(at) as u32 }
+    }
+
+    /// The machines that share this one's station, itself among them, in the order of their places.
+    pub fn station_mates(&self, machine: MachineId) -> Vec<&Member> {
+        let Some(at) = position(self.state().membership.entries(), machine) else { return Vec::new() };
         match self.names().stations.line(at) {
             [] => vec![self.at(at)],
             line => line.iter().map(|&at| self.at(at)).collect(),

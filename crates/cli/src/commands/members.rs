@@ -24,7 +24,7 @@ pub struct Line {
 pub fn run(context: &Context) -> Result<()> {
     let mut machines = context.client()?.ask(&Members)?;
     machines.sort_by_cached_key(|Line { machine, .. }| {
-        (machine.removed, machine.role.to_string(), machine.name.len(), machine.name.clone())
+        (machine.removed, machine.role.to_string(), machine.name.as_str().len(), machine.name.clone())
     });
     if context.json {
         return Ok(machines.iter().try_for_each(say_json)?);
@@ -43,7 +43,7 @@ fn row(machine: &Machine) -> [String; 7] {
     let optional = |text: &Option<String>| printable(text.as_deref().unwrap_or_default());
     let id = paint(DIM, short(machine.id)).to_string();
     [
-        printable(&machine.name),
+        printable(machine.name.as_str()),
         machine.role.to_string(),
         standing,
         id,

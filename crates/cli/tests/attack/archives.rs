@@ -111,7 +111,7 @@ fn huge_lists(line: &mut Intruder, roster: &Roster) -> io::Result<()> {
 /// Every dark archive is said to have had all that a list can hold, which its hearer then passes on.
 fn huge_hearsay(line: &mut Intruder, roster: &Roster) -> io::Result<()> {
     let runs: Vec<_> = (0..RUNS_PER_PRODUCER as u64).map(|n| made_up(2 * n, 2 * n + 1, n)).collect();
-    let absent = || roster.members().filter(|machine| machine.name.starts_with("absent"));
+    let absent = || roster.members().filter(|machine| machine.name.as_str().starts_with("absent"));
     let (archives, gateways): (Vec<_>, Vec<_>) = absent().partition(|it| it.role == Kind::Archive);
     for (archive, gateway) in archives.iter().flat_map(|it| gateways.iter().map(|of| (it.id, of.id))) {
         let runs = vec![ProducerRuns { producer: gateway, runs: runs.clone() }];

@@ -28,6 +28,20 @@ fn a_refused_removal_says_why_and_changes_nothing() -> Result<()> {
 }
 
 #[test]
+fn with_no_terminal_to_ask_on_nothing_is_done_without_yes() -> Result<()> {
+    let mesh = Mesh::enrolled(1, 3, 1)?;
+    let admin = &mesh["analyst-0"];
+    let before = admin.status()?.roster.digest;
+    for command in ["remove", "keep"] {
+        let refused = admin.command([command, "gateway-0", OFFLINE]).output()?;
+        assert_eq!(refused.status.code(), Some(2), "{refused:?}");
+        assert!(String::from_utf8_lossy(&refused.stderr).contains("--yes"), "{refused:?}");
+    }
+    assert_eq!(admin.status()?.roster.digest, before);
+    Ok(())
+}
+
+#[test]
 fn removing_an_admin_shows_and_takes_the_analysts_that_it_admitted_but_those_kept() -> Result<()> {
     let mesh = Mesh::enrolled(0, 3, 4)?;
     let admin = &mesh["analyst-3"];

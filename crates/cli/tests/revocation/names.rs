@@ -1,6 +1,7 @@
 //! A name belongs for good to its first admission, whatever a thief or a stale admin signs.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use blindmesh_lab::harness::{Node, Result, Role, wait_until};
 use blindmesh_node::Folder;
@@ -124,6 +125,25 @@ fn a_replacement_goes_on_under_a_stolen_gateways_prefix_and_the_thiefs_late_obje
     let read = attempt(admin, &["get", "gateway-0/january"])?;
     assert_eq!(read.stdout, b"1.42");
     assert!(String::from_utf8_lossy(&read.stderr).contains("suspect"), "{read:?}");
+    Ok(())
+}
+
+#[test]
+fn a_replacement_with_a_name_of_its_own_is_listed_and_distrusted_under_its_station() -> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 1)?;
+    mesh["analyst-0"].remove("gateway-0", &[])?;
+    let reused = enrol_as(&mut mesh, "analyst-0", "gateway-0", &[]).map(drop).unwrap_err();
+    assert!(reused.to_string().contains("--replaces gateway-0"), "{reused}");
+
+    let spare = enrol_as(&mut mesh, "analyst-0", "spare", &["--replaces", "gateway-0"])?;
+    spare.put_replicated("level", b"honest")?;
+    let listed: Value = mesh["archive-0"].json(&["ls", "gateway-0/"])?;
+    assert_eq!((&listed["producer"], &listed["station"]), (&"spare".into(), &"gateway-0".into()));
+
+    let theft = humantime::format_rfc3339_nanos(SystemTime::now()).to_string();
+    spare.put_replicated("level", b"forged")?;
+    mesh["analyst-0"].remove("spare", &["--trust-before", &theft])?;
+    assert_eq!(mesh["analyst-0"].get("gateway-0/level")?, b"honest");
     Ok(())
 }
 

@@ -53,11 +53,15 @@ def client(node, **instead):
 
 
 @contextlib.contextmanager
+def started(node, *flags):
+    run = [MESH["binary"], "--dir", NODES[node]["dir"], "--json", "run", "--s3=0", "--until-stdin-closes", *flags]
+    with subprocess.Popen(run, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        yield client(node, url=next(line["url"] for line in map(json.loads, process.stderr) if "url" in line))
+
+
 def restarted_analyst(*flags):
     os.kill(NODES["analyst-0"]["pid"], signal.SIGKILL)
-    run = [MESH["binary"], "--dir", NODES["analyst-0"]["dir"], "--json", "run", "--s3=0", "--until-stdin-closes", *flags]
-    with subprocess.Popen(run, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as restarted:
-        yield client("analyst-0", url=next(line["url"] for line in map(json.loads, restarted.stderr) if "url" in line))
+    return started("analyst-0", *flags)
 
 
 def refusal(call, **arguments):
@@ -138,6 +142,20 @@ def only_an_etag_shows_that_a_file_has_not_changed():
     assert analyst.get_object(IfModifiedSince="2099-01-01", **level)["Body"].read() == b"9.99"
     assert analyst.get_object(IfNoneMatch=tags[0], **level)["Body"].read() == b"9.99"
     assert refusal(analyst.head_object, IfNoneMatch=tags[1], **level) == "304"
+
+
+def a_replacement_takes_the_keys_that_the_old_gateway_took():
+    NODES["spare"] = {"dir": "spare"}
+    blindmesh("analyst-0", "remove", "gateway-0", "--yes")
+    request = [MESH["binary"], "--dir", "spare", "request", "--role=gateway", "--name=spare"]
+    Path("request").write_bytes(subprocess.check_output(request))
+    blindmesh("analyst-0", "admit", "--role=gateway", "--replaces=gateway-0", "--out=ticket", "request")
+    blindmesh("spare", "join", "ticket")
+    NODES["spare"]["s3"] = blindmesh("spare", "s3-credentials")[0]
+    with started("spare") as spare:
+        spare.put_object(Bucket=BUCKET, Key="gateway-0/level.csv", Body=b"1.42")
+        blindmesh("spare", "sync")
+    assert [file["name"] for file in blindmesh("analyst-0", "ls", "--names")] == ["gateway-0/level.csv"]
 
 
 def boto3_lists_with_prefixes_delimiters_and_pages():

@@ -60,6 +60,7 @@ macro_rules! tests {
 
 tests! {
     boto3_writes_on_a_gateway_and_reads_on_an_analyst: 1,
+    a_replacement_takes_the_keys_that_the_old_gateway_took: 1,
     boto3_lists_with_prefixes_delimiters_and_pages: 2,
     only_an_etag_shows_that_a_file_has_not_changed: 1,
     what_is_not_allowed_gets_a_proper_error: 1,

@@ -65,7 +65,7 @@ impl Overview {
     pub fn of(node: &Node) -> Self {
         let (mut status, mut machines) = (node.status(), node.members());
         status.engine.unaware_of_removal.sort_by(|a, b| in_order(a, b));
-        machines.sort_by(|a, b| in_order(&a.name, &b.name));
+        machines.sort_by(|a, b| in_order(a.name.as_str(), b.name.as_str()));
         let contacts: HashMap<_, _> =
             node.contacts().into_iter().map(|contact| (contact.id, contact)).collect();
 
@@ -78,13 +78,16 @@ impl Overview {
             machines.iter().filter(|machine| machine.role == Role::Gateway).filter_map(|machine| {
                 let contact = contacts.get(&machine.id)?;
                 let silent_for = contact.ago_s.map(Duration::from_secs);
-                Some(Gateway { name: machine.name.clone(), objects: contact.objects, silent_for })
+                Some(Gateway { name: machine.name.to_string(), objects: contact.objects, silent_for })
             });
         let mut gateways: Vec<_> = gateways.collect();
         gateways.sort_by_key(|gateway| Reverse(gateway.silent_for.unwrap_or(Duration::MAX)));
 
-        let removed =
-            machines.into_iter().filter(|machine| machine.removed).map(|machine| machine.name).collect();
+        let removed = machines
+            .into_iter()
+            .filter(|machine| machine.removed)
+            .map(|machine| machine.name.to_string())
+            .collect();
         Self { status, archives, gateways, removed }
     }
 

@@ -35,13 +35,13 @@ impl Bucket {
         })
     }
 
-    /// A key may start with this machine's name. Where keys can be read back, it must.
+    /// A key may start with the name of this machine's station. Where keys can be read back, it must.
     pub(super) fn meta(&self, key: &str, media_type: Option<String>) -> S3Result<Meta> {
-        let own = self.node.name_of(self.node.id());
-        let name = match key.split_once('/') {
-            Some((folder, name)) if folder == own => name,
-            _ if self.node.role() == Role::Gateway => key,
-            _ => return Err(s3_error!(AccessDenied, "This machine can write only under `{own}/`.")),
+        let own = self.node.station_of(self.node.id());
+        let name = match own.own_name(key) {
+            Some(name) => name,
+            None if self.node.role() == Role::Gateway => key,
+            None => return Err(s3_error!(AccessDenied, "This machine can write only under `{own}/`.")),
         };
         let label = Label { media_type, ..Label::new(name, 0) };
         label.validate().map_err(to_s3)?;

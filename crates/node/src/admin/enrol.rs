@@ -122,7 +122,7 @@ pub(super) fn settle(folder: &Folder, Ticket { mut roster, envelopes }: Ticket) 
         return Err(AdminError::OtherMesh.into());
     }
     let member = roster.member(id).filter(|member| member.role == profile.role);
-    let name = member.ok_or_else(|| AdminError::NotInTicket(profile.name.clone()))?.name.clone();
+    let name = member.ok_or_else(|| AdminError::NotInTicket(profile.name.clone()))?.name.to_string();
 
     // An old ticket must not make the machine forget a removal.
     if let Some(known) = folder.spare_roster(mesh) {

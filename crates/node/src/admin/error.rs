@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use blindmesh_roster::Role;
+use blindmesh_roster::{MachineName, Role, StationName};
 use blindmesh_seal::ObjectId;
 
 /// Why an act of administration was refused. Nothing has changed after any of these.
@@ -46,15 +46,17 @@ pub enum AdminError {
     #[error("only one gateway can replace another: admit it on its own")]
     ReplacingMany,
     #[error("{0} is out of the mesh, and only `blindmesh readmit` or a restatement can bring it back")]
-    NotKeepable(String),
+    NotKeepable(MachineName),
     #[error(
         "{0} is already removed: to trust less of it, add --trust-before; to trust more, run `blindmesh vouch`"
     )]
     AlreadyRemoved(String),
     #[error("{0} is a member, so all its objects are trusted already")]
     StillMember(String),
-    #[error("this laptop knows no object {object} from {name}: `blindmesh ls --objects {name}/` lists them")]
-    NotItsObject { object: ObjectId, name: String },
+    #[error(
+        "this laptop knows no object {object} from {name}: `blindmesh ls --objects {station}/` lists them"
+    )]
+    NotItsObject { object: ObjectId, name: MachineName, station: StationName },
     #[error("{0} is not retracted: `blindmesh ls --versions` marks what is")]
     NotRetracted(String),
 
@@ -65,7 +67,7 @@ pub enum AdminError {
     #[error("{0} is not an analyst: run this on a laptop, or make one with `blindmesh recover join`")]
     NotAnalyst(String),
     #[error("{0} cannot be both kept and left out")]
-    KeptAndLeftOut(String),
+    KeptAndLeftOut(MachineName),
     #[error(
         "the machines that you leave out removed these, perhaps rightly and before the theft: {}. Add a --without for each that must stay out, and --undo-removals to bring back the rest",
         .0.join(", ")

@@ -74,7 +74,7 @@ fn find_all(roster: &Roster, names: &[String]) -> Result<Vec<MachineId>> {
 /// The machines' names, in order.
 fn names_of(roster: &Roster, machines: impl IntoIterator<Item = MachineId>) -> Vec<String> {
     let mut names: Vec<_> =
-        machines.into_iter().filter_map(|id| Some(roster.machine(id)?.name.clone())).collect();
+        machines.into_iter().filter_map(|id| Some(roster.machine(id)?.name.to_string())).collect();
     names.sort_unstable();
     names.dedup();
     names
@@ -84,7 +84,7 @@ fn names_of(roster: &Roster, machines: impl IntoIterator<Item = MachineId>) -> V
 fn describe(roster: &Roster, machines: impl IntoIterator<Item = MachineId>) -> Vec<Described> {
     let describe = |id| {
         let (machine, admitted_by) = (roster.machine(id)?, roster.name_of_admitter(id).to_owned());
-        Some(Described { role: machine.role, name: machine.name.clone(), id, admitted_by })
+        Some(Described { role: machine.role, name: machine.name.to_string(), id, admitted_by })
     };
     let mut described: Vec<_> = machines.into_iter().filter_map(describe).collect();
     described.sort_unstable();

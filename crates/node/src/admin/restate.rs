@@ -116,7 +116,7 @@ fn outline(roster: &Roster, stay: &[MachineId]) -> RestatementOutline {
             (false, Standing::Removed) => &mut outline.staying_out,
             (false, _) => &mut outline.leaving,
         };
-        group.push((machine.role, machine.name.clone()));
+        group.push((machine.role, machine.name.to_string()));
     }
     outline
 }
@@ -129,5 +129,5 @@ fn losing_trust(before: &Roster, after: &Roster, meant: &[Trust]) -> Vec<(Role, 
         let earlier = before.trusted(machine.id).unwrap_or_default();
         earlier.iter().chain(meant).any(|tip| kept.binary_search(tip).is_err())
     };
-    before.machines().filter(is_losing).map(|machine| (machine.role, machine.name.clone())).collect()
+    before.machines().filter(is_losing).map(|machine| (machine.role, machine.name.to_string())).collect()
 }

@@ -91,7 +91,11 @@ impl Node {
         }
         let trusted = covered.into_iter().map(union_len).sum();
         let listed: u64 = runs.iter().map(|run| run.end - run.start).sum();
-        Ok(Tally { name: self.name_of(producer), trusted, suspect: listed.saturating_sub(trusted) })
+        Ok(Tally {
+            name: self.name_of(producer).to_string(),
+            trusted,
+            suspect: listed.saturating_sub(trusted),
+        })
     }
 
     fn listed_runs(&self, producer: MachineId) -> Vec<Run> {
@@ -100,7 +104,7 @@ impl Node {
 
     /// The producer's objects that are not known to be older than this.
     async fn saved_since(&self, producer: MachineId, time_ns: u64) -> Result<BTreeSet<ObjectId>> {
-        let mut listing = self.reader()?.objects(&format!("{}/", self.name_of(producer)));
+        let mut listing = self.reader()?.objects(&self.station_of(producer).prefix());
         let mut late = BTreeSet::new();
         while let Some(page) = listing.next_page().await? {
             let is_late = |object: &&crate::Listed| object.time_ns.is_none_or(|saved_ns| saved_ns >= time_ns);
@@ -115,7 +119,12 @@ impl Node {
                 return Ok(vec![Tip { start: 0, end: batch.end(), id: batch.id }]);
             }
         }
-        Err(AdminError::NotItsObject { object, name: self.name_of(producer) }.into())
+        Err(AdminError::NotItsObject {
+            object,
+            name: self.name_of(producer),
+            station: self.station_of(producer),
+        }
+        .into())
     }
 
     fn tips_before(&self, producer: MachineId, runs: &[Run], late: &BTreeSet<ObjectId>) -> Result<Vec<Tip>> {

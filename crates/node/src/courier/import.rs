@@ -87,7 +87,7 @@ impl Import {
             return Err(Error::ForeignCourierFile);
         }
         self.node.roster_is_stored().await?;
-        let author = letter.is_signed().then(|| self.node.name_of(letter.author));
+        let author = letter.is_signed().then(|| self.node.name_of(letter.author).to_string());
         self.tally.note_letter(author, records() - before, taken);
         if letter.is_signed() {
             self.pouch.run(move |pouch| pouch.drop_before(letter.author, letter.waiting.start)).await?;
@@ -115,7 +115,7 @@ impl Import {
             self.tally.for_archives += objects;
             return Ok(());
         }
-        let producer = self.node.name_of(batch.producer());
+        let producer = self.node.name_of(batch.producer()).to_string();
         match parcel.check(batch, self.finish_large().await?, &roster) {
             Ok(cargo) => {
                 self.deliverer.deliver(cargo);

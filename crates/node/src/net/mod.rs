@@ -104,7 +104,7 @@ pub async fn dial(node: Node, dial: DialId, peer: MachineId, address: String) {
         Err(error) => {
             if network.unreachable.lock().insert(peer) {
                 let proxy = network.proxy.as_deref();
-                tracing::info!(peer = node.name_of(peer), address, proxy, %error, "cannot dial, and will keep trying");
+                tracing::info!(peer = node.name_of(peer).as_str(), address, proxy, %error, "cannot dial, and will keep trying");
             }
             node.dial_failed(dial);
         }

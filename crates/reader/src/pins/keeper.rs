@@ -150,7 +150,7 @@ impl Reader {
     fn wanted_of(&self, batch: &Batch, seeds: &Seeds, prefixes: &[String]) -> Vec<Wanted> {
         let arrival = describe(&self.0.host.roster(), batch, seeds.of(batch));
         let objects = (0..).zip(batch.items()).zip(arrival.objects).filter_map(|((index, item), object)| {
-            let name = format!("{}/{}", arrival.station.name, object.label?.name);
+            let name = arrival.station.name.full_name(&object.label?.name);
             let ciphertext = Ciphertext { id: item.id, size: item.size, batch: arrival.batch, index };
             prefixes.iter().any(|prefix| name.starts_with(prefix)).then_some(Wanted { name, ciphertext })
         });

@@ -3,15 +3,13 @@
 use std::fmt::{self, Display};
 use std::ops::Range;
 
-use blindmesh_roster::Roster;
+use blindmesh_roster::{Roster, StationName};
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 use blindmesh_sync::limits::COPIES;
 
 use super::holes::ONE_OUTBOX;
-use super::may_hold;
 use crate::Conflict;
-use crate::intake::folder_of;
 
 /// How many archives, or doubts, a message spells out.
 const SPELLED_OUT: usize = 6;
@@ -50,7 +48,7 @@ pub enum Doubt {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Absent {
     /// What their names start with, before the first slash.
-    pub folder: String,
+    pub folder: StationName,
     /// How many there are, at least.
     pub objects: u64,
     /// Why they are absent.
@@ -130,12 +128,9 @@ impl Doubt {
 impl Absent {
     /// None so far.
     pub(crate) fn new(roster: &Roster, producer: MachineId, why: Absence) -> Self {
-        let (folder, own) =
-            (folder_of(roster, producer), roster.station_of(producer).map(|(_, place)| place));
-        let is_later = |id: &MachineId| {
-            roster.station_of(*id).is_some_and(|(name, place)| name == folder && Some(place) > own)
-        };
-        let successors = roster.machines().map(|machine| machine.id).filter(is_later).collect();
+        let station = roster.station_of(producer);
+        let later = roster.station_mates(producer).into_iter().skip(station.place as usize + 1);
+        let (folder, successors) = (station.name, later.map(|machine| machine.id).collect());
         Self { folder, objects: 0, why, producer, successors, span: None, next_outbox: None }
     }
 
@@ -194,7 +189,7 @@ impl Doubts {
 
     /// Those that bear on the names that start with any of these prefixes.
     pub fn under(&self, prefixes: &[impl AsRef<str>]) -> Self {
-        let is_asked = |folder: &str| prefixes.iter().any(|prefix| may_hold(folder, prefix.as_ref()));
+        let is_asked = |folder: &StationName| prefixes.iter().any(|prefix| folder.may_hold(prefix.as_ref()));
         let bears = |doubt: &&Doubt| !matches!(doubt, Doubt::Absent(absent) if !is_asked(&absent.folder));
         self.iter().filter(bears).cloned().collect()
     }
@@ -203,7 +198,9 @@ impl Doubts {
     pub(crate) fn about(&self, name: &str, place: Option<(MachineId, u64)>) -> Self {
         let folder = name.split_once('/').map_or(name, |(folder, _)| folder);
         let bears = |doubt: &&Doubt| match doubt {
-            Doubt::Absent(absent) => absent.folder == folder && !place.is_some_and(|at| absent.precedes(at)),
+            Doubt::Absent(absent) => {
+                absent.folder.as_str() == folder && !place.is_some_and(|at| absent.precedes(at))
+            }
             _ => true,
         };
         self.iter().filter(bears).cloned().collect()

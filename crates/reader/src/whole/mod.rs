@@ -28,7 +28,6 @@ pub use self::doubt::{Absence, Absent, Doubt, Doubts};
 pub(crate) use self::fetch::Fetching;
 pub(crate) use self::holes::{Hole, doubts_about, holes_in};
 pub(crate) use self::roll_call::RollCalls;
-use crate::intake::folder_of;
 use crate::{Error, Reader, Result};
 
 /// How long a user who will take what is at hand is kept waiting for something better.
@@ -154,7 +153,7 @@ impl Reader {
     }
 
     pub(crate) fn may_be_own(&self, prefix: &str) -> bool {
-        may_hold(&folder_of(&self.0.host.roster(), self.0.signer.id()), prefix)
+        self.0.host.roster().station_of(self.0.signer.id()).name.may_hold(prefix)
     }
 
     /// Tries sealed batches again. If they stay shut, a sync may bring the envelope that opens them.
@@ -215,19 +214,14 @@ impl Reader {
 
 /// The machines whose objects could have names that start with `prefix`.
 pub(crate) fn producers_under(roster: &Roster, prefix: &str) -> BTreeSet<MachineId> {
-    let may_match = |producer: &MachineId| may_hold(&folder_of(roster, *producer), prefix);
+    let may_match = |producer: &MachineId| roster.station_of(*producer).name.may_hold(prefix);
     let writers = roster.machines().filter(|machine| machine.role != Role::Archive);
     writers.map(|machine| machine.id).filter(may_match).collect()
-}
-
-/// Whether a producer's folder could have names that start with `prefix`.
-fn may_hold(folder: &str, prefix: &str) -> bool {
-    folder.starts_with(prefix) || prefix.strip_prefix(folder).is_some_and(|rest| rest.starts_with('/'))
 }
 
 /// A wider listing shows each contestant's objects under a name of its own, and so lacks nothing.
 fn contest_over(roster: &Roster, prefix: &str) -> Option<Doubt> {
     let (name, _) = prefix.split_once('/')?;
-    let machines: Vec<_> = roster.contestants(name).iter().map(|machine| machine.name.clone()).collect();
+    let machines: Vec<_> = roster.contestants(name).iter().map(|machine| machine.name.to_string()).collect();
     (!machines.is_empty()).then(|| Doubt::Contested { name: name.to_owned(), machines })
 }

@@ -88,7 +88,7 @@ fn members_void_machines_and_usable_generations_match_the_model() {
                 [&founding].into_iter().chain(view.records.iter().flat_map(|serial| &signed[serial]));
             let roster = Roster::from_records(mesh(), records.map(|record| &record.bytes()[..])).unwrap();
             let named =
-                |standing| roster.with_standing(standing).map(|machine| machine.name.clone()).collect();
+                |standing| roster.with_standing(standing).map(|machine| machine.name.to_string()).collect();
             let is_usable = |serial: &u64| roster.is_usable_generation(signed[serial].last().unwrap().id());
             assert_eq!(view.members, named(Standing::Member), "members, seed {seed}");
             assert_eq!(view.void, named(Standing::Void), "void machines, seed {seed}");

@@ -45,7 +45,7 @@ fn a_name_given_twice_at_once_is_nobodys_until_it_is_settled() {
     assert_eq!((roster.find("weir"), roster.contestants("weir").len()), (None, 2));
     assert!(matches!(roster.identify("weir"), Err(Error::AmbiguousName { .. })));
     let by_id = format!("weir~{}", &id("two").to_string()[..8]);
-    assert_eq!(roster.machine(id("two")).unwrap().name, by_id);
+    assert_eq!(roster.machine(id("two")).unwrap().name.as_str(), by_id);
 
     let settled = settles(&roster, "c", "two");
     assert!(is_owner(&settled, "weir", "two"));
@@ -95,7 +95,8 @@ fn a_replacement_goes_on_under_the_station_and_comes_later_there() {
     let second = replaces(&first.removes("a", "weir"), "a", ("new", "new"), "weir");
     let third = replaces(&second.removes("a", "new"), "a", ("newest", "weir"), "new");
     for (place, machine) in ["weir", "new", "newest"].into_iter().enumerate() {
-        assert_eq!(third.station_of(id(machine)), Some(("weir", place)));
+        let station = third.station_of(id(machine));
+        assert_eq!((station.name.as_str(), station.place as usize), ("weir", place));
     }
     assert_eq!(third.identify("weir"), Ok(id("newest")));
 }
@@ -106,5 +107,6 @@ fn a_station_with_two_members_is_contested_until_one_is_removed() {
     let both =
         replaces(&stolen, "a", ("one", "one"), "weir").and(&replaces(&stolen, "b", ("two", "two"), "weir"));
     assert_eq!(both.contestants("weir").len(), 3);
-    assert_eq!(both.expels("a", "two").station_of(id("one")), Some(("weir", 2)));
+    let station = both.expels("a", "two").station_of(id("one"));
+    assert_eq!((station.name.as_str(), station.place), ("weir", 2));
 }

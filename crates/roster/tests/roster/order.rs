@@ -100,7 +100,7 @@ proptest! {
     fn every_machine_is_found_by_a_name_of_its_own(steps in steps()) {
         let roster = history(&steps);
         for machine in roster.machines() {
-            prop_assert_eq!(roster.find(&machine.name), Some(machine));
+            prop_assert_eq!(roster.find(machine.name.as_str()), Some(machine));
         }
     }
 

@@ -10,8 +10,7 @@ pub(super) fn roster_alerts(roster: &Roster, me: MachineId) -> Vec<(Fault, Strin
     if !roster.is_admin(me) {
         return Vec::new();
     }
-    let name =
-        |id: MachineId| roster.machine(id).map_or_else(|| id.to_string(), |machine| machine.name.clone());
+    let name = |id: MachineId| roster.name_of(id).to_string();
     let with_admitter = |id| format!("{} (by {})", name(id), roster.name_of_admitter(id));
     let doubted = roster.doubted(me);
     let void =

@@ -206,8 +206,8 @@ impl Mesh {
             if theirs.digest() != roster.digest() || !theirs.members().eq(roster.members()) {
                 return wrong(format!("{} does not agree with ada", name(honest)));
             }
-            let station = roster.member(id(honest)).and(roster.station_of(id(honest)));
-            if station.is_none_or(|(station, _)| station != name(honest)) {
+            let station = roster.member(id(honest)).map(|member| roster.station_of(member.id).name);
+            if station.as_ref().is_none_or(|station| station.as_str() != name(honest)) {
                 return wrong(format!("{} ends as {station:?}", name(honest)));
             }
         }

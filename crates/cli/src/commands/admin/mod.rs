@@ -19,7 +19,7 @@ use blindmesh_node::{Node, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::Context;
+use super::{Context, usage};
 use crate::local::{Call, Caller};
 use crate::output::{COMMAND, WARN, count, paint, say_json, short};
 use crate::settings;
@@ -38,7 +38,7 @@ pub struct Patience {
 /// How the operator agrees to a plan.
 #[derive(clap::Args, Clone, Copy, Serialize, Deserialize)]
 pub struct Consent {
-    /// Do not ask
+    /// Do not ask. Without a terminal, nothing is done unless you give this
     #[arg(long, short)]
     yes: bool,
     /// Show what would happen, and change nothing
@@ -100,6 +100,11 @@ impl Consent {
         Plan: Serialize + DeserializeOwned,
         Outcome: Serialize + DeserializeOwned,
     {
+        if self.asks() && !io::stdin().is_terminal() {
+            return Err(usage(
+                "this must be confirmed, and there is no terminal to ask on. Read what it would do with --dry-run, and then add --yes",
+            ));
+        }
         let client = patience.client(context)?;
         let (mut answer, mut steps) = client.converse(call)?;
         let Some(Step::Planned(plan)) = steps.next()? else { bail!("the node sent no plan") };
@@ -126,7 +131,7 @@ impl Consent {
     }
 
     fn asks(self) -> bool {
-        !self.yes && !self.dry_run && io::stdin().is_terminal()
+        !self.yes && !self.dry_run
     }
 }
 

@@ -14,7 +14,7 @@ use zeroize::Zeroizing;
 
 use super::salvage::Read;
 use super::{Consent, Patience, Report, Step, await_consent, pick, show_every_machine, show_machines};
-use crate::commands::{Context, usage};
+use crate::commands::Context;
 use crate::local::{Call, Caller};
 use crate::output::{COMMAND, GOOD, count, paint, say, say_json, short};
 
@@ -152,9 +152,6 @@ impl Join {
 impl Restate {
     fn run(&self, context: &Context) -> Result<()> {
         let RestateFlags { consent, patience, .. } = self.flags;
-        if !consent.yes && !consent.dry_run && !consent.asks() {
-            return Err(usage("a restatement must be confirmed: read it with --dry-run, and then add --yes"));
-        }
         let Some(report) = consent.obtain(context, patience, self, show)? else { return Ok(()) };
         report.print(context, |Restated { members, generation }| {
             let members = count(*members as u64, "member");

@@ -38,8 +38,8 @@ pub async fn list_named(
             for Listed { id, producer, name, size, time_ns, held, copies, suspect, retracted } in page {
                 let named = name.as_ref().zip(time_ns);
                 if named.map_or(!selection.needs_names(), |(name, time_ns)| selection.has(name, time_ns)) {
-                    let object =
-                        KnownObject { id, producer: node.name_of(producer), size, held, copies, suspect };
+                    let (station, producer) = (node.station_of(producer), node.name_of(producer));
+                    let object = KnownObject { id, producer, station, size, held, copies, suspect };
                     output.message(&Line { object, name, time_ns, retracted }).await?;
                 }
             }
@@ -48,11 +48,11 @@ pub async fn list_named(
     Ok(())
 }
 
-/// A machine that reads no names matches the pattern against each producer's folder.
+/// A machine that reads no names matches the pattern against each object's station.
 pub async fn list_blind(node: &Node, selection: &Selection, output: &mut Output) -> Result<()> {
     let mut listing = node.known();
     while let Some(page) = listing.next_page().await? {
-        for object in page.into_iter().filter(|object| selection.has_name(&format!("{}/", object.producer))) {
+        for object in page.into_iter().filter(|object| selection.has_name(&object.station.prefix())) {
             output.message(&Line { object, name: None, time_ns: None, retracted: false }).await?;
         }
     }
@@ -61,14 +61,14 @@ pub async fn list_blind(node: &Node, selection: &Selection, output: &mut Output)
 
 impl Line {
     pub fn describe(&self, has_count: bool, out: &mut dyn Write) -> io::Result<()> {
-        let KnownObject { id, producer, copies, held, suspect, .. } = &self.object;
+        let KnownObject { id, station, copies, held, suspect, .. } = &self.object;
         let style = if has_count && *copies < 3 { WARN } else { anstyle::Style::new() };
         let copies = paint(style, if has_count { copies.to_string() } else { "?".to_owned() });
         let held = if *held { "yes" } else { "no" };
         write!(out, "{}  {:>10}  {copies:>6}  {held:<4}  ", paint(DIM, id), size(self.object.size))?;
         match &self.name {
             Some(name) => write!(out, "{}", printable(name))?,
-            None => write!(out, "{}/{}", printable(producer), paint(DIM, "(sealed)"))?,
+            None => write!(out, "{}{}", printable(&station.prefix()), paint(DIM, "(sealed)"))?,
         }
         for (_, mark) in [(*suspect, "suspect"), (self.retracted, "retracted")].iter().filter(|(is, _)| *is) {
             write!(out, "  {}", paint(BAD, mark))?;
