@@ -7,7 +7,6 @@ use blindmesh_seal::ObjectId;
 use futures_util::future::{join, join_all};
 
 use crate::catalog::Details;
-use crate::intake::folder_of;
 use crate::layout::Layout;
 use crate::object::{Located, Opened};
 use crate::{Absence, Contents, Doubts, Error, File, Reader, Result, Stat, Target};
@@ -149,7 +148,7 @@ impl Reader {
     fn stat_of(&self, object: &Opened) -> Stat {
         let Details { size, time_ns, media_type, has_attributes, .. } =
             Details::new(object.plaintext_len(), object.label.clone());
-        let name = format!("{}/{}", folder_of(&self.0.host.roster(), object.producer), object.label.name);
+        let name = self.0.host.roster().station_of(object.producer).name.full_name(&object.label.name);
         Stat { name, id: object.id, size, time_ns, media_type, has_attributes, file: None }
     }
 }
