@@ -60,7 +60,7 @@ class Machine:
     def must(self, *arguments, **options):
         reply = self.ask(*arguments, **options)
         if reply.code:
-            raise Failure(f"{arguments[0]} failed", f"on {self.name}: {reply.error}")
+            raise Failure(f"{arguments[0]} failed", f"on {self.name}: {reply.error} {reply.out[-600:].decode()}")
         return reply.lines()
 
     def spawn(self, *arguments, **streams):

@@ -36,9 +36,9 @@ def catch_up(mesh, gateway):
     disk = gateway.disk
     mesh.sync(gateway)
     if disk.is_saving_again:
-        await_scans(mesh, gateway, 3 + max((len(write.data) for write in disk.files.values()), default=0) // SCAN_BYTES)
+        await_scans(mesh, gateway, 2 + _scans(gateway))
     for write in disk.unscanned.values():
-        wait_until("watched file never arrives", lambda: _not_arrived(mesh, gateway, write.name, write.data))
+        _await_file(mesh, gateway, write.name, write.data)
     mesh.sync(gateway, quietly=True)
     disk.confirm_files()
 
@@ -49,7 +49,7 @@ def await_scans(mesh, gateway, scans):
     for _ in range(scans):
         name = f"{TICKS}/{mesh.scratch('tick').name}.csv"
         (gateway.card / name).write_bytes(b"tick\n")
-        wait_until("watched file never arrives", lambda: _not_arrived(mesh, gateway, f"{gateway.station.name}/{name}", b"tick\n"))
+        _await_file(mesh, gateway, f"{gateway.station.name}/{name}", b"tick\n")
         (gateway.card / name).unlink()
 
 
@@ -83,6 +83,15 @@ def _require_agreement(expected, answers, listed_size):
 def _urgency(trouble):
     """The cures that need the network come last."""
     return trouble in ("over allowance", "stolen", "rot", "cloned"), trouble == "stopped", trouble
+
+
+def _await_file(mesh, gateway, name, data):
+    """A long file takes several scans, and so may any file that waits behind it."""
+    wait_until("watched file never arrives", lambda: _not_arrived(mesh, gateway, name, data), _scans(gateway) * PATIENCE_S)
+
+
+def _scans(gateway):
+    return 1 + sum(len(write.data) for write in gateway.disk.files.values()) // SCAN_BYTES
 
 
 def _not_arrived(mesh, gateway, name, data):

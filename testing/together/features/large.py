@@ -17,7 +17,7 @@ class Large(Feature):
         only_if(not self._is_written)
         self._is_written = True
         # Lines that hardly compress, so that each part spends a while on a slow link.
-        lines = (f"{n},{dice.randbytes(500).hex()}\n" for n in range(dice.randint(18_000, 36_000)))
+        lines = (f"{n},{dice.randbytes(500).hex()}\n" for n in range(dice.choice([17_000, 18_000, 34_000])))
         write_file(self.mesh, gateway, LOG_NAMES[0], "".join(lines).encode())
 
     @step(1)
