@@ -27,7 +27,9 @@ class Proxy:
 
         Addresses in `slow` send slowly. Those that are `down` have their connections closed, as by a modem that hangs up.
         """
-        print(json.dumps({"sides": sides, "slow": list(slow), "down": list(down)}), file=self._process.stdin, flush=True)
+        print(
+            json.dumps({"sides": sides, "slow": list(slow), "down": list(down)}), file=self._process.stdin, flush=True
+        )
         if not self._process.stdout.readline():
             raise RuntimeError("the proxy has ended")
 
@@ -63,7 +65,9 @@ class Links:
             await asyncio.sleep(0.25)
         far_reader, far_writer = await asyncio.open_connection(host, port)
         writer.write(b"\5\0\0\1" + bytes(6))
-        await asyncio.gather(self._carry(source, host, reader, far_writer), self._carry(host, source, far_reader, writer))
+        await asyncio.gather(
+            self._carry(source, host, reader, far_writer), self._carry(host, source, far_reader, writer)
+        )
 
     def _is_joined(self, one, other):
         return self._sides.get(one) == self._sides.get(other)

@@ -21,8 +21,17 @@ def parse_options(arguments=None):
     parser = argparse.ArgumentParser(prog="python3 -m testing.together", description=__doc__)
     option = parser.add_argument
     option("--program", type=_absolute, default="target/release/blindmesh")
-    option("--old-program", type=_absolute, help="the first release, from scripts/build-first-release.sh; without it nothing is upgraded")
-    option("--python-package", type=_absolute, default=Path(__file__).parents[2] / "python", help="the folder that has blindmesh/")
+    option(
+        "--old-program",
+        type=_absolute,
+        help="the first release, from scripts/build-first-release.sh; without it nothing is upgraded",
+    )
+    option(
+        "--python-package",
+        type=_absolute,
+        default=Path(__file__).parents[2] / "python",
+        help="the folder that has blindmesh/",
+    )
     option("--seed", type=int, default=0, help="the first seed")
     option("--histories", type=int, default=1)
     option("--jobs", type=int, default=os.cpu_count(), help="how many to play at once")

@@ -39,12 +39,16 @@ class Mesh:
         return self.archives + self.analysts + self.gateways
 
     def new_machine(self, name):
-        self._everyone.append(Machine(name, self.scratch(name), next(self._addresses), self.options.program, self.story))
+        self._everyone.append(
+            Machine(name, self.scratch(name), next(self._addresses), self.options.program, self.story)
+        )
         return self._everyone[-1]
 
     def new_gateway(self, disk, name=None):
         name = name or disk.producer.name
-        self._everyone.append(Gateway(name, self.scratch(name), next(self._addresses), self.options.program, self.story, disk))
+        self._everyone.append(
+            Gateway(name, self.scratch(name), next(self._addresses), self.options.program, self.story, disk)
+        )
         return self._everyone[-1]
 
     def scratch(self, name):
@@ -71,7 +75,9 @@ class Mesh:
         ticket, requests = self.scratch("ticket"), b""
         for machine in machines:
             where = machine.request if role == "archive" else []
-            request = machine.must("request", "--role", role, "--name", machine.name, *where, quietly=True)[0]["request"]
+            request = machine.must("request", "--role", role, "--name", machine.name, *where, quietly=True)[0][
+                "request"
+            ]
             requests += f"{request}\n".encode()
         admin = by or self.admin
         # Only the first release's `admit` never syncs, and before the archives run there is nobody to sync with.
@@ -90,7 +96,11 @@ class Mesh:
     def contents(self, dice):
         """Bytes that no other write has. Past 256 KiB an object is stored and sent in another way."""
         size = dice.choices([40, 3_000, 300_000], [70, 27, 3])[0]
-        return self.rows(dice, dice.randint(1, size // 40)) if dice.random() < 0.5 else dice.randbytes(dice.randint(20, size))
+        return (
+            self.rows(dice, dice.randint(1, size // 40))
+            if dice.random() < 0.5
+            else dice.randbytes(dice.randint(20, size))
+        )
 
     def rows(self, dice, count):
         return rows(dice, count, "logger").encode()
@@ -109,7 +119,9 @@ class Mesh:
     def sync(self, machine, quietly=False):
         reply = machine.ask("sync", "--timeout", f"{PATIENCE_S}s", quietly=quietly)
         if reply.code:
-            raise Failure("stands still", f"sync on {machine.name}: {reply.error}\n  Its log ends: {machine.last_words()}")
+            raise Failure(
+                "stands still", f"sync on {machine.name}: {reply.error}\n  Its log ends: {machine.last_words()}"
+            )
         if machine in self.gateways:
             machine.disk.confirm_outbox()
 

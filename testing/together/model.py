@@ -95,7 +95,9 @@ class Write:
     def __repr__(self):
         facts = [f"{len(self.data)} bytes", f"disk {self.disk.number} of {self.disk.producer.name}"]
         facts += ["replicated"] if self.is_replicated else []
-        facts += [f"{what}: {known.value}" for what in ("suspect", "retracted") if (known := getattr(self, what)) != Known.NO]
+        facts += [
+            f"{what}: {known.value}" for what in ("suspect", "retracted") if (known := getattr(self, what)) != Known.NO
+        ]
         return f"write {self.made} ({', '.join(facts)})"
 
 

@@ -56,7 +56,9 @@ class Answer:
         return write.data.startswith(self.data) and self.data.endswith(b"\n")
 
     def __str__(self):
-        gave = "refused" if self.is_refused else "found nothing" if self.data is None else f"gave {len(self.data)} bytes"
+        gave = (
+            "refused" if self.is_refused else "found nothing" if self.data is None else f"gave {len(self.data)} bytes"
+        )
         return f"{self.way} {gave}, and said {self.word or None!r:.500}"
 
 
@@ -125,12 +127,14 @@ class Name:
         """Whether it is as much as has come of a latest file, and no less than could be read before."""
         if answer.part or GAP not in self.causes:
             return False
-        is_shortened = any(len(sure.data) > len(answer.data) and sure.data.startswith(answer.data) for sure in self._sure)
+        is_shortened = any(
+            len(sure.data) > len(answer.data) and sure.data.startswith(answer.data) for sure in self._sure
+        )
         return not is_shortened and any(write.data.startswith(answer.data) for write in self.latest)
 
     def _has_only_true_lines(self, data):
-        lines = set(data.splitlines())
-        return any(lines.issubset(write.data.splitlines()) for write in reversed(self.writes) if write.may_show)
+        lines = set(data.split(b"\n"))
+        return any(lines.issubset(write.data.split(b"\n")) for write in reversed(self.writes) if write.may_show)
 
     def _is_followed_by_suspect(self, write):
         suspects = (other for other in self.writes if other.is_replicated and other.suspect == Known.YES)
@@ -152,7 +156,9 @@ class Name:
         producer = write.disk.producer
         if write.file and not write.must_show:
             yield GAP
-        if any(lost.disk.producer.place >= producer.place for lost in self.station.abandoned - write.known_past - {write}):
+        if any(
+            lost.disk.producer.place >= producer.place for lost in self.station.abandoned - write.known_past - {write}
+        ):
             yield ABANDONED
         same = [other for other in self.writes if other is write or other.must_show and other.data == write.data]
         known = set(same).union(*(other.known_past for other in same))

@@ -139,7 +139,9 @@ class Reads:
         for name, line in listed.items():
             is_within = since_s <= line["time_ns"] / 1e9 < until_s
             if is_within != (name in chosen) and not (line["time_doubtful"] and reply.error):
-                raise Failure("ways disagree", f"{name} is dated {_utc(line['time_ns'] / 1e9)}, and `ls {period}` gave {chosen}")
+                raise Failure(
+                    "ways disagree", f"{name} is dated {_utc(line['time_ns'] / 1e9)}, and `ls {period}` gave {chosen}"
+                )
 
 
 def _judge_entry(expected, line):
@@ -168,7 +170,9 @@ def _judge_change(expected, before, after, is_named):
     are = [write for write in expected.writes if Answer("", after or b"").is_of(write)]
     is_replaced = any(old in new.own_past or new.is_later_than(old) and not old.file for old in were for new in are)
     if were and not is_replaced and not is_named:
-        expected.fail("get -r loses rows without a word", f"the copy had {len(before)} bytes, and has {len(after or b'')}")
+        expected.fail(
+            "get -r loses rows without a word", f"the copy had {len(before)} bytes, and has {len(after or b'')}"
+        )
     return True
 
 

@@ -87,7 +87,9 @@ def _urgency(trouble):
 
 def _await_file(mesh, gateway, name, data):
     """A long file takes several scans, and so may any file that waits behind it."""
-    wait_until("watched file never arrives", lambda: _not_arrived(mesh, gateway, name, data), _scans(gateway) * PATIENCE_S)
+    wait_until(
+        "watched file never arrives", lambda: _not_arrived(mesh, gateway, name, data), _scans(gateway) * PATIENCE_S
+    )
 
 
 def _scans(gateway):
@@ -101,7 +103,9 @@ def _not_arrived(mesh, gateway, name, data):
         if version["name"] == name and version["size"] >= len(data):
             if mesh.admin.ask("get", name, "--version", version["id"], quietly=True).out.startswith(data):
                 return None
-    return f"{name} has {len(data)} bytes, and its versions {[it['size'] for it in versions]}. Alerts: {gateway.alerts()}"
+    return (
+        f"{name} has {len(data)} bytes, and its versions {[it['size'] for it in versions]}. Alerts: {gateway.alerts()}"
+    )
 
 
 def _disagreement(mesh):

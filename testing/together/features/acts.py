@@ -26,7 +26,10 @@ def put(mesh, gateway, files, *arguments, send=b"", times_s=None):
     if ids.keys() - files.keys() or not reply.code and len(ids) != len(files):
         raise Failure("put gave other names", f"{sorted(ids)}, for {sorted(files)}")
     disk = gateway.disk
-    writes = [disk.save(name, data, times_s, ids[name]) if name in ids else disk.attempt(name, data, times_s) for name, data in files.items()]
+    writes = [
+        disk.save(name, data, times_s, ids[name]) if name in ids else disk.attempt(name, data, times_s)
+        for name, data in files.items()
+    ]
     mesh.tell(f"saved: {writes[0]}" + (f", and {len(writes) - 1} more" if writes[1:] else ""), depth=3)
     if "--wait" in arguments:
         disk.confirm_outbox()
@@ -49,7 +52,9 @@ def write_file(mesh, gateway, name, data, age_s=0):
     os.utime(draft, (written_s, written_s))
     draft.rename(path)
     write = gateway.disk.write_file(name, data, file_times(gateway, written_s))
-    mesh.tell(f"the logger of {gateway.name} writes {name}" + (", dated days ago" if age_s else "") + f": {write}", depth=2)
+    mesh.tell(
+        f"the logger of {gateway.name} writes {name}" + (", dated days ago" if age_s else "") + f": {write}", depth=2
+    )
 
 
 def log(mesh, gateway, name, rows):

@@ -6,7 +6,12 @@ from .feature import Feature, step
 
 
 class Everyday(Feature):
-    draws = ["init --name", "request --role --name --address --site", "admit --role --admin --out --sync-timeout", "join"]
+    draws = [
+        "init --name",
+        "request --role --name --address --site",
+        "admit --role --admin --out --sync-timeout",
+        "join",
+    ]
     draws += ["run --listen --proxy --watch --watch-interval", "events"]
 
     @step(4)
@@ -43,7 +48,9 @@ class Everyday(Feature):
     @step(2)
     def cure_something(self, dice):
         simple = ("link", "stopped", "full card", "no card")
-        troubles = [(machine, trouble) for machine in self.mesh.machines for trouble in simple if trouble in machine.troubles]
+        troubles = [
+            (machine, trouble) for machine in self.mesh.machines for trouble in simple if trouble in machine.troubles
+        ]
         only_if(troubles)
         machine, trouble = dice.choice(troubles)
         machine.cure(trouble)

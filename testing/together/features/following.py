@@ -21,7 +21,9 @@ class Following(Feature):
             reader.troubles["stopped"] = reader.start
         folder, prefix = mesh.scratch("followed"), f"{gateway.station.name}/"
         mesh.tell(f"{reader.name} follows {prefix}", depth=2)
-        with reader.spawn("get", "--recursive", prefix, "--follow", "--output", folder, stdout=DEVNULL, stderr=DEVNULL) as follower:
+        with reader.spawn(
+            "get", "--recursive", prefix, "--follow", "--output", folder, stdout=DEVNULL, stderr=DEVNULL
+        ) as follower:
             try:
                 write_something(mesh, gateway, dice)
                 catch_up(mesh, gateway)

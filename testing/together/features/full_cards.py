@@ -19,7 +19,14 @@ class FullCards(Feature):
         mesh, gateway = self.mesh, self._gateway
         only_if(self._can_fill and gateway in mesh.gateways and "full card" not in gateway.troubles)
         mesh.tell(f"the card of {gateway.name} is full", depth=2)
-        mesh.alerts |= {"disk_full", "disk_errors", "store_stuck", "watch_unsaved", "removal_unstored", "not_replicating"}
+        mesh.alerts |= {
+            "disk_full",
+            "disk_errors",
+            "store_stuck",
+            "watch_unsaved",
+            "removal_unstored",
+            "not_replicating",
+        }
         usage = os.statvfs(gateway.home)
         _resize(gateway.home, (usage.f_blocks - usage.f_bfree) * usage.f_frsize + (40 << 20))
         with suppress(OSError), open(gateway.home / "filler", "wb", buffering=0) as filler:

@@ -16,9 +16,11 @@ class Large(Feature):
         gateway = self.mesh.pick_gateway(dice, without=["no card"])
         only_if(not self._is_written)
         self._is_written = True
-        # Lines that hardly compress, so that each part spends a while on a slow link.
-        lines = (f"{n},{dice.randbytes(500).hex()}\n" for n in range(dice.choice([17_000, 18_000, 34_000])))
-        write_file(self.mesh, gateway, LOG_NAMES[0], "".join(lines).encode())
+        # Lines of noise, which cost no time to pack, and a while to send.
+        lines = (
+            dice.randbytes(1000).replace(b"\n", b" ") + b"\n" for _ in range(dice.choice([17_000, 24_000, 42_000]))
+        )
+        write_file(self.mesh, gateway, LOG_NAMES[0], b"".join(lines))
 
     @step(1)
     def a_large_object(self, dice):

@@ -15,7 +15,11 @@ class Retractions(Feature):
     @step(2)
     def an_object(self, dice):
         station = self.mesh.pick_gateway(dice).station
-        puts = [write for write in station.all_writes() if write.id and write.must_show and len(station.writes[write.name]) > 1]
+        puts = [
+            write
+            for write in station.all_writes()
+            if write.id and write.must_show and len(station.writes[write.name]) > 1
+        ]
         only_if(puts and self.mesh.has_three_archives)
         write = dice.choice(puts[-3:])
         self.mesh.administer("retract", write.id)

@@ -34,4 +34,6 @@ def _at_once(client, where, data):
 def _in_parts(client, where, data):
     upload = {**where, "UploadId": client.create_multipart_upload(**where)["UploadId"]}
     part = client.upload_part(**upload, PartNumber=1, Body=data)
-    return client.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]})
+    return client.complete_multipart_upload(
+        **upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]}
+    )

@@ -23,7 +23,12 @@ class Theft(NamedTuple):
 
 
 class Thefts(Feature):
-    draws = ["remove --yes --dry-run --trust-before --trust-through --trust-nothing", "admit --replaces", "vouch", "members"]
+    draws = [
+        "remove --yes --dry-run --trust-before --trust-through --trust-nothing",
+        "admit --replaces",
+        "vouch",
+        "members",
+    ]
 
     def after_enrolling(self, dice):
         self._removed = []

@@ -69,6 +69,9 @@ class Upgrades(Feature):
 
         def no_alert():
             gateway.ask("sync", "--timeout", "1s", quietly=True)
-            return not any("other_version" in machine.alerts() for machine in newer) and f"{newer[0].name} lacks other_version"
+            return (
+                not any("other_version" in machine.alerts() for machine in newer)
+                and f"{newer[0].name} lacks other_version"
+            )
 
         wait_until("no alert", no_alert)
