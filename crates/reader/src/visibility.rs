@@ -74,8 +74,9 @@ impl<'a> Visibility<'a> {
     /// the least era in which it was signed; but a thief's batches cannot move it.
     pub fn counts(&self, object: &Object) -> bool {
         let is_out = || self.roster.standing(object.producer()) != Standing::Member;
-        object.twins.iter().all(|(era, batch)| {
-            (self.is_suspect(object), object.era()) < (is_out() && self.is_suspect_batch(batch), *era)
+        object.twins.iter().all(|twin| {
+            (self.is_suspect(object), object.era())
+                < (is_out() && self.is_suspect_batch(&twin.batch), twin.era)
         })
     }
 

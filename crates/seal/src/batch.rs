@@ -5,8 +5,8 @@ use std::{fmt, sync::Arc};
 use bytes::Bytes;
 
 use crate::{
-    AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Era, Error, Label, LabelVersion, MAX_LINKS,
-    MachineId, MeshId, ObjectId, OwnedItem, Point, SUITE, Signature, era::ERA_FLAGS, layout::Fields, object,
+    AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Dot, Era, Error, Label, LabelVersion, MAX_LINKS,
+    MachineId, MeshId, ObjectId, OwnedItem, Point, SUITE, Signature, era::HAS_HEARD, layout::Fields, object,
     planted, small,
 };
 
@@ -20,7 +20,9 @@ pub const MAX_BATCH_BYTES: usize = 256 * 1024;
 pub const MAX_POSITION: u64 = 1 << 62;
 
 /// The version that is written. Version 1 has no era, and is still read.
-pub(crate) const BATCH_VERSION: u8 = 2;
+pub(crate) const BATCH_VERSION: u8 = 3;
+/// It was never released, and is not read.
+const WITHDRAWN_VERSION: u8 = 2;
 
 const ID_BYTES: usize = 32;
 
@@ -253,6 +255,11 @@ impl Batch {
         self.era().map(|era| Point { era: era.id, end: self.end() })
     }
 
+    /// Its life, up to its last object.
+    pub fn dot(&self) -> Dot {
+        Dot::own(self.capsule(), self.first_link() + self.count())
+    }
+
     /// Every capsule that a reader needs.
     pub fn capsules(&self) -> impl Iterator<Item = CapsuleId> + use<> {
         std::iter::once(self.capsule()).chain(self.cover())
@@ -333,8 +340,9 @@ impl Header {
 fn read_flags(fields: &mut Fields) -> Result<(bool, u64), Error> {
     let (flags, known, implied) = match fields.array()? {
         [1, SUITE] => (fields.u8()?.into(), HAS_PREV | HAS_COVER, HAS_OLD_LABELS),
-        [BATCH_VERSION, SUITE] => (fields.varint()?, HAS_PREV | HAS_COVER | HAS_OLD_LABELS | ERA_FLAGS, 0),
+        [BATCH_VERSION, SUITE] => (fields.varint()?, HAS_PREV | HAS_COVER | HAS_OLD_LABELS | HAS_HEARD, 0),
         [1 | BATCH_VERSION, suite] => return Err(Error::UnknownSuite(suite)),
+        [WITHDRAWN_VERSION, _] => return Err(Error::WithdrawnVersion(WITHDRAWN_VERSION)),
         [version, _] => return Err(Error::UnknownVersion(version)),
     };
     if flags & !known != 0 {

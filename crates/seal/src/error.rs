@@ -10,6 +10,9 @@ pub enum Error {
     /// The format's version is not one that this build reads.
     #[error("format version {0} is unknown: upgrade blindmesh")]
     UnknownVersion(u8),
+    /// The format's version was only ever written by builds between two releases.
+    #[error("format version {0} was never released, and only the build that wrote it can read it")]
+    WithdrawnVersion(u8),
     /// The cipher suite is not one that this build reads.
     #[error("cipher suite {0} is unknown: upgrade blindmesh")]
     UnknownSuite(u8),

@@ -2,7 +2,7 @@
 
 use crate::{Error, Heads, MAX_HEADS, RecordId, SUITE, VERSION};
 
-/// The first two bytes of a capsule or a note.
+/// The first two bytes of a note.
 pub(crate) const PREAMBLE: [u8; 2] = [VERSION, SUITE];
 
 /// Reads fields from the front of untrusted bytes.

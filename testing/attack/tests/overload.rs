@@ -140,6 +140,7 @@ fn answers_that_a_busy_partner_gives_late_still_reach_the_gateway() {
             progress_ms: 0,
             report: None,
             tip: None,
+            shown: None,
         },
     );
     ring.run_for(2 * LIVE_FOR);

@@ -41,6 +41,9 @@ struct Args {
     /// Stop at the first that fails
     #[arg(long)]
     fail_fast: bool,
+    /// No archive tells the time, so more disks share an era
+    #[arg(long)]
+    without_clocks: bool,
     /// Play only this seed, and tell its story
     #[arg(long, value_name = "SEED")]
     replay: Option<u64>,
@@ -57,7 +60,7 @@ fn main() -> ExitCode {
     };
     let play = || {
         while let Some(seed) = take_seed() {
-            match History::play(seed, args.replay.is_some()) {
+            match History::play(seed, !args.without_clocks, args.replay.is_some()) {
                 Ok(more) => tally.lock().expect("no player panics").add(&more),
                 Err(error) => {
                     failures.fetch_add(1, Relaxed);

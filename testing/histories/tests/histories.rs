@@ -14,22 +14,31 @@ fn every_read_agrees_with_the_model() {
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
 
-#[test]
-fn the_rest_of_a_batch_that_forks_is_a_conflict_too() {
-    for seed in ["--from=22265", "--from=90796"] {
+/// Each of these once failed, with no clocks. It is played with them too.
+fn assert_pass(seeds: &[u32]) {
+    for (seed, clocks) in seeds.iter().flat_map(|seed| [(seed, Some("--without-clocks")), (seed, None)]) {
         let mut histories = Command::new(env!("CARGO_BIN_EXE_blindmesh-histories"));
-        let played = histories.args([seed, "--seeds=1"]).output().unwrap();
+        let played = histories.args([&format!("--from={seed}"), "--seeds=1"]).args(clocks).output().unwrap();
         assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
     }
 }
 
 #[test]
-fn a_file_that_another_disk_emptied_is_a_conflict() {
-    for seed in ["--from=495", "--from=641", "--from=1424"] {
-        let mut histories = Command::new(env!("CARGO_BIN_EXE_blindmesh-histories"));
-        let played = histories.args([seed, "--seeds=1"]).output().unwrap();
-        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
-    }
+fn the_rest_of_a_batch_that_forks_is_a_conflict_too() {
+    assert_pass(&[22265, 90796]);
+}
+
+#[test]
+fn a_file_that_another_disk_emptied_or_cut_back_is_a_conflict() {
+    assert_pass(&[495, 641, 1424, 433, 1150]);
+}
+
+#[test]
+fn a_fork_that_no_batch_shows_is_a_conflict() {
+    assert_pass(&[
+        16434, 25299, 27376, 37578, 38738, 42777, 43691, 58813, 59750, 62096, 69790, 74150, 75824, 79337,
+        85313, 87713, 87984, 96868, 98889, 99381,
+    ]);
 }
 
 macro_rules! caught {

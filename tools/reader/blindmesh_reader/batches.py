@@ -20,10 +20,8 @@ class Era(NamedTuple):
     """An id is `(number, tag)`, and a point is `(id, position)`."""
 
     id: tuple
-    parent: tuple | None
     frontier: tuple | None
-    heard_at: int | None
-    is_shared: bool
+    predecessors: int | None
 
 
 class Batch:
@@ -31,10 +29,10 @@ class Batch:
         require(len(data) <= MOST_BYTES, "out-of-bounds")
         fields = Fields(data)
         version = fields.uint(8)
-        require(version in (1, 2), "unknown-version")
+        require(version in (1, 3), "unknown-version")
         require(fields.uint(8) == 1, "unknown-suite")
         flags = fields.uint(8) if version == 1 else fields.varint()
-        require(flags < (4 if version == 1 else 64), "malformed")
+        require(flags < (4 if version == 1 else 16), "malformed")
         self.has_old_labels = version == 1 or bool(flags & 4)
         self.producer = fields.take(32)
         self.first, count = fields.uint(64), fields.uint(16)
@@ -44,7 +42,7 @@ class Batch:
         require(self.first_link + count <= 65536, "out-of-bounds")
         self.prev = fields.take(32) if flags & 1 else None
         self.cover, self.cover_link = (fields.take(32), fields.uint(16)) if flags & 2 else (None, None)
-        self.era = _era(fields, flags) if version == 2 else None
+        self.era = _era(fields, flags) if version == 3 else None
         self.era_id = self.era.id if self.era else ()
         self.items = [_item(fields, 1 if self.has_old_labels else 2) for _ in range(count)]
         self.is_large = sum(item.size for item in self.items) > MOST_BYTES
@@ -77,15 +75,18 @@ class Batch:
 
 
 def _era(fields, flags):
-    era_id, parent = _era_id(fields), _point(fields) if flags & 8 else None
-    frontier, heard_at = (_point(fields), _position(fields)) if flags & 16 else (None, None)
-    return Era(era_id, parent, frontier, heard_at, bool(flags & 32))
+    era_id = _era_id(fields)
+    return Era(era_id, _point(fields), _number(fields)) if flags & 8 else Era(era_id, None, None)
 
 
 def _era_id(fields):
+    return _number(fields), fields.uint(32)
+
+
+def _number(fields):
     number = fields.varint()
     require(number < 2**32, "out-of-bounds")
-    return number, fields.uint(32)
+    return number
 
 
 def _point(fields):

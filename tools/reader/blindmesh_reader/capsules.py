@@ -1,17 +1,38 @@
 """FORMAT.md, "Capsules" and "Notes"."""
 
+from typing import NamedTuple
+
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
 from .conventions import SEAL_BYTES, Fields, OpeningKey, Refused, derive, digest, hashed, keyed, require, signed_id
 
 
+class Dot(NamedTuple):
+    life: bytes
+    end: int
+    is_heard: bool
+
+
+def _dots(fields):
+    count, dots = fields.varint(), []
+    require(1 <= count <= 64, "out-of-bounds")
+    for _ in range(count):
+        life, rest = fields.take(8), fields.varint()
+        require(rest < 2**33, "out-of-bounds")
+        dots.append(Dot(life, rest >> 1, bool(rest & 1)))
+    return dots
+
+
 class Capsule:
     def __init__(self, mesh, data):
         fields = Fields(data)
-        fields.version_and_suite()
+        version = fields.uint(8)
+        require(version in (1, 3), "unknown-version")
+        require(fields.uint(8) == 1, "unknown-suite")
         self.producer = fields.take(32)
         self.heads = fields.heads()
+        self.after = _dots(fields) if version == 3 else []
         target = fields.uint(8)
         require(target in (0, 1), "malformed")
         self.generation = fields.take(32) if target == 0 else None
@@ -38,14 +59,14 @@ class Capsule:
 
     def chain(self, seed):
         require(keyed(seed, b"commit") == self.commitment, "wrong-seed")
-        return Chain(self.producer, keyed(seed, b"chain" + self.id))
+        return Chain(self.producer, self.after, keyed(seed, b"chain" + self.id))
 
 
 class Chain:
     """An opened capsule. It remembers its last link, because links are mostly asked for in order."""
 
-    def __init__(self, producer, first_link):
-        self.producer = producer
+    def __init__(self, producer, after, first_link):
+        self.producer, self.after = producer, after
         self._first = self._last = (0, first_link)
 
     def link(self, number):

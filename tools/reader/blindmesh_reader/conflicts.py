@@ -1,60 +1,61 @@
-"""FORMAT.md, "Reading a dataset": the versions that the latest is not known to have replaced."""
+"""FORMAT.md, "Reading a dataset": the versions that the latest is not proved to have replaced."""
 
+import time
 from collections import defaultdict
-from itertools import dropwhile
+
+_START_OF_2020_NS = 1577836800 * 10**9
+_DAY_NS = 86400 * 10**9
 
 
 class History:
-    """What one producer's batches show of its eras."""
+    """What one producer's capsules and batches show of its lives."""
 
-    def __init__(self, batches):
-        batches = [batch for batch in batches if batch.era]
-        self._eras = {batch.era.id: batch.era for batch in batches}
-        shared = [era for era in self._eras.values() if era.is_shared]
-        self._shared = {era.id for era in shared} | {id for era in shared for id, _ in _points(era)}
-        links = defaultdict(set)
+    def __init__(self, batches, chains):
+        batches = [batch for batch in batches if not batch.has_old_labels]
+        self._after = {batch.capsule[:8]: chains[batch.capsule].after for batch in batches if batch.capsule in chains}
+        saved = defaultdict(set)
         for batch in batches:
-            for index in range(len(batch.items)):
-                links[batch.era.id, batch.first + index].add((batch.capsule, batch.first_link + index))
-        self._forked = set()
-        for batch in batches:
-            places = ((batch.era.id, batch.first + index) for index in range(len(batch.items)))
-            self._forked.update(dropwhile(lambda place: len(links[place]) == 1, places))
+            for index, item in enumerate(batch.items):
+                saved[batch.capsule[:8], batch.first_link + index].add(item.id)
+        self._split_at = {}
+        for (life, link), objects in saved.items():
+            if len(objects) > 1:
+                self._split_at[life] = min(link, self._split_at.get(life, link))
 
     def conflicts(self, latest, versions, prefixes):
         """Those of `versions` that conflict. `prefixes` are the ends and marks that `latest` is known to begin with."""
-        own, heard = self._behind(latest)
+        if not latest.era:
+            return []
+        others = [other for other in versions if other is not latest]
+        same = [other for other in others if _joint(other) and _joint(other) == _joint(latest)]
+        past, own = self._past([latest, *same], with_heard=True), self._past([latest], with_heard=False)
 
         def conflicts(other):
-            part = other.label.part
-            is_branch = part and latest.label.part and part.file == latest.label.part.file
-            is_prefix = part and (other.end(), part.after) in prefixes
-            may_be_emptied = is_prefix and other.end() == 0 < latest.end() and not is_branch
-            if other is latest or not other.era or (is_prefix and not may_be_emptied):
+            if not other.dot:
                 return False
-            if (other.era, other.position) in self._forked:
-                return True
-            if other.position < own.get(other.era, 0):
-                return False
-            is_clones = {other.era, latest.era} <= self._shared
-            return is_branch or is_clones or other.position >= heard.get(other.era, 0)
+            is_same_file = other.label.part and latest.label.part and other.label.part.file == latest.label.part.file
+            has_other_rows = is_same_file and _joint(other) not in prefixes and not self._is_in(own, other)
+            return has_other_rows or not (other in same or self._is_in(past, other))
 
-        return list(filter(conflicts, versions))
+        oldest = max((other for other in others if not other.era), key=lambda it: it.lateness(), default=None)
+        is_later = oldest and _START_OF_2020_NS <= latest.label.time_ns < oldest.label.time_ns < time.time_ns() + _DAY_NS
+        return list(filter(conflicts, others)) + ([oldest] if is_later else [])
 
-    def _behind(self, latest):
-        """How far its own disk got in each era, and how far it had heard that others did."""
-        own, heard, points, era = {latest.era: latest.position}, {}, [], self._eras.get(latest.era)
-        while era:
-            points += [era.frontier] if era.frontier and era.heard_at <= latest.position else []
-            parent = era.parent if era.parent and era.parent[0] < era.id else None
-            own.update([parent] if parent else [])
-            era = parent and self._eras.get(parent[0])
-        while points:
-            id, end = points.pop()
-            points += _points(self._eras[id]) if id in self._eras and id not in heard else []
-            heard[id] = max(end, heard.get(id, 0))
-        return own, heard
+    def _past(self, objects, with_heard):
+        """How far into each life these objects are, or are proved to come after."""
+        past, dots = {}, [it.dot for it in objects if it.dot]
+        while dots:
+            life, end, _ = dots.pop()
+            if life not in past:
+                dots += [dot for dot in self._after.get(life, []) if with_heard or not dot.is_heard]
+            past[life] = max(end, past.get(life, 0))
+        return past
+
+    def _is_in(self, past, version):
+        life, end, _ = version.dot
+        return end <= min(past.get(life, 0), self._split_at.get(life, end))
 
 
-def _points(era):
-    return [point for point in (era.parent, era.frontier) if point]
+def _joint(version):
+    part = version.label.part
+    return (version.end(), part.after) if part and part.after is not None else None

@@ -7,7 +7,7 @@ from blake3 import blake3
 
 from . import labels, objects
 from .batches import Batch, Item
-from .capsules import Capsule
+from .capsules import Capsule, Dot
 from .conflicts import History
 from .conventions import Refused, derive
 from .folder import Place
@@ -28,6 +28,7 @@ class Object:
     label: labels.Label
     position: int
     era: tuple
+    dot: Dot | None
     hidden: bool = True
     places: list = field(default_factory=list)
 
@@ -67,8 +68,11 @@ class Dataset:
         if only and not self._producers:
             raise Unreadable(f"no machine is called {only}")
         batches, places = self._read_batches()
-        self.objects = self._read_objects(self._open_capsules(), batches, places)
-        self._histories = {id: History(b for b in batches.values() if b.producer == id) for id in self._producers}
+        chains = self._open_capsules()
+        self.objects = self._read_objects(chains, batches, places)
+        self._histories = {
+            id: History([batch for batch in batches.values() if batch.producer == id], chains) for id in self._producers
+        }
         self._versions = defaultdict(list)
         for version in (o for o in self.objects if not o.hidden):
             self._versions[version.producer, version.label.name].append(version)
@@ -82,7 +86,7 @@ class Dataset:
         return {f"{self.roster.machines[o.producer].station}/{o.label.name}": o for o in shown}
 
     def conflicts(self, latest):
-        """Its producer's other versions of its name that it is not known to have replaced."""
+        """Its producer's other versions of its name that it is not proved to have replaced."""
         prefixes = set()
         if latest.label.part and _has_marks(latest):
             prefixes = {(0, 0), (latest.end(), latest.label.part.after)}
@@ -163,7 +167,8 @@ class Dataset:
         # Of an object's twins, the first that opens describes it: a trusted one, of the least era.
         for batch in sorted(batches.values(), key=lambda b: (b.id not in trusted, b.era_id, b.first, b.id)):
             for index, offset, item, bound, label in self._open(batch, chains):
-                new = Object(item, batch.producer, bound, label, batch.first + index, batch.era_id)
+                dot = None if batch.has_old_labels else Dot(batch.capsule[:8], batch.first_link + index + 1, False)
+                new = Object(item, batch.producer, bound, label, batch.first + index, batch.era_id, dot)
                 known = found.setdefault((batch.producer, item.id), new)
                 known.places += [Place(place.path, place.offset + offset) for place in places[batch.id]]
                 if self._with_hidden or (batch.id in trusted and not retracted & known.ids()):

@@ -65,7 +65,8 @@ def run_capsule(mesh, capsule, phrase=None, opening_seed=None, analyst=None):
         capsule.open_for_recovery(RecoveryKey(phrase).opening_key)
     else:
         capsule.open_for(analyst or capsule.generation, OpeningKey(opening_seed))
-    return pick(capsule, "commitment generation has_reader_seal heads id producer")
+    after = {"after": capsule.after} if capsule.after else {}
+    return pick(capsule, "commitment generation has_reader_seal heads id producer") | after
 
 
 def run_batch(mesh, batch):

@@ -48,6 +48,7 @@ fn a_stolen_gateways_floods_take_bounded_memory_while_honest_objects_are_replica
         progress_ms: 0,
         report: None,
         tip: None,
+        shown: None,
     };
     let offer = |n: u128| {
         let contents = Contents::Large { id: ObjectId::of(&n.to_le_bytes()), size: 1 << 20 };

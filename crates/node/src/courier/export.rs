@@ -1,7 +1,7 @@
-//! Writing a courier's file: the roster, receipts gathered for others, and what waits in the outbox.
+//! Writing a courier's file: the roster, what others need to hear of their own batches, and what waits in the outbox.
 
 use blindmesh_store::{CutBodies, LargeFile, OutboxCursor};
-use blindmesh_sync::courier::Entry;
+use blindmesh_sync::courier::{Entry, Proof, last_batches};
 use blindmesh_sync::{Embargo, Engine, Now};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -46,6 +46,7 @@ impl Node {
         export.write(&letter).await?;
         export.write(&letter).await?;
         export.write_proofs().await?;
+        export.write_frontiers().await?;
         export.write_outbox(cursor, enough_bytes).await?;
         export.write(&Entry::End { objects: export.done.objects }).await?;
         let lost = self.0.saver.as_ref().map_or(0, |saver| saver.outbox.lost_not_written_off());
@@ -69,6 +70,20 @@ impl Export<'_> {
         let bytes = entry.to_bytes();
         self.done.bytes += bytes.len() as u64;
         self.file.send(bytes).await.or(Err(Error::Stopped))
+    }
+
+    async fn write_frontiers(&mut self) -> Result<()> {
+        let node = self.node;
+        let roster = node.roster();
+        let members = roster.machines().map(|machine| machine.id).filter(|&id| roster.member(id).is_some());
+        for producer in Vec::from_iter(members.filter(|&id| id != node.id())) {
+            // If they cannot be read now, the file goes without. That can cost a warning, and no data.
+            for batch in node.read_store_here(|store| last_batches(store, producer)).unwrap_or_default() {
+                self.write(&Entry::Proof(Proof { batch: batch.bytes().clone(), receipts: Vec::new() }))
+                    .await?;
+            }
+        }
+        Ok(())
     }
 
     async fn write_proofs(&mut self) -> Result<()> {

@@ -132,14 +132,17 @@ impl Import {
         Ok(Some(blocking(move || large.finish()).await?))
     }
 
+    /// A file has batches of many machines, so the signature is checked only on our own.
+    fn if_own(&self, batch: Bytes) -> Option<Batch> {
+        let parsed = Batch::parse_trusted(self.node.mesh(), batch.clone()).ok()?;
+        if parsed.producer() == self.node.id() { Batch::verify(self.node.mesh(), batch).ok() } else { None }
+    }
+
     fn take_proof(&mut self, Proof { batch, receipts }: Proof) {
-        // A file has receipts for many machines, so the signature is checked only on our own.
-        let batch =
-            Batch::parse_trusted(self.node.mesh(), batch).ok().filter(|b| b.producer() == self.node.id());
-        let Some(Ok(batch)) = batch.map(|batch| Batch::verify(self.node.mesh(), batch.bytes().clone()))
-        else {
-            return;
-        };
+        let Some(batch) = self.if_own(batch) else { return };
+        if receipts.is_empty() {
+            return self.node.with_engine(|engine, now| engine.take_frontier(now, &batch));
+        }
         match self.node.with_engine(|engine, now| engine.take_receipts(now, &batch, receipts)) {
             Ok(objects) => self.tally.replicated += objects,
             Err(fault) => self.tally.doubt(batch.count().into(), fault),

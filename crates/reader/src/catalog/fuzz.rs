@@ -8,18 +8,19 @@ use rusqlite::{Connection, Params, params};
 
 use super::hashes::{self, Entry, Merge};
 use super::row::{Key, checksum};
-use super::{Snapshot, create};
+use super::{Snapshot, create, lives};
 use crate::Result;
-use crate::versions::Rank;
+use crate::versions::{Rank, Story};
 
 const PRODUCER: MachineId = MachineId::from_bytes([1; 32]);
 const BATCH: BatchId = BatchId::from_bytes([2; 32]);
 const OBJECT: ObjectId = ObjectId::from_bytes([3; 32]);
 
 /// The columns that are read, by table.
-const COLUMNS: [(&str, &[&str]); 5] = [
-    ("producers", &["id"]),
-    ("batches", &["producer", "first", "count", "id", "sealed", "era", "overlaps"]),
+const COLUMNS: [(&str, &[&str]); 6] = [
+    ("producers", &["id", "lives", "revision"]),
+    ("lives", &["producer", "life", "story"]),
+    ("batches", &["producer", "first", "count", "id", "sealed", "era", "life", "link", "may_have_twins"]),
     ("objects", &["name", "tier", "major", "minor", "position", "id", "batch", "file", "details"]),
     ("hashes", &["prefix", "batch", "item", "crc"]),
     ("runs", &["level", "entries"]),
@@ -47,7 +48,7 @@ pub fn ask(rows: &Rows, question: u8) -> bool {
         if let Some(mut merge) = Merge::begin(&db)? {
             merge.step(&db)?;
         }
-        query(&Snapshot::new(db), rows.name, &batch, question)
+        query(&Snapshot::new(db, &Default::default()), rows.name, &batch, question)
     })
     .is_ok()
 }
@@ -56,7 +57,8 @@ fn empty() -> Result<Connection> {
     let db = Connection::open_in_memory()?;
     db.set_prepared_statement_cache_capacity(64);
     create(&db)?;
-    db.execute("INSERT INTO producers VALUES (1, ?, 'gauge', 0)", [PRODUCER.as_bytes()])?;
+    db.execute("INSERT INTO producers VALUES (1, ?, 'gauge', 0, 1, 0)", [PRODUCER.as_bytes()])?;
+    db.execute("INSERT INTO lives VALUES (1, 0, ?)", [lives::encode(0, &Story::default())])?;
     db.execute("INSERT INTO runs VALUES (1, 0, 0)", [])?;
     Ok(db)
 }
@@ -65,8 +67,13 @@ fn insert(db: &Connection, rows: &Rows) -> Result<BatchRef> {
     let [first, count, major, minor, position, item] = rows.numbers;
     let batch = BatchRef { producer: PRODUCER, first: first as u64, count: count as u32, id: BATCH };
     let key = Key { name: rows.name.to_owned(), rank: Rank { tier: 1, major, minor }, position, id: OBJECT };
-    let details = [rows.details, &checksum(&key, &batch, rows.details)].concat();
-    execute(db, "INSERT INTO batches VALUES (1, 1, ?, ?, ?, 1, 0, 0, 1)", (first, count, BATCH.as_bytes()))?;
+    let dot = lives::dot_at(Some((0, 0)), position.wrapping_sub(first).cast_unsigned());
+    let details = [rows.details, &checksum(&key, &batch, dot, rows.details)].concat();
+    execute(
+        db,
+        "INSERT INTO batches VALUES (1, 1, ?, ?, ?, 1, 0, 0, 0, 1)",
+        (first, count, BATCH.as_bytes()),
+    )?;
     let object = params![key.name, major, minor, position, OBJECT.as_bytes(), details];
     execute(db, "INSERT INTO objects VALUES (?, 1, ?, ?, ?, ?, 1, NULL, ?)", object)?;
     hashes::insert(db, vec![Entry { prefix: hashes::prefix(&OBJECT), batch: 1, item: item as u32 }])?;
@@ -97,6 +104,6 @@ fn query(catalog: &Snapshot, name: &str, batch: &BatchRef, question: u8) -> Resu
         2 => catalog.first_name(name).and_then(|_| catalog.check_beside("")),
         3 => catalog.places(&OBJECT)?.iter().try_for_each(|(batch, _)| twins(batch)),
         4 => catalog.sealed_batches(0, batch.count as usize)?.iter().try_for_each(|(_, it)| twins(it)),
-        _ => catalog.sealed_producers().map(drop),
+        _ => catalog.sealed_producers().and_then(|_| catalog.history(PRODUCER)).map(drop),
     }
 }

@@ -28,13 +28,16 @@ pub struct Letter {
     roster: Bytes,
     #[n(4)]
     signature: Signature,
+    /// Seconds since 2020, for a disk that is about to begin an era. It only improves a guess, so it is not signed.
+    #[n(5)]
+    pub time: Option<u32>,
 }
 
 impl Letter {
-    pub(crate) fn sign(signer: &Signer, waiting: Range<u64>, roster: &Roster) -> Self {
+    pub(crate) fn sign(signer: &Signer, waiting: Range<u64>, roster: &Roster, time: Option<u32>) -> Self {
         let roster = Bytes::from(roster.to_bytes());
         let signature = signer.sign(Domain::Letter, &signed_bytes(&waiting, &roster));
-        Self { mesh: signer.mesh(), author: signer.id(), waiting, roster, signature }
+        Self { mesh: signer.mesh(), author: signer.id(), waiting, roster, signature, time }
     }
 
     /// Merges as much of its roster as an admin who is still a member stands behind.

@@ -2,7 +2,7 @@
 //!
 //! 1. A producer with no link exports: a [`Letter`] with its roster, and a [`Parcel`] for each batch.
 //! 2. A member with a link imports that, and `delivery` gets three receipts for each: a [`Proof`].
-//! 3. That member exports in turn: its letter, and the proofs.
+//! 3. That member exports in turn: its letter, the proofs, and each producer's last batches.
 //! 4. The producer imports those, checks the receipts itself, and lets go of the objects.
 //!
 //! The producer remembers nothing in between, since a proof has the batch that it is for.
@@ -21,6 +21,8 @@ pub use letter::Letter;
 pub use parcel::{Cargo, Parcel};
 pub use proof::Proof;
 pub(crate) use proof::check_receipts;
+
+pub use crate::holder::last_batches;
 
 /// Why an entry that arrived intact was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]

@@ -12,6 +12,8 @@ use crate::statement::VerifiedReceipt;
 use crate::wire::blob;
 
 /// A batch, without its bodies or capsules, and archives' receipts for it.
+///
+/// With no receipts it is the last batch of one of its producer's runs, in case that disk was wiped or restored.
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Proof {
     /// The batch, as its producer signed it.

@@ -10,13 +10,25 @@ use crate::{Now, Receipt};
 impl Engine {
     /// This machine's letter.
     pub fn letter(&self) -> Letter {
-        Letter::sign(&self.signer, self.side.publisher().map_or(0..0, |it| it.unlanded()), &self.roster)
+        // A gateway's clock is the likeliest to be wrong.
+        let time = (self.config.clock)().filter(|_| !matches!(self.side, Side::Gateway { .. }));
+        Letter::sign(&self.signer, self.side.publisher().map_or(0..0, |it| it.unlanded()), &self.roster, time)
     }
 
     /// Takes a letter's roster, or as much of it as an admin who is still a member stands behind.
     pub fn take_letter(&mut self, now: Now, letter: &Letter) -> Result<(), Fault> {
         self.now = now;
-        self.change_roster(|roster| letter.merge_into(roster))
+        self.change_roster(|roster| letter.merge_into(roster))?;
+        if let Some(time) = letter.time {
+            self.side.with_publisher(|it| it.take_time(cx!(self), time));
+        }
+        Ok(())
+    }
+
+    /// Takes one of this machine's batches from a courier's file. Its signature must have been checked.
+    pub fn take_frontier(&mut self, now: Now, batch: &Batch) {
+        self.now = now;
+        self.side.with_publisher(|it| it.take_frontier(cx!(self), batch));
     }
 
     /// Says where an export starts. What leaves in it is asked about before it is ever sent by radio.

@@ -2,11 +2,11 @@
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, Capsule};
-use blindmesh_store::Run;
 use bytes::Bytes;
 
 use super::Side;
 use crate::Engine;
+use crate::holder::Known;
 use crate::keys::take_bare_capsule;
 use crate::limits::RUNS_PER_PRODUCER;
 use crate::peers::Peer;
@@ -81,17 +81,16 @@ impl Engine {
         &mut self,
         visitor: Peer,
         challenge: Option<Challenge>,
-        mut runs: Vec<Run>,
-        tip: Option<blindmesh_seal::Point>,
+        mut known: Known,
         progress_ms: u16,
     ) -> Handled {
-        runs.retain(|run| run.start < run.end);
-        runs.truncate(RUNS_PER_PRODUCER);
+        known.runs.retain(|run| run.start < run.end);
+        known.runs.truncate(RUNS_PER_PRODUCER);
+        let runs = known.runs.clone();
         let Some(open) = self.conns.get(visitor.conn) else { return Ok(()) };
         let heads = open.their_heads.clone().unwrap_or_default();
         self.sightings.sight(cx!(self), visitor.id, heads);
-        self.side
-            .with_holder(|it| it.on_visit(cx!(self), visitor.conn, challenge, (tip, &runs), progress_ms));
+        self.side.with_holder(|it| it.on_visit(cx!(self), visitor.conn, challenge, known, progress_ms));
         self.follower.on_offer(cx!(self), visitor.conn, runs);
         self.welcome_visitors();
         Ok(())

@@ -19,6 +19,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindmesh_seal::BatchId;
+pub(crate) use frontier::Known;
+pub use frontier::last_batches;
 pub(crate) use partners::{PartnerReceipt, VerifyReceipt};
 use receipts::Unsigned;
 pub(crate) use receipts::{SignReceipts, Signed};

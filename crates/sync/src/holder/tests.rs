@@ -138,7 +138,7 @@ fn a_batch_that_has_rotted_is_not_signed_for() {
 fn a_visit_is_not_answered_before_we_have_a_quorum() {
     let mut scene = Scene::new();
     let visitor = scene.gateway.conn;
-    scene.call(|holder, cx, _| holder.on_visit(cx, visitor, None, (None, &[]), 0));
+    scene.call(|holder, cx, _| holder.on_visit(cx, visitor, None, Known::default(), 0));
     for has_quorum in [false, true] {
         scene.kit.has_quorum = has_quorum;
         scene.call(|holder, cx, view| assert_eq!(holder.greet(cx, view), has_quorum));

@@ -3,10 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindmesh_seal::Point;
-use blindmesh_store::Run;
-
-use super::frontier::Frontier;
+use super::frontier::{Frontier, Known};
 use super::gathering::Gathering;
 use super::{Holder, View};
 use crate::cx::Cx;
@@ -49,8 +46,8 @@ impl Visits {
                 continue;
             };
             let is_shown = visitor.frontier.show(cx, view.claims, conn, open.peer);
-            *if is_shown { &mut self.unwelcomed } else { &mut self.unshown }.entry(conn).or_default() +=
-                visits;
+            let waiting = if is_shown { &mut self.unwelcomed } else { &mut self.unshown };
+            *waiting.entry(conn).or_default() += visits;
         }
     }
 }
@@ -82,17 +79,16 @@ impl Holder {
         gathering.is_some_and(|gathering| gathering.nonce() == nonce)
     }
 
-    /// `signed` is how far the visitor has signed, and the runs that it has itself.
     pub fn on_visit(
         &mut self,
         cx: &Cx,
         conn: ConnId,
         challenge: Option<Challenge>,
-        signed: (Option<Point>, &[Run]),
+        known: Known,
         progress_ms: u16,
     ) {
         let Some(visitor) = self.visits.visitor(cx, conn) else { return };
-        visitor.frontier.on_visit(cx, signed.0, signed.1);
+        visitor.frontier.on_visit(known);
         visitor.progress_every = Duration::from_millis(progress_ms.into());
         if let Some(challenge) = challenge {
             visitor.challenge = Some(Gathering::new(cx, conn, challenge));

@@ -97,7 +97,7 @@ impl Session {
     pub fn visit(
         &mut self,
         cx: &mut Cx,
-        tip: Option<Point>,
+        (tip, shown): (Option<Point>, Option<u32>),
         report: Option<Report>,
         witnesses: Option<Vec<MachineId>>,
     ) {
@@ -115,7 +115,7 @@ impl Session {
         let held = if can_mend { cx.store.runs(Shelf::Held, cx.me()) } else { &[] };
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
         let progress_ms = progress_interval(self.rtt).as_millis() as u16;
-        cx.send(self.conn, &Message::Visit { challenge, runs, progress_ms, report, tip });
+        cx.send(self.conn, &Message::Visit { challenge, runs, progress_ms, report, tip, shown });
         cx.wake_by(cx.now);
     }
 

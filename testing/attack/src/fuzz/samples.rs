@@ -78,7 +78,10 @@ fn rare_messages() -> Vec<Message> {
             progress_ms: 0,
             report: None,
             tip: None,
+            shown: Some(7),
         },
+        Message::Time(7),
+        Message::Shown(7),
         Message::Frontier(Bytes::from_static(b"no batch")),
         Message::Progress(1),
         Message::Queue(1),
@@ -127,6 +130,7 @@ pub fn courier_files() -> Vec<Vec<u8>> {
         Entry::Piece { size: 9, offset: 0, bytes: batch.clone() },
         Entry::Parcel(parcel),
         Entry::Proof(Proof { batch: batch.clone(), receipts: vec![receipt] }),
+        Entry::Proof(Proof { batch: batch.clone(), receipts: Vec::new() }),
         Entry::End { objects: 1 },
     ];
     entries.iter().flat_map(|entry| [entry.to_bytes(), minicbor::to_vec(entry).unwrap()]).collect()

@@ -28,6 +28,7 @@ fn a_flood_of_challenges_leaves_room_for_an_honest_gateways() {
                         progress_ms: 0,
                         report: None,
                         tip: None,
+                        shown: None,
                     },
                 );
             }
@@ -130,7 +131,14 @@ fn sitting_on_a_spool_gets_no_honest_archive_discounted() {
 
 #[test]
 fn a_peer_that_asks_and_never_reads_is_no_longer_read() {
-    let visit = Message::Visit { challenge: None, runs: Vec::new(), progress_ms: 0, report: None, tip: None };
+    let visit = Message::Visit {
+        challenge: None,
+        runs: Vec::new(),
+        progress_ms: 0,
+        report: None,
+        tip: None,
+        shown: None,
+    };
     for request in [Message::Ping(0), visit] {
         let mut ring = archives();
         let line = ring.break_in(STOLEN_GATEWAY, ARCHIVES[0]);

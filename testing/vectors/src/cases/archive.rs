@@ -5,7 +5,6 @@ use std::{error::Error, fs, path::Path, sync::Arc};
 use blindmesh_roster::{Roster, Tip, Trust};
 use blindmesh_seal::{
     Batch, Chain, Cipher, Dot, Draft, Encryptor, Era, LARGE_OBJECT_BYTES, Label, Part, Point, SealingKey,
-    life_of,
 };
 use blindmesh_store::{Bodies, Disk, FsDisk, LargeWriter, Options, Store};
 use serde_json::{Value, json};
@@ -129,7 +128,7 @@ impl Archive {
 
     /// All that the present chain has saved, as the same disk knows it.
     pub(super) fn saved(&self) -> Dot {
-        Dot { life: life_of(self.chain.capsule().id()), end: self.chain.next_link(), is_heard: false }
+        Dot::own(self.chain.capsule().id(), self.chain.next_link())
     }
 
     /// Stores a batch that has an era, from position `first` on. Returns where it ends.

@@ -1,6 +1,6 @@
 //! Phrases, capsules and notes.
 
-use blindmesh_seal::{Capsule, Domain, Note, Readers, SEALED_SECRET_BYTES, Subject};
+use blindmesh_seal::{Audience, Capsule, Chain, Domain, Dot, Note, Readers, SEALED_SECRET_BYTES, Subject};
 use blindmesh_unseal::OpeningKey;
 use hex::encode as hex;
 use serde_json::{Value, json};
@@ -67,7 +67,25 @@ pub(super) fn capsules() -> Cases {
     ] {
         cases.refuse(reason, name, with(&bytes));
     }
+    add_capsules_with_dots(&mut mesh, &mut cases);
     cases
+}
+
+fn add_capsules_with_dots(mesh: &mut Mesh, cases: &mut Cases) {
+    let after = [
+        Dot { life: 0x0102_0304_0506_0708, end: 300, is_heard: false },
+        Dot { life: 9, end: 1, is_heard: true },
+    ];
+    let audience =
+        Audience { heads: heads(), recovery: mesh.recovery.sealing_key(), readers: Readers::Direct(vec![]) };
+    let good = Chain::start_after(mesh.id, mesh.gateway.id(), &audience, &after, &mut mesh.entropy)
+        .capsule()
+        .to_bytes();
+    let with = |bytes: &[u8]| json!({ "capsule": hex(bytes) });
+    cases.accept("after two dots", with(&good));
+    cases.refuse("out-of-bounds", "version 3 with no dots", with(&patched(&good, AFTER_HEADS, &[0])));
+    cases.refuse("out-of-bounds", "65 dots", with(&patched(&good, AFTER_HEADS, &[65])));
+    cases.refuse("bad-seal", "its seals lifted under other dots", with(&flipped(&good, AFTER_HEADS + 1)));
 }
 
 fn opened_by(key: &OpeningKey, capsule: &[u8]) -> Value {

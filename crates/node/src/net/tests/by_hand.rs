@@ -205,7 +205,14 @@ async fn a_gateway_that_is_back_before_its_old_connection_has_ended_is_told_wher
     let mut visit = Vec::new();
     wire::put_message(
         &mut visit,
-        &Message::Visit { challenge: None, runs: Vec::new(), progress_ms: 0, report: None, tip: None },
+        &Message::Visit {
+            challenge: None,
+            runs: Vec::new(),
+            progress_ms: 0,
+            report: None,
+            tip: None,
+            shown: None,
+        },
     );
     let (mut upload, lane) = (hello.clone(), Lane::UrgentLarge);
     wire::put_message(&mut upload, &Message::Offer { lane, contents, offset: 0, producer: None });

@@ -1,0 +1,188 @@
+//! What this disk knows to have been saved, which is what its next capsule names.
+//!
+//! Every entry is a true statement about the past, so it stays true when the disk is copied or restored. Forgetting
+//! one can make a read warn, and can never keep it from warning.
+
+use blindmesh_seal::{Dot, Life, MAX_DOTS};
+use bytes::{Buf, BufMut};
+
+use super::{Cut, Outbox};
+
+/// The most batches of other disks that are remembered until a life has named them.
+pub const MAX_NEWS: usize = 32;
+const DOT_BYTES: usize = 8 + 4;
+/// The digest, two counts and the dots. A life that has begun adds its own to those that it names.
+pub(super) const MAX_TRAIL_BYTES: usize = 4 + 2 + (MAX_DOTS + 1 + MAX_NEWS) * DOT_BYTES;
+
+/// What a disk knows to have been saved, less what a replicated capsule already says.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Trail {
+    /// Oldest first. Each life of this disk names all that is before it here.
+    dots: Vec<Dot>,
+    /// Heard of, and not yet named by any life.
+    news: Vec<Dot>,
+    /// An archive's digest of the other disks' runs that it has shown.
+    shown: u32,
+}
+
+impl Trail {
+    /// Whether something has been heard of that no life has named.
+    pub fn has_news(&self) -> bool {
+        !self.news.is_empty()
+    }
+
+    /// What a new life is to name. Held rows may be saved again in it, and are no later for that, so while
+    /// there are any it names no news.
+    pub fn begin_life(&mut self, is_holding: bool) -> Vec<Dot> {
+        if !is_holding {
+            self.dots.append(&mut self.news);
+        }
+        self.trim_to(MAX_DOTS);
+        self.dots.clone()
+    }
+
+    /// This disk has these objects.
+    pub fn note_saved(&mut self, saved: Dot) {
+        self.add(saved);
+        self.trim_to(MAX_DOTS + 1);
+    }
+
+    /// Whether this disk has had these objects. Of lives before its last replicated one, it no longer knows.
+    pub fn has(&self, objects: Dot) -> bool {
+        self.dots.iter().any(|dot| !dot.is_heard && dot.life == objects.life && dot.end >= objects.end)
+    }
+
+    /// These objects are in a batch that this disk has been shown.
+    pub fn hear(&mut self, Dot { life, end, .. }: Dot) {
+        if self.dots.iter().chain(&self.news).any(|dot| dot.life == life && dot.end >= end) {
+            return;
+        }
+        self.news.retain(|dot| dot.life != life);
+        if self.news.len() == MAX_NEWS {
+            self.news.remove(0);
+        }
+        self.news.push(Dot { life, end, is_heard: true });
+    }
+
+    /// A batch of this life is replicated, so its capsule speaks for all before it.
+    pub fn note_replicated(&mut self, life: Life) {
+        if let Some(index) = self.dots.iter().position(|dot| dot.life == life && !dot.is_heard) {
+            self.dots.drain(..index);
+        }
+    }
+
+    /// An archive's digest of the other disks' runs that it has shown.
+    pub fn shown(&self) -> u32 {
+        self.shown
+    }
+
+    /// The last batch of each run in this digest has been heard.
+    pub fn set_shown(&mut self, digest: u32) {
+        self.shown = digest;
+    }
+
+    fn add(&mut self, new: Dot) {
+        match self.dots.iter_mut().find(|dot| (dot.life, dot.is_heard) == (new.life, new.is_heard)) {
+            Some(dot) => dot.end = dot.end.max(new.end),
+            None => self.dots.push(new),
+        }
+    }
+
+    /// The first dot stays, since it is the one whose capsule readers are sure to have.
+    fn trim_to(&mut self, most: usize) {
+        if self.dots.len() > most {
+            self.dots.drain(1..=self.dots.len() - most);
+        }
+    }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let mut bytes = self.shown.to_le_bytes().to_vec();
+        for dots in [&self.dots, &self.news] {
+            bytes.put_u8(dots.len() as u8);
+            for dot in dots {
+                bytes.put_u64_le(dot.life);
+                bytes.put_u32_le(dot.end << 1 | u32::from(dot.is_heard));
+            }
+        }
+        bytes
+    }
+
+    pub(super) fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let shown = bytes.try_get_u32_le().ok()?;
+        let dots = decode_dots(&mut bytes, MAX_DOTS + 1)?;
+        Some(Self { shown, dots, news: decode_dots(&mut bytes, MAX_NEWS)? })
+    }
+}
+
+fn decode_dots(bytes: &mut &[u8], most: usize) -> Option<Vec<Dot>> {
+    let count = bytes.try_get_u8().ok().filter(|&count| usize::from(count) <= most)?;
+    let dot = |_| {
+        let (life, rest) = (bytes.try_get_u64_le().ok()?, bytes.try_get_u32_le().ok()?);
+        Some(Dot { life, end: rest >> 1, is_heard: rest & 1 == 1 })
+    };
+    (0..count).map(dot).collect()
+}
+
+impl Outbox {
+    /// Reads or changes the trail, in memory. Saves are added to it unasked.
+    pub fn with_trail<T>(&self, using: impl FnOnce(&mut Trail) -> T) -> T {
+        using(&mut self.trail.lock())
+    }
+
+    /// Writes the trail down, with no fsync of its own.
+    pub fn note_trail(&self) {
+        let trail = self.trail.lock().clone();
+        // An older trail is true too, and the next start completes it.
+        self.notes.set_trail(&trail).ok();
+    }
+
+    /// After a power cut the note may be behind. The last object, and its capsule, have the rest.
+    pub fn recover_trail(&self) {
+        // If that object has rotted, the note is all there is.
+        let Ok(Some(Cut { draft, capsule, .. })) = self.cut(self.end().saturating_sub(1), 0) else { return };
+        let mut trail = self.trail.lock();
+        if !trail.has(Dot::own(capsule.id(), 0)) {
+            capsule.after().iter().for_each(|&dot| trail.add(dot));
+        }
+        trail.note_saved(Dot::own(capsule.id(), draft.first_link + 1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn own(life: Life, end: u32) -> Dot {
+        Dot { life, end, is_heard: false }
+    }
+
+    #[test]
+    fn a_life_names_every_life_since_the_last_that_is_replicated() {
+        let mut trail = Trail::default();
+        (1..=3).for_each(|life| trail.note_saved(own(life, 5)));
+        trail.note_replicated(2);
+        assert_eq!(trail.begin_life(false), [own(2, 5), own(3, 5)]);
+    }
+
+    #[test]
+    fn a_life_that_may_save_held_rows_again_names_no_news() {
+        let mut trail = Trail::default();
+        trail.hear(own(7, 1));
+        assert_eq!(trail.begin_life(true), []);
+        assert_eq!(trail.begin_life(false), [Dot { is_heard: true, ..own(7, 1) }]);
+        assert!(!trail.has_news() && !trail.has(own(7, 1)));
+    }
+
+    #[test]
+    fn the_longest_trail_fits_its_note_and_keeps_its_first_life() {
+        let mut trail = Trail::default();
+        for life in 0..1000 {
+            trail.note_saved(own(life, 65_536));
+            trail.hear(own(1000 + life, 1));
+        }
+        assert_eq!(trail.encode().len(), MAX_TRAIL_BYTES);
+        assert_eq!(Trail::decode(&trail.encode()), Some(trail.clone()));
+        let named = trail.begin_life(false);
+        assert_eq!((named.len(), named[0].life), (MAX_DOTS, 0));
+    }
+}
