@@ -53,7 +53,7 @@ impl Roster {
         )
     }
 
-    fn admit_profiles(
+    pub(crate) fn admit_profiles(
         &mut self,
         signer: &Signer,
         profiles: impl Iterator<Item = Profile>,

@@ -52,6 +52,8 @@ pub(crate) struct Graph {
     pub grants: BTreeMap<MachineId, Vec<Grant>>,
     /// Each first admission of a key under a name, by the start of the name's hash.
     names: BTreeSet<(u64, Index, u32)>,
+    /// Each first admission of an archive at an address, in order of arrival.
+    listeners: Vec<(Index, usize)>,
     /// The removals that name each machine.
     pub removals: BTreeMap<MachineId, Vec<Index>>,
     pub restatements: Vec<Index>,
@@ -112,6 +114,11 @@ impl Graph {
 
     pub(crate) fn profile(&self, grant: &Grant) -> &Profile {
         self.admitted(grant.profile)
+    }
+
+    /// The profile with which each archive was first admitted at each of its addresses, in order of arrival.
+    pub(crate) fn listeners(&self) -> impl Iterator<Item = &Profile> {
+        self.listeners.iter().map(|&profile| self.admitted(profile))
     }
 
     /// Who signed the admission that has this grant's profile.
@@ -219,6 +226,11 @@ impl Graph {
                 self.weight_bytes += MACHINE_OVERHEAD_BYTES;
                 self.names.insert((name_hash(&machine.name), grant.record, grant.profile.1 as u32));
             }
+        }
+        let is_same_place = |other: &Profile| other.role == Role::Archive && other.address == machine.address;
+        let is_known_place = self.grants_to(machine.id).any(|earlier| is_same_place(self.profile(earlier)));
+        if machine.role == Role::Archive && !is_known_place {
+            self.listeners.push(grant.profile);
         }
         self.grant(machine.id, grant);
     }

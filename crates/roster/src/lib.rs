@@ -15,6 +15,7 @@
 //! | 9: a name belongs to its first admission | `rights.rs`, `names.rs`, `stations.rs` |
 
 mod account;
+mod addresses;
 mod armor;
 mod author;
 mod cbor;
@@ -38,6 +39,7 @@ mod ticket;
 mod trust;
 mod view;
 
+pub use addresses::Address;
 pub use error::Error;
 pub use member::{Member, Role, Standing};
 pub use record::{Deed, Profile, Record, Seat, Tip, Trust};

@@ -2,6 +2,7 @@
 
 use blindmesh_seal::MachineId;
 
+use crate::addresses::{Address, addresses};
 use crate::graph::Grant;
 use crate::names::Names;
 use crate::view::View;
@@ -18,6 +19,7 @@ pub(crate) struct Membership {
     /// Every machine ever admitted, in order of id.
     entries: Vec<Entry>,
     pub names: Names,
+    pub addresses: Vec<Address>,
     /// Positions of the current archives and analysts, which are few and often asked for.
     archives: Vec<usize>,
     analysts: Vec<usize>,
@@ -32,7 +34,9 @@ impl Membership {
             let holds = |entry: &Entry| entry.standing == Standing::Member && entry.member.role == role;
             (0..entries.len()).filter(|&at| holds(&entries[at])).collect()
         };
-        Self { archives: current(Role::Archive), analysts: current(Role::Analyst), names, entries }
+        let addresses =
+            addresses(view.graph, |id| entries[position(&entries, id)?].member.address.as_deref());
+        Self { archives: current(Role::Archive), analysts: current(Role::Analyst), names, addresses, entries }
     }
 
     pub(crate) fn get(&self, machine: MachineId) -> Option<&Entry> {

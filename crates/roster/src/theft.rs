@@ -8,7 +8,7 @@ use crate::account::{Admissions, Machines};
 use crate::limits::MAX_MEMBERS;
 use crate::past::{Index, Past};
 use crate::view::{Effect, View};
-use crate::{Error, Role, Roster, Standing, Trust};
+use crate::{Error, Profile, Role, Roster, Standing, Trust};
 
 /// What removing some machines comes to.
 #[derive(Clone, Debug, Default)]
@@ -33,6 +33,8 @@ pub struct RestatementPlan {
     /// those that the laptop made before it was stolen, so only the operator can say that these are to return.
     pub returning: Vec<MachineId>,
     admin: MachineId,
+    /// What those of them asked to be that a thief has since admitted as gateways.
+    recast: Vec<Profile>,
 }
 
 impl Roster {
@@ -118,13 +120,29 @@ impl Roster {
             }
         }
         let view = View::ignoring(graph, &graph.all, forged);
-        let stays = |id: &MachineId| keep.contains(id) || !tainted.contains(id) && view.is_member(*id);
+        // An analyst that has been made a gateway is in as much doubt as any other that a stolen key admitted.
+        let is_clear = |id: &MachineId| {
+            !tainted.contains(id) && self.recast(&view, *id).is_none_or(|it| it.role != Role::Analyst)
+        };
+        let stays = |id: &MachineId| keep.contains(id) || is_clear(id) && view.is_member(*id);
         let stay =
             self.those_that_fit(self.machines().map(|machine| machine.id).filter(stays), stolen, &keep);
         let doubted = self.doubted(admin);
         let returns = |id: &MachineId| self.standing(*id) == Standing::Removed || doubted.contains(id);
         let returning = stay.iter().copied().filter(|id| returns(id) && !keep.contains(id)).collect();
-        RestatementPlan { stay, returning, admin }
+        let recast = stay.iter().filter_map(|&id| self.recast(&view, id)).cloned().collect();
+        RestatementPlan { stay, returning, admin, recast }
+    }
+
+    /// If a machine is a gateway only because a thief has voided its admission as something else, that admission.
+    fn recast<'a>(&self, without_thief: &View<'a>, machine: MachineId) -> Option<&'a Profile> {
+        if self.machine(machine)?.role != Role::Gateway {
+            return None;
+        }
+        let graph = without_thief.graph;
+        let grants = without_thief.valid_grants_to(machine);
+        let latest = grants.max_by_key(|grant| (graph.profile(grant).role, graph.rank(grant.profile.0)))?;
+        Some(graph.profile(latest)).filter(|profile| profile.role != Role::Gateway)
     }
 
     /// Signs a plan, with the recovery key. Its laptop becomes an admin, and each name stays with a machine
@@ -137,6 +155,7 @@ impl Roster {
     ) -> Result<(), Error> {
         let mut next = self.clone();
         next.restate(recovery, &plan.stay, trusted)?;
+        next.admit_profiles(recovery, plan.recast.iter().cloned(), false)?;
         next.promote(recovery, plan.admin)?;
         let accounted = next.accounted_for(plan.admin);
         let owners = self.disputed_names().filter_map(|(_, owner, _)| owner);

@@ -90,6 +90,8 @@ pub enum Event {
     },
     /// This call to `sync`, and every earlier one, is complete.
     Synced(SyncId),
+    /// A gateway has heard from each witness of its latest sync, or has dialled it.
+    WitnessesAsked,
     /// The scrub found damage on this node's disk.
     Damaged {
         /// How many records.

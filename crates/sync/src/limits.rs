@@ -73,6 +73,12 @@ pub const CHALLENGES_PER_ARCHIVE: usize = 32;
 
 /// A gateway hears from every archive, or dials it, once in this many syncs.
 pub const TURNS: u32 = 6;
+/// The same for an archive that it had to dial last time, since a handshake costs as much as thirty answers.
+pub const TURNS_AFTER_DIAL: u32 = 4 * TURNS;
+/// That holds for the first so many addresses that a gateway learned of, however many a thief adds.
+pub const SENIOR_ADDRESSES: usize = 64;
+/// Of any further addresses, so many are asked at each sync, and so many are tried in a round of dials.
+pub const JUNIORS_PER_SYNC: usize = 4;
 /// The most archives whose answers one challenge asks for by name.
 pub const WITNESSES: usize = 64;
 /// The least time between an archive's reports to a busy publisher.

@@ -86,10 +86,20 @@ impl Ring {
 
     /// Starts a machine on an empty disk.
     pub fn start(&mut self, who: Who, configure: fn(&mut Config)) {
+        self.disks.insert(who, MemDisk::new());
+        self.boot(who, configure);
+    }
+
+    /// Ends a machine's process, and starts another on the same disk, with the usual settings.
+    pub fn restart(&mut self, who: Who) {
+        self.stop(who);
+        self.boot(who, |_| {});
+    }
+
+    fn boot(&mut self, who: Who, configure: fn(&mut Config)) {
         let (role, mesh) = (CAST.requests[who].role(), CAST.roster.mesh());
-        let (mut config, disk) = (Config::for_role(role), Arc::new(MemDisk::new()));
+        let (mut config, disk) = (Config::for_role(role), Arc::new(self.disks[&who].clone()));
         configure(&mut config);
-        self.disks.insert(who, MemDisk::clone(&disk));
         let options = Options { keep_reader_seals: role == Role::Archive, ..Options::default() };
         let store = Store::open(disk.clone(), mesh, options).unwrap();
         if role != Role::Archive {

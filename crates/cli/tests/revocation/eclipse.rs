@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use blindmesh_lab::harness::{Node, Result, Role, wait_until};
-use blindmesh_seal::{MachineId, MachineKey};
+use blindmesh_roster::{Deed, Profile, Request, Roster, Trust};
+use blindmesh_seal::{Heads, MachineId, MachineKey, OsEntropy, SealingKey, Signer};
 use blindmesh_sync::affinity;
-use blindmesh_sync::limits::TURNS;
+use blindmesh_sync::limits::{TURNS, TURNS_AFTER_DIAL};
 
-use crate::attacker::Attacker;
-use crate::mesh::{Mesh, names, out, publish};
+use crate::attacker::{Attacker, roster_of};
+use crate::forger::Forger;
+use crate::mesh::{Mesh, await_reads, names, out, publish, recover};
 
 const HONEST: &str = "analyst-0 archive-0 archive-1 archive-2";
 const THIEFS: &str = "analyst-1 archive-3 archive-4 archive-5";
@@ -63,4 +65,58 @@ fn a_gateway_that_stays_connected_learns_of_it_unasked() -> Result<()> {
     mesh["gateway-0"].start()?;
     wait_until("the gateway to hear of the removal", || Ok(!out(&mesh["gateway-0"])?.is_empty()))?;
     assert_thief_opens_nothing_new(&mesh)
+}
+
+/// What the thief signs with the founder's key, on the past of the mesh's first day: it hands over to a second
+/// key and removes the founder, which voids every honest admission. The second key then admits the gateway and
+/// the thief's archives again, and the honest archives' keys as gateways, which needs no consent.
+fn recast_honest_archives(mesh: &Mesh) -> Roster {
+    let mut forger = Forger::stealing(&mesh["analyst-0"]);
+    let first_day = Heads::new(forger.roster.ids().nth(1));
+    let second_key = MachineKey::generate(&mut OsEntropy);
+    let sealing_key = Some(SealingKey::from_seed(&[7; 32]));
+    let second = Request::new(&second_key, Role::Analyst, "second", None, None, sealing_key).unwrap();
+    let past = forger.sign(&first_day, Deed::Admit { admin: true, machines: vec![second.profile()] });
+    let founder = Trust { machine: forger.signer.id(), tips: Vec::new() };
+    let past = forger.sign(&past, Deed::Remove { targets: vec![founder] });
+
+    let mut machines = Vec::new();
+    for record in forger.roster.records() {
+        let Deed::Admit { admin: false, machines: admitted } = record.deed() else { continue };
+        for profile in admitted.iter().cloned() {
+            let as_gateway = Profile { role: Role::Gateway, address: None, consent: None, ..profile.clone() };
+            machines.push(if HONEST.contains(&profile.name) { as_gateway } else { profile });
+        }
+    }
+    machines.sort_by_key(|profile| profile.id);
+    forger.signer = Signer::new(second_key, forger.roster.mesh());
+    forger.sign(&past, Deed::Admit { admin: false, machines });
+    forger.plant();
+    roster_of(&mesh["analyst-0"])
+}
+
+#[test]
+fn archives_that_a_stolen_founder_recasts_as_gateways_are_still_asked_and_return_as_archives() -> Result<()> {
+    let mesh = Mesh::running(1, 6, 2)?;
+    let forged = recast_honest_archives(&mesh);
+    let (gateway, operator) = (&mesh["gateway-0"], &mesh["analyst-1"]);
+    mesh.partition(&["analyst-1 archive-0 archive-1 archive-2", "archive-3 archive-4 archive-5"]);
+    for node in mesh.of(Role::Archive).map(Arc::as_ref).chain([gateway, operator]) {
+        node.stop();
+        std::fs::write(node.dir().join("identity/roster"), forged.to_bytes())?;
+    }
+    mesh.of(Role::Archive).map(Arc::as_ref).chain([operator]).try_for_each(|node| node.start())?;
+    gateway.sync()?;
+    assert_eq!(out(gateway)?, names("analyst-0 analyst-1"));
+
+    let without = "analyst-0 archive-3 archive-4 archive-5".split(' ').flat_map(|name| ["--without", name]);
+    recover(
+        &mesh,
+        operator,
+        &Vec::from_iter(["restate", "--undo-removals", "--yes"].into_iter().chain(without)),
+    )?;
+    mesh.await_roster_of("analyst-1", "archive-0 archive-1 archive-2")?;
+    (0..TURNS_AFTER_DIAL).try_for_each(|_| gateway.sync().map(drop))?;
+    assert_eq!(out(gateway)?, names("analyst-0 second archive-3 archive-4 archive-5"));
+    await_reads(operator, [&publish(gateway, "after")?])
 }

@@ -21,25 +21,27 @@ impl Engine {
     /// A dial came to nothing.
     pub fn dial_failed(&mut self, now: Now, dial: DialId) {
         self.now = now;
-        if let Some(archive) = self.dialler.on_failed(cx!(self), dial)
-            && let Side::Gateway { publisher } = &mut self.side
-        {
-            publisher.on_dial_failed(cx!(self), archive);
+        let archive = self.dialler.on_failed(cx!(self), dial);
+        if let Side::Gateway { publisher } = &mut self.side {
+            match archive {
+                Some(archive) => publisher.on_dial_failed(cx!(self), archive),
+                None => publisher.on_witness_failed(cx!(self), dial),
+            }
         }
     }
 
     /// A TLS handshake with `peer` is complete. It may be anyone: membership is decided here.
     pub fn opened(&mut self, now: Now, peer: MachineId, dial: Option<DialId>) -> ConnId {
         self.now = now;
-        let (id, role) = (ConnId(self.out.next_number()), role_of(cx!(self), peer));
-        let dial_time = dial.map(|dial| self.dialler.on_succeeded(cx!(self), dial, peer));
-        let (mesh, heads) = (self.roster.mesh(), self.roster.heads().clone());
-        let conn = Conn::new(peer, role, heads.clone(), dial_time, now);
+        let id = ConnId(self.out.next_number());
+        let conn = self.new_conn(id, peer, dial);
+        let (role, mesh, heads) = (conn.role, self.roster.mesh(), conn.our_heads.clone());
         if !self.make_room_for(&conn) {
             self.out.act(Action::Close { conn: id, flush: false });
             return id;
         }
         self.conns.insert(id, conn);
+        self.side.with_publisher(|it| it.on_opened(cx!(self), id));
         cx!(self).send(id, &Message::Hello { version: wire::VERSION, mesh, heads });
         if role.is_some() {
             cx!(self).emit(Event::Connected(peer));
@@ -53,6 +55,17 @@ impl Engine {
         }
         self.out.wake_by(now);
         id
+    }
+
+    fn new_conn(&mut self, id: ConnId, peer: MachineId, dial: Option<DialId>) -> Conn {
+        let heads = self.roster.heads().clone();
+        if let Some(dial) = dial
+            && let Some(dial_time) = self.side.with_publisher(|it| it.on_witness_reached(cx!(self), dial, id))
+        {
+            return Conn { is_witness: true, ..Conn::new(peer, None, heads, Some(dial_time), self.now) };
+        }
+        let dial_time = dial.map(|dial| self.dialler.on_succeeded(cx!(self), dial, peer));
+        Conn::new(peer, role_of(cx!(self), peer), heads, dial_time, self.now)
     }
 
     /// Closes whatever a new connection replaces. False if it is the new one that has to go.
@@ -128,7 +141,9 @@ impl Engine {
         let Some(conn) = self.conns.remove(id) else { return };
         if conn.role.is_some() {
             cx!(self).emit(Event::Disconnected(conn.peer));
-        } else if let (Side::Gateway { publisher }, true) = (&mut self.side, self.dialler.can_dial(conn.peer))
+        } else if let Side::Gateway { publisher } = &mut self.side
+            && self.dialler.can_dial(conn.peer)
+            && !conn.is_witness
         {
             publisher.on_outside_visit(cx!(self), conn.peer);
         }
@@ -136,7 +151,7 @@ impl Engine {
         self.dialler.on_closed(cx!(self), &conn);
         self.transfer.on_closed(id);
         self.uplink.on_closed(cx!(self), id);
-        self.side.with_publisher(|it| it.on_closed(cx!(self), id, conn.peer));
+        self.side.with_publisher(|it| it.on_closed(cx!(self), id));
         self.side.with_holder(|it| it.on_closed(cx!(self), holder_view!(self), id));
         self.side.with_keys(|it| it.on_closed(id));
         self.queries.on_closed(cx!(self), id);

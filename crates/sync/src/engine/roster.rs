@@ -28,6 +28,12 @@ impl Engine {
         self.membership.has_quorum()
     }
 
+    /// Whether a gateway has reached somebody, and has witnesses still to hear. That ends with
+    /// [`Event::WitnessesAsked`].
+    pub fn is_asking_witnesses(&self) -> bool {
+        self.side.publisher().is_some_and(|it| it.is_asking_witnesses())
+    }
+
     /// Why this node may publish and export nothing now, if that is so.
     pub fn embargo(&self) -> Option<Embargo> {
         self.membership.embargo()

@@ -28,6 +28,7 @@ use self::storage::Storage;
 pub(crate) use self::storage::{RosterSave, RosterSaved};
 use crate::cx::Cx;
 use crate::news::News;
+use crate::peers::role_of;
 use crate::refusal::Handled;
 use crate::{ConnId, Refusal, wire};
 
@@ -157,8 +158,9 @@ impl Membership {
         let has_room_again = std::mem::replace(&mut self.was_full, cx.roster.is_full()) && !self.was_full;
         for (conn, open) in cx.conns.iter() {
             self.exchanges.share(cx, conn);
-            let role = cx.roster.member(cx.me()).and(cx.roster.member(open.peer)).map(|member| member.role);
-            if role != open.role || has_room_again {
+            let has_changed = role_of(cx, open.peer) != open.role || has_room_again;
+            // A witness is heard out, or a thief could cut it short by sending us any record.
+            if has_changed && !open.is_witness {
                 // If both are members now, the dialler comes straight back, and starts afresh as one.
                 cx.close(conn, true);
             }

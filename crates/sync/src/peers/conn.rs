@@ -34,6 +34,8 @@ pub(crate) struct Conn {
     /// standing ends the connection, so this never changes.
     pub role: Option<Role>,
     pub dialled: bool,
+    /// A gateway dialled it as a witness. It then has no role, and lasts until the gateway ends it.
+    pub is_witness: bool,
     pub opened_at: Now,
     /// When a byte last arrived, and when a frame was last complete.
     pub heard_at: Now,
@@ -65,6 +67,7 @@ impl Conn {
             peer,
             role,
             dialled: dial_time.is_some(),
+            is_witness: false,
             opened_at: now,
             heard_at: now,
             framed_at: now,

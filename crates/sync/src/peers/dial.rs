@@ -19,8 +19,17 @@ pub(crate) struct Dialler {
     /// Whom each dial in progress is to, and when it began.
     dials: BTreeMap<DialId, (MachineId, Now)>,
     schedule: BTreeMap<MachineId, Redial>,
-    /// Every other archive that has an address.
-    dialable: Vec<MachineId>,
+    /// Every other machine that was ever an archive with an address, whatever the roster now says of it.
+    dialable: BTreeMap<MachineId, Addresses>,
+}
+
+/// A thief can make an archive's old address its latest, so dials that come to nothing go through them all.
+#[derive(Default)]
+struct Addresses {
+    /// The roster's choice is first.
+    all: Vec<String>,
+    /// Dials since the last that succeeded.
+    tries: usize,
 }
 
 #[derive(Default)]
@@ -48,7 +57,9 @@ impl Dialler {
     }
 
     pub fn dial(&mut self, cx: &mut Cx, peer: MachineId) {
-        if let Some(address) = cx.roster.machine(peer).and_then(|machine| machine.address.clone()) {
+        if let Some(addresses) = self.dialable.get_mut(&peer) {
+            let address = addresses.all[addresses.tries % addresses.all.len()].clone();
+            addresses.tries += 1;
             let dial = DialId(cx.next_number());
             self.dials.insert(dial, (peer, cx.now));
             cx.act(Action::Dial { dial, peer, address });
@@ -70,6 +81,7 @@ impl Dialler {
     pub fn on_succeeded(&mut self, cx: &mut Cx, dial: DialId, peer: MachineId) -> Duration {
         let began = self.dials.remove(&dial).map_or(cx.now, |(_, began)| began);
         self.cancel(cx, |to, _| to == peer);
+        self.dialable.entry(peer).and_modify(|addresses| addresses.tries = 0);
         cx.now - began
     }
 
@@ -79,7 +91,7 @@ impl Dialler {
     }
 
     pub fn can_dial(&self, archive: MachineId) -> bool {
-        self.dialable.contains(&archive)
+        self.dialable.contains_key(&archive)
     }
 
     pub fn on_closed(&mut self, cx: &Cx, ended: &Conn) {
@@ -98,13 +110,19 @@ impl Dialler {
 
     pub fn redial_now(&mut self, cx: &mut Cx) {
         self.schedule.clear();
+        self.dialable.values_mut().for_each(|addresses| addresses.tries = 0);
         cx.wake_by(cx.now);
     }
 
     /// Also for a start. An archive that was out, or that we were out for, need no longer wait its seldom turn.
     pub fn on_roster_changed(&mut self, cx: &Cx) {
-        let archives = cx.roster.machines().filter(|it| it.role == Role::Archive && it.address.is_some());
-        self.dialable = archives.map(|archive| archive.id).filter(|&id| id != cx.me()).collect();
+        self.dialable.clear();
+        for address in cx.roster.addresses().iter().filter(|address| address.archive != cx.me()) {
+            let latest = cx.roster.machine(address.archive).and_then(|machine| machine.address.as_ref());
+            let all = &mut self.dialable.entry(address.archive).or_default().all;
+            let place = if latest == Some(&address.host_and_port) { 0 } else { all.len() };
+            all.insert(place, address.host_and_port.clone());
+        }
         let soon = cx.now + REDIAL.max(DIAL_STAGGER);
         self.schedule.retain(|&archive, redial| redial.at <= soon || role_of(cx, archive).is_none());
     }
@@ -114,7 +132,7 @@ impl Dialler {
         let now = cx.now;
         self.cancel(cx, |_, began| now > began + DIAL_TIMEOUT);
         let unconnected = |id: &MachineId| cx.role != Role::Gateway && cx.conns.of_peer(*id).next().is_none();
-        for archive in self.dialable.iter().copied().filter(unconnected).collect::<Vec<_>>() {
+        for archive in self.dialable.keys().copied().filter(unconnected).collect::<Vec<_>>() {
             let redial = self.schedule.entry(archive).or_default();
             if cx.is_due(redial.at) {
                 // A dial into a partition hangs, so the next one does not wait for it to fail.

@@ -17,9 +17,11 @@ const CROSSED_DIALS: Duration = Duration::from_secs(2);
 /// A publisher that dials again has given up on any connection that was quiet for this long.
 const SUPERSEDED: Duration = Duration::from_millis(500);
 
-/// The role in which we deal with a peer: none, unless both of us are members.
+/// The role in which we deal with a peer: none, unless both of us are members and one is an archive.
 pub(crate) fn role_of(cx: &Cx, peer: MachineId) -> Option<Role> {
-    cx.roster.member(cx.me()).and(cx.roster.member(peer)).map(|member| member.role)
+    let role = cx.roster.member(cx.me()).and(cx.roster.member(peer))?.role;
+    // An archive that a thief has admitted again as a gateway still has records to trade.
+    (cx.role == Role::Archive || role == Role::Archive).then_some(role)
 }
 
 /// The connections that a new one replaces. `None` if it is the new one that has to go.
@@ -40,7 +42,6 @@ pub(crate) fn replaced_by(cx: &Cx, new: &Conn, is_in_use: impl Fn(ConnId) -> boo
                 old.and_then(|old| cx.conns.get(old)).is_some_and(|old| outranks(cx, old, new));
             (!is_outranked).then(|| old.into_iter().collect())
         }
-        Some(_) if cx.role != Role::Archive => None,
         Some(_) => {
             let excess = (cx.conns.of_peer(new.peer).count() + 1).saturating_sub(CONNS_PER_PEER);
             let older = cx.conns.of_peer(new.peer).enumerate();
@@ -63,6 +64,7 @@ pub(crate) fn expire(cx: &mut Cx, is_mid_parcel: impl Fn(ConnId) -> bool) {
     for (id, conn) in cx.conns.iter() {
         let silent_for = cx.now.saturating_sub(conn.heard_at);
         let has_expired = match conn.role {
+            None if conn.is_witness => false,
             None => silent_for > OUTSIDER_SILENCE + 2 * conn.rtt || cx.now > conn.opened_at + OUTSIDER_STAY,
             // Heartbeats see to those.
             Some(Role::Archive) => false,

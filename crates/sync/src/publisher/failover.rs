@@ -1,6 +1,7 @@
 //! Acting on what `watch` finds: waiting, dialling a rival, or leaving.
 
 use blindmesh_roster::Role;
+use blindmesh_seal::planted;
 
 use super::Publisher;
 use super::route::Wanted;
@@ -81,20 +82,19 @@ impl Publisher {
     /// A gateway checks in now and then, and dials when it has no archive, or doubts the one that it has.
     pub(super) fn keep_in_touch(&mut self, cx: &mut Cx) {
         let has_work = self.wants_to_publish(cx) && cx.roster.member(cx.me()).is_some();
-        if self
-            .session
-            .as_ref()
-            .is_some_and(|session| cx.is_due(session.next_visit()) || self.witnesses.is_due(cx))
+        if self.session.is_some() || !planted::active("ask-only-in-session") {
+            self.witnesses.tick(cx, has_work);
+        }
+        if self.session.as_ref().is_some_and(|it| cx.is_due(it.next_visit()) || self.witnesses.has_unasked())
         {
             self.probe(cx);
         }
         let Some(session) = &self.session else {
-            if self.route.is_visit_due(cx) || has_work {
+            if self.route.is_visit_due(cx) || has_work || self.witnesses.awaits_link() {
                 self.route.dial(cx, Wanted::Home);
             }
             return;
         };
-        self.witnesses.tick(cx, session.archive(), session.rtt(), has_work);
         // The connection may be all that has died, and home has whatever was cut short.
         let is_home_better = session.is_probing() || self.flights.has_half_sent_object();
         match session.doubt(cx) {

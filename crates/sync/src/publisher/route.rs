@@ -12,8 +12,8 @@ use blindmesh_seal::MachineId;
 use super::dials::Dials;
 use super::watch::Patience;
 use crate::cx::Cx;
-use crate::limits::{COPIES, DIAL_STAGGER, GATEWAY_BACKOFF};
-use crate::peers::{affinity, succession};
+use crate::limits::{COPIES, DIAL_STAGGER, GATEWAY_BACKOFF, JUNIORS_PER_SYNC, SENIOR_ADDRESSES};
+use crate::peers::{affinity, role_of, succession};
 use crate::{ConnId, Now};
 
 /// This many failures in a row are retried at once. They are what a storm looks like.
@@ -90,7 +90,7 @@ impl Route {
             Some(last) => succession(cx.roster, cx.me(), last, archive),
             None => (false, affinity(cx.me(), archive)),
         };
-        let is_out = cx.roster.member(archive).is_none();
+        let is_out = !is_archive(cx, archive);
         (is_out, self.home != Some(archive), self.shunned.iter().position(|&id| id == archive), place)
     }
 
@@ -179,7 +179,7 @@ impl Route {
         if cx.roster.member(cx.me()).is_none() {
             self.call_off_dials(cx);
             self.next_visit = cx.now + cx.config.sync_interval;
-        } else if cx.roster.member(archive).is_some() {
+        } else if role_of(cx, archive).is_some() {
             self.start_afresh(cx);
         }
     }
@@ -257,17 +257,19 @@ impl Route {
 
     /// Archives that are out come last. They are there for their records, so that no split is permanent.
     fn plan_round(&self, cx: &mut Cx, wanted: Wanted) -> Vec<MachineId> {
-        let dialable = cx.roster.machines().filter(|it| it.role == Role::Archive && it.address.is_some());
-        let mut archives: Vec<_> = dialable.map(|archive| archive.id).collect();
+        let dialable = cx.roster.addresses().iter().map(|address| address.archive);
+        let seniors: BTreeSet<_> = dialable.clone().take(SENIOR_ADDRESSES).collect();
+        let mut archives = Vec::from_iter(BTreeSet::from_iter(dialable));
         archives.sort_by_cached_key(|&id| self.rank(cx, id));
         // Only the first few have our latest batches. The rest go by chance, which no thief can grind keys for.
-        let untried = archives
-            .iter()
-            .take_while(|&id| cx.roster.member(*id).is_some() && !self.is_shunned(*id))
-            .count();
+        let untried = archives.iter().take_while(|&&id| is_archive(cx, id) && !self.is_shunned(id)).count();
         for place in COPIES..untried {
             archives.swap(place, place + cx.random_below((untried - place) as u64) as usize);
         }
+        // A thief's thousands, which never answer, must not make the round endless.
+        let juniors = archives.iter().copied().filter(|id| !seniors.contains(id));
+        let left_out: BTreeSet<_> = juniors.skip(COPIES + JUNIORS_PER_SYNC).collect();
+        archives.retain(|id| !left_out.contains(id));
         match wanted {
             Wanted::Home => {}
             Wanted::Another => archives.retain(|&id| Some(id) != self.home),
@@ -276,11 +278,15 @@ impl Route {
                 // nothing after it, must not keep us for ever.
                 let is_home_first =
                     (is_home_better || cx.now < self.next_nudge) && self.hangups < FREE_FAILURES;
-                if !is_home_first && archives.get(1).is_some_and(|&id| cx.roster.member(id).is_some()) {
+                if !is_home_first && archives.get(1).is_some_and(|&id| is_archive(cx, id)) {
                     archives.swap(0, 1);
                 }
             }
         }
         archives
     }
+}
+
+fn is_archive(cx: &Cx, machine: MachineId) -> bool {
+    cx.roster.member(machine).is_some_and(|member| member.role == Role::Archive)
 }

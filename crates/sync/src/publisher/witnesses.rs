@@ -1,60 +1,48 @@
-//! Hearing from every archive in turn, so that no set of them can keep a gateway from a removal.
+//! Hearing from every archive in turn, so that nothing that a thief signs can keep a gateway from a removal.
 //!
-//! A gateway talks to one archive, which chooses whose answers it passes on. A thief with an admin's key can
-//! admit any number of archives that the gateway prefers, and that answer for each other. So at each sync the
-//! gateway itself names some *witnesses*. It wants a signed answer from each, and dials those whose answer
-//! does not come. Every archive is a witness once in [`TURNS`] syncs.
+//! A gateway talks to one archive, which chooses what it passes on, and a thief with an admin's key chooses
+//! what the roster says of the others. So the gateway keeps a schedule of its own, on its disk, of every
+//! address that an archive was ever admitted with. Those that are due at a sync are its *witnesses*. It asks
+//! its archive for their signed answers, and dials those whose answer does not come.
+//!
+//! Nothing here asks whether a witness is a member, or what its role now is, and nothing needs a session.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::MachineId;
-use minicbor::{Decode, Encode};
+use blindmesh_roster::{Address, Role};
+use blindmesh_seal::{Heads, MachineId, planted};
 
-use crate::Now;
+use super::schedule::{Outcome, Schedule};
 use crate::cx::Cx;
-use crate::limits::{SILENCE, TURNS};
-use crate::news::News;
+use crate::limits::SILENCE;
+use crate::{Action, ConnId, DialId, Event, Now};
 
-/// An archive that is out may have been put out by the thief. It costs a dial each time, so its turn is seldom.
-const TURNS_IF_OUT: u32 = 4 * TURNS;
-/// How long a gateway that is uploading leaves it to its archive. A dial would compete with the upload.
+/// How long a sync leaves it to its archive to pass the answers on. A dial would compete with an upload.
 const HEARSAY_WAIT: Duration = Duration::from_secs(30);
 /// How long a witness may go on handing over records.
-const LONGEST_STAY: Duration = Duration::from_secs(120);
-const DIALS_AT_ONCE: usize = 16;
-const ROTA_FILE: &str = "witnesses";
+const LONGEST_CALL: Duration = Duration::from_secs(120);
+const SCHEDULE_FILE: &str = "witnesses";
 
 #[derive(Default)]
 pub(super) struct Witnesses {
-    rota: Rota,
-    /// A sync has been asked for, and its round has yet to begin.
-    is_due: bool,
-    /// When the next sync is due unasked.
-    next_due: Now,
+    schedule: Schedule,
+    /// When the next round is due unasked.
+    next_round: Now,
     round: Option<Round>,
-}
-
-/// Whose turn it is. An archive keeps the slot that it first gets, so no later record can make it miss a turn.
-#[derive(Default, Encode, Decode)]
-struct Rota {
-    #[n(0)]
-    turn: u32,
-    #[n(1)]
-    slots: BTreeMap<MachineId, u32>,
 }
 
 /// One sync's witnesses.
 struct Round {
     began_at: Now,
     hearsay: Hearsay,
-    unheard: BTreeSet<MachineId>,
-    /// Those that we have dialled ourselves, and when.
-    dialled: BTreeMap<MachineId, Now>,
+    /// A round counts, and dials, only once somebody has been heard. Until then the link may be down.
+    link: Option<Link>,
+    unheard: Vec<Address>,
+    calls: BTreeMap<DialId, Call>,
 }
 
-/// How far our archive has come with passing on their answers.
+/// How far our archive has come with passing on the witnesses' answers.
 #[derive(PartialEq, Eq)]
 enum Hearsay {
     Unasked,
@@ -62,35 +50,90 @@ enum Hearsay {
     Over,
 }
 
+/// When anybody was first and last heard in a round, and over what round trip.
+#[derive(Clone, Copy)]
+struct Link {
+    up_at: Now,
+    heard_at: Now,
+    rtt: Duration,
+}
+
+/// Our own dial to a witness. Its connection carries roster records, and nothing else.
+struct Call {
+    address: Address,
+    dialled_at: Now,
+    conn: Option<ConnId>,
+    /// Whether the link was known to be up at the dial. If not, silence is not held against the address.
+    was_link_up: bool,
+}
+
+/// Beginning and ending a round.
 impl Witnesses {
     pub fn start(&mut self, cx: &mut Cx) {
-        self.rota = cx.load_state(ROTA_FILE);
-        if self.rota.slots.is_empty() {
-            self.rota.turn = cx.random_below(TURNS_IF_OUT.into()) as u32;
+        let saved = cx.load_state::<Option<Schedule>>(SCHEDULE_FILE);
+        self.schedule = saved.unwrap_or_else(|| Schedule::new(cx));
+        self.on_sync(cx);
+    }
+
+    /// Begins a round, unless one is under way.
+    pub fn on_sync(&mut self, cx: &mut Cx) {
+        if cx.role != Role::Gateway || self.round.is_some() {
+            return;
         }
-    }
-
-    pub fn on_sync(&mut self) {
-        self.is_due |= self.round.is_none();
-    }
-
-    /// Whether a round should begin with the next visit.
-    pub fn is_due(&self, cx: &mut Cx) -> bool {
-        cx.role == Role::Gateway && self.round.is_none() && (self.is_due || cx.is_due(self.next_due))
+        self.next_round = cx.now + cx.config.sync_interval;
+        self.round = Some(Round {
+            began_at: cx.now,
+            hearsay: Hearsay::Unasked,
+            link: None,
+            unheard: self.schedule.begin_sync(cx),
+            calls: BTreeMap::new(),
+        });
     }
 
     pub fn is_done(&self) -> bool {
-        self.round.is_none() && !self.is_due
+        self.round.is_none()
     }
 
-    /// The members whose answers the next visit should ask for, if any.
-    pub fn take_unasked(&mut self, cx: &mut Cx) -> Option<Vec<MachineId>> {
-        if self.is_due(cx) {
-            self.begin(cx);
+    /// Whether a round has yet to hear anybody.
+    pub fn awaits_link(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| round.link.is_none())
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx, is_uploading: bool) {
+        if cx.is_due(self.next_round) {
+            self.on_sync(cx);
         }
+        cx.conns.iter().for_each(|(conn, _)| self.listen_to(cx, conn));
+        self.end_finished_calls(cx);
+        self.dial_the_unheard(cx, is_uploading);
+        let is_over =
+            |round: &Round| round.link.is_some() && round.unheard.is_empty() && round.calls.is_empty();
+        if self.round.as_ref().is_some_and(is_over) {
+            self.round = None;
+            self.save(cx);
+            cx.emit(Event::WitnessesAsked);
+        }
+    }
+
+    fn save(&self, cx: &mut Cx) {
+        if self.round.is_none() || !planted::active("forget-unfinished-rounds") {
+            cx.save_state(SCHEDULE_FILE, &self.schedule);
+        }
+    }
+}
+
+/// Hearing witnesses without dialling them.
+impl Witnesses {
+    /// Whether the next visit has witnesses to name.
+    pub fn has_unasked(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| round.hearsay == Hearsay::Unasked)
+    }
+
+    /// The archives whose answers the next visit should ask for, if it should.
+    pub fn take_unasked(&mut self) -> Option<Vec<MachineId>> {
         let round = self.round.as_mut().filter(|round| round.hearsay == Hearsay::Unasked)?;
         round.hearsay = Hearsay::Awaited;
-        Some(round.unheard.iter().copied().filter(|&id| cx.roster.member(id).is_some()).collect())
+        Some(round.unheard.iter().map(|address| address.archive).collect())
     }
 
     /// What the last archive was asked may never have reached it.
@@ -100,98 +143,109 @@ impl Witnesses {
         }
     }
 
-    fn begin(&mut self, cx: &mut Cx) {
-        (self.is_due, self.next_due) = (false, cx.now + cx.config.sync_interval);
-        self.rota.enrol(cx.roster);
-        let mut unheard: BTreeSet<_> = self.rota.on_duty(cx.roster).collect();
-        // A gateway that returns to one image at each boot never leaves its first turn.
-        let members: Vec<_> = cx.roster.archives().filter(|archive| archive.address.is_some()).collect();
-        unheard.extend(members.get(cx.random_below(members.len() as u64) as usize).map(|archive| archive.id));
-        let hearsay = Hearsay::Unasked;
-        self.round = Some(Round { began_at: cx.now, hearsay, unheard, dialled: BTreeMap::new() });
-    }
-
-    /// We have the records behind the heads that this archive has just signed, or declared to us.
-    pub fn on_heard(&mut self, archive: MachineId) {
-        if let Some(round) = &mut self.round {
-            round.unheard.remove(&archive);
+    /// An archive has signed these heads in answer to the session's latest challenge.
+    pub fn on_answer(&mut self, cx: &Cx, archive: MachineId, heads: &Heads) {
+        // Until the witnesses have been named, that challenge is older than this round.
+        if !self.has_unasked() {
+            self.on_heads(cx, archive, heads);
         }
     }
 
     pub fn on_hearsay_over(&mut self) {
-        if let Some(round) = &mut self.round {
+        if let Some(round) = self.round.as_mut().filter(|round| round.hearsay == Hearsay::Awaited) {
             round.hearsay = Hearsay::Over;
         }
     }
 
-    pub fn has_dialled(&self, archive: MachineId) -> bool {
-        self.round.as_ref().is_some_and(|round| round.dialled.contains_key(&archive))
-    }
-
-    /// A dial to this archive has failed, or its connection has ended. It has had its turn.
-    pub fn on_lost(&mut self, archive: MachineId) {
-        if let Some(round) = &mut self.round {
-            round.dialled.remove(&archive);
+    /// Takes note of a connection, if its peer has been heard in this round.
+    pub fn listen_to(&mut self, cx: &mut Cx, conn: ConnId) {
+        let Some((round, open)) = self.round.as_mut().zip(cx.conns.get(conn)) else { return };
+        if open.heard_at < round.began_at || open.is_witness {
+            return;
+        }
+        let is_first = round.link.is_none();
+        let link = round.link.get_or_insert(Link { up_at: cx.now, heard_at: open.heard_at, rtt: open.rtt });
+        link.heard_at = link.heard_at.max(open.heard_at);
+        if is_first {
+            // If this process ends before the round does, the next one knows who is overdue.
+            self.save(cx);
+        }
+        if let Some(heads) = &open.their_heads {
+            self.on_heads(cx, open.peer, heads);
         }
     }
 
-    /// `home` is the archive of the session, and `rtt` its round trip.
-    pub fn tick(&mut self, cx: &mut Cx, home: MachineId, rtt: Duration, is_uploading: bool) {
-        let Some(round) = &mut self.round else { return };
-        // Its own session hears from it, perhaps since before this round began.
-        round.unheard.remove(&home);
-        round.end_finished_visits(cx, home, rtt);
-        if round.hearsay == Hearsay::Over && !is_uploading || cx.is_due(round.began_at + HEARSAY_WAIT) {
-            while round.dialled.len() < DIALS_AT_ONCE
-                && let Some(witness) = round.unheard.pop_first()
-            {
-                tracing::debug!(%witness, "dialling a witness");
-                round.dialled.insert(witness, cx.now);
-                cx.tell(News::Dial(witness));
+    fn on_heads(&mut self, cx: &Cx, archive: MachineId, heads: &Heads) {
+        if let Some(round) = self.round.as_mut().filter(|_| cx.roster.has_caught_up_with(heads)) {
+            for address in round.unheard.extract_if(.., |address| address.archive == archive) {
+                self.schedule.note(&address, Outcome::Heard);
             }
-        }
-        if round.unheard.is_empty() && round.dialled.is_empty() {
-            self.round = None;
-            self.rota.turn = (self.rota.turn + 1) % TURNS_IF_OUT;
-            cx.save_state(ROTA_FILE, &self.rota);
         }
     }
 }
 
-impl Round {
-    /// Records pass on any connection, so a visit is over once we have all that the witness declares.
-    fn end_finished_visits(&mut self, cx: &mut Cx, home: MachineId, rtt: Duration) {
-        self.dialled.retain(|&witness, &mut dialled_at| {
-            let open = cx.conns.of_peer(witness).next();
-            let declared = open.and_then(|(_, open)| open.their_heads.as_ref());
-            let heard_at = open.map_or(dialled_at, |(_, open)| open.heard_at);
-            let is_over = witness == home
+/// Dialling them.
+impl Witnesses {
+    /// If this dial is one of ours, takes its connection, and says how long the dial took.
+    pub fn on_opened(&mut self, cx: &Cx, dial: DialId, conn: ConnId) -> Option<Duration> {
+        let call = self.round.as_mut()?.calls.get_mut(&dial)?;
+        call.conn = Some(conn);
+        Some(cx.now - call.dialled_at)
+    }
+
+    /// Ends a call. Nothing happens if the dial is not one of ours.
+    pub fn end_call(&mut self, cx: &mut Cx, dial: DialId) {
+        let Some(call) = self.round.as_mut().and_then(|round| round.calls.remove(&dial)) else { return };
+        match call.conn {
+            Some(conn) => {
+                cx.close(conn, true);
+                self.schedule.note(&call.address, Outcome::Dialled);
+            }
+            None if call.was_link_up => self.schedule.note(&call.address, Outcome::Silent),
+            None => {}
+        }
+        self.save(cx);
+        cx.wake_by(cx.now);
+    }
+
+    fn dial_the_unheard(&mut self, cx: &mut Cx, is_uploading: bool) {
+        let Some(round) = self.round.as_mut().filter(|round| !round.unheard.is_empty()) else { return };
+        let Some(link) = round.link else { return };
+        // A gateway that is out has no archive to ask, and its `sync` does not last long.
+        let is_wait_over = round.hearsay == Hearsay::Over && !is_uploading
+            || cx.roster.member(cx.me()).is_none()
+            || cx.is_due(link.up_at + HEARSAY_WAIT);
+        // The last sync ended too soon for one that is overdue, and so might this one.
+        let is_next = |address: &mut Address| is_wait_over || self.schedule.is_overdue(address);
+        for address in round.unheard.extract_if(.., is_next) {
+            tracing::debug!(witness = %address.archive, "dialling a witness");
+            let dial = DialId(cx.next_number());
+            cx.act(Action::Dial { dial, peer: address.archive, address: address.host_and_port.clone() });
+            let was_link_up = cx.now < link.heard_at + SILENCE;
+            round.calls.insert(dial, Call { address, dialled_at: cx.now, conn: None, was_link_up });
+        }
+    }
+
+    /// Records pass on any connection, so a call is over once we have all that the witness declares.
+    fn end_finished_calls(&mut self, cx: &mut Cx) {
+        let Some(Round { link: Some(link), calls, .. }) = &self.round else { return };
+        let mut finished = Vec::new();
+        for (&dial, call) in calls {
+            let open = call.conn.and_then(|conn| cx.conns.get(conn));
+            let has_hung_up = call.conn.is_some() && open.is_none();
+            let declared = open.and_then(|open| open.their_heads.as_ref());
+            let heard_at = open.map_or(call.dialled_at, |open| open.heard_at);
+            let deadline = (heard_at + SILENCE + 6 * link.rtt).min(call.dialled_at + LONGEST_CALL);
+            if has_hung_up
                 || declared.is_some_and(|heads| cx.roster.has_caught_up_with(heads))
-                || cx.is_due((heard_at + SILENCE + 6 * rtt).min(dialled_at + LONGEST_STAY));
-            match open {
-                _ if !is_over || witness == home => {}
-                Some((conn, _)) => cx.close(conn, true),
-                None => cx.tell(News::CancelDial(witness)),
+                || cx.is_due(deadline)
+            {
+                finished.push(dial);
             }
-            !is_over
-        });
-    }
-}
-
-impl Rota {
-    /// Gives each archive that can be dialled, and has no slot, the next one.
-    fn enrol(&mut self, roster: &Roster) {
-        for archive in roster.machines().filter(|it| it.role == Role::Archive && it.address.is_some()) {
-            let next = self.slots.len() as u32;
-            self.slots.entry(archive.id).or_insert(next);
         }
-    }
-
-    fn on_duty<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = MachineId> + 'a {
-        let is_on_duty = move |&(&id, &slot): &(&MachineId, &u32)| {
-            let turns = if roster.member(id).is_some() { TURNS } else { TURNS_IF_OUT };
-            slot % turns == self.turn % turns
-        };
-        self.slots.iter().filter(is_on_duty).map(|(&id, _)| id)
+        for dial in finished {
+            cx.act(Action::CancelDial(dial));
+            self.end_call(cx, dial);
+        }
     }
 }

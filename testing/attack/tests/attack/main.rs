@@ -8,6 +8,7 @@ mod laptops;
 mod resuming;
 mod rosters;
 mod strangers;
+mod witnesses;
 
 use std::time::Duration;
 

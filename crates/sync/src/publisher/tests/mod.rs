@@ -3,6 +3,7 @@
 mod newest;
 mod sessions;
 mod shifts;
+mod witnesses;
 
 use std::time::Duration;
 
@@ -113,9 +114,8 @@ impl Gateway {
     }
 
     fn hang_up(&mut self, conn: ConnId) {
-        let peer = self.kit.conns.get(conn).unwrap().peer;
         self.kit.disconnect(conn);
-        self.publisher.on_closed(&mut self.kit.cx(), conn, peer);
+        self.publisher.on_closed(&mut self.kit.cx(), conn);
     }
 
     /// Transmits once, and does the tasks that this asks for. False if there was nothing to do.
@@ -162,7 +162,8 @@ impl Gateway {
         self.kit.events().into_iter().flat_map(ids).collect()
     }
 
-    /// Lets time pass, with a word from the archive each second if it is `talking`. Gives the news.
+    /// Lets time pass, with a word from the archive each second if it is `talking`. Gives the news, in
+    /// which a dial to a witness stands as any other.
     fn wait(&mut self, time: Duration, talking: Option<ConnId>) -> Vec<News> {
         for _ in 0..time.as_secs() {
             self.publisher.tick(&mut self.kit.cx());
@@ -172,7 +173,10 @@ impl Gateway {
             }
         }
         self.publisher.tick(&mut self.kit.cx());
-        self.kit.news()
+        let actions = self.kit.take_actions(|action| matches!(action, Action::Dial { .. })).into_iter();
+        let dial =
+            |action| if let Action::Dial { peer, .. } = action { Some(News::Dial(peer)) } else { None };
+        self.kit.news().into_iter().chain(actions.filter_map(dial)).collect()
     }
 
     fn commit(&mut self) {

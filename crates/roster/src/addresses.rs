@@ -1,0 +1,44 @@
+//! What a machine said of itself, which no admin can take back.
+//!
+//! An archive signs its own role and address, and an analyst its role. A gateway's admission needs no consent,
+//! so a thief who has voided the honest admissions can describe any key as a gateway with no address. What is
+//! here goes by every admission, void or not, and so only grows.
+
+use blindmesh_seal::{MachineId, planted};
+
+use crate::graph::Graph;
+use crate::{Role, Roster};
+
+/// A place at which an archive has said that it listens.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Address {
+    /// The key to expect there.
+    pub archive: MachineId,
+    /// As in `north.example.org:7400`.
+    pub host_and_port: String,
+}
+
+impl Roster {
+    /// Every address that an archive was ever admitted with, in the order in which this copy learned of them.
+    pub fn addresses(&self) -> &[Address] {
+        &self.state().membership.addresses
+    }
+
+    /// The role that a machine asked for, whatever it has been admitted as since.
+    pub fn role_asked_by(&self, machine: MachineId) -> Option<Role> {
+        let graph = self.graph();
+        graph.grants_to(machine).map(|grant| graph.profile(grant).role).max()
+    }
+}
+
+/// `described` is the address that the roster now gives a machine.
+pub(crate) fn addresses<'a>(graph: &Graph, described: impl Fn(MachineId) -> Option<&'a str>) -> Vec<Address> {
+    let mut addresses = Vec::new();
+    for profile in graph.listeners() {
+        let Some(host_and_port) = profile.address.clone() else { continue };
+        if !planted::active("forget-addresses") || described(profile.id) == Some(&host_and_port) {
+            addresses.push(Address { archive: profile.id, host_and_port });
+        }
+    }
+    addresses
+}

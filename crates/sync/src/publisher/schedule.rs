@@ -1,0 +1,106 @@
+//! When each address is next a witness. Time is counted in syncs, since a gateway may run for nothing else.
+//!
+//! The dearer an address was to ask, the longer it waits:
+//!
+//! | Its last answer | Syncs until the next |
+//! |---|---|
+//! | came with no dial of its own | [`TURNS`] |
+//! | took a dial | [`TURNS_AFTER_DIAL`] |
+//! | did not come | twice as many as last time |
+//!
+//! A thief can admit thousands of addresses. The first [`SENIOR_ADDRESSES`] that this gateway learned of are
+//! asked whenever they are due, and no later record can take those places. The rest queue.
+
+use std::collections::BTreeMap;
+
+use blindmesh_roster::Address;
+use minicbor::bytes::ByteArray;
+use minicbor::{Decode, Encode};
+
+use crate::cx::Cx;
+use crate::limits::{JUNIORS_PER_SYNC, SENIOR_ADDRESSES, TURNS, TURNS_AFTER_DIAL};
+
+#[derive(Default, Encode, Decode)]
+pub(super) struct Schedule {
+    /// The number of the latest sync.
+    #[n(0)]
+    sync: u64,
+    #[n(1)]
+    turns: BTreeMap<Fingerprint, Turn>,
+}
+
+/// Stands for an address, which can be 300 bytes long.
+type Fingerprint = ByteArray<16>;
+
+#[derive(Clone, Copy, Encode, Decode)]
+struct Turn {
+    /// The sync at which the address is next asked.
+    #[n(0)]
+    due: u64,
+    /// How many syncs that is after its last turn.
+    #[n(1)]
+    wait: u32,
+}
+
+/// What came of asking an address.
+#[derive(Clone, Copy)]
+pub(super) enum Outcome {
+    Heard,
+    Dialled,
+    Silent,
+}
+
+impl Schedule {
+    /// It starts anywhere, so that a fleet's gateways do not all ask the same archives at once.
+    pub fn new(cx: &mut Cx) -> Self {
+        Self { sync: cx.random_below(TURNS.into()), turns: BTreeMap::new() }
+    }
+
+    /// Counts a sync, and gives its witnesses.
+    pub fn begin_sync(&mut self, cx: &mut Cx) -> Vec<Address> {
+        self.sync += 1;
+        let (mut witnesses, mut juniors, mut spares) = (Vec::new(), Vec::new(), Vec::new());
+        for (place, address) in cx.roster.addresses().iter().enumerate() {
+            // Neighbours get different turns, so that every sync costs about the same.
+            let period = u64::from(TURNS);
+            let due = self.sync + (place as u64 + period - self.sync % period) % period;
+            let turn = *self.turns.entry(fingerprint(address)).or_insert(Turn { due, wait: TURNS });
+            match (place < SENIOR_ADDRESSES, turn.due <= self.sync) {
+                (true, true) => witnesses.push(address),
+                (true, false) if turn.wait == TURNS => spares.push(address),
+                (false, true) => juniors.push((turn.due, address)),
+                _ => {}
+            }
+        }
+        juniors.sort_by_key(|&(due, _)| due);
+        witnesses.extend(juniors.into_iter().take(JUNIORS_PER_SYNC).map(|(_, address)| address));
+        // A gateway that returns to one image at each boot never leaves that image's turn.
+        witnesses.extend(spares.get(cx.random_below(spares.len() as u64) as usize));
+        witnesses.into_iter().cloned().collect()
+    }
+
+    /// Whether an earlier sync should have asked this address, and did not.
+    pub fn is_overdue(&self, address: &Address) -> bool {
+        self.turns.get(&fingerprint(address)).is_some_and(|turn| turn.due < self.sync)
+    }
+
+    pub fn note(&mut self, address: &Address, outcome: Outcome) {
+        let Some(turn) = self.turns.get_mut(&fingerprint(address)) else { return };
+        turn.wait = match outcome {
+            Outcome::Heard => TURNS,
+            Outcome::Dialled => TURNS_AFTER_DIAL,
+            Outcome::Silent => turn.wait.saturating_mul(2),
+        };
+        // The latest sync within that wait which keeps the address's place among its neighbours.
+        let latest = self.sync + u64::from(turn.wait);
+        turn.due = latest - latest.saturating_sub(turn.due) % u64::from(TURNS);
+    }
+}
+
+fn fingerprint(address: &Address) -> Fingerprint {
+    let mut bytes = [0; 16];
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(address.archive.as_bytes()).update(address.host_and_port.as_bytes());
+    hasher.finalize_xof().fill(&mut bytes);
+    bytes.into()
+}

@@ -1,0 +1,70 @@
+//! What the schedule of witnesses promises, and what it costs.
+
+use blindmesh_roster::Address;
+
+use super::*;
+use crate::limits::{JUNIORS_PER_SYNC, SENIOR_ADDRESSES, TURNS, TURNS_AFTER_DIAL};
+use crate::publisher::schedule::{Outcome as Asked, Schedule};
+
+/// Plays syncs in which every witness is asked with this outcome, and gives each one's witnesses.
+fn play(kit: &mut Kit, schedule: &mut Schedule, syncs: u32, outcome: Asked) -> Vec<Vec<Address>> {
+    let sync = |_| {
+        let witnesses = schedule.begin_sync(&mut kit.cx());
+        witnesses.iter().for_each(|witness| schedule.note(witness, outcome));
+        witnesses
+    };
+    (0..syncs).map(sync).collect()
+}
+
+fn admit_archives(kit: &mut Kit, count: usize) {
+    let requests = (0..count).map(|number| kit::request(&format!("more-{number}"), Role::Archive));
+    kit.roster.admit(&kit::signer(ADMIN), &Vec::from_iter(requests), false).unwrap();
+}
+
+#[track_caller]
+fn assert_asked_every(syncs: usize, addresses: &[Address], played: &[Vec<Address>]) {
+    for address in addresses {
+        assert!(played.windows(syncs).all(|window| window.iter().any(|sync| sync.contains(address))));
+    }
+}
+
+#[test]
+fn thirty_archives_are_heard_in_six_syncs_for_six_answers_each() {
+    let (mut kit, mut schedule) = (Kit::new(ME), Schedule::default());
+    admit_archives(&mut kit, 30 - ARCHIVES.len());
+    let played = play(&mut kit, &mut schedule, 100, Asked::Heard);
+    assert_asked_every(TURNS as usize, kit.roster.addresses(), &played);
+    assert!(played.iter().all(|witnesses| witnesses.len() <= 6));
+}
+
+#[test]
+fn a_thousand_more_archives_neither_delay_the_first_nor_make_a_sync_much_dearer() {
+    let (mut kit, mut schedule) = (Kit::new(ME), Schedule::default());
+    admit_archives(&mut kit, 1_000);
+    let played = play(&mut kit, &mut schedule, 600, Asked::Dialled);
+    let (seniors, juniors) = kit.roster.addresses().split_at(SENIOR_ADDRESSES);
+    assert_asked_every(TURNS_AFTER_DIAL as usize, seniors, &played);
+    assert_asked_every(TURNS_AFTER_DIAL as usize + juniors.len() / JUNIORS_PER_SYNC, juniors, &played);
+    assert!(played.iter().all(|witnesses| witnesses.len() <= 16));
+}
+
+#[test]
+fn archives_that_are_gone_for_good_are_dialled_twelve_times_in_the_first_two_years() {
+    let (mut kit, mut schedule) = (Kit::new(ME), Schedule::default());
+    let played = play(&mut kit, &mut schedule, 2 * 365 * 24, Asked::Silent);
+    assert!(played.concat().len() <= 12 * ARCHIVES.len());
+}
+
+#[test]
+fn syncs_while_the_link_is_down_cost_no_dial_and_use_up_no_turn() {
+    let mut gateway = Gateway::new();
+    let (conn, before) = gateway.challenge(ARCHIVES[0]);
+    gateway.hang_up(conn);
+    for _ in 0..100 {
+        gateway.publisher.witnesses.on_sync(&mut gateway.kit.cx());
+        gateway.kit.advance(3600 * SECOND);
+        gateway.publisher.witnesses.tick(&mut gateway.kit.cx(), false);
+    }
+    assert!(gateway.kit.take_actions(|action| matches!(action, Action::Dial { .. })).is_empty());
+    assert_eq!(gateway.challenge(ARCHIVES[0]).1.witnesses, before.witnesses);
+}

@@ -1,0 +1,95 @@
+//! Keeping a gateway from the archives that would tell it of a removal, and what asking them costs.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use blindmesh_sync::affinity;
+use blindmesh_sync::limits::{TURNS, TURNS_AFTER_DIAL};
+use blindmesh_sync::wire::Message;
+
+use crate::*;
+
+/// Lets nobody pass on the answers of `silenced`, or say that the answers are over. Counts its greetings.
+fn silence(ring: &mut Ring, silenced: Who) -> Rc<RefCell<u32>> {
+    let greetings = Rc::new(RefCell::new(0));
+    let counted = greetings.clone();
+    ring.tap = Box::new(move |from, bytes| match message(bytes.clone()) {
+        Some(Message::Answer(_)) if from == silenced => vec![],
+        Some(Message::Answers { answers, .. }) => vec![frame(&Message::Answers { answers, is_last: false })],
+        Some(Message::Hello { .. }) if from == silenced => {
+            *counted.borrow_mut() += 1;
+            vec![bytes]
+        }
+        _ => vec![bytes],
+    });
+    greetings
+}
+
+/// All but the one that the gateway would choose.
+fn other_archives(gateway: Who) -> Vec<Who> {
+    let mut archives = ARCHIVES.to_vec();
+    archives.sort_by_key(|&who| affinity(CAST.signers[gateway].id(), CAST.signers[who].id()));
+    archives.split_off(1)
+}
+
+fn sync(ring: &mut Ring, gateway: Who) {
+    let now = ring.now;
+    ring.engine(gateway).sync(now);
+}
+
+/// Whether, in one sync of ten minutes, a gateway dials the one archive whose answer it is not given.
+fn dials_the_honest_archive(gateway: Who, honest: Who, hangs_up: bool) -> bool {
+    let mut ring = Ring::of(ARCHIVES, |_| {});
+    let greetings = silence(&mut ring, honest);
+    ring.start(gateway, |_| {});
+    let (object, now) = (ring.save(gateway), ring.now);
+    ring.engine(gateway).tick(now);
+    for _ in 0..120 {
+        ring.run_for(5 * SECOND);
+        let lines = ring.lines().into_iter().filter(|line| line.0 == gateway && hangs_up);
+        lines.for_each(|line| ring.hang_up(line));
+    }
+    assert!(ring.replicated.contains(&object), "it publishes all the same");
+    *greetings.borrow() > 0
+}
+
+#[test]
+fn a_home_that_hangs_up_does_not_keep_a_gateway_from_its_witnesses() {
+    let mut outcomes = Vec::new();
+    for gateway in [GATEWAY, STOLEN_GATEWAY] {
+        let archives = other_archives(gateway).into_iter();
+        let on_duty = archives.filter(|&honest| dials_the_honest_archive(gateway, honest, false));
+        outcomes.extend(on_duty.map(|honest| dials_the_honest_archive(gateway, honest, true)));
+    }
+    assert!(
+        !outcomes.is_empty() && !outcomes.contains(&false),
+        "those on duty that were dialled: {outcomes:?}"
+    );
+}
+
+#[test]
+fn a_gateway_whose_every_sync_is_cut_short_still_dials_each_witness() {
+    for honest in other_archives(GATEWAY) {
+        let mut ring = Ring::of(ARCHIVES, |_| {});
+        let greetings = silence(&mut ring, honest);
+        ring.start(GATEWAY, |_| {});
+        for _ in 0..=TURNS {
+            sync(&mut ring, GATEWAY);
+            ring.run_for(3 * SECOND);
+            ring.restart(GATEWAY);
+        }
+        assert!(*greetings.borrow() > 0);
+    }
+}
+
+#[test]
+fn an_archive_whose_answer_is_never_passed_on_costs_one_handshake_a_day() {
+    let mut ring = Ring::of(ARCHIVES, |_| {});
+    let greetings = silence(&mut ring, other_archives(GATEWAY)[0]);
+    ring.start(GATEWAY, |_| {});
+    for _ in 0..2 * TURNS_AFTER_DIAL {
+        sync(&mut ring, GATEWAY);
+        ring.run_for(35 * SECOND);
+    }
+    assert!((2..=3).contains(&*greetings.borrow()), "{greetings:?}");
+}
