@@ -162,8 +162,12 @@ fn damaged_bytes_are_never_served_or_copied() -> Result {
 fn batches_that_rot_on_every_archive_are_pieced_together() -> Result {
     let (mesh, ids) = filled(3, &[])?;
     let archives = ["archive-0", "archive-1", "archive-2"];
+    // Each archive loses another object of one batch. Where batches end depends on how fast the saves came.
+    let parcels = disks::parcels(mesh["archive-0"].dir(), mesh.id()?)?;
+    let fullest = parcels.iter().map(|parcel| &parcel.batch).max_by_key(|batch| batch.count()).unwrap();
+    let in_fullest = Id::from(fullest.items().next().unwrap().id);
     for (nth, archive) in (0..).zip(archives) {
-        let (small, large) = (parcel_of(&mesh, archive, ids[200])?, parcel_of(&mesh, archive, ids[400])?);
+        let (small, large) = (parcel_of(&mesh, archive, in_fullest)?, parcel_of(&mesh, archive, ids[400])?);
         assert!(small.batch.count() >= 3);
         flip(&small.file, small.offset + 100 + nth * small.batch.body_bytes() / 3)?;
         flip(&large.file, large.offset + 100 + nth * LARGE as u64 / 3)?;
