@@ -14,9 +14,11 @@ use futures_util::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// The least for each read, and the most for all together.
+/// The least for each read.
 const MIN_BYTES: u64 = 2 << 20;
-const MAX_BYTES: u64 = 48 << 20;
+/// The most for all reads together, which fills a gigabit link of 130 ms. All of it is in memory whenever the caller
+/// pauses, and the heap can keep as much again in holes.
+const MAX_BYTES: u64 = 16 << 20;
 /// The window is this many round trips' worth.
 const GAIN: f64 = 3.0;
 

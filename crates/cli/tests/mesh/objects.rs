@@ -71,6 +71,7 @@ fn an_object_of_two_gibibytes_passes_through_in_little_memory() -> Result<()> {
     assert_eq!(hash_of_output(&fleet["analyst-0"], &["get", "gateway-0/radar.bin"])?, expected);
     for (name, limit) in [("gateway-0", 32 * MIB), ("archive-0", 64 * MIB), ("analyst-0", 64 * MIB)] {
         let peak = process_number(&fleet[name], "VmHWM") * KIB;
+        println!("{name}: {} KiB", peak / KIB);
         assert!(peak < limit, "{name} took {peak} bytes");
     }
     Ok(())
