@@ -227,8 +227,10 @@ impl Graph {
         if grant.admin && self.appointments.last() != Some(&grant.record) {
             self.appointments.push(grant.record);
         }
-        // Nearly every machine has exactly one.
-        self.grants.entry(machine).or_insert_with(|| Vec::with_capacity(1)).push(grant);
+        // Nearly every machine has one, and one more for each restatement. A `Vec` would make room for four.
+        let grants = self.grants.entry(machine).or_default();
+        grants.reserve_exact(1);
+        grants.push(grant);
     }
 }
 

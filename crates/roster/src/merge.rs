@@ -131,7 +131,10 @@ impl Roster {
 
     /// Adds what is intact of another such file, from this machine's own disk.
     pub fn absorb_bytes(&mut self, file: &[u8]) -> Result<(), Error> {
-        *self = Self::of(self.mesh(), with_intact(self.mesh(), self.graph().clone(), file))?;
+        // Otherwise every start would keep a second copy of all that follows from the records.
+        if !self.has_all_of(file) {
+            *self = Self::of(self.mesh(), with_intact(self.mesh(), self.graph().clone(), file))?;
+        }
         Ok(())
     }
 
