@@ -119,7 +119,8 @@ impl Fetcher {
             {
                 ALARM_GRACE
             }
-            Role::Archive => RELAY_GRACE,
+            // What an archive had before we met is not being relayed to us, and safe objects would take the line.
+            Role::Archive if cx.now >= self.met_at + RELAY_GRACE => RELAY_GRACE,
             _ => Duration::ZERO,
         }
     }

@@ -38,6 +38,8 @@ pub(crate) struct Fetcher {
     passed_over: VecDeque<MachineId>,
     next_ranking: Now,
     next_reconsidering: Now,
+    /// When an archive last came within reach.
+    met_at: Now,
     /// By producer and number.
     open: BTreeMap<(MachineId, u64), Request>,
     /// Our line, inwards.
@@ -171,6 +173,7 @@ impl Fetcher {
     /// every claim each time would keep receipts waiting.
     pub fn reconsider_claims_by(&mut self, cx: &mut Cx, claims: &Claims, archive: MachineId) {
         let Some(holder) = claims.get(archive).filter(|holder| holder.counts()) else { return };
+        self.met_at = cx.now;
         let producers: Vec<_> = holder.list.producers().collect();
         producers.into_iter().for_each(|producer| self.consider_claim(cx, claims, archive, producer));
         self.fetch_soon(cx);
