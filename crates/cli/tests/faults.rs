@@ -49,6 +49,26 @@ fn large_objects_drain_over_links_that_drop() {
 }
 
 #[test]
+fn the_rest_converge_when_a_gateway_is_destroyed_with_the_only_archives_that_had_its_last_objects() {
+    let report = holds(
+        &[Noticed],
+        r#"
+        name = "stranded"
+        seed = 9
+        fleet = { gateways = 2, archives = 5, analysts = 1 }
+        objects = { size = { median = "4KiB", sigma = 0.5, max = "16KiB" }, skew = 0.0 }
+        backlog = { objects = 4_000, gateways = 2 }
+        links = [{ nodes = "archive-2..4", rtt = "30ms", rate = "8mbit" }]
+        events = [
+          { at = "0s", do = "partition", sides = [["gateway-0"], ["archive-2..4"]] },
+          { at = "0s", do = "connect", nodes = "gateway-0..1" },
+          { at = "30%", do = "destroy", nodes = ["gateway-0", "archive-0..1"] },
+        ]"#,
+    );
+    assert!(report.counts.excused > 0, "{report}");
+}
+
+#[test]
 fn kills_and_power_cuts_under_load_lose_nothing() {
     holds(
         &[],

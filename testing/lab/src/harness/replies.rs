@@ -85,6 +85,8 @@ pub struct Status {
     pub access: AccessStatus,
     pub link: LinkStatus,
     pub alerts: Vec<Alert>,
+    #[serde(default)]
+    pub copies: Vec<u64>,
 }
 
 impl Status {
@@ -100,7 +102,14 @@ impl Status {
 
     /// Whether the node knows of nothing that it has yet to fetch or send.
     pub fn is_settled(&self) -> bool {
-        let holds_enough = self.role != Role::Archive || self.objects.held == self.objects.known;
+        self.is_settled_but_for(0)
+    }
+
+    /// The same, but an archive may lack up to this many objects, if it says that they have no live copy.
+    pub fn is_settled_but_for(&self, stranded: u64) -> bool {
+        let excused = stranded.min(self.copies.first().copied().unwrap_or(0));
+        let lacking = self.objects.known.checked_sub(self.objects.held);
+        let holds_enough = self.role != Role::Archive || lacking.is_some_and(|lacking| lacking <= excused);
         self.state == State::Ready && self.objects.unreplicated == 0 && holds_enough
     }
 }

@@ -98,7 +98,8 @@ impl Stage {
     ///
     /// One laggard is asked often, and the rest only when it is done, so that asking costs little.
     pub(super) fn await_all_have(&self, role: Role, objects: u64) -> Result<Option<Instant>> {
-        let has_all = |status: &Status| status.objects.known >= objects && status.is_settled();
+        let stranded = self.most_stranded();
+        let has_all = |status: &Status| holdings(status) >= objects && status.is_settled_but_for(stranded);
         let mut behind = self.members(role);
         let mut patience = self.patience_with(role);
         let left = |status: &Status| objects.saturating_sub(holdings(status));
@@ -121,6 +122,13 @@ impl Stage {
         Ok(Some(Instant::now()))
     }
 
+    /// How many objects may have been on destroyed archives alone. The others rightly go on counting those
+    /// that they heard of, and can never fetch them.
+    fn most_stranded(&self) -> u64 {
+        let is_any_gone = self.of(Role::Archive).any(|it| it.condition().life == Life::Destroyed);
+        if is_any_gone { self.record.casualties().len() as u64 } else { 0 }
+    }
+
     /// When the last analyst listed all of `objects`, if they get there.
     pub(super) fn await_catalogs(&self, objects: u64) -> Result<Option<Instant>> {
         let known = self.await_all_have(Role::Analyst, objects)?;
@@ -133,13 +141,13 @@ impl Stage {
 
     /// Waits until all members agree and nothing is amiss, and tells the checker how that ended.
     pub(super) fn await_agreement(&self) -> Result<()> {
-        let mut patience = self.patience_with(Role::Archive);
+        let (mut patience, stranded) = (self.patience_with(Role::Archive), self.most_stranded());
         loop {
             self.note_void_admissions();
             let members: Vec<_> = Role::ALL.into_iter().rev().flat_map(|role| self.members(role)).collect();
             let statuses = side_by_side(&members, |member| member.status());
             let model = statuses.iter().flatten().find(|status| status.role == Role::Archive);
-            let complaints = statuses.iter().map(|status| complaint(status.as_ref(), model));
+            let complaints = statuses.iter().map(|status| complaint(status.as_ref(), model, stranded));
             let amiss: Vec<_> = members
                 .iter()
                 .zip(complaints)
@@ -237,7 +245,7 @@ fn holdings(status: &Status) -> u64 {
     if status.role == Role::Archive { status.objects.held } else { status.objects.known }
 }
 
-fn complaint(status: Option<&Status>, model: Option<&Status>) -> Option<String> {
+fn complaint(status: Option<&Status>, model: Option<&Status>, stranded: u64) -> Option<String> {
     let Some(status) = status else { return Some("does not answer".into()) };
     let model = model.unwrap_or(status);
     if status.state != State::Ready {
@@ -252,7 +260,7 @@ fn complaint(status: Option<&Status>, model: Option<&Status>) -> Option<String> 
             status.objects.known, model.name, model.objects.known
         ))
     } else {
-        (!status.is_settled()).then(|| format!("has work left: {:?}", status.objects))
+        (!status.is_settled_but_for(stranded)).then(|| format!("has work left: {:?}", status.objects))
     }
 }
 
@@ -274,9 +282,18 @@ mod tests {
     #[test]
     fn a_member_that_differs_in_its_roster_its_objects_or_its_holdings_has_not_converged() {
         let model = archive("a", "b", 2);
-        assert_eq!(complaint(Some(&model), Some(&model)), None);
+        assert_eq!(complaint(Some(&model), Some(&model), 0), None);
         for other in [archive("x", "b", 2), archive("a", "x", 2), archive("a", "b", 1)] {
-            assert!(complaint(Some(&other), Some(&model)).is_some(), "{other:?}");
+            assert!(complaint(Some(&other), Some(&model), 0).is_some(), "{other:?}");
         }
+    }
+
+    #[test]
+    fn an_archive_may_lack_only_what_the_lab_destroyed_and_it_reports_as_having_no_copy() {
+        let silent = archive("a", "b", 1);
+        let reporting = Status { copies: vec![1, 0, 0, 1], ..silent.clone() };
+        assert_eq!(complaint(Some(&reporting), None, 1), None);
+        assert!(complaint(Some(&reporting), None, 0).is_some());
+        assert!(complaint(Some(&silent), None, 1).is_some());
     }
 }
