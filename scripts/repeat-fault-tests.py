@@ -32,6 +32,8 @@ PROGRAMS = "answers attack cold_store copies faults mesh planted reading revocat
 FIXTURES = ["crates/cli/tests", "testing/vectors/frozen"]
 # Says where the tests expect those, and the `blindmesh` program. The paths are compiled into them.
 EXPECTED_PATHS = "expected-paths.json"
+# A dozen of these at once use up the machine itself: each takes 4 GiB of disk, or 300 MB of the kernel's memory for TCP.
+HUNGRY = re.compile("an_object_of_two_gibibytes|thousands_who_upload_at_once")
 
 
 @dataclass(frozen=True, order=True)
@@ -71,9 +73,8 @@ def run(args):
     provide_files(args.dir)
     args.failures.mkdir(parents=True, exist_ok=True)
     part, parts = args.share
-    # All of one test's runs come together, since its races show when it competes with itself.
     runs = [(test, number) for test in list_tests(args.dir, args.only) for number in range(args.times)]
-    runs = runs[part - 1 :: parts]
+    runs = in_order(runs[part - 1 :: parts])
     if not runs:
         sys.exit("There is no test to run.")
     wanted, done, failed, seconds = Counter(test for test, _ in runs), Counter(), Counter(), Counter()
@@ -91,6 +92,14 @@ def run(args):
         pool.shutdown(cancel_futures=True)
     print(f"{done.total() - failed.total()} passed, {failed.total()} failed")
     return 1 if failed.total() else 0
+
+
+def in_order(runs):
+    """One test's runs stay together, since its races show when it competes with itself. Hungry ones are spread out."""
+    hungry = sorted((run for run in runs if HUNGRY.search(run[0].name)), key=lambda run: run[1])
+    others = [run for run in runs if not HUNGRY.search(run[0].name)]
+    placed = [(at / len(group), run) for group in (hungry, others) for at, run in enumerate(group)]
+    return [run for _, run in sorted(placed)]
 
 
 def provide_files(folder):
