@@ -92,6 +92,10 @@ impl Replica for Lent {
         self.0.with_engine(|engine, _| engine.is_written_off(batch))
     }
 
+    fn vanished(&self, producer: MachineId) -> blindmesh_sync::Vanished {
+        self.0.with_engine(|engine, _| engine.vanished(producer))
+    }
+
     fn has_reported(&self, gateway: MachineId, fault: Fault) -> bool {
         self.0.with_engine(|engine, _| engine.has_reported(gateway, fault))
     }

@@ -74,6 +74,8 @@ pub trait Replica {
     fn is_suspect(&self, batch: &BatchRef) -> bool;
     /// Whether this machine's operator has given a batch up.
     fn is_written_off(&self, batch: &BatchRef) -> bool;
+    /// A producer's objects that three archives had, that none has now, and that were never listed here.
+    fn vanished(&self, producer: MachineId) -> blindmesh_sync::Vanished;
     /// Whether a gateway has reported a fault, and not yet its end.
     fn has_reported(&self, gateway: MachineId, fault: Fault) -> bool;
 

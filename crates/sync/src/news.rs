@@ -103,8 +103,8 @@ pub(crate) enum News {
     },
     /// An archive's copies no longer count.
     Discounted,
-    /// We list an object that no archive has, so our own summary is not the mesh's.
-    ListsTheLost,
+    /// We know of an object that no archive has, so our own summary is not the mesh's.
+    KnowsOfTheLost,
     /// A scrub found damage.
     Damaged,
     // From queries.

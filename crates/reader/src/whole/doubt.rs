@@ -75,6 +75,8 @@ pub enum Absence {
     Lost,
     /// Archives say that their producer has reported them lost. Its log does not show that yet.
     Reported,
+    /// Three archives had them, and none has now.
+    Vanished,
     /// They are lost, and this machine's operator has said that it is known.
     WrittenOff,
     /// Archives claim them, and none of those has handed them over.
@@ -118,7 +120,11 @@ impl Doubt {
             Self::Damaged(_) => "damaged",
             Self::Absent(absent) => match absent.why {
                 Absence::OnTheirWay => "unsent",
-                Absence::Abandoned | Absence::Lost | Absence::Reported | Absence::WrittenOff => "lost",
+                Absence::Abandoned
+                | Absence::Lost
+                | Absence::Reported
+                | Absence::Vanished
+                | Absence::WrittenOff => "lost",
                 Absence::Unfetched | Absence::Unstored(_) => "behind",
                 Absence::Sealed => "sealed",
                 Absence::NotInFolder => "damaged",
@@ -307,6 +313,10 @@ impl Display for Absent {
             Absence::Lost | Absence::Reported => f.write_str(
                 "lost, having never left it. Any of its older files may be short, or an old version. \
                  On an analyst, `blindmesh write-off` accepts that.",
+            ),
+            Absence::Vanished => f.write_str(
+                "lost: three archives had them, and no archive in reach has them now. Its files may be short, or \
+                 an old version. If its gateway cannot send them again, `blindmesh write-off` accepts that.",
             ),
             Absence::Abandoned => f.write_str("lost: it was removed or wiped before it had sent its backlog."),
             Absence::WrittenOff => f.write_str("lost, and written off."),

@@ -10,7 +10,7 @@ use std::ops::Range;
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, files};
-use blindmesh_sync::Fault;
+use blindmesh_sync::{Fault, Vanished};
 
 use super::{Absence, Absent, Doubt, producers_under};
 use crate::{Host, Reader, Result};
@@ -114,6 +114,21 @@ impl Reader {
             doubts.extend(doubts_about(&roster, producer, &runs, &holes, why));
         }
         doubts
+    }
+
+    /// The objects that the archives lost before this node had listed them.
+    pub(super) fn vanished(&self, producer: MachineId) -> impl Iterator<Item = Doubt> {
+        let Vanished { counted, written_off } = self.0.host.vanished(producer);
+        let losses = [(Absence::Vanished, counted), (Absence::WrittenOff, written_off)];
+        losses.into_iter().filter(|(_, positions)| !positions.is_empty()).filter_map(
+            move |(why, positions)| {
+                let mut absent = Absent::new(&self.0.host.roster(), producer, why);
+                for range in positions {
+                    absent.add(range);
+                }
+                absent.located_in(&self.runs_of(producer)).into_doubt()
+            },
+        )
     }
 
     /// Lets the losses so far only warn, and no longer stop a read. Returns how many objects that writes off.

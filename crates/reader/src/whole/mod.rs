@@ -68,6 +68,7 @@ impl Reader {
         }
         doubts.extend(sealed);
         doubts.extend(self.holes(&producers));
+        doubts.extend(producers.iter().flat_map(|&producer| self.vanished(producer)));
         doubts.extend(contest_over(&self.0.host.roster(), prefix));
         doubts.extend(self.rotten_under(prefix));
         Ok(doubts)

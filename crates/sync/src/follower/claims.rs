@@ -116,6 +116,12 @@ impl Claims {
             .map(move |(id, holder)| (id, holder.list.runs(producer)))
     }
 
+    /// The runs of one producer that live or dark archives claim, but for those that failed our audits.
+    pub fn believed_runs(&self, producer: MachineId) -> impl Iterator<Item = &Run> {
+        let believed = self.holders.values().filter(|holder| !holder.is_discounted);
+        believed.flat_map(move |holder| holder.list.runs(producer))
+    }
+
     /// Whether an archive claims a batch's positions. Across a fork that is only a guess.
     pub fn covers(&self, archive: MachineId, batch: &BatchRef) -> bool {
         self.runs(archive, batch.producer)

@@ -111,6 +111,18 @@ fn archives_whose_lines_are_full_are_asked_only_once_the_others_have_put_us_off(
 }
 
 #[test]
+fn an_archive_that_has_just_met_the_others_asks_first_for_what_has_the_fewest_copies() {
+    let mut scene = Scene::new();
+    (0..2).for_each(|peer| scene.claim(peer, 10));
+    scene.claim(2, 12);
+    let first = scene.run_for(STEP).into_iter().find_map(|(_, message)| match message {
+        Message::Want(want) => Some(want.positions),
+        _ => None,
+    });
+    assert_eq!(first, Some(10..12));
+}
+
+#[test]
 fn a_request_that_is_given_up_is_withdrawn_before_another_archive_is_asked() {
     let mut scene = Scene::new();
     (0..3).for_each(|peer| scene.claim(peer, 10));
@@ -184,4 +196,31 @@ fn what_a_dark_archive_claimed_is_known_after_a_restart_though_others_had_it_too
     let mut restarted = Follower::default();
     restarted.start(&mut scene.kit.cx());
     assert_eq!(restarted.claims().runs(id(ARCHIVES[1]), id(GATEWAYS[0])), runs(10));
+}
+
+#[test]
+fn what_three_archives_had_is_missed_when_all_roll_back_before_it_was_fetched() {
+    let counts = |follower: &mut Follower, kit: &mut Kit| {
+        let (census, _) = follower.take_census(&mut kit.cx());
+        Vec::from_iter(census[&id(GATEWAYS[0])].stretches.iter().map(|it| (it.positions.clone(), it.copies)))
+    };
+    let mut scene = Scene::new();
+    (0..3).for_each(|peer| scene.claim(peer, 10));
+    scene.claim(3, 20);
+    assert_eq!(counts(&mut scene.follower, &mut scene.kit), [(0..10, 4), (10..20, 1)]);
+
+    (0..4).for_each(|peer| scene.claim(peer, 4));
+    assert_eq!(counts(&mut scene.follower, &mut scene.kit), [(0..4, 4), (4..10, 0)]);
+    assert!(scene.follower.take_census(&mut scene.kit.cx()).1, "no alarm");
+
+    scene.kit.store.commit().unwrap();
+    let mut restarted = Follower::default();
+    restarted.start(&mut scene.kit.cx());
+    assert_eq!(counts(&mut restarted, &mut scene.kit), [(0..10, 0)]);
+
+    scene.follower.on_caught_up();
+    assert!(scene.follower.write_off(&mut scene.kit.cx()));
+    assert_eq!(counts(&mut scene.follower, &mut scene.kit), [(0..4, 4)]);
+    scene.claim(0, 10);
+    assert_eq!(counts(&mut scene.follower, &mut scene.kit), [(0..4, 4), (4..10, 1)]);
 }

@@ -10,47 +10,77 @@ use blindmesh_seal::{BatchId, BatchRef, MachineId};
 use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
-use super::Snapshot;
+use super::unlisted::Unlisted;
+use super::{Census, Snapshot, Vanished};
 use crate::cx::Cx;
-use crate::follower::Claims;
+use crate::follower::{Claims, producers};
 
 const LOST_FILE: &str = "lost";
 
-/// What has been written off, by producer.
 #[derive(Default)]
-pub(crate) struct Lost(BTreeMap<MachineId, Vec<Run>>);
+pub(crate) struct Lost {
+    /// The listed runs that have been written off, by producer.
+    runs: BTreeMap<MachineId, Vec<Run>>,
+    unlisted: Unlisted,
+}
 
 impl Lost {
     pub fn load(cx: &Cx) -> Self {
-        Self(cx.load_state(LOST_FILE))
+        Self { runs: cx.load_state(LOST_FILE), unlisted: Unlisted::load(cx) }
+    }
+
+    /// Remembers what a census has counted, in case it is lost before it is listed.
+    pub fn observe(&mut self, cx: &mut Cx, census: &Census, is_alarming: bool) {
+        self.unlisted.observe(census);
+        self.unlisted.forget_listed(cx);
+        if is_alarming {
+            self.unlisted.save(cx);
+        }
     }
 
     fn of(&self, producer: MachineId) -> &[Run] {
-        self.0.get(&producer).map_or(&[], Vec::as_slice)
+        self.runs.get(&producer).map_or(&[], Vec::as_slice)
     }
 
-    /// Writes off every listed object that has no copy, here or on any live archive.
+    /// Writes off every object that has no copy, here or on any live archive.
     pub fn write_off(&mut self, cx: &mut Cx, claims: &Claims) {
         for producer in cx.store.producers().collect::<Vec<_>>() {
             for gone in Snapshot::of(cx, claims, self).without_copies(producer) {
-                self.0.entry(producer).or_default().push(gone);
+                self.runs.entry(producer).or_default().push(gone);
             }
         }
-        cx.save_state(LOST_FILE, &self.0);
+        cx.save_state(LOST_FILE, &self.runs);
+        self.unlisted.write_off(cx, claims);
     }
 
     /// Takes back what live archives have again.
     pub fn reinstate(&mut self, cx: &mut Cx, claims: &Claims) {
         let snapshot = Snapshot::of(cx, claims, self);
-        let left: BTreeMap<_, _> = self.0.keys().map(|&id| (id, snapshot.still_lost(id))).collect();
-        if left != self.0 {
-            self.0 = left;
-            cx.save_state(LOST_FILE, &self.0);
+        let left: BTreeMap<_, _> = self.runs.keys().map(|&id| (id, snapshot.still_lost(id))).collect();
+        if left != self.runs {
+            self.runs = left;
+            cx.save_state(LOST_FILE, &self.runs);
         }
     }
 }
 
 impl Snapshot<'_> {
+    /// The objects that three archives had, that none has now, and that were never listed here.
+    pub fn vanished(&self, producer: MachineId) -> Vanished {
+        self.lost.unlisted.vanished(self.store, self.claims, producer)
+    }
+
+    /// How many objects are written off, listed or not.
+    pub fn written_off_objects(&self) -> u64 {
+        let of = |producer| {
+            let unlisted = self.vanished(producer).written_off.into_iter();
+            unlisted
+                .map(|range| range.end - range.start)
+                .fold(self.lost_objects(producer), u64::saturating_add)
+        };
+        producers(self.roster).into_iter().map(of).fold(0, u64::saturating_add)
+    }
+
     /// The listed parts that nobody has, and that are not written off yet.
     fn without_copies(&self, producer: MachineId) -> Vec<Run> {
         let mut kept = self.covers(producer);
@@ -106,7 +136,7 @@ impl Snapshot<'_> {
     }
 
     /// How many listed objects are written off. One that has a twin in another batch is not lost.
-    pub fn lost_objects(&self, producer: MachineId) -> u64 {
+    pub(super) fn lost_objects(&self, producer: MachineId) -> u64 {
         if self.lost.of(producer).is_empty() {
             return 0;
         }

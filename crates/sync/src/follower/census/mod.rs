@@ -1,12 +1,14 @@
 //! Counting live copies, from fresh heartbeats alone. The work follows the runs, not the objects.
 //!
-//! `alarm` decides when too few is news, `lost` leaves out what an operator has written off, `twins`
-//! counts an object in two batches once, and `summary` digests the whole set.
+//! `alarm` decides when too few is news, `lost` leaves out what an operator has written off, `unlisted`
+//! remembers what was counted before it could be listed, `twins` counts an object in two batches once, and
+//! `summary` digests the whole set.
 
 mod alarm;
 mod lost;
 mod summary;
 mod twins;
+mod unlisted;
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
@@ -19,6 +21,7 @@ use rangemap::RangeSet;
 
 pub(super) use self::alarm::Alarm;
 pub(crate) use self::lost::Lost;
+pub use self::unlisted::Vanished;
 use super::need::{Ours, depths, shelf};
 use super::{Claims, producers};
 use crate::cx::Cx;
@@ -147,12 +150,12 @@ impl<'a> Snapshot<'a> {
         listed
     }
 
-    /// The stretches that we know of only from archives' claims.
+    /// The stretches that we know of only from archives' claims, present or past.
     fn unlisted(&self, producer: MachineId) -> Vec<Stretch> {
         let mut stretches = Vec::new();
-        let believed = self.claims.iter().filter(|(_, holder)| !holder.is_discounted);
-        let claimed: Vec<_> = believed.flat_map(|(_, holder)| holder.list.runs(producer)).copied().collect();
-        let gaps = Ours::on(self.store, Shelf::Listed, producer).gaps(&claimed);
+        let claimed: Vec<_> = self.claims.believed_runs(producer).copied().collect();
+        let mut gaps = Ours::on(self.store, Shelf::Listed, producer).gaps(&claimed);
+        gaps.extend(self.vanished(producer).counted);
         let live = self.claims.live_runs(producer).filter(|_| !gaps.is_empty());
         let live: Vec<RangeSet<_>> =
             live.map(|(_, runs)| runs.iter().map(Run::positions).collect()).collect();
@@ -219,13 +222,12 @@ impl<'a> Snapshot<'a> {
         covering.filter(|(_, runs)| is_on_branch(runs)).map(|(archive, _)| archive).collect()
     }
 
-    /// Whether every archive is live, and we list an object that none of them has.
+    /// Whether every archive is live, and we know of an object that none of them has.
     ///
     /// It lost all its copies, most likely before it was replicated. We go on reporting that, but it is
     /// no longer in the set that all members agree on.
-    pub fn lists_the_lost(&self, census: &Census) -> bool {
+    pub fn knows_of_the_lost(&self, census: &Census) -> bool {
         let mut stretches = census.values().flat_map(|tally| &tally.stretches);
-        self.claims.iter().all(|(_, holder)| holder.counts())
-            && stretches.any(|stretch| stretch.is_listed && stretch.copies == 0)
+        self.claims.iter().all(|(_, holder)| holder.counts()) && stretches.any(|stretch| stretch.copies == 0)
     }
 }
