@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use blindmesh_roster::StationName;
 use blindmesh_seal::{BatchRef, MachineId, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot, is_unsent};
-use crate::intake::folder_of;
 use crate::layout::{Layout, Version, each_version};
 use crate::visibility::{Latest, Visibility};
 use crate::whole::producers_under;
@@ -26,8 +26,10 @@ pub struct Listed {
     pub name: Option<String>,
     /// Of the plaintext.
     pub size: u64,
-    /// When it was saved, once its label has been opened.
+    /// When it was last written, once its label has been opened.
     pub time_ns: Option<u64>,
+    /// When it was saved, likewise. That is later, if it was read from a file.
+    pub saved_ns: Option<u64>,
     /// Whether its bytes are on this node.
     pub held: bool,
     /// How many live archives hold it.
@@ -79,9 +81,9 @@ impl Reader {
     }
 
     /// What names can start with, before their first slash.
-    pub fn folders(&self) -> BTreeSet<String> {
+    pub fn folders(&self) -> BTreeSet<StationName> {
         let roster = self.0.host.roster();
-        producers_under(&roster, "").into_iter().map(|producer| folder_of(&roster, producer)).collect()
+        producers_under(&roster, "").into_iter().map(|producer| roster.station_of(producer).name).collect()
     }
 
     /// The versions of one full name, the latest first, as this node knows them.
@@ -188,6 +190,7 @@ impl Reader {
             producer: object.producer(),
             size: object.details.size,
             time_ns: object.key.is_named().then_some(object.details.time_ns),
+            saved_ns: object.key.is_named().then_some(object.details.saved_ns()),
             held: is_in_outbox(&object) || object.all_batches().any(|batch| holding(batch).0),
             copies: object
                 .all_batches()

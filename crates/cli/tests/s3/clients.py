@@ -53,11 +53,15 @@ def client(node, **instead):
 
 
 @contextlib.contextmanager
+def started(node, *flags):
+    run = [MESH["binary"], "--dir", NODES[node]["dir"], "--json", "run", "--s3=0", "--until-stdin-closes", *flags]
+    with subprocess.Popen(run, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        yield client(node, url=next(line["url"] for line in map(json.loads, process.stderr) if "url" in line))
+
+
 def restarted_analyst(*flags):
     os.kill(NODES["analyst-0"]["pid"], signal.SIGKILL)
-    run = [MESH["binary"], "--dir", NODES["analyst-0"]["dir"], "--json", "run", "--s3=0", "--until-stdin-closes", *flags]
-    with subprocess.Popen(run, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as restarted:
-        yield client("analyst-0", url=next(line["url"] for line in map(json.loads, restarted.stderr) if "url" in line))
+    return started("analyst-0", *flags)
 
 
 def refusal(call, **arguments):
@@ -130,6 +134,22 @@ def boto3_writes_on_a_gateway_and_reads_on_an_analyst():
     assert get("analyst-0/notes") == b"wet"
 
 
+def a_laptop_gives_md5s_as_etags_and_keeps_none():
+    gateway, analyst = client("gateway-0"), client("analyst-0")
+    readings = {f"gateway-0/{number}": b"1.4%d\n" % number for number in range(10)}
+    for key, reading in readings.items():
+        gateway.put_object(Bucket=BUCKET, Key=key, Body=reading)
+    settle()
+    listed = analyst.list_objects_v2(Bucket=BUCKET)["Contents"]
+    md5s = {key: hashlib.md5(reading) for key, reading in readings.items()}
+    assert {file["Key"]: file["ETag"] for file in listed} == {key: f'"{md5.hexdigest()}"' for key, md5 in md5s.items()}
+    assert all(analyst.head_object(Bucket=BUCKET, Key=file["Key"])["ETag"] == file["ETag"] for file in listed)
+
+    disk = b"".join(path.read_bytes() for path in Path(NODES["analyst-0"]["dir"]).rglob("*") if path.is_file())
+    assert b"gateway-0/9" in disk
+    assert not [key for key, md5 in md5s.items() if md5.digest() in disk or md5.hexdigest().encode() in disk]
+
+
 def only_an_etag_shows_that_a_file_has_not_changed():
     """A client may hold a time that came from a gateway's clock when that was years ahead."""
     level, analyst = {"Bucket": BUCKET, "Key": "gateway-0/level"}, client("analyst-0")
@@ -138,6 +158,20 @@ def only_an_etag_shows_that_a_file_has_not_changed():
     assert analyst.get_object(IfModifiedSince="2099-01-01", **level)["Body"].read() == b"9.99"
     assert analyst.get_object(IfNoneMatch=tags[0], **level)["Body"].read() == b"9.99"
     assert refusal(analyst.head_object, IfNoneMatch=tags[1], **level) == "304"
+
+
+def a_replacement_takes_the_keys_that_the_old_gateway_took():
+    NODES["spare"] = {"dir": "spare"}
+    blindmesh("analyst-0", "remove", "gateway-0", "--yes")
+    request = [MESH["binary"], "--dir", "spare", "request", "--role=gateway", "--name=spare"]
+    Path("request").write_bytes(subprocess.check_output(request))
+    blindmesh("analyst-0", "admit", "--role=gateway", "--replaces=gateway-0", "--out=ticket", "request")
+    blindmesh("spare", "join", "ticket")
+    NODES["spare"]["s3"] = blindmesh("spare", "s3-credentials")[0]
+    with started("spare") as spare:
+        spare.put_object(Bucket=BUCKET, Key="gateway-0/level.csv", Body=b"1.42")
+        blindmesh("spare", "sync")
+    assert [file["name"] for file in blindmesh("analyst-0", "ls", "--names")] == ["gateway-0/level.csv"]
 
 
 def boto3_lists_with_prefixes_delimiters_and_pages():
