@@ -32,7 +32,6 @@ NOT_DRAWN = {
     "recover restate --keep --undo-removals --dry-run --sync-timeout": "The same.",
     "recover read --suspect --versions": "They write what no read by name gives. See crates/cli/tests/revocation/recovery.rs.",
     "vouch --trust-before --trust-through": "They choose batches by the code that `remove` uses, where they are drawn.",
-    "remove --sync-timeout": "It only bounds a wait.",
     "allow --sync-timeout": "It only bounds a wait.",
     "vouch --sync-timeout": "It only bounds a wait.",
     "retract --sync-timeout": "It only bounds a wait.",

@@ -33,6 +33,8 @@ class Station:
     is_sending: bool = False
     # Writes that were not known to be replicated when their disk was lost.
     abandoned: set = field(default_factory=set)
+    # Whether every analyst has just accepted their loss, so that no listing may warn of it.
+    is_written_off: bool = False
 
     def all_writes(self):
         return [write for writes in self.writes.values() for write in writes]

@@ -117,6 +117,7 @@ class Reads:
         """What is said of a whole folder needs a cause in the mesh, in the station, or in one of its names."""
         causes = self._mesh.causes.union(*(expected.causes for expected in names))
         causes |= {ABANDONED} if station.abandoned else set()
+        causes -= {ABANDONED} if station.is_written_off else set()
         causes |= {LEFT_OUT} if any(expected.may_be_absent for expected in names) else set()
         causes |= {SENDING} if station.is_sending else set()
         if reply.code and not any(cause.may_refuse for cause in causes):

@@ -1,9 +1,10 @@
 """Curing every trouble, and then requiring that all arrives, that no alert stays, and that every way of reading agrees."""
 
+from . import ways
 from .reads import TICKS
 from .story import PATIENCE_S, Failure, wait_until
 
-DRAWS = ["ls --versions --objects", "get --version", "sync --timeout", "status --check"]
+DRAWS = ["ls --versions --objects", "get --version", "sync --timeout", "status --check", "write-off"]
 
 # A scan saves at least this much of each file.
 SCAN_BYTES = 16 << 20
@@ -56,6 +57,8 @@ def await_scans(mesh, gateway, scans):
 def compare_all_ways(mesh, reads, dice):
     for station in mesh.stations:
         reader = dice.choice(mesh.analysts)
+        if station.abandoned and dice.random() < 0.5:
+            _write_off(mesh, station)
         sizes = reads.listing(reader, station, dice)
         # The first two archives may have rotted, and `recover read` rightly says so even after a repair.
         folders = [reads.mirror(mesh.admin, station), reads.rescue(dice.choice(mesh.archives[2:]), station)]
@@ -65,6 +68,13 @@ def compare_all_ways(mesh, reads, dice):
             answers = reads.every_way(reader, name) + [folder[name] for folder in folders if name in folder]
             _require_agreement(mesh.name(name), answers, sizes.get(name))
             reads.some_bytes(reader, name, dice)
+        station.is_written_off = False
+
+
+def _write_off(mesh, station):
+    for analyst in mesh.analysts:
+        analyst.must("write-off")
+    station.is_written_off = True
 
 
 def _require_agreement(expected, answers, listed_size):
@@ -98,6 +108,9 @@ def _scans(gateway):
 
 def _not_arrived(mesh, gateway, name, data):
     mesh.sync(gateway, quietly=True)
+    if name in gateway.station.writes:
+        # This is when a file is most likely to be only partly here.
+        mesh.name(name).judge(ways.get(mesh, mesh.admin, name))
     versions = mesh.admin.ask("ls", "--versions", name, quietly=True).lines()
     for version in versions:
         if version["name"] == name and version["size"] >= len(data):

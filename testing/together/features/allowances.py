@@ -3,6 +3,7 @@
 from ..story import only_if
 from .acts import PUT_NAMES, put_one
 from .feature import Feature, step
+from .wipes import empty_an_archive
 
 
 class Allowances(Feature):
@@ -10,14 +11,18 @@ class Allowances(Feature):
 
     @step(1.5)
     def set_too_low(self, dice):
-        mesh, gateway = self.mesh, self.mesh.pick_gateway(dice, without=["over allowance", "cloned"])
+        mesh, gateway = self.mesh, self.mesh.pick_gateway(dice, without=["over allowance", "cloned", "stolen"])
         only_if(mesh.has_three_archives)
-        whom = dice.choice([[], [gateway.disk.producer.name]])
-        mesh.administer("allow", "100kB", *whom)
+        name = gateway.disk.producer.name
+        if mesh.can_replicate(gateway) and dice.random() < 0.5:
+            # Months of history, which is more than one month's allowance.
+            put_one(mesh, gateway, PUT_NAMES[1], dice.randbytes(500_000), "--wait")
+        mesh.administer("allow", "100kB", name)
         mesh.alerts |= {"over_allowance", "batch_refused", "not_replicating", "below_three"}
-        for limited in [gateway] if whom else mesh.gateways:
-            limited.troubles["over allowance"] = lambda: self._raise(whom, limited)
+        gateway.troubles["over allowance"] = lambda: mesh.administer("allow", "100GB", name)
         put_one(mesh, gateway, PUT_NAMES[1], dice.randbytes(200_000))
 
-    def _raise(self, whom, gateway):
-        self.mesh.administer("allow", "100GB", *whom)
+    @step(1)
+    def repair_meanwhile(self, dice):
+        only_if(any("over allowance" in gateway.troubles for gateway in self.mesh.gateways))
+        empty_an_archive(self.mesh, dice)

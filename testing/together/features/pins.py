@@ -17,7 +17,9 @@ class Pins(Feature):
         mesh, station = self.mesh, self.mesh.pick_gateway(dice).station
         only_if(mesh.has_three_archives and station not in self._pinned)
         mesh.alerts.add("pins_behind")
-        mesh.admin.must("pin", f"{station.name}/")
+        # A glob must be refused, unless it pins what `ls` would list.
+        if dice.random() < 0.7 or mesh.admin.ask("pin", f"{station.name[:2]}*/").code:
+            mesh.admin.must("pin", f"{station.name}/")
         self._pinned.add(station)
 
     @step(0.3)

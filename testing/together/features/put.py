@@ -3,7 +3,7 @@
 import os
 import time
 
-from ..story import only_if
+from ..story import Failure, only_if
 from .acts import DAY_S, PUT_NAMES, file_times, pick, put, put_many, put_one
 from .feature import Feature, step
 
@@ -26,6 +26,17 @@ class Put(Feature):
     @step(1)
     def a_tar_stream(self, dice):
         put_many(self.mesh, self.mesh.pick_gateway(dice), {name: self.mesh.contents(dice) for name in PUT_NAMES})
+
+    @step(0.5)
+    def two_files_of_one_name(self, dice):
+        """One would hide the other."""
+        gateway, paths = self.mesh.pick_gateway(dice), [self.mesh.scratch("month") / "04.csv" for _ in range(2)]
+        for path in paths:
+            path.parent.mkdir()
+            path.write_bytes(self.mesh.contents(dice))
+        reply = gateway.ask("put", *paths)
+        if not reply.code or reply.out:
+            raise Failure("one file hides another", reply.out)
 
     @step(2)
     def a_file_and_a_folder(self, dice):

@@ -24,7 +24,7 @@ class Theft(NamedTuple):
 
 class Thefts(Feature):
     draws = [
-        "remove --yes --dry-run --trust-before --trust-through --trust-nothing",
+        "remove --yes --dry-run --sync-timeout --trust-before --trust-through --trust-nothing",
         "admit --replaces",
         "vouch",
         "members",
@@ -83,12 +83,31 @@ class Thefts(Feature):
         if _is_removed(mesh, id):
             raise Failure("dry run changed the roster", id)
         mesh.alerts.add("removed")
-        mesh.administer("remove", producer.name, *flags, "--yes")
-        for write in producer.writes():
-            write.suspect = judge(write)
+        if not flags and dice.random() < 0.7:
+            self._remove_from_behind(gateway)
+        else:
+            mesh.administer("remove", producer.name, *flags, "--yes")
+            for write in producer.writes():
+                write.suspect = judge(write)
         mesh.retire(gateway)
         self._removed.append((id, producer))
         self._replace(producer, theft, dice)
+
+    def _remove_from_behind(self, gateway):
+        """The admin has no link, and trusts only what it had seen. Meanwhile more arrives."""
+        mesh, producer = self.mesh, gateway.disk.producer
+        seen = {write for write in producer.writes() if write.is_replicated}
+        mesh.alerts |= {"offline", "holders_dark", "pins_behind"}
+        mesh.set_link(mesh.admin, "down")
+        gateway.cure("link")
+        if mesh.can_replicate(gateway):
+            mesh.sync(gateway)
+        mesh.admin.must("remove", producer.name, "--yes", "--sync-timeout", "0s")
+        mesh.set_link(mesh.admin, "up")
+        mesh.spread_roster(mesh.admin)
+        mesh.await_all_archives(mesh.admin)
+        for write in producer.writes():
+            write.suspect = Known.NO if write in seen else Known.PERHAPS
 
     def _replace(self, old, theft, dice):
         mesh = self.mesh
@@ -120,7 +139,7 @@ def _kinds_of_trust(producer, theft):
         is_before = write is last or write in last.own_past and write in theft.replicated and write.saved_by < last.made
         return Known.YES if write.made > theft.moment else Known.NO if is_before else Known.PERHAPS
 
-    kinds = [([], as_seen), (["--trust-nothing"], _all_suspect)]
+    kinds = [([], as_seen), ([], as_seen), (["--trust-nothing"], _all_suspect)]
     if not producer.had_wrong_clock:
         kinds += [(["--trust-before", theft.time], before_the_theft)] * 2
     if theft.last_good:

@@ -1,10 +1,11 @@
 """A machine keeps its identity, and loses all its data."""
 
 import shutil
+from contextlib import nullcontext
 
 from ..machine import empty_folder
 from ..model import Disk
-from ..story import only_if
+from ..story import only_if, wait_until
 from .acts import write_something
 from .feature import Feature, step
 from .kills import darken
@@ -15,7 +16,7 @@ class Wipes(Feature):
     def a_gateway(self, dice):
         mesh, gateway = self.mesh, self.mesh.pick_gateway(dice, without=["no card", "full card", "rot"])
         with mesh.stopped(gateway, kill=True):
-            self._wipe(gateway)
+            _wipe(mesh, gateway)
             old, gateway.disk = gateway.disk, Disk(gateway.disk.producer)
             old.lose()
             if dice.random() < 0.6:
@@ -28,20 +29,39 @@ class Wipes(Feature):
 
     @step(0.7)
     def an_archive(self, dice):
-        archive = self.mesh.archives[0]
-        only_if(all(other.is_running for other in self.mesh.archives[1:]))
-        darken(self.mesh)
-        with self.mesh.stopped(archive, kill=True):
-            self._wipe(archive)
+        empty_an_archive(self.mesh, dice)
 
     @step(0.5)
     def an_analyst(self, dice):
         analyst = self.mesh.analysts[1]
         only_if(self.mesh.has_three_archives)
         with self.mesh.stopped(analyst, kill=True):
-            self._wipe(analyst)
+            _wipe(self.mesh, analyst)
         self.mesh.sync(analyst)
 
-    def _wipe(self, machine):
-        self.mesh.tell(f"{machine.name} is wiped", depth=2)
-        shutil.rmtree(machine.folder / "data", ignore_errors=True)  # It has none if it has not run since the last wipe.
+
+def empty_an_archive(mesh, dice):
+    """It fills again from the rest, even while one of those is away."""
+    emptied, other = mesh.archives[:2]
+    only_if(emptied.is_running and other.is_running)
+    darken(mesh)
+    is_away = dice.random() < 0.5
+    with mesh.stopped(other) if is_away else nullcontext():
+        with mesh.stopped(emptied, kill=True):
+            _wipe(mesh, emptied)
+        ids = {
+            write.id for station in mesh.stations for write in station.all_writes() if write.id and write.is_replicated
+        }
+        if is_away or dice.random() < 0.5:
+            wait_until("stands still", lambda: _lacks(emptied, ids))
+
+
+def _lacks(archive, ids):
+    held = {line["id"] for line in archive.ask("ls", quietly=True).lines() if line["held"]}
+    return ids - held and f"{archive.name} lacks {len(ids - held)} replicated objects. Alerts: {archive.alerts()}"
+
+
+def _wipe(mesh, machine):
+    mesh.tell(f"{machine.name} is wiped", depth=2)
+    # It has no data if it has not run since it was last wiped.
+    shutil.rmtree(machine.folder / "data", ignore_errors=True)
