@@ -82,3 +82,22 @@ each scan would drain a battery. A file is compared three seconds after it last 
 short, at four times that, and so on.
 
 [Marks have since become random](random-marks.md), because the gateway's secret can be stolen too.
+
+## The watcher is never silent
+
+**A file that never held still was never saved.** Guessing from its bytes that it is made of lines would have helped `gps.nmea`, and
+no binary log. So there is one rule for all: whatever has had nothing saved for `--watch-finished-after` is saved as it is, and if three
+scans then fail, that is an alert. A shorter wait would send a long recording twice, since many rewrite their header at the end. Only
+uptime counts, so what one process leaves waiting is overdue for the next.
+
+**The same bytes, written again,** were not saved, so a `put` of that name stayed the latest. We first meant to save an empty part only
+after a `put`, or after hearing of another disk. But a disk that has not been heard of yet hides the write just as well. So every
+such write gets its part. A status file that is rewritten at each scan would cost about 12 MB a day for that, at 700 bytes a live part, so
+repeats wait an hour.
+
+**Rot and `--watch-delete`.** A part rotted, nothing read it, and its file was deleted. Deleting only after replication cures that, and rot
+after the deletion too. But gateways are stolen, and are offline for days, and the flag is there so that a thief finds no plaintext.
+So the file's unsent parts are read back first. That reading may be served from the kernel's cache, if they were written lately.
+
+**A gap after a gathering and a power cut** came once in about 100,000 histories: the cursor went back to a row inside the gathered part. The cursors
+are now synced first. The model had only guessed when they were durable. It is now told of each fsync.

@@ -243,16 +243,14 @@ fn a_file_whose_part_rots_before_it_is_sent_is_saved_again() -> Result<()> {
 }
 
 #[test]
-fn a_node_will_not_watch_its_own_keys_or_a_folder_that_is_not_there() -> Result<()> {
+fn a_node_will_not_watch_its_own_keys() -> Result<()> {
     let fleet = Fleet::found(env!("CARGO_BIN_EXE_blindmesh"))?;
-    for (folder, reason) in
-        [(fleet.root().to_owned(), "overlaps"), (fleet.root().join("typo"), "cannot watch")]
-    {
+    for folder in [fleet.root().to_owned(), fleet["analyst-0"].data_dir().join("not-there")] {
         let mut run = fleet["analyst-0"].plain_command(["run", "--watch"]);
         run.arg(folder);
         let outcome = fleet["analyst-0"].output(run);
         assert!(
-            matches!(&outcome, Err(Error::Failed { stderr, .. }) if stderr.contains(reason)),
+            matches!(&outcome, Err(Error::Failed { stderr, .. }) if stderr.contains("overlaps")),
             "{outcome:?}"
         );
     }

@@ -1,5 +1,7 @@
 //! Checking every byte that a node holds, now.
 
+use std::ops::Range;
+
 use blindmesh_store::{self as store, CutBodies, LargeFile, Scrub, ScrubStep};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +54,14 @@ impl Node {
             }
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Checks the outbox's objects at these positions. Those that have rotted count as lost from then on.
+    pub async fn verify_saved(&self, positions: Range<u64>) -> Result<()> {
+        if let Some(walk) = OutboxWalk::over(self, positions) {
+            self.verify_outbox(walk, |_| ()).await?;
+        }
+        Ok(())
     }
 
     /// Reading the outbox checks it. What is lost there counts as damage for as long as it is unreleased.

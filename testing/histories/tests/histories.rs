@@ -48,5 +48,6 @@ caught! {
     a_conflict_that_is_not_shown_is_caught: "hide-conflicts",
     a_rename_that_is_not_saved_is_caught: "rename-unannounced",
     cursors_that_are_believed_over_their_outbox_are_caught: "trust-cursors",
+    deleting_a_file_whose_parts_were_not_read_back_is_caught: "delete-unverified",
     gathering_that_drops_rows_it_does_not_know_of_is_caught: "gather-without-counting",
 }

@@ -8,7 +8,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use blindmesh_lab::harness::{Launcher, copy_folder};
+use blindmesh_lab::harness::{Launcher, copy_folder, files_under};
 use blindmesh_links::skip_test;
 
 use crate::field::*;
@@ -48,6 +48,90 @@ fn a_name_that_cannot_be_saved_and_a_folder_that_is_gone_are_alerts_that_reach_t
     assert_eq!(exit_code(station.gateway(), &["status", "--check"])?, UNHEALTHY);
     fs::create_dir(&station.logger)?;
     station.gateway().wait_for("all to be well", |status| status.alerts.is_empty()).map(drop)
+}
+
+#[test]
+fn a_gateway_whose_folder_is_missing_at_its_start_sends_its_backlog_and_says_so() -> Result<()> {
+    let station = Station::new()?;
+    station.gateway().put("backlog", b"1")?;
+    fs::remove_dir(&station.logger)?;
+    station.watch(&[])?;
+    station.analyst().start()?;
+    station.wait_to_read("backlog", "1")?;
+    wait_for_alert(station.analyst(), "gateway_watch_gone")?;
+
+    std::os::unix::fs::symlink(station.gateway().dir(), &station.logger)?;
+    wait_until("it to refuse its own keys", || {
+        Ok(wait_for_alert(station.gateway(), "watch_gone")?.contains("overlaps"))
+    })?;
+    fs::remove_file(&station.logger)?;
+    fs::create_dir(&station.logger)?;
+    station.log("level.csv", "1\n")?;
+    wait_for_no_alert(station.gateway(), "watch_gone")
+}
+
+#[test]
+fn a_gateway_that_cannot_write_its_cursors_at_its_start_runs_and_says_so_until_it_can() -> Result<()> {
+    let station = Station::new()?;
+    let obstacle = station.gateway().data_dir().join("watch/cursors");
+    fs::create_dir_all(&obstacle)?;
+    station.watch(&[])?;
+    wait_for_alert(station.gateway(), "watch_unsaved")?;
+    fs::remove_dir(obstacle)?;
+    station.log("level.csv", "1\n")?;
+    wait_for_no_alert(station.gateway(), "watch_unsaved")
+}
+
+#[test]
+fn a_restart_does_not_end_the_alert_for_a_card_that_has_dropped_out() -> Result<()> {
+    let station = Station::new()?;
+    let Some(card) = CoarseCard::mount(&station.mesh.root().join("card"), &station.logger) else {
+        return Ok(());
+    };
+    station.watch(&[])?;
+    station.log("level.csv", "1\n")?;
+    station.gateway().kill();
+    drop(card);
+    station.watch(&[])?;
+    let alert = wait_for_alert(station.gateway(), "watch_gone")?;
+
+    let record = station.gateway().data_dir().join("watch/mounted");
+    assert!(alert.contains(&*record.to_string_lossy()), "{alert}");
+    fs::remove_file(record)?;
+    wait_for_no_alert(station.gateway(), "watch_gone")
+}
+
+#[test]
+fn a_logger_that_writes_the_same_bytes_again_replaces_what_was_put_under_their_name() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    station.log("state.txt", "OK\n")?;
+    station.gateway().put("state.txt", b"being serviced\n")?;
+    station.wait_to_read("state.txt", "being serviced\n")?;
+    File::options().write(true).open(station.logger.join("state.txt"))?.write_all(b"OK\n")?;
+    assert_eq!(station.wait_to_read("state.txt", "OK\n")?, Read::plainly("OK\n"));
+    Ok(())
+}
+
+#[test]
+fn a_file_whose_part_has_rotted_unnoticed_is_saved_again_before_it_is_deleted() -> Result<()> {
+    let (station, path) = (Station::new()?, "level.csv");
+    let rows = "row,1\n".repeat(200_000);
+    station.watch(
+        &[&OFFLINE[..], &["--no-compress", "--watch-delete", "--watch-finished-after=100ms"]].concat(),
+    )?;
+    let mut held_open = File::create(station.logger.join("level.tmp"))?;
+    held_open.write_all(rows.as_bytes())?;
+    fs::rename(station.logger.join("level.tmp"), station.logger.join(path))?;
+    station.gateway().wait_for("the part", |status| status.objects.unreplicated == 1)?;
+    let outbox = files_under(&station.gateway().data_dir().join("outbox"));
+    spoil(outbox.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap(), 500_000, 6)?;
+    drop(held_open);
+    wait_until("the file to be deleted", || Ok(!station.logger.join(path).exists()))?;
+
+    station.watch(&[])?;
+    assert_eq!(exit_code(station.gateway(), &["write-off"])?, 0);
+    station.wait_to_read(path, &rows).map(drop)
 }
 
 /// A memory-backed file system never notes a store through a map, and others only the first to each page.

@@ -23,6 +23,9 @@ const CHECKSUM_BYTES: usize = 8;
 
 pub type NameHash = ByteArray<32>;
 
+/// Waits until a file is durable.
+pub type Fsync = Box<dyn Fn(&File) -> io::Result<()> + Send>;
+
 pub fn hash_name(name: &str) -> NameHash {
     blake3::derive_key("blindmesh/1 watched name", name.as_bytes()).into()
 }
@@ -55,6 +58,9 @@ pub struct Cursor {
     /// The mark of what has been saved.
     #[n(8)]
     pub mark: Mark,
+    /// While `unsent_until` is set, none of its parts that may be unsent is before this position.
+    #[n(9)]
+    pub unsent_from: u64,
 }
 
 /// How the start of a file was saved.
@@ -87,6 +93,7 @@ impl Cursor {
             origin,
             held: None,
             mark: 0,
+            unsent_from: 0,
         }
     }
 
@@ -117,6 +124,7 @@ pub enum Slot {
 /// Every cursor, by the number of its file.
 pub struct Cursors {
     file: File,
+    sync: Fsync,
     /// Each with its slot. Slot 0 is for the losses.
     all: BTreeMap<u64, (u64, Cursor)>,
     losses: u64,
@@ -129,7 +137,7 @@ pub struct Cursors {
 
 impl Cursors {
     /// A damaged slot costs only radio bytes: its file is saved again, as a new version.
-    pub fn load(dir: &Path) -> io::Result<Self> {
+    pub fn load(dir: &Path, sync: Fsync) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
         let file = File::options()
             .read(true)
@@ -144,7 +152,7 @@ impl Cursors {
         let (mut reader, mut bytes) = (BufReader::new(file.try_clone()?), [0; SLOT_BYTES]);
         let (all, free_slots, dirty) = Default::default();
         let slots = (file.metadata()?.len() / SLOT_BYTES as u64).max(1);
-        let mut cursors = Self { file, all, losses: 0, free_slots, slots, dirty, needs_sync: false };
+        let mut cursors = Self { file, sync, all, losses: 0, free_slots, slots, dirty, needs_sync: false };
         for slot in 0..slots {
             let read = reader.read_exact(&mut bytes).ok();
             cursors.take(slot, read.and_then(|()| Slot::decode(&bytes)));
@@ -236,7 +244,7 @@ impl Cursors {
             self.file.write_all_at(&bytes, slot * SLOT_BYTES as u64)?;
         }
         if self.needs_sync {
-            self.file.sync_data()?;
+            (self.sync)(&self.file)?;
         }
         (self.dirty, self.needs_sync) = Default::default();
         Ok(())

@@ -60,43 +60,23 @@ impl Stamp {
     }
 }
 
-/// Lists the watched folder.
-#[derive(Default)]
-pub struct Lister {
-    was_mounted: bool,
-}
-
-impl Lister {
-    /// Every file to save, by name.
-    ///
-    /// Links are not followed: whoever can write to the folder could otherwise have any file saved.
-    pub fn list(&mut self, root: &Path, trouble: &mut Trouble) -> Vec<(String, Stamp)> {
-        trouble.gone = self.check(root).err().map(|error| format!("{}: {error}", root.display()));
-        let mut listing =
-            Listing { files: Vec::new(), folders: Vec::from_iter(trouble.gone.is_none().then(String::new)) };
-        while let Some(folder) = listing.folders.pop() {
-            let entries = trouble.attempt(&folder, fs::read_dir(path_of(root, &folder)).map(Some));
-            for entry in entries.into_iter().flatten() {
-                let Some(entry) = trouble.attempt(&folder, entry.map(Some)) else { continue };
-                let name = escape_name(entry.file_name().as_bytes());
-                if !is_left_alone(&name) {
-                    let name = format!("{folder}{name}");
-                    trouble.attempt(&name, listing.add(&name, &entry));
-                }
+/// Every file to save, by name.
+///
+/// Links are not followed: whoever can write to the folder could otherwise have any file saved.
+pub fn list(root: &Path, trouble: &mut Trouble) -> Vec<(String, Stamp)> {
+    let mut listing = Listing { files: Vec::new(), folders: vec![String::new()] };
+    while let Some(folder) = listing.folders.pop() {
+        let entries = trouble.attempt(&folder, fs::read_dir(path_of(root, &folder)).map(Some));
+        for entry in entries.into_iter().flatten() {
+            let Some(entry) = trouble.attempt(&folder, entry.map(Some)) else { continue };
+            let name = escape_name(entry.file_name().as_bytes());
+            if !is_left_alone(&name) {
+                let name = format!("{folder}{name}");
+                trouble.attempt(&name, listing.add(&name, &entry));
             }
         }
-        listing.files
     }
-
-    /// A card that drops out leaves its mount point behind, and that is not just an empty folder.
-    fn check(&mut self, root: &Path) -> io::Result<()> {
-        fs::read_dir(root)?;
-        let device = fs::metadata(root)?.dev();
-        let is_mounted =
-            root.parent().and_then(|parent| fs::metadata(parent).ok()).is_some_and(|it| it.dev() != device);
-        self.was_mounted |= is_mounted;
-        if is_mounted == self.was_mounted { Ok(()) } else { Err(io::Error::other("it is no longer mounted")) }
-    }
+    listing.files
 }
 
 struct Listing {
@@ -145,17 +125,19 @@ pub fn has_lines(name: &str) -> bool {
     LINE_FILES.iter().any(|known| extension.eq_ignore_ascii_case(known))
 }
 
-/// The end of the last whole line between `start` and `end`, if there is one.
+/// The end of the last whole line between `start` and `end`, if there is one. Some loggers end lines with CR alone.
 pub fn end_of_lines(file: &File, start: u64, end: u64) -> io::Result<Option<u64>> {
     let start = start.max(end.saturating_sub(MAX_LINE_BYTES));
     let mut tail = vec![0; end.saturating_sub(start) as usize];
     let len = file.read_at(&mut tail, start)?;
-    Ok(tail[..len].iter().rposition(|&byte| byte == b'\n').map(|at| start + at as u64 + 1))
+    Ok(tail[..len].iter().rposition(|byte| b"\n\r".contains(byte)).map(|at| start + at as u64 + 1))
 }
 
 /// The files under `root` that some process has open, as far as this one is allowed to see.
 pub fn held_open(root: &Path) -> HashSet<PathBuf> {
+    let Ok(real_root) = root.canonicalize() else { return HashSet::new() };
     let entries = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten();
     let descriptors = entries("/proc".into()).flat_map(|process| entries(process.path().join("fd")));
-    descriptors.filter_map(|fd| fs::read_link(fd.path()).ok()).filter(|path| path.starts_with(root)).collect()
+    let paths = descriptors.filter_map(|fd| fs::read_link(fd.path()).ok());
+    paths.filter_map(|path| Some(root.join(path.strip_prefix(&real_root).ok()?))).collect()
 }

@@ -7,6 +7,7 @@
 use std::time::{Duration, Instant};
 
 use super::files::{self, Stamp};
+use super::piece::Piece;
 
 /// A file up to this long is read again whole whenever it changes. Of a longer one that has grown,
 /// only the end is checked, until it comes to rest.
@@ -15,6 +16,8 @@ const SHORT_BYTES: u64 = 4 << 20;
 const SETTLING: Duration = Duration::from_secs(3);
 /// Each check of a finished file comes this many times later than the last.
 const BACKOFF: u32 = 4;
+/// An overdue file that this many scans have failed to save is an alert.
+const ATTEMPTS: u32 = 3;
 
 pub struct Found {
     pub stamp: Stamp,
@@ -28,6 +31,14 @@ pub struct Found {
     /// What that was when it was last compared whole.
     compared_at: Option<Duration>,
     finished_after: Duration,
+    /// When this scan was.
+    now: Instant,
+    /// Since when it has had something to save, while nothing of it was.
+    unsaved_since: Option<Instant>,
+    /// How many scans have found that to be too long.
+    overdue_scans: u32,
+    /// If the last part under its name had no bytes: that part's file, and when it was saved.
+    announced: Option<(u64, Instant)>,
 }
 
 impl Found {
@@ -42,7 +53,55 @@ impl Found {
         let unchanged = before.filter(|before| before.stamp == stamp);
         let (since, compared_at) = unchanged.map_or((now, None), |before| (before.since, before.compared_at));
         let (has_lines, still_for) = (files::has_lines(name), now - since);
-        Self { stamp, has_lines, number: None, since, still_for, compared_at, finished_after }
+        let unsaved_since = before.and_then(|before| before.unsaved_since);
+        let mut overdue_scans = before.map_or(0, |before| before.overdue_scans);
+        if overdue_scans > 0 || unsaved_since.is_some_and(|since| now - since >= finished_after) {
+            overdue_scans = overdue_scans.saturating_add(1);
+        }
+        Self {
+            stamp,
+            has_lines,
+            number: None,
+            since,
+            still_for,
+            compared_at,
+            finished_after,
+            now,
+            unsaved_since: unsaved_since.or(Some(now)),
+            overdue_scans,
+            announced: before.and_then(|before| before.announced),
+        }
+    }
+
+    /// Whether it has been waited for long enough, and is to be saved as it is.
+    pub fn is_overdue(&self) -> bool {
+        self.overdue_scans > 0
+    }
+
+    /// Whether it changes so fast that even that fails.
+    pub fn is_elusive(&self) -> bool {
+        self.overdue_scans >= ATTEMPTS && !self.holds_still()
+    }
+
+    pub fn make_overdue(&mut self) {
+        self.overdue_scans = 1;
+    }
+
+    /// Notes that it has nothing to save, or that some of it has just been saved.
+    pub fn note_progress(&mut self) {
+        (self.unsaved_since, self.overdue_scans) = (None, 0);
+    }
+
+    pub fn note_saved(&mut self, piece: &Piece) {
+        self.note_progress();
+        self.announced = (piece.size() == 0).then_some((piece.number, self.now));
+    }
+
+    /// Whether a part with no bytes may be saved now. A file that is rewritten with the same bytes at every scan
+    /// must not cost the radio a part each time.
+    pub fn may_announce(&self) -> bool {
+        self.announced
+            .is_none_or(|(number, at)| Some(number) != self.number || self.now - at >= self.finished_after)
     }
 
     /// Whether this scan found it as the one before did.
@@ -63,7 +122,8 @@ impl Found {
     ///
     /// Many a format that is not lines rewrites its header as it grows, so that is never saved unchecked.
     pub fn is_worth_comparing(&self) -> bool {
-        self.is_short() || if self.has_lines { self.is_finished() } else { self.holds_still() }
+        self.is_short()
+            || if self.has_lines { self.is_finished() } else { self.holds_still() || self.is_overdue() }
     }
 
     /// Whether it is to be compared, though its stamp is its cursor's.

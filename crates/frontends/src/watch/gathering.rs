@@ -52,6 +52,8 @@ impl Cursor {
         self.held =
             held.contains(&position).then_some(Held { parts: so_far.parts + 1, written_ns, ..so_far });
         self.mark = piece.after;
+        self.unsent_from =
+            if self.unsent_until.is_some() { self.unsent_from.min(position) } else { position };
         self.origin = if piece.from.len == 0 { Origin::Marked } else { self.origin };
         (self.saved, self.is_announced, self.unsent_until) = (piece.to, true, Some(position + 1));
     }

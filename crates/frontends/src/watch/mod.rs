@@ -18,6 +18,7 @@ mod losses;
 mod matching;
 mod outlet;
 mod piece;
+mod presence;
 mod round;
 #[cfg(test)]
 mod tests;
@@ -30,25 +31,27 @@ mod upgrade;
 pub mod model {
     pub use super::piece::Piece;
     pub use super::round::{Outlet, gather, round};
-    pub use super::tracker::Tracker;
+    pub use super::tracker::{Surroundings, Tracker};
     pub use super::trouble::Trouble;
 }
 
 use std::ffi::OsString;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::path::{Path, PathBuf};
+use std::path::{self, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use blindmesh_node::{Gatherer, Node, replace_file};
-use blindmesh_seal::OsEntropy;
-use tokio::time::{Instant, timeout_at};
+use blindmesh_node::{Gatherer, Node, OutboxMarks, blocking, replace_file};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::round::{gather, round};
-use self::tracker::Tracker;
+use self::tracker::{CURSORS, Surroundings, Tracker};
+use self::trouble::Trouble;
 
 /// Beside the cursors: the path of the folder that they are of.
 const FOLDER_FILE: &str = "folder";
+/// Between attempts to open the cursors.
+const LEAST_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// What to watch, and how.
 #[derive(Clone, Debug)]
@@ -57,7 +60,8 @@ pub struct Options {
     pub folder: PathBuf,
     /// The pause between scans.
     pub interval: Duration,
-    /// A file that has not changed for this long is finished, so even an unended last line is saved.
+    /// A file that has not changed for this long is finished, so even an unended last line is saved. One that
+    /// never stops changing is saved as it is after this long.
     pub finished_after: Duration,
     /// Whether to delete files once they are finished and saved.
     pub delete: bool,
@@ -71,8 +75,6 @@ pub enum Error {
     Folder(PathBuf, io::Error),
     #[error("cannot watch {0}, which overlaps this node's own keys or data: choose a folder of its own")]
     Overlaps(PathBuf),
-    #[error("cannot keep the watched folder's cursors: {0}")]
-    Cursors(io::Error),
     #[error("cannot read it: {0}")]
     File(#[from] io::Error),
     #[error(transparent)]
@@ -80,18 +82,49 @@ pub enum Error {
 }
 
 /// Checks the options, and watches until the node shuts down.
+///
+/// A folder that is missing, or a disk that is full, is an alert and no error: the node has a backlog to send.
 pub fn start(node: &Node, mut options: Options) -> Result<(), Error> {
     // An archive is told now that it cannot save, and not at every scan.
     drop(node.upload()?);
-    options.folder = check_folder(node, &options.folder)?;
-    let folder = options.folder.clone();
-    let tracker = open_tracker(node, options).map_err(Error::Cursors)?;
-    if last_folder(node).as_ref() != Some(&folder) {
-        // Without this, only a node that is watching can gather.
-        let _ = replace_file(&state_dir(node).join(FOLDER_FILE), folder.as_os_str().as_bytes());
+    options.folder = path::absolute(&options.folder).map_err(|error| Error::Folder(options.folder, error))?;
+    if presence::overlaps(&options.folder, &own_folders(node)) {
+        return Err(Error::Overlaps(options.folder));
     }
-    node.spawn(watch(node.clone(), tracker, node.gatherer()));
+    let at_start = node.outbox_marks();
+    match take_up(node, &options, at_start) {
+        Some(tracker) => node.spawn(watch(node.clone(), tracker, node.gatherer())),
+        None => node.spawn(watch_once_possible(node.clone(), options, at_start)),
+    };
     Ok(())
+}
+
+/// Opens the cursors for watching, or raises an alert.
+fn take_up(node: &Node, options: &Options, at_start: OutboxMarks) -> Option<Tracker> {
+    let tracker = match open_tracker(node, options.clone(), at_start) {
+        Ok(tracker) => tracker,
+        Err(error) => {
+            let mut trouble = Trouble::default();
+            trouble.note(CURSORS, error);
+            trouble.report(node.alerts());
+            return None;
+        }
+    };
+    if last_folder(node).as_ref() != Some(&options.folder) {
+        // Without this, only a node that is watching can gather.
+        let _ = replace_file(&state_dir(node).join(FOLDER_FILE), options.folder.as_os_str().as_bytes());
+    }
+    Some(tracker)
+}
+
+async fn watch_once_possible(node: Node, options: Options, at_start: OutboxMarks) {
+    loop {
+        sleep(options.interval.max(LEAST_RETRY_PAUSE)).await;
+        let (handle, options) = (node.clone(), options.clone());
+        if let Some(tracker) = blocking(move || take_up(&handle, &options, at_start)).await {
+            return watch(node.clone(), tracker, node.gatherer()).await;
+        }
+    }
 }
 
 /// For a node that does not watch, and may have before. Call it before anything is saved.
@@ -100,8 +133,9 @@ pub fn start(node: &Node, mut options: Options) -> Result<(), Error> {
 pub fn stand_in(node: &Node) {
     let Some(folder) = last_folder(node) else { return };
     let options = Options { folder, interval: Duration::MAX, finished_after: Duration::MAX, delete: false };
+    let at_start = node.outbox_marks();
     // Cursors that cannot be written must not stop a command. The next watcher raises the alert.
-    if let Some(tracker) = open_tracker(node, options).ok().filter(|_| !node.outbox_marks().held().is_empty())
+    if let Some(tracker) = open_tracker(node, options, at_start).ok().filter(|_| !at_start.held().is_empty())
     {
         let (outlet, gatherer) = (node.clone(), node.gatherer());
         node.spawn(async move {
@@ -111,8 +145,9 @@ pub fn stand_in(node: &Node) {
     }
 }
 
-fn open_tracker(node: &Node, options: Options) -> io::Result<Tracker> {
-    Tracker::open(&state_dir(node), options, node.outbox_marks(), Box::new(OsEntropy))
+fn open_tracker(node: &Node, options: Options, at_start: OutboxMarks) -> io::Result<Tracker> {
+    let surroundings = Surroundings { own_folders: own_folders(node), ..Surroundings::default() };
+    Tracker::open(&state_dir(node), options, at_start, surroundings)
 }
 
 fn last_folder(node: &Node) -> Option<PathBuf> {
@@ -123,17 +158,8 @@ fn state_dir(node: &Node) -> PathBuf {
     node.folder().data_dir().join("watch")
 }
 
-fn check_folder(node: &Node, folder: &Path) -> Result<PathBuf, Error> {
-    let unusable = |error| Error::Folder(folder.to_owned(), error);
-    let folder = folder.canonicalize().map_err(unusable)?;
-    folder.read_dir().map_err(unusable)?;
-    for own in [node.folder().identity_dir(), node.folder().data_dir()] {
-        let own = own.canonicalize().unwrap_or(own);
-        if own.starts_with(&folder) || folder.starts_with(&own) {
-            return Err(Error::Overlaps(folder));
-        }
-    }
-    Ok(folder)
+fn own_folders(node: &Node) -> Vec<PathBuf> {
+    vec![node.folder().identity_dir(), node.folder().data_dir()]
 }
 
 /// Makes a round at every interval, and gathers whenever the node asks.

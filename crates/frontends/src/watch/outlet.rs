@@ -55,6 +55,11 @@ impl Outlet for Node {
         Node::replace_held(self, held, parts).await.is_ok()
     }
 
+    async fn verify(&self, positions: Range<u64>, trouble: &mut Trouble) -> bool {
+        let verified = self.verify_saved(positions).await;
+        verified.map_err(|error| trouble.note("reading back what was saved", error)).is_ok()
+    }
+
     async fn let_go(&self) {
         self.let_held_go().await;
     }

@@ -31,6 +31,8 @@ pub trait Outlet {
     ) -> impl Future<Output = Vec<(Piece, u64)>>;
     /// Puts all these pieces in place of the held objects, and lets them go; or changes nothing, and says false.
     fn replace_held(&self, held: Range<u64>, pieces: &[Piece]) -> impl Future<Output = bool>;
+    /// Reads the objects at these positions, so that any which have rotted are counted as lost. Says false if it could not.
+    fn verify(&self, positions: Range<u64>, trouble: &mut Trouble) -> impl Future<Output = bool>;
     /// Lets the held objects go as they are.
     fn let_go(&self) -> impl Future<Output = ()>;
 }
@@ -47,10 +49,25 @@ pub async fn round(outlet: &impl Outlet, tracker: Tracker) -> Tracker {
     let held = outlet.marks().held();
     (tracker, ()) = lend(outlet, tracker, move |tracker| tracker.settle(&saved, held)).await;
     if tracker.is_deletion_due() {
-        tracker = replace_held(outlet, tracker).await;
-        (tracker, ()) = lend(outlet, tracker, Tracker::delete_finished).await;
+        tracker = delete_finished(outlet, tracker).await;
     }
     tracker
+}
+
+/// A file is the only other copy of its unsent parts. So it goes only once those have been read back.
+async fn delete_finished(outlet: &impl Outlet, tracker: Tracker) -> Tracker {
+    let (tracker, closed) = lend(outlet, tracker, |tracker| tracker.closed_and_done_with()).await;
+    if closed.is_empty() {
+        return tracker;
+    }
+    let mut tracker = replace_held(outlet, tracker).await;
+    for positions in tracker.unsent_of(&closed) {
+        if !outlet.verify(positions, tracker.trouble()).await {
+            return tracker;
+        }
+    }
+    let marks = outlet.marks();
+    lend(outlet, tracker, move |tracker| tracker.delete_finished(&closed, marks)).await.0
 }
 
 /// Lets the held rows go, gathered if they can be.
@@ -68,7 +85,10 @@ async fn replace_held(outlet: &impl Outlet, tracker: Tracker) -> Tracker {
     if held.is_empty() {
         return tracker;
     }
-    match tracker.gathered(&held) {
+    let positions = held.clone();
+    let (tracker, gathered) =
+        lend(outlet, tracker, move |tracker| tracker.prepare_to_gather(&positions)).await;
+    match gathered {
         Some(pieces) if outlet.replace_held(held.clone(), &pieces).await => {
             lend(outlet, tracker, move |tracker| tracker.note_gathered(&pieces, held.start)).await.0
         }

@@ -4,15 +4,15 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use blindmesh_node::{Alerts, OutboxMarks};
-use blindmesh_seal::{OsEntropy, Part};
+use blindmesh_node::{Alerts, Fault, OutboxMarks};
+use blindmesh_seal::Part;
 use tempfile::TempDir;
 
 use super::cursors::SLOT_BYTES;
 use super::piece::Piece;
-use super::{Options, Tracker};
+use super::{Options, Surroundings, Tracker};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -85,7 +85,7 @@ impl Logger {
     fn settle(&mut self, saved: &[(Piece, u64)]) {
         self.tracker.settle(saved, 0..0);
         if self.tracker.is_deletion_due() {
-            self.tracker.delete_finished();
+            self.tracker.delete_finished(&self.tracker.closed_and_done_with(), self.outbox);
         }
     }
 
@@ -117,7 +117,7 @@ impl Logger {
 }
 
 fn open(dir: &TempDir, options: &Options, outbox: OutboxMarks) -> Tracker {
-    Tracker::open(&dir.path().join("state"), options.clone(), outbox, Box::new(OsEntropy)).unwrap()
+    Tracker::open(&dir.path().join("state"), options.clone(), outbox, Surroundings::default()).unwrap()
 }
 
 fn rows(tag: &str, count: usize) -> String {
@@ -408,4 +408,93 @@ fn rot_in_the_outbox_saves_again_once_the_files_that_had_a_part_there_and_no_oth
 
     logger.restart();
     assert_eq!(logger.round(), 0);
+}
+
+#[test]
+fn rows_that_end_with_a_carriage_return_alone_are_saved_as_they_come() {
+    let mut logger = Logger::new();
+    logger.append("serial.csv", "1,1\r2,");
+    logger.round();
+    assert_eq!(logger.read("serial.csv"), "1,1\r");
+}
+
+#[test]
+fn a_file_that_never_holds_still_is_saved_once_it_has_waited_as_long_as_a_finished_one() {
+    for name in ["gps.nmea", "no-line-ends.csv"] {
+        let mut logger = Logger::new();
+        let mut grow = || {
+            logger.append(name, "$GPGGA;");
+            logger.now += HOUR / 2;
+            logger.round() / "$GPGGA;".len()
+        };
+        assert_eq!([(); 6].map(|()| grow()), [0, 0, 3, 0, 0, 3], "{name}");
+    }
+}
+
+#[test]
+fn a_file_that_never_holds_still_is_saved_by_a_gateway_that_is_never_up_for_long() {
+    let mut logger = Logger::new();
+    for _ in 0..2 {
+        logger.restart();
+        logger.append("gps.nmea", "$GPGGA;");
+        logger.round();
+    }
+    assert_eq!(logger.read("gps.nmea"), "$GPGGA;$GPGGA;");
+}
+
+#[test]
+fn a_file_that_is_always_rewritten_before_it_can_be_read_is_an_alert() {
+    let (mut logger, alerts) = (Logger::new(), Alerts::default());
+    for count in 1..8 {
+        let pieces = logger.scan();
+        fs::write(logger.path("state.txt"), rows(&count.to_string(), count)).unwrap();
+        assert!(pieces.into_iter().all(|piece| logger.save(piece).is_none()));
+        logger.settle(&[]);
+        logger.now += HOUR;
+    }
+    logger.tracker.trouble().report(&alerts);
+    assert!(alerts.standing()[&Fault::WatchUnsaved].contains("state.txt: it is rewritten"));
+}
+
+#[test]
+fn the_same_bytes_written_again_are_the_latest_version_again_but_cost_only_a_part_an_hour() {
+    let mut logger = Logger::new();
+    for second in 0..10 {
+        fs::write(logger.path("state.txt"), "OK\n").unwrap();
+        let file = File::open(logger.path("state.txt")).unwrap();
+        file.set_modified(UNIX_EPOCH + Duration::from_secs(second)).unwrap();
+        logger.round();
+    }
+    assert_eq!(logger.saved.len(), 2);
+    logger.now += HOUR;
+    logger.round();
+    assert_eq!((logger.saved.len(), logger.read("state.txt").as_str()), (3, "OK\n"));
+}
+
+#[test]
+fn a_power_cut_just_after_a_gathering_leaves_no_gap() {
+    let mut logger = Logger::new();
+    let state = logger.dir.path().join("state");
+    let (cursors, durable) = (state.join("cursors"), state.join("durable"));
+    let (from, to) = (cursors.clone(), durable.clone());
+    let surroundings =
+        Surroundings { sync: Box::new(move |_| fs::copy(&from, &to).map(drop)), ..Surroundings::default() };
+    logger.tracker = Tracker::open(&state, logger.options.clone(), logger.outbox, surroundings).unwrap();
+    // So many that the cursors are synced after them, and not after the next two.
+    let first = rows("first", 5000);
+    for (name, text) in [("a.csv", first.as_str()), ("a.csv", "second\n"), ("b.csv", "other\n")] {
+        logger.append(name, text);
+        let saved: Vec<_> = logger.scan().into_iter().filter_map(|piece| logger.save(piece)).collect();
+        logger.outbox.held_count += 1;
+        logger.tracker.settle(&saved, logger.outbox.held());
+    }
+
+    let gathered = logger.tracker.prepare_to_gather(&logger.outbox.held()).unwrap();
+    (logger.saved, logger.outbox) = Default::default();
+    assert!(gathered.into_iter().all(|piece| logger.save(piece).is_some()));
+    fs::copy(durable, cursors).unwrap();
+    logger.restart();
+    logger.append("a.csv", "third\n");
+    logger.round();
+    assert!(logger.read("a.csv") == first + "second\nthird\n");
 }

@@ -32,10 +32,15 @@ impl Trouble {
         outcome.or_else(files::unless_gone).map_err(|error| self.note(subject, error)).unwrap_or_default()
     }
 
+    /// Whether no fault has been noted.
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
     /// Raises the alerts that it calls for, and ends the others.
     pub fn report(&self, alerts: &Alerts) {
         alerts.track(Fault::WatchGone, self.gone.as_ref().map_or(Ok(()), Err));
-        alerts.track(Fault::WatchUnsaved, if self.count == 0 { Ok(()) } else { Err(self) });
+        alerts.track(Fault::WatchUnsaved, if self.is_empty() { Ok(()) } else { Err(self) });
     }
 }
 

@@ -72,6 +72,7 @@ impl OldCursor {
             origin,
             held: None,
             mark: number,
+            unsent_from: 0,
         }
     }
 }

@@ -1,21 +1,24 @@
 //! The steps of a round: deciding what to save, noting what was saved, and deleting what is done with.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
+mod deletion;
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use blindmesh_node::OutboxMarks;
-use blindmesh_seal::Entropy;
+use blindmesh_seal::{Entropy, OsEntropy};
 
-use super::cursors::{Cursor, Cursors};
-use super::files::{self, Lister, Stamp};
+use super::cursors::{Cursor, Cursors, Fsync, NameHash, hash_name};
+use super::files;
 use super::found::Found;
 use super::gathering::Held;
 use super::matching::{Matcher, Scan, random};
 use super::piece::Piece;
+use super::presence::Presence;
 use super::trouble::Trouble;
 use super::{Options, gathering, losses, upgrade};
 
@@ -26,16 +29,42 @@ const MAX_PIECES: usize = 16_384;
 /// After a round that saved this much, the cursors are worth an fsync: a power cut would have it sent twice.
 const WORTH_SYNCING_BYTES: u64 = 64 << 10;
 /// What an alert calls the cursors.
-const CURSORS: &str = "the record of what is saved";
+pub(super) const CURSORS: &str = "the record of what is saved";
+
+/// What a tracker takes from the machine that it runs on, or from a model of one.
+pub struct Surroundings {
+    /// For files' numbers, and marks.
+    pub entropy: Box<dyn Entropy>,
+    /// For the cursors.
+    pub sync: Fsync,
+    /// Gives the files under a folder that some process has open.
+    pub held_open: fn(&Path) -> HashSet<PathBuf>,
+    /// The node's own keys and data, which must never be watched.
+    pub own_folders: Vec<PathBuf>,
+}
+
+impl Default for Surroundings {
+    fn default() -> Self {
+        Self {
+            entropy: Box::new(OsEntropy),
+            sync: Box::new(File::sync_data),
+            held_open: files::held_open,
+            own_folders: Vec::new(),
+        }
+    }
+}
 
 /// What is known of one watched folder.
 pub struct Tracker {
     options: Options,
     cursors: Cursors,
-    lister: Lister,
+    presence: Presence,
     matcher: Matcher,
     entropy: Box<dyn Entropy>,
+    held_open: fn(&Path) -> HashSet<PathBuf>,
     found: BTreeMap<String, Found>,
+    /// Until the first look: the files that the last process saw, and did not save all of.
+    left_unsaved: HashSet<NameHash>,
     has_backlog: bool,
     /// Whether the last look found a file in the place of another.
     has_displaced: bool,
@@ -48,14 +77,29 @@ impl Tracker {
         state: &Path,
         options: Options,
         outbox: OutboxMarks,
-        entropy: Box<dyn Entropy>,
+        Surroundings { entropy, sync, held_open, own_folders }: Surroundings,
     ) -> io::Result<Self> {
-        let mut cursors = Cursors::load(state)?;
+        let mut cursors = Cursors::load(state, sync)?;
         upgrade::take_over(state, &mut cursors)?;
+        let unsaved = cursors.iter().filter(|(_, cursor)| cursor.saved.len < cursor.stamp.len);
+        let left_unsaved = unsaved.filter_map(|(_, cursor)| cursor.name).collect();
         losses::check_at_start(&mut cursors, outbox)?;
-        let (lister, found, has_backlog, has_displaced, trouble) = Default::default();
+        let presence = Presence::new(state, own_folders);
+        let (found, has_backlog, has_displaced, trouble) = Default::default();
         let matcher = Matcher::new(!options.delete);
-        Ok(Self { options, cursors, lister, matcher, entropy, found, has_backlog, has_displaced, trouble })
+        Ok(Self {
+            options,
+            cursors,
+            presence,
+            matcher,
+            entropy,
+            held_open,
+            found,
+            left_unsaved,
+            has_backlog,
+            has_displaced,
+            trouble,
+        })
     }
 
     /// Finds what is new.
@@ -82,6 +126,14 @@ impl Tracker {
     pub(super) fn settle(&mut self, saved: &[(Piece, u64)], held: Range<u64>) {
         for (piece, position) in saved {
             self.cursors.update(piece.number, |cursor| cursor.note_saved(piece, *position, &held));
+            if let Some(found) = self.found.get_mut(&piece.name) {
+                found.note_saved(piece);
+            }
+        }
+        if self.trouble.is_empty() && !self.has_backlog {
+            for (name, _) in self.found.iter().filter(|(_, found)| found.is_elusive()) {
+                self.trouble.note(name, "it is rewritten each time before it can be read");
+            }
         }
         if saved.iter().map(|(piece, _)| piece.size()).sum::<u64>() >= WORTH_SYNCING_BYTES {
             self.cursors.sync_soon();
@@ -90,8 +142,18 @@ impl Tracker {
         self.commit();
     }
 
+    /// The pieces to put in place of the held rows, if there are any and it is safe to.
+    ///
+    /// The cursors are made durable first. A power cut could otherwise take one back to a row inside its gathered
+    /// part, and the next part would begin where none ends.
+    pub(super) fn prepare_to_gather(&mut self, held: &Range<u64>) -> Option<Vec<Piece>> {
+        let pieces = self.gathered(held)?;
+        self.cursors.sync_soon();
+        self.commit().then_some(pieces)
+    }
+
     /// A piece for each file with held rows, if every such file is still here and that makes fewer objects.
-    pub(super) fn gathered(&self, held: &Range<u64>) -> Option<Vec<Piece>> {
+    fn gathered(&self, held: &Range<u64>) -> Option<Vec<Piece>> {
         let pieces = self.listed().filter_map(|(name, number, cursor)| {
             let Held { from, before, written_ns, .. } = cursor.held_among(held)?;
             Some(Piece {
@@ -135,21 +197,32 @@ impl Tracker {
     /// Lists the folder, and gives each file its cursor.
     pub(super) fn look(&mut self, now: Instant) {
         let (folder, before) = (&self.options.folder, std::mem::take(&mut self.found));
-        for (name, stamp) in self.lister.list(folder, &mut self.trouble) {
-            let found = Found::new(&name, stamp, before.get(&name), now, self.options.finished_after);
+        let presence = self.presence.check(folder, &mut self.trouble);
+        self.trouble.gone = presence.err().map(|error| format!("{}: {error}", folder.display()));
+        if self.trouble.gone.is_some() {
+            return;
+        }
+        let left_unsaved = std::mem::take(&mut self.left_unsaved);
+        for (name, stamp) in files::list(folder, &mut self.trouble) {
+            let mut found = Found::new(&name, stamp, before.get(&name), now, self.options.finished_after);
+            // A gateway that is never up for long would otherwise wait for ever for such a file to hold still.
+            if !found.has_lines && left_unsaved.contains(&hash_name(&name)) {
+                found.make_overdue();
+            }
             self.found.insert(name, found);
         }
-        if self.trouble.gone.is_none() {
-            let mut scan = Scan {
-                folder,
-                cursors: &mut self.cursors,
-                trouble: &mut self.trouble,
-                entropy: &mut *self.entropy,
-                now,
-                has_displaced: false,
-            };
-            self.matcher.assign(&mut scan, &mut self.found);
-            self.has_displaced = scan.has_displaced;
+        let mut scan = Scan {
+            folder,
+            cursors: &mut self.cursors,
+            trouble: &mut self.trouble,
+            entropy: &mut *self.entropy,
+            now,
+            has_displaced: false,
+        };
+        self.matcher.assign(&mut scan, &mut self.found);
+        self.has_displaced = scan.has_displaced;
+        for found in self.found.values_mut().filter(|found| is_saved(&self.cursors, found)) {
+            found.note_progress();
         }
     }
 
@@ -181,6 +254,9 @@ impl Tracker {
         let file = files::open(&path)?;
         let name_alone = (!cursor.is_announced && from.len > 0).then_some(from.len);
         let Some(end) = end_of_piece(found, &file, from.len)?.or(name_alone) else { return Ok(None) };
+        if end == from.len && !found.may_announce() {
+            return Ok(None);
+        }
         let (name, origin) = (name.to_owned(), cursor.origin);
         let more_follows = end < found.stamp.len && found.stamp.len - from.len > MAX_PART_BYTES;
         let (after, written_ns) = (cursor.mark, found.stamp.written_ns());
@@ -198,42 +274,6 @@ impl Tracker {
         }))
     }
 
-    pub(super) fn is_deletion_due(&self) -> bool {
-        self.options.delete && self.done_with().next().is_some()
-    }
-
-    fn done_with(&self) -> impl Iterator<Item = (&String, &Found)> {
-        self.found.iter().filter(|(_, found)| found.is_finished() && self.is_saved(found))
-    }
-
-    pub(super) fn delete_finished(&mut self) {
-        let done: Vec<_> =
-            self.done_with().filter_map(|(name, found)| Some((name.clone(), found.number?))).collect();
-        let held_open = files::held_open(&self.options.folder);
-        for (name, number) in done {
-            if !held_open.contains(&self.path_of(&name)) {
-                let deleted = self.delete(&name, number);
-                self.trouble.attempt(&name, deleted);
-            }
-        }
-        self.commit();
-    }
-
-    /// Deletes a file if every byte of it has been saved. If not, the next scan starts it afresh.
-    fn delete(&mut self, name: &str, number: u64) -> io::Result<()> {
-        let (Some(cursor), path) = (self.cursors.get(number), self.path_of(name)) else { return Ok(()) };
-        let is_intact = cursor.saved.matches_all(&files::open(&path)?)?;
-        if Stamp::of(&path.symlink_metadata()?) != cursor.stamp {
-            return Ok(());
-        }
-        if is_intact {
-            fs::remove_file(path)?;
-        }
-        self.cursors.remove(number);
-        self.cursors.sync_soon();
-        Ok(())
-    }
-
     /// The name, number and cursor of each file that was listed.
     fn listed(&self) -> impl Iterator<Item = (&str, u64, &Cursor)> {
         let with_cursors = self.found.iter().filter_map(|(name, found)| Some((name, self.cursor_of(found)?)));
@@ -245,8 +285,7 @@ impl Tracker {
     }
 
     fn is_saved(&self, found: &Found) -> bool {
-        self.cursor_of(found)
-            .is_some_and(|(_, cursor)| cursor.is_announced && cursor.saved.len >= found.stamp.len)
+        is_saved(&self.cursors, found)
     }
 
     fn path_of(&self, name: &str) -> PathBuf {
@@ -258,14 +297,20 @@ impl Tracker {
     }
 }
 
-/// Lines are taken as soon as they are whole; anything else, once a scan finds it unchanged.
+fn is_saved(cursors: &Cursors, found: &Found) -> bool {
+    let cursor = found.number.and_then(|number| cursors.get(number));
+    cursor.is_some_and(|cursor| cursor.is_announced && cursor.saved.len >= found.stamp.len)
+}
+
+/// Lines are taken as soon as they are whole; anything else, once a scan finds it unchanged, or it is overdue.
 fn end_of_piece(found: &Found, file: &File, start: u64) -> io::Result<Option<u64>> {
     if !found.has_lines {
-        return Ok(found.holds_still().then_some(found.stamp.len));
+        return Ok((found.holds_still() || found.is_overdue()).then_some(found.stamp.len));
     }
     let end = found.stamp.len.min(start + MAX_PART_BYTES);
     if found.is_finished() && end == found.stamp.len {
         return Ok(Some(end));
     }
-    Ok(files::end_of_lines(file, start, end)?.or((end < found.stamp.len).then_some(end)))
+    Ok(files::end_of_lines(file, start, end)?
+        .or((end < found.stamp.len || found.is_overdue()).then_some(end)))
 }

@@ -1,0 +1,62 @@
+//! Whether the watched folder is there. It may be on a card that comes and goes, even while the node is stopped.
+
+use std::fs;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use blindmesh_node::replace_file;
+
+use super::trouble::Trouble;
+
+/// Beside the cursors: the path of the folder, once something has been seen mounted on it.
+const MOUNTED_FILE: &str = "mounted";
+
+pub struct Presence {
+    mounted_file: PathBuf,
+    /// The node's own folders, which the watched one must keep clear of.
+    own: Vec<PathBuf>,
+}
+
+impl Presence {
+    pub fn new(state: &Path, own: Vec<PathBuf>) -> Self {
+        Self { mounted_file: state.join(MOUNTED_FILE), own }
+    }
+
+    /// Says why the folder is not to be read, if it is not.
+    ///
+    /// A card that drops out leaves its mount point behind, and that is not just an empty folder.
+    pub fn check(&self, folder: &Path, trouble: &mut Trouble) -> io::Result<()> {
+        fs::read_dir(folder)?;
+        if overlaps(folder, &self.own) {
+            return Err(io::Error::other("it overlaps this node's own keys or data"));
+        }
+        let path = folder.as_os_str().as_bytes();
+        let was_mounted = fs::read(&self.mounted_file).is_ok_and(|noted| noted == path);
+        let is_mounted = fs::metadata(folder)?.dev() != fs::metadata(folder.join(".."))?.dev();
+        if was_mounted && !is_mounted {
+            return Err(io::Error::other(format!(
+                "it is no longer mounted. If it is to be a plain folder from now on, delete {}",
+                self.mounted_file.display()
+            )));
+        }
+        if is_mounted
+            && !was_mounted
+            && let Err(error) = replace_file(&self.mounted_file, path)
+        {
+            trouble.note("the record of what is mounted", error);
+        }
+        Ok(())
+    }
+}
+
+/// Whether the folder holds one of the others, or is in one, once links are followed.
+pub fn overlaps(folder: &Path, others: &[PathBuf]) -> bool {
+    let real = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.to_owned());
+    let folder = real(folder);
+    others
+        .iter()
+        .map(|other| real(other))
+        .any(|other| other.starts_with(&folder) || folder.starts_with(other))
+}
