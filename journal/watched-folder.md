@@ -97,7 +97,8 @@ repeats wait an hour.
 
 **Rot and `--watch-delete`.** A part rotted, nothing read it, and its file was deleted. Deleting only after replication cures that, and rot
 after the deletion too. But gateways are stolen, and are offline for days, and the flag is there so that a thief finds no plaintext.
-So the file's unsent parts are read back first. That reading may be served from the kernel's cache, if they were written lately.
+So the file's unsent parts are read back first. Our first version of that still lost a file in about one history in 15,000: it was given bytes
+that an earlier cut had read ahead, before they rotted.
 
 **A gap after a gathering and a power cut** came once in about 100,000 histories: the cursor went back to a row inside the gathered part. The cursors
 are now synced first. The model had only guessed when they were durable. It is now told of each fsync.

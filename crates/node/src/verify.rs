@@ -70,6 +70,7 @@ impl Node {
         mut walk: OutboxWalk,
         mut progress: impl FnMut(Verified),
     ) -> Result<Verified> {
+        walk.outbox().forget_read_ahead();
         let mut checked = 0;
         while let Some(cut) = walk.next().await? {
             checked += cut.draft.items.len() as u64;

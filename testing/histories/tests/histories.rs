@@ -58,5 +58,6 @@ caught! {
     a_rename_that_is_not_saved_is_caught: "rename-unannounced",
     cursors_that_are_believed_over_their_outbox_are_caught: "trust-cursors",
     deleting_a_file_whose_parts_were_not_read_back_is_caught: "delete-unverified",
+    a_rewrite_with_the_same_bytes_that_is_not_saved_is_caught: "rewrite-unannounced",
     gathering_that_drops_rows_it_does_not_know_of_is_caught: "gather-without-counting",
 }
