@@ -134,9 +134,16 @@ class Mesh:
         return lines
 
     def spread_roster(self, admin):
-        for machine in [admin, *self.archives, *self.analysts]:
-            if machine.is_running or machine in self.analysts:
-                self.sync(machine, quietly=True)
+        for analyst in [admin, *self.analysts]:
+            self.sync(analyst, quietly=True)
+        # An archive's own `sync` would also wait for batches that it may rightly decline.
+        digest = admin.status()["roster"]["digest"]
+        for archive in self.archives:
+            if archive.is_running:
+                wait_until(
+                    "stands still",
+                    lambda: archive.status()["roster"]["digest"] != digest and "the roster does not spread",
+                )
 
     def await_all_archives(self, analyst):
         """An analyst whose link has returned counts archives as dark until it has dialled them again."""
