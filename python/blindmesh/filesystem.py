@@ -24,8 +24,7 @@ class FileSystem(AbstractFileSystem):
 
     def __init__(self, dir=None, stale=False, **options):
         super().__init__(**options)
-        self._program = Program(dir)
-        self._flags = ["--stale"] if stale else []
+        self._program = Program(dir, stale)
 
     @classmethod
     def _strip_protocol(cls, path):
@@ -106,14 +105,14 @@ class FileSystem(AbstractFileSystem):
 
     def _read(self, details, start, end):
         arguments = ["--version", details["version"], f"--range={start}-{end - 1}", "--", details["name"]]
-        data = self._program.output("get", *self._flags, *arguments)
+        data = self._program.output("get", *arguments)
         # With `stale`, the program leaves a gap out. Here that would move all the bytes after it.
         if len(data) != end - start:
             raise NotWhole(f"{details['name']} has a gap in bytes {start} to {end - 1}: read around it")
         return data
 
     def _list(self, view, pattern, *flags):
-        lines = self._program.lines("ls", view, *self._flags, *flags, "--", pattern)
+        lines = self._program.lines("ls", view, *flags, "--", pattern)
         return [_folder(line["folder"][:-1]) if "folder" in line else _file(line) for line in lines]
 
     def _search(self, pattern, is_wanted, withdirs, detail, since, until):
@@ -133,7 +132,7 @@ class FileSystem(AbstractFileSystem):
     def _raise_if_unsure(self, path):
         """A listing only warns when archives are dark. A read says whether they could be hiding this name."""
         try:
-            self._program.output("get", *self._flags, "--range=0-0", "--", path)
+            self._program.output("get", "--range=0-0", "--", path)
         except NotWhole:
             raise
         except Error:

@@ -5,9 +5,15 @@ import json
 import os
 import shutil
 import subprocess
+import time
 import warnings
 
 EXIT_NOT_WHOLE = 3
+NO_ARCHIVE = "There is no archive in reach"
+
+# Where packets vanish, each command waits two seconds for the archives, and one query runs dozens of commands.
+# So after one has waited in vain, the others do not wait for this long.
+OFFLINE_SECONDS = 30
 
 
 class Error(Exception):
@@ -28,20 +34,26 @@ class Doubt(UserWarning):
 class Program:
     """The program, as one machine of a mesh."""
 
-    def __init__(self, folder=None):
+    def __init__(self, folder=None, stale=False):
         self._command = [_locate(), *([] if folder is None else ["--dir", os.path.abspath(folder)])]
+        self._stale, self._offline_until = stale, float("-inf")
 
-    def output(self, *arguments):
-        ended = subprocess.run([*self._command, *arguments], stdin=subprocess.DEVNULL, capture_output=True)
+    def output(self, verb, *arguments):
+        flags = ["--stale"] if self._stale else []
+        if self._stale and time.monotonic() < self._offline_until:
+            flags.append("--no-wait")
+        ended = subprocess.run([*self._command, verb, *flags, *arguments], stdin=subprocess.DEVNULL, capture_output=True)
         said = ended.stderr.decode(errors="replace").strip()
+        if NO_ARCHIVE in said:
+            self._offline_until = time.monotonic() + OFFLINE_SECONDS
         if ended.returncode != 0:
             raise (NotWhole if ended.returncode == EXIT_NOT_WHOLE else Error)(said)
         if said:
             warnings.warn(said, Doubt)
         return ended.stdout
 
-    def lines(self, *arguments):
-        return [json.loads(line) for line in self.output("--json", *arguments).splitlines()]
+    def lines(self, verb, *arguments):
+        return [json.loads(line) for line in self.output(verb, "--json", *arguments).splitlines()]
 
 
 def _locate():

@@ -4,6 +4,7 @@ import contextlib
 import csv
 import os
 import signal
+import socket
 import subprocess
 import sys
 import sysconfig
@@ -167,3 +168,17 @@ class Reading(unittest.TestCase):
             self.assertRaises(blindmesh.NotWhole, ask, STORM)
         with self.assertWarns(blindmesh.Doubt):
             self.assertFalse(blindmesh.FileSystem(laptop, stale=True).exists(STORM))
+
+    def test_where_packets_vanish_only_the_first_call_waits_for_the_archives(self):
+        import blindmesh
+
+        laptop = self.enrol("analyst", "tunnel")
+        run(self.program, "--dir", laptop, "pin", STORM, stderr=subprocess.DEVNULL)
+        expected, silent = self.mesh.cat(STORM), self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        (laptop / "config.toml").write_text(f'proxy = "socks5://127.0.0.1:{silent.getsockname()[1]}"\n')
+        with warnings.catch_warnings(record=True) as caught:
+            warnings.simplefilter("always", blindmesh.Doubt)
+            self.assertEqual(blindmesh.FileSystem(laptop, stale=True).cat_file(STORM), expected)
+        first, *later = (str(warning.message) for warning in caught)
+        self.assertIn("no archive in reach", first)
+        self.assertTrue(later and all("No archive was asked" in said for said in later), later)

@@ -11,6 +11,7 @@ pub mod fuzz;
 mod local;
 mod logging;
 mod output;
+mod patience;
 mod selection;
 mod settings;
 mod whole_file;

@@ -44,7 +44,7 @@ impl Selection {
         if period.since.zip(period.until).is_some_and(|(since, until)| since >= until) {
             return Err(anyhow!("--since must be before --until"));
         }
-        let glob = pattern.contains(WILDCARDS).then(|| compile(pattern)).transpose()?;
+        let glob = has_wildcards(pattern).then(|| compile(pattern)).transpose()?;
         Ok(Self { pattern: pattern.to_owned(), glob, period, wrong_clocks: 0 })
     }
 
@@ -75,6 +75,12 @@ impl Selection {
         let mut prefixes: Vec<_> = matching.map(|folder| folder.full_name(literal_start(rest))).collect();
         prefixes.sort();
         prefixes
+    }
+
+    /// Whether any station could have names that it selects.
+    pub fn has_station(&self, reader: &Reader) -> bool {
+        let (stations, prefixes) = (reader.folders(), self.prefixes(reader));
+        prefixes.iter().any(|prefix| stations.iter().any(|station| station.may_hold(prefix)))
     }
 
     /// Brings the node up to date with what it selects, and says what an answer may lack.
@@ -110,6 +116,10 @@ impl Selection {
             ),
         }
     }
+}
+
+pub fn has_wildcards(pattern: &str) -> bool {
+    pattern.contains(WILDCARDS)
 }
 
 fn compile(pattern: &str) -> Result<GlobMatcher> {

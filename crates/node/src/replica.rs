@@ -35,8 +35,8 @@ impl Replica for Lent {
         self.0.0.data.clone()
     }
 
-    fn runs(&self, producer: MachineId) -> Vec<Run> {
-        self.0.with_holdings(|store| store.runs(Shelf::Listed, producer).to_vec())
+    fn trusted_runs(&self, producer: MachineId) -> Vec<Run> {
+        self.0.with_engine(|engine, _| engine.trusted_runs(producer))
     }
 
     fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>> {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use blindmesh_seal::ObjectId;
 use rusqlite::ErrorCode;
 
-use crate::Doubts;
+use crate::{Doubt, Doubts, Flaw};
 
 /// The result of listing or reading.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -15,8 +15,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum Error {
-    #[error("{0} was not found: names start with their producer's, and `blindmesh ls` shows what there is")]
-    NotFound(String),
+    #[error("{what} was not found: {hint}{}", below(doubts))]
+    NotFound { what: String, hint: Hint, doubts: Doubts },
     #[error("{what} is not known here, but may exist.\n{doubts}")]
     Behind { what: String, doubts: Doubts },
     #[error("{0} is not among what is at hand, though it may exist")]
@@ -30,10 +30,11 @@ pub enum Error {
     )]
     Hidden(String),
     #[error(
-        "{name} has a gap: bytes {} to {} have not arrived. Read the rest with --stale, or with --range {}-",
-        gap.start, gap.end, gap.end
+        "{name} has a gap: bytes {} to {} have not arrived. Read the rest with --stale, or with --range {}-, and \
+         see `ls --versions` for what could be read before{}",
+        gap.start, gap.end, gap.end, below(doubts)
     )]
-    Incomplete { name: String, gap: Range<u64> },
+    Incomplete { name: String, gap: Range<u64>, doubts: Doubts },
     #[error("no archive that can be reached has {0} intact: `blindmesh status` shows which are dark")]
     Unreachable(ObjectId),
     #[error("there is no archive in reach, and {0} is not kept here: see `blindmesh pin`")]
@@ -73,7 +74,32 @@ pub enum Error {
     Store(#[from] blindmesh_store::Error),
 }
 
+/// What to try, about a name that was not found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum Hint {
+    #[error("names start with their station's, and `blindmesh ls` shows what there is")]
+    List,
+    #[error("it is a folder, which `blindmesh get -r` copies")]
+    Folder,
+    #[error("names start with their station's, and no station has that name: see `blindmesh members`")]
+    NoStation,
+}
+
+/// Each doubt on a line of its own, after a message.
+fn below(doubts: &Doubts) -> String {
+    if doubts.is_empty() { String::new() } else { format!(".\n{doubts}") }
+}
+
 impl Error {
+    /// Adds to the error of a gap whatever else is doubtful about its file, which may say why.
+    pub(crate) fn explained_by(mut self, all: &Doubts) -> Self {
+        if let Self::Incomplete { doubts, .. } = &mut self {
+            doubts.extend(all.iter().filter(|doubt| !matches!(doubt, Doubt::Flaw(_, Flaw::Gap(_)))).cloned());
+        }
+        self
+    }
+
     /// Whether what was asked for may well exist, and something that it needs is missing or damaged.
     pub fn is_lack(&self) -> bool {
         use Error::*;

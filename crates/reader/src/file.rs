@@ -11,10 +11,10 @@ use futures_util::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Object, is_unsent};
-use crate::layout::Layout;
+use crate::layout::{Layout, fingerprint};
 use crate::object::Located;
 use crate::tasks::ahead;
-use crate::{Doubt, Doubts, Error, Reader, Result, Step};
+use crate::{Doubts, Error, Fingerprint, Reader, Result, Step};
 
 /// What to read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +43,8 @@ pub struct Stat {
     pub id: ObjectId,
     /// Of the plaintext.
     pub size: u64,
+    /// Stands for its bytes.
+    pub fingerprint: Fingerprint,
     /// When it was last written, by its producer's clock, which may be wrong: see [`crate::is_time_doubtful`].
     pub time_ns: u64,
     /// If its producer gave one.
@@ -57,14 +59,16 @@ impl Stat {
     /// Of the file that ends with `latest`, if nothing before that is hidden.
     pub(crate) fn of(latest: &Object) -> Self {
         let Object { key, details, .. } = latest;
+        let size = latest.part_end().unwrap_or(details.size);
         Self {
             name: key.name.clone(),
             id: key.id,
-            size: latest.part_end().unwrap_or(details.size),
+            size,
+            fingerprint: fingerprint(key.id, size, &[]),
             time_ns: details.time_ns,
             media_type: details.media_type.clone(),
             md5: details.md5.filter(|_| latest.part_end().is_none()),
-            file: details.part.map(|part| ObjectId::of_file(latest.producer(), part.file)),
+            file: latest.file_id(),
         }
     }
 }
@@ -74,12 +78,12 @@ impl Stat {
 pub struct File {
     reader: Reader,
     layout: Arc<Layout>,
-    doubts: Doubts,
+    gaps: Vec<Range<u64>>,
 }
 
 impl File {
-    pub(crate) fn new(reader: &Reader, layout: Layout, doubts: Doubts) -> Self {
-        Self { reader: reader.clone(), layout: layout.into(), doubts }
+    pub(crate) fn new(reader: &Reader, layout: Layout) -> Self {
+        Self { reader: reader.clone(), gaps: layout.gaps().collect(), layout: layout.into() }
     }
 
     pub(crate) fn is_same_as(&self, other: &Self) -> bool {
@@ -97,34 +101,14 @@ impl File {
         &self.layout.stat
     }
 
-    /// Why this may not be the latest version of the name that was asked for, or all of it.
-    pub fn doubts(&self) -> &Doubts {
-        &self.doubts
-    }
-
     /// The stretches of it that have not arrived, in order. A read that touches one fails.
     pub fn gaps(&self) -> impl Iterator<Item = Range<u64>> {
-        self.doubts
-            .iter()
-            .filter_map(|doubt| if let Doubt::Gap(gap) = doubt { Some(gap.clone()) } else { None })
+        self.gaps.iter().cloned()
     }
 
-    /// The id and the time that this file had when it was `size` bytes long, if one of its parts ends there.
-    pub fn ending_at(&self, size: u64) -> Option<(ObjectId, u64)> {
-        let pieces = &self.layout.pieces;
-        let piece = pieces
-            .get(pieces.partition_point(|piece| piece.end() < size))
-            .filter(|piece| piece.end() == size)?;
-        piece
-            .object
-            .as_ref()
-            .filter(|_| self.gaps().all(|gap| gap.start >= size))
-            .map(|part| (part.id, part.time_ns))
-    }
-
-    /// Starts to read all of it.
-    pub fn read_all(&self) -> Result<Contents> {
-        self.read(0..self.stat().size)
+    /// The fingerprint and the time that this file had when it was `size` bytes long, if one of its parts ends there.
+    pub fn ending_at(&self, size: u64) -> Option<(Fingerprint, u64)> {
+        self.layout.ending_at(size)
     }
 
     /// Starts to read a range, and fetches nothing beyond the chunks that hold it.
@@ -151,7 +135,7 @@ impl File {
         let is_touched =
             |gap: &Range<u64>| ranges.iter().any(|it| it.start.max(gap.start) < it.end.min(gap.end));
         if let Some(gap) = self.gaps().find(is_touched) {
-            return Err(Error::Incomplete { name: self.stat().name.clone(), gap });
+            return Err(Error::Incomplete { name: self.stat().name.clone(), gap, doubts: Doubts::default() });
         }
         Ok(ranges.into_iter().flat_map(move |range| {
             let layout = self.layout.clone();

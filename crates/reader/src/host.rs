@@ -47,8 +47,8 @@ pub trait Replica {
     /// Where small files can be kept. Any use of it may block.
     fn disk(&self) -> Arc<dyn Disk>;
 
-    /// A producer's listed runs.
-    fn runs(&self, producer: MachineId) -> Vec<Run>;
+    /// A producer's listed runs, less those that are suspect from end to end.
+    fn trusted_runs(&self, producer: MachineId) -> Vec<Run>;
     /// The last positions of a claimed run whose batches are not listed. `None` if it all is.
     fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>>;
     /// A listed batch that covers a position.

@@ -1,94 +1,141 @@
 //! One version of a name, as the catalog has it: which bytes of which objects, and in what order.
 
+use std::cell::OnceCell;
+use std::ops::Range;
+
 use blindmesh_seal::ObjectId;
-use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Object, Snapshot};
-use crate::conflict::{Conflict, Rivals};
 use crate::object::Located;
 use crate::versions::{Piece, Stitched, Stretch, Tips, stitch};
-use crate::visibility::{Latest, Visibility};
-use crate::{Doubt, Doubts, Error, Result, Stat};
+use crate::visibility::Visibility;
+use crate::{Flaw, Result, Stat};
 
-/// One version of a name: an object, or one history of a file that grew.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Version {
-    /// Its id is what reads it. Its size counts any parts that are missing or hidden.
-    pub stat: Stat,
-    /// Whether its producer is out, and no admin has vouched for it.
-    pub suspect: bool,
-    /// Whether an admin has hidden it from reads by name.
-    pub retracted: bool,
-}
-
+/// The plan by which a file is read.
 pub(crate) struct Layout {
     pub stat: Stat,
     pub pieces: Vec<Piece<Located>>,
-    pub conflicts: Box<[Conflict]>,
-    /// Whether a later version of the name was passed over as suspect.
-    pub has_later_suspect: bool,
+    /// Whether retracted parts are cut out of it.
+    is_cut: bool,
+}
+
+/// An object, and the parts that lead up to it. They are looked up when they are first needed.
+pub(crate) struct Parts<'a> {
+    pub last: Object,
+    pub snapshot: &'a Snapshot<'a>,
+    pub visibility: &'a Visibility<'a>,
+    found: OnceCell<Found>,
+}
+
+struct Found {
+    file: Stitched<Located>,
+    /// The least offset of a part that was passed over as suspect.
+    first_suspect: Option<u64>,
 }
 
 impl Layout {
-    /// The latest version of a name.
-    pub fn named(name: &str, snapshot: &Snapshot, visibility: &Visibility) -> Result<Option<Self>> {
-        snapshot.check_beside(name)?;
-        match visibility.latest(snapshot, name)? {
-            Latest::Visible(latest) => Self::latest(&latest, snapshot, visibility).map(Some),
-            Latest::Hidden => Err(Error::Hidden(name.to_owned())),
-            Latest::None => Ok(None),
+    pub fn whole(stat: Stat, object: Located) -> Self {
+        let pieces = vec![Piece { start: 0, object: Some(object), range: 0..stat.size }];
+        Self { pieces, stat, is_cut: false }
+    }
+
+    pub fn gaps(&self) -> impl Iterator<Item = Range<u64>> {
+        gaps(&self.pieces)
+    }
+
+    /// The fingerprint and the time that this file had when it was `size` bytes long, if a part ends there.
+    pub fn ending_at(&self, size: u64) -> Option<(Fingerprint, u64)> {
+        let pieces = self.pieces.get(..=self.pieces.partition_point(|piece| piece.end() < size))?;
+        let last = pieces.last().filter(|piece| piece.end() == size)?.object.as_ref()?;
+        let kept = if self.is_cut { pieces } else { &[] };
+        gaps(pieces).next().is_none().then(|| (fingerprint(last.id, size, kept), last.time_ns))
+    }
+}
+
+/// Differs between any two files that have other bytes. It says nothing of those bytes.
+pub type Fingerprint = [u8; 32];
+
+/// A file's last part stands for all of it, unless some are cut out. Then it takes those that are `kept` too.
+pub(crate) fn fingerprint(last: ObjectId, size: u64, kept: &[Piece<Located>]) -> Fingerprint {
+    let mut hasher = blake3::Hasher::new_keyed(last.as_bytes());
+    hasher.update(&size.to_le_bytes());
+    for part in kept.iter().filter_map(|piece| piece.object.as_ref()) {
+        hasher.update(part.id.as_bytes());
+    }
+    hasher.finalize().into()
+}
+
+fn gaps(pieces: &[Piece<Located>]) -> impl Iterator<Item = Range<u64>> {
+    pieces.iter().filter(|piece| piece.object.is_none()).map(|piece| piece.start..piece.end())
+}
+
+impl<'a> Parts<'a> {
+    pub fn new(last: Object, snapshot: &'a Snapshot<'a>, visibility: &'a Visibility<'a>) -> Self {
+        Self { last, snapshot, visibility, found: OnceCell::new() }
+    }
+
+    /// `None` unless the object is a part.
+    pub fn file(&self) -> Result<Option<&Stitched<Located>>> {
+        if let Some(found) = self.found.get() {
+            return Ok(Some(&found.file));
+        }
+        let Some(end) = stretch(&self.last, locate(&self.last), false) else { return Ok(None) };
+        let found = self.find(&end)?;
+        Ok(Some(&self.found.get_or_init(|| found).file))
+    }
+
+    /// A suspect part is as good as missing: its marks could join any two histories. A retracted one is cut out.
+    /// Whoever asks for a version that is suspect or retracted gets its parts that are so too.
+    fn find(&self, end: &Stretch<Located>) -> Result<Found> {
+        let Self { last, snapshot, visibility, .. } = self;
+        let (takes_suspect, takes_retracted) = (visibility.is_suspect(last), visibility.is_retracted(last));
+        let (mut parts, mut first_suspect) = (Vec::new(), None::<u64>);
+        snapshot.parts_beside(last, |row| {
+            let is_cut = !takes_retracted && visibility.is_retracted(&row);
+            let Some(part) = stretch(&row, locate(&row), is_cut).filter(|_| visibility.counts(&row)) else {
+                return;
+            };
+            if takes_suspect || !visibility.is_suspect(&row) {
+                parts.push(part);
+            } else if first_suspect.is_none_or(|first| part.part.offset < first) {
+                first_suspect = Some(part.part.offset);
+            }
+        })?;
+        Ok(Found { file: stitch(parts, end), first_suspect })
+    }
+
+    pub fn layout(&self) -> Result<Layout> {
+        let (file, stat) = (self.file()?, Stat::of(&self.last));
+        let Some(file) = file else { return Ok(Layout::whole(stat, locate(&self.last))) };
+        let (size, is_cut) = (file.size(), self.is_cut(file));
+        let fingerprint = fingerprint(stat.id, size, if is_cut { &file.pieces } else { &[] });
+        Ok(Layout { stat: Stat { size, fingerprint, ..stat }, pieces: file.pieces.clone(), is_cut })
+    }
+
+    /// It looks the parts up only if some of them could be hidden.
+    pub fn stat(&self) -> Result<Stat> {
+        if self.visibility.may_hide_beside(&self.last) {
+            Ok(self.layout()?.stat)
+        } else {
+            Ok(Stat::of(&self.last))
         }
     }
 
-    /// Of the latest version of a name, which is or ends with this object.
-    pub fn latest(latest: &Object, snapshot: &Snapshot, visibility: &Visibility) -> Result<Self> {
-        let file = file_ending_with(latest, snapshot, visibility)?;
-        let conflicts = Rivals { latest, file: file.as_ref(), snapshot, visibility }.conflicts()?.into();
-        let has_later_suspect = visibility.has_later_suspect(snapshot, latest)?;
-        Ok(Self { conflicts, has_later_suspect, ..Self::of(latest, file) })
+    fn is_cut(&self, file: &Stitched<Located>) -> bool {
+        self.last.part_end().is_some_and(|end| file.size() < end)
     }
 
-    /// Any version of a name, even a hidden one: the object with this id, or the file up to that part's end.
-    pub fn version(
-        name: &str,
-        id: ObjectId,
-        snapshot: &Snapshot,
-        visibility: &Visibility,
-    ) -> Result<Option<Self>> {
-        let mut found = None;
-        snapshot.versions(name, |object| {
-            found = Some(object).filter(|object| object.key.id == id && visibility.counts(object));
-            Ok(found.is_none())
-        })?;
-        found.map(|last| Self::ending_with(&last, snapshot, visibility)).transpose()
-    }
-
-    /// Of the file that `last` is, or that it is the last part of.
-    pub fn ending_with(last: &Object, snapshot: &Snapshot, visibility: &Visibility) -> Result<Self> {
-        Ok(Self::of(last, file_ending_with(last, snapshot, visibility)?))
-    }
-
-    fn of(last: &Object, file: Option<Stitched<Located>>) -> Self {
-        let Some(Stitched { pieces, .. }) = file else { return Self::whole(Stat::of(last), locate(last)) };
-        let stat = Stat { size: pieces.last().map_or(0, Piece::end), ..Stat::of(last) };
-        Self { stat, pieces, conflicts: Box::default(), has_later_suspect: false }
-    }
-
-    pub fn whole(stat: Stat, object: Located) -> Self {
-        let pieces = vec![Piece { start: 0, object: Some(object), range: 0..stat.size }];
-        Self { pieces, stat, conflicts: Box::default(), has_later_suspect: false }
-    }
-
-    /// Those of a prefix's doubts that bear on this file, and its own gaps and conflicts.
-    pub fn doubts_among(&self, doubts: &Doubts) -> Doubts {
-        let last = self.pieces.iter().rev().find_map(|piece| piece.object.as_ref()?.places.first());
-        let place = last.map(|(batch, index)| (batch.producer, batch.first + u64::from(*index)));
-        let mut doubts = doubts.about(&self.stat.name, place);
-        let gaps = self.pieces.iter().filter(|piece| piece.object.is_none());
-        doubts.extend(gaps.map(|piece| Doubt::Gap(piece.start..piece.end())));
-        doubts.extend(self.conflicts.iter().cloned().map(Doubt::Conflict));
-        doubts.extend(self.has_later_suspect.then_some(Doubt::LaterSuspect));
-        doubts
+    /// What is wrong with the parts, if they have been looked up.
+    pub fn flaws(&self) -> Vec<Flaw> {
+        let Some(Found { file, first_suspect }) = self.found.get() else { return Vec::new() };
+        let mut flaws = Vec::from_iter(gaps(&file.pieces).map(Flaw::Gap));
+        if gaps(&file.pieces).any(|gap| first_suspect.is_some_and(|first| first < gap.end)) {
+            flaws.push(Flaw::SuspectParts);
+        }
+        if self.is_cut(file) {
+            flaws.push(Flaw::RetractedParts);
+        }
+        flaws
     }
 }
 
@@ -109,32 +156,6 @@ pub(crate) fn each_version(
         let is_version = stretch(&object, (), false).is_none_or(|part| tips.is_tip(&part));
         if is_version { visit(object) } else { Ok(true) }
     })
-}
-
-impl Version {
-    pub(crate) fn of(last: &Object, visibility: &Visibility) -> Self {
-        Self {
-            stat: Stat::of(last),
-            suspect: visibility.is_suspect(last),
-            retracted: visibility.is_retracted(last),
-        }
-    }
-}
-
-/// `None` unless `last` is a part. Whoever asks for a hidden version gets its hidden parts.
-fn file_ending_with(
-    last: &Object,
-    snapshot: &Snapshot,
-    visibility: &Visibility,
-) -> Result<Option<Stitched<Located>>> {
-    let Some(end) = stretch(last, locate(last), false) else { return Ok(None) };
-    let (mut parts, shows_all) = (Vec::new(), visibility.is_hidden(last));
-    snapshot.parts_beside(last, |part| {
-        if visibility.counts(&part) {
-            parts.extend(stretch(&part, locate(&part), !shows_all && visibility.is_hidden(&part)));
-        }
-    })?;
-    Ok(Some(stitch(parts, &end)))
 }
 
 pub(crate) fn stretch<T>(row: &Object, object: T, is_hidden: bool) -> Option<Stretch<T>> {

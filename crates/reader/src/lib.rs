@@ -4,11 +4,13 @@
 //! would make the rewrap pointless once it is stolen. It asks an archive for them each time, but for what
 //! its user has pinned.
 
+mod answer;
 mod canvass;
 mod catalog;
 mod conflict;
 mod error;
 mod file;
+mod flaw;
 mod gather;
 mod host;
 mod intake;
@@ -24,6 +26,7 @@ mod pins;
 mod pipeline;
 mod ranges;
 mod reader;
+mod resolve;
 mod rounds;
 mod salvage;
 mod seeds;
@@ -34,15 +37,17 @@ mod visibility;
 mod whole;
 mod window;
 
+pub use answer::{Answer, Warn};
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub use catalog::fuzz;
 pub use conflict::Conflict;
-pub use error::{Error, Result};
+pub use error::{Error, Hint, Result};
 pub use file::{Contents, File, Stat, Target};
+pub use flaw::Flaw;
 pub use host::{Host, Replica};
-pub use layout::Version;
-pub use list::{Browse, Listed, Listing, Page};
+pub use layout::Fingerprint;
+pub use list::{Browse, Entry, Listed, Listing, Page, Version};
 pub use pins::Pinned;
 pub use pipeline::Step;
 pub use reader::Reader;

@@ -1,16 +1,18 @@
 //! Two views of the catalog: every object, and the files that their names make.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use blindmesh_roster::StationName;
 use blindmesh_seal::{BatchRef, MachineId, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot, is_unsent};
-use crate::layout::{Layout, Version, each_version};
-use crate::visibility::{Latest, Visibility};
+use crate::layout::{Parts, each_version};
+use crate::resolve::{Choice, Resolved, Which, resolve};
+use crate::visibility::Visibility;
 use crate::whole::producers_under;
-use crate::{Reader, Result, Stat};
+use crate::{Answer, Reader, Result, Stat};
 
 const OBJECTS_PER_PAGE: usize = 4096;
 const MAX_FILES_PER_PAGE: usize = 10_000;
@@ -59,15 +61,35 @@ pub struct Browse {
     pub limit: usize,
 }
 
+/// One name in a listing.
+#[derive(Clone, Debug)]
+pub struct Entry {
+    /// The full name.
+    pub name: String,
+    /// What it reads as. `None` if all its versions are suspect or retracted.
+    pub answer: Answer<Option<Stat>>,
+}
+
+/// One version of a name: an object, or one history of a file that grew.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version {
+    /// Its id is what reads it. Its size counts any parts that are missing.
+    pub stat: Stat,
+    /// Whether this is what the name reads as.
+    pub latest: bool,
+    /// Whether its producer is out, and no admin has vouched for it.
+    pub suspect: bool,
+    /// Whether an admin has hidden it from reads by name.
+    pub retracted: bool,
+}
+
 /// The answer to a [`Browse`], in order of name.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Page {
-    /// The latest trusted version of each name.
-    pub files: Vec<Stat>,
+    /// A folder in which every name is hidden has the first of those here.
+    pub files: Vec<Entry>,
     /// Each ends with the delimiter, and has some file in it.
     pub folders: Vec<String>,
-    /// How many names were passed over, since all their versions are suspect or retracted.
-    pub hidden: u64,
     /// If there is more: the [`Browse::after`] of the next page.
     pub next: Option<String>,
 }
@@ -85,15 +107,21 @@ impl Reader {
     }
 
     /// The versions of one full name, the latest first, as this node knows them.
-    pub async fn versions(&self, name: &str) -> Result<Vec<Version>> {
+    pub async fn versions(&self, name: &str) -> Result<Answer<Vec<Version>>> {
         let name = name.to_owned();
-        self.query(move |snapshot, visibility| {
-            let mut versions = Vec::new();
-            each_version(&name, snapshot, visibility, |last| {
-                versions.push(Version::of(&last, visibility));
-                Ok(true)
+        self.query(move |snapshot, visibility| versions(&name, snapshot, visibility)).await
+    }
+
+    /// Whether any object under a file's name but its own last one has a time in this range.
+    pub async fn has_other_dated(&self, file: &Stat, times_ns: Range<u64>) -> Result<bool> {
+        let (name, id) = (file.name.clone(), file.id);
+        self.query(move |snapshot, _| {
+            let mut is_found = false;
+            snapshot.versions(&name, |other| {
+                is_found = other.key.id != id && times_ns.contains(&other.details.time_ns);
+                Ok(!is_found)
             })?;
-            Ok(versions)
+            Ok(is_found)
         })
         .await
     }
@@ -106,10 +134,10 @@ impl Reader {
     }
 
     /// Lists a page of files, as this node knows them. [`check`](Self::check) says whether that is whole.
-    pub async fn browse(&self, request: Browse) -> Result<Page> {
+    pub async fn browse(&self, request: Browse) -> Result<Answer<Page>> {
         let prefix = request.prefix.clone();
         let page = self.query(move |snapshot, visibility| request.answer(snapshot, visibility)).await?;
-        self.accept(self.rotten_under(&prefix)).and(Ok(page))
+        Ok(Answer { value: page, doubts: self.accept(self.rotten_under(&prefix))? })
     }
 }
 
@@ -206,7 +234,7 @@ impl Reader {
 impl Browse {
     /// Seeks from name to name, so the cost follows the page, and not the versions or the folders' sizes.
     fn answer(&self, snapshot: &Snapshot, visibility: &Visibility) -> Result<Page> {
-        let (mut page, mut last, mut hidden) = (Page::default(), self.after.clone().unwrap_or_default(), 0);
+        let (mut page, mut last, mut shown) = (Page::default(), self.after.clone().unwrap_or_default(), 0);
         let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(self.prefix.clone());
         while let Some(name) = snapshot.first_name(&from)?.filter(|name| name.starts_with(&self.prefix)) {
             from = just_after(&name);
@@ -215,20 +243,31 @@ impl Browse {
                 from = from.max(format!("{listed}{}", char::MAX));
                 continue;
             }
-            let latest = visibility.latest(snapshot, &name)?;
-            hidden += u64::from(matches!(latest, Latest::Hidden));
-            let Latest::Visible(latest) = latest else { continue };
-            if page.files.len() + page.folders.len() >= self.limit.min(MAX_FILES_PER_PAGE) {
+            let passed = page.files.last().and_then(|hidden| self.folder_of(&hidden.name));
+            if let Some(passed) = passed.filter(|&passed| Some(passed) != folder && *passed > *last) {
+                last = passed.to_owned();
+            }
+            let resolved = resolve(&name, Which::Latest, snapshot, visibility)?;
+            let is_shown = matches!(resolved, Resolved::Found(_));
+            if is_shown && shown >= self.limit || page.files.len() + page.folders.len() >= MAX_FILES_PER_PAGE
+            {
                 page.next = Some(last);
                 return Ok(page);
             }
-            (last, page.hidden) = (folder.unwrap_or(&name).to_owned(), hidden);
-            match folder {
-                Some(folder) => page.folders.push(folder.to_owned()),
-                None => page.files.push(stat(snapshot, visibility, &latest)?),
+            shown += usize::from(is_shown);
+            let is_in_folder = |entry: &Entry| folder.is_some_and(|folder| entry.name.starts_with(folder));
+            if let Some(folder) = folder.filter(|_| is_shown) {
+                page.files.pop_if(|hidden| is_in_folder(hidden));
+                page.folders.push(folder.to_owned());
+                last = folder.to_owned();
+            } else if !page.files.last().is_some_and(is_in_folder) {
+                page.files.extend(resolved.listed(&name)?.map(|answer| Entry { name: name.clone(), answer }));
+                if folder.is_none() {
+                    last = name;
+                }
             }
         }
-        Ok(Page { hidden, ..page })
+        Ok(page)
     }
 
     fn folder_of<'a>(&self, name: &'a str) -> Option<&'a str> {
@@ -243,10 +282,14 @@ fn just_after(name: &str) -> String {
     format!("{name}\0")
 }
 
-/// Walks an appended file's parts only if some of them could be hidden.
-fn stat(snapshot: &Snapshot, visibility: &Visibility, latest: &Object) -> Result<Stat> {
-    if visibility.may_hide_beside(latest) {
-        return Ok(Layout::ending_with(latest, snapshot, visibility)?.stat);
-    }
-    Ok(Stat::of(latest))
+fn versions(name: &str, snapshot: &Snapshot, visibility: &Visibility) -> Result<Answer<Vec<Version>>> {
+    let latest = resolve(name, Which::Latest, snapshot, visibility)?.found().map(Choice::list).transpose()?;
+    let (latest_id, mut versions) = (latest.as_ref().map(|latest| latest.value.id), Vec::new());
+    each_version(name, snapshot, visibility, |last| {
+        let (suspect, retracted) = (visibility.is_suspect(&last), visibility.is_retracted(&last));
+        let stat = Parts::new(last, snapshot, visibility).stat()?;
+        versions.push(Version { latest: Some(stat.id) == latest_id, stat, suspect, retracted });
+        Ok(true)
+    })?;
+    Ok(Answer { value: versions, doubts: latest.map(|latest| latest.doubts).unwrap_or_default() })
 }

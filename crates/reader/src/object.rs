@@ -13,10 +13,11 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::is_unsent;
+use crate::error::Hint;
 use crate::keys::Shut;
 use crate::ranges::Ciphertext;
 use crate::slices::{Shape, Slice};
-use crate::{Demand, Error, Reader, Result};
+use crate::{Demand, Doubts, Error, Reader, Result};
 
 /// How long a read waits for what it needs: for an archive to restart, or for a key to be granted.
 const READ_PATIENCE: Duration = Duration::from_secs(10);
@@ -112,7 +113,11 @@ impl Reader {
             listed => listed?,
         };
         let item = batch.items().nth(index as usize).filter(|item| item.id == id);
-        let item = item.ok_or_else(|| Error::NotFound(id.to_string()))?;
+        let item = item.ok_or_else(|| Error::NotFound {
+            what: id.to_string(),
+            hint: Hint::List,
+            doubts: Doubts::default(),
+        })?;
         let seeds = self.seeds_of(&batch).await;
         let (seed, cover) = seeds.of(&batch).ok_or_else(|| match seeds.shut(&batch) {
             Some(Shut::NoKey) => Error::NoKey(id),
@@ -228,7 +233,7 @@ impl Reader {
         loop {
             match attempt().await {
                 Err(Error::Unreachable(_)) if !self.0.host.is_online() => return Err(Error::Offline),
-                Err(Error::Unreachable(id)) if self.demand() == Demand::AtHand && self.is_offline() => {
+                Err(Error::Unreachable(id)) if self.demand() != Demand::Whole && self.is_offline() => {
                     return Err(Error::NotHere(id));
                 }
                 Err(Error::Unreachable(_) | Error::NoKey(_) | Error::Unlisted(_))

@@ -6,23 +6,31 @@ use std::sync::Arc;
 use blindmesh_seal::{Label, ObjectId};
 use futures_util::future::join;
 
-use crate::layout::Layout;
+use crate::catalog::Snapshot;
+use crate::error::Hint;
+use crate::layout::{Layout, fingerprint};
 use crate::object::{Located, Opened};
-use crate::{Absence, Contents, Doubts, Error, File, Reader, Result, Stat, Target};
+use crate::resolve::{Resolved, Which, resolve};
+use crate::visibility::Visibility;
+use crate::whole::producers_under;
+use crate::{Absence, Answer, Contents, Doubt, Doubts, Error, File, Flaw, Reader, Result, Stat, Target};
 
 const FILES_AT_ONCE: usize = 256;
 const PIECES_AT_ONCE: usize = 4096;
 
+type Found = Resolved<Answer<Layout>>;
+
 impl Reader {
     /// Finds a name or an id. A node that cannot be sure that it is missing says that it is behind.
-    pub async fn open(&self, target: &Target) -> Result<File> {
-        match target {
-            Target::Id(id) => self.open_id(*id).await,
-            Target::Name(name) => match self.open_unsent(name).await? {
-                Some(file) => Ok(file),
-                None => self.open_checked(name, &self.check(name).await?).await,
-            },
-            Target::Version(name, id) => self.open_version(name, *id).await,
+    pub async fn open(&self, target: &Target) -> Result<Answer<File>> {
+        let (name, which) = match target {
+            Target::Id(id) => return self.open_id(*id).await,
+            Target::Name(name) => (name, Which::Latest),
+            Target::Version(name, id) => (name, Which::Version(*id)),
+        };
+        match self.open_unsent(name, which).await? {
+            Some(file) => Ok(file),
+            None => self.open_checked(name, which, self.check(name).await?).await,
         }
     }
 
@@ -34,107 +42,134 @@ impl Reader {
         &self,
         target: &Target,
         choose: impl Fn(&File) -> Option<Range<u64>>,
-    ) -> Result<(File, Option<Contents>)> {
+    ) -> Result<Answer<(File, Option<Contents>)>> {
         let start = |file: &File| choose(file).map(|range| file.read(range)).transpose();
         let guess = async {
             let Target::Name(name) = target else { return None };
-            let file = self.open_checked(name, &Doubts::default()).await.ok()?;
+            // A guess that fails costs nothing: the real read meets the same fault, and tells of it.
+            let file = self.open_checked(name, Which::Latest, Doubts::default()).await.ok()?.value;
             Some((start(&file).ok()??.begun(), file))
         };
-        let (file, guess) = join(self.open(target), guess).await;
-        let file = file?;
+        let (answer, guess) = join(self.open(target), guess).await;
+        let answer = answer?;
         let contents = match guess {
-            Some((contents, guessed)) if guessed.is_same_as(&file) => Some(contents),
-            _ => start(&file)?,
+            Some((contents, guessed)) if guessed.is_same_as(&answer.value) => Some(contents),
+            _ => start(&answer.value).map_err(|error| error.explained_by(&answer.doubts))?,
         };
-        Ok((file, contents))
+        Ok(answer.map(|file| (file, contents)))
     }
 
-    /// Opens the latest version of a name, given the doubts of a [`check`](Self::check) that covered it.
-    pub async fn open_checked(&self, name: &str, doubts: &Doubts) -> Result<File> {
-        let wanted = name.to_owned();
-        self.judge(
-            name,
-            self.query(move |snapshot, visibility| Layout::named(&wanted, snapshot, visibility)).await,
-            doubts,
-        )
+    /// `known` are the doubts of a [`check`](Self::check) that covered the name.
+    async fn open_checked(&self, name: &str, which: Which, known: Doubts) -> Result<Answer<File>> {
+        let (wanted, doubts) = (name.to_owned(), known.clone());
+        let found =
+            self.query(move |snapshot, visibility| find(&wanted, which, &doubts, snapshot, visibility));
+        self.judge(name, which, found.await?, &known).await
     }
 
-    /// The same for the first few of some names, and at least one. It takes as many as one query should.
-    pub async fn open_some(
-        &self,
-        names: impl IntoIterator<Item = &str>,
-        doubts: &Doubts,
-    ) -> Vec<Result<File>> {
-        let names: Arc<[String]> = names.into_iter().take(FILES_AT_ONCE).map(str::to_owned).collect();
-        let wanted = names.clone();
+    /// Opens the first few of some names, and at least one, given the doubts of a [`check`](Self::check) that
+    /// covered them. It takes as many as one query should.
+    pub async fn open_some(&self, names: Vec<String>, known: &Doubts) -> Vec<Result<Answer<File>>> {
+        let names: Arc<[String]> = names.into_iter().take(FILES_AT_ONCE).collect();
+        let (wanted, doubts) = (names.clone(), known.clone());
         let found = self.query(move |snapshot, visibility| {
-            let (mut found, mut pieces) = (Vec::new(), 0);
+            let (mut all, mut pieces) = (Vec::new(), 0);
             for name in wanted.iter() {
-                let layout = match Layout::named(name, snapshot, visibility) {
-                    Err(error) if !matches!(error, Error::Hidden(_)) => return Err(error),
-                    layout => layout,
-                };
-                pieces += layout.iter().flatten().map(|layout| layout.pieces.len()).sum::<usize>();
-                found.push(layout);
+                let found = find(name, Which::Latest, &doubts, snapshot, visibility)?;
+                if let Resolved::Found(layout) = &found {
+                    pieces += layout.value.pieces.len();
+                }
+                all.push(found);
                 if pieces >= PIECES_AT_ONCE {
                     break;
                 }
             }
-            Ok(found)
+            Ok(all)
         });
-        let found = found.await.unwrap_or_else(|error| vec![Err(error)]);
-        names.iter().zip(found).map(|(name, found)| self.judge(name, found, doubts)).collect()
+        let found = match found.await {
+            Ok(found) => found,
+            Err(error) => return vec![Err(error)],
+        };
+        let mut files = Vec::new();
+        for (name, found) in names.iter().zip(found) {
+            files.push(self.judge(name, Which::Latest, found, known).await);
+        }
+        files
     }
 
-    fn judge(&self, name: &str, found: Result<Option<Layout>>, doubts: &Doubts) -> Result<File> {
-        let mut doubts = doubts.clone();
-        doubts.extend(self.rotten_under(name));
-        match found {
-            Ok(Some(layout)) => {
-                let doubts = self.accept(layout.doubts_among(&doubts))?;
-                Ok(File::new(self, layout, doubts))
-            }
-            Ok(None) => Err(self.not_found(name.to_owned(), doubts)),
-            Err(hidden @ Error::Hidden(_)) => self.accept(doubts).and(Err(hidden)),
-            Err(error) => Err(error),
+    async fn judge(&self, name: &str, which: Which, found: Found, known: &Doubts) -> Result<Answer<File>> {
+        let rotten = self.rotten_under(name);
+        let Resolved::Found(mut answer) = found else {
+            let mut doubts = known.about(name, None);
+            doubts.extend(rotten);
+            return Err(match (found, which) {
+                (Resolved::Hidden, _) => self.accept(doubts).err().unwrap_or(Error::Hidden(name.to_owned())),
+                (_, Which::Latest) => self.not_found(name.to_owned(), doubts, self.hint(name).await?),
+                (_, Which::Version(id)) => {
+                    self.not_found(format!("version {id} of {name}"), doubts, Hint::List)
+                }
+            });
+        };
+        if which == Which::Latest {
+            answer.doubts.extend(rotten);
+            answer.doubts = self.accept(answer.doubts)?;
         }
+        Ok(answer.map(|layout| File::new(self, layout)))
+    }
+
+    /// What a user may have meant by a name that is not there.
+    async fn hint(&self, name: &str) -> Result<Hint> {
+        let folder = format!("{}/", name.trim_end_matches('/'));
+        if producers_under(&self.0.host.roster(), &folder).is_empty() {
+            return Ok(Hint::NoStation);
+        }
+        Ok(if self.next_name(&folder, None).await?.is_some() { Hint::Folder } else { Hint::List })
     }
 
     /// Nothing under this machine's name is later than what it has yet to send, so no archive need be asked.
-    async fn open_unsent(&self, name: &str) -> Result<Option<File>> {
+    async fn open_unsent(&self, name: &str, which: Which) -> Result<Option<Answer<File>>> {
         let has_unsent =
             self.may_be_own(name) && self.0.host.outbox().is_some_and(|outbox| outbox.pending() > 0);
         if !has_unsent || self.update_catalog(name).await?.is_some() {
             return Ok(None);
         }
-        Ok(self.open_checked(name, &Doubts::default()).await.ok().filter(File::is_unsent))
+        // After a failure the name is opened in the usual way, which tells of it.
+        let answer = self.open_checked(name, which, Doubts::default()).await.ok();
+        Ok(answer.filter(|answer| answer.value.is_unsent()))
     }
 
     /// An id stands for the same bytes for ever, so the archives are asked only if it is not known.
-    async fn open_id(&self, id: ObjectId) -> Result<File> {
+    async fn open_id(&self, id: ObjectId) -> Result<Answer<File>> {
         let mut located = self.locate(id).await?;
         if located.places.is_empty() {
             let doubts = self.check("").await?;
             located = self.locate(id).await?;
             if located.places.is_empty() {
-                return Err(self.not_found(
-                    id.to_string(),
-                    doubts.without(&Absence::Sealed).without(&Absence::Reported).without(&Absence::Lost),
-                ));
+                let doubts =
+                    doubts.without(&Absence::Sealed).without(&Absence::Reported).without(&Absence::Lost);
+                return Err(self.not_found(id.to_string(), doubts, Hint::List));
             }
         }
-        let layout = Layout::whole(self.stat_of(&self.open_object(&located).await?), located);
-        Ok(File::new(self, layout, Doubts::default()))
+        let object = self.open_object(&located).await?;
+        let stat = self.stat_of(&object);
+        let flaws = self.flaws_of(&object, &located).into_iter();
+        let doubts = flaws.map(|flaw| Doubt::Flaw(stat.name.clone(), flaw)).collect();
+        Ok(Answer { value: File::new(self, Layout::whole(stat, located)), doubts })
     }
 
-    async fn open_version(&self, name: &str, id: ObjectId) -> Result<File> {
-        let (doubts, wanted) = (self.check(name).await?, name.to_owned());
-        let found =
-            self.query(move |snapshot, visibility| Layout::version(&wanted, id, snapshot, visibility));
-        let layout = found.await?.ok_or_else(|| self.not_found(format!("version {id} of {name}"), doubts))?;
-        let gaps = layout.doubts_among(&Doubts::default());
-        Ok(File::new(self, layout, gaps))
+    fn flaws_of(&self, object: &Opened, located: &Located) -> Vec<Flaw> {
+        let (visibility, part) = (Visibility::new(&*self.0.host), object.label.part);
+        let mut flaws = Vec::new();
+        if visibility.are_all_suspect(object.producer, located.places.iter().map(|(batch, _)| batch)) {
+            flaws.push(Flaw::Suspect);
+        }
+        if visibility.is_id_retracted(object.id, object.producer, part) {
+            flaws.push(Flaw::Retracted);
+        }
+        if part.is_some_and(|part| part.offset > 0 || part.more_follows) {
+            flaws.push(Flaw::OnePart(object.id));
+        }
+        flaws
     }
 
     pub(crate) async fn locate(&self, id: ObjectId) -> Result<Located> {
@@ -145,6 +180,18 @@ impl Reader {
     fn stat_of(&self, object: &Opened) -> Stat {
         let Label { name, time_ns, media_type, md5, .. } = object.label.clone();
         let name = self.0.host.roster().station_of(object.producer).name.full_name(&name);
-        Stat { name, id: object.id, size: object.plaintext_len(), time_ns, media_type, md5, file: None }
+        let (id, size) = (object.id, object.plaintext_len());
+        Stat { name, id, size, fingerprint: fingerprint(id, size, &[]), time_ns, media_type, md5, file: None }
     }
+}
+
+fn find(
+    name: &str,
+    which: Which,
+    known: &Doubts,
+    snapshot: &Snapshot,
+    visibility: &Visibility,
+) -> Result<Found> {
+    snapshot.check_beside(name)?;
+    resolve(name, which, snapshot, visibility)?.try_map(|choice| choice.read(known))
 }

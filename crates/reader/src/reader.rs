@@ -67,9 +67,14 @@ impl Reader {
         Self(Arc::new(shared), Demand::Whole)
     }
 
+    /// The same reader, for a user who may demand less than it does.
+    pub fn demanding(self, demand: Demand) -> Self {
+        Self(self.0, self.1.max(demand))
+    }
+
     /// The same reader, for a user who will take what is at hand if `is_enough`.
     pub fn at_hand_if(self, is_enough: bool) -> Self {
-        if is_enough { Self(self.0, Demand::AtHand) } else { self }
+        if is_enough { self.demanding(Demand::AtHand) } else { self }
     }
 
     /// What it does about an answer that is not whole.

@@ -4,18 +4,10 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use blindmesh_roster::{Roster, Standing};
-use blindmesh_seal::{BatchRef, ObjectId};
+use blindmesh_seal::{BatchRef, MachineId, ObjectId, Part};
 
-use crate::catalog::{Object, Snapshot};
-use crate::{Host, Result};
-
-/// What a name stands for.
-pub(crate) enum Latest {
-    Visible(Box<Object>),
-    /// It has versions, but all are suspect or retracted.
-    Hidden,
-    None,
-}
+use crate::catalog::{Object, is_unsent};
+use crate::{Flaw, Host};
 
 /// The roster's verdicts, for the length of one query.
 pub(crate) struct Visibility<'a> {
@@ -34,33 +26,6 @@ impl<'a> Visibility<'a> {
     /// For a reader that has no engine to say which batches are suspect.
     pub fn judging(roster: Arc<Roster>, is_suspect: impl Fn(&BatchRef) -> bool + 'a) -> Self {
         Self { judge: Box::new(is_suspect), roster, last: Cell::new(None) }
-    }
-
-    /// The latest version of a name that is not hidden; or, of an appended file, the last such part.
-    pub fn latest(&self, snapshot: &Snapshot, name: &str) -> Result<Latest> {
-        let mut latest = Latest::None;
-        snapshot.versions(name, |object| {
-            let is_named = object.key.is_named();
-            if is_named && self.counts(&object) {
-                latest =
-                    if self.is_hidden(&object) { Latest::Hidden } else { Latest::Visible(object.into()) };
-            }
-            Ok(is_named && !matches!(latest, Latest::Visible(_)))
-        })?;
-        Ok(latest)
-    }
-
-    /// Whether a suspect version comes after the latest that is shown. An admin that removes a machine while
-    /// it is behind makes honest objects suspect, and the name would otherwise fall back without a word.
-    pub fn has_later_suspect(&self, snapshot: &Snapshot, shown: &Object) -> Result<bool> {
-        let mut is_found = false;
-        if self.roster.standing(shown.producer()) != Standing::Member {
-            snapshot.versions(&shown.key.name, |object| {
-                is_found = self.counts(&object) && self.is_suspect(&object) && !self.is_retracted(&object);
-                Ok(!is_found && object.key.id != shown.key.id)
-            })?;
-        }
-        Ok(is_found)
     }
 
     /// Whether a read by name may see this row.
@@ -83,11 +48,20 @@ impl<'a> Visibility<'a> {
         self.is_retracted(object) || self.is_suspect(object)
     }
 
-    /// Whether the object is, or the growing file that it is a part of.
+    pub fn why_hidden(&self, object: &Object) -> Vec<Flaw> {
+        let suspect = self.is_suspect(object).then_some(Flaw::Suspect);
+        suspect.into_iter().chain(self.is_retracted(object).then_some(Flaw::Retracted)).collect()
+    }
+
     pub fn is_retracted(&self, object: &Object) -> bool {
-        let part = object.details.part.filter(|_| self.roster.retracted().next().is_some());
-        let file = part.map(|part| ObjectId::of_file(object.producer(), part.file));
-        [object.key.id].iter().chain(&file).any(|id| self.roster.is_retracted(id))
+        self.is_id_retracted(object.key.id, object.producer(), object.details.part)
+    }
+
+    /// Whether the object is, or the growing file that it is a part of.
+    pub fn is_id_retracted(&self, id: ObjectId, producer: MachineId, part: Option<Part>) -> bool {
+        let part = part.filter(|_| self.roster.retracted().next().is_some());
+        let file = part.map(|part| ObjectId::of_file(producer, part.file));
+        [id].iter().chain(&file).any(|id| self.roster.is_retracted(id))
     }
 
     /// Whether any object of the same producer could be hidden.
@@ -96,11 +70,18 @@ impl<'a> Visibility<'a> {
             || self.roster.retracted().next().is_some()
     }
 
-    /// One trusted batch clears an object, whatever its twins are.
     pub fn is_suspect(&self, object: &Object) -> bool {
-        self.roster.standing(object.producer()) != Standing::Member
-            && !object.is_unsent()
-            && object.batches.iter().all(|batch| self.is_suspect_batch(batch))
+        self.are_all_suspect(object.producer(), object.batches.iter())
+    }
+
+    /// One trusted batch clears an object, whatever its twins are.
+    pub fn are_all_suspect<'b>(
+        &self,
+        producer: MachineId,
+        mut batches: impl Iterator<Item = &'b BatchRef>,
+    ) -> bool {
+        self.roster.standing(producer) != Standing::Member
+            && batches.all(|batch| !is_unsent(batch) && self.is_suspect_batch(batch))
     }
 
     pub fn is_suspect_batch(&self, batch: &BatchRef) -> bool {

@@ -1,12 +1,13 @@
 //! `pin` and `unpin`: what an analyst can read with no link.
 
-use anyhow::Result;
-use blindmesh_node::{Node, Pinned};
+use anyhow::{Result, ensure};
+use blindmesh_node::{Answer, Node, Pinned, Reader};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
 use crate::local::{Call, Caller};
 use crate::output::{self, COMMAND, count, paint, printable, remark, say, size};
+use crate::selection::has_wildcards;
 
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Pin {
@@ -63,17 +64,35 @@ impl Call for Pin {
         let reader = node.reader()?;
         if let Some(prefix) = &self.prefix {
             tokio::select! {
-                pinned = reader.pin(prefix) => pinned?,
+                pinned = pin(&reader, prefix) => pinned?.tell(output),
                 () = input.hung_up() => return Ok(()),
             }
         }
         for pinned in reader.pins().await? {
             if self.prefix.as_ref().is_none_or(|prefix| *prefix == pinned.prefix) {
                 output.message(&pinned).await?;
+                if self.prefix.is_some() && pinned.objects == 0 {
+                    output
+                        .warn("No name starts with that yet, so nothing is kept so far: see `blindmesh ls`.")
+                        .await?;
+                }
             }
         }
         Ok(())
     }
+}
+
+/// Wildcards are refused, unless they are really in some name.
+async fn pin(reader: &Reader, prefix: &str) -> Result<Answer<()>> {
+    if has_wildcards(prefix) {
+        // Only the names are wanted here. The pin makes its own check, and tells of the doubts.
+        reader.check(prefix).await?;
+        ensure!(
+            reader.next_name(prefix, None).await?.is_some(),
+            "a pin takes the start of the names, and no wildcards: pin each station's folder, such as gauge-7/2027/"
+        );
+    }
+    Ok(reader.pin(prefix).await?)
 }
 
 impl Call for Unpin {

@@ -7,6 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::Result;
+use blindmesh_node::{Doubts, Warn};
 use blindmesh_node::{Fault, Node};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -113,6 +114,13 @@ impl<S: AsyncBufRead + Unpin> Input<S> {
     }
 }
 
+/// The command prints them on standard error, before whatever is sent next.
+impl Warn for Output {
+    fn warn_of(&mut self, doubts: &Doubts) {
+        self.gather_warning(&doubts.to_string());
+    }
+}
+
 impl Output {
     /// Sends a reply.
     pub async fn message(&mut self, reply: &impl Serialize) -> Result<()> {
@@ -122,10 +130,15 @@ impl Output {
 
     /// Has the command print each line of a text on standard error.
     pub async fn warn(&mut self, text: &str) -> Result<()> {
-        for line in text.lines() {
-            self.send(Kind::Warning, line.as_bytes()).await?;
+        self.gather_warning(text);
+        self.flush_if_full().await
+    }
+
+    fn gather_warning(&mut self, text: &str) {
+        for line in text.lines().flat_map(|line| line.as_bytes().chunks(CHUNK_BYTES)) {
+            self.gathered.extend(frame::header(Kind::Warning, line.len()).expect("a chunk fits a frame"));
+            self.gathered.extend(line);
         }
-        Ok(())
     }
 
     /// Sends part of a stream of bytes.
@@ -167,6 +180,10 @@ impl Output {
     async fn send(&mut self, kind: Kind, payload: &[u8]) -> Result<()> {
         self.gathered.extend(frame::header(kind, payload.len())?);
         self.gathered.extend(payload);
+        self.flush_if_full().await
+    }
+
+    async fn flush_if_full(&mut self) -> Result<()> {
         if self.gathered.len() >= BUFFER_BYTES {
             self.flush().await?;
         }

@@ -4,7 +4,9 @@
 mod alerts;
 mod gathering;
 mod losses;
+mod mirror;
 mod order;
+mod proof;
 mod watching;
 mod whole;
 

@@ -16,7 +16,7 @@ pub async fn adopt(process: &harness::Node) -> Result<Node> {
 }
 
 pub async fn read(reader: &Reader, name: &str, range: Option<Range<u64>>) -> Result<Vec<u8>> {
-    let file = reader.open(&name.into()).await?;
+    let file = reader.open(&name.into()).await?.despite_doubts();
     let (mut contents, mut bytes) = (file.read(range.unwrap_or(0..file.stat().size))?, Vec::new());
     while let Some(more) = contents.next().await? {
         bytes.extend(more);
@@ -31,7 +31,7 @@ async fn browse(reader: &Reader, prefix: &str, delimiter: Option<&str>, limit: u
     let mut entries = Vec::new();
     reader.check(prefix).await?;
     loop {
-        let page = reader.browse(request.clone()).await?;
+        let page = reader.browse(request.clone()).await?.despite_doubts();
         assert!(page.files.len() + page.folders.len() <= limit);
         entries.extend(page.files.into_iter().map(|file| file.name).chain(page.folders));
         request.after = page.next;
@@ -124,8 +124,9 @@ async fn an_appended_file_reads_whole_through_repeats_and_rotation_but_never_acr
         "{torn}"
     );
 
-    let page = reader.browse(Browse { limit: 10, ..Browse::default() }).await?;
-    assert_eq!(page.files.iter().map(|file| file.size).collect::<Vec<_>>(), [3, 6, 6]);
+    let page = reader.browse(Browse { limit: 10, ..Browse::default() }).await?.despite_doubts();
+    let sizes = page.files.into_iter().filter_map(|entry| Some(entry.answer.despite_doubts()?.size));
+    assert_eq!(sizes.collect::<Vec<_>>(), [3, 6, 6]);
     tokio::join!(gateway.shutdown(), analyst.shutdown());
     drop((reader, analyst));
 

@@ -143,3 +143,55 @@ fn a_folder_that_follows_gets_new_rows_and_new_files_across_an_outage() -> Resul
     follower.kill()?;
     Ok(follower.wait().map(drop)?)
 }
+
+#[test]
+fn a_folder_taken_for_a_file_an_unknown_station_and_a_pin_with_wildcards_are_explained() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    fleet["gateway-0"].put_replicated("2027/level[1]", b"1.42")?;
+    let cases: [(&[&str], _, _); 8] = [
+        (&["get", "gateway-0/2027"], 1, "get -r"),
+        (&["get", "gateway-0/"], 1, "get -r"),
+        (&["get", "gateway-9/level"], 1, "no station"),
+        (&["ls", "gateway-9/"], 0, "No station is known as gateway-9"),
+        (&["ls", "gauge-*/2027/"], 0, "No station"),
+        (&["pin", "gateway*/2027/"], 1, "no wildcards"),
+        (&["pin", "gateway-0/2072/"], 0, "nothing is kept so far"),
+        (&["pin", "gateway-0/2027/level["], 0, "thief"),
+    ];
+    for (args, code, words) in cases {
+        let output = fleet["analyst-0"].plain_command(args).output()?;
+        assert_eq!(output.status.code(), Some(code), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains(words), "{output:?}");
+    }
+    assert_eq!(fleet["analyst-0"].plain_command(["ls", "gateway-0/2072/"]).output()?.stderr, b"");
+    Ok(())
+}
+
+#[test]
+fn a_listing_tells_of_each_hidden_name_and_hides_no_folder_behind_one() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    gateway.put_many(
+        &["--wait"],
+        ["a/1", "a/2", "b/1", "b/2", "c", "d"].map(|name| (name.to_owned(), name)),
+        drop,
+    )?;
+    analyst.output(analyst.command([
+        "retract",
+        "gateway-0/a/1",
+        "gateway-0/b/1",
+        "gateway-0/b/2",
+        "gateway-0/c",
+    ]))?;
+    let output = analyst.plain_command(["ls", "--shallow", "gateway-0/"]).output()?;
+    let names = |text: &[u8]| -> Vec<String> {
+        let text = String::from_utf8_lossy(text);
+        text.split_whitespace()
+            .filter_map(|word| word.strip_prefix("gateway-0/"))
+            .map(str::to_owned)
+            .collect()
+    };
+    assert_eq!(names(&output.stdout), ["a/", "d"]);
+    assert_eq!(names(&output.stderr), ["b/1", "c"]);
+    Ok(())
+}

@@ -3,6 +3,7 @@
 mod catalog;
 mod failover;
 mod files;
+mod flaws;
 mod folders;
 mod keys;
 mod offline;

@@ -134,6 +134,30 @@ def boto3_writes_on_a_gateway_and_reads_on_an_analyst():
     assert get("analyst-0/notes") == b"wet"
 
 
+def a_date_or_a_resumed_range_never_joins_two_versions():
+    """A name goes back to an older version, with an older date, when its latest is retracted."""
+    level, analyst = {"Bucket": BUCKET, "Key": "gateway-0/level"}, client("analyst-0")
+    heads = []
+    for text in (b"1.42", b"9.99"):
+        client("gateway-0").put_object(Bucket=BUCKET, Key="level", Body=text)
+        settle()
+        heads.append(analyst.head_object(**level))
+        assert analyst.get_object(IfUnmodifiedSince=heads[-1]["LastModified"], **level)["Body"].read() == text
+        time.sleep(1)
+    older, newer = heads
+    assert refusal(analyst.get_object, IfUnmodifiedSince=older["LastModified"], **level) == "PreconditionFailed"
+    blindmesh("analyst-0", "retract", "gateway-0/level")
+    for call in (analyst.get_object, analyst.head_object):
+        assert refusal(call, IfUnmodifiedSince=newer["LastModified"], **level) in ("PreconditionFailed", "412")
+
+    url = analyst.generate_presigned_url("get_object", level)
+    assert send(url, headers={"Range": "bytes=2-", "If-Range": newer["ETag"]}, method="GET") == (200, "1.42")
+    assert send(url, headers={"Range": "bytes=2-", "If-Range": older["ETag"]}, method="GET") == (206, "42")
+
+    blindmesh("analyst-0", "retract", "gateway-0/level")
+    assert doubt(analyst.list_objects_v2(Bucket=BUCKET)) == "hidden"
+
+
 def only_an_etag_shows_that_a_file_has_not_changed():
     """A client may hold a time that came from a gateway's clock when that was years ahead."""
     level, analyst = {"Bucket": BUCKET, "Key": "gateway-0/level"}, client("analyst-0")

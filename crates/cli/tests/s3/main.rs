@@ -63,6 +63,7 @@ tests! {
     a_replacement_takes_the_keys_that_the_old_gateway_took: 1,
     boto3_lists_with_prefixes_delimiters_and_pages: 2,
     only_an_etag_shows_that_a_file_has_not_changed: 1,
+    a_date_or_a_resumed_range_never_joins_two_versions: 1,
     what_is_not_allowed_gets_a_proper_error: 1,
     a_body_that_is_not_what_it_claims_is_not_saved: 1,
     an_unfinished_upload_leaves_no_name_or_plaintext: 1,

@@ -1,10 +1,12 @@
 //! The operations that the bucket has. `s3s` answers any other with `NotImplemented`.
 
 use blindmesh_node::Node;
+use hyper::header::IF_RANGE;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result};
 
 use super::BUCKET;
+use super::doubt::Warnings;
 use super::multipart::Uploads;
 
 pub(super) struct Bucket {
@@ -47,11 +49,15 @@ impl S3 for Bucket {
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
-        self.head(request.input).await
+        let mut warnings = Warnings::default();
+        let output = self.head(request.input, &mut warnings).await;
+        warnings.reply(output)
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
-        self.get(request.input).await
+        let mut warnings = Warnings::default();
+        let output = self.get(request.input, request.headers.get(IF_RANGE), &mut warnings).await;
+        warnings.reply(output)
     }
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {

@@ -9,7 +9,7 @@ pub(super) fn to_s3(error: impl Into<Error>) -> S3Error {
     use ReadError::*;
     let error = error.into();
     let code = match &error {
-        Error::Read(NotFound(_) | NotAtHand(_) | Hidden(_)) => S3ErrorCode::NoSuchKey,
+        Error::Read(NotFound { .. } | NotAtHand(_) | Hidden(_)) => S3ErrorCode::NoSuchKey,
         Error::Read(OutOfRange { .. }) => S3ErrorCode::InvalidRange,
         Error::Read(Garbage(_)) => S3ErrorCode::InternalError,
         Error::Read(_) | Error::Stopped => S3ErrorCode::ServiceUnavailable,

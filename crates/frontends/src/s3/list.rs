@@ -1,12 +1,12 @@
 //! `ListObjectsV2`, and the older `ListObjects` in terms of it.
 
-use blindmesh_node::{Browse, Doubts, Page, Stat};
+use blindmesh_node::{Browse, Page, Stat, Warn};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
 use s3s::{S3Response, S3Result, s3_error};
 
 use super::bucket::{Answer, Bucket};
-use super::doubt;
+use super::doubt::Warnings;
 use super::error::to_s3;
 use super::read::{modified, signed, tag};
 
@@ -40,7 +40,9 @@ impl Bucket {
         let limit =
             max_keys.try_into().or(Err(s3_error!(InvalidArgument, "max-keys cannot be negative.")))?;
         let request = Browse { prefix: prefix.clone(), delimiter: input.delimiter.clone(), after, limit };
-        let (Page { files, folders, next, .. }, doubts) = self.browse(request).await.map_err(to_s3)?;
+        let mut warnings = Warnings::default();
+        let Page { files, folders, next } = self.browse(request, &mut warnings).await.map_err(to_s3)?;
+        let files: Vec<_> = files.into_iter().filter_map(|entry| entry.answer.tell(&mut warnings)).collect();
         let (next, folder) =
             (next.filter(|_| limit > 0), |name| CommonPrefix { prefix: Some(encoding.apply(name)) });
         let output = ListObjectsV2Output {
@@ -58,14 +60,14 @@ impl Bucket {
             common_prefixes: Some(folders.into_iter().map(folder).collect()),
             request_charged: None,
         };
-        Ok(doubt::reply(output, &doubts))
+        warnings.reply(Ok(output))
     }
 
     /// Later pages are checked like the first, since a client may keep a token for as long as it likes.
-    async fn browse(&self, request: Browse) -> blindmesh_node::Result<(Page, Doubts)> {
+    async fn browse(&self, request: Browse, warnings: &mut Warnings) -> blindmesh_node::Result<Page> {
         let reader = self.node.reader()?;
-        let doubts = reader.accept(reader.check(&request.prefix).await?)?;
-        Ok((reader.browse(request).await?, doubts))
+        warnings.warn_of(&reader.accept(reader.check(&request.prefix).await?)?.for_listing());
+        Ok(reader.browse(request).await?.tell(warnings))
     }
 
     pub(super) async fn list_v1(&self, input: ListObjectsInput) -> Answer<ListObjectsOutput> {

@@ -2,24 +2,31 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use blindmesh_node::{Contents, File, Stat, Target};
+use blindmesh_node::{Contents, File, ReadError, Reader, Stat, Target};
 use futures_util::{StreamExt, stream};
 use hyper::header::HeaderValue;
 use parking_lot::Mutex;
 use s3s::dto::*;
-use s3s::{S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 
-use super::bucket::{Answer, Bucket};
-use super::doubt;
+use super::bucket::Bucket;
+use super::doubt::Warnings;
 use super::error::to_s3;
 use super::write::md5_tag;
 
+const SECOND_NS: u64 = 1_000_000_000;
+
 impl Bucket {
-    pub(super) async fn head(&self, input: HeadObjectInput) -> Answer<HeadObjectOutput> {
+    pub(super) async fn head(
+        &self,
+        input: HeadObjectInput,
+        warnings: &mut Warnings,
+    ) -> S3Result<HeadObjectOutput> {
         let target = target(&input.key, input.version_id.as_deref(), input.part_number)?;
-        let file = self.node.reader().map_err(to_s3)?.open(&target).await.map_err(to_s3)?;
-        let stat = expect_named(file.stat(), &input.key)?;
-        expect_unchanged(stat, input.if_match, input.if_unmodified_since)?;
+        let reader = self.node.reader().map_err(to_s3)?;
+        let file = reader.open(&target).await.map_err(|error| refusal(error, &target))?.tell(warnings);
+        let stat = file.stat();
+        expect_unchanged(&reader, stat, input.if_match, input.if_unmodified_since, warnings).await?;
         expect_changed(stat, input.if_none_match)?;
         let output = HeadObjectOutput {
             content_length: Some(signed(stat.size)),
@@ -29,17 +36,28 @@ impl Bucket {
             accept_ranges: Some("bytes".to_owned()),
             ..Default::default()
         };
-        Ok(doubt::reply(output, file.doubts()))
+        Ok(output)
     }
 
-    pub(super) async fn get(&self, input: GetObjectInput) -> Answer<GetObjectOutput> {
+    pub(super) async fn get(
+        &self,
+        input: GetObjectInput,
+        if_range: Option<&HeaderValue>,
+        warnings: &mut Warnings,
+    ) -> S3Result<GetObjectOutput> {
         let target = target(&input.key, input.version_id.as_deref(), input.part_number)?;
-        let choose =
-            |file: &File| Some(wanted_range(&input, file.stat()).ok()?.unwrap_or(0..file.stat().size));
-        let (file, contents) =
-            self.node.reader().map_err(to_s3)?.read(&target, choose).await.map_err(to_s3)?;
-        let stat = expect_named(file.stat(), &input.key)?;
-        let asked = wanted_range(&input, stat)?;
+        let choose = |file: &File| {
+            // A request that is refused needs no bytes. The refusal is made below.
+            expect_changed(file.stat(), input.if_none_match.clone()).ok()?;
+            Some(wanted_range(input.range, if_range, file.stat()).ok()?.unwrap_or(0..file.stat().size))
+        };
+        let reader = self.node.reader().map_err(to_s3)?;
+        let answer = reader.read(&target, choose).await.map_err(|error| refusal(error, &target))?;
+        let (file, contents) = answer.tell(warnings);
+        let stat = file.stat();
+        expect_unchanged(&reader, stat, input.if_match, input.if_unmodified_since, warnings).await?;
+        expect_changed(stat, input.if_none_match)?;
+        let asked = wanted_range(input.range, if_range, stat)?;
         let range = asked.clone().unwrap_or(0..stat.size);
         let output = GetObjectOutput {
             content_length: Some(signed(range.end - range.start)),
@@ -52,30 +70,41 @@ impl Bucket {
             body: Some(body(contents.ok_or(s3_error!(InternalError))?).await?),
             ..Default::default()
         };
-        Ok(doubt::reply(output, file.doubts()))
+        Ok(output)
     }
 }
 
-/// A version's id is its object's.
+/// A version's id is that of its object or, for a file that grew, of its last part.
 fn target(key: &str, version: Option<&str>, part: Option<PartNumber>) -> S3Result<Target> {
     if part.is_some_and(|number| number != 1) {
         return Err(s3_error!(InvalidArgument, "An object has one part, however it was uploaded."));
     }
     Ok(match version.filter(|version| *version != "null") {
-        Some(version) => Target::Id(version.parse().or(Err(s3_error!(NoSuchVersion)))?),
+        Some(version) => Target::Version(key.to_owned(), version.parse().or(Err(s3_error!(NoSuchVersion)))?),
         None => Target::Name(key.to_owned()),
     })
 }
 
-fn expect_named<'a>(stat: &'a Stat, key: &str) -> S3Result<&'a Stat> {
-    if stat.name == key { Ok(stat) } else { Err(s3_error!(NoSuchVersion)) }
+fn refusal(error: ReadError, target: &Target) -> S3Error {
+    let mut refusal = to_s3(error);
+    if matches!(target, Target::Version(..)) && *refusal.code() == S3ErrorCode::NoSuchKey {
+        refusal.set_code(S3ErrorCode::NoSuchVersion);
+    }
+    refusal
 }
 
-/// The range that a request asks for, if it is for less than all; or why it gets no bytes.
-fn wanted_range(input: &GetObjectInput, stat: &Stat) -> S3Result<Option<std::ops::Range<u64>>> {
-    expect_unchanged(stat, input.if_match.clone(), input.if_unmodified_since.clone())?;
-    expect_changed(stat, input.if_none_match.clone())?;
-    Ok(input.range.map(|range| range.check(stat.size)).transpose()?.filter(|range| !range.is_empty()))
+/// The range that a request asks for, if it is for less than all. One that would complete a copy of another
+/// version gets all of this one, and so does one that knows its copy only by a date.
+fn wanted_range(
+    range: Option<Range>,
+    if_range: Option<&HeaderValue>,
+    stat: &Stat,
+) -> S3Result<Option<std::ops::Range<u64>>> {
+    let is_this = |copy: &HeaderValue| {
+        ETag::parse_http_header(copy.as_bytes()).is_ok_and(|it| it.strong_cmp(&tag(stat)))
+    };
+    let range = range.filter(|_| if_range.is_none_or(is_this));
+    Ok(range.map(|range| range.check(stat.size)).transpose()?.filter(|range| !range.is_empty()))
 }
 
 /// Waits for the first bytes, so that most failures are still in time to be a proper error. After that,
@@ -88,12 +117,33 @@ async fn body(mut contents: Contents) -> S3Result<StreamingBlob> {
     Ok(StreamingBlob::wrap(stream::iter(first.map(Ok)).chain(rest)))
 }
 
-fn expect_unchanged(stat: &Stat, from: Option<ETagCondition>, since: Option<Timestamp>) -> S3Result<()> {
-    let is_changed = match from {
-        Some(condition) => !matches(stat, &condition),
-        None => since.is_some_and(|since| modified(stat) > since),
+async fn expect_unchanged(
+    reader: &Reader,
+    stat: &Stat,
+    from: Option<ETagCondition>,
+    since: Option<Timestamp>,
+    warnings: &Warnings,
+) -> S3Result<()> {
+    let is_unchanged = match (from, since) {
+        (Some(condition), _) => matches(stat, &condition),
+        // A retraction changes a file, and leaves its date as it was.
+        (None, Some(_)) if warnings.has("retracted") => false,
+        (None, Some(since)) => is_only_one_by(reader, stat, since).await?,
+        (None, None) => true,
     };
-    if is_changed { Err(s3_error!(PreconditionFailed)) } else { Ok(()) }
+    if is_unchanged { Ok(()) } else { Err(s3_error!(PreconditionFailed)) }
+}
+
+/// Whether this is the only version that a client can have seen with a date from its own up to `since`.
+///
+/// Its date alone shows nothing: two versions can share a second, a clock can go back, and a name falls back to an
+/// older version when the latest is hidden.
+async fn is_only_one_by(reader: &Reader, stat: &Stat, since: Timestamp) -> S3Result<bool> {
+    let Ok(since_s) = u64::try_from(time::OffsetDateTime::from(since).unix_timestamp()) else {
+        return Ok(false);
+    };
+    let times_ns = stat.time_ns - stat.time_ns % SECOND_NS..(since_s + 1).saturating_mul(SECOND_NS);
+    Ok(!times_ns.is_empty() && !reader.has_other_dated(stat, times_ns).await.map_err(to_s3)?)
 }
 
 /// Only a tag shows that a file is the same. A later version can have an earlier time, by a wrong clock, so
@@ -108,17 +158,13 @@ fn matches(stat: &Stat, condition: &ETagCondition) -> bool {
 
 /// The MD5 where there is one. Otherwise it has a dash, which tells clients that it is not.
 pub(super) fn tag(stat: &Stat) -> ETag {
-    let made_up = || {
-        // A retracted part changes a file's size, and not its last part.
-        let hash = blake3::keyed_hash(stat.id.as_bytes(), &stat.size.to_le_bytes());
-        ETag::Strong(format!("{}-1", &hash.to_hex()[..32]))
-    };
+    let made_up = || ETag::Strong(format!("{}-1", hex::encode(&stat.fingerprint[..16])));
     stat.md5.map_or_else(made_up, md5_tag)
 }
 
 /// In whole seconds, as HTTP has it, so that a listing and a `HEAD` agree.
 pub(super) fn modified(stat: &Stat) -> Timestamp {
-    (UNIX_EPOCH + Duration::from_secs(stat.time_ns / 1_000_000_000)).into()
+    (UNIX_EPOCH + Duration::from_secs(stat.time_ns / SECOND_NS)).into()
 }
 
 pub(super) fn signed(size: u64) -> i64 {

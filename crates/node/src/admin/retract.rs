@@ -15,7 +15,8 @@ impl Node {
         let mut roster = self.roster_as_admin()?;
         let mut objects = Vec::new();
         for target in targets {
-            let file = self.reader()?.at_hand_if(true).open(&Target::from(target.as_str())).await?;
+            let file =
+                self.reader()?.at_hand_if(true).open(&Target::from(target.as_str())).await?.despite_doubts();
             objects.push(file.stat().file.unwrap_or(file.stat().id));
         }
         let node = self.clone();
@@ -57,7 +58,14 @@ impl Node {
                 page.iter().filter(|object| object.name.as_deref() == Some(name)).map(|object| object.id),
             );
         }
-        versions.extend(self.reader()?.versions(name).await?.iter().filter_map(|version| version.stat.file));
+        versions.extend(
+            self.reader()?
+                .versions(name)
+                .await?
+                .despite_doubts()
+                .iter()
+                .filter_map(|version| version.stat.file),
+        );
         Ok(versions.into_iter().collect())
     }
 }

@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 use self::locker::{Locker, Shelves};
 use crate::rounds::Rounds;
 use crate::tasks::blocking;
-use crate::{Error, Reader, Result};
+use crate::{Answer, Error, Reader, Result};
 
 /// The store's file of the pinned prefixes. Unlike what they cover, they cannot be fetched again.
 const PREFIXES_FILE: &str = "pins";
@@ -68,13 +68,13 @@ impl Pins {
 impl Reader {
     /// Keeps every name that starts with `prefix` readable with no link, from now on. Returns once all that
     /// exists so far is here. If that fails, the pin stays, and the node goes on trying.
-    pub async fn pin(&self, prefix: &str) -> Result<()> {
+    pub async fn pin(&self, prefix: &str) -> Result<Answer<()>> {
         self.change_prefixes(|prefixes| prefixes.push(prefix.to_owned()))?;
         let doubts = self.check(prefix).await?;
         self.0.pins.rounds.request().await?;
-        self.accept(doubts)?;
+        let doubts = self.accept(doubts)?.for_listing();
         match self.in_locker(|shelves| shelves.count_owed(Walk::Pinned)).await? {
-            0 => Ok(()),
+            0 => Ok(Answer { value: (), doubts }),
             batches => Err(Error::NotAllPinned { batches }),
         }
     }

@@ -3,18 +3,20 @@
 use std::collections::BTreeMap;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, MachineId};
+use blindmesh_seal::{Batch, BatchRef, MachineId};
 use blindmesh_store::Run;
 
 use crate::whole::{Hole, doubts_about, holes_in};
-use crate::{Absence, Absent, Doubt, Doubts};
+use crate::{Absence, Absent, Doubt, Doubts, Result};
 
 /// What has been seen of each producer's log. It grows with the runs, and not with the batches.
 #[derive(Default)]
 pub(super) struct Chains {
     runs: BTreeMap<MachineId, Vec<Run>>,
-    /// Objects whose batch is here, and whose names cannot be read.
-    nameless: BTreeMap<MachineId, Absent>,
+    /// The positions of the objects whose batch is here, and whose names cannot be read.
+    nameless: BTreeMap<BatchRef, Vec<u64>>,
+    /// How many stretches of the folder's files cannot be read.
+    pub damaged: u64,
 }
 
 impl Chains {
@@ -33,23 +35,37 @@ impl Chains {
         runs.push(run);
     }
 
-    pub fn add_nameless(&mut self, roster: &Roster, producer: MachineId, position: u64) {
-        let absent = self.nameless.entry(producer);
-        absent
-            .or_insert_with(|| Absent::new(roster, producer, Absence::NotInFolder))
-            .add(position..position + 1);
+    pub fn add_nameless(&mut self, batch: BatchRef, position: u64) {
+        self.nameless.entry(batch).or_default().push(position);
+    }
+
+    pub fn keep_nameless(&mut self, counts: impl Fn(&BatchRef) -> bool) {
+        self.nameless.retain(|batch, _| counts(batch));
+    }
+
+    pub fn keep_runs(&mut self, counts: impl Fn(MachineId, &Run) -> Result<bool>) -> Result<()> {
+        for (&producer, runs) in &mut self.runs {
+            for run in std::mem::take(runs) {
+                if counts(producer, &run)? {
+                    runs.push(run);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A folder cannot tell backlog that was still on its gateway from batches that this archive lacks or has lost.
-    pub fn doubts(mut self, roster: &Roster, damaged: u64) -> Doubts {
+    pub fn doubts(self, roster: &Roster) -> Doubts {
         let why = |hole: &Hole| if hole.is_loss { Absence::Lost } else { Absence::NotInFolder };
-        let mut doubts = Doubts::from_iter((damaged > 0).then_some(Doubt::Damaged(damaged)));
+        let mut doubts = Doubts::from_iter((self.damaged > 0).then_some(Doubt::Damaged(self.damaged)));
         for (producer, mut runs) in self.runs {
             runs.sort_unstable();
             doubts.extend(doubts_about(roster, producer, &runs, &Vec::from_iter(holes_in(&runs)), why));
-            doubts.extend(
-                self.nameless.remove(&producer).and_then(|absent| absent.located_in(&runs).into_doubt()),
-            );
+            let mut nameless = Absent::new(roster, producer, Absence::NotInFolder);
+            for (_, positions) in self.nameless.iter().filter(|(batch, _)| batch.producer == producer) {
+                positions.iter().for_each(|&position| nameless.add(position..position + 1));
+            }
+            doubts.extend(nameless.located_in(&runs).into_doubt());
         }
         doubts
     }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchId, BatchRef, CapsuleId, ObjectId};
-use blindmesh_store::{Disk, scan};
+use blindmesh_store::{Disk, Run, scan};
 use blindmesh_unseal::{RangeDecryptor, RecoveryKey, Seed, object_key, open_label};
 use tempfile::TempDir;
 
@@ -25,9 +25,10 @@ use crate::catalog::Catalog;
 use crate::intake::describe;
 use crate::layout::{Layout, each_version};
 use crate::object::Located;
+use crate::resolve::{Resolved, Which, resolve};
 use crate::slices::{Joiner, Shape, stretches};
-use crate::visibility::{Latest, Visibility};
-use crate::{Doubts, Error, Result, Stat};
+use crate::visibility::Visibility;
+use crate::{Answer, Doubts, Error, Result, Stat};
 
 /// Objects that share one transaction of the catalog.
 const PAGE_OBJECTS: usize = 1 << 16;
@@ -55,7 +56,7 @@ pub struct Salvage {
 /// One version of a name in a [`Salvage`].
 pub enum Salvaged<'a> {
     /// Its latest trusted version.
-    File(SalvagedFile<'a>),
+    File(Answer<SalvagedFile<'a>>),
     /// Another trusted version, named by the id of its object or its last part.
     Earlier(ObjectId),
     /// A version that is suspect or retracted.
@@ -89,8 +90,9 @@ impl Salvage {
             _scratch: scratch,
         };
         scan::capsules(&*disk, salvage.roster.mesh(), |capsule| salvage.shelf.put_capsule(&capsule))?;
-        salvage.doubts = salvage.list(&*disk)?;
+        let chains = salvage.list(&*disk)?;
         salvage.trusted = (!trust_suspects).then(|| salvage.trusted_batches()).transpose()?;
+        salvage.doubts = salvage.doubts_of(chains)?;
         Ok(salvage)
     }
 
@@ -108,36 +110,44 @@ impl Salvage {
         let mut from = prefix.to_owned();
         let next = |from: &str| self.catalog.read(|snapshot| snapshot.first_name(from));
         while let Some(name) = next(&from)?.filter(|name| name.starts_with(prefix)) {
-            self.resolve(&name)?.into_iter().try_for_each(|found| visit(&name, found))?;
+            self.versions(&name)?.into_iter().try_for_each(|found| visit(&name, found))?;
             from = name + "\0";
         }
         Ok(())
     }
 
     /// A version that [`each_name`](Self::each_name) has named.
-    pub fn version(&self, name: &str, id: ObjectId) -> Result<SalvagedFile<'_>> {
-        let layout = self.catalog.read(|snapshot| Layout::version(name, id, snapshot, &self.visibility()))?;
-        Ok(SalvagedFile { salvage: self, layout: layout.ok_or(Error::NotIntact(id))? })
+    pub fn version(&self, name: &str, id: ObjectId) -> Result<Answer<SalvagedFile<'_>>> {
+        self.find(name, Which::Version(id))?.found().ok_or(Error::NotIntact(id))
     }
 
-    fn resolve(&self, name: &str) -> Result<Vec<Salvaged<'_>>> {
-        let visibility = self.visibility();
+    fn find(&self, name: &str, which: Which) -> Result<Resolved<Answer<SalvagedFile<'_>>>> {
+        let (visibility, file) = (self.visibility(), |layout| SalvagedFile { salvage: self, layout });
         self.catalog.read(|snapshot| {
-            let latest = match visibility.latest(snapshot, name)? {
-                Latest::Visible(latest) => latest,
-                Latest::Hidden => return Ok(vec![Salvaged::Hidden]),
-                Latest::None => return Ok(Vec::new()),
-            };
-            let layout = Layout::latest(&latest, snapshot, &visibility)?;
-            let mut found = vec![Salvaged::File(SalvagedFile { salvage: self, layout })];
-            each_version(name, snapshot, &visibility, |last| {
-                let is_hidden = visibility.is_hidden(&last);
-                let version = if is_hidden { Salvaged::Hidden } else { Salvaged::Earlier(last.key.id) };
-                found.extend((last.key != latest.key).then_some(version));
-                Ok(true)
-            })?;
-            Ok(found)
+            resolve(name, which, snapshot, &visibility)?
+                .try_map(|choice| Ok(choice.read(&self.doubts)?.map(file)))
         })
+    }
+
+    fn versions(&self, name: &str) -> Result<Vec<Salvaged<'_>>> {
+        let file = match self.find(name, Which::Latest)? {
+            Resolved::Found(file) => file,
+            Resolved::Hidden => return Ok(vec![Salvaged::Hidden]),
+            Resolved::Absent => return Ok(Vec::new()),
+        };
+        let (visibility, id) = (self.visibility(), file.value.stat().id);
+        let mut found = vec![Salvaged::File(file)];
+        self.catalog.read(|snapshot| {
+            each_version(name, snapshot, &visibility, |last| {
+                if visibility.is_hidden(&last) {
+                    found.push(Salvaged::Hidden);
+                } else if last.key.id != id {
+                    found.push(Salvaged::Earlier(last.key.id));
+                }
+                Ok(true)
+            })
+        })?;
+        Ok(found)
     }
 
     fn visibility(&self) -> Visibility<'_> {
@@ -146,8 +156,8 @@ impl Salvage {
         Visibility::judging(self.roster.clone(), is_suspect)
     }
 
-    /// Fills the catalog, and returns what the folder lacks.
-    fn list(&self, disk: &dyn Disk) -> Result<Doubts> {
+    /// Fills the catalog.
+    fn list(&self, disk: &dyn Disk) -> Result<Chains> {
         let mut writer = self.catalog.writer()?;
         let (mut page, mut page_objects, mut chains, mut forged) = (Vec::new(), 0, Chains::default(), 0);
         let damaged = scan::batches(disk, self.roster.mesh(), |found| {
@@ -166,7 +176,7 @@ impl Salvage {
                 for (position, _) in
                     (batch.first()..).zip(&arrival.objects).filter(|(_, it)| it.label.is_none())
                 {
-                    chains.add_nameless(&self.roster, batch.producer(), position);
+                    chains.add_nameless(batch.reference(), position);
                 }
                 page_objects += arrival.objects.len();
                 page.push(arrival);
@@ -179,7 +189,33 @@ impl Salvage {
         })?;
         writer.add(page, None)?;
         self.catalog.admit_readers();
-        Ok(chains.doubts(&self.roster, damaged + forged))
+        chains.damaged = damaged + forged;
+        Ok(chains)
+    }
+
+    /// What the folder lacks. What is suspect proves no loss.
+    fn doubts_of(&self, mut chains: Chains) -> Result<Doubts> {
+        if let Some(trusted) = &self.trusted {
+            let is_out = |producer| self.roster.member(producer).is_none();
+            chains.keep_nameless(|batch| !is_out(batch.producer) || trusted.contains(&batch.id));
+            chains.keep_runs(|producer, run| Ok(!is_out(producer) || self.has_any_of(run, trusted)?))?;
+        }
+        Ok(chains.doubts(&self.roster))
+    }
+
+    fn has_any_of(&self, run: &Run, batches: &BTreeSet<BatchId>) -> Result<bool> {
+        let mut next = Some(run.tip);
+        while let Some(id) = next {
+            if batches.contains(&id) {
+                return Ok(true);
+            }
+            next = self
+                .shelf
+                .batch(id)?
+                .filter(|batch| batch.first() > run.start)
+                .and_then(|batch| batch.prev());
+        }
+        Ok(false)
     }
 
     fn trusted_batches(&self) -> Result<BTreeSet<BatchId>> {
@@ -275,15 +311,14 @@ impl SalvagedFile<'_> {
         &self.layout.stat
     }
 
-    /// Why it may not be the latest version of its name, or all of it.
-    pub fn doubts(&self) -> Doubts {
-        self.layout.doubts_among(&self.salvage.doubts)
-    }
-
     /// Writes its plaintext. After an error, what was written is true but not all of it.
     pub fn write_to(&self, out: &mut dyn Write) -> Result<()> {
         for piece in &self.layout.pieces {
-            let gap = || Error::Incomplete { name: self.stat().name.clone(), gap: piece.start..piece.end() };
+            let gap = || Error::Incomplete {
+                name: self.stat().name.clone(),
+                gap: piece.start..piece.end(),
+                doubts: Doubts::default(),
+            };
             self.salvage
                 .open_object(piece.object.as_ref().ok_or_else(gap)?)?
                 .write(piece.range.clone(), out)?;

@@ -18,7 +18,7 @@ pub(crate) struct Stretch<T> {
     pub part: Part,
     pub size: u64,
     pub time_ns: u64,
-    /// Suspect or retracted.
+    /// Whether it is retracted.
     pub is_hidden: bool,
 }
 
@@ -85,6 +85,10 @@ pub(crate) struct Stitched<T> {
 }
 
 impl<T> Stitched<T> {
+    pub fn size(&self) -> u64 {
+        self.pieces.last().map_or(0, Piece::end)
+    }
+
     /// Whether the file begins with all the bytes up to this part's end.
     pub fn descends_from<U>(&self, other: &Stretch<U>) -> bool {
         other.end() == 0 || other.end_joint().is_some_and(|joint| self.joints.contains(&joint))

@@ -9,7 +9,7 @@ use blindmesh_store::Run;
 use blindmesh_sync::limits::COPIES;
 
 use super::holes::ONE_OUTBOX;
-use crate::Conflict;
+use crate::{Conflict, Flaw};
 
 /// How many archives, or doubts, a message spells out.
 const SPELLED_OUT: usize = 6;
@@ -21,18 +21,18 @@ pub enum Doubt {
     Removed,
     /// No archive answered.
     Offline,
+    /// The user did not want to wait for any.
+    Unasked,
     /// These archives did not answer, or have yet to catch up. Three could hold a replicated object between them.
     Dark(Vec<String>),
     /// The catalog could not take in all that the store has, for this reason.
     Unindexed(String),
     /// Some of one producer's objects are not among those that the answer was drawn from.
     Absent(Absent),
-    /// These bytes of an appended file have not arrived. The rest of it can be read.
-    Gap(Range<u64>),
+    /// Something is wrong with the file that has this full name.
+    Flaw(String, Flaw),
     /// The latest version is not known to have replaced this other one.
     Conflict(Conflict),
-    /// There is a later version, by a machine that is out, which no admin has vouched for.
-    LaterSuspect,
     /// Two machines were given one name at once, so their objects are under these names instead.
     Contested {
         /// The name.
@@ -95,9 +95,8 @@ impl Doubt {
         !matches!(
             self,
             Self::Dark(_)
-                | Self::Gap(_)
+                | Self::Flaw(..)
                 | Self::Conflict(_)
-                | Self::LaterSuspect
                 | Self::Absent(Absent {
                     why: Absence::OnTheirWay | Absence::Abandoned | Absence::WrittenOff,
                     ..
@@ -105,13 +104,17 @@ impl Doubt {
         )
     }
 
+    /// Whether it says that no archive was heard at all.
+    pub(crate) fn is_cut_off(&self) -> bool {
+        matches!(self, Self::Removed | Self::Offline | Self::Unasked)
+    }
+
     /// Its kind, for programs.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::Removed | Self::Offline | Self::Dark(_) | Self::Unindexed(_) => "behind",
-            Self::LaterSuspect => "suspect",
+            Self::Removed | Self::Offline | Self::Unasked | Self::Dark(_) | Self::Unindexed(_) => "behind",
             Self::Contested { .. } => "contested",
-            Self::Gap(_) => "gap",
+            Self::Flaw(_, flaw) => flaw.code(),
             Self::Conflict(_) => "conflict",
             Self::Damaged(_) => "damaged",
             Self::Absent(absent) => match absent.why {
@@ -166,6 +169,11 @@ impl Doubts {
         self.0.iter()
     }
 
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Whether any is more than a warning.
     pub fn any_lack(&self) -> bool {
         self.iter().any(Doubt::is_lack)
@@ -173,13 +181,19 @@ impl Doubts {
 
     /// Whether no archive was heard at all.
     pub fn is_cut_off(&self) -> bool {
-        self.iter().any(|doubt| matches!(doubt, Doubt::Removed | Doubt::Offline))
+        self.iter().any(Doubt::is_cut_off)
     }
 
     /// Leaves out those about objects that are absent for this reason.
     pub fn without(mut self, why: &Absence) -> Self {
         self.0.retain(|doubt| !matches!(doubt, Doubt::Absent(absent) if absent.why == *why));
         self
+    }
+
+    /// Those that a listing tells of. A loss that is written off is told only to whoever reads a file that it
+    /// may have cut short.
+    pub fn for_listing(self) -> Self {
+        self.without(&Absence::WrittenOff)
     }
 
     /// Whether something that was saved for good could exist, and not have been found.
@@ -274,17 +288,13 @@ impl Display for Doubt {
             }
             Self::Absent(absent) => absent.fmt(f),
             Self::Conflict(conflict) => conflict.fmt(f),
-            Self::LaterSuspect => f.write_str(
-                "A later version is suspect, and was left out. If it is honest, an admin can run `blindmesh vouch`.",
-            ),
+            Self::Flaw(name, flaw) => flaw.describe(name, f),
+            Self::Unasked => f.write_str("No archive was asked, so this node may be behind."),
             Self::Contested { name, machines } => write!(
                 f,
                 "The name {name} is contested. Until an admin settles it, read under {}.",
                 spell_out(machines, " or ")
             ),
-            Self::Gap(Range { start, end }) => {
-                write!(f, "There is a gap: bytes {start} to {end} have not arrived.")
-            }
             Self::Damaged(places) => write!(
                 f,
                 "The folder is damaged in {places} {}, which may have held anything: try another archive's.",
@@ -305,7 +315,10 @@ impl Display for Absent {
                 "lost, having never left it. Any of its older files may be short, or an old version. \
                  On an analyst, `blindmesh write-off` accepts that.",
             ),
-            Absence::Abandoned => f.write_str("lost: it was removed or wiped before it had sent its backlog."),
+            Absence::Abandoned => f.write_str(
+                "lost: it was removed or wiped before it had sent its backlog. \
+                 On an analyst, `blindmesh write-off` accepts that.",
+            ),
             Absence::WrittenOff => f.write_str("lost, and written off."),
             Absence::Unfetched => f.write_str(
                 "missing: this node is behind, and no archive in reach hands that over. See `blindmesh status`.",

@@ -2,7 +2,7 @@
 //!
 //! A gateway sends its newest objects first, in a batch that names the one before it, which is yet to come.
 //! After objects that rotted in its outbox there is no such batch to name. So the batch after a hole says
-//! whether the hole is backlog or a loss.
+//! whether the hole is backlog or a loss. A thief can sign a batch anywhere, so what is suspect says nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -34,6 +34,12 @@ pub(crate) struct Hole {
     next_outbox: Option<u64>,
 }
 
+impl Hole {
+    fn is_for_good(&self) -> bool {
+        self.is_loss || self.is_abandoned
+    }
+}
+
 /// Each loss, by its producer and its first position.
 type WrittenOff = BTreeSet<(MachineId, u64)>;
 
@@ -59,21 +65,27 @@ pub(crate) fn holes_in(runs: &[Run]) -> impl Iterator<Item = Hole> {
 /// The holes in a producer's log, as this node lists it.
 fn holes_of(host: &dyn Host, producer: MachineId) -> Vec<Hole> {
     let has_reported = host.has_reported(producer, Fault::SavedLost);
-    let runs = host.runs(producer);
+    let runs = host.trusted_runs(producer);
     let mut holes: Vec<_> = holes_in(&runs).collect();
+    let is_out = host.roster().member(producer).is_none();
     if !holes.is_empty() {
         // Backlog will never come from a machine that is out, or from a disk that has been wiped.
-        let (is_out, present) =
-            (host.roster().member(producer).is_none(), present_outbox(host, producer, &runs));
+        let present = present_outbox(host, producer, &runs);
         for hole in &mut holes {
             hole.next_outbox = present.filter(|start| start.abs_diff(hole.positions.end) >= ONE_OUTBOX);
             hole.is_abandoned = is_out || hole.next_outbox.is_some();
         }
     }
-    // Until it sends something later, only its report tells of a loss at the end of its log.
+    // Until it sends something later, only its report tells of a loss at the end of its log. The report of a machine
+    // that is out may be a thief's, so it only warns.
     if has_reported && !holes.iter().any(|hole| hole.is_loss) {
         let end = runs.iter().map(|run| run.end).max().unwrap_or(0);
-        holes.push(Hole { positions: end..end + 1, is_loss: true, is_abandoned: false, next_outbox: None });
+        holes.push(Hole {
+            positions: end..end + 1,
+            is_loss: !is_out,
+            is_abandoned: is_out,
+            next_outbox: None,
+        });
     }
     holes
 }
@@ -98,16 +110,18 @@ impl Reader {
         let mut holed: Vec<_> =
             producers.iter().map(|&producer| (producer, holes_of(host, producer))).collect();
         holed.retain(|(_, holes)| !holes.is_empty());
-        let has_loss = holed.iter().flat_map(|(_, holes)| holes).any(|hole| hole.is_loss);
+        let has_loss = holed.iter().flat_map(|(_, holes)| holes).any(Hole::is_for_good);
         let written_off = has_loss.then(|| written_off(host));
         let (roster, written_off, mut doubts) =
             (self.0.host.roster(), written_off.unwrap_or_default(), Vec::new());
         for (producer, holes) in holed {
             let runs = self.runs_of(producer);
+            let is_known =
+                |hole: &Hole| hole.is_for_good() && written_off.contains(&(producer, hole.positions.start));
             let why = |hole: &Hole| match hole.is_loss {
+                _ if is_known(hole) => Absence::WrittenOff,
                 false if hole.is_abandoned => Absence::Abandoned,
                 false => Absence::OnTheirWay,
-                true if written_off.contains(&(producer, hole.positions.start)) => Absence::WrittenOff,
                 true if runs.iter().all(|run| run.end <= hole.positions.start) => Absence::Reported,
                 true => Absence::Lost,
             };
@@ -116,14 +130,14 @@ impl Reader {
         doubts
     }
 
-    /// Lets the losses so far only warn, and no longer stop a read. Returns how many objects that writes off.
+    /// Accepts the losses so far: they stop no read, and no listing warns of them. Returns how many objects they are.
     pub fn write_off(&self) -> Result<u64> {
         self.0.intake.rotten.lock().clear();
         let producers = producers_under(&self.0.host.roster(), "");
         let host = &*self.0.host;
         let (mut known, mut objects) = (written_off(host), 0);
         for producer in producers {
-            let losses = holes_of(host, producer).into_iter().filter(|hole| hole.is_loss);
+            let losses = holes_of(host, producer).into_iter().filter(Hole::is_for_good);
             let fresh = losses.filter(|hole| known.insert((producer, hole.positions.start)));
             objects += fresh.map(|hole| hole.positions.end - hole.positions.start).sum::<u64>();
         }

@@ -22,12 +22,14 @@ use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 use blindmesh_sync::Reach;
 use futures_util::future::join;
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 pub use self::doubt::{Absence, Absent, Doubt, Doubts};
 pub(crate) use self::fetch::Fetching;
 pub(crate) use self::holes::{Hole, doubts_about, holes_in};
 pub(crate) use self::roll_call::RollCalls;
+use crate::error::Hint;
 use crate::{Error, Reader, Result};
 
 /// How long a user who will take what is at hand is kept waiting for something better.
@@ -36,14 +38,16 @@ const AT_HAND_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a read waits for keys that may be on their way.
 const KEY_PATIENCE: Duration = Duration::from_secs(5);
 
-/// What a reader does about an answer that it knows to lack something.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// What a reader does about an answer that it knows to lack something. The strictest comes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Demand {
     /// It fails with [`Error::NotWhole`].
     #[default]
     Whole,
     /// It answers with what it has, and says what that lacks.
     AtHand,
+    /// The same, and it waits for no archive's news first. It still fetches the bytes that it does not have.
+    AtOnce,
 }
 
 impl Reader {
@@ -95,17 +99,19 @@ impl Reader {
     /// Fails unless this node is sure that `what`, which it did not find, does not exist.
     pub fn accept_absence(&self, what: &str, doubts: &Doubts) -> Result<()> {
         match doubts.may_hide_replicated() {
-            true => Err(self.not_found(what.to_owned(), doubts.clone())),
+            true => Err(self.not_found(what.to_owned(), doubts.clone(), Hint::List)),
             false => Ok(()),
         }
     }
 
     /// The error for something that was not found. Only a node that is sure says that it does not exist.
-    pub(crate) fn not_found(&self, what: String, doubts: Doubts) -> Error {
+    pub(crate) fn not_found(&self, what: String, doubts: Doubts, hint: Hint) -> Error {
         match self.demand() {
-            _ if !doubts.may_hide_replicated() => Error::NotFound(what),
+            _ if !doubts.may_hide_replicated() => {
+                Error::NotFound { what, hint, doubts: doubts.for_listing() }
+            }
             Demand::Whole => Error::Behind { what, doubts },
-            Demand::AtHand => Error::NotAtHand(what),
+            Demand::AtHand | Demand::AtOnce => Error::NotAtHand(what),
         }
     }
 
@@ -113,8 +119,10 @@ impl Reader {
         if self.0.host.roster().archives().len() == 0 {
             return Ok(Doubts::default());
         }
-        if self.demand() == Demand::Whole {
-            return self.hear_archives(prefix).await;
+        match self.demand() {
+            Demand::Whole => return self.hear_archives(prefix).await,
+            Demand::AtOnce => return Ok(Doubt::Unasked.into()),
+            Demand::AtHand => {}
         }
         let offline = || Ok(Doubt::Offline.into());
         if self.is_offline() {
@@ -208,7 +216,7 @@ impl Reader {
     }
 
     fn runs_of(&self, producer: MachineId) -> Vec<Run> {
-        self.0.host.runs(producer)
+        self.0.host.trusted_runs(producer)
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use blindmesh_node::admin::{self, RecoveryKey, Salvaged, SalvagedFile};
-use blindmesh_node::{Doubt, Folder};
+use blindmesh_node::{Answer, Doubt, Doubts, Folder, Warn};
 use indicatif::ProgressBar;
 use serde_json::json;
 
@@ -37,11 +37,22 @@ struct Rescue<'a> {
     destination: Destination<'a>,
     bar: ProgressBar,
     json: bool,
+    /// What the folder lacks. That is told once, at the end.
+    of_folder: &'a Doubts,
     files: u64,
     bytes: u64,
     hidden: u64,
     failed: u64,
     is_damaged: bool,
+}
+
+#[derive(Default)]
+struct FileDoubts(Doubts);
+
+impl Warn for FileDoubts {
+    fn warn_of(&mut self, doubts: &Doubts) {
+        self.0.extend(doubts.iter().cloned());
+    }
 }
 
 impl Read {
@@ -52,13 +63,23 @@ impl Read {
         drop(spinner);
 
         let (destination, bar) = (Destination::new(&self.output), output::byte_bar("Reading", None));
-        let mut rescue =
-            Rescue { destination, bar, json, files: 0, bytes: 0, hidden: 0, failed: 0, is_damaged: false };
+        let doubts = salvage.check(&self.prefix);
+        let mut rescue = Rescue {
+            destination,
+            bar,
+            json,
+            of_folder: &doubts,
+            files: 0,
+            bytes: 0,
+            hidden: 0,
+            failed: 0,
+            is_damaged: false,
+        };
         let mut earlier = 0;
         salvage.each_name(&self.prefix, |name, found| match found {
-            Salvaged::File(file) => rescue.write(name, &file),
+            Salvaged::File(file) => rescue.write(name, file),
             Salvaged::Earlier(id) if self.versions => {
-                rescue.write(&format!("{name}@{}", short(id)), &salvage.version(name, id)?)
+                rescue.write(&format!("{name}@{}", short(id)), salvage.version(name, id)?)
             }
             Salvaged::Earlier(_) => {
                 earlier += 1;
@@ -80,7 +101,6 @@ impl Read {
         if hidden > 0 {
             remark(format!("Left out {}: see --suspect.", count(hidden, "suspect or retracted version")))?;
         }
-        let doubts = salvage.check(&self.prefix);
         doubts.iter().try_for_each(remark)?;
         let message = match failed {
             0 => "the folder is not whole, so files may be missing, short or out of date".to_owned(),
@@ -99,11 +119,16 @@ impl Read {
 
 impl Rescue<'_> {
     /// One file's failure stops no other.
-    fn write(&mut self, name: &str, file: &SalvagedFile<'_>) -> Result<()> {
+    fn write(&mut self, name: &str, file: Answer<SalvagedFile<'_>>) -> Result<()> {
+        let mut doubts = FileDoubts::default();
+        let file = file.tell(&mut doubts);
+        for doubt in doubts.0.iter().filter(|doubt| !self.of_folder.iter().any(|told| told == *doubt)) {
+            self.bar.suspend(|| remark(printable(&doubt.to_string())))?;
+        }
         let size = file.stat().size;
-        let written = self
-            .destination
-            .update(name, 0, Stamp::of(file.stat()), |out| Ok(file.write_to(&mut self.bar.wrap_write(out))?));
+        let written = self.destination.update(name, 0, Stamp::plain(file.stat()), |out| {
+            Ok(file.write_to(&mut self.bar.wrap_write(out))?)
+        });
         if let Err(error) = written {
             (self.failed, self.is_damaged) = (self.failed + 1, self.is_damaged || crate::is_lack(&error));
             let said = printable(&format!("{name}: {}", crate::describe(&error)));
@@ -112,11 +137,8 @@ impl Rescue<'_> {
                 .suspend(|| writeln!(anstream::stderr(), "{} {said}", paint(BAD, "failed:")))?);
         }
         (self.files, self.bytes) = (self.files + 1, self.bytes + size);
-        let doubts = file.doubts();
-        let mut conflicts = doubts.iter().filter(|doubt| matches!(doubt, Doubt::Conflict(_)));
-        conflicts.try_for_each(|conflict| self.bar.suspend(|| remark(printable(&conflict.to_string()))))?;
         if self.json {
-            let doubts: Vec<_> = doubts.iter().map(Doubt::code).collect();
+            let doubts: Vec<_> = doubts.0.iter().map(Doubt::code).collect();
             say_json(&json!({"name": name, "size": size, "id": file.stat().id, "doubts": doubts}))?;
         }
         Ok(())

@@ -1,6 +1,7 @@
-//! `get`: one file. `folder` has `get -r`.
+//! `get`: one file. `folder` and `serve` have `get -r`.
 
 mod folder;
+mod serve;
 
 use std::io::{self, Write};
 use std::ops::Range;
@@ -18,6 +19,7 @@ use super::{Context, usage};
 use crate::byte_range::ByteRange;
 use crate::local::{Call, Caller, Client, Receiver};
 use crate::output;
+use crate::patience::Patience;
 use crate::selection::{Period, Selection};
 use crate::whole_file::WholeFile;
 
@@ -37,9 +39,8 @@ pub struct Args {
     /// With -r: go on as new files and rows arrive, until interrupted
     #[arg(short, long, requires = "recursive")]
     follow: bool,
-    /// Take what is at hand, with a warning, if it cannot be known to be whole. Gaps in a growing file are left out
-    #[arg(long)]
-    stale: bool,
+    #[command(flatten)]
+    patience: Patience,
     /// Only these bytes, counted from 0: FIRST-LAST, FIRST- or, for the end of the file, -COUNT
     #[arg(long, value_name = "BYTES", allow_hyphen_values = true, conflicts_with_all = ["recursive", "raw"])]
     range: Option<ByteRange>,
@@ -56,7 +57,7 @@ pub struct Args {
 pub struct Read {
     target: String,
     raw: bool,
-    stale: bool,
+    demand: Demand,
     range: Option<ByteRange>,
     version: Option<ObjectId>,
 }
@@ -90,7 +91,7 @@ impl Args {
         let mirror = Mirror {
             pattern: self.target.clone(),
             period: self.period,
-            stale: self.stale,
+            demand: self.patience.demand(),
             follow: self.follow,
         };
         mirror.run(&client, output.unwrap_or(Path::new(".")), context.json)
@@ -100,7 +101,7 @@ impl Args {
         let mut replies = client.call(&Read {
             target: self.target.clone(),
             raw: self.raw,
-            stale: self.stale,
+            demand: self.patience.demand(),
             range: self.range,
             version: self.version,
         })?;
@@ -141,7 +142,7 @@ impl Call for Read {
             }
             return Ok(());
         }
-        let reader = node.reader()?.at_hand_if(self.stale);
+        let reader = node.reader()?.demanding(self.demand);
         let target = match self.version {
             Some(id) => Target::Version(self.target.clone(), id),
             None => Target::from(self.target.as_str()),
@@ -149,8 +150,7 @@ impl Call for Read {
         let wanted =
             |file: &File| self.range.map_or(0..file.stat().size, |range| range.within(file.stat().size));
         let choose = |file: &File| stretches(&reader, file, wanted(file)).into_iter().next();
-        let (file, first) = reader.read(&target, choose).await?;
-        output.warn(&file.doubts().to_string()).await?;
+        let (file, first) = reader.read(&target, choose).await?.tell(output);
         let stretches = stretches(&reader, &file, wanted(&file));
         output.message(&Heading { name: self.target, size: length(&stretches) }).await?;
         let later = stretches.into_iter().skip(1).map(|stretch| file.read(stretch));
@@ -167,7 +167,7 @@ impl Call for Read {
 /// The range, less the file's gaps for a user who will take what is at hand.
 fn stretches(reader: &Reader, file: &File, wanted: Range<u64>) -> Vec<Range<u64>> {
     let (mut stretches, mut from) = (Vec::new(), wanted.start);
-    for gap in file.gaps().filter(|gap| reader.demand() == Demand::AtHand && gap.start < wanted.end) {
+    for gap in file.gaps().filter(|gap| reader.demand() != Demand::Whole && gap.start < wanted.end) {
         stretches.extend((from < gap.start).then_some(from..gap.start));
         from = from.max(gap.end);
     }

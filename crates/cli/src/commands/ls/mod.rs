@@ -8,14 +8,17 @@ use std::io::{self, Write};
 use std::mem;
 
 use anyhow::Result;
-use blindmesh_node::{Absence, Doubts, Node, Role};
+use blindmesh_node::{Absence, Demand, Doubts, Node, Role, Warn};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Context, usage};
 use crate::local::{Call, Caller, Receiver};
-use crate::output::{DIM, paint, remark};
+use crate::output::{DIM, count, paint, remark};
+use crate::patience::Patience;
 use crate::selection::{Period, Selection};
+
+const FLAWS_SPELLED_OUT: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,9 +39,8 @@ pub struct Args {
     /// List every object, with its id and its copies [default otherwise]
     #[arg(long, group = "view")]
     objects: bool,
-    /// List what is at hand, with a warning, if that cannot be known to be whole
-    #[arg(long)]
-    stale: bool,
+    #[command(flatten)]
+    patience: Patience,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,12 +57,21 @@ pub struct List {
     pattern: String,
     period: Period,
     view: View,
-    stale: bool,
+    demand: Demand,
+    /// A program that looks for a name is not told that it may have mistyped it.
+    is_for_people: bool,
+}
+
+/// The doubts about single names. A removal can leave thousands, so only the first few are spelled out.
+#[derive(Default)]
+struct Flaws {
+    first: Vec<String>,
+    more: u64,
 }
 
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
-        let Self { pattern, period, stale, .. } = self;
+        let Self { pattern, period, patience, .. } = self;
         let is_analyst = context.folder.role()? == Role::Analyst;
         let view = match (self.versions, self.names || is_analyst && !context.json && !self.objects) {
             _ if self.shallow => View::Shallow,
@@ -68,7 +79,7 @@ impl Args {
             (false, true) => View::Names,
             (false, false) => View::Objects,
         };
-        let list = List { pattern, period, view, stale };
+        let list = List { pattern, period, view, demand: patience.demand(), is_for_people: !context.json };
         list.selection().map_err(|error| usage(&error.to_string()))?;
         let client = context.client()?;
         if is_analyst {
@@ -140,17 +151,48 @@ impl Call for List {
         if node.role() != Role::Analyst && self.view == View::Objects && self.period.is_all_time() {
             return objects::list_blind(node, &selection, output).await;
         }
-        let reader = node.reader()?.at_hand_if(self.stale);
-        let doubts = selection.check(&reader).await?;
+        let reader = node.reader()?.demanding(self.demand);
+        let doubts = selection.check(&reader).await?.for_listing();
         let verdict = reader.accept(self.lacks(&selection, doubts.clone()));
+        let mut flaws = Flaws::default();
         match self.view {
-            View::Names => names::list(&reader, &mut selection, None, output).await?,
-            View::Shallow => names::list(&reader, &mut selection, Some("/"), output).await?,
-            View::Versions => versions::list(&reader, &mut selection, output).await?,
+            View::Names => names::list(&reader, &mut selection, None, &mut flaws, output).await?,
+            View::Shallow => names::list(&reader, &mut selection, Some("/"), &mut flaws, output).await?,
+            View::Versions => versions::list(&reader, &mut selection, &mut flaws, output).await?,
             View::Objects => objects::list_named(node, &reader, &mut selection, output).await?,
         }
+        output.warn(&flaws.into_text()).await?;
         output.warn(&selection.take_warning()).await?;
         verdict?;
-        output.warn(&doubts.to_string()).await
+        output.warn_of(&doubts);
+        if self.is_for_people && !selection.has_station(&reader) {
+            let station = self.pattern.split('/').next().unwrap_or_default();
+            output
+                .warn(&format!("No station is known as {station}: `blindmesh members` lists them."))
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+impl Warn for Flaws {
+    fn warn_of(&mut self, doubts: &Doubts) {
+        for doubt in doubts.iter() {
+            if self.first.len() < FLAWS_SPELLED_OUT {
+                self.first.push(doubt.to_string());
+            } else {
+                self.more += 1;
+            }
+        }
+    }
+}
+
+impl Flaws {
+    fn into_text(mut self) -> String {
+        if self.more > 0 {
+            self.first
+                .push(format!("And {}: list fewer names to see those.", count(self.more, "more warning")));
+        }
+        self.first.join("\n")
     }
 }

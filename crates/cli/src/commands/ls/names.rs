@@ -6,8 +6,9 @@ use anyhow::Result;
 use blindmesh_node::{Browse, ObjectId, Reader, Stat, is_time_doubtful};
 use serde::{Deserialize, Serialize};
 
+use super::Flaws;
 use crate::local::Output;
-use crate::output::{BAD, count, paint, printable, size, time};
+use crate::output::{BAD, paint, printable, size, time};
 use crate::selection::Selection;
 
 pub const HEADING: &str = "      SIZE  SAVED (UTC)          NAME";
@@ -38,19 +39,23 @@ pub async fn list(
     reader: &Reader,
     selection: &mut Selection,
     delimiter: Option<&str>,
+    flaws: &mut Flaws,
     output: &mut Output,
 ) -> Result<()> {
-    let mut hidden = 0;
     for prefix in selection.prefixes(reader) {
         let delimiter = delimiter.map(str::to_owned);
         let mut request = Some(Browse { prefix, delimiter, after: None, limit: PAGE_FILES });
         while let Some(asked) = request {
-            let page = reader.browse(asked.clone()).await?;
-            hidden += page.hidden;
+            let page = reader.browse(asked.clone()).await?.tell(flaws);
             for folder in page.folders {
                 output.message(&Entry::Folder { folder }).await?;
             }
-            for Stat { name, size, time_ns, id, .. } in page.files {
+            for entry in page.files {
+                if !selection.has_name(&entry.name) {
+                    continue;
+                }
+                // Its doubts are told whatever its date, since they may be about which version's date counts.
+                let Some(Stat { name, size, time_ns, id, .. }) = entry.answer.tell(flaws) else { continue };
                 if selection.has(&name, time_ns) {
                     output
                         .message(&Line { name, size, time_ns, time_doubtful: is_time_doubtful(time_ns), id })
@@ -59,12 +64,6 @@ pub async fn list(
             }
             request = page.next.map(|last| Browse { after: Some(last), ..asked });
         }
-    }
-    if hidden > 0 {
-        let names = count(hidden, "name");
-        output
-            .warn(&format!("Left out {names} with only suspect or retracted versions: see --versions."))
-            .await?;
     }
     Ok(())
 }

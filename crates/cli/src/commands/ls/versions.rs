@@ -6,6 +6,7 @@ use anyhow::Result;
 use blindmesh_node::{ObjectId, Reader, Stat, Version, is_time_doubtful};
 use serde::{Deserialize, Serialize};
 
+use super::Flaws;
 use crate::local::Output;
 use crate::output::{BAD, DIM, paint, printable, size, time};
 use crate::selection::Selection;
@@ -28,11 +29,20 @@ pub struct Line {
     retracted: bool,
 }
 
-pub async fn list(reader: &Reader, selection: &mut Selection, output: &mut Output) -> Result<()> {
+pub async fn list(
+    reader: &Reader,
+    selection: &mut Selection,
+    flaws: &mut Flaws,
+    output: &mut Output,
+) -> Result<()> {
     for prefix in selection.prefixes(reader) {
         let mut last = None;
         while let Some(name) = reader.next_name(&prefix, last.as_deref()).await? {
-            let versions = if selection.has_name(&name) { reader.versions(&name).await? } else { Vec::new() };
+            let versions = if selection.has_name(&name) {
+                reader.versions(&name).await?.tell(flaws)
+            } else {
+                Vec::new()
+            };
             for line in Line::all(versions).into_iter().filter(|line| selection.has(&name, line.time_ns)) {
                 output.message(&line).await?;
             }
@@ -45,13 +55,12 @@ pub async fn list(reader: &Reader, selection: &mut Selection, output: &mut Outpu
 impl Line {
     /// A line for each of one name's versions, which are in order from the latest.
     fn all(versions: Vec<Version>) -> Vec<Self> {
-        let latest = versions.iter().position(|version| !version.suspect && !version.retracted);
         let times: Vec<_> = versions.iter().map(|version| version.stat.time_ns).collect();
-        let line = |(index, Version { stat, suspect, retracted }): (usize, Version)| {
+        let line = |(index, Version { stat, latest, suspect, retracted }): (usize, Version)| {
             let Stat { name, id, size, time_ns, .. } = stat;
             let went_back = |&earlier_ns: &u64| time_ns < earlier_ns && !is_time_doubtful(earlier_ns);
             let time_doubtful = is_time_doubtful(time_ns) || times.get(index + 1).is_some_and(went_back);
-            Self { name, id, size, time_ns, time_doubtful, latest: Some(index) == latest, suspect, retracted }
+            Self { name, id, size, time_ns, time_doubtful, latest, suspect, retracted }
         };
         versions.into_iter().enumerate().map(line).collect()
     }

@@ -1,0 +1,226 @@
+//! `get -r`, the node's side: listing what matches, and sending what the command wants of it.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use blindmesh_node::{Answer, Browse, Doubts, Entry, File, Node, ReadError, Reader, Step, Warn};
+use futures_util::{Stream, StreamExt, stream};
+
+use super::folder::{Heading, Mirror, Offer, Reply, Wanted};
+use super::{length, stretches};
+use crate::destination::{Stamp, Stamper};
+use crate::local::{Call, Caller, Output};
+use crate::selection::Selection;
+
+const PAGE_FILES: usize = 4096;
+
+/// Under `--follow`, the pause after a pass is this long, or as many times longer than the pass took.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
+const PAUSE_FACTOR: u32 = 4;
+/// The archives are asked this often even if nothing new has come unasked.
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+
+/// What one call keeps from pass to pass.
+struct Source {
+    reader: Reader,
+    selection: Selection,
+    stamper: Stamper,
+    warnings: Warnings,
+}
+
+/// Says each thing once for as long as it stays true, though the listing and the read of a file both come on it.
+#[derive(Default)]
+struct Warnings {
+    last_pass: BTreeSet<String>,
+    this_pass: BTreeSet<String>,
+    unsaid: Vec<String>,
+}
+
+/// The doubts about a file that has been opened, on their way to the moment at which it is sent.
+#[derive(Default)]
+struct Carried(Doubts);
+
+/// What goes before a file's bytes, and which bytes those are.
+type Planned = ((Heading, Carried), Result<(File, Vec<Range<u64>>), ReadError>);
+
+impl Call for Mirror {
+    const NAME: &str = "get-all";
+    type Reply = Reply;
+
+    /// Every file that is whole is sent, even if the folder is not.
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        let mut source = Source {
+            reader: node.reader()?.demanding(self.demand),
+            selection: Selection::new(&self.pattern, self.period)?,
+            stamper: Stamper::of(node.folder())?,
+            warnings: Warnings::default(),
+        };
+        let mut changes = node.changes();
+        loop {
+            changes.mark_unchanged();
+            let doubts = source.selection.check(&source.reader).await?;
+            let (verdict, began) = (source.reader.accept(doubts.clone()), Instant::now());
+            source.warnings.warn_of(&doubts.clone().for_listing());
+            if verdict.is_err() && !self.follow {
+                // The failure at the end says these.
+                source.warnings.unsaid.clear();
+            }
+            let can_list = verdict.is_ok() || !doubts.is_cut_off();
+            let selected = if can_list { source.send_changes(&doubts, caller).await? } else { 0 };
+            caller.output.message(&Reply::Passed).await?;
+            source.warnings.add(source.selection.take_warning());
+            source.warnings.say(&mut caller.output).await?;
+            source.warnings.end_pass();
+            if !self.follow {
+                verdict?;
+                if selected == 0 && self.period.is_all_time() {
+                    source.reader.accept_absence(&self.pattern, &doubts)?;
+                }
+                return Ok(());
+            }
+            caller.output.flush().await?;
+            let news = async {
+                tokio::time::sleep(SHORTEST_PAUSE.max(began.elapsed() * PAUSE_FACTOR).min(LONGEST_PAUSE))
+                    .await;
+                tokio::time::timeout(LONGEST_PAUSE, changes.changed()).await
+            };
+            tokio::select! {
+                _ = news => {}
+                () = caller.input.hung_up() => return Ok(()),
+            }
+        }
+    }
+}
+
+impl Source {
+    /// Returns how many files were selected, changed or not.
+    async fn send_changes(&mut self, doubts: &Doubts, caller: &mut Caller) -> Result<usize> {
+        let (mut offers, mut selected) = (Vec::new(), 0);
+        for prefix in self.selection.prefixes(&self.reader) {
+            let mut request = Some(Browse { prefix, limit: PAGE_FILES, ..Browse::default() });
+            while let Some(asked) = request {
+                let page = self.reader.browse(asked.clone()).await?.tell(&mut self.warnings);
+                for entry in page.files {
+                    let Some((name, offer)) = self.offer(entry) else { continue };
+                    selected += usize::from(matches!(offer, Offer::Selected(_)));
+                    offers.push((name, offer));
+                }
+                if offers.len() >= PAGE_FILES {
+                    self.send_page(mem::take(&mut offers), doubts, caller).await?;
+                }
+                request = page.next.map(|last| Browse { after: Some(last), ..asked });
+            }
+        }
+        self.send_page(offers, doubts, caller).await?;
+        Ok(selected)
+    }
+
+    /// A name of another date is offered too: the folder may have a copy from when its date was different.
+    fn offer(&mut self, Entry { name, answer }: Entry) -> Option<(String, Offer)> {
+        if !self.selection.has_name(&name) {
+            return None;
+        }
+        let offer = match answer.tell(&mut self.warnings) {
+            Some(file) if self.selection.has(&name, file.time_ns) => {
+                Offer::Selected(self.stamper.stamp(&file))
+            }
+            Some(file) => Offer::OtherDate(self.stamper.stamp(&file)),
+            None => Offer::Hidden,
+        };
+        Some((name, offer))
+    }
+
+    async fn send_page(
+        &mut self,
+        offers: Vec<(String, Offer)>,
+        doubts: &Doubts,
+        Caller { input, output }: &mut Caller,
+    ) -> Result<()> {
+        self.warnings.say(output).await?;
+        output.message(&Reply::Page(offers)).await?;
+        output.flush().await?;
+        let wanted: Vec<Wanted> = input.message().await?.unwrap_or_default();
+        let (mut steps, mut is_open) = (self.reader.read_many(self.open_all(wanted, doubts.clone())), false);
+        while let Some(step) = output.flush_unless_ready(steps.next()).await? {
+            match step {
+                Step::Begin((heading, Carried(doubts))) => {
+                    if is_open {
+                        output.end(Ok(())).await?;
+                    }
+                    is_open = true;
+                    self.warnings.warn_of(&doubts);
+                    self.warnings.say(output).await?;
+                    output.message(&Reply::File(heading)).await?;
+                }
+                Step::More(Ok(bytes)) => output.data(&bytes).await?,
+                Step::More(Err(error)) => {
+                    is_open = false;
+                    output.end(Err(error.into())).await?;
+                }
+            }
+        }
+        if is_open { output.end(Ok(())).await } else { Ok(()) }
+    }
+
+    fn open_all(&self, wanted: Vec<Wanted>, doubts: Doubts) -> impl Stream<Item = Planned> + use<> {
+        let start = (self.reader.clone(), self.stamper, wanted, doubts);
+        let some = stream::unfold(start, async |(reader, stamper, mut wanted, doubts)| {
+            wanted.first()?;
+            let files = reader.open_some(wanted.iter().map(|it| it.name.clone()).collect(), &doubts).await;
+            let opened = wanted.drain(..files.len()).zip(files);
+            let planned: Vec<_> = opened.map(|(it, file)| plan(&reader, stamper, it, file)).collect();
+            Some((stream::iter(planned), (reader, stamper, wanted, doubts)))
+        });
+        some.flatten()
+    }
+}
+
+fn plan(
+    reader: &Reader,
+    stamper: Stamper,
+    Wanted { name, stamp }: Wanted,
+    file: Result<Answer<File>, ReadError>,
+) -> Planned {
+    let mut doubts = Carried::default();
+    let file = match file {
+        Ok(answer) => answer.tell(&mut doubts),
+        Err(error) => return ((Heading { name, ..Heading::default() }, doubts), Err(error)),
+    };
+    let at = stamp.filter(|&old| stamper.stamp_at(&file, old.size) == Some(old)).map_or(0, |old| old.size);
+    let stretches = stretches(reader, &file, at..file.stat().size);
+    // With a gap left out it is shorter than the file, and so is fetched again next time.
+    let stamp = Stamp { size: at + length(&stretches), ..stamper.stamp(file.stat()) };
+    ((Heading { name, at, stamp, is_watched: file.stat().file.is_some() }, doubts), Ok((file, stretches)))
+}
+
+impl Warn for Carried {
+    fn warn_of(&mut self, doubts: &Doubts) {
+        self.0.extend(doubts.iter().cloned());
+    }
+}
+
+impl Warn for Warnings {
+    fn warn_of(&mut self, doubts: &Doubts) {
+        doubts.iter().for_each(|doubt| self.add(doubt.to_string()));
+    }
+}
+
+impl Warnings {
+    fn add(&mut self, line: String) {
+        if !self.last_pass.contains(&line) && !self.this_pass.contains(&line) {
+            self.unsaid.push(line.clone());
+        }
+        self.this_pass.insert(line);
+    }
+
+    async fn say(&mut self, output: &mut Output) -> Result<()> {
+        output.warn(&mem::take(&mut self.unsaid).join("\n")).await
+    }
+
+    fn end_pass(&mut self) {
+        self.last_pass = mem::take(&mut self.this_pass);
+    }
+}

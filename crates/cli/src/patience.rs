@@ -1,0 +1,23 @@
+//! The flags with which a user settles for an answer that may not be whole.
+
+use blindmesh_node::Demand;
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct Patience {
+    /// Take what is at hand, with a warning, if it cannot be known to be whole. `get` leaves out a growing file's gaps
+    #[arg(long)]
+    stale: bool,
+    /// With --stale: do not wait to hear whether the archives have anything newer
+    #[arg(long, requires = "stale")]
+    no_wait: bool,
+}
+
+impl Patience {
+    pub fn demand(self) -> Demand {
+        match (self.stale, self.no_wait) {
+            (false, _) => Demand::Whole,
+            (true, false) => Demand::AtHand,
+            (true, true) => Demand::AtOnce,
+        }
+    }
+}

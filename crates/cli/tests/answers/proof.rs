@@ -1,0 +1,93 @@
+//! What counts as proof of a loss, and how long a warning lasts.
+
+use std::fs;
+
+use crate::field::*;
+use crate::station::Station;
+
+/// Checks that a command succeeds, and returns what it warned of.
+fn warning(node: &Node, args: &[&str]) -> Result<String> {
+    let output = attempt(node, args)?;
+    assert!(output.status.success(), "{args:?}: {output:?}");
+    Ok(String::from_utf8_lossy(&output.stderr).into())
+}
+
+#[test]
+fn a_suspect_batch_beyond_a_hole_stops_no_read() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    let last_good = gateway.put_replicated("level", b"1.42")?.id.to_string();
+    // The thief makes its hole by spoiling an object in the outbox.
+    gateway.put("spoilt", &noise_bytes(0, 8000))?;
+    let log = outbox_log(gateway);
+    let end = log.metadata()?.len();
+    gateway.put("forged", b"9.99")?;
+    spoil(&log, end - 1500, 16)?;
+    wait_until("the hole", || {
+        exit_code(gateway, &["sync"])?;
+        Ok(analyst.get("gateway-0/forged").is_ok())
+    })?;
+    assert_eq!(exit_code(analyst, &["get", "gateway-0/level"])?, UNHEALTHY);
+
+    analyst.remove("gateway-0", &["--trust-through", &last_good])?;
+    mesh["archive-0"].wait_for("the removal", |status| status.roster.removed == 1)?;
+    let (phrase, out) = (mesh.root().join("phrase"), mesh.root().join("out"));
+    fs::write(&phrase, mesh.recovery_phrase())?;
+    let [phrase, out, archive] = [&phrase, &out, mesh["archive-0"].dir()].map(|path| path.to_str().unwrap());
+    for args in [
+        &["get", "gateway-0/level"][..],
+        &["ls"],
+        &["get", "-r", "gateway-0/", "-o", out],
+        &["recover", "read", "--from", archive, "--phrase-file", phrase, "-o", out],
+    ] {
+        warning(analyst, args)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn writing_off_an_abandoned_backlog_ends_the_warning_of_listings() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst, out) = (&mesh["gateway-0"], &mesh["analyst-0"], mesh.root().join("out"));
+    gateway.put_replicated("old", b"1.21")?;
+    gateway.put_many(
+        &[],
+        (0..100).map(|number| (format!("photo-{number}"), noise_bytes(number, 100_000))),
+        drop,
+    )?;
+    gateway.put("newest", b"1.42")?;
+    gateway.set_flags(["--rate-limit", "20kB"]);
+    gateway.start()?;
+    wait_until("the newest", || Ok(analyst.get("gateway-0/newest").is_ok()))?;
+    gateway.kill();
+    gateway.wipe()?;
+    gateway.put_replicated("later", b"1.57")?;
+    assert!(warning(analyst, &["ls"])?.contains("write-off"));
+
+    analyst.start()?;
+    analyst.sync()?;
+    warning(analyst, &["write-off"])?;
+    assert_eq!(warning(analyst, &["ls"])?, "");
+    assert_eq!(warning(analyst, &["get", "-r", "gateway-0/later", "-o", out.to_str().unwrap()])?, "");
+    // The backlog may have had a later version of this one.
+    assert!(warning(analyst, &["get", "gateway-0/old"])?.contains("written off"));
+    Ok(())
+}
+
+#[test]
+fn a_long_watched_file_of_which_only_the_first_part_has_arrived_says_so() -> Result<()> {
+    let station = Station::new()?;
+    let rows = "2027-01-04T18:30,1.42\n".repeat(MIB);
+    fs::write(station.logger.join("level.csv"), &rows)?;
+    station.watch(&[])?;
+    station.wait_to_read("level.csv", &rows)?;
+
+    let parts = station.analyst().ls()?;
+    assert_eq!(parts.len(), 2);
+    let said = |part: usize| {
+        warning(station.analyst(), &["get", "gateway-0/level.csv", "--version", &parts[part].id.to_string()])
+    };
+    assert!(said(0)?.contains("only the start"));
+    assert_eq!(said(1)?, "");
+    Ok(())
+}

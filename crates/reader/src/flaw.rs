@@ -1,0 +1,78 @@
+//! What is wrong with one file, as against a whole producer's log or the archives.
+
+use std::fmt;
+use std::ops::Range;
+
+use blindmesh_seal::ObjectId;
+
+/// Why what a name reads as is not simply the last thing that was written under it, whole.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// These bytes have not arrived. The rest can be read.
+    Gap(Range<u64>),
+    /// Parts of the gap have arrived, and are suspect.
+    SuspectParts,
+    /// Parts of it are retracted, and were left out.
+    RetractedParts,
+    /// Its producer had more of it, which has not arrived.
+    Unfinished,
+    /// This later version is unfinished, and is still shorter than the one that was read.
+    LaterUnfinished(ObjectId),
+    /// There is a later version, by a machine that is out, which no admin has vouched for.
+    LaterSuspect,
+    /// All its versions are suspect or retracted.
+    Hidden,
+    /// It was asked for by its id, and is suspect.
+    Suspect,
+    /// It was asked for by its id, and is retracted.
+    Retracted,
+    /// It was asked for by this id, and is only one part of its file.
+    OnePart(ObjectId),
+}
+
+impl Flaw {
+    pub(crate) fn code(&self) -> &'static str {
+        match self {
+            Self::Gap(_) => "gap",
+            Self::SuspectParts | Self::LaterSuspect | Self::Suspect => "suspect",
+            Self::RetractedParts | Self::Retracted => "retracted",
+            Self::Unfinished | Self::LaterUnfinished(_) => "unfinished",
+            Self::Hidden => "hidden",
+            Self::OnePart(_) => "part",
+        }
+    }
+
+    pub(crate) fn describe(&self, name: &str, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const VOUCH: &str = "If that is honest data, an admin can run `blindmesh vouch`.";
+        match self {
+            Self::Gap(Range { start, end }) => write!(
+                f,
+                "{name} has a gap: bytes {start} to {end} have not arrived. \
+                 `ls --versions {name}` lists what could be read before."
+            ),
+            Self::SuspectParts => write!(f, "{name} has suspect parts, which count as missing. {VOUCH}"),
+            Self::RetractedParts => write!(f, "{name} has retracted parts, which were left out."),
+            Self::Unfinished => {
+                write!(f, "{name} is only the start of a longer file, whose rest has not arrived.")
+            }
+            Self::LaterUnfinished(id) => write!(
+                f,
+                "{name} has a later version, of which only the start has arrived, so this is the one before. \
+                 To read that start: `get {name} --version {id}`."
+            ),
+            Self::LaterSuspect => {
+                write!(f, "{name} has a later version that is suspect, and was left out. {VOUCH}")
+            }
+            Self::Hidden => write!(
+                f,
+                "{name} has only suspect or retracted versions, so it does not read by name: see `ls --versions`."
+            ),
+            Self::Suspect => write!(f, "This version of {name} is suspect: a thief may have written it."),
+            Self::Retracted => write!(f, "This version of {name} has been retracted."),
+            Self::OnePart(id) => write!(
+                f,
+                "This is only one part of {name}. To read the file up to its end: `get {name} --version {id}`."
+            ),
+        }
+    }
+}

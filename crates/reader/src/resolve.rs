@@ -1,0 +1,206 @@
+//! The one place that decides what a name reads as, and what is doubtful about that.
+//!
+//! Every read and every listing of names starts with [`resolve`], on a laptop and in `recover read` alike. What it
+//! returns can be turned only into an [`Answer`], so the bytes never travel without their doubts.
+
+use std::collections::BTreeSet;
+
+use blindmesh_seal::ObjectId;
+
+use crate::catalog::{Object, Snapshot};
+use crate::conflict::Rivals;
+use crate::layout::{Layout, Parts, each_version};
+use crate::visibility::Visibility;
+use crate::{Answer, Doubt, Doubts, Flaw, Result, Stat};
+
+/// Which version of a name is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Which {
+    /// The one that the name reads as.
+    Latest,
+    /// The object with this id, or the file up to the end of that part, even if it is hidden.
+    Version(ObjectId),
+}
+
+/// What a name stands for.
+pub(crate) enum Resolved<T> {
+    Found(T),
+    /// It has versions, but all are suspect or retracted.
+    Hidden,
+    Absent,
+}
+
+/// One version of a name, and why it may be the wrong one.
+pub(crate) struct Choice<'a> {
+    parts: Parts<'a>,
+    which: Which,
+    flaws: Vec<Flaw>,
+}
+
+/// Chooses the version that a name reads as, or finds the one that is asked for.
+pub(crate) fn resolve<'a>(
+    name: &str,
+    which: Which,
+    snapshot: &'a Snapshot<'a>,
+    visibility: &'a Visibility<'a>,
+) -> Result<Resolved<Choice<'a>>> {
+    match which {
+        Which::Latest => latest_shown(name, snapshot, visibility)?.try_map(Choice::or_last_finished),
+        Which::Version(id) => version(name, id, snapshot, visibility),
+    }
+}
+
+fn latest_shown<'a>(
+    name: &str,
+    snapshot: &'a Snapshot<'a>,
+    visibility: &'a Visibility<'a>,
+) -> Result<Resolved<Choice<'a>>> {
+    let (mut shown, mut has_suspect, mut retracted_files) = (None, false, BTreeSet::new());
+    snapshot.versions(name, |object| {
+        if !object.key.is_named() {
+            return Ok(false);
+        }
+        if !visibility.counts(&object) {
+            return Ok(true);
+        }
+        if visibility.is_retracted(&object) {
+            retracted_files.insert(object.file_id());
+        } else if visibility.is_suspect(&object) {
+            has_suspect = true;
+        } else {
+            shown = Some(object);
+        }
+        Ok(shown.is_none())
+    })?;
+    let Some(last) = shown else {
+        let is_hidden = has_suspect || !retracted_files.is_empty();
+        return Ok(if is_hidden { Resolved::Hidden } else { Resolved::Absent });
+    };
+    let mut flaws = Vec::new();
+    if has_suspect {
+        flaws.push(Flaw::LaterSuspect);
+    }
+    if last.file_id().is_some() && retracted_files.contains(&last.file_id()) {
+        flaws.push(Flaw::RetractedParts);
+    }
+    Ok(Resolved::Found(Choice { parts: Parts::new(last, snapshot, visibility), which: Which::Latest, flaws }))
+}
+
+fn version<'a>(
+    name: &str,
+    id: ObjectId,
+    snapshot: &'a Snapshot<'a>,
+    visibility: &'a Visibility<'a>,
+) -> Result<Resolved<Choice<'a>>> {
+    let mut found = None;
+    snapshot.versions(name, |object| {
+        found = Some(object).filter(|object| object.key.id == id && visibility.counts(object));
+        Ok(found.is_none())
+    })?;
+    let Some(last) = found else { return Ok(Resolved::Absent) };
+    let flaws = visibility.why_hidden(&last);
+    Ok(Resolved::Found(Choice {
+        parts: Parts::new(last, snapshot, visibility),
+        which: Which::Version(id),
+        flaws,
+    }))
+}
+
+impl<'a> Choice<'a> {
+    /// A long file that is saved again arrives a part at a time. Until it has all arrived, or has caught up, the
+    /// name goes on reading as it did.
+    fn or_last_finished(mut self) -> Result<Self> {
+        let Parts { last, snapshot, visibility, .. } = &self.parts;
+        if !last.is_unfinished() {
+            return Ok(self);
+        }
+        let mut finished = None;
+        each_version(&last.key.name, snapshot, visibility, |other| {
+            finished = Some(other).filter(|other| !other.is_unfinished() && !visibility.is_hidden(other));
+            Ok(finished.is_none())
+        })?;
+        let Some(earlier) = finished.map(|other| Parts::new(other, snapshot, visibility)) else {
+            return Ok(self);
+        };
+        let layout = earlier.layout()?;
+        if layout.stat.size > self.parts.layout()?.stat.size && layout.gaps().next().is_none() {
+            self.flaws.push(Flaw::LaterUnfinished(last.key.id));
+            self.parts = earlier;
+        }
+        Ok(self)
+    }
+
+    /// For a read. `known` are the doubts of a check that covered the name.
+    pub fn read(self, known: &Doubts) -> Result<Answer<Layout>> {
+        let layout = self.parts.layout()?;
+        let mut doubts = self.among(known);
+        doubts.extend(self.doubts()?);
+        Ok(Answer { value: layout, doubts })
+    }
+
+    /// For a listing, which has the doubts of its own check beside these.
+    ///
+    /// A year's file can have half a million parts, so they are gone through only if some could be hidden. A gap
+    /// is then not told of by name. But it is a hole in its producer's log, which the check does tell of.
+    pub fn list(self) -> Result<Answer<Stat>> {
+        let stat = self.parts.stat()?;
+        Ok(Answer { value: stat, doubts: self.doubts()? })
+    }
+
+    /// Nothing that is absent can replace a version that was asked for by its id. But a node that hears no
+    /// archive does not know what has been hidden since.
+    fn among(&self, known: &Doubts) -> Doubts {
+        let last = &self.parts.last;
+        match self.which {
+            Which::Latest => known.about(&last.key.name, Some((last.producer(), last.position()))),
+            Which::Version(_) => known.iter().filter(|doubt| doubt.is_cut_off()).cloned().collect(),
+        }
+    }
+
+    fn doubts(&self) -> Result<Doubts> {
+        let Parts { last, snapshot, visibility, .. } = &self.parts;
+        let mut doubts = Doubts::default();
+        if self.which == Which::Latest {
+            let rivals = Rivals { latest: last, file: self.parts.file()?, snapshot, visibility };
+            doubts.extend(rivals.conflicts()?.into_iter().map(Doubt::Conflict));
+        }
+        let unfinished = last.is_unfinished().then_some(Flaw::Unfinished);
+        let flaws = self.flaws.iter().cloned().chain(unfinished).chain(self.parts.flaws());
+        doubts.extend(flaws.map(|flaw| Doubt::Flaw(last.key.name.clone(), flaw)));
+        Ok(doubts)
+    }
+}
+
+impl<T> Resolved<T> {
+    pub fn try_map<U>(self, change: impl FnOnce(T) -> Result<U>) -> Result<Resolved<U>> {
+        Ok(match self {
+            Self::Found(found) => Resolved::Found(change(found)?),
+            Self::Hidden => Resolved::Hidden,
+            Self::Absent => Resolved::Absent,
+        })
+    }
+
+    pub fn found(self) -> Option<T> {
+        if let Self::Found(found) = self { Some(found) } else { None }
+    }
+}
+
+impl Resolved<Choice<'_>> {
+    /// As a listing shows it: with no [`Stat`] if it is hidden, and not at all if it is absent.
+    pub fn listed(self, name: &str) -> Result<Option<Answer<Option<Stat>>>> {
+        Ok(match self {
+            Self::Found(choice) => Some(choice.list()?.map(Some)),
+            Self::Hidden => {
+                Some(Answer { value: None, doubts: Doubt::Flaw(name.to_owned(), Flaw::Hidden).into() })
+            }
+            Self::Absent => None,
+        })
+    }
+}
+
+impl Object {
+    /// Whether it is a part that says that more of its file follows.
+    fn is_unfinished(&self) -> bool {
+        self.details.part.is_some_and(|part| part.more_follows)
+    }
+}
