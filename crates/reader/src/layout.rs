@@ -75,13 +75,18 @@ impl<'a> Parts<'a> {
     }
 
     /// `None` unless the object is a part.
-    pub fn file(&self) -> Result<Option<&Stitched<Located>>> {
+    fn file(&self) -> Result<Option<&Stitched<Located>>> {
         if let Some(found) = self.found.get() {
             return Ok(Some(&found.file));
         }
         let Some(end) = stretch(&self.last, locate(&self.last), false) else { return Ok(None) };
         let found = self.find(&end)?;
         Ok(Some(&self.found.get_or_init(|| found).file))
+    }
+
+    /// The same, if the parts have been looked up already.
+    pub fn file_if_known(&self) -> Option<&Stitched<Located>> {
+        self.found.get().map(|found| &found.file)
     }
 
     /// A suspect part is as good as missing: its marks could join any two histories. A retracted one is cut out.

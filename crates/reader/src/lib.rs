@@ -15,6 +15,7 @@ mod gather;
 mod host;
 mod intake;
 mod keys;
+mod labels;
 mod layout;
 mod list;
 #[doc(hidden)]
@@ -46,6 +47,7 @@ pub use error::{Error, Hint, Result};
 pub use file::{Contents, File, Stat, Target};
 pub use flaw::Flaw;
 pub use host::{Host, Replica};
+pub use labels::Attributes;
 pub use layout::Fingerprint;
 pub use list::{Browse, Entry, Listed, Listing, Page, Version};
 pub use pins::Pinned;

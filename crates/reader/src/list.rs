@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use blindmesh_roster::StationName;
 use blindmesh_seal::{BatchRef, MachineId, ObjectId};
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot, is_unsent};
@@ -28,8 +29,10 @@ pub struct Listed {
     pub name: Option<String>,
     /// Of the plaintext.
     pub size: u64,
-    /// When it was saved, once its label has been opened.
+    /// When it was last written, once its label has been opened.
     pub time_ns: Option<u64>,
+    /// When it was saved, likewise. That is later, if it was read from a file.
+    pub saved_ns: Option<u64>,
     /// Whether its bytes are on this node.
     pub held: bool,
     /// How many live archives hold it.
@@ -108,8 +111,11 @@ impl Reader {
 
     /// The versions of one full name, the latest first, as this node knows them.
     pub async fn versions(&self, name: &str) -> Result<Answer<Vec<Version>>> {
-        let name = name.to_owned();
-        self.query(move |snapshot, visibility| versions(&name, snapshot, visibility)).await
+        let wanted = name.to_owned();
+        let mut answer =
+            self.query(move |snapshot, visibility| versions(&wanted, snapshot, visibility)).await?;
+        self.confirm_conflicts(name, &mut answer.doubts).await;
+        Ok(answer)
     }
 
     /// Whether any object under a file's name but its own last one has a time in this range.
@@ -136,7 +142,10 @@ impl Reader {
     /// Lists a page of files, as this node knows them. [`check`](Self::check) says whether that is whole.
     pub async fn browse(&self, request: Browse) -> Result<Answer<Page>> {
         let prefix = request.prefix.clone();
-        let page = self.query(move |snapshot, visibility| request.answer(snapshot, visibility)).await?;
+        let mut page = self.query(move |snapshot, visibility| request.answer(snapshot, visibility)).await?;
+        let doubted = page.files.iter_mut().filter(|entry| !entry.answer.doubts.is_empty());
+        join_all(doubted.map(|Entry { name, answer }| self.confirm_conflicts(name, &mut answer.doubts)))
+            .await;
         Ok(Answer { value: page, doubts: self.accept(self.rotten_under(&prefix))? })
     }
 }
@@ -216,6 +225,7 @@ impl Reader {
             producer: object.producer(),
             size: object.details.size,
             time_ns: object.key.is_named().then_some(object.details.time_ns),
+            saved_ns: object.key.is_named().then_some(object.details.saved_ns()),
             held: is_in_outbox(&object) || object.all_batches().any(|batch| holding(batch).0),
             copies: object
                 .all_batches()

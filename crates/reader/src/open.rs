@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use blindmesh_seal::{Label, ObjectId};
-use futures_util::future::join;
+use blindmesh_seal::ObjectId;
+use futures_util::future::{join, join_all};
 
-use crate::catalog::Snapshot;
+use crate::catalog::{Details, Snapshot};
 use crate::error::Hint;
 use crate::layout::{Layout, fingerprint};
 use crate::object::{Located, Opened};
@@ -90,16 +90,13 @@ impl Reader {
             Ok(found) => found,
             Err(error) => return vec![Err(error)],
         };
-        let mut files = Vec::new();
-        for (name, found) in names.iter().zip(found) {
-            files.push(self.judge(name, Which::Latest, found, known).await);
-        }
-        files
+        join_all(names.iter().zip(found).map(|(name, found)| self.judge(name, Which::Latest, found, known)))
+            .await
     }
 
     async fn judge(&self, name: &str, which: Which, found: Found, known: &Doubts) -> Result<Answer<File>> {
         let rotten = self.rotten_under(name);
-        let Resolved::Found(mut answer) = found else {
+        let Resolved::Found(answer) = found else {
             let mut doubts = known.about(name, None);
             doubts.extend(rotten);
             return Err(match (found, which) {
@@ -110,11 +107,23 @@ impl Reader {
                 }
             });
         };
+        let mut answer = answer.without_copies(|id| self.digest_of(id)).await;
         if which == Which::Latest {
             answer.doubts.extend(rotten);
             answer.doubts = self.accept(answer.doubts)?;
         }
         Ok(answer.map(|layout| File::new(self, layout)))
+    }
+
+    /// A listing takes every version that could conflict for one that does. This looks closer, as a read would.
+    pub(crate) async fn confirm_conflicts(&self, name: &str, doubts: &mut Doubts) {
+        if !doubts.iter().any(|doubt| matches!(doubt, Doubt::Conflict(_))) {
+            return;
+        }
+        // If the name cannot be opened now, they all stand.
+        if let Ok(answer) = self.open_checked(name, Which::Latest, Doubts::default()).await {
+            *doubts = answer.doubts;
+        }
     }
 
     /// What a user may have meant by a name that is not there.
@@ -178,10 +187,11 @@ impl Reader {
     }
 
     fn stat_of(&self, object: &Opened) -> Stat {
-        let Label { name, time_ns, media_type, md5, .. } = object.label.clone();
-        let name = self.0.host.roster().station_of(object.producer).name.full_name(&name);
-        let (id, size) = (object.id, object.plaintext_len());
-        Stat { name, id, size, fingerprint: fingerprint(id, size, &[]), time_ns, media_type, md5, file: None }
+        let Details { size, time_ns, media_type, has_attributes, .. } =
+            Details::new(object.plaintext_len(), object.label.clone());
+        let name = self.0.host.roster().station_of(object.producer).name.full_name(&object.label.name);
+        let (id, fingerprint) = (object.id, fingerprint(object.id, size, &[]));
+        Stat { name, id, size, fingerprint, time_ns, media_type, has_attributes, file: None }
     }
 }
 

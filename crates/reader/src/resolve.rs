@@ -161,7 +161,7 @@ impl<'a> Choice<'a> {
         let Parts { last, snapshot, visibility, .. } = &self.parts;
         let mut doubts = Doubts::default();
         if self.which == Which::Latest {
-            let rivals = Rivals { latest: last, file: self.parts.file()?, snapshot, visibility };
+            let rivals = Rivals { latest: last, file: self.parts.file_if_known(), snapshot, visibility };
             doubts.extend(rivals.conflicts()?.into_iter().map(Doubt::Conflict));
         }
         let unfinished = last.is_unfinished().then_some(Flaw::Unfinished);

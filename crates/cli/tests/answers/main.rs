@@ -7,6 +7,7 @@ mod losses;
 mod mirror;
 mod order;
 mod proof;
+mod times;
 mod watching;
 mod whole;
 

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use blindmesh_node::{Contents, File, ReadError, Reader, Stat, Target};
+use blindmesh_node::{Attributes, Contents, File, ReadError, Reader, Stat, Target};
 use futures_util::{StreamExt, stream};
 use hyper::header::HeaderValue;
 use parking_lot::Mutex;
@@ -26,12 +26,13 @@ impl Bucket {
         let reader = self.node.reader().map_err(to_s3)?;
         let file = reader.open(&target).await.map_err(|error| refusal(error, &target))?.tell(warnings);
         let stat = file.stat();
-        expect_unchanged(&reader, stat, input.if_match, input.if_unmodified_since, warnings).await?;
-        expect_changed(stat, input.if_none_match)?;
+        let tag = tag(stat, reader.attributes(stat).await);
+        expect_unchanged(&reader, stat, &tag, input.if_match, input.if_unmodified_since, warnings).await?;
+        expect_changed(&tag, input.if_none_match)?;
         let output = HeadObjectOutput {
             content_length: Some(signed(stat.size)),
             content_type: Some(media_type(stat)),
-            e_tag: Some(tag(stat)),
+            e_tag: Some(tag),
             last_modified: Some(modified(stat)),
             accept_ranges: Some("bytes".to_owned()),
             ..Default::default()
@@ -46,28 +47,30 @@ impl Bucket {
         warnings: &mut Warnings,
     ) -> S3Result<GetObjectOutput> {
         let target = target(&input.key, input.version_id.as_deref(), input.part_number)?;
+        // The bytes are fetched while the archives are asked, unless the client may have some of them already.
         let choose = |file: &File| {
-            // A request that is refused needs no bytes. The refusal is made below.
-            expect_changed(file.stat(), input.if_none_match.clone()).ok()?;
-            Some(wanted_range(input.range, if_range, file.stat()).ok()?.unwrap_or(0..file.stat().size))
+            let range = wanted_range(input.range, file.stat()).ok()?.unwrap_or(0..file.stat().size);
+            (input.if_none_match.is_none() && if_range.is_none()).then_some(range)
         };
         let reader = self.node.reader().map_err(to_s3)?;
         let answer = reader.read(&target, choose).await.map_err(|error| refusal(error, &target))?;
         let (file, contents) = answer.tell(warnings);
         let stat = file.stat();
-        expect_unchanged(&reader, stat, input.if_match, input.if_unmodified_since, warnings).await?;
-        expect_changed(stat, input.if_none_match)?;
-        let asked = wanted_range(input.range, if_range, stat)?;
+        let tag = tag(stat, reader.attributes(stat).await);
+        expect_unchanged(&reader, stat, &tag, input.if_match, input.if_unmodified_since, warnings).await?;
+        expect_changed(&tag, input.if_none_match)?;
+        let asked = wanted_range(input.range.filter(|_| may_resume(&tag, if_range)), stat)?;
         let range = asked.clone().unwrap_or(0..stat.size);
+        let contents = contents.map_or_else(|| file.read(range.clone()), Ok).map_err(to_s3)?;
         let output = GetObjectOutput {
             content_length: Some(signed(range.end - range.start)),
             content_range: asked
                 .map(|range| format!("bytes {}-{}/{}", range.start, range.end - 1, stat.size)),
             content_type: Some(media_type(stat)),
-            e_tag: Some(tag(stat)),
+            e_tag: Some(tag),
             last_modified: Some(modified(stat)),
             accept_ranges: Some("bytes".to_owned()),
-            body: Some(body(contents.ok_or(s3_error!(InternalError))?).await?),
+            body: Some(body(contents).await?),
             ..Default::default()
         };
         Ok(output)
@@ -93,18 +96,15 @@ fn refusal(error: ReadError, target: &Target) -> S3Error {
     refusal
 }
 
-/// The range that a request asks for, if it is for less than all. One that would complete a copy of another
-/// version gets all of this one, and so does one that knows its copy only by a date.
-fn wanted_range(
-    range: Option<Range>,
-    if_range: Option<&HeaderValue>,
-    stat: &Stat,
-) -> S3Result<Option<std::ops::Range<u64>>> {
-    let is_this = |copy: &HeaderValue| {
-        ETag::parse_http_header(copy.as_bytes()).is_ok_and(|it| it.strong_cmp(&tag(stat)))
-    };
-    let range = range.filter(|_| if_range.is_none_or(is_this));
+/// The range that a request asks for, if it is for less than all.
+fn wanted_range(range: Option<Range>, stat: &Stat) -> S3Result<Option<std::ops::Range<u64>>> {
     Ok(range.map(|range| range.check(stat.size)).transpose()?.filter(|range| !range.is_empty()))
+}
+
+/// A client that has the start of another version gets all of this one. So does one that knows its copy only by a date.
+fn may_resume(tag: &ETag, if_range: Option<&HeaderValue>) -> bool {
+    if_range
+        .is_none_or(|copy| ETag::parse_http_header(copy.as_bytes()).is_ok_and(|copy| copy.strong_cmp(tag)))
 }
 
 /// Waits for the first bytes, so that most failures are still in time to be a proper error. After that,
@@ -120,12 +120,13 @@ async fn body(mut contents: Contents) -> S3Result<StreamingBlob> {
 async fn expect_unchanged(
     reader: &Reader,
     stat: &Stat,
+    tag: &ETag,
     from: Option<ETagCondition>,
     since: Option<Timestamp>,
     warnings: &Warnings,
 ) -> S3Result<()> {
     let is_unchanged = match (from, since) {
-        (Some(condition), _) => matches(stat, &condition),
+        (Some(condition), _) => matches(tag, &condition),
         // A retraction changes a file, and leaves its date as it was.
         (None, Some(_)) if warnings.has("retracted") => false,
         (None, Some(since)) => is_only_one_by(reader, stat, since).await?,
@@ -148,18 +149,18 @@ async fn is_only_one_by(reader: &Reader, stat: &Stat, since: Timestamp) -> S3Res
 
 /// Only a tag shows that a file is the same. A later version can have an earlier time, by a wrong clock, so
 /// `If-Modified-Since` is ignored.
-fn expect_changed(stat: &Stat, from: Option<ETagCondition>) -> S3Result<()> {
-    if from.is_some_and(|condition| matches(stat, &condition)) { Err(s3_error!(NotModified)) } else { Ok(()) }
+fn expect_changed(tag: &ETag, from: Option<ETagCondition>) -> S3Result<()> {
+    if from.is_some_and(|condition| matches(tag, &condition)) { Err(s3_error!(NotModified)) } else { Ok(()) }
 }
 
-fn matches(stat: &Stat, condition: &ETagCondition) -> bool {
-    condition.as_etag().is_none_or(|expected| expected.weak_cmp(&tag(stat)))
+fn matches(tag: &ETag, condition: &ETagCondition) -> bool {
+    condition.as_etag().is_none_or(|expected| expected.weak_cmp(tag))
 }
 
 /// The MD5 where there is one. Otherwise it has a dash, which tells clients that it is not.
-pub(super) fn tag(stat: &Stat) -> ETag {
+pub(super) fn tag(stat: &Stat, attributes: Option<Attributes>) -> ETag {
     let made_up = || ETag::Strong(format!("{}-1", hex::encode(&stat.fingerprint[..16])));
-    stat.md5.map_or_else(made_up, md5_tag)
+    attributes.and_then(|it| it.md5).map_or_else(made_up, md5_tag)
 }
 
 /// In whole seconds, as HTTP has it, so that a listing and a `HEAD` agree.

@@ -17,12 +17,15 @@ use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchId, BatchRef, CapsuleId, ObjectId};
 use blindmesh_store::{Disk, Run, scan};
 use blindmesh_unseal::{RangeDecryptor, RecoveryKey, Seed, object_key, open_label};
+use futures_util::FutureExt;
+use futures_util::future::ready;
 use tempfile::TempDir;
 
 use self::chains::Chains;
 use self::shelf::{Ciphertext, Shelf};
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Snapshot};
 use crate::intake::describe;
+use crate::labels::Digest;
 use crate::layout::{Layout, each_version};
 use crate::object::Located;
 use crate::resolve::{Resolved, Which, resolve};
@@ -124,8 +127,11 @@ impl Salvage {
     fn find(&self, name: &str, which: Which) -> Result<Resolved<Answer<SalvagedFile<'_>>>> {
         let (visibility, file) = (self.visibility(), |layout| SalvagedFile { salvage: self, layout });
         self.catalog.read(|snapshot| {
-            resolve(name, which, snapshot, &visibility)?
-                .try_map(|choice| Ok(choice.read(&self.doubts)?.map(file)))
+            resolve(name, which, snapshot, &visibility)?.try_map(|choice| {
+                let answer =
+                    choice.read(&self.doubts)?.without_copies(|id| ready(self.digest_of(id, snapshot)));
+                Ok(answer.now_or_never().expect("every digest is at hand").map(file))
+            })
         })
     }
 
@@ -148,6 +154,17 @@ impl Salvage {
             })
         })?;
         Ok(found)
+    }
+
+    /// Why it cannot be had is not told: the conflict that it might have ended then stands.
+    fn digest_of(&self, id: ObjectId, snapshot: &Snapshot) -> Option<Digest> {
+        let (batch, index) = snapshot.places(&id).ok()?.pop()?;
+        let batch = self.shelf.batch(batch.id).ok()??;
+        let (seed, cover) = self.seeds_of(&batch).ok()??;
+        let item = batch.items().nth(index as usize).filter(|item| item.id == id)?;
+        let key = object_key(&batch, index, &seed, cover.as_deref()).ok()?;
+        let label = open_label(self.roster.mesh(), batch.producer(), &key, &item).ok()?;
+        Digest::of(&label, label.packed.or(item.payload_len())?)
     }
 
     fn visibility(&self) -> Visibility<'_> {
