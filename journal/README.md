@@ -61,6 +61,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Alerts](alerts.md) | Raised where faults come from, and carried in a bit each |
 | [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |
 | [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
+| [One answer](one-answer.md) | One function decides what a name reads as, and its doubts cannot be left behind |
 | [Reading fast](reading-speed.md) | Shared queries, and a window that follows the link |
 | [Folders](folders.md) | Knowing that a copy is current, with no record beside it |
 | [Pins](pins.md) | Reading with no link, and what a thief gains by it |

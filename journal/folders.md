@@ -11,7 +11,8 @@ The options were argued, and only the last was built.
 | Hash each copy | It reads the whole folder at each pass, and labels carry no hash of the plaintext. |
 | **Put six digits of the version's id below the time's millisecond** | Chosen. It keeps no state, and any edit changes it. A disk with coarse times matches nothing, and so only costs time. |
 
-Two versions are confused only if they have one size and one millisecond, and then once in a million. The same stamp shows that a
+Two versions are confused only if they have one size and one millisecond, and then once in a million. (A thief could arrange that, so the digits
+are now [secret](one-answer.md).) The same stamp shows that a
 copy is an earlier length of a growing file: one of the file's parts ends there, with that id and time. Only the new rows are then
 fetched. They are appended in place, once all have come, so that `tail -f` goes on working.
 

@@ -23,6 +23,8 @@ NOT_DRAWN = {
     ),
     "get --raw": "It gives ciphertext, which the model does not have. testing/promises checks it against the id.",
     "get --since --until": "They choose files by the code that `ls` uses, where they are drawn.",
+    "get --no-wait": "The Python reads use it, once one has found no archive. See python/tests/test_wheel.py.",
+    "ls --no-wait": "The same.",
     "ls --shallow --stale": "The Python reads use both.",
     "status --timeout": "It only bounds a wait.",
     "passphrase --from --remove": "It changes how keys are kept, and no answer. See crates/cli/tests/command_line.",

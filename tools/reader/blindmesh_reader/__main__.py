@@ -54,7 +54,9 @@ def main():
     arguments.out.mkdir(parents=True, exist_ok=True)
     files = dataset.files()
     folder_names = {str(parent) for name in files for parent in Path(name).parents}
-    for name, latest in sorted(files.items()):
+    for name, (latest, doubts) in sorted(files.items()):
+        for doubt in doubts:
+            print(name, doubt, file=sys.stderr)
         if rivals := dataset.conflicts(latest):
             print(name, f"has a conflicting version, from another disk: {rivals[-1].id.hex()}", file=sys.stderr)
         try:

@@ -29,6 +29,7 @@ class Object:
     position: int
     era: tuple
     hidden: bool = True
+    suspect: bool = True
     places: list = field(default_factory=list)
 
     @property
@@ -37,6 +38,10 @@ class Object:
 
     def end(self):
         return self.label.part.offset + objects.plaintext_length(self.item, self.label)
+
+    def size(self):
+        """Of the file that it is, or ends."""
+        return self.end() if self.label.part else objects.plaintext_length(self.item, self.label)
 
     def lateness(self):
         part = self.label.part
@@ -73,13 +78,36 @@ class Dataset:
         for version in (o for o in self.objects if not o.hidden):
             self._versions[version.producer, version.label.name].append(version)
         self._parts = defaultdict(list)
-        for part in sorted((o for o in self.objects if o.label.part), key=lambda o: o.label.part.offset):
+        for part in sorted((o for o in self.objects if o.label.part and not o.suspect), key=lambda o: o.label.part.offset):
             self._parts[part.producer, part.label.part.file].append(part)
 
     def files(self):
-        """The latest object under each full name."""
-        shown = sorted((o for o in self.objects if not o.hidden), key=self._lateness)
-        return {f"{self.roster.machines[o.producer].station}/{o.label.name}": o for o in shown}
+        """Under each full name, the object that it reads as or ends with, and what is doubtful about that."""
+        named = defaultdict(list)
+        for found in sorted(self.objects, key=self._lateness, reverse=True):
+            named[f"{self.roster.machines[found.producer].station}/{found.label.name}"].append(found)
+        return {name: self._choose(versions) for name, versions in named.items() if not all(o.hidden for o in versions)}
+
+    def _choose(self, latest_first):
+        shown = [o for o in latest_first if not o.hidden]
+        latest, doubts = shown[0], []
+        if any(o.suspect for o in latest_first[: latest_first.index(latest)]):
+            doubts.append("has a later version that is suspect, and was left out")
+        if _is_unfinished(latest):
+            doubts.append("has a latest version of which only the start is here")
+            earlier = next((o for o in _tips(shown) if not _is_unfinished(o)), None)
+            if earlier and earlier.size() > latest.size() and self._is_whole(earlier):
+                latest = earlier
+        if latest.label.part and any(o.hidden for o in self._parts[latest.producer, latest.label.part.file]):
+            doubts.append("has retracted parts, which were left out")
+        return latest, doubts
+
+    def _is_whole(self, last):
+        try:
+            deque(self.contents(last), maxlen=0)
+        except (Refused, Unreadable):
+            return False
+        return True
 
     def conflicts(self, latest):
         """Its producer's other versions of its name that it is not known to have replaced."""
@@ -166,6 +194,8 @@ class Dataset:
                 new = Object(item, batch.producer, bound, label, batch.first + index, batch.era_id)
                 known = found.setdefault((batch.producer, item.id), new)
                 known.places += [Place(place.path, place.offset + offset) for place in places[batch.id]]
+                if self._with_hidden or batch.id in trusted:
+                    known.suspect = False
                 if self._with_hidden or (batch.id in trusted and not retracted & known.ids()):
                     known.hidden = False
         return list(found.values())
@@ -203,6 +233,21 @@ class Dataset:
 
 def _has_marks(part):
     return part.label.part.after is not None
+
+
+def _is_unfinished(last):
+    return bool(last.label.part and last.label.part.more_follows)
+
+
+def _tips(latest_first):
+    """Yields the versions that no later part goes on from."""
+    passed = set()
+    for found in latest_first:
+        part = found.label.part
+        if not part or (part.file, found.end(), part.after) not in passed:
+            yield found
+        if part:
+            passed |= {(part.file, found.end(), part.after), (part.file, part.offset, part.before)}
 
 
 def _marked(parts, latest):

@@ -126,6 +126,8 @@ fn a_restored_gateway_whose_clock_resumes_from_the_image_is_read_alone_from_its_
         assert_eq!(station.wait_to_read("level.csv", &new)?, Read::against(&new, &[old]));
     }
     assert_eq!(station.versions("level.csv")?.len(), 2);
+    let listed = attempt(station.analyst(), &["ls"])?;
+    assert!(String::from_utf8_lossy(&listed.stderr).contains("level.csv has a conflicting"), "{listed:?}");
     Ok(())
 }
 

@@ -151,7 +151,9 @@ fn a_frozen_archive_with_rot_gives_up_all_that_is_intact_and_says_what_is_not() 
     for (name, file) in files {
         let hash = fs::read(out.join(name)).ok().map(|bytes| blake3::hash(&bytes).to_string());
         assert_eq!(hash.as_deref(), file["blake3"].as_str(), "{name}");
-        assert_eq!(said.contains(name), file.is_null(), "{said}");
+        let has_later_suspect = name == "gauge-7/notes.txt";
+        assert_eq!(said.contains(name), file.is_null() || has_later_suspect, "{said}");
+        assert_eq!(said.contains(&format!("failed: {name}")), file.is_null(), "{said}");
     }
     assert_eq!(contents_under(&out).len(), files.values().filter(|file| !file.is_null()).count());
     Ok(())

@@ -1,0 +1,53 @@
+# One function for what a name reads as
+
+**The problem.** `get` warned that a later version was suspect, and `get -r`, `ls`, S3's listing and Python did not. Each took the
+file's doubts apart, and kept the kinds that its author had thought of. A listing did not ask for them at all. And three things
+were no doubt anywhere: a suspect part in the middle (rows 1, 2, 3, 4 read as 1, 2, 4), a retracted one, and a file of 42 MB of which
+only the first 16 MiB had been saved again. Scripts that use two features at once found all of these.
+
+**The design.** `reader/resolve.rs` chooses the version, and gives it only as an `Answer`. The one way to its value is
+`tell(user)`, where `user` is standard error or an HTTP header. A doubt about a file carries the file's name, so any caller can print
+it with no knowledge of its kind. A new kind then reaches every way of reading with no change to any.
+
+| Option | |
+|---|---|
+| `(File, Doubts)`, or `File::doubts()` | What we had. Six callers, and four dropped some. |
+| A value that panics if it is dropped unread | It finds the mistake only when a test has a doubt at that very place. |
+| **`Answer<T>`, opened by `tell`** | Chosen. To drop a doubt takes `despite_doubts`, which only `retract` and tests call. |
+
+**A listing does not go through a file's parts** unless some could be hidden or another disk has written to it. A row a minute is
+half a million parts a year, and `get -r --follow` lists twice a second. It makes the same choice of version, by the same code.
+
+## Parts that are missing in some way
+
+| | Options | Chosen |
+|---|---|---|
+| A suspect part | Cut it out and warn; a gap of just its bytes; as if it had never come | The last. S3 clients show no warning, so it must stop the read. And its marks are the thief's word, which could join two histories. |
+| A retracted part | A gap; cut it out and warn | The second. An admin retracts a bad row in order to have a file that reads. |
+| The start of a long file | Exit 3; the start, with a warning; the version before | The version before, while that is longer, and a warning either way. Over a radio the rest can take a day. |
+
+Nothing in the parts showed that more was to come, so the label gained a flag. It costs one byte in every 16 MiB.
+
+We first meant to fall back on the version before for a gap too. But a gap is also what an ordinary backlog looks like, and in a flood
+`--range -4096` must give the newest rows, and not yesterday's. So a gap still exits 3, and says where the earlier version is.
+
+## A copy in a folder
+
+[The stamp](folders.md) had six digits of the version's id. That is one chance in a million for an accident, but a thief chooses its
+size and time, and can try a million ids in seconds. Its copy would then pass for the honest version for ever. The digits now come from a
+secret of the laptop's, so a thief has one blind try. A manifest would give certainty, and lost for the same reasons as before.
+
+To keep replaced copies beside the new ones was rejected: the mesh has every version already, and a thief's rows would stay in the
+folder under a new name. `get -r` compares the old copy as it writes the new one, and names the file.
+
+## Python with no link
+
+Each call is a process, and each waited two seconds for archives whose packets vanish: DuckDB took over a minute for four pinned files.
+The node could remember on disk that it had just found nobody. But then every `--stale` read would go on saying so after the link had
+come back. So the memory is in the one caller that makes dozens of calls for one answer, and it passes `--no-wait`.
+
+## `If-Unmodified-Since`
+
+Comparing dates passed a client that had half of a version which was then retracted, since the name went back to an older date. To
+refuse it always would stop such clients for good. It now holds only if no other version has a date that the client could mean.
+`If-Range` was ignored, so a resumed download could join two versions.
