@@ -23,18 +23,18 @@ class History:
                 self._split_at[life] = min(link, self._split_at.get(life, link))
 
     def conflicts(self, latest, versions, prefixes):
-        """Those of `versions` that conflict. `prefixes` are the ends and marks that `latest` is known to begin with."""
+        """Those of `versions` that conflict. `prefixes` are the ends, with marks or digests, that `latest` is known to begin with."""
         if not latest.era:
             return []
         others = [other for other in versions if other is not latest]
-        same = [other for other in others if _joint(other) and _joint(other) == _joint(latest)]
+        same = [other for other in others if _proofs(other) & _proofs(latest)]
         past, own = self._past([latest, *same], with_heard=True), self._past([latest], with_heard=False)
 
         def conflicts(other):
             if not other.dot:
                 return False
             is_same_file = other.label.part and latest.label.part and other.label.part.file == latest.label.part.file
-            has_other_rows = is_same_file and _joint(other) not in prefixes and not self._is_in(own, other)
+            has_other_rows = is_same_file and not _proofs(other) & prefixes and not self._is_in(own, other)
             return has_other_rows or not (other in same or self._is_in(past, other))
 
         oldest = max((other for other in others if not other.era), key=lambda it: it.lateness(), default=None)
@@ -54,6 +54,15 @@ class History:
     def _is_in(self, past, version):
         life, end, _ = version.dot
         return end <= min(past.get(life, 0), self._split_at.get(life, end))
+
+
+def digest_of(version):
+    return None if version.label.digest is None else (version.end(), "digest", version.label.digest)
+
+
+def _proofs(version):
+    """Two versions that share any of these have the same bytes."""
+    return {_joint(version), digest_of(version)} - {None}
 
 
 def _joint(version):

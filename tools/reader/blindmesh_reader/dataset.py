@@ -8,7 +8,7 @@ from blake3 import blake3
 from . import labels, objects
 from .batches import Batch, Item
 from .capsules import Capsule, Dot
-from .conflicts import History
+from .conflicts import History, digest_of
 from .conventions import Refused, derive
 from .folder import Place
 from .roster import Roster
@@ -121,6 +121,7 @@ class Dataset:
             for part in sorted(self._parts[latest.producer, latest.label.part.file], key=Object.end, reverse=True):
                 if (part.end(), part.label.part.after) in prefixes:
                     prefixes.add((part.label.part.offset, part.label.part.before))
+                    prefixes.add(digest_of(part))
         versions = self._versions[latest.producer, latest.label.name]
         return self._histories[latest.producer].conflicts(latest, versions, prefixes)
 
