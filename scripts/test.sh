@@ -23,4 +23,5 @@ if [ $# = 0 ]; then
     python3 -m unittest discover --start-directory tools/reader
     python3 -m unittest discover --start-directory python/tests
     python3 -m unittest discover --start-directory testing/promises
+    scripts/test-first-release.sh
 fi

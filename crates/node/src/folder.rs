@@ -129,18 +129,6 @@ impl Folder {
         Ok(self.profile()?.role)
     }
 
-    /// The machine's profile, or [`Error::NoIdentity`] before `init` or `request`.
-    pub fn profile(&self) -> Result<Profile> {
-        let bytes = self.require(IdentityFile::Profile)?;
-        serde_json::from_slice(&bytes).map_err(|_| self.damaged(IdentityFile::Profile))
-    }
-
-    /// Replaces the profile.
-    pub(crate) fn save_profile(&self, profile: &Profile) -> Result<()> {
-        let json = serde_json::to_vec_pretty(profile).map_err(io::Error::from)?;
-        self.write_identity(IdentityFile::Profile, &json)
-    }
-
     /// The machine's signing key.
     pub fn machine_key(&self) -> Result<MachineKey> {
         let bytes = self.require(IdentityFile::MachineKey)?;
@@ -193,7 +181,7 @@ impl Folder {
         Self { root: self.root.clone(), file_key }
     }
 
-    fn require(&self, file: IdentityFile) -> Result<Zeroizing<Vec<u8>>> {
+    pub(crate) fn require(&self, file: IdentityFile) -> Result<Zeroizing<Vec<u8>>> {
         self.read_identity(file)?.ok_or_else(|| Error::NoIdentity(self.root.clone()))
     }
 }
@@ -218,7 +206,7 @@ fn check_locked(path: &Path) -> Result<()> {
     if again.try_lock().is_ok() { Err(Error::LocksIgnored(path.to_owned())) } else { Ok(()) }
 }
 
-fn sync_dir(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_dir(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all().map_err(lacking("fsync"))
 }
 
@@ -228,7 +216,7 @@ fn private_file() -> fs::OpenOptions {
     options
 }
 
-fn create_private_dir(path: &Path) -> Result<()> {
+pub(crate) fn create_private_dir(path: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(Error::at(path))
 }
 

@@ -259,7 +259,8 @@ impl Record {
         &self.0.bytes
     }
 
-    pub(crate) fn is_version_1(&self) -> bool {
+    /// Whether the first release can read it.
+    pub fn is_version_1(&self) -> bool {
         self.bytes()[0] == FIRST_VERSION
     }
 

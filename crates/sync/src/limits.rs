@@ -64,10 +64,6 @@ pub const LIVE_AFTER_CLOSE: Duration = millis(5_000);
 pub const SILENCE: Duration = millis(4_000);
 /// How long a half-received parcel may hold memory on a silent connection.
 pub const PARCEL_SILENCE: Duration = millis(60_000);
-/// Challenges that we are relaying for others.
-pub const RELAYED_CHALLENGES: usize = 65_536;
-/// One machine's share of those in [`LIVE_FOR`], for each archive in the mesh. Probing one takes 20.
-pub const CHALLENGES_PER_ARCHIVE: usize = 32;
 
 // Publishing.
 
@@ -130,7 +126,9 @@ pub const ANNOUNCE: Duration = millis(100);
 pub const RUNS_PER_PRODUCER: usize = 2_048;
 /// Runs of one producer at one position. Each clone of it makes one more, and so can a removal.
 pub const RUNS_SIDE_BY_SIDE: usize = 32;
-/// Runs in one have-list.
+/// Runs of one producer that a have-list takes however full it is, so that others' forks cannot crowd it out.
+pub const RUNS_ASSURED: usize = 8;
+/// Runs in one have-list, beyond which it takes only those.
 pub const RUNS_PER_LIST: usize = 65_536;
 /// Runs in all the have-lists that one archive relays to us. The heartbeats of further ones do not count.
 pub const MIRRORED_RUNS: usize = 4 * RUNS_PER_LIST;
@@ -160,6 +158,9 @@ pub const RELAY_GRACE: Duration = millis(1_000);
 pub const ALARM_GRACE: Duration = millis(30_000);
 /// How often the alarm takes a census.
 pub const CENSUS: Duration = millis(2_000);
+
+// What one machine may have open must fit what another lets it ask, or honest ones would be hung up on.
+const _: () = assert!(WANTS_PER_CONN * WANT_BATCHES <= LANE_BATCHES);
 
 // Queries.
 

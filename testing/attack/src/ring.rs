@@ -162,7 +162,7 @@ impl Ring {
         let line = (victim, self.engine(victim).opened(now, CAST.signers[stolen].id(), None));
         self.ends.insert(line, FarEnd::Thief(Vec::new()));
         let (mesh, heads) = (CAST.roster.mesh(), self.roster.heads().clone());
-        self.say(line, &Message::Hello { version, mesh, heads });
+        self.say(line, &Message::hello(version, mesh, heads));
         line
     }
 

@@ -8,7 +8,7 @@ use blindmesh_attack::*;
 use blindmesh_seal::ObjectId;
 use blindmesh_sync::Nonce;
 use blindmesh_sync::limits::{HEDGE, LIVE_FOR, QUEUE_WAIT, RECEIPTS_DUE};
-use blindmesh_sync::wire::{Challenge, Message};
+use blindmesh_sync::wire::Message;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -135,11 +135,12 @@ fn answers_that_a_busy_partner_gives_late_still_reach_the_gateway() {
     ring.say(
         guest,
         &Message::Visit {
-            challenge: Some(Challenge { nonce: Nonce([7; 16]), witnesses: vec![] }),
+            challenge: Some(Nonce([7; 16])),
             runs: Vec::new(),
             progress_ms: 0,
             report: None,
             tip: None,
+            witnesses: None,
         },
     );
     ring.run_for(2 * LIVE_FOR);

@@ -58,7 +58,14 @@ fn an_archive_that_answers_the_knock_is_kept_though_its_receipts_are_slow() {
 fn visitors_in_a_crowd_wait_for_one_summary_and_each_visit_is_welcomed_once() {
     let mut ring = Ring::of(ARCHIVES, |_| {});
     let [first, twice, gone] = [GATEWAY, STOLEN_GATEWAY, ADMIN].map(|who| ring.break_in(who, ARCHIVE));
-    let visit = Message::Visit { challenge: None, runs: Vec::new(), progress_ms: 0, report: None, tip: None };
+    let visit = Message::Visit {
+        challenge: None,
+        runs: Vec::new(),
+        progress_ms: 0,
+        report: None,
+        tip: None,
+        witnesses: None,
+    };
     [first, twice, twice, gone].into_iter().for_each(|line| ring.say(line, &visit));
     ring.hang_up(gone);
     let welcomes = |ring: &mut Ring| {

@@ -2,10 +2,10 @@
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsFd;
-use std::time::{Duration, Instant};
-use std::{future, io, thread};
+use std::time::Duration;
+use std::{future, io};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
 use blindmesh_frontends::{dashboard, s3, watch};
 use blindmesh_node::{Folder, NetOptions, Node, Options};
 use sd_notify::NotifyState;
@@ -17,10 +17,6 @@ use super::Context;
 use crate::local::{self, Claim, Socket};
 use crate::settings::Settings;
 use crate::{folder, logging};
-
-/// Time for a node that was just killed to let go of the folder.
-const CLAIM_PATIENCE: Duration = Duration::from_secs(1);
-const CLAIM_RETRY: Duration = Duration::from_millis(5);
 
 /// Time for a short command that has the folder to end.
 const COMMAND_PATIENCE: Duration = Duration::from_secs(30);
@@ -107,18 +103,10 @@ impl Args {
 }
 
 fn claim(folder: &Folder) -> Result<Claim> {
-    let (socket, start) = (Socket::of(folder.path()), Instant::now());
-    loop {
-        if let Some(claim) = socket.claim().with_context(|| folder.path().display().to_string())? {
-            return Ok(claim);
-        }
-        ensure!(
-            start.elapsed() < CLAIM_PATIENCE,
-            "{} is already in use by a running node: ask it with `blindmesh status`, or choose another --dir",
-            folder.path().display()
-        );
-        thread::sleep(CLAIM_RETRY);
-    }
+    let path = folder.path().display();
+    Socket::of(folder.path()).claim().with_context(|| path.to_string())?.with_context(|| {
+        format!("{path} is already in use by a running node: ask it with `blindmesh status`, or choose another --dir")
+    })
 }
 
 /// Others dial the address in the roster, so its port is the one to listen on, on every interface.

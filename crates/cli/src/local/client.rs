@@ -22,6 +22,8 @@ const BUFFER_BYTES: usize = 64 << 10;
 
 /// How long to wait for a node that is starting, or for another command to let go of the folder.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A longer wait for another command is explained.
+const SILENT_WAIT: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(5);
 
 /// A way to call a folder's node, running or not.
@@ -59,6 +61,7 @@ impl Client {
     /// Finds the running node, or else opens the folder until this is dropped.
     pub fn open(folder: &Folder) -> Result<Self> {
         let (mut folder, start) = (folder.clone(), Instant::now());
+        let mut has_explained = false;
         loop {
             if let Some(client) = Self::running(&folder)? {
                 return Ok(client);
@@ -71,6 +74,10 @@ impl Client {
                     folder.path().display()
                 ),
                 opened => return opened.map(|host| Self(Reach::Hosted(host))),
+            }
+            if !has_explained && start.elapsed() > SILENT_WAIT {
+                remark(format!("Waiting for another command to finish with {}.", folder.path().display()))?;
+                has_explained = true;
             }
             thread::sleep(RETRY);
         }
@@ -101,6 +108,14 @@ impl Client {
         match &self.0 {
             Reach::Running { .. } => Ok(()),
             Reach::Hosted(host) => host.go_online(),
+        }
+    }
+
+    /// For a command that goes on until it is interrupted: lets other commands use its node meanwhile.
+    pub fn share(&mut self) -> Result<()> {
+        match &mut self.0 {
+            Reach::Running { .. } => Ok(()),
+            Reach::Hosted(host) => host.share(),
         }
     }
 

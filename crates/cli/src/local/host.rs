@@ -4,12 +4,13 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use blindmesh_frontends::watch;
 use blindmesh_node::{Folder, NetOptions, Node};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
+use super::{Claim, Socket};
 use crate::settings::Settings;
 
 /// The node, and the thread that drives it. Dropping this shuts both down.
@@ -18,6 +19,8 @@ pub struct Host {
     runtime: Handle,
     network: NetOptions,
     online: AtomicBool,
+    /// Set once other commands can use the node too.
+    claim: Option<Claim>,
     driver: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
@@ -39,13 +42,31 @@ impl Host {
             runtime.shutdown_background();
         })?;
         let network = NetOptions { listen: None, ..settings.network() };
-        Ok(Self { node, runtime: handle, network, online: false.into(), driver: Some((stop, thread)) })
+        Ok(Self {
+            node,
+            runtime: handle,
+            network,
+            online: false.into(),
+            claim: None,
+            driver: Some((stop, thread)),
+        })
     }
 
     pub fn go_online(&self) -> Result<()> {
         if !self.online.swap(true, Ordering::Relaxed) {
             self.runtime.block_on(self.node.start(self.network.clone()))?;
         }
+        Ok(())
+    }
+
+    /// Answers other commands, as `run` would, until this is dropped.
+    pub fn share(&mut self) -> Result<()> {
+        // If a `run` has the claim, it is waiting for the folder, and will say so when it gives up.
+        let Some(claim) = Socket::of(self.node.folder().path()).claim()? else { return Ok(()) };
+        let listener = claim.listen().context("cannot make the local socket")?;
+        let _entered = self.runtime.enter();
+        self.node.spawn(super::accept(tokio::net::UnixListener::from_std(listener)?, self.node.clone()));
+        self.claim = Some(claim);
         Ok(())
     }
 

@@ -8,6 +8,12 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// Time for a node that was just killed to let go of its claim, or a command to finish asking about it.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(1);
+const CLAIM_RETRY: Duration = Duration::from_millis(5);
 
 /// A socket's address holds about this many bytes of path.
 const MAX_ADDRESS_BYTES: usize = 100;
@@ -17,7 +23,7 @@ pub struct Socket {
     folder: PathBuf,
 }
 
-/// The right to be the folder's one `run`. It ends with the process, however that ends.
+/// The right to answer the folder's commands. It ends with the process, however that ends.
 pub struct Claim {
     socket: Socket,
     _lock: File,
@@ -43,15 +49,23 @@ impl Socket {
             .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
     }
 
-    /// `None` if another process has the claim, or is asking [`is_claimed`](Self::is_claimed) just now.
+    /// `None` if another process has the claim.
     pub fn claim(&self) -> io::Result<Option<Claim>> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
         fs::set_permissions(&self.folder, Permissions::from_mode(0o700))?;
         let lock = File::create(self.folder.join("lock"))?;
-        match lock.try_lock() {
-            Ok(()) => Ok(Some(Claim { socket: Self { folder: self.folder.clone() }, _lock: lock })),
-            Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(error)) => Err(blindmesh_node::lacking("locks")(error)),
+        let start = Instant::now();
+        loop {
+            match lock.try_lock() {
+                Ok(()) => {
+                    return Ok(Some(Claim { socket: Self { folder: self.folder.clone() }, _lock: lock }));
+                }
+                Err(TryLockError::WouldBlock) if start.elapsed() < CLAIM_PATIENCE => {
+                    thread::sleep(CLAIM_RETRY)
+                }
+                Err(TryLockError::WouldBlock) => return Ok(None),
+                Err(TryLockError::Error(error)) => return Err(blindmesh_node::lacking("locks")(error)),
+            }
         }
     }
 

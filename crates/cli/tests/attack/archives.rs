@@ -233,7 +233,7 @@ fn receipt(named: &Signer, signer: &Signer, batch: BatchId, heads: &Heads) -> Re
 /// Plays the honest archive until the gateway has sent a batch.
 fn host(line: &mut Intruder, archives: &[Signer], heads: &Heads) -> io::Result<BatchId> {
     let nonce =
-        line.hear(|heard| if let Message::Visit { challenge, .. } = heard { challenge } else { None })?.nonce;
+        line.hear(|heard| if let Message::Visit { challenge, .. } = heard { challenge } else { None })?;
     let answers = archives.iter().map(|it| answer(it, nonce, heads, None).in_brief(heads)).collect();
     line.say(Message::Answers { answers, is_last: true })?;
     line.say(Message::Welcome { summary: Summary::default(), has_room: true })?;

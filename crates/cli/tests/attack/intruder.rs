@@ -49,7 +49,7 @@ impl Intruder {
         }
         let victim = tls::peer(&tls).ok_or(ErrorKind::InvalidData)?;
         let mut intruder = Self { victim, tls, socket, inbox: BytesMut::new() };
-        intruder.say(Message::Hello { version: wire::VERSION, mesh, heads: heads.clone() })?;
+        intruder.say(Message::hello(wire::VERSION, mesh, heads.clone()))?;
         Ok(intruder)
     }
 

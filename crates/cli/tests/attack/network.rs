@@ -7,7 +7,7 @@ use std::thread;
 
 use blindmesh_seal::{MachineKey, ObjectId, OsEntropy};
 use blindmesh_sync::Nonce;
-use blindmesh_sync::wire::{self, Challenge, Contents, Lane};
+use blindmesh_sync::wire::{self, Contents, Lane};
 
 use crate::*;
 
@@ -43,11 +43,12 @@ fn a_stolen_gateways_floods_take_bounded_memory_while_honest_objects_are_replica
     fleet["gateway-1"].stop();
     let (key, victim) = (key_of(&fleet["gateway-1"]), &fleet["archive-0"]);
     let visit = |n: u128| Message::Visit {
-        challenge: Some(Challenge { nonce: Nonce(n.to_le_bytes()), witnesses: vec![] }),
+        challenge: Some(Nonce(n.to_le_bytes())),
         runs: vec![],
         progress_ms: 0,
         report: None,
         tip: None,
+        witnesses: None,
     };
     let offer = |n: u128| {
         let contents = Contents::Large { id: ObjectId::of(&n.to_le_bytes()), size: 1 << 20 };

@@ -172,3 +172,21 @@ fn logs_are_structured_and_hold_no_name_and_no_key() {
         );
     }
 }
+
+#[test]
+fn other_commands_are_answered_while_one_follows_with_no_node_running() {
+    let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    let (analyst, copy) = (&fleet["analyst-0"], fleet.root().join("copy"));
+    analyst.stop();
+    fleet["gateway-0"].put_replicated("level.csv", b"1.42").unwrap();
+    let mut follow = analyst.plain_command(["get", "-r", "gateway-0/", "--follow", "-o"]);
+    let mut following = follow.arg(&copy).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the copy", || Ok(copy.join("gateway-0/level.csv").exists())).unwrap();
+
+    assert_eq!(analyst.ls().unwrap().len(), 1);
+    assert_eq!(analyst.get("gateway-0/level.csv").unwrap(), b"1.42");
+    assert!(following.try_wait().unwrap().is_none());
+    following.kill().unwrap();
+    following.wait().unwrap();
+    assert_eq!(analyst.status().unwrap().state, State::Stopped);
+}

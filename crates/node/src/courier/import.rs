@@ -108,8 +108,12 @@ impl Import {
 
     async fn take_parcel(&mut self, parcel: Parcel) -> Result<()> {
         let roster = self.node.roster();
-        // Its objects count as missing, since a batch with a bad signature does not say how many it has.
-        let Ok(batch) = parcel.batch(&roster) else { return Ok(()) };
+        let batch = match parcel.batch(&roster) {
+            Ok(batch) => batch,
+            Err(Fault::OtherVersion(version)) => return Err(Error::CourierFileVersion(version)),
+            // Its objects count as missing, since a batch with a bad signature does not say how many it has.
+            Err(_) => return Ok(()),
+        };
         let objects = u64::from(batch.count());
         if !self.deliverer.make_room().await? {
             self.tally.for_archives += objects;

@@ -98,6 +98,9 @@ faults! {
     ForkRefused = 26, "fork_refused",
         "a machine has written too many rival histories, and its latest is refused",
         "Look for a folder that is put back at each boot. If the machine was stolen, remove it.";
+    ListFull = 60, "list_full",
+        "this archive's list of what it holds is full, so other archives cannot copy or count some objects",
+        "Nothing is lost. Restoring or cloning a gateway lengthens the list, and so can a thief: remove any stolen machine.";
     DiskFull = 4, "disk_full",
         "the disk is full, so this node takes and signs nothing more",
         "Make room. The node resumes by itself.";

@@ -32,6 +32,8 @@ pub enum Fault {
     BadRoster,
     #[error("the batch's signature is bad")]
     BadBatch,
+    #[error("the batch is in format version {0}, which this program cannot read")]
+    OtherVersion(u8),
     #[error("the producer is not a gateway or an analyst that this machine knows")]
     UnknownProducer,
     #[error("the capsules are wrong")]

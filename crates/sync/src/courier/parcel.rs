@@ -39,7 +39,10 @@ impl Parcel {
 
     /// Its batch, if the signature is good.
     pub fn batch(&self, roster: &Roster) -> Result<Batch, Fault> {
-        Batch::verify(roster.mesh(), self.batch.clone()).or(Err(Fault::BadBatch))
+        Batch::verify(roster.mesh(), self.batch.clone()).map_err(|error| match error {
+            blindmesh_seal::Error::UnknownVersion(version) => Fault::OtherVersion(version),
+            _ => Fault::BadBatch,
+        })
     }
 
     /// Checks the rest against that batch. `large` is what the pieces before it came to.

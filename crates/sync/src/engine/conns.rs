@@ -40,7 +40,7 @@ impl Engine {
             return id;
         }
         self.conns.insert(id, conn);
-        cx!(self).send(id, &Message::Hello { version: wire::VERSION, mesh, heads });
+        cx!(self).send(id, &Message::hello(wire::VERSION, mesh, heads));
         if role.is_some() {
             cx!(self).emit(Event::Connected(peer));
         }
@@ -104,7 +104,8 @@ impl Engine {
     pub fn refuse(&mut self, conn: ConnId, reason: Refusal) {
         if let Some(peer) = self.conns.get(conn).map(|open| open.peer) {
             cx!(self).count_refusal(peer, reason);
-            self.close(conn, false);
+            // Our `Hello` tells a machine of another version why it gets no further.
+            self.close(conn, reason == Refusal::Version);
         }
     }
 
@@ -140,8 +141,9 @@ impl Engine {
         self.side.with_holder(|it| it.on_closed(cx!(self), holder_view!(self), id));
         self.side.with_keys(|it| it.on_closed(id));
         self.queries.on_closed(cx!(self), id);
-        if let Side::Archive { responder, .. } = &mut self.side {
+        if let Side::Archive { responder, challenges, .. } = &mut self.side {
             responder.on_closed(id);
+            challenges.on_closed(id);
         }
         self.membership.on_closed(id);
         self.out.wake_by(self.now);

@@ -79,7 +79,7 @@ impl Engine {
     }
 
     fn store_cargo(&mut self, Cargo { batch, capsule, cover, bodies }: Cargo) -> Option<()> {
-        self.will_take(&batch).then_some(())?;
+        let cost = self.admit(&batch)?;
         for capsule in std::iter::once(&capsule).chain(&cover) {
             self.take_capsule(capsule, Vec::new()).ok()?;
         }
@@ -89,6 +89,7 @@ impl Engine {
         };
         let stored = self.store.put_afresh(&batch, &bodies);
         stored.inspect_err(|error| tracing::warn!(%error, "a batch could not be stored")).ok()?;
+        self.follower.pay(batch.producer(), cost);
         batch.capsules().all(|id| self.store.has_capsule(&id)).then_some(())
     }
 }

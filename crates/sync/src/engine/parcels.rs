@@ -7,12 +7,14 @@ use bytes::Bytes;
 
 use super::Side;
 use crate::Engine;
+use crate::follower::Cost;
+use crate::holder::Challenge;
 use crate::keys::take_bare_capsule;
 use crate::limits::RUNS_PER_PRODUCER;
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::transfer::{ResumePoint, Stored, VerifiedParcel};
-use crate::wire::{Challenge, Contents, Lane};
+use crate::wire::{Contents, Lane};
 
 impl Engine {
     /// A large object is written to the disk as it comes, so its publisher's allowance is asked first.
@@ -26,7 +28,7 @@ impl Engine {
         if let Contents::Large { id, size } = contents
             && lane != Lane::Bulk
             && !sender.is_archive()
-            && !self.follower.has_room_for_upload(cx!(self), sender.id, id, size)
+            && !self.follower.make_room_for_upload(cx!(self), sender.id, id, size)
         {
             self.close(sender.conn, true);
             return Ok(());
@@ -36,17 +38,19 @@ impl Engine {
 
     pub(super) fn on_verified_parcel(&mut self, verified: VerifiedParcel) -> Handled {
         let mut parcel = self.transfer.on_verified(cx!(self), verified)?;
-        if !self.will_take(parcel.batch()) {
+        let Some(cost) = self.admit(parcel.batch()) else {
             self.transfer.decline(cx!(self), parcel);
             return Ok(());
-        }
+        };
         for (capsule, rewraps) in parcel.take_capsules() {
-            if self.role == Role::Archive && self.is_caught_up() && !self.store.has_capsule(&capsule.id()) {
-                self.follower.charge(capsule.producer(), capsule.to_bytes().len() as u64);
-            }
+            let was_unknown = matches!(self.store.capsule_summary(&capsule.id()), Ok(None));
             self.take_capsule(&capsule, rewraps)?;
+            let is_new = was_unknown && matches!(self.store.capsule_summary(&capsule.id()), Ok(Some(_)));
+            if is_new && self.role == Role::Archive && self.is_caught_up() {
+                self.follower.pay_for_capsule(capsule.producer(), capsule.to_bytes().len() as u64);
+            }
         }
-        self.transfer.accept(cx!(self), parcel);
+        self.transfer.accept(cx!(self), parcel, cost);
         Ok(())
     }
 
@@ -62,13 +66,16 @@ impl Engine {
         }
     }
 
-    pub(super) fn will_take(&mut self, batch: &Batch) -> bool {
-        cx!(self).is_writer(batch.producer())
-            && cx!(self).has_room()
-            && self.follower.admits(cx!(self), batch)
+    /// `None` if we will not store this batch.
+    pub(super) fn admit(&mut self, batch: &Batch) -> Option<Cost> {
+        if !cx!(self).is_writer(batch.producer()) || !cx!(self).has_room() {
+            return None;
+        }
+        self.follower.admit(cx!(self), batch)
     }
 
     pub(super) fn on_stored(&mut self, stored: Stored) {
+        self.follower.pay(stored.batch.producer, stored.cost);
         if stored.lane == Lane::Bulk {
             self.follower.on_fetched(cx!(self));
         } else {

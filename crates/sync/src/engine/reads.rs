@@ -146,10 +146,12 @@ impl Engine {
             return Ok(());
         }
         // A disk with no room is left to say so itself.
-        if cx!(self).has_room() && !self.will_take(batch) {
+        let cost = self.admit(batch);
+        if cost.is_none() && cx!(self).has_room() {
             return Err(Unlisted::Declined);
         }
         self.store.put(batch, Bodies::Absent)?;
+        self.follower.pay(batch.producer(), cost.unwrap_or_default());
         cx!(self).commit_soon();
         Ok(())
     }

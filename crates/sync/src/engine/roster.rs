@@ -97,7 +97,7 @@ impl Engine {
         if self.follower.has_probed(answer.nonce) {
             self.follower.on_answer(cx!(self), conn, answer);
         } else if let Side::Archive { holder, challenges, .. } = &mut self.side {
-            match challenges.asker(cx!(self), conn, &answer) {
+            match challenges.on_answer(cx!(self), conn, &answer) {
                 Some(asker) if answer.list.is_some() => {
                     self.follower.pass_on_heartbeat(cx!(self), asker, answer)
                 }

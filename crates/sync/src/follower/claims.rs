@@ -23,6 +23,8 @@ pub(crate) struct Claims {
 
 pub(crate) struct Holder {
     pub list: HaveList,
+    /// That list as it was at its first heartbeat since we started.
+    pub first_list: HaveList,
     /// The producers whose runs in that list we have only from others.
     pub hearsay: BTreeSet<MachineId>,
     pub is_live: bool,
@@ -57,6 +59,7 @@ impl Claims {
             let is_me = archive.id == me;
             self.holders.entry(archive.id).or_insert_with(|| Holder {
                 list: self.set_aside.take_if(|_| is_me).map(|(_, list)| list).unwrap_or_default(),
+                first_list: HaveList::default(),
                 hearsay: BTreeSet::new(),
                 is_live: is_me,
                 live_until: if is_me { Now::MAX } else { Now::ZERO },
@@ -148,6 +151,9 @@ impl Claims {
     pub fn heartbeat(&mut self, archive: MachineId, asked_at: Now, until_closed: bool) {
         if let Some(holder) = self.holders.get_mut(&archive) {
             holder.hearsay.clear();
+            if holder.heard_at.is_none() {
+                holder.first_list = holder.list.clone();
+            }
             holder.heard_at = holder.heard_at.max(Some(asked_at));
             holder.live_until =
                 if until_closed { Now::MAX } else { holder.live_until.max(asked_at + LIVE_FOR) };

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use blindmesh_roster::limits::MAX_MEMBERS;
 use blindmesh_seal::{MAX_POSITION, MachineId};
 use blindmesh_store::Run;
 
-use crate::limits::{RUNS_PER_LIST, RUNS_PER_PRODUCER};
+use crate::limits::{RUNS_ASSURED, RUNS_PER_LIST, RUNS_PER_PRODUCER};
 use crate::wire::ProducerRuns;
 
 /// Runs by producer. Its size follows the number of producers, forks and holes, never of objects.
@@ -44,7 +45,10 @@ impl HaveList {
         self.total_runs -= old.len();
         self.objects -= u128::from(length(&old));
         runs.retain(|run| run.start < run.end && run.end <= MAX_POSITION);
-        runs.truncate(RUNS_PER_PRODUCER.min(RUNS_PER_LIST - self.total_runs));
+        // Another archive's list may name any number of producers that it has made up.
+        let assured = if self.runs.len() < MAX_MEMBERS { RUNS_ASSURED } else { 0 };
+        let room = RUNS_PER_LIST.saturating_sub(self.total_runs);
+        runs.truncate(room.clamp(assured, RUNS_PER_PRODUCER));
         self.total_runs += runs.len();
         self.objects += u128::from(length(&runs));
         if !runs.is_empty() {
@@ -88,4 +92,33 @@ impl HaveList {
 /// How many positions some runs claim.
 pub(crate) fn length(runs: &[Run]) -> u64 {
     runs.iter().fold(0, |sum, run| sum.saturating_add(run.end - run.start))
+}
+
+#[cfg(test)]
+mod tests {
+    use blindmesh_seal::BatchId;
+
+    use super::*;
+
+    fn producer(number: usize) -> MachineId {
+        MachineId::from_bytes(*blake3::hash(&number.to_le_bytes()).as_bytes())
+    }
+
+    fn runs(count: usize) -> Vec<Run> {
+        let run = |at| Run { start: 2 * at, end: 2 * at + 1, base: None, tip: BatchId::from_bytes([0; 32]) };
+        (0..count as u64).map(run).collect()
+    }
+
+    #[test]
+    fn producers_that_fill_a_list_with_forks_do_not_keep_the_others_out_of_it() {
+        let (mut list, thieves) = (HaveList::default(), RUNS_PER_LIST / RUNS_PER_PRODUCER);
+        (0..thieves).for_each(|number| list.set(producer(number), runs(RUNS_PER_PRODUCER)));
+        for honest in (thieves..MAX_MEMBERS).map(producer) {
+            list.set(honest, runs(RUNS_ASSURED));
+            assert_eq!(list.runs(honest).len(), RUNS_ASSURED);
+        }
+        // No mesh has more, so these are made up.
+        list.set(producer(MAX_MEMBERS), runs(1));
+        assert!(list.runs(producer(MAX_MEMBERS)).is_empty());
+    }
 }

@@ -14,13 +14,20 @@ use crate::membership::quorum_of;
 use crate::news::News;
 use crate::peers::affinity;
 use crate::statement::key_prefix;
-use crate::wire::{Challenge, Message};
+use crate::wire::Message;
 use crate::{Answer, ConnId, Nonce, Now};
 
 /// How long archives get to answer before more are asked.
 const ASK_MORE_AFTER: Duration = Duration::from_millis(500);
 /// How long witnesses are waited for, beyond three times what the quorum took.
 const WITNESS_WAIT: Duration = Duration::from_secs(1);
+
+/// A visitor's request for other archives' signed answers.
+pub(crate) struct Challenge {
+    pub nonce: Nonce,
+    /// The first bytes of the keys of those whose answers it wants in any case.
+    pub witnesses: Vec<u32>,
+}
 
 pub(super) struct Gathering {
     visitor: ConnId,
@@ -71,11 +78,25 @@ impl Gathering {
         let quorum_at = *self.quorum_at.get_or_insert(cx.now);
         let is_last = self.asked.difference(&self.answered).all(|&archive| !self.is_witness(archive))
             || cx.now > quorum_at + 3 * (quorum_at - self.since) + WITNESS_WAIT;
-        if let Some(open) = cx.conns.get(self.visitor).filter(|_| is_first || is_last) {
-            let answers = self.unsent.drain(..).map(|answer| answer.in_brief(&open.our_heads)).collect();
-            cx.send(self.visitor, &Message::Answers { answers, is_last });
+        if is_first || is_last {
+            self.send_answers(cx, is_last);
         }
         !is_last
+    }
+
+    fn send_answers(&mut self, cx: &mut Cx, is_last: bool) {
+        let Some(open) = cx.conns.get(self.visitor) else { return };
+        let answers = std::mem::take(&mut self.unsent);
+        if open.has_first_version {
+            // It takes them whole, and does not count our welcome as one.
+            let ours = Answer::sign(cx.signer, self.nonce(), cx.roster.heads(), None);
+            for answer in answers.into_iter().chain([ours]) {
+                cx.send(self.visitor, &Message::Answer(answer));
+            }
+        } else {
+            let answers = answers.into_iter().map(|answer| answer.in_brief(&open.our_heads)).collect();
+            cx.send(self.visitor, &Message::Answers { answers, is_last });
+        }
     }
 
     fn ask(&mut self, cx: &mut Cx, missing: usize) {

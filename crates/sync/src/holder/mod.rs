@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindmesh_seal::BatchId;
+pub(crate) use gathering::Challenge;
 pub(crate) use partners::{PartnerReceipt, VerifyReceipt};
 use receipts::Unsigned;
 pub(crate) use receipts::{SignReceipts, Signed};

@@ -43,7 +43,13 @@ impl Scene {
     }
 
     fn store_from(&mut self, sender: Peer) {
-        let stored = Stored { sender, lane: Lane::Urgent, batch: self.sample.batch.reference(), size: 1_000 };
+        let stored = Stored {
+            sender,
+            lane: Lane::Urgent,
+            batch: self.sample.batch.reference(),
+            size: 1_000,
+            cost: Default::default(),
+        };
         self.call(|holder, cx, view| holder.on_stored(cx, view, stored));
     }
 

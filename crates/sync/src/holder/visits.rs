@@ -7,13 +7,13 @@ use blindmesh_seal::Point;
 use blindmesh_store::Run;
 
 use super::frontier::Frontier;
-use super::gathering::Gathering;
+use super::gathering::{Challenge, Gathering};
 use super::{Holder, View};
 use crate::cx::Cx;
 use crate::limits::{COPIES, PROGRESS};
 use crate::peers::Conn;
-use crate::wire::{Challenge, Message, Summary};
-use crate::{Answer, ConnId, Nonce, Now};
+use crate::wire::{Message, Summary};
+use crate::{Answer, ConnId, Now};
 
 /// The least time between two summaries, for each machine of the roster.
 const WELCOME_PER_MACHINE: Duration = Duration::from_micros(15);
@@ -74,12 +74,6 @@ impl Holder {
     /// Whether we owe a publisher receipts.
     pub fn owes_receipts(&self, conn: ConnId) -> bool {
         self.visits.visitors.get(&conn).is_some_and(|visitor| visitor.relays > 0)
-    }
-
-    /// Whether we are still gathering answers to this challenge of a publisher's.
-    pub fn awaits_answers(&self, conn: ConnId, nonce: Nonce) -> bool {
-        let gathering = self.visits.visitors.get(&conn).and_then(|visitor| visitor.challenge.as_ref());
-        gathering.is_some_and(|gathering| gathering.nonce() == nonce)
     }
 
     /// `signed` is how far the visitor has signed, and the runs that it has itself.

@@ -3,6 +3,7 @@
 //! - `exchange` sends each peer the records that it lacks, and takes those that we lack.
 //! - `quorum` tells when enough archives have been heard for our roster to count as fresh.
 //! - `challenge` lets a machine hear archives that it cannot reach.
+//! - `versions` says whom we can talk to at all.
 //! - `storage` makes the roster durable, and remembers a removal that it could not.
 //!
 //! The engine holds the roster itself, and replaces it on [`News::RosterGrew`].
@@ -13,8 +14,7 @@ mod quorum;
 mod storage;
 #[cfg(test)]
 mod tests;
-
-use std::collections::BTreeMap;
+mod versions;
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Heads, MachineId, MeshId, RecordId};
@@ -26,6 +26,7 @@ pub(crate) use self::exchange::Share;
 pub(crate) use self::quorum::{Quorum, quorum_of};
 use self::storage::Storage;
 pub(crate) use self::storage::{RosterSave, RosterSaved};
+use self::versions::OtherVersions;
 use crate::cx::Cx;
 use crate::news::News;
 use crate::refusal::Handled;
@@ -55,8 +56,7 @@ pub(crate) struct Membership {
     storage: Storage,
     embargo: Option<Embargo>,
     was_full: bool,
-    /// The members whose last `Hello` was of another version, and that version.
-    other_versions: BTreeMap<MachineId, u32>,
+    other_versions: OtherVersions,
 }
 
 impl Membership {
@@ -91,8 +91,14 @@ impl Membership {
         self.storage.is_stored(roster)
     }
 
-    pub fn other_versions(&self) -> &BTreeMap<MachineId, u32> {
+    pub fn other_versions(&self) -> &OtherVersions {
         &self.other_versions
+    }
+
+    /// A gateway of the first version that keeps others' batches could not read the later ones.
+    pub fn on_first_version_follower(&mut self, cx: &Cx, gateway: MachineId) -> Handled {
+        self.other_versions.turn_away(cx, gateway, wire::FIRST_VERSION);
+        Err(Refusal::Version)
     }
 
     pub fn on_hello(
@@ -103,12 +109,10 @@ impl Membership {
         mesh: MeshId,
         heads: Heads,
     ) -> Handled {
-        let member = cx.conns.peer(conn).map(|peer| peer.id);
-        if version != wire::VERSION {
-            self.other_versions.extend(member.map(|id| (id, version)));
+        let Some(open) = cx.conns.get(conn) else { return Ok(()) };
+        if !self.other_versions.admits(cx, open.peer, version) {
             return Err(Refusal::Version);
         }
-        self.other_versions.retain(|&id, _| Some(id) != member);
         if mesh != cx.roster.mesh() {
             return Err(Refusal::OtherMesh);
         }

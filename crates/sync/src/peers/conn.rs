@@ -8,6 +8,7 @@ use blindmesh_seal::{Heads, MachineId};
 
 use super::turnstile::Turnstile;
 use crate::limits::SILENCE;
+use crate::wire::FIRST_VERSION;
 use crate::{ConnId, Now};
 
 /// Stands for the round trip of a peer that has yet to answer a heartbeat.
@@ -45,6 +46,8 @@ pub(crate) struct Conn {
     /// Until then, this peer is the last choice for anything.
     pub shunned_until: Now,
 
+    /// Whether its `Hello` was of the first version.
+    pub has_first_version: bool,
     /// The heads that the peer last declared. `None` until its `Hello`.
     pub their_heads: Option<Heads>,
     /// The heads that we last declared.
@@ -73,6 +76,7 @@ impl Conn {
             rtt: dial_time.map_or(Duration::from_millis(500), |time| time / 2),
             least_rtt: UNMEASURED,
             shunned_until: Now::ZERO,
+            has_first_version: false,
             their_heads: None,
             our_heads: heads,
             turnstile: Turnstile::default(),
@@ -157,6 +161,16 @@ impl Conns {
             self.archives.remove(&conn.peer);
         }
         Some(conn)
+    }
+
+    pub fn note_version(&mut self, id: ConnId, version: u32) {
+        if let Some(conn) = self.get_mut(id) {
+            conn.has_first_version = version == FIRST_VERSION;
+        }
+    }
+
+    pub fn has_first_version(&self, id: ConnId) -> bool {
+        self.get(id).is_some_and(|conn| conn.has_first_version)
     }
 
     /// Takes in how long a heartbeat took.

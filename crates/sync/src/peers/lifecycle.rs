@@ -63,7 +63,7 @@ pub(crate) fn expire(cx: &mut Cx, is_mid_parcel: impl Fn(ConnId) -> bool) {
     for (id, conn) in cx.conns.iter() {
         let silent_for = cx.now.saturating_sub(conn.heard_at);
         let has_expired = match conn.role {
-            None => silent_for > OUTSIDER_SILENCE + 2 * conn.rtt || cx.now > conn.opened_at + OUTSIDER_STAY,
+            None => silent_for > OUTSIDER_SILENCE + 2 * conn.rtt || has_overstayed(cx, conn),
             // Heartbeats see to those.
             Some(Role::Archive) => false,
             Some(Role::Analyst) => silent_for > 2 * LIVE_FOR,
@@ -76,6 +76,11 @@ pub(crate) fn expire(cx: &mut Cx, is_mid_parcel: impl Fn(ConnId) -> bool) {
             cx.close(id, false);
         }
     }
+}
+
+/// If it is we who are out, a member may be sending the records that let us back in, over a slow radio.
+fn has_overstayed(cx: &Cx, outsider: &Conn) -> bool {
+    cx.roster.member(outsider.peer).is_none() && cx.now > outsider.opened_at + OUTSIDER_STAY
 }
 
 #[cfg(test)]
@@ -110,6 +115,19 @@ mod tests {
         kit.advance(2 * SUPERSEDED);
         assert_eq!(replaced(&mut kit, GATEWAYS[0], false, false), Some(vec![old]));
         assert_eq!(replaced(&mut kit, GATEWAYS[0], false, true), Some(vec![]));
+    }
+
+    #[test]
+    fn a_stranger_may_not_stay_but_a_member_that_brings_us_back_in_may() {
+        let mut kit = Kit::new(GATEWAYS[0]);
+        let (stranger, archive) = (kit.connect("stranger"), kit.connect(ARCHIVES[0]));
+        kit.advance(2 * OUTSIDER_STAY);
+        for conn in [stranger, archive] {
+            let open = kit.conns.get_mut(conn).unwrap();
+            (open.role, open.heard_at) = (None, kit.now);
+        }
+        expire(&mut kit.cx(), |_| false);
+        assert!(matches!(kit.news()[..], [News::Close { conn, .. }] if conn == stranger));
     }
 
     #[test]

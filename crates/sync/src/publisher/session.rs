@@ -13,7 +13,7 @@ use crate::cx::Cx;
 use crate::limits::{PROGRESS, REMEMBERED_CAPSULES, RESUME_HINTS, RUNS_PER_PRODUCER, WITNESSES};
 use crate::membership::Quorum;
 use crate::statement::key_prefix;
-use crate::wire::{Challenge, Contents, Lane, Message, Report};
+use crate::wire::{Contents, Lane, Message, Report};
 use crate::{ConnId, Nonce, Now, Refusal};
 
 /// Beyond this round trip we take the link for a radio, which is slow to wake and charges for a knock.
@@ -102,20 +102,19 @@ impl Session {
         witnesses: Option<Vec<MachineId>>,
     ) {
         let is_first = self.has_room.is_none() && self.visits.is_empty();
-        let challenge = witnesses.or(is_first.then(Vec::new)).map(|witnesses| {
+        let mut challenge = None;
+        if is_first || witnesses.is_some() {
             self.nonce = cx.nonce();
-            Challenge {
-                nonce: self.nonce,
-                witnesses: witnesses.into_iter().take(WITNESSES).map(key_prefix).collect(),
-            }
-        });
+            challenge = Some(self.nonce);
+        }
+        let witnesses = witnesses.map(|named| named.into_iter().take(WITNESSES).map(key_prefix).collect());
         self.visits.push_back(cx.next_number());
         self.next_visit = cx.now + cx.config.sync_interval;
         let can_mend = cx.role == Role::Gateway && cx.config.keep != crate::Keep::All;
         let held = if can_mend { cx.store.runs(Shelf::Held, cx.me()) } else { &[] };
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
         let progress_ms = progress_interval(self.rtt).as_millis() as u16;
-        cx.send(self.conn, &Message::Visit { challenge, runs, progress_ms, report, tip });
+        cx.send(self.conn, &Message::Visit { challenge, runs, progress_ms, report, tip, witnesses });
         cx.wake_by(cx.now);
     }
 

@@ -47,7 +47,7 @@ impl Scene {
                 Outcome::VerifiedParcel(verified) => {
                     let mut parcel = self.transfer.on_verified(cx, verified?)?;
                     parcel.take_capsules().iter().for_each(|(it, _)| cx.store.put_capsule(it).unwrap());
-                    self.transfer.accept(cx, parcel);
+                    self.transfer.accept(cx, parcel, Default::default());
                 }
                 Outcome::Hashed(hashed) => self.transfer.on_hashed(cx, hashed),
                 _ => unreachable!("transfer has no other job"),

@@ -73,11 +73,12 @@ fn rare_messages() -> Vec<Message> {
         Message::Decline { batch: batch.id, takes_others: true },
         Message::Answers { answers: Vec::new(), is_last: true },
         Message::Visit {
-            challenge: Some(Challenge { nonce, witnesses: vec![7] }),
+            challenge: Some(nonce),
             runs: vec![run],
             progress_ms: 0,
             report: None,
             tip: None,
+            witnesses: Some(vec![7]),
         },
         Message::Frontier(Bytes::from_static(b"no batch")),
         Message::Progress(1),

@@ -114,7 +114,7 @@ fn handing_over_a_harmless_record_does_not_make_a_gateway_forget_a_withheld_remo
     let line = ring.break_in(HOSTILE, GATEWAY);
     ring.settle();
     let challenge = |heard| if let Message::Visit { challenge, .. } = heard { challenge } else { None };
-    let nonce = ring.overhear(line).into_iter().find_map(challenge).unwrap().nonce;
+    let nonce = ring.overhear(line).into_iter().find_map(challenge).unwrap();
     ARCHIVES[1..].iter().for_each(|&archive| ring.say(line, &answer(archive, nonce, CAST.roster.heads())));
     ring.say(line, &Message::Welcome { summary: Summary::default(), has_room: true });
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use blindmesh_sync::Nonce;
-use blindmesh_sync::limits::{RELAYED_CHALLENGES, RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
-use blindmesh_sync::wire::{Challenge, Frame, Lane, Listener, Message};
+use blindmesh_sync::limits::{RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
+use blindmesh_sync::wire::{Frame, Lane, Listener, Message};
 
 use crate::*;
 
@@ -23,17 +23,18 @@ fn a_flood_of_challenges_leaves_room_for_an_honest_gateways() {
                 ring.say(
                     line,
                     &Message::Visit {
-                        challenge: Some(Challenge { nonce: Nonce(nonce.to_le_bytes()), witnesses: vec![] }),
+                        challenge: Some(Nonce(nonce.to_le_bytes())),
                         runs: vec![],
                         progress_ms: 0,
                         report: None,
                         tip: None,
+                        witnesses: None,
                     },
                 );
             }
         }
     };
-    flood(&mut ring, RELAYED_CHALLENGES);
+    flood(&mut ring, 65_536);
     ring.start(GATEWAY, |_| {});
     let object = ring.save(GATEWAY);
     ring.run_for(3 * SECOND);
@@ -130,7 +131,14 @@ fn sitting_on_a_spool_gets_no_honest_archive_discounted() {
 
 #[test]
 fn a_peer_that_asks_and_never_reads_is_no_longer_read() {
-    let visit = Message::Visit { challenge: None, runs: Vec::new(), progress_ms: 0, report: None, tip: None };
+    let visit = Message::Visit {
+        challenge: None,
+        runs: Vec::new(),
+        progress_ms: 0,
+        report: None,
+        tip: None,
+        witnesses: None,
+    };
     for request in [Message::Ping(0), visit] {
         let mut ring = archives();
         let line = ring.break_in(STOLEN_GATEWAY, ARCHIVES[0]);

@@ -5,6 +5,7 @@ mod corpus;
 mod disks;
 mod gateways;
 mod laptops;
+mod limits;
 mod resuming;
 mod rosters;
 mod strangers;

@@ -80,9 +80,12 @@ impl Args {
             }
             (false, _) => {}
         }
-        let client = context.client()?;
+        let mut client = context.client()?;
         if !self.raw && context.folder.role()? == Role::Analyst {
             client.go_online()?;
+        }
+        if self.follow {
+            client.share()?;
         }
         if !self.recursive {
             return self.get_one(&client, output);

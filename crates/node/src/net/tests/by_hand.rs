@@ -47,7 +47,7 @@ impl Scene {
     fn hello(&self, version: u32, mesh: MeshId) -> Vec<u8> {
         let mut out = Vec::new();
         let heads = self.archive.roster().heads().clone();
-        wire::put_message(&mut out, &Message::Hello { version, mesh, heads });
+        wire::put_message(&mut out, &Message::hello(version, mesh, heads));
         out
     }
 
@@ -205,7 +205,14 @@ async fn a_gateway_that_is_back_before_its_old_connection_has_ended_is_told_wher
     let mut visit = Vec::new();
     wire::put_message(
         &mut visit,
-        &Message::Visit { challenge: None, runs: Vec::new(), progress_ms: 0, report: None, tip: None },
+        &Message::Visit {
+            challenge: None,
+            runs: Vec::new(),
+            progress_ms: 0,
+            report: None,
+            tip: None,
+            witnesses: None,
+        },
     );
     let (mut upload, lane) = (hello.clone(), Lane::UrgentLarge);
     wire::put_message(&mut upload, &Message::Offer { lane, contents, offset: 0, producer: None });

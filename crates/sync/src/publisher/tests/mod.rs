@@ -11,10 +11,11 @@ use blindmesh_seal::{Batch, Chain, Encryptor, LARGE_OBJECT_BYTES, Label, ObjectI
 use blindmesh_store::{Saved, SavedBody};
 
 use super::*;
+use crate::holder::Challenge;
 use crate::job::Outcome;
 use crate::kit::{self, ADMIN, ARCHIVES, GATEWAYS, Kit};
 use crate::statement::{VerifiedReceipt, prefix};
-use crate::wire::{Challenge, Contents, Frame, Message, Reply};
+use crate::wire::{Contents, Frame, Message, Reply};
 use crate::{Answer, Event, Nonce};
 
 const ME: &str = GATEWAYS[0];
@@ -88,7 +89,12 @@ impl Gateway {
     fn challenge(&mut self, archive: &str) -> (ConnId, Challenge) {
         let conn = self.kit.connect(archive);
         self.publisher.begin_session(&mut self.kit.cx());
-        let challenge = |sent| if let Message::Visit { challenge, .. } = sent { challenge } else { None };
+        let challenge = |sent| match sent {
+            Message::Visit { challenge: Some(nonce), witnesses, .. } => {
+                Some(Challenge { nonce, witnesses: witnesses.unwrap_or_default() })
+            }
+            _ => None,
+        };
         (conn, self.kit.sent(conn).into_iter().find_map(challenge).unwrap())
     }
 

@@ -1,0 +1,103 @@
+//! This program beside the first release's. `scripts/test-first-release.sh` builds that, and runs these.
+
+use std::fs;
+
+use blindmesh_lab::harness::{Fleet, Node, Result, Role, noise_bytes, wait_until};
+use serde_json::Value;
+
+use crate::{BINARY, assert_refuses_its_folder};
+
+const EITHER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/either.sh");
+
+/// A mesh of the first release, with its four archives running and one object replicated.
+fn old_mesh() -> Result<Fleet> {
+    assert!(std::env::var_os("BLINDMESH_OLD").is_some(), "run scripts/test-first-release.sh");
+    let mut fleet = Fleet::found(EITHER)?;
+    let archives = fleet.enrol(Role::Archive, 4)?;
+    fleet.enrol(Role::Gateway, 1)?;
+    archives.iter().try_for_each(|archive| archive.start())?;
+    fleet["gateway-0"].put_replicated("before", b"before")?;
+    Ok(fleet)
+}
+
+fn upgrade(node: &Node) -> Result<()> {
+    let was_running = node.stop().is_some();
+    node.set_env("PROGRAM", BINARY);
+    if was_running { node.start() } else { Ok(()) }
+}
+
+fn upgrade_all_but_gateways(fleet: &Fleet) -> Result<()> {
+    fleet.nodes().iter().filter(|node| node.role() != Role::Gateway).try_for_each(|node| upgrade(node))
+}
+
+fn archives_with_alert(fleet: &Fleet) -> Result<usize> {
+    let has_alert = |archive: &Node| Ok(usize::from(archive.status()?.has_alert("other_version")));
+    fleet.of(Role::Archive).map(|archive| has_alert(archive)).sum()
+}
+
+#[test]
+#[ignore = "needs the first release: scripts/test-first-release.sh"]
+fn a_gateway_that_is_not_upgraded_goes_on_publishing() -> Result<()> {
+    let fleet = old_mesh()?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    upgrade_all_but_gateways(&fleet)?;
+    gateway.start()?;
+    let large = noise_bytes(0, 3 << 20);
+    gateway.put_replicated("small", b"small")?;
+    gateway.put_replicated("large", &large)?;
+    gateway.wipe()?;
+    gateway.start()?;
+    gateway.put_replicated("after a wipe", b"wiped")?;
+
+    assert_eq!(analyst.get("gateway-0/small")?, b"small");
+    assert_eq!(analyst.get("gateway-0/large")?, large);
+    assert_eq!(analyst.get("gateway-0/after a wipe")?, b"wiped");
+    assert_eq!(archives_with_alert(&fleet)?, 0);
+    assert!(!gateway.log().contains("refused"), "{}", gateway.log());
+    Ok(())
+}
+
+#[test]
+#[ignore = "needs the first release: scripts/test-first-release.sh"]
+fn a_gateway_that_cannot_read_the_roster_is_named_until_it_is_upgraded_and_loses_nothing() -> Result<()> {
+    let fleet = old_mesh()?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    upgrade_all_but_gateways(&fleet)?;
+    analyst.json::<Value>(&["allow", "200GB"])?;
+    let digest = analyst.sync()?.roster.digest;
+    for archive in fleet.of(Role::Archive) {
+        archive.wait_for("the new record", |status| status.roster.digest == digest)?;
+    }
+    gateway.put("waiting", b"waiting")?;
+    wait_until("every archive to name it", || {
+        assert!(!gateway.command(["sync", "--timeout", "3s"]).output()?.status.success());
+        Ok(archives_with_alert(&fleet)? == 4)
+    })?;
+
+    upgrade(gateway)?;
+    gateway.sync()?;
+    assert_eq!(analyst.get("gateway-0/waiting")?, b"waiting");
+    wait_until("the alert to end everywhere", || Ok(archives_with_alert(&fleet)? == 0))
+}
+
+#[test]
+#[ignore = "needs the first release: scripts/test-first-release.sh"]
+fn a_gateway_that_is_upgraded_too_soon_says_so_and_going_back_loses_nothing() -> Result<()> {
+    let fleet = old_mesh()?;
+    let gateway = &fleet["gateway-0"];
+    upgrade(gateway)?;
+    gateway.start()?;
+    gateway.put("confirmed", b"confirmed as saved")?;
+    gateway.wait_for("its alert", |status| status.has_alert("other_version"))?;
+    gateway.stop();
+    fs::remove_dir_all(gateway.dir().join("run"))?;
+
+    gateway.unset_env("PROGRAM");
+    assert_refuses_its_folder(gateway, "profile.json")?;
+
+    fleet.nodes().iter().try_for_each(|node| upgrade(node))?;
+    gateway.start()?;
+    assert!(!gateway.sync()?.has_alert("other_version"));
+    assert_eq!(fleet["analyst-0"].get("gateway-0/confirmed")?, b"confirmed as saved");
+    Ok(())
+}

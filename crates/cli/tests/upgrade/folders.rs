@@ -1,0 +1,109 @@
+//! Folders and couriers' files that other versions wrote. `freeze.sh` made them, and says what is in them.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use blindmesh_lab::harness::{Fleet, Launcher, Result, Role, files_under, wait_until};
+use serde_json::Value;
+
+use crate::{BINARY, assert_refuses_its_folder};
+
+/// A frozen mesh, with nothing running.
+fn unpack(name: &str) -> Result<Fleet> {
+    let mut fleet = Fleet::empty(Launcher::new(BINARY)?, &std::env::temp_dir())?;
+    for role in [Role::Analyst, Role::Archive, Role::Archive, Role::Archive, Role::Gateway] {
+        fleet.add(role);
+    }
+    let frozen = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/upgrade").join(name);
+    assert!(Command::new("tar").arg("xzf").arg(frozen).arg("-C").arg(fleet.root()).status()?.success());
+    Ok(fleet)
+}
+
+/// The first release's mesh, with its archives running at addresses of this test's own.
+fn upgraded() -> Result<Fleet> {
+    let fleet = unpack("first-release.tar.gz")?;
+    let archives: Vec<_> = fleet.of(Role::Archive).cloned().collect();
+    fleet.admit(&fleet["analyst-0"], &archives, false)?;
+    archives.iter().try_for_each(|archive| archive.start())?;
+    Ok(fleet)
+}
+
+fn tell_gateway_of_addresses(fleet: &Fleet) -> Result<()> {
+    let is_ticket = |path: &std::path::PathBuf| path.extension().is_some_and(|it| it == "ticket");
+    let ticket = files_under(fleet.root()).into_iter().find(is_ticket).expect("`admit` wrote one");
+    let gateway = &fleet["gateway-0"];
+    gateway.output(gateway.command(["join".as_ref(), ticket.as_os_str()])).map(drop)
+}
+
+#[test]
+fn the_first_releases_folders_open_with_their_history_their_backlog_and_a_half_saved_file() -> Result<()> {
+    let fleet = upgraded()?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    assert_eq!(analyst.get("gateway-0/sent")?, b"replicated");
+    assert_eq!(analyst.get("gateway-0/level.csv")?, b"row 1\nrow 2\n");
+
+    tell_gateway_of_addresses(&fleet)?;
+    let logger = fleet.root().join("logger");
+    gateway.add_flags(["--watch", logger.to_str().unwrap(), "--watch-interval", "100ms"]);
+    gateway.start()?;
+    gateway.sync()?;
+    assert_eq!(analyst.get("gateway-0/unsent")?, b"waiting");
+    assert_eq!(analyst.get("gateway-0/rewritten")?, b"second");
+    assert_eq!(analyst.get("gateway-0/large")?, [0; 270_000]);
+    let rows = fs::read(logger.join("level.csv"))?;
+    wait_until("the rest of the rows", || {
+        let read = analyst.get("gateway-0/level.csv")?;
+        assert!(read.starts_with(b"row 1\nrow 2\nrow 3\nrow 4\n") && rows.starts_with(&read), "{read:?}");
+        Ok(read == rows)
+    })?;
+    gateway.put_replicated("rewritten", b"third")?;
+    assert_eq!(analyst.get("gateway-0/rewritten")?, b"third");
+    assert!(gateway.status()?.alerts.is_empty(), "{:?}", gateway.status()?.alerts);
+    Ok(())
+}
+
+#[test]
+fn a_couriers_file_of_the_first_release_is_delivered() -> Result<()> {
+    let fleet = upgraded()?;
+    let (analyst, file) = (&fleet["analyst-0"], fleet.root().join("courier-file"));
+    analyst.output(analyst.command(["import".as_ref(), file.as_os_str()]))?;
+    assert_eq!(analyst.get("gateway-0/unsent")?, b"waiting");
+    Ok(())
+}
+
+#[test]
+fn folders_of_the_format_that_was_never_released_are_refused_untouched() -> Result<()> {
+    let fleet = unpack("second-format.tar.gz")?;
+    fleet.nodes().iter().try_for_each(|node| assert_refuses_its_folder(node, "never released"))
+}
+
+#[test]
+fn a_folder_of_a_later_version_is_refused_untouched_whichever_half_of_it_says_so() -> Result<()> {
+    let fleet = Fleet::found(BINARY)?;
+    let node = &fleet["analyst-0"];
+    node.put("unsent", b"waiting")?;
+
+    let marker = node.data_dir().join("version-4");
+    fs::write(&marker, [])?;
+    assert_refuses_its_folder(node, "newer blindmesh")?;
+    fs::remove_file(marker)?;
+
+    fs::write(node.dir().join("identity/profile.json"), r#"{"folder_version": 4}"#)?;
+    assert_refuses_its_folder(node, "newer blindmesh")
+}
+
+/// That is what stops the first release. `first_release.rs` has the program itself try.
+#[test]
+fn a_folder_that_has_been_opened_has_no_profile_that_the_first_release_can_parse() -> Result<()> {
+    let fleet = unpack("first-release.tar.gz")?;
+    let gateway = &fleet["gateway-0"];
+    let has_old_fields = || -> Result<bool> {
+        let profile: Value = serde_json::from_slice(&fs::read(gateway.dir().join("identity/profile.json"))?)?;
+        Ok(profile.get("role").is_some())
+    };
+    assert!(has_old_fields()?);
+    gateway.status()?;
+    assert!(!has_old_fields()?);
+    Ok(())
+}

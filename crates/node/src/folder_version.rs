@@ -1,0 +1,95 @@
+//! The version of a folder, so that no program ever takes a format that it does not know for damage.
+//!
+//! It is written in two places, since either can be restored without the other: in the profile, and as the
+//! name of an empty file in `data/`. The first release looks at neither. But it stops at a profile that it
+//! cannot parse, before it has touched anything, and it cannot parse ours.
+
+use std::fs::{self, File};
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use crate::folder::{create_private_dir, sync_dir};
+use crate::{Error, Folder, IdentityFile, Profile, Result};
+
+/// Raise it with any change that the last release would misread, whatever file that is in.
+const VERSION: u32 = 3;
+const MARKER_PREFIX: &str = "version-";
+/// The second version wrote no number. It always made this folder in `data/`, which the first never did.
+const SIGN_OF_SECOND_VERSION: &str = "uncommitted";
+
+/// For whoever the first release has told that the profile is damaged.
+const NOTE: &str = "If blindmesh calls this file damaged, that program is older than this folder. Install the \
+    newer one again. Do not restore this file from a backup: the older program would delete unsent data.";
+
+/// `profile.json`.
+#[derive(Serialize, Deserialize)]
+struct ProfileFile {
+    folder_version: u32,
+    note: String,
+    machine: Profile,
+}
+
+/// What every version's profile can be read as.
+#[derive(Deserialize)]
+struct AnyProfileFile {
+    folder_version: Option<u32>,
+}
+
+impl Folder {
+    /// The machine's profile. It fails with [`Error::NoIdentity`] before `init` or `request`, and if this
+    /// program must not open the folder.
+    pub fn profile(&self) -> Result<Profile> {
+        let bytes = self.require(IdentityFile::Profile)?;
+        self.check_version()?;
+        let parsed = serde_json::from_slice(&bytes).map(|file: ProfileFile| file.machine);
+        // The first release wrote the profile bare.
+        let parsed = parsed.or_else(|_| serde_json::from_slice(&bytes));
+        parsed.map_err(|_| self.damaged(IdentityFile::Profile))
+    }
+
+    /// Replaces the profile. From then on the first release refuses the folder.
+    pub(crate) fn save_profile(&self, profile: &Profile) -> Result<()> {
+        let file = ProfileFile { folder_version: VERSION, note: NOTE.to_owned(), machine: profile.clone() };
+        let json = serde_json::to_vec_pretty(&file).map_err(io::Error::from)?;
+        self.write_identity(IdentityFile::Profile, &json)
+    }
+
+    /// Durably marks the folder as of this version. Call it under the lock, before `data/` is written to.
+    pub(crate) fn upgrade(&self, profile: &Profile) -> Result<()> {
+        if self.check_version()? != Some(VERSION) {
+            self.save_profile(profile)?;
+        }
+        let data = self.data_dir();
+        let marker = data.join(format!("{MARKER_PREFIX}{VERSION}"));
+        if !marker.exists() {
+            create_private_dir(&data)?;
+            File::create(&marker).and_then(|_| sync_dir(&data)).map_err(Error::at(&marker))?;
+        }
+        Ok(())
+    }
+
+    /// Fails if this program must not open the folder. Otherwise gives the version that its profile states.
+    pub(crate) fn check_version(&self) -> Result<Option<u32>> {
+        // An archive's data can be read without its profile, so a bad one is for `profile` to report.
+        let bytes = self.read_identity(IdentityFile::Profile).unwrap_or_default();
+        let file = bytes.and_then(|bytes| serde_json::from_slice::<AnyProfileFile>(&bytes).ok());
+        let of_profile = file.as_ref().and_then(|file| file.folder_version);
+        let has_sign = self.data_dir().join(SIGN_OF_SECOND_VERSION).exists();
+        match of_profile.max(self.version_of_data()) {
+            Some(version) if version > VERSION => {
+                Err(Error::NewerFolder { path: self.path().to_owned(), version, known: VERSION })
+            }
+            None if file.is_some() && has_sign => Err(Error::UnreleasedFolder(self.path().to_owned())),
+            _ => Ok(of_profile),
+        }
+    }
+
+    fn version_of_data(&self) -> Option<u32> {
+        // A folder that cannot be listed is reported by the store, if it is needed at all.
+        let entries = fs::read_dir(self.data_dir()).ok()?.flatten();
+        entries
+            .filter_map(|entry| entry.file_name().to_str()?.strip_prefix(MARKER_PREFIX)?.parse().ok())
+            .max()
+    }
+}

@@ -1,0 +1,100 @@
+//! Whether a member may make us keep more, and what that costs it.
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{Batch, MachineId, ObjectId};
+use blindmesh_store::Shelf;
+
+use super::Follower;
+use super::suspect::counts_as_suspect;
+use crate::cx::Cx;
+
+/// What storing a batch will cost its producer. It is worked out beforehand, since storing changes the
+/// runs that it is judged by, and [paid](Follower::pay) only if the batch is stored, and was not before.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Cost {
+    allowance_bytes: u64,
+    suspect_bytes: u64,
+}
+
+impl Follower {
+    /// `None` if the batch is beyond what its producer may make us keep.
+    pub fn admit(&mut self, cx: &Cx, batch: &Batch) -> Option<Cost> {
+        if self.overgrown.forks_endlessly(cx, batch) {
+            return None;
+        }
+        let mut cost = Cost::default();
+        if cx.store.contains(Shelf::Listed, &batch.reference()) {
+            return Some(cost);
+        }
+        let size = batch.body_bytes() + batch.bytes().len() as u64;
+        if counts_as_suspect(cx, &self.claims, batch) {
+            if !self.suspects.admits(cx, &self.claims, batch) {
+                return None;
+            }
+            cost.suspect_bytes = size;
+        }
+        if cx.role != Role::Archive {
+            return Some(cost);
+        }
+        // What was replicated is always taken, or it could not be repaired. History is free. What is new
+        // is charged all the same, or a producer could spend its allowance at each archive in turn.
+        let was_replicated = || self.claims.was_replicated(cx, batch);
+        if self.claims.is_history(cx, batch) || (!self.is_caught_up && was_replicated()) {
+            return Some(cost);
+        }
+        let fits = self.allowances.fits(cx, batch.producer(), size);
+        if !fits && !was_replicated() {
+            self.allowances.note_declined(batch.producer(), size);
+            return None;
+        }
+        Some(Cost { allowance_bytes: size, ..cost })
+    }
+
+    /// A batch that was admitted at this cost has been stored.
+    pub fn pay(&mut self, producer: MachineId, cost: Cost) {
+        self.allowances.charge(producer, cost.allowance_bytes);
+        if cost.suspect_bytes > 0 {
+            self.suspects.count(producer, cost.suspect_bytes);
+        }
+    }
+
+    /// Whether a producer's allowance has room for a large object.
+    ///
+    /// Its unfinished ones give way if need be. They cannot count against it, since any archive may have
+    /// put them there in its name.
+    pub fn make_room_for_upload(
+        &mut self,
+        cx: &mut Cx,
+        producer: MachineId,
+        id: ObjectId,
+        size: u64,
+    ) -> bool {
+        if !self.allowances.has_room_for(cx, producer, size) {
+            return false;
+        }
+        let mut others = cx.store.spools();
+        others.retain(|&(owner, other, _)| owner == producer && other != id);
+        let total = others.iter().fold(size, |sum, &(.., len)| sum.saturating_add(len));
+        if !self.allowances.fits(cx, producer, total) {
+            for (_, other, _) in others {
+                // One that stays is only wasted room, and makes way for later ones.
+                cx.store.discard_spool(producer, other).ok();
+            }
+        }
+        true
+    }
+
+    /// Charges for the notes that an analyst sends. False if they are beyond its allowance.
+    pub fn admits_notes(&mut self, cx: &Cx, analyst: MachineId, bytes: u64) -> bool {
+        let has_room = self.allowances.has_room_for(cx, analyst, bytes);
+        if has_room {
+            self.allowances.charge(analyst, bytes);
+        }
+        has_room
+    }
+
+    /// Charges for a capsule that has been stored, and was not before.
+    pub fn pay_for_capsule(&mut self, producer: MachineId, bytes: u64) {
+        self.allowances.charge(producer, bytes);
+    }
+}

@@ -1,0 +1,178 @@
+//! A limit that is meant for a thief stops no honest machine, and drops no request without a word.
+
+use blindmesh_attack::*;
+use blindmesh_seal::ObjectId;
+use blindmesh_sync::limits::{DATA_FRAME_BYTES, PASSED_ON_QUERIES, QUEUED_QUERIES, REREADS};
+use blindmesh_sync::wire::{self, Lane, Message, VERSION};
+use blindmesh_sync::{Nonce, Query};
+
+use crate::{SECOND, archives, runs};
+
+const MB: usize = 1_000_000;
+
+/// Archives that take 3 MB at once from each producer.
+fn with_small_allowance(archives: &[Who]) -> Ring {
+    let mut roster = CAST.roster.clone();
+    roster.allow(&CAST.signers[ADMIN], &[], MB as u64).unwrap();
+    let mut ring = Ring::under(roster, archives.iter().copied(), |_| {});
+    ring.run_for(40 * SECOND);
+    ring
+}
+
+fn has_alert(ring: &mut Ring, who: Who, code: &str) -> bool {
+    let now = ring.now;
+    ring.engine(who).status(now).alerts.iter().any(|alert| alert.code == code)
+}
+
+fn assert_gateway_replicates(ring: &mut Ring, size: usize) {
+    ring.start(GATEWAY, |_| {});
+    let object = ring.save_sized(GATEWAY, size);
+    ring.run_for(15 * SECOND);
+    assert!(ring.replicated.contains(&object), "the honest gateway was declined");
+}
+
+#[test]
+fn an_archive_that_replays_a_batch_which_it_withholds_does_not_spend_the_gateways_allowance() {
+    let (honest, hostile) = (&ARCHIVES[..3], ARCHIVES[3]);
+    let mut ring = with_small_allowance(honest);
+    let upload = Thief::of(GATEWAY).forge(0, None, MB / 3);
+    let Message::Offer { contents, .. } = upload.offer(Lane::Bulk) else { unreachable!() };
+    let producer = Some(upload.batch.producer());
+    // While one lane has the spool, another can "resume" at the end, with no bodies.
+    let (lane, offset, mut replay) = (Lane::UrgentLarge, upload.batch.body_bytes(), Vec::new());
+    wire::put_message(&mut replay, &Message::Offer { lane, contents, offset, producer });
+    wire::put_batch(&mut replay, lane, upload.batch.bytes());
+    for &victim in honest {
+        let line = ring.break_in(hostile, victim);
+        ring.say(line, &Message::Offer { lane: Lane::Bulk, contents, offset: 0, producer });
+        (0..100).for_each(|_| ring.write(line, &replay));
+        ring.hang_up(line);
+    }
+    assert_gateway_replicates(&mut ring, 2 * MB);
+}
+
+#[test]
+fn a_batch_that_is_stored_is_charged_once_however_many_copies_were_on_their_way() {
+    let (honest, hostile) = (&ARCHIVES[..3], ARCHIVES[3]);
+    let mut ring = with_small_allowance(honest);
+    let parcel = Thief::of(GATEWAY).forge(0, None, MB / 3).parcel(Lane::Bulk);
+    for &victim in honest {
+        let line = ring.break_in(hostile, victim);
+        (0..10).for_each(|_| ring.write(line, &parcel));
+        ring.settle();
+        ring.hang_up(line);
+        assert_eq!(runs(&mut ring, victim, GATEWAY).len(), 1);
+    }
+    assert_gateway_replicates(&mut ring, 2 * MB);
+}
+
+#[test]
+fn what_an_archive_forwards_in_a_gateways_name_does_not_spend_its_allowance() {
+    let (honest, hostile) = (&ARCHIVES[..3], ARCHIVES[3]);
+    let mut ring = with_small_allowance(honest);
+    let (producer, id, size) = (CAST.signers[GATEWAY].id(), ObjectId::of(b"made up"), 9 * MB as u64);
+    for &victim in honest {
+        let line = ring.break_in(hostile, victim);
+        for offset in (0..3 * MB as u64).step_by(DATA_FRAME_BYTES) {
+            let bytes = vec![0; DATA_FRAME_BYTES].into();
+            ring.say(line, &Message::Forward { producer, id, size, offset, bytes });
+            ring.settle();
+        }
+        ring.hang_up(line);
+    }
+    assert_gateway_replicates(&mut ring, MB);
+}
+
+#[test]
+fn history_beyond_the_allowance_is_repaired_after_any_two_losses_and_costs_nothing() {
+    for (archives, lost) in [(3, 1), (3, 2), (4, 2)] {
+        let archives = &ARCHIVES[..archives];
+        let mut ring = Ring::of(archives.iter().copied(), |_| {});
+        ring.start(GATEWAY, |_| {});
+        for _ in 0..12 {
+            ring.save_sized(GATEWAY, MB / 2);
+        }
+        ring.run_for(30 * SECOND);
+        let history = runs(&mut ring, archives[0], GATEWAY);
+        // The allowance is set late, to stand for months of history.
+        let (now, mut roster) = (ring.now, CAST.roster.clone());
+        roster.allow(&CAST.signers[ADMIN], &[], MB as u64).unwrap();
+        ring.engine(archives[lost]).add_roster(now, &roster).unwrap();
+        archives[..lost].iter().for_each(|&archive| ring.stop(archive));
+        archives[..lost].iter().for_each(|&archive| ring.start(archive, |_| {}));
+        ring.run_for(60 * SECOND);
+        for &archive in &archives[..lost] {
+            assert_eq!(runs(&mut ring, archive, GATEWAY), history, "{lost} of {archives:?}");
+            let line = ring.break_in(GATEWAY, archive);
+            ring.write(line, &Thief::of(GATEWAY).forge(0, None, MB).parcel(Lane::Bulk));
+            ring.settle();
+            assert!(!has_alert(&mut ring, archive, "over_allowance"), "{lost} of {archives:?}");
+        }
+    }
+}
+
+/// `put --wait` in a loop. No time passes, so no limit on its rate could let it through.
+#[test]
+fn a_gateway_that_syncs_without_a_pause_has_every_challenge_answered() {
+    let mut ring = archives();
+    let line = ring.break_in(GATEWAY, ARCHIVES[0]);
+    for number in 0..1_000_u128 {
+        let (challenge, runs) = (Some(Nonce(number.to_le_bytes())), Vec::new());
+        let visit =
+            Message::Visit { challenge, runs, progress_ms: 0, report: None, tip: None, witnesses: None };
+        ring.say(line, &visit);
+        ring.settle();
+        let is_answered = ring.overhear(line).iter().any(|heard| matches!(heard, Message::Answers { .. }));
+        assert!(is_answered, "challenge {number} was dropped");
+    }
+}
+
+#[test]
+fn an_analyst_that_asks_more_at_once_than_an_archive_queues_gets_a_reply_to_each() {
+    let mut ring = archives();
+    let line = ring.break_in(ADMIN, ARCHIVES[0]);
+    let (direct, passed_on) = (2 * QUEUED_QUERIES as u64, 2 * PASSED_ON_QUERIES as u64);
+    for number in 0..direct {
+        ring.say(line, &Message::Query { number, query: Query::Capsules(Vec::new()) });
+    }
+    for number in direct..direct + passed_on {
+        let archive = CAST.signers[ARCHIVES[1]].id();
+        ring.say(line, &Message::PassOn { number, archive, query: Query::Runs(Vec::new()) });
+    }
+    ring.settle();
+    let number_of = |heard| if let Message::Reply { number, .. } = heard { Some(number) } else { None };
+    let mut replies: Vec<_> = ring.overhear(line).into_iter().filter_map(number_of).collect();
+    replies.sort_unstable();
+    assert_eq!(replies, (0..direct + passed_on).collect::<Vec<_>>());
+}
+
+/// After a failover in a storm, a partner asks about all that its gateways had in flight.
+#[test]
+fn an_archive_that_is_asked_for_more_receipts_than_it_queues_answers_each() {
+    let (mut ring, mut thief) = (Ring::of(ARCHIVES[..3].iter().copied(), |_| {}), Thief::of(GATEWAY));
+    let (line, mut batches) =
+        (ring.break_in(ARCHIVES[3], ARCHIVES[0]), Vec::<blindmesh_seal::BatchRef>::new());
+    for position in 0..2 * REREADS as u64 {
+        let forged = thief.forge(position, batches.last().map(|last| last.id), 1);
+        ring.write(line, &forged.parcel(Lane::Bulk));
+        batches.push(forged.batch.reference());
+    }
+    ring.settle();
+    batches.iter().for_each(|&batch| ring.say(line, &Message::Attest(batch)));
+    ring.run_for(SECOND);
+    let receipts = ring.overhear(line).into_iter().filter(|heard| matches!(heard, Message::Receipts { .. }));
+    assert_eq!(receipts.count(), batches.len());
+}
+
+#[test]
+fn the_alert_for_another_version_ends_once_any_archive_has_seen_the_machine_upgraded() {
+    let mut ring = archives();
+    for archive in ARCHIVES {
+        ring.break_in_speaking(VERSION - 1, GATEWAY, archive);
+        assert!(has_alert(&mut ring, archive, "other_version"));
+    }
+    ring.run_for(5 * SECOND);
+    ring.break_in(GATEWAY, ARCHIVES[0]);
+    ring.run_for(5 * SECOND);
+    assert!(ARCHIVES.into_iter().all(|archive| !has_alert(&mut ring, archive, "other_version")));
+}
