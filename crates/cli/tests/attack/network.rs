@@ -48,6 +48,7 @@ fn a_stolen_gateways_floods_take_bounded_memory_while_honest_objects_are_replica
         progress_ms: 0,
         report: None,
         tip: None,
+        shown: None,
         witnesses: None,
     };
     let offer = |n: u128| {

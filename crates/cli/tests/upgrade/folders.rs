@@ -79,6 +79,19 @@ fn folders_of_the_format_that_was_never_released_are_refused_untouched() -> Resu
 }
 
 #[test]
+fn a_couriers_file_of_that_format_is_refused() -> Result<()> {
+    let fleet = unpack("second-format.tar.gz")?;
+    // With its data gone, this is just a member of the same mesh.
+    let archive = &fleet["archive-0"];
+    archive.wipe()?;
+    let output =
+        archive.plain_command(["import".as_ref(), fleet.root().join("courier-file").as_os_str()]).output()?;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("format version 2"), "{output:?}");
+    assert!(!output.status.success() && archive.ls()?.is_empty());
+    Ok(())
+}
+
+#[test]
 fn a_folder_of_a_later_version_is_refused_untouched_whichever_half_of_it_says_so() -> Result<()> {
     let fleet = Fleet::found(BINARY)?;
     let node = &fleet["analyst-0"];

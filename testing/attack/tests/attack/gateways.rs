@@ -28,6 +28,7 @@ fn a_flood_of_challenges_leaves_room_for_an_honest_gateways() {
                         progress_ms: 0,
                         report: None,
                         tip: None,
+                        shown: None,
                         witnesses: None,
                     },
                 );
@@ -137,6 +138,7 @@ fn a_peer_that_asks_and_never_reads_is_no_longer_read() {
         progress_ms: 0,
         report: None,
         tip: None,
+        shown: None,
         witnesses: None,
     };
     for request in [Message::Ping(0), visit] {

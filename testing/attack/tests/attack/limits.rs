@@ -118,8 +118,15 @@ fn a_gateway_that_syncs_without_a_pause_has_every_challenge_answered() {
     let line = ring.break_in(GATEWAY, ARCHIVES[0]);
     for number in 0..1_000_u128 {
         let (challenge, runs) = (Some(Nonce(number.to_le_bytes())), Vec::new());
-        let visit =
-            Message::Visit { challenge, runs, progress_ms: 0, report: None, tip: None, witnesses: None };
+        let visit = Message::Visit {
+            challenge,
+            runs,
+            progress_ms: 0,
+            report: None,
+            tip: None,
+            shown: None,
+            witnesses: None,
+        };
         ring.say(line, &visit);
         ring.settle();
         let is_answered = ring.overhear(line).iter().any(|heard| matches!(heard, Message::Answers { .. }));

@@ -211,6 +211,7 @@ async fn a_gateway_that_is_back_before_its_old_connection_has_ended_is_told_wher
             progress_ms: 0,
             report: None,
             tip: None,
+            shown: None,
             witnesses: None,
         },
     );
