@@ -111,6 +111,34 @@ fn history_beyond_the_allowance_is_repaired_after_any_two_losses_and_costs_nothi
     }
 }
 
+#[test]
+fn history_costs_nothing_even_if_its_last_holder_returns_after_the_emptied_have_caught_up() {
+    let (mut ring, emptied, survivor) =
+        (Ring::of(ARCHIVES[..3].iter().copied(), |_| {}), &ARCHIVES[..2], ARCHIVES[2]);
+    ring.start(GATEWAY, |_| {});
+    for _ in 0..12 {
+        ring.save_sized(GATEWAY, MB / 2);
+    }
+    ring.run_for(30 * SECOND);
+    ring.stop(GATEWAY);
+    emptied.iter().for_each(|&archive| ring.stop(archive));
+    ring.tap = Box::new(move |from, sent| if from == survivor { Vec::new() } else { vec![sent] });
+    emptied.iter().for_each(|&archive| ring.start(archive, |_| {}));
+    let (now, mut roster) = (ring.now, CAST.roster.clone());
+    // With four in the roster, the two would have no quorum.
+    roster.remove(&CAST.signers[ADMIN], vec![distrust(ARCHIVES[3])]).unwrap();
+    roster.allow(&CAST.signers[ADMIN], &[], MB as u64).unwrap();
+    ring.engine(emptied[0]).add_roster(now, &roster).unwrap();
+    ring.run_for(30 * SECOND);
+    assert!(emptied.iter().all(|&archive| ring.engine(archive).is_caught_up()));
+
+    ring.tap = Box::new(|_, sent| vec![sent]);
+    ring.lines().into_iter().for_each(|line| ring.hang_up(line));
+    ring.run_for(60 * SECOND);
+    assert_eq!(runs(&mut ring, emptied[0], GATEWAY), runs(&mut ring, survivor, GATEWAY));
+    assert_gateway_replicates(&mut ring, MB);
+}
+
 /// `put --wait` in a loop. No time passes, so no limit on its rate could let it through.
 #[test]
 fn a_gateway_that_syncs_without_a_pause_has_every_challenge_answered() {
