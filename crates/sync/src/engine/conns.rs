@@ -42,7 +42,7 @@ impl Engine {
         }
         self.conns.insert(id, conn);
         self.side.with_publisher(|it| it.on_opened(cx!(self), id));
-        cx!(self).send(id, &Message::Hello { version: wire::VERSION, mesh, heads });
+        cx!(self).send(id, &Message::hello(wire::VERSION, mesh, heads));
         if role.is_some() {
             cx!(self).emit(Event::Connected(peer));
         }
@@ -117,7 +117,8 @@ impl Engine {
     pub fn refuse(&mut self, conn: ConnId, reason: Refusal) {
         if let Some(peer) = self.conns.get(conn).map(|open| open.peer) {
             cx!(self).count_refusal(peer, reason);
-            self.close(conn, false);
+            // Our `Hello` tells a machine of another version why it gets no further.
+            self.close(conn, reason == Refusal::Version);
         }
     }
 
@@ -155,8 +156,9 @@ impl Engine {
         self.side.with_holder(|it| it.on_closed(cx!(self), holder_view!(self), id));
         self.side.with_keys(|it| it.on_closed(id));
         self.queries.on_closed(cx!(self), id);
-        if let Side::Archive { responder, .. } = &mut self.side {
+        if let Side::Archive { responder, challenges, .. } = &mut self.side {
             responder.on_closed(id);
+            challenges.on_closed(id);
         }
         self.membership.on_closed(id);
         self.out.wake_by(self.now);
