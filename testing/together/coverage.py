@@ -17,15 +17,13 @@ NOT_DRAWN = {
     "run --http": "The dashboard shows no names or contents. See crates/cli/tests/dashboard.",
     "run --cold-store --hot-bytes": "It needs a bucket, and segments of hundreds of megabytes. See crates/cli/tests/cold_store.rs.",
     "run --stale": "It makes every read one with `--stale`, which is drawn. See crates/cli/tests/reading/offline.rs.",
-    "run --watch-delete --watch-finished-after": (
+    "run --watch-delete": (
         "The model cannot know whether a file was deleted just before the logger added to it. See testing/histories, "
         "which owns the clock."
     ),
     "get --raw": "It gives ciphertext, which the model does not have. testing/promises checks it against the id.",
     "get --since --until": "They choose files by the code that `ls` uses, where they are drawn.",
-    "get --no-wait": "The Python reads use it, once one has found no archive. See python/tests/test_wheel.py.",
-    "ls --no-wait": "The same.",
-    "ls --shallow --stale": "The Python reads use both.",
+    "ls --shallow --stale --no-wait": "The Python reads use these.",
     "status --timeout": "It only bounds a wait.",
     "passphrase --from --remove": "It changes how keys are kept, and no answer. See crates/cli/tests/command_line.",
     "remove --admitted-by --keep --force": "Rosters with rival admins are searched by testing/sim, and played by crates/cli/tests/revocation.",

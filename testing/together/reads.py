@@ -73,12 +73,13 @@ class Reads:
         folder, held = self._mirrors[reader]
         reply = reader.ask("get", "--recursive", f"{station.name}/", "--output", folder)
         self._reject_strangers(station, (str(path.relative_to(folder)) for path in _files(folder / station.name)))
+        replaced = {line["name"] for line in reply.lines() if line.get("replaced")}
         names, answers, has_own_cause = self._names(station), {}, False
         for name, expected in names.items():
             before, after = held.get(name), _read(folder / name)
             held[name], is_named = after, name in reply.error
             is_left = before == after and (is_named or reply.code == 3)
-            has_own_cause |= _judge_change(expected, before, after, is_named)
+            has_own_cause |= _judge_change(expected, before, after, is_named, name in replaced)
             if is_left and (reply.code and expected.may_refuse or expected.may_be_absent):
                 continue
             answers[name] = Answer("get -r", after, _about(name, reply.error, names))
@@ -157,7 +158,7 @@ def _judge_entry(expected, line):
         expected.fail("wrong date listed", f"{_utc(line['time_ns'] / 1e9)}, though it was written at {written}")
 
 
-def _judge_change(expected, before, after, is_named):
+def _judge_change(expected, before, after, is_named, is_replaced):
     """`get -r` never loses rows, or keeps what is hidden, without naming the file. Gives whether it may name this one."""
     if before is None:
         return False
@@ -168,9 +169,7 @@ def _judge_change(expected, before, after, is_named):
         return any(write.suspect != Known.NO or write.retracted != Known.NO for write in were)
     if after is not None and after.startswith(before):
         return False
-    are = [write for write in expected.writes if Answer("", after or b"").is_of(write)]
-    is_replaced = any(old in new.own_past or new.is_later_than(old) and not old.file for old in were for new in are)
-    if were and not is_replaced and not is_named:
+    if not (is_named if expected.writes[0].file else is_replaced):
         expected.fail(
             "get -r loses rows without a word", f"the copy had {len(before)} bytes, and has {len(after or b'')}"
         )

@@ -10,7 +10,7 @@ from .features import OPTIONAL, WRITERS
 from .history import draw
 
 PROGRAM = Path(os.environ.get("BLINDMESH_PROGRAMS", "target/debug"), "blindmesh").resolve()
-FIRST_RELEASE = os.environ.get("BLINDMESH_FIRST_RELEASE")
+FIRST_RELEASE = os.environ.get("BLINDMESH_OLD")
 
 
 class Histories(unittest.TestCase):

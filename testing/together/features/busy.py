@@ -9,6 +9,8 @@ from .feature import Feature, step
 
 
 class Busy(Feature):
+    draws = ["run --watch-finished-after"]
+
     @step(1)
     def put_and_wait_many_times(self, dice):
         gateway = self.mesh.pick_gateway(dice)
@@ -28,6 +30,8 @@ class Busy(Feature):
         """A recorder adds to a file that has no lines, more often than it is scanned. Some of it must arrive meanwhile."""
         mesh, gateway = self.mesh, self.mesh.pick_gateway(dice, without=["stolen", "cloned"])
         only_if(mesh.can_replicate(gateway) and gateway.is_running)
+        with mesh.stopped(gateway):
+            gateway.settings["watch-finished-after"] = "1s"
         name = f"{mesh.scratch('sound').name}.raw"
         write_file(mesh, gateway, name, b"")
         with open(gateway.card / name, "ab", buffering=0) as file, ThreadPoolExecutor(1) as pool:

@@ -7,7 +7,7 @@ from .feature import Feature, step
 
 
 class Pins(Feature):
-    draws = ["pin", "unpin --all"]
+    draws = ["pin", "unpin --all", "get --no-wait"]
 
     def after_enrolling(self, dice):
         self._pinned = set()
@@ -40,9 +40,10 @@ class Pins(Feature):
         name = max(station.writes, key=lambda name: len(station.writes[name]) + 3 * dice.random())
         if dice.random() < 0.3:
             self.reads.judge(reader, name, ways.get(mesh, reader, name), [OFFLINE])
-        answer = (
-            ways.python(mesh, reader, name, stale=True) if dice.random() < 0.2 else ways.get_stale(mesh, reader, name)
-        )
+        if dice.random() < 0.2:
+            answer = ways.python(mesh, reader, name, stale=True)
+        else:
+            answer = ways.get(mesh, reader, name, "--stale", *dice.choice([[], ["--no-wait"]]))
         cause = OFFLINE._replace(may_refuse=False, may_be_older=False) if station in self._pinned else OFFLINE
         self.reads.judge(reader, name, answer, [cause])
         if answer.data is not None and not answer.word:

@@ -35,7 +35,8 @@ class Upgrades(Feature):
                     machine.program = mesh.options.program
             if group == [gateway] or group == mesh.archives:
                 mesh.set_link(gateway, "up")
-                self._require_alert(gateway, mesh.archives)
+            if group == [gateway] and mesh.archives[0].program == self._old:
+                wait_until("no alert", lambda: _lacks_alert(gateway))
         for machine in mesh.archives + mesh.analysts:
             mesh.sync(machine, quietly=True)
         for analyst in mesh.analysts:
@@ -43,7 +44,7 @@ class Upgrades(Feature):
 
     @step(1.5)
     def go_back(self, dice):
-        """The first release may refuse the folder, and must not harm it."""
+        """The first release must not harm the folder."""
         mesh, gateway = self.mesh, self.mesh.pick_gateway(dice, without=["no card", "full card"])
         only_if(self._old)
         if dice.random() < 0.7:
@@ -51,7 +52,6 @@ class Upgrades(Feature):
         self._write(gateway, dice)
         with mesh.stopped(gateway):
             mesh.tell(f"the first release is run on {gateway.name}", depth=2)
-            mesh.alerts.add("other_version")
             with subprocess.Popen([self._old, "--dir", gateway.folder, "run"], stdout=DEVNULL, stderr=DEVNULL) as old:
                 time.sleep(0.5)
                 old.terminate()
@@ -61,17 +61,7 @@ class Upgrades(Feature):
         log(self.mesh, gateway, LOG_NAMES[0], self.mesh.rows(dice, 3))
         self.mesh.let_watcher_scan()
 
-    def _require_alert(self, gateway, archives):
-        """Whichever side is the newer says so."""
-        if gateway.program == archives[0].program:
-            return
-        newer = [gateway] if gateway.program != self._old else archives
 
-        def no_alert():
-            gateway.ask("sync", "--timeout", "1s", quietly=True)
-            return (
-                not any("other_version" in machine.alerts() for machine in newer)
-                and f"{newer[0].name} lacks other_version"
-            )
-
-        wait_until("no alert", no_alert)
+def _lacks_alert(gateway):
+    gateway.ask("sync", "--timeout", "1s", quietly=True)
+    return "other_version" not in gateway.alerts() and f"{gateway.name} lacks other_version"
