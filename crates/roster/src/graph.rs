@@ -49,7 +49,8 @@ pub(crate) struct Graph {
     pub heads: BTreeSet<Index>,
     pub weight_bytes: usize,
     pub recovery: Option<(MachineId, SealingKey)>,
-    pub grants: BTreeMap<MachineId, Vec<Grant>>,
+    /// In order of their machines' ids, and then of arrival. A map would take five times the memory.
+    grants: Vec<Grant>,
     /// Each first admission of a key under a name, by the start of the name's hash.
     names: BTreeSet<(u64, Index, u32)>,
     /// Each first admission of an archive at an address, in order of arrival.
@@ -105,7 +106,14 @@ impl Graph {
     }
 
     pub(crate) fn grants_to(&self, machine: MachineId) -> impl Iterator<Item = &Grant> {
-        self.grants.get(&machine).into_iter().flatten()
+        let first = self.grants.partition_point(|grant| self.profile(grant).id < machine);
+        self.grants[first..].iter().take_while(move |grant| self.profile(grant).id == machine)
+    }
+
+    /// Every machine that has a grant, in order of id.
+    pub(crate) fn machines(&self) -> impl Iterator<Item = MachineId> {
+        let id = |grant: &Grant| self.profile(grant).id;
+        self.grants.chunk_by(move |a, b| id(a) == id(b)).map(move |grants| id(&grants[0]))
     }
 
     pub(crate) fn removals_of(&self, machine: MachineId) -> impl Iterator<Item = Index> {
@@ -173,7 +181,9 @@ impl Graph {
 
     /// Adds a record that [`crate::rights::check`] has passed on this past.
     pub(crate) fn push(&mut self, record: Record, past: Past) {
-        let index = self.vertices.len();
+        let (index, past) = (self.vertices.len(), Arc::new(past));
+        // First, since grants are ordered by what their records say.
+        self.vertices.push(Vertex { record: record.clone(), past: past.clone() });
         self.index_deed(index, &record, &past);
         for parent in record.parents().iter() {
             self.heads.remove(&self.by_id[&parent]);
@@ -183,7 +193,6 @@ impl Graph {
         self.by_id.insert(record.id(), index);
         // Its bytes, the same again decoded, and at worst a bit for each earlier record in its past.
         self.weight_bytes += 2 * record.bytes().len() + index / 8 + RECORD_OVERHEAD_BYTES;
-        self.vertices.push(Vertex { record, past: Arc::new(past) });
     }
 
     fn index_deed(&mut self, index: Index, record: &Record, past: &Past) {
@@ -239,10 +248,8 @@ impl Graph {
         if grant.admin && self.appointments.last() != Some(&grant.record) {
             self.appointments.push(grant.record);
         }
-        // Nearly every machine has one, and one more for each restatement. A `Vec` would make room for four.
-        let grants = self.grants.entry(machine).or_default();
-        grants.reserve_exact(1);
-        grants.push(grant);
+        let place = self.grants.partition_point(|earlier| self.profile(earlier).id <= machine);
+        self.grants.insert(place, grant);
     }
 }
 

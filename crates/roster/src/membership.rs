@@ -27,8 +27,8 @@ pub(crate) struct Membership {
 
 impl Membership {
     pub(crate) fn of(view: &View<'_>) -> Self {
-        let mut entries = Vec::with_capacity(view.graph.grants.len());
-        entries.extend(view.graph.grants.keys().filter_map(|&machine| describe(view, machine)));
+        let mut entries = Vec::with_capacity(view.graph.machines().count());
+        entries.extend(view.graph.machines().filter_map(|machine| describe(view, machine)));
         let names = Names::give(view, &mut entries);
         let current = |role: Role| {
             let holds = |entry: &Entry| entry.standing == Standing::Member && entry.member.role == role;
