@@ -16,6 +16,10 @@ const MAX_PATIENCE: Duration = Duration::from_secs(20);
 /// The least that an archive is given when there is no other to ask.
 const SOLE_PATIENCE: Duration = Duration::from_secs(2);
 
+/// A query is given a second more for each of these that its answer will bring. Asking twice for a few bytes
+/// costs nothing, but a read has megabytes on their way, and a moment's stall would fetch them all again.
+const BYTES_PER_SECOND_OF_PATIENCE: f64 = (256 << 10) as f64;
+
 /// How long an archive goes to the back of the queue.
 const SHUN_SLOW: Duration = Duration::from_secs(30);
 const SHUN_LIAR: Duration = Duration::from_secs(600);
@@ -44,10 +48,22 @@ impl Canvasser {
     /// on: the next is asked as well. False if all have answered or failed without that.
     pub async fn canvass<A, F: Future<Output = Option<A>>>(
         &self,
+        archives: Vec<MachineId>,
+        ask: impl FnMut(MachineId) -> F,
+        judge: impl FnMut(A) -> Verdict,
+    ) -> bool {
+        self.canvass_for_bytes(0, archives, ask, judge).await
+    }
+
+    /// The same for an answer that is known to be about this long.
+    pub async fn canvass_for_bytes<A, F: Future<Output = Option<A>>>(
+        &self,
+        bytes: u64,
         mut archives: Vec<MachineId>,
         mut ask: impl FnMut(MachineId) -> F,
         mut judge: impl FnMut(A) -> Verdict,
     ) -> bool {
+        let for_bytes = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_OF_PATIENCE);
         self.put_shunned_last(&mut archives);
         let mut archives = archives.into_iter();
         let mut answers = FuturesUnordered::new();
@@ -59,7 +75,8 @@ impl Canvasser {
                 silent.insert(archive, Instant::now());
                 unanswered += 1;
             }
-            let Ok(next) = timeout(self.patience(unanswered), answers.next()).await else { continue };
+            let patience = self.patience(unanswered) + for_bytes;
+            let Ok(next) = timeout(patience, answers.next()).await else { continue };
             let Some((archive, answer)) = next else { return false };
             let asked = silent.remove(&archive).unwrap_or_else(Instant::now);
             let Some(answer) = answer else {
@@ -122,6 +139,8 @@ impl Canvasser {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
 
     const FROZEN: MachineId = MachineId::from_bytes([1; 32]);
@@ -151,6 +170,20 @@ mod tests {
         let (canvasser, all) = (Canvasser::default(), [FROZEN, DEAD, LIAR, HONEST]);
         assert_eq!(canvass(&canvasser, &all).await, (true, all.to_vec()));
         assert_eq!(canvass(&canvasser, &all).await, (true, vec![HONEST]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_of_half_a_second_fetches_a_small_answer_twice_and_a_large_one_once() {
+        for (bytes, expected) in [(100, 2), (192 << 10, 1)] {
+            let mut queries = 0;
+            let ask = |_| {
+                queries += 1;
+                tokio::time::sleep(Duration::from_millis(500)).map(Some)
+            };
+            let canvasser = Canvasser::default();
+            canvasser.canvass_for_bytes(bytes, vec![FROZEN, HONEST], ask, |()| Verdict::Enough).await;
+            assert_eq!(queries, expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -54,6 +54,7 @@ impl Reader {
     async fn fetch_together(self, wanted: Vec<Wanted>) {
         let (host, Some(((first, _), _))) = (&self.0.host, wanted.first()) else { return };
         let archives = host.sources(Some(&first.batch));
+        let bytes = wanted.iter().map(|((_, range), _)| range.end - range.start).sum();
         let wanted = Mutex::new(Vec::from_iter(wanted.into_iter().map(Some)));
         let ask = |archive| {
             let wanted = wanted.lock();
@@ -70,7 +71,7 @@ impl Reader {
             self.0.window.note_answer(archive, asked_at.elapsed());
             hand_over(&mut wanted.lock(), slots.into_iter().zip(proofs))
         };
-        self.0.canvasser.canvass(archives, ask, judge).await;
+        self.0.canvasser.canvass_for_bytes(bytes, archives, ask, judge).await;
     }
 }
 
