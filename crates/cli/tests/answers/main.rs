@@ -3,6 +3,7 @@
 
 mod alerts;
 mod gathering;
+mod lives;
 mod losses;
 mod order;
 mod times;

@@ -1,0 +1,205 @@
+//! A read is silent only with proof that it gives the last write, and a warning ends with the next write.
+
+use std::fs;
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use crate::field::*;
+use crate::station::*;
+
+/// Exports on one machine, and imports on the other.
+fn carry(from: &Node, to: &Node) -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let file = folder.path().join("courier");
+    from.output(from.command(["export", &file.to_string_lossy()]))?;
+    to.output(to.command(["import", &file.to_string_lossy()])).map(drop)
+}
+
+/// A courier's round, as the handbook has it.
+fn courier_round(station: &Station) -> Result<()> {
+    let (gateway, analyst) = (station.gateway(), station.analyst());
+    analyst.sync()?;
+    carry(analyst, gateway)?;
+    carry(gateway, analyst)?;
+    carry(analyst, gateway)
+}
+
+fn start_all<'a>(nodes: impl IntoIterator<Item = &'a Arc<Node>>) -> Result<()> {
+    nodes.into_iter().try_for_each(|node| node.start())
+}
+
+#[test]
+fn a_wiped_gateway_is_shown_its_frontier_however_long_its_archive_waited_for_a_quorum() -> Result<()> {
+    let station = Station::new()?;
+    let (gateway, archives) = (station.gateway(), Vec::from_iter(station.mesh.of(Role::Archive)));
+    for disk in ["first", "second"] {
+        gateway.sync()?;
+        gateway.put_replicated("config", disk.as_bytes())?;
+        gateway.wipe()?;
+    }
+    archives.iter().for_each(|archive| _ = archive.stop());
+    // So that only the frontier can put the third disk's write above the others.
+    archives.iter().for_each(|archive| set_clock(archive, "@1970-01-01 00:00:30"));
+    archives[0].start()?;
+    gateway.put("config", b"third")?;
+    gateway.start()?;
+    // This is the fault: it is longer than an archive waits for a frontier.
+    sleep(Duration::from_secs(3));
+    start_all(archives[1..].iter().copied())?;
+    gateway.sync()?;
+    assert_eq!(station.read("config")?, Read::against("third", &["second"]));
+    Ok(())
+}
+
+#[test]
+fn a_wiped_gateway_that_only_couriers_reach_writes_the_latest_version() -> Result<()> {
+    let station = Station::new()?;
+    // Each new outbox starts at a random position, so once could be luck.
+    for disk in 0..7 {
+        let (unaware, aware) = (format!("disk {disk}, before a round"), format!("disk {disk}, after it"));
+        station.gateway().put("config", unaware.as_bytes())?;
+        courier_round(&station)?;
+        let read = station.read("config")?;
+        assert_eq!((read.text, read.rivals.len()), (unaware, usize::from(disk > 0)));
+        station.gateway().put("config", aware.as_bytes())?;
+        courier_round(&station)?;
+        assert_eq!(station.read("config")?, Read::plainly(&aware));
+        station.gateway().wipe()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn rows_that_a_wiped_gateway_gathers_raise_no_conflict_for_what_it_saves_after() -> Result<()> {
+    let station = Station::new()?;
+    station.gateway().put_replicated("config", b"old")?;
+    station.gateway().wipe()?;
+    station.mesh.of(Role::Archive).for_each(|archive| archive.kill());
+    station.watch(&[])?;
+    (0..6).try_for_each(|row| station.log("level.csv", &format!("{row}\n")))?;
+    start_all(station.mesh.of(Role::Archive))?;
+    station.gateway().sync()?;
+    station.gateway().put_replicated("config", b"new")?;
+    assert_eq!(station.read("config")?, Read::plainly("new"));
+    Ok(())
+}
+
+#[test]
+fn a_later_write_that_fills_a_hole_in_another_disks_log_is_a_conflict() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    gateway.put_replicated("other", b"")?;
+    let image = Image::of(gateway)?;
+    gateway.put("photo.raw", &noise_bytes(1, 400_000))?;
+    gateway.put("config", b"older")?;
+    let is_large = |path: &PathBuf| path.to_string_lossy().contains("/large-");
+    files_under(&gateway.data_dir().join("outbox"))
+        .into_iter()
+        .filter(is_large)
+        .try_for_each(fs::remove_file)?;
+    // It sends what it can, and says that the photograph is lost.
+    attempt(gateway, &["sync"])?;
+
+    image.restore(gateway)?;
+    gateway.put("config", b"newer")?;
+    carry(gateway, station.analyst())?;
+    station.analyst().sync()?;
+    station.analyst().output(station.analyst().command(["write-off"]))?;
+    let got = attempt(station.analyst(), &["get", "gateway-0/config"])?;
+    let said = String::from_utf8_lossy(&got.stderr);
+    assert!(got.stdout == b"older" && said.contains("conflicting"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_publishes_where_its_predecessors_are_unknown_wins_and_its_next_write_is_certain() -> Result<()>
+{
+    let mut mesh = Fleet::found(BINARY)?;
+    let archives = mesh.enrol(Role::Archive, 6)?;
+    mesh.enrol(Role::Gateway, 1)?;
+    let (station, (west, east)) =
+        (Station { logger: mesh.root().join("logger"), mesh }, archives.split_at(3));
+    let gateway = station.gateway();
+    start_all(&archives)?;
+    station.analyst().sync()?;
+    archives.iter().try_for_each(|archive| archive.sync().map(drop))?;
+
+    east.iter().for_each(|archive| archive.kill());
+    for disk in ["first", "second"] {
+        gateway.put_replicated("config", disk.as_bytes())?;
+        gateway.wipe()?;
+    }
+    west.iter().for_each(|archive| archive.kill());
+    // An era is dated to the second, and a card is not replaced as quickly as here.
+    east.iter().for_each(|archive| set_clock(archive, "+1h"));
+    start_all(east)?;
+    gateway.put_replicated("config", b"third")?;
+
+    start_all(west)?;
+    assert_eq!(station.read("config")?, Read::against("third", &["second", "first"]));
+    wait_until("the gateway to hear of both other disks", || {
+        gateway.sync()?;
+        gateway.put_replicated("config", b"fourth")?;
+        Ok(station.read("config")? == Read::plainly("fourth"))
+    })
+}
+
+#[test]
+fn what_a_card_that_boots_from_an_image_sends_at_two_positions_does_not_come_back_as_the_latest() -> Result<()>
+{
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    gateway.put_replicated("other", b"")?;
+    let image = Image::of(gateway)?;
+    for _ in 0..10 {
+        gateway.put_replicated("other", b"")?;
+        image.restore(gateway)?;
+    }
+    // From now on each boot shifts its positions, and this image has a write that it has yet to send.
+    gateway.put("config", b"first")?;
+    let image = Image::of(gateway)?;
+    gateway.sync()?;
+    gateway.put_replicated("config", b"second")?;
+    image.restore(gateway)?;
+    gateway.sync()?;
+    assert_eq!(station.read("config")?, Read::plainly("second"));
+    Ok(())
+}
+
+#[test]
+fn rot_in_the_note_of_what_was_saved_raises_no_conflict() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    gateway.put_replicated("config", b"first")?;
+    // A start deletes the log that has been sent, and then only the note is left.
+    gateway.sync()?;
+    spoil(&gateway.data_dir().join("outbox/cursor"), 512, 512)?;
+    gateway.put_replicated("config", b"second")?;
+    assert_eq!(station.read("config")?, Read::plainly("second"));
+    Ok(())
+}
+
+#[test]
+fn a_restored_gateway_whose_logger_went_on_raises_no_conflict_for_rows_that_it_has_too() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    station.log("level.csv", "1\n")?;
+    station.sync_and_kill()?;
+    let image = Image::of(station.gateway())?;
+    station.watch(&[])?;
+    station.log("level.csv", "2\n")?;
+    station.sync_and_kill()?;
+
+    // The restored disk saves these two rows as one part, inside which the other disk's last part ends.
+    let mut file = fs::File::options().append(true).open(station.logger.join("level.csv"))?;
+    file.write_all(b"3\n")?;
+    image.restore(station.gateway())?;
+    station.watch(&[])?;
+    station.wait_to_read("level.csv", "1\n2\n3\n")?;
+    station.log("level.csv", "4\n")?;
+    assert_eq!(station.wait_to_read("level.csv", "1\n2\n3\n4\n")?, Read::plainly("1\n2\n3\n4\n"));
+    Ok(())
+}
