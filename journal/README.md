@@ -10,6 +10,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | | |
 |---|---|
 | [The second format](second-format.md) | Order without clocks, and what an attack on the design found |
+| [Lives](lives.md) | Proving the order of versions, and which of forks, twins, eras and shifts still pay |
 | [Positions](positions.md) | How an object gets its place in its producer's log |
 | [Batch and page](batch-and-page.md) | What one signature covers, and when it is made |
 | [Batch size](batch-size.md) | When to cut a batch |
@@ -77,5 +78,5 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |
 | [The simulator](simulation.md) | A seed replays a run; what 100,000 of them found |
-| [Lives of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
+| [Histories of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |

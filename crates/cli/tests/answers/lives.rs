@@ -139,6 +139,7 @@ fn a_disk_that_publishes_where_its_predecessors_are_unknown_wins_and_its_next_wr
     gateway.put_replicated("config", b"third")?;
 
     start_all(west)?;
+    station.mesh.converge()?;
     assert_eq!(station.read("config")?, Read::against("third", &["second", "first"]));
     wait_until("the gateway to hear of both other disks", || {
         gateway.sync()?;

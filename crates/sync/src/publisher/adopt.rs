@@ -1,4 +1,4 @@
-//! Finding out what an earlier life of this disk has published already.
+//! Finding out what an earlier process on this disk, or on a copy of it, has published already.
 //!
 //! After a crash, a restore or a clone, the outbox may hold objects that archives have. An object keeps
 //! the position that it was saved at, so we ask for the batch at ours. If that has our objects, we ask

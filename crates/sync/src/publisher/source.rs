@@ -2,7 +2,7 @@
 //!
 //! An object's position in the log is its position in the outbox. The exception is a disk that is put back
 //! from one image again and again, as a read-only root is at each boot. It would fork the log at the same
-//! place each time, until archives refused it. So it *shifts* its positions to follow what its last life
+//! place each time, until archives refused it. So it *shifts* its positions to follow what its last boot
 //! published, and the log stays one run.
 
 use std::ops::Range;

@@ -1,0 +1,86 @@
+# Lives: prove the order, and let eras only guess
+
+**The problem.** Eras chose the version that is read, and also decided whether to warn. The reader took a lower position in one era for an
+earlier write, unless two published batches showed a fork. But an era's name is on the disk, so every copy of the disk has it, and whatever
+hid a batch hid the warning: a jump, rot, a gathering, a courier. Twenty of 100,000 [histories](histories.md) ended that way, and each mend
+had only added another way to notice a fork.
+
+**The choice.** A read is silent only with evidence of order. The identity that this needs was there already: a chain is only ever in one
+process's memory, and every batch names its capsule and its first link. [DESIGN.md](../docs/DESIGN.md#versions-and-growing-files) has the rule.
+
+Every step of a proof is a true statement about time. Two links of one chain were used by one process, in that order. A dot in a capsule
+was known before the capsule existed. Such a statement stays true when it is copied or restored, and losing one only removes steps. Eras,
+positions, shifts, jumps and clocks are in no step, so a bug in any of them costs a wrong guess, with a warning.
+
+| Other designs, argued and not built | |
+|---|---|
+| An era for each start that publishes | How far it reaches must be durable before each signature, and each start voids the plan of a jump. |
+| A warning at every hole | It fires whenever the newest go first. |
+| Version vectors, interval tree clocks | Each needs a writer's id to be given out once. On a disk, it is copied. |
+| Ranking when an object is saved | A wiped disk's offline writes would lose. So the proof is made at saving, and the guess at publishing. |
+| Saving every file again on hearing of another disk | An old card's stale files would become the latest, in silence. |
+
+| Seeds 0 to 19,999 | Eras alone | Lives, hearing only the frontier | Hearing every run |
+|---|--:|--:|--:|
+| An older version in silence | 83 | 0 | 0 |
+| A warning on one disk | 36 | 0 | 0 |
+| Reads that warn | 22% | 19% | 14% |
+| Histories in which a fresh `put` still warns | 1,870 | 1,677 | 0 |
+
+## What attacking it found
+
+- **A warning could stay for ever,** as the table's last row shows: a disk heard only of the greatest batch. Now a visit carries a digest of the
+  other runs that it has been shown. A list of them would spare showing them all again when one changes, but it needs pruning, and at its
+  bound it shows the same runs at every visit. An unsigned dot would be far smaller than a batch, but then a lying archive could forge a proof.
+- **A courier carried no frontier,** so a wiped gateway with no radio lost with even odds, for good. The first release takes an unknown entry
+  for damage, so a frontier travels as a proof with no receipts, and the time as a last field of the letter.
+- **An archive's wait for a frontier began at the visit,** and had run out by the time that it had a quorum.
+- **An archive may lack the last disk's batches.** A twice-wiped gateway then took the second disk's era number, and a random tag decided. Now a new era's number
+  is at least the archive's time. That is the only clock in the order, and it touches only the guess.
+- **Two copies of a running process share a life.** The reader now looks for one link given to two objects. The first attempt looked for one
+  *position* given to two, which sees more. It gave lasting false warnings in 8 of 3,000 histories: an image can send the held rows that its original
+  gathered. Telling the two sides apart would take an id in each dot and each batch's predecessor in the catalog, so from the split on nothing is proved.
+- **A shift could bring an old write back.** An image that is taken with an object unsent, on a disk that shifts at each boot, sends it at a new position each
+  time. No rule at the gateway can prevent that, since a disk cannot know that it was imaged. But the object keeps its link, so the reader now takes the two for twins.
+- **An image from before an upgrade brings the first release back,** whose batches rank below all others. They could be given lives, each after the batch that it names as its
+  predecessor. That is a second kind of proof, for one release. Its clock is used instead, and only to add a warning.
+- **The catalog's columns for lives had no checksum,** so a flipped bit could have hidden a conflict. And the trail had one copy, whose loss left a warning for good.
+- **A `put` while rows were held could not name what had been heard.** It now lets them go first, as it would have a moment later.
+
+## What it costs on the radio
+
+Bytes of TLS that a gateway sent, over loopback, before and after. What it receives is the same, but for 7 bytes in a visit that may begin an era, and one
+batch without its bodies for each run that it is shown.
+
+| | First disk | After a wipe |
+|---|--:|--:|
+| An empty sync on an open connection | 129, 134 | 129, 138 |
+| A `put --wait` of 50 bytes: one batch, and a visit | 579, 591 | 598, 616 |
+| The first after a start, with its capsule | 3,129, 3,151 | 3,143, 3,171 |
+
+By the layout, a batch grows by 3 bytes, or 4 from the middle of 2028, because an era's number is a time; after a wipe it loses a position, of 7. A capsule grows by 1 byte, and 9 or 10 for each dot. It has one dot on a
+gateway that keeps up, and one more for each start with no link, up to 64: a quarter of a capsule. A bound of 256 would double the cost of a gateway that is started for each save.
+Hearing of another disk costs one more capsule. An empty sync every quarter of an hour costs under 1 kB more a day.
+
+The reader folds lives that simply follow each other into one line. With 18,250 lives on ten cards, a prototype's first read of a producer took
+20 ms, and a name with 73,000 versions then took 0.09 ms.
+
+## What went, and what stayed
+
+One number, the position, is an object's identity in the log and its rank. It is no longer evidence of anything, so each mechanism around it was asked whether it still pays.
+
+| | | Why |
+|---|---|---|
+| Noticing forks, in the reader | Gone | The lack of a proof covers every fork, seen or not. So did the rule that excused a prefix, and its exception for empty files. |
+| An era's parent, where it was heard, and whether it is shared | Gone | Only that reader used them. |
+| Weighing a frontier against the outbox | Gone | The trail answers from memory, so signing no longer waits for the disk. |
+| Forks, in the archives | Stay | A copied disk cannot be kept from signing, and refusing its batches would lose data. |
+| Twins | Stay | A cover signs the same objects again after every removal, whatever the order is. |
+| Adoption | Stays | Without it a crash sends a window of batches twice, and a restored image its whole backlog. It is also why signing needs no fsync. |
+| The frontier | Stays | It is how a disk hears of another. Without it every name would warn for ever after a wipe. |
+| Eras | Stay, as a guess | Lives say nothing of what a wiped disk saved offline, and that write should win. The time alone will not do: two eras may begin in one second, or by a wrong clock. |
+| Shifts | Stay, barely | Only a gateway that boots from a read-only image needs them, and without them archives refuse it after 32 boots. They cost about 100 lines, and two of the [known limits](../docs/KNOWN-LIMITS.md#which-version-is-the-latest). They should be the next to go, if such gateways are not wanted. |
+| Planned ids | Stay | Without them each jump leaves one more run in every have-list, for good. |
+
+Naming an object by its life and link, and giving a batch its height when it is signed, would do away with shifts and plans together. It was not built. An archive
+counts twins by comparing batches that overlap, and would need an index by life instead; and [positions given at publishing](positions.md) lost for that reason.
