@@ -7,11 +7,8 @@
 use blindmesh_seal::{Checksum, Label, ObjectId};
 use futures_util::future::join_all;
 
-use crate::conflict::{Conflict, MAX_CONFLICTS};
-use crate::layout::Layout;
 use crate::object::{Located, Opened};
-use crate::versions::Cause;
-use crate::{Answer, Doubt, Doubts, Reader, Stat};
+use crate::{Reader, Stat};
 
 /// What was given with an object that was saved through S3.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,7 +24,7 @@ pub struct Attributes {
 /// Stands for a growing file's first `end` bytes, whichever of its producer's disks saved them.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Digest {
-    end: u64,
+    pub end: u64,
     hash: u64,
 }
 
@@ -59,13 +56,8 @@ impl Reader {
         join_all(files.iter().map(|file| self.attributes(file))).await
     }
 
-    pub(crate) async fn digest_of(&self, part: ObjectId) -> Option<Digest> {
-        let part = self.open_label(part).await?;
-        Digest::of(&part.label, part.plaintext_len())
-    }
-
     /// Tries once. Why it failed is not told, since every caller has a safe answer without the label.
-    async fn open_label(&self, id: ObjectId) -> Option<Opened> {
+    pub(crate) async fn open_label(&self, id: ObjectId) -> Option<Opened> {
         let places = self.query(move |snapshot, _| snapshot.places(&id)).await.ok()?;
         let located = Located { id, time_ns: 0, places };
         for place in &located.places {
@@ -74,46 +66,5 @@ impl Reader {
             }
         }
         None
-    }
-}
-
-impl Answer<Layout> {
-    /// Drops the conflicts with versions that only repeat this one's bytes, as when a wiped gateway has saved its
-    /// files again. Marks cannot show that, since they are random. A conflict stays if a digest is not to be had.
-    pub async fn without_copies<F: Future<Output = Option<Digest>>>(
-        self,
-        digest_of: impl Fn(ObjectId) -> F,
-    ) -> Self {
-        let (mut doubts, mut conflicts) = (Doubts::default(), 0);
-        for doubt in self.doubts {
-            if let Doubt::Conflict(conflict) = &doubt {
-                if conflicts == MAX_CONFLICTS || self.value.is_copy(conflict, &digest_of).await == Some(true)
-                {
-                    continue;
-                }
-                conflicts += 1;
-            }
-            doubts.extend([doubt]);
-        }
-        Self { value: self.value, doubts }
-    }
-}
-
-impl Layout {
-    async fn is_copy<F: Future<Output = Option<Digest>>>(
-        &self,
-        conflict: &Conflict,
-        digest_of: &impl Fn(ObjectId) -> F,
-    ) -> Option<bool> {
-        // Only the parts of a file that grew have digests.
-        self.stat.file?;
-        let theirs = digest_of(conflict.version).await?;
-        let ours = if conflict.cause == Cause::Branch && theirs.end < self.stat.size {
-            // The order is known, and the only doubt is whether the other has rows that this lacks.
-            self.pieces.iter().find(|piece| piece.end() == theirs.end)?.object.as_ref()?.id
-        } else {
-            self.stat.id
-        };
-        Some(digest_of(ours).await? == theirs)
     }
 }

@@ -27,6 +27,7 @@ mod pins;
 mod pipeline;
 mod ranges;
 mod reader;
+mod repeats;
 mod resolve;
 mod rounds;
 mod salvage;

@@ -107,7 +107,7 @@ impl Reader {
                 }
             });
         };
-        let mut answer = answer.without_copies(|id| self.digest_of(id)).await;
+        let mut answer = answer.without_repeats(self).await;
         if which == Which::Latest {
             answer.doubts.extend(rotten);
             answer.doubts = self.accept(answer.doubts)?;

@@ -1,7 +1,7 @@
 """FORMAT.md, "Reading a dataset": the versions that the latest is not proved to have replaced."""
 
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 _START_OF_2020_NS = 1577836800 * 10**9
 _DAY_NS = 86400 * 10**9
@@ -11,8 +11,16 @@ class History:
     """What one producer's capsules and batches show of its lives."""
 
     def __init__(self, batches, chains):
+        batches_at = Counter(at for batch in batches for at in range(batch.first, batch.end))
+        self._overlapped = {
+            at
+            for batch in batches
+            if any(batches_at[at] > 1 for at in range(batch.first, batch.end))
+            for at in range(batch.first, batch.end)
+        }
         batches = [batch for batch in batches if not batch.has_old_labels]
         self._after = {batch.capsule[:8]: chains[batch.capsule].after for batch in batches if batch.capsule in chains}
+        self._starts = [batch.first for batch in batches]
         saved = defaultdict(set)
         for batch in batches:
             for index, item in enumerate(batch.items):
@@ -22,24 +30,28 @@ class History:
             if len(objects) > 1:
                 self._split_at[life] = min(link, self._split_at.get(life, link))
 
-    def conflicts(self, latest, versions, prefixes):
-        """Those of `versions` that conflict. `prefixes` are the ends and marks that `latest` is known to begin with."""
+    def conflicts(self, latest, versions, begins_with):
+        """Those of `versions` that conflict. `begins_with(other)` says whether `latest` has all its bytes."""
         if not latest.era:
             return []
         others = [other for other in versions if other is not latest]
-        same = [other for other in others if _joint(other) and _joint(other) == _joint(latest)]
+        same = [other for other in others if _is_same(other, latest)]
         past, own = self._past([latest, *same], with_heard=True), self._past([latest], with_heard=False)
 
         def conflicts(other):
             if not other.dot:
                 return False
             is_same_file = other.label.part and latest.label.part and other.label.part.file == latest.label.part.file
-            has_other_rows = is_same_file and _joint(other) not in prefixes and not self._is_in(own, other)
+            has_other_rows = is_same_file and not self._is_in(own, other) and not begins_with(other)
             return has_other_rows or not (other in same or self._is_in(past, other))
 
-        oldest = max((other for other in others if not other.era), key=lambda it: it.lateness(), default=None)
-        is_later = oldest and _START_OF_2020_NS <= latest.label.time_ns < oldest.label.time_ns < time.time_ns() + _DAY_NS
-        return list(filter(conflicts, others)) + ([oldest] if is_later else [])
+        old = max((other for other in others if not other.era), key=lambda it: it.lateness(), default=None)
+        is_later = old and _START_OF_2020_NS <= latest.label.time_ns < old.label.time_ns < time.time_ns() + _DAY_NS
+        return list(filter(conflicts, others)) + ([old] if is_later and not self._is_before_upgrade(old) else [])
+
+    def _is_before_upgrade(self, version):
+        starts = [start for start in self._starts if abs(start - version.position) < 2**32]
+        return version.position not in self._overlapped and starts and version.position < min(starts)
 
     def _past(self, objects, with_heard):
         """How far into each life these objects are, or are proved to come after."""
@@ -56,6 +68,9 @@ class History:
         return end <= min(past.get(life, 0), self._split_at.get(life, end))
 
 
-def _joint(version):
-    part = version.label.part
-    return (version.end(), part.after) if part and part.after is not None else None
+def _is_same(one, other):
+    ours, theirs = one.label, other.label
+    if not (ours.part and theirs.part and one.end() == other.end()):
+        return False
+    pairs = [(ours.part.after, theirs.part.after), (ours.digest, theirs.digest)]
+    return any(a is not None and a == b for a, b in pairs)

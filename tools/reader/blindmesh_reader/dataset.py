@@ -115,14 +115,15 @@ class Dataset:
 
     def conflicts(self, latest):
         """Its producer's other versions of its name that it is not proved to have replaced."""
-        prefixes = set()
-        if latest.label.part and _has_marks(latest):
-            prefixes = {(0, 0), (latest.end(), latest.label.part.after)}
-            for part in sorted(self._parts[latest.producer, latest.label.part.file], key=Object.end, reverse=True):
-                if (part.end(), part.label.part.after) in prefixes:
-                    prefixes.add((part.label.part.offset, part.label.part.before))
+
+        def begins_with(other):
+            try:
+                return b"".join(self.contents(latest)).startswith(b"".join(self.contents(other)))
+            except (Unreadable, Refused):
+                return False
+
         versions = self._versions[latest.producer, latest.label.name]
-        return self._histories[latest.producer].conflicts(latest, versions, prefixes)
+        return self._histories[latest.producer].conflicts(latest, versions, begins_with)
 
     def contents(self, latest):
         """Yields, piece by piece, the file whose latest object this is."""

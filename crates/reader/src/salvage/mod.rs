@@ -18,7 +18,6 @@ use blindmesh_seal::{Batch, BatchId, BatchRef, CapsuleId, ObjectId};
 use blindmesh_store::{Disk, Run, scan};
 use blindmesh_unseal::{RangeDecryptor, RecoveryKey, Seed, object_key, open_label};
 use futures_util::FutureExt;
-use futures_util::future::ready;
 use tempfile::TempDir;
 
 use self::chains::Chains;
@@ -28,6 +27,7 @@ use crate::intake::describe;
 use crate::labels::Digest;
 use crate::layout::{Layout, each_version};
 use crate::object::Located;
+use crate::repeats::{Evidence, layout_in};
 use crate::resolve::{Resolved, Which, resolve};
 use crate::slices::{Joiner, Shape, stretches};
 use crate::visibility::Visibility;
@@ -128,9 +128,9 @@ impl Salvage {
         let (visibility, file) = (self.visibility(), |layout| SalvagedFile { salvage: self, layout });
         self.catalog.read(|snapshot| {
             resolve(name, which, snapshot, &visibility)?.try_map(|choice| {
-                let answer =
-                    choice.read(&self.doubts)?.without_copies(|id| ready(self.digest_of(id, snapshot)));
-                Ok(answer.now_or_never().expect("every digest is at hand").map(file))
+                let evidence = InSnapshot { salvage: self, snapshot };
+                let answer = choice.read(&self.doubts)?.without_repeats(&evidence);
+                Ok(answer.now_or_never().expect("nothing here waits").map(file))
             })
         })
     }
@@ -322,6 +322,28 @@ impl Intact {
     }
 }
 
+/// A salvage, in the middle of a query.
+struct InSnapshot<'a> {
+    salvage: &'a Salvage,
+    snapshot: &'a Snapshot<'a>,
+}
+
+impl Evidence for InSnapshot<'_> {
+    async fn digest_of(&self, part: ObjectId) -> Option<Digest> {
+        self.salvage.digest_of(part, self.snapshot)
+    }
+
+    async fn layout_of(&self, name: &str, version: ObjectId) -> Option<Layout> {
+        layout_in(name, version, self.snapshot, &self.salvage.visibility()).ok()?
+    }
+
+    async fn hash_of(&self, layout: Layout, range: Range<u64>) -> Option<blake3::Hash> {
+        let mut hasher = blake3::Hasher::new();
+        SalvagedFile { salvage: self.salvage, layout }.write_range(range, &mut hasher).ok()?;
+        Some(hasher.finalize())
+    }
+}
+
 impl SalvagedFile<'_> {
     /// Its name, size and time.
     pub fn stat(&self) -> &Stat {
@@ -330,7 +352,11 @@ impl SalvagedFile<'_> {
 
     /// Writes its plaintext. After an error, what was written is true but not all of it.
     pub fn write_to(&self, out: &mut dyn Write) -> Result<()> {
-        for piece in &self.layout.pieces {
+        self.write_range(0..self.stat().size, out)
+    }
+
+    fn write_range(&self, range: Range<u64>, out: &mut dyn Write) -> Result<()> {
+        for piece in self.layout.pieces.iter().filter(|it| range.start <= it.end() && it.start <= range.end) {
             let gap = || Error::Incomplete {
                 name: self.stat().name.clone(),
                 gap: piece.start..piece.end(),
@@ -338,7 +364,7 @@ impl SalvagedFile<'_> {
             };
             self.salvage
                 .open_object(piece.object.as_ref().ok_or_else(gap)?)?
-                .write(piece.range.clone(), out)?;
+                .write(piece.clip(&range), out)?;
         }
         Ok(())
     }

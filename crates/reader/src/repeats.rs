@@ -1,0 +1,106 @@
+//! Dropping the conflicts with versions that only repeat bytes of the one that is read.
+//!
+//! A wiped or restored gateway saves rows again that its predecessor had saved. The catalog cannot show that they are
+//! the same, since it keeps no hash of any contents. So this looks at labels and, failing that, at the bytes.
+
+use std::ops::Range;
+
+use blindmesh_seal::ObjectId;
+
+use crate::catalog::Snapshot;
+use crate::conflict::{Conflict, MAX_CONFLICTS};
+use crate::labels::Digest;
+use crate::layout::Layout;
+use crate::resolve::{Which, resolve};
+use crate::versions::Cause;
+use crate::visibility::Visibility;
+use crate::{Answer, Doubt, Doubts, File, Reader, Result};
+
+/// Each read of the name fetches up to this much of both versions, to compare them.
+const MAX_COMPARED_BYTES: u64 = 16 << 20;
+
+/// Where labels and bytes come from. Each question gives `None` if it cannot be answered now, and the conflict then stays.
+pub(crate) trait Evidence {
+    async fn digest_of(&self, part: ObjectId) -> Option<Digest>;
+    async fn layout_of(&self, name: &str, version: ObjectId) -> Option<Layout>;
+    async fn hash_of(&self, file: Layout, range: Range<u64>) -> Option<blake3::Hash>;
+}
+
+impl Answer<Layout> {
+    pub(crate) async fn without_repeats(self, evidence: &impl Evidence) -> Self {
+        let (mut doubts, mut conflicts) = (Doubts::default(), 0);
+        for doubt in self.doubts {
+            if let Doubt::Conflict(conflict) = &doubt {
+                if conflicts == MAX_CONFLICTS || self.value.repeats(conflict, evidence).await == Some(true) {
+                    continue;
+                }
+                conflicts += 1;
+            }
+            doubts.extend([doubt]);
+        }
+        Self { value: self.value, doubts }
+    }
+}
+
+impl Layout {
+    async fn repeats(&self, conflict: &Conflict, evidence: &impl Evidence) -> Option<bool> {
+        // Only the parts of a file that grew have digests.
+        self.stat.file?;
+        let theirs = evidence.digest_of(conflict.version).await?;
+        if conflict.cause != Cause::Branch || theirs.end >= self.stat.size {
+            return Some(evidence.digest_of(self.stat.id).await? == theirs);
+        }
+        // The order is known, and the only doubt is whether the other has rows that this lacks.
+        match self.pieces.iter().find(|piece| piece.end() == theirs.end) {
+            Some(piece) => Some(evidence.digest_of(piece.object.as_ref()?.id).await? == theirs),
+            None => self.begins_with(conflict, evidence).await,
+        }
+    }
+
+    /// Compares the bytes, from where the two stop having the same parts to the other's end.
+    async fn begins_with(
+        &self,
+        Conflict { name, version, .. }: &Conflict,
+        evidence: &impl Evidence,
+    ) -> Option<bool> {
+        let theirs = evidence.layout_of(name, *version).await?;
+        let shared = self.pieces.iter().zip(&theirs.pieces).take_while(|(a, b)| a == b && a.object.is_some());
+        let range = shared.last().map_or(0, |(piece, _)| piece.end())..theirs.stat.size;
+        if range.end > self.stat.size || range.end.saturating_sub(range.start) > MAX_COMPARED_BYTES {
+            return None;
+        }
+        let ours = evidence.layout_of(name, self.stat.id).await?;
+        Some(evidence.hash_of(ours, range.clone()).await? == evidence.hash_of(theirs, range).await?)
+    }
+}
+
+/// How a version is laid out, for comparing it and not for showing it.
+pub(crate) fn layout_in(
+    name: &str,
+    version: ObjectId,
+    snapshot: &Snapshot,
+    visibility: &Visibility,
+) -> Result<Option<Layout>> {
+    let choice = resolve(name, Which::Version(version), snapshot, visibility)?.found();
+    choice.map(|choice| Ok(choice.read(&Doubts::default())?.despite_doubts())).transpose()
+}
+
+impl Evidence for Reader {
+    async fn digest_of(&self, part: ObjectId) -> Option<Digest> {
+        let part = self.open_label(part).await?;
+        Digest::of(&part.label, part.plaintext_len())
+    }
+
+    async fn layout_of(&self, name: &str, version: ObjectId) -> Option<Layout> {
+        let name = name.to_owned();
+        self.query(move |snapshot, visibility| layout_in(&name, version, snapshot, visibility)).await.ok()?
+    }
+
+    async fn hash_of(&self, file: Layout, range: Range<u64>) -> Option<blake3::Hash> {
+        let (mut contents, mut hasher) = (File::new(self, file).read(range).ok()?, blake3::Hasher::new());
+        while let Some(bytes) = contents.next().await.ok()? {
+            hasher.update(&bytes);
+        }
+        Some(hasher.finalize())
+    }
+}
