@@ -6,6 +6,8 @@ from ..story import only_if
 from .acts import LOG_NAMES, PUT_NAMES, put_one, write_file
 from .feature import Feature, step
 
+_NO_LINE_ENDS = bytes.maketrans(b"\r\n", b"  ")
+
 
 class Large(Feature):
     def after_enrolling(self, dice):
@@ -18,7 +20,7 @@ class Large(Feature):
         self._is_written = True
         # Lines of noise, which cost no time to pack, and a while to send.
         lines = (
-            dice.randbytes(1000).replace(b"\n", b" ") + b"\n" for _ in range(dice.choice([17_000, 24_000, 42_000]))
+            dice.randbytes(1000).translate(_NO_LINE_ENDS) + b"\n" for _ in range(dice.choice([17_000, 24_000, 42_000]))
         )
         write_file(self.mesh, gateway, LOG_NAMES[0], b"".join(lines))
 
