@@ -22,13 +22,16 @@ class Proxy:
         command = [sys.executable, __file__, *addresses]
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
-    def arrange(self, sides, slow=(), down=()):
+    def arrange(self, sides, slow=(), down=(), far=()):
         """Bytes between different `sides` are held silently, as by a dead radio, and flow again when the sides rejoin.
 
         Addresses in `slow` send slowly. Those that are `down` have their connections closed, as by a modem that hangs up.
+        So are all connections between those that are `far` and the rest.
         """
         print(
-            json.dumps({"sides": sides, "slow": list(slow), "down": list(down)}), file=self._process.stdin, flush=True
+            json.dumps({"sides": sides, "slow": list(slow), "down": list(down), "far": list(far)}),
+            file=self._process.stdin,
+            flush=True,
         )
         if not self._process.stdout.readline():
             raise RuntimeError("the proxy has ended")
@@ -40,25 +43,26 @@ class Proxy:
 
 class Links:
     def __init__(self):
-        self._sides, self._slow, self._down = {}, set(), set()
+        self._sides, self._slow, self._down, self._far = {}, set(), set(), set()
         self._changed, self._open = asyncio.Event(), {}
 
-    def arrange(self, sides, slow, down):
+    def arrange(self, sides, slow, down, far):
         self._changed.set()
         self._sides, self._slow, self._down, self._changed = sides, set(slow), set(down), asyncio.Event()
-        for writer, source in self._open.items():
-            if source in self._down:
+        self._far = set(far)
+        for writer, ends in self._open.items():
+            if self._is_refused(*ends):
                 writer.transport.abort()
 
     async def serve(self, source, reader, writer):
-        self._open[writer] = source
         with closing(writer), suppress(OSError, EOFError):
-            if source not in self._down:
-                await self._connect(source, reader, writer)
-        del self._open[writer]
+            host, port = await _request(reader, writer)
+            self._open[writer] = source, host
+            if not self._is_refused(source, host):
+                await self._connect(source, host, port, reader, writer)
+        self._open.pop(writer, None)
 
-    async def _connect(self, source, reader, writer):
-        host, port = await _request(reader, writer)
+    async def _connect(self, source, host, port, reader, writer):
         while not self._is_joined(source, host):
             if reader.at_eof():
                 return
@@ -68,6 +72,9 @@ class Links:
         await asyncio.gather(
             self._carry(source, host, reader, far_writer), self._carry(host, source, far_reader, writer)
         )
+
+    def _is_refused(self, one, other):
+        return one in self._down or other in self._down or (one in self._far) != (other in self._far)
 
     def _is_joined(self, one, other):
         return self._sides.get(one) == self._sides.get(other)
@@ -80,7 +87,7 @@ class Links:
                     await asyncio.sleep(len(data) / SLOW_BYTES_PER_S)
                 while not self._is_joined(one, other):
                     await self._changed.wait()
-                if not data or one in self._down:
+                if not data or self._is_refused(one, other):
                     return
                 writer.write(data)
                 await writer.drain()

@@ -38,8 +38,12 @@ class Machine:
     def is_running(self):
         return self._node is not None
 
+    def use_proxy(self):
+        self.settings["proxy"] = f"socks5://{self.address}:{proxy.PORT}"
+
     def use_proxy_and_serve_s3(self):
-        self.settings.update(proxy=f"socks5://{self.address}:{proxy.PORT}", s3=f"{self.address}:{S3_PORT}")
+        self.use_proxy()
+        self.settings["s3"] = f"{self.address}:{S3_PORT}"
 
     def ask(self, *arguments, send=b"", patience_s=PATIENCE_S + 5, quietly=False):
         """Runs one command. What is asked `quietly` is left out of the story."""

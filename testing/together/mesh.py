@@ -26,6 +26,8 @@ class Mesh:
         addresses = [f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}.{n + 1}" for n in range(ADDRESSES)]
         self._proxy, self._addresses, self._serial = Proxy(addresses), iter(addresses), count()
         self._everyone, self._mounts, self._links = [], [], {}
+        # The machines that a partition has cut off from the analysts.
+        self.far_side = set()
         self.archives = [self.new_machine(f"archive-{n}") for n in range(4)]
         self.analysts = [self.new_machine(name) for name in ("ada", "ben")]
         self.admin = self.analysts[0]
@@ -111,7 +113,11 @@ class Mesh:
 
     @property
     def has_three_archives(self):
-        return sum(archive.is_running for archive in self.archives) >= 3
+        return not self.far_side and sum(archive.is_running for archive in self.archives) >= 3
+
+    @property
+    def has_all_archives(self):
+        return not self.far_side and all(archive.is_running for archive in self.archives)
 
     def can_replicate(self, gateway):
         return self.has_three_archives and gateway.troubles.keys() <= HARMLESS
@@ -155,6 +161,11 @@ class Mesh:
         """`state` is "up", "slow", "silent" or "down"."""
         self.tell(f"the link of {machine.name} is {state}", depth=2)
         self._links[machine.address] = state
+        self._arrange_links()
+
+    def set_far_side(self, machines):
+        self.tell(f"beyond a partition are {sorted(machine.name for machine in machines)}", depth=2)
+        self.far_side = machines
         self._arrange_links()
 
     def impair_link(self, gateway, state):
@@ -210,4 +221,5 @@ class Mesh:
         def those(state):
             return [address for address, it in self._links.items() if it == state]
 
-        self._proxy.arrange({address: address for address in those("silent")}, those("slow"), those("down"))
+        far = [machine.address for machine in self.far_side]
+        self._proxy.arrange({address: address for address in those("silent")}, those("slow"), those("down"), far)

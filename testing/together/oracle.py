@@ -20,6 +20,7 @@ class Cause(NamedTuple):
 
 # READING.md, "Is the answer whole?"
 DARK = Cause("one or two archives are dark, or catching up")
+PARTED = Cause("three archives are dark", may_refuse=True, may_be_older=True)
 OFFLINE = Cause("no archive is in reach", may_refuse=True, may_be_older=True)
 SENDING = Cause("the gateway's objects are on their way")
 ABANDONED = Cause("the gateway was wiped or removed before it had sent everything")

@@ -15,8 +15,9 @@ NAMES_READ = 6
 
 
 def settle(mesh):
-    while troubled := [machine for machine in mesh.machines if machine.troubles]:
-        troubled[0].cure(min(troubled[0].troubles, key=_urgency))
+    while troubles := [(machine, trouble) for machine in mesh.machines for trouble in machine.troubles]:
+        machine, trouble = min(troubles, key=lambda it: _urgency(it[1]))
+        machine.cure(trouble)
     for gateway in mesh.gateways:
         catch_up(mesh, gateway)
     wait_until("stands still", lambda: _disagreement(mesh))
@@ -92,7 +93,7 @@ def _require_agreement(expected, answers, listed_size):
 
 def _urgency(trouble):
     """The cures that need the network come last."""
-    return trouble in ("over allowance", "stolen", "rot", "cloned"), trouble == "stopped", trouble
+    return trouble in ("over allowance", "stolen", "rot", "cloned"), trouble == "partition", trouble == "stopped"
 
 
 def _await_file(mesh, gateway, name, data):

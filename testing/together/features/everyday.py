@@ -47,7 +47,7 @@ class Everyday(Feature):
 
     @step(2)
     def cure_something(self, dice):
-        simple = ("link", "stopped", "full card", "no card")
+        simple = ("link", "stopped", "full card", "no card", "partition")
         troubles = [
             (machine, trouble) for machine in self.mesh.machines for trouble in simple if trouble in machine.troubles
         ]

@@ -12,7 +12,7 @@ class Laptops(Feature):
     @step(1.5)
     def steal_and_remove(self, dice):
         mesh, thief = self.mesh, self.mesh.analysts[1]
-        only_if(all(archive.is_running for archive in mesh.archives) and thief.troubles.keys() <= {"stopped"})
+        only_if(mesh.has_all_archives and thief.troubles.keys() <= {"stopped"})
         mesh.tell(f"{thief.name} is stolen", depth=2)
         mesh.alerts |= {"unaccounted_members", "removed"}
         hidden = [write for write in mesh.stations[0].all_writes() if write.id and write.must_show][-1:]

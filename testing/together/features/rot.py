@@ -14,7 +14,7 @@ class Rot(Feature):
     @step(1.5)
     def on_an_archive(self, dice):
         mesh, archive = self.mesh, self.mesh.archives[1]
-        only_if(all(other.is_running for other in mesh.archives))
+        only_if(mesh.has_all_archives)
         files = sorted(path for kind in ("segments", "large") for path in archive.folder.glob(f"data/{kind}/*"))
         only_if(files)
         darken(mesh)

@@ -29,7 +29,7 @@ class Settings(Feature):
 
     @step(1)
     def of_an_archive(self, dice):
-        only_if(all(archive.is_running for archive in self.mesh.archives))
+        only_if(self.mesh.has_all_archives)
         darken(self.mesh)
         self._change(dice.choice(self.mesh.archives[:2]), OF_ARCHIVES, dice)
 

@@ -43,7 +43,7 @@ class Wipes(Feature):
 def empty_an_archive(mesh, dice):
     """It fills again from the rest, even while one of those is away."""
     emptied, other = mesh.archives[:2]
-    only_if(emptied.is_running and other.is_running)
+    only_if(mesh.has_all_archives)
     darken(mesh)
     is_away = dice.random() < 0.5
     with mesh.stopped(other) if is_away else nullcontext():
