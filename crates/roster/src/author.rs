@@ -9,6 +9,7 @@ use blindmesh_seal::{Heads, MAX_HEADS, MachineId, ObjectId, SealingKey, Signer};
 
 use crate::graph::Graph;
 use crate::limits::{MAX_ANALYSTS, MAX_EXTRA_TIPS, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
+use crate::trust::Verdicts;
 use crate::{Deed, Error, Member, Profile, Record, Request, Roster, Seat, Standing, Trust, merge};
 
 /// Even the longest profiles of gateways or archives fit one record, and analysts are few.
@@ -159,7 +160,7 @@ impl Roster {
     }
 
     /// Rule 3: says, with the recovery key, who stays. `trusted` gives the trusted runs of members
-    /// that it leaves out. What admins that it leaves out had validly trusted or retracted is carried
+    /// that it leaves out. What would still be trusted or retracted if those were removed is carried
     /// forward, with vouchings for up to [`MAX_EXTRA_TIPS`] runs that its own record has no room for.
     /// No generation is usable until the next [`Self::mint`].
     pub fn restate(
@@ -175,20 +176,24 @@ impl Roster {
         let stay: BTreeSet<_> = stay.iter().copied().collect();
         let seats = stay.iter().map(seat).collect::<Result<_, _>>()?;
         let left_out = self.machines().map(|machine| machine.id).filter(|id| !stay.contains(id));
-        let carried = left_out.filter_map(|machine| Some(Trust { machine, tips: self.trusted(machine)? }));
+        let (view, mut heeded) = (self.view(), &self.state().verdicts.heeded | &stay);
+        heeded.retain(|&admin| stay.contains(&admin) || self.member(admin).is_none());
+        let verdicts = Verdicts::heeding(&view, heeded);
+        let carried = left_out.map(|machine| Trust { machine, tips: verdicts.trusted(machine) });
         let wanted = merged(carried.chain(trusted).filter(|trust| !trust.tips.is_empty()).collect());
 
         let mut next = self.clone();
         let mut records = vec![next.sign(recovery, Deed::Restate { seats, trusted: tidy(wanted.clone()) })?];
         records.extend(next.vouch(recovery, next.still_untrusted(wanted))?);
-        let lapsed: Vec<_> = self.retracted().filter(|object| !next.is_retracted(object)).collect();
+        let mut lapsed = verdicts.retracted(&view);
+        lapsed.retain(|object| !next.is_retracted(object));
         records.extend(next.retract(recovery, &lapsed)?);
         *self = next;
         Ok(records)
     }
 
     /// Those of these runs that are not trusted yet, up to [`MAX_EXTRA_TIPS`] in all.
-    fn still_untrusted(&self, mut wanted: Vec<Trust>) -> Vec<Trust> {
+    pub(crate) fn still_untrusted(&self, mut wanted: Vec<Trust>) -> Vec<Trust> {
         let mut room = MAX_EXTRA_TIPS;
         for Trust { machine, tips } in &mut wanted {
             let trusted = self.trusted(*machine);

@@ -18,6 +18,7 @@ mod account;
 mod armor;
 mod author;
 mod cbor;
+mod deeds;
 mod error;
 mod flood;
 mod generations;
@@ -39,6 +40,7 @@ mod ticket;
 mod trust;
 mod view;
 
+pub use deeds::{Deeds, TrustChange};
 pub use error::Error;
 pub use member::{Member, Role, Standing};
 pub use name::{MachineName, Station, StationName};

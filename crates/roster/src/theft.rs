@@ -77,7 +77,9 @@ impl Roster {
         let kept: Vec<_> = plan.kept.iter().copied().filter(|&id| self.member(id).is_some()).collect();
         let leaving: Machines = trusted.iter().map(|trust| trust.machine).collect();
         unless_full(next.keep(signer, &kept))?;
-        next.remove(signer, trusted)?;
+        if !trusted.is_empty() {
+            next.remove(signer, trusted.clone())?;
+        }
         let owners: Vec<_> = next
             .disputed_names()
             .filter_map(|(_, owner, machines)| {
@@ -91,6 +93,8 @@ impl Roster {
             .collect();
         if next.is_admin(signer.id()) {
             unless_full(next.settle(signer, &owners))?;
+            // A removal has room only for each machine's longest runs, and a thief can make longer ones.
+            unless_full(next.vouch(signer, next.still_untrusted(trusted)))?;
         }
         *self = next;
         Ok(())

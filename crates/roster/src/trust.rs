@@ -1,21 +1,25 @@
 //! What admins have said about objects: which batches of a machine that is out are trusted (rule 6),
 //! which objects are retracted, and how much each producer may send.
 //!
-//! Such a statement counts only where an admission in its place would not be void. So a thief's
-//! backdated removal holds, but the thief does not get to say what is trusted.
+//! Such a statement counts only while its author is an admin. Nothing tells what a thief signed from what the laptop's
+//! owner did, so all of it ends with the laptop's removal, unless another admin [adopts](Roster::adopt) it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
 use blindmesh_seal::{MachineId, ObjectId};
 
+use crate::account::Machines;
 use crate::limits::DEFAULT_MONTHLY_BYTES;
 use crate::past::Index;
 use crate::view::View;
-use crate::{Deed, Roster, Standing, Tip, Trust};
+use crate::{Deed, Record, Roster, Standing, Tip, Trust};
 
+/// What some admins' statements come to.
 #[derive(Default)]
 pub(crate) struct Verdicts {
+    /// Whose statements these are.
+    pub heeded: Machines,
     /// Each trusted run, with the record that says so.
     tips: BTreeMap<MachineId, Vec<(Index, Tip)>>,
     /// In order. There may be hundreds of thousands, and only a reader asks, so they are found then.
@@ -25,10 +29,17 @@ pub(crate) struct Verdicts {
 }
 
 impl Verdicts {
-    /// A record overrides only what it had seen, so any order with parents first gives one result.
+    /// The verdicts that are in force.
     pub(crate) fn of(view: &View<'_>) -> Self {
+        let mut authors: Machines = view.graph.records().map(|(_, record)| record.author()).collect();
+        authors.retain(|&author| view.has_authority(author) || was_removed_in_version_1(view, author));
+        Self::heeding(view, authors)
+    }
+
+    /// A record overrides only what it had seen, so any order with parents first gives one result.
+    pub(crate) fn heeding(view: &View<'_>, heeded: Machines) -> Self {
         let mut verdicts = Self::default();
-        for (index, record) in view.graph.records().filter(|&(index, _)| view.is_authorised(index)) {
+        for (index, record) in statements(view, &heeded) {
             match record.deed() {
                 Deed::Remove { targets } => {
                     targets.iter().for_each(|target| verdicts.replace(view, index, target))
@@ -36,16 +47,48 @@ impl Verdicts {
                 Deed::Vouch { trusted } | Deed::Restate { trusted, .. } => {
                     trusted.iter().for_each(|trust| verdicts.add(index, trust));
                 }
-                // A thief's allowances end with its removal.
-                Deed::Allow { producers, monthly_bytes } if view.has_authority(record.author()) => {
-                    let whom =
-                        producers.iter().copied().map(Some).chain(producers.is_empty().then_some(None));
-                    whom.for_each(|producer| verdicts.allow(view, producer, (index, *monthly_bytes)));
+                Deed::Allow { producers, monthly_bytes } => {
+                    allowed(producers).for_each(|producer| verdicts.allow(view, producer, (index, *monthly_bytes)));
                 }
                 _ => {}
             }
         }
+        verdicts.heeded = heeded;
+        for &machine in view.graph.removals.keys() {
+            verdicts.keep_what_former_admins_agree_on(view, machine);
+        }
         verdicts
+    }
+
+    /// The trusted runs of a machine that is out, in order.
+    pub(crate) fn trusted(&self, producer: MachineId) -> Vec<Tip> {
+        let said = self.tips.get(&producer).into_iter().flatten().map(|&(_, tip)| tip);
+        BTreeSet::from_iter(said).into_iter().collect()
+    }
+
+    /// The objects with a retraction that no restoration had seen, in order.
+    pub(crate) fn retracted(&self, view: &View<'_>) -> Vec<ObjectId> {
+        let (mut retractions, mut restorations) = (Vec::new(), Vec::new());
+        for (index, record) in statements(view, &self.heeded) {
+            match record.deed() {
+                Deed::Retract { objects } => retractions.extend(objects.iter().map(|object| (object, index))),
+                Deed::Restore { objects } => restorations.extend(objects.iter().map(|object| (object, index))),
+                _ => {}
+            }
+        }
+        restorations.sort_unstable();
+        retractions.retain(|&(object, retraction)| {
+            let later = &restorations[restorations.partition_point(|other| *other < (object, retraction))..];
+            !later.iter().take_while(|(other, _)| *other == object).any(|&(_, it)| view.graph.saw(it, retraction))
+        });
+        retractions.sort_unstable();
+        retractions.dedup_by_key(|(object, _)| *object);
+        retractions.into_iter().map(|(object, _)| *object).collect()
+    }
+
+    /// The allowance that was set for this producer or, with `None`, for all the rest.
+    pub(crate) fn allowance(&self, producer: Option<MachineId>) -> Option<u64> {
+        self.allowances.get(&producer).map(|&(_, monthly_bytes)| monthly_bytes)
     }
 
     fn allow(&mut self, view: &View<'_>, producer: Option<MachineId>, said: (Index, u64)) {
@@ -67,26 +110,48 @@ impl Verdicts {
             self.add(removal, target);
         }
     }
+
+    /// A machine that is out on the word of former admins alone keeps the runs that they all trusted. That is less
+    /// than it would have without them, and no later removal by a thief can add to it.
+    fn keep_what_former_admins_agree_on(&mut self, view: &View<'_>, machine: MachineId) {
+        let graph = view.graph;
+        let is_heeded = |removal| self.heeded.contains(&graph.record(removal).author());
+        if view.standing_removals(machine).any(is_heeded) || view.valid_grants_to(machine).next().is_none() {
+            return;
+        }
+        let mut removals = view.standing_removals(machine).filter(|&removal| view.is_authorised(removal));
+        let Some(first) = removals.next() else { return };
+        let mut tips = tips_in(graph.record(first), machine).to_vec();
+        for other in removals {
+            tips.retain(|tip| tips_in(graph.record(other), machine).contains(tip));
+        }
+        self.add(first, &Trust { machine, tips });
+    }
 }
 
-/// The objects with a retraction that no restoration had seen.
-fn retracted(view: &View<'_>) -> Vec<ObjectId> {
-    let (mut retractions, mut restorations) = (Vec::new(), Vec::new());
-    for (index, record) in view.graph.records().filter(|&(index, _)| view.is_authorised(index)) {
-        match record.deed() {
-            Deed::Retract { objects } => retractions.extend(objects.iter().map(|object| (object, index))),
-            Deed::Restore { objects } => restorations.extend(objects.iter().map(|object| (object, index))),
-            _ => {}
-        }
-    }
-    restorations.sort_unstable();
-    retractions.retain(|&(object, retraction)| {
-        let later = &restorations[restorations.partition_point(|other| *other < (object, retraction))..];
-        !later.iter().take_while(|(other, _)| *other == object).any(|&(_, it)| view.graph.saw(it, retraction))
-    });
-    retractions.sort_unstable();
-    retractions.dedup_by_key(|(object, _)| *object);
-    retractions.into_iter().map(|(object, _)| *object).collect()
+/// The records of these authors that no removal of them had missed, parents first.
+pub(crate) fn statements<'a>(
+    view: &'a View<'a>,
+    authors: &'a Machines,
+) -> impl Iterator<Item = (Index, &'a Record)> {
+    view.graph.records().filter(|&(index, record)| authors.contains(&record.author()) && view.is_authorised(index))
+}
+
+/// Whom an allowance is for. `None` stands for all that have none of their own.
+pub(crate) fn allowed(producers: &[MachineId]) -> impl Iterator<Item = Option<MachineId>> {
+    producers.iter().copied().map(Some).chain(producers.is_empty().then_some(None))
+}
+
+/// What a removal trusts of one of its targets.
+fn tips_in(removal: &Record, machine: MachineId) -> &[Tip] {
+    let Deed::Remove { targets } = removal.deed() else { return &[] };
+    targets.binary_search_by_key(&machine, |target| target.machine).map_or(&[], |at| &targets[at].tips)
+}
+
+/// The first release's removals left their target's statements standing, and an upgrade must change no read.
+fn was_removed_in_version_1(view: &View<'_>, admin: MachineId) -> bool {
+    let removals = || view.standing_removals(admin).map(|removal| view.graph.record(removal));
+    removals().all(Record::is_version_1) && removals().any(|removal| view.has_authority(removal.author()))
 }
 
 impl Roster {
@@ -96,18 +161,13 @@ impl Roster {
         if self.standing(producer) == Standing::Member {
             return None;
         }
-        let said = self.state().verdicts.tips.get(&producer).into_iter().flatten();
-        let mut tips: Vec<Tip> = said.map(|&(_, tip)| tip).collect();
-        tips.sort_unstable();
-        tips.dedup();
-        Some(tips)
+        Some(self.state().verdicts.trusted(producer))
     }
 
     /// How many bytes a month the archives take from a producer.
     pub fn allowance(&self, producer: MachineId) -> u64 {
-        let allowances = &self.state().verdicts.allowances;
-        let said = allowances.get(&Some(producer)).or(allowances.get(&None));
-        said.map_or(DEFAULT_MONTHLY_BYTES, |&(_, monthly_bytes)| monthly_bytes)
+        let verdicts = &self.state().verdicts;
+        verdicts.allowance(Some(producer)).or(verdicts.allowance(None)).unwrap_or(DEFAULT_MONTHLY_BYTES)
     }
 
     /// Whether the object is hidden from reads by name.
@@ -121,6 +181,7 @@ impl Roster {
     }
 
     fn retracted_objects(&self) -> &[ObjectId] {
-        self.state().verdicts.retracted.get_or_init(|| retracted(&self.view()))
+        let verdicts = &self.state().verdicts;
+        verdicts.retracted.get_or_init(|| verdicts.retracted(&self.view()))
     }
 }

@@ -119,19 +119,34 @@ class State:
     def tips(self, machine):
         kept = []
         for record in self.records:
-            if record.id not in self.authorised or machine not in record.trusts:
+            if not self._is_in_force(record) or machine not in record.trusts:
                 continue
             if record.deed == Deed.REMOVE:
                 if not self._stands(record, machine):
                     continue
                 kept = [earlier for earlier in kept if not self.seen(record, earlier)]
             kept.append(record)
-        return {tip for record in kept for tip in record.trusts[machine]}
+        return {tip for record in kept for tip in record.trusts[machine]} | self._agreed_by_former_admins(machine)
+
+    def _agreed_by_former_admins(self, machine):
+        removals = self._standing_removals(machine)
+        if not self.valid_grants(machine) or any(self._is_heeded(removal.author) for removal in removals):
+            return set()
+        said = [set(removal.trusts[machine]) for removal in removals if removal.id in self.authorised]
+        return set.intersection(*said) if said else set()
+
+    def _is_in_force(self, record):
+        return record.id in self.authorised and self._is_heeded(record.author)
+
+    def _is_heeded(self, key):
+        removals = self._standing_removals(key)
+        are_old = all(removal.version == 1 for removal in removals)
+        return self.has_authority(key) or are_old and any(self.has_authority(it.author) for it in removals)
 
     def retracted(self):
         retractions = {}
         for record in self.records:
-            for target in record.objects if record.id in self.authorised else []:
+            for target in record.objects if self._is_in_force(record) else []:
                 earlier = retractions.get(target, [])
                 if record.deed == Deed.RETRACT:
                     retractions[target] = earlier + [record]

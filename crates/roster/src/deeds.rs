@@ -1,0 +1,129 @@
+//! All that some admins have signed, for the operator who is about to put them out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindmesh_seal::{MachineId, ObjectId, Signer};
+
+use crate::account::Machines;
+use crate::trust::{Verdicts, allowed, statements};
+use crate::view::View;
+use crate::{Deed, Error, Roster, Standing, Tip, Trust};
+
+/// The difference that some admins' records make. New machines are left to [`Roster::plan_removal`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Deeds {
+    /// The objects that only they hide. This ends with them, as do the next four.
+    pub retracted: Vec<ObjectId>,
+    /// The objects that others hid, and only they show.
+    pub restored: Vec<ObjectId>,
+    /// The machines of which they trust more or less than the others do.
+    pub trust: BTreeMap<MachineId, TrustChange>,
+    /// The allowances that they set, in bytes a month. `None` stands for all producers that have none of their own.
+    pub allowances: BTreeMap<Option<MachineId>, u64>,
+    /// The machines that they gave a contested name to.
+    pub settled: BTreeSet<MachineId>,
+    /// The machines that are out on their word alone. This outlasts them, as does the next.
+    pub removed: BTreeSet<MachineId>,
+    /// The members that others admitted, and that they made admins or gave another address or site.
+    pub altered: BTreeSet<MachineId>,
+}
+
+/// A machine's trusted runs, with some admins' statements and without them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TrustChange {
+    /// If they are heeded.
+    pub with: Vec<Tip>,
+    /// If they are not.
+    pub without: Vec<Tip>,
+}
+
+impl Roster {
+    /// Accounts for every record that these admins have signed, even if they are out already.
+    pub fn deeds_of(&self, admins: &[MachineId]) -> Deeds {
+        let (view, admins) = (self.view(), Machines::from_iter(admins.iter().copied()));
+        let heeded = &self.state().verdicts.heeded;
+        let with = Verdicts::heeding(&view, heeded | &admins);
+        let without = Verdicts::heeding(&view, heeded - &admins);
+
+        let (mut deeds, mut objects, mut producers) = (Deeds::default(), BTreeSet::new(), Machines::new());
+        for (_, record) in statements(&view, &admins) {
+            // No wildcard: a new kind of deed must say here what is left of it when its author is out.
+            match record.deed() {
+                Deed::Retract { objects: named } | Deed::Restore { objects: named } => objects.extend(named),
+                Deed::Vouch { trusted } => producers.extend(trusted.iter().map(|trust| trust.machine)),
+                Deed::Remove { targets } => producers.extend(targets.iter().map(|trust| trust.machine)),
+                Deed::Allow { producers, .. } => {
+                    let theirs = allowed(producers).filter(|&it| with.allowance(it) != without.allowance(it));
+                    deeds.allowances.extend(theirs.filter_map(|it| Some((it, with.allowance(it)?))));
+                }
+                Deed::Settle { machines } => deeds.settled.extend(machines),
+                Deed::Admit { machines, .. } => deeds.altered.extend(machines.iter().map(|machine| machine.id)),
+                // Rule 4 retires it.
+                Deed::Generation { .. } => {}
+                // Only the recovery key signs these, and it is never out.
+                Deed::Found { .. } | Deed::Restate { .. } => {}
+            }
+        }
+
+        let (hidden_with, hidden_without) = (with.retracted(&view), without.retracted(&view));
+        for object in objects {
+            match (hidden_with.binary_search(&object), hidden_without.binary_search(&object)) {
+                (Ok(_), Err(_)) => deeds.retracted.push(object),
+                (Err(_), Ok(_)) => deeds.restored.push(object),
+                _ => {}
+            }
+        }
+        for machine in &producers - &admins {
+            let change = TrustChange { with: with.trusted(machine), without: without.trusted(machine) };
+            if self.standing(machine) != Standing::Member && change.with != change.without {
+                deeds.trust.insert(machine, change);
+            }
+            if is_out_only_by(&view, machine, &admins) {
+                deeds.removed.insert(machine);
+            }
+        }
+        deeds.altered.retain(|&machine| !admins.contains(&machine) && self.was_altered_by(machine, &admins));
+        deeds
+    }
+
+    /// Signs again, as the signer's own, all that would end with those admins. Do so once they are out.
+    /// No generation may be usable until the next [`Self::mint`].
+    pub fn adopt(&mut self, signer: &Signer, deeds: &Deeds) -> Result<(), Error> {
+        let Deeds { retracted, restored, trust, allowances, settled, removed: _, altered: _ } = deeds;
+        let mut next = self.clone();
+        next.retract(signer, retracted)?;
+        next.restore(signer, restored)?;
+        for (&machine, TrustChange { with, .. }) in trust {
+            let wanted = vec![Trust { machine, tips: with.clone() }];
+            // Only a removal can take trust away.
+            if next.trusted(machine).is_some_and(|now| now.iter().any(|tip| !with.contains(tip))) {
+                next.remove(signer, wanted.clone())?;
+            }
+            next.vouch(signer, next.still_untrusted(wanted))?;
+        }
+        for (producer, &monthly_bytes) in allowances {
+            next.allow(signer, producer.as_slice(), monthly_bytes)?;
+        }
+        next.settle(signer, &Vec::from_iter(settled.iter().copied()))?;
+        *self = next;
+        Ok(())
+    }
+
+    /// Whether others admitted this member too, but not as all that it is now.
+    fn was_altered_by(&self, machine: MachineId, admins: &Machines) -> bool {
+        let (graph, view) = (self.graph(), self.view());
+        let Some(member) = self.member(machine) else { return false };
+        let by_others: Vec<_> = view
+            .valid_grants_to(machine)
+            .filter(|grant| !admins.contains(&graph.record(grant.record).author()))
+            .collect();
+        let Some(last) = by_others.iter().max_by_key(|grant| graph.rank(grant.record)) else { return false };
+        let was_promoted = member.admin && !by_others.iter().any(|grant| grant.admin);
+        was_promoted || self.profile(machine) != Some(graph.profile(last))
+    }
+}
+
+fn is_out_only_by(view: &View<'_>, machine: MachineId, admins: &Machines) -> bool {
+    let removers: Machines = view.standing_removals(machine).map(|it| view.graph.record(it).author()).collect();
+    !removers.is_empty() && removers.is_subset(admins)
+}
