@@ -47,6 +47,11 @@ impl StoreWalk {
         Self { producers: node.with_holdings(|store| store.producers().collect()), current: None }
     }
 
+    /// Only one producer's.
+    pub fn of(producer: MachineId) -> Self {
+        Self { producers: vec![producer], current: None }
+    }
+
     /// Some batches of one run, and where that run is.
     pub async fn next(&mut self, node: &Node) -> Result<Option<(&ProducerWalk, Vec<Batch>)>> {
         tokio::task::yield_now().await;

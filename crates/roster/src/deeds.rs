@@ -22,10 +22,12 @@ pub struct Deeds {
     pub allowances: BTreeMap<Option<MachineId>, u64>,
     /// The machines that they gave a contested name to.
     pub settled: BTreeSet<MachineId>,
-    /// The machines that are out on their word alone. This outlasts them, as does the next.
+    /// The machines that they removed, and that no other admin in office has. This outlasts them, as do the next two.
     pub removed: BTreeSet<MachineId>,
     /// The members that others admitted, and that they made admins or gave another address or site.
     pub altered: BTreeSet<MachineId>,
+    /// The members that only they admitted, in another gateway's place. What these write is its station's latest.
+    pub replacements: BTreeSet<MachineId>,
 }
 
 /// A machine's trusted runs, with some admins' statements and without them.
@@ -45,7 +47,8 @@ impl Roster {
         let with = Verdicts::heeding(&view, heeded | &admins);
         let without = Verdicts::heeding(&view, heeded - &admins);
 
-        let (mut deeds, mut objects, mut producers) = (Deeds::default(), BTreeSet::new(), Machines::new());
+        let (mut deeds, mut objects) = (Deeds::default(), BTreeSet::new());
+        let (mut producers, mut admitted) = (Machines::new(), Machines::new());
         for (_, record) in statements(&view, &admins) {
             // No wildcard: a new kind of deed must say here what is left of it when its author is out.
             match record.deed() {
@@ -57,7 +60,7 @@ impl Roster {
                     deeds.allowances.extend(theirs.filter_map(|it| Some((it, with.allowance(it)?))));
                 }
                 Deed::Settle { machines } => deeds.settled.extend(machines),
-                Deed::Admit { machines, .. } => deeds.altered.extend(machines.iter().map(|machine| machine.id)),
+                Deed::Admit { machines, .. } => admitted.extend(machines.iter().map(|machine| machine.id)),
                 // Rule 4 retires it.
                 Deed::Generation { .. } => {}
                 // Only the recovery key signs these, and it is never out.
@@ -78,18 +81,29 @@ impl Roster {
             if self.standing(machine) != Standing::Member && change.with != change.without {
                 deeds.trust.insert(machine, change);
             }
-            if is_out_only_by(&view, machine, &admins) {
+            if was_removed_by(&view, machine, &admins) && !was_removed_by(&view, machine, &without.heeded) {
                 deeds.removed.insert(machine);
             }
         }
-        deeds.altered.retain(|&machine| !admins.contains(&machine) && self.was_altered_by(machine, &admins));
+        for machine in &admitted - &admins {
+            self.account_for_admission(&view, machine, &admins, &mut deeds);
+        }
         deeds
     }
 
     /// Signs again, as the signer's own, all that would end with those admins. Do so once they are out.
     /// No generation may be usable until the next [`Self::mint`].
     pub fn adopt(&mut self, signer: &Signer, deeds: &Deeds) -> Result<(), Error> {
-        let Deeds { retracted, restored, trust, allowances, settled, removed: _, altered: _ } = deeds;
+        let Deeds {
+            retracted,
+            restored,
+            trust,
+            allowances,
+            settled,
+            removed: _,
+            altered: _,
+            replacements: _,
+        } = deeds;
         let mut next = self.clone();
         next.retract(signer, retracted)?;
         next.restore(signer, restored)?;
@@ -109,21 +123,30 @@ impl Roster {
         Ok(())
     }
 
-    /// Whether others admitted this member too, but not as all that it is now.
-    fn was_altered_by(&self, machine: MachineId, admins: &Machines) -> bool {
-        let (graph, view) = (self.graph(), self.view());
-        let Some(member) = self.member(machine) else { return false };
-        let by_others: Vec<_> = view
-            .valid_grants_to(machine)
-            .filter(|grant| !admins.contains(&graph.record(grant.record).author()))
-            .collect();
-        let Some(last) = by_others.iter().max_by_key(|grant| graph.rank(grant.record)) else { return false };
+    /// Notes what an admission by these admins does, beyond adding a machine with a name of its own.
+    fn account_for_admission(
+        &self,
+        view: &View<'_>,
+        machine: MachineId,
+        admins: &Machines,
+        deeds: &mut Deeds,
+    ) {
+        let (graph, Some(member)) = (self.graph(), self.member(machine)) else { return };
+        let by_others: Vec<_> =
+            view.valid_grants_to(machine).filter(|grant| !admins.contains(&graph.admitter(grant))).collect();
+        let Some(last) = by_others.iter().max_by_key(|grant| graph.rank(grant.record)) else {
+            if self.station_of(machine).place > 0 {
+                deeds.replacements.insert(machine);
+            }
+            return;
+        };
         let was_promoted = member.admin && !by_others.iter().any(|grant| grant.admin);
-        was_promoted || self.profile(machine) != Some(graph.profile(last))
+        if was_promoted || self.profile(machine) != Some(graph.profile(last)) {
+            deeds.altered.insert(machine);
+        }
     }
 }
 
-fn is_out_only_by(view: &View<'_>, machine: MachineId, admins: &Machines) -> bool {
-    let removers: Machines = view.standing_removals(machine).map(|it| view.graph.record(it).author()).collect();
-    !removers.is_empty() && removers.is_subset(admins)
+fn was_removed_by(view: &View<'_>, machine: MachineId, admins: &Machines) -> bool {
+    view.standing_removals(machine).any(|removal| admins.contains(&view.graph.record(removal).author()))
 }

@@ -44,7 +44,8 @@ impl Roster {
         let was_removed = |machine| {
             self.graph().removals_of(machine).any(|removal| {
                 let author = self.graph().record(removal).author();
-                let is_ours = accounted.contains(&author) && view.has_authority(author);
+                let is_ours =
+                    accounted.contains(&author) && view.has_authority(author) && !stolen.contains(&author);
                 view.effect(removal, machine) == Effect::Removes
                     && (is_ours || planted::active("trust-any-removal"))
             })

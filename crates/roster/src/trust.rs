@@ -48,7 +48,8 @@ impl Verdicts {
                     trusted.iter().for_each(|trust| verdicts.add(index, trust));
                 }
                 Deed::Allow { producers, monthly_bytes } => {
-                    allowed(producers).for_each(|producer| verdicts.allow(view, producer, (index, *monthly_bytes)));
+                    allowed(producers)
+                        .for_each(|producer| verdicts.allow(view, producer, (index, *monthly_bytes)));
                 }
                 _ => {}
             }
@@ -72,14 +73,19 @@ impl Verdicts {
         for (index, record) in statements(view, &self.heeded) {
             match record.deed() {
                 Deed::Retract { objects } => retractions.extend(objects.iter().map(|object| (object, index))),
-                Deed::Restore { objects } => restorations.extend(objects.iter().map(|object| (object, index))),
+                Deed::Restore { objects } => {
+                    restorations.extend(objects.iter().map(|object| (object, index)))
+                }
                 _ => {}
             }
         }
         restorations.sort_unstable();
         retractions.retain(|&(object, retraction)| {
             let later = &restorations[restorations.partition_point(|other| *other < (object, retraction))..];
-            !later.iter().take_while(|(other, _)| *other == object).any(|&(_, it)| view.graph.saw(it, retraction))
+            !later
+                .iter()
+                .take_while(|(other, _)| *other == object)
+                .any(|&(_, it)| view.graph.saw(it, retraction))
         });
         retractions.sort_unstable();
         retractions.dedup_by_key(|(object, _)| *object);
@@ -134,7 +140,9 @@ pub(crate) fn statements<'a>(
     view: &'a View<'a>,
     authors: &'a Machines,
 ) -> impl Iterator<Item = (Index, &'a Record)> {
-    view.graph.records().filter(|&(index, record)| authors.contains(&record.author()) && view.is_authorised(index))
+    view.graph
+        .records()
+        .filter(|&(index, record)| authors.contains(&record.author()) && view.is_authorised(index))
 }
 
 /// Whom an allowance is for. `None` stands for all that have none of their own.

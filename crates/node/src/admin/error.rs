@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use blindmesh_roster::{MachineName, Role, StationName};
-use blindmesh_seal::ObjectId;
+use blindmesh_seal::{BatchId, ObjectId};
+
+use super::Unclear;
 
 /// Why an act of administration was refused. Nothing has changed after any of these.
 #[derive(Debug, thiserror::Error)]
@@ -57,6 +59,12 @@ pub enum AdminError {
         "this laptop knows no object {object} from {name}: `blindmesh ls --objects {station}/` lists them"
     )]
     NotItsObject { object: ObjectId, name: MachineName, station: StationName },
+    #[error("this laptop knows no batch {batch} from {name}")]
+    NotItsBatch { batch: BatchId, name: MachineName },
+    #[error("it is not clear what to trust of {name}: {why}")]
+    Unclear { name: MachineName, why: Unclear },
+    #[error("a laptop cannot keep deeds while it removes itself: run this on another admin's")]
+    KeepingOwnDeeds,
     #[error("{0} is not retracted: `blindmesh ls --versions` marks what is")]
     NotRetracted(String),
 

@@ -4,10 +4,12 @@
 //! and then travels as any record does.
 
 pub(crate) mod admit;
+mod deeds;
 mod enrol;
 mod error;
 mod keep;
 pub(crate) mod keys;
+mod log;
 mod recover;
 mod remove;
 mod restate;
@@ -20,11 +22,13 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
 pub use admit::{Admission, Admitted};
-pub use blindmesh_reader::{Salvage, Salvaged, SalvagedFile};
+pub use blindmesh_reader::{Salvage, Salvaged, SalvagedFile, SuspectFile, SuspectFiles};
 pub use blindmesh_unseal::RecoveryKey;
+pub use deeds::{DeedsOutline, NamedObject, Retrusted};
 pub use enrol::{Founded, Joined, init, join, request};
 pub use error::AdminError;
 pub use keep::{Keeping, KeepingPlan};
+pub use log::Unclear;
 pub use recover::{Recovered, rejoin, roster_in, salvage};
 pub use remove::{Removal, RemovalOutline, RemovalPlan, Removed};
 pub use restate::{Restated, Restatement, RestatementOutline, RestatementPlan};

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use blindmesh_roster::{Role, Roster, Trust};
+use blindmesh_roster::{Deeds, Role, Roster, Trust};
 use blindmesh_seal::{GenerationId, MachineId};
 use blindmesh_sync::limits::COPIES;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::{AdminError, Cutoff, Described, LOOK, Tally, describe, find_all, names_of};
+use super::{AdminError, Cutoff, DeedsOutline, Described, LOOK, Tally, describe, find_all, names_of};
 use crate::threads::blocking;
 use crate::{Node, Result};
 
@@ -23,6 +23,8 @@ pub struct Removal {
     pub keep: Vec<String>,
     /// How much of what they wrote stays trusted.
     pub cutoff: Cutoff,
+    /// Sign again all that would end with the admins among them.
+    pub keep_deeds: bool,
     /// Go ahead even if no admin, fewer than three archives, or too few copies would be left.
     pub force: bool,
     /// How long to wait for objects that are on their way to the archives that stay.
@@ -40,6 +42,8 @@ pub struct RemovalOutline {
     pub staying: Vec<(Role, String)>,
     /// Every machine in those lists, with its id and who admitted it.
     pub machines: Vec<Described>,
+    /// What else the admins among those that go have signed.
+    pub deeds: DeedsOutline,
 }
 
 /// A removal that is ready to be signed.
@@ -50,6 +54,7 @@ pub struct RemovalPlan {
     roster: Roster,
     whom: blindmesh_roster::RemovalPlan,
     trusted: Vec<Trust>,
+    kept_deeds: Option<Deeds>,
 }
 
 /// The outcome of a removal.
@@ -71,7 +76,11 @@ impl Node {
         // Removing a machine again says afresh what is trusted, which must not happen by accident.
         let targets = if removal.cutoff == Cutoff::Everything { &whom.targets } else { &named };
         let leaving = [&targets[..], &whom.dependants].concat();
-        if leaving.is_empty() {
+        let admins = [&named[..], &whom.dependants].concat();
+        if removal.keep_deeds && admins.contains(&self.id()) {
+            return Err(AdminError::KeepingOwnDeeds.into());
+        }
+        if leaving.is_empty() && !removal.keep_deeds {
             let name = names_of(&roster, named).pop();
             return Err(name.map_or(AdminError::NothingLeft, AdminError::AlreadyRemoved).into());
         }
@@ -80,21 +89,28 @@ impl Node {
             self.check_copies(&roster, &leaving, removal.patience).await?;
         }
 
+        let deeds = roster.deeds_of(&admins);
         let (mut trusted, mut tallies) = (Vec::new(), Vec::new());
         for &machine in &leaving {
-            // An object marks a place in one log only. Vouching can add to the others later.
-            let is_other_log = matches!(removal.cutoff, Cutoff::Through(_)) && machine != leaving[0];
-            let tips =
-                self.tips(machine, if is_other_log { Cutoff::Nothing } else { removal.cutoff }).await?;
-            tallies.push(self.tally(machine, &tips)?);
+            let cutoff = match removal.cutoff {
+                Cutoff::Everything => &self.usual_cutoff(&roster, &deeds, machine),
+                // An id marks a place in one log only. Vouching can add to the others later.
+                Cutoff::Through(_) | Cutoff::Batches(_) if machine != leaving[0] => &Cutoff::Nothing,
+                _ => &removal.cutoff,
+            };
+            let tips = self.tips(machine, cutoff).await?;
+            tallies.push(self.tally(machine, &tips).await);
             trusted.push(Trust { machine, tips });
         }
         let dependants = tallies.split_off(targets.len());
         let staying =
             describe(&roster, whom.staying.clone()).into_iter().map(|it| (it.role, it.name)).collect();
         let machines = describe(&roster, [&leaving[..], &whom.staying].concat());
-        let outline = RemovalOutline { targets: tallies, dependants, staying, machines };
-        Ok(RemovalPlan { outline, roster, whom, trusted })
+
+        let kept_deeds = removal.keep_deeds.then(|| deeds.clone());
+        let deeds = self.outline_deeds(&roster, &deeds, removal.keep_deeds).await?;
+        let outline = RemovalOutline { targets: tallies, dependants, staying, machines, deeds };
+        Ok(RemovalPlan { outline, roster, whom, trusted, kept_deeds })
     }
 
     /// Refuses to take an object below three copies. New objects always have few for a moment, so only those
@@ -128,11 +144,14 @@ impl Node {
     pub async fn remove(&self, plan: RemovalPlan) -> Result<Removed> {
         let node = self.clone();
         blocking(move || {
-            let RemovalPlan { mut roster, whom, trusted, .. } = plan;
+            let RemovalPlan { mut roster, whom, trusted, kept_deeds, .. } = plan;
             let removed = names_of(&roster, trusted.iter().map(|trust| trust.machine));
             // Signed on the roster that the operator was shown. Whomever a thief has admitted
             // since is then unseen, and so void.
             roster.remove_as_planned(&node.0.signer, &whom, trusted)?;
+            if let Some(deeds) = kept_deeds {
+                roster.adopt(&node.0.signer, &deeds)?;
+            }
             roster.absorb(&node.roster())?;
             // Both records travel together, so that no gateway is left without a generation in between.
             let generation = if roster.is_admin(node.id()) {

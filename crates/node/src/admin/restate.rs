@@ -1,11 +1,11 @@
 //! Restating the roster with the recovery key: first a plan, for the operator to confirm.
 
-use blindmesh_roster::{Member, Role, Roster, Standing, Trust};
+use blindmesh_roster::{Deeds, Member, Role, Roster, Standing, Trust};
 use blindmesh_seal::{GenerationId, MachineId};
 use blindmesh_unseal::RecoveryKey;
 use serde::{Deserialize, Serialize};
 
-use super::{AdminError, Cutoff, Described, describe, find_all, names_of};
+use super::{AdminError, DeedsOutline, Described, describe, find_all, names_of};
 use crate::threads::blocking;
 use crate::{Node, Result};
 
@@ -19,6 +19,8 @@ pub struct Restatement {
     /// Whether to bring back the machines that those removed behind the other admins' backs. If there
     /// are any and this is not set, the plan is refused.
     pub undo_removals: bool,
+    /// Sign again all that would end with the admins that it leaves out.
+    pub keep_deeds: bool,
 }
 
 /// What a restatement would do.
@@ -36,6 +38,8 @@ pub struct RestatementOutline {
     pub losing_trust: Vec<(Role, String)>,
     /// Every machine in those lists, with its id and who admitted it.
     pub machines: Vec<Described>,
+    /// What else the admins that it leaves out have signed.
+    pub deeds: DeedsOutline,
 }
 
 /// A restatement that is ready to be signed.
@@ -47,6 +51,7 @@ pub struct RestatementPlan {
     roster: Roster,
     whom: blindmesh_roster::RestatementPlan,
     trusted: Vec<Trust>,
+    kept_deeds: Option<Deeds>,
 }
 
 /// The outcome of a restatement.
@@ -79,24 +84,37 @@ impl Node {
         }
 
         let stay = &whom.stay;
+        let is_left_out = |machine: &MachineId| stay.binary_search(machine).is_err();
+        let leaving: Vec<_> = roster.members().map(|member| member.id).filter(is_left_out).collect();
+        let mut deeds = roster.deeds_of(&[&leaving[..], &without].concat());
+        deeds.removed.retain(is_left_out);
+        deeds.trust.retain(|machine, _| is_left_out(machine));
         let mut trusted = Vec::new();
-        for member in roster.members().filter(|member| stay.binary_search(&member.id).is_err()) {
-            trusted.push(Trust { machine: member.id, tips: self.tips(member.id, Cutoff::Everything).await? });
+        for machine in leaving {
+            let tips = self.tips(machine, &self.usual_cutoff(&roster, &deeds, machine)).await?;
+            trusted.push(Trust { machine, tips });
         }
         let mut after = roster.clone();
         after.restate(&recovery.signer(), stay, trusted.clone())?;
-        let losing_trust = losing_trust(&roster, &after, &trusted);
-        let outline = RestatementOutline { losing_trust, ..outline(&roster, stay) };
-        Ok(RestatementPlan { outline, recovery, roster, whom, trusted })
+        let outline = RestatementOutline {
+            losing_trust: losing_trust(&roster, &after, &trusted, &deeds),
+            deeds: self.outline_deeds(&roster, &deeds, asked.keep_deeds).await?,
+            ..outline(&roster, stay)
+        };
+        let kept_deeds = asked.keep_deeds.then_some(deeds);
+        Ok(RestatementPlan { outline, recovery, roster, whom, trusted, kept_deeds })
     }
 
     /// Signs the restatement, makes this machine an admin, and mints a generation.
     pub async fn restate(&self, plan: RestatementPlan) -> Result<Restated> {
         let node = self.clone();
         blocking(move || {
-            let RestatementPlan { recovery, mut roster, whom, trusted, .. } = plan;
+            let RestatementPlan { recovery, mut roster, whom, trusted, kept_deeds, .. } = plan;
             let signer = recovery.signer();
             roster.restate_as_planned(&signer, &whom, trusted)?;
+            if let Some(deeds) = kept_deeds {
+                roster.adopt(&signer, &deeds)?;
+            }
             let generation = node.mint_on(roster, &signer)?;
             Ok(Restated { members: node.roster().members().count(), generation })
         })
@@ -121,12 +139,15 @@ fn outline(roster: &Roster, stay: &[MachineId]) -> RestatementOutline {
     outline
 }
 
-/// The machines with runs that were trusted, or were `meant` to be, and are not trusted `after`.
-fn losing_trust(before: &Roster, after: &Roster, meant: &[Trust]) -> Vec<(Role, String)> {
+/// The machines with runs that were trusted, or were `meant` to be, and that there was no room for `after`.
+fn losing_trust(before: &Roster, after: &Roster, meant: &[Trust], deeds: &Deeds) -> Vec<(Role, String)> {
     let is_losing = |machine: &&Member| {
         let Some(kept) = after.trusted(machine.id) else { return false };
         let meant = meant.iter().filter(|trust| trust.machine == machine.id).flat_map(|trust| &trust.tips);
-        let earlier = before.trusted(machine.id).unwrap_or_default();
+        let earlier = match deeds.trust.get(&machine.id) {
+            Some(change) => change.without.clone(),
+            None => before.trusted(machine.id).unwrap_or_default(),
+        };
         earlier.iter().chain(meant).any(|tip| kept.binary_search(tip).is_err())
     };
     before.machines().filter(is_losing).map(|machine| (machine.role, machine.name.to_string())).collect()

@@ -1,38 +1,38 @@
 //! Choosing which batches of a machine to trust, and vouching for those of one that is out.
 
-use std::collections::BTreeSet;
-
-use blindmesh_roster::{Tip, Trust};
-use blindmesh_seal::{Batch, BatchRef, MachineId, ObjectId};
+use blindmesh_reader::SuspectFiles;
+use blindmesh_roster::{Deeds, Roster, Tip, Trust};
+use blindmesh_seal::{BatchId, MachineId, ObjectId};
 use blindmesh_store::{Run, Shelf};
 use serde::{Deserialize, Serialize};
 
+use super::log::{Batches, Entry, Log, Place, Unclear};
 use super::{AdminError, find_all};
 use crate::threads::blocking;
-use crate::{Node, Result};
-
-/// Batches looked up in one turn of the engine's lock.
-const BATCHES_A_STEP: usize = 256;
+use crate::walk::StoreWalk;
+use crate::{Error, Node, Result};
 
 /// How much of a machine's log to trust, of what this laptop has listed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cutoff {
     /// All of it.
     #[default]
     Everything,
     /// None of it.
     Nothing,
-    /// Each run, up to its first batch with an object saved at or after this time. The times are the
-    /// machine's own word, so a thief can pass off what it added before any honest later batch.
+    /// The batches whose objects were all saved before this time. The times are the machine's own word, so a
+    /// thief can pass off what it added before any honest later batch.
     Before {
         /// Since 1970.
         time_ns: u64,
     },
-    /// The batch that holds this object, and the chain behind it. No thief can add to that.
+    /// This object, and all that its disk had saved by then.
     Through(ObjectId),
+    /// These batches and the chains behind them, on the operator's word alone.
+    Batches(Vec<BatchId>),
 }
 
-/// How many of a machine's objects a choice trusts, and how many it leaves suspect.
+/// What a choice trusts of a machine's objects, and what it leaves suspect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     /// The machine's name.
@@ -41,43 +41,95 @@ pub struct Tally {
     pub trusted: u64,
     /// Its other objects that this laptop has listed.
     pub suspect: u64,
+    /// The files that those belong to, if there are any and they were looked up.
+    pub suspect_files: Option<SuspectFiles>,
 }
 
 impl Node {
     /// Trusts batches of a machine that is out, so that their objects can be read by name again.
-    pub async fn vouch(&self, name: &str, cutoff: Cutoff) -> Result<Tally> {
+    pub async fn vouch(&self, name: &str, cutoff: &Cutoff) -> Result<Tally> {
         let mut roster = self.roster_as_admin()?;
         let machine = find_all(&roster, &[name.to_owned()])?[0];
-        let already = roster.trusted(machine).ok_or_else(|| AdminError::StillMember(name.to_owned()))?;
-        let mut tips = self.tips(machine, cutoff).await?;
-        tips.retain(|tip| !already.contains(tip));
-        let node = self.clone();
+        if roster.trusted(machine).is_none() {
+            return Err(AdminError::StillMember(name.to_owned()).into());
+        }
+        // Even a run that is trusted already is signed for, since that may rest on another admin's word.
+        let (node, tips) = (self.clone(), self.tips(machine, cutoff).await?);
         blocking(move || {
             roster.vouch(&node.0.signer, vec![Trust { machine, tips }])?;
-            node.enact(&roster)?;
-            node.tally(machine, &roster.trusted(machine).unwrap_or_default())
+            node.enact(&roster)
         })
-        .await
+        .await?;
+        Ok(self.tally(machine, &self.roster().trusted(machine).unwrap_or_default()).await)
     }
 
     /// The runs of `producer` that the cutoff trusts. The roster names them by hash, never by time.
-    pub(super) async fn tips(&self, producer: MachineId, cutoff: Cutoff) -> Result<Vec<Tip>> {
-        let (node, runs) = (self.clone(), self.listed_runs(producer));
+    pub(super) async fn tips(&self, producer: MachineId, cutoff: &Cutoff) -> Result<Vec<Tip>> {
         match cutoff {
             Cutoff::Everything => {
-                Ok(runs.iter().map(|run| Tip { start: run.start, end: run.end, id: run.tip }).collect())
+                let runs = self.listed_runs(producer).into_iter();
+                Ok(runs.map(|run| Tip { start: run.start, end: run.end, id: run.tip }).collect())
             }
             Cutoff::Nothing => Ok(Vec::new()),
-            Cutoff::Through(object) => blocking(move || node.tips_through(producer, &runs, object)).await,
+            Cutoff::Through(object) => self.tips_through(producer, *object).await,
             Cutoff::Before { time_ns } => {
-                let late = self.saved_since(producer, time_ns).await?;
-                blocking(move || node.tips_before(producer, &runs, &late)).await
+                let (log, _) = self.read_log(producer, None).await?;
+                Ok(log.tips(&log.dated_before(*time_ns).map_err(|why| self.unclear(producer, why))?))
+            }
+            Cutoff::Batches(batches) => {
+                let (log, _) = self.read_log(producer, None).await?;
+                if let Some(&batch) = batches.iter().find(|&&batch| log.get(batch).is_none()) {
+                    return Err(AdminError::NotItsBatch { batch, name: self.name_of(producer) }.into());
+                }
+                let chains = batches.iter().flat_map(|&batch| log.chain(batch));
+                Ok(log.tips(&chains.map(|entry| entry.batch.id).collect()))
             }
         }
     }
 
-    /// Counts what these tips trust, of what is listed.
-    pub(super) fn tally(&self, producer: MachineId, tips: &[Tip]) -> Result<Tally> {
+    async fn tips_through(&self, producer: MachineId, object: ObjectId) -> Result<Vec<Tip>> {
+        let (log, places) = self.read_log(producer, Some(object)).await?;
+        if places.is_empty() {
+            let (name, station) = (self.name_of(producer), self.station_of(producer));
+            return Err(AdminError::NotItsObject { object, name, station }.into());
+        }
+        let proved = self.proved_by(producer, &log, &places).await?;
+        let unclear = |why: Unclear| self.unclear(producer, why.with_proof(&log, &proved));
+        let last = log.batch_ending_at(&places).map_err(unclear)?;
+        let line = log.line_to(last, &proved).map_err(unclear)?;
+        let wanting = self.reader()?.left_out(producer, line.clone()).await?.batches;
+        log.check_nothing_earlier(last, &line, &proved, &wanting).map_err(unclear)?;
+        Ok(log.tips(&line))
+    }
+
+    /// The batches that the disk which saved the object at these places had saved by then.
+    async fn proved_by(&self, producer: MachineId, log: &Log, places: &[Place]) -> Result<Batches> {
+        let Some(last) = log.dot_at(places) else { return Ok(Batches::new()) };
+        let (ids, dots): (Vec<_>, _) = log.true_dots().unzip();
+        let were_saved = self.reader()?.were_saved_by(producer, last, dots).await?;
+        Ok(ids.into_iter().zip(were_saved).filter(|&(_, was_saved)| was_saved).map(|(id, _)| id).collect())
+    }
+
+    /// Says what these tips trust, of what is listed, and names the files that they leave suspect.
+    pub(super) async fn tally(&self, producer: MachineId, tips: &[Tip]) -> Tally {
+        let mut tally = self.count(producer, tips);
+        if tally.suspect > 0 {
+            // A catalog that cannot answer must not hold up a removal. The plan then says that it has no names.
+            tally.suspect_files = self.suspect_files(producer, tips).await.ok();
+        }
+        tally
+    }
+
+    async fn suspect_files(&self, producer: MachineId, tips: &[Tip]) -> Result<SuspectFiles> {
+        let trusted = match tips {
+            [] => Batches::new(),
+            _ => self.read_log(producer, None).await?.0.behind(tips),
+        };
+        Ok(self.reader()?.left_out(producer, trusted).await?.files)
+    }
+
+    /// The same without the names. It reads no batch, so it is quick for however many machines a thief has removed.
+    pub(super) fn count(&self, producer: MachineId, tips: &[Tip]) -> Tally {
         let runs = self.listed_runs(producer);
         let mut covered = vec![Vec::new(); runs.len()];
         for tip in tips {
@@ -90,83 +142,45 @@ impl Node {
             }
         }
         let trusted = covered.into_iter().map(union_len).sum();
-        let listed: u64 = runs.iter().map(|run| run.end - run.start).sum();
-        Ok(Tally {
-            name: self.name_of(producer).to_string(),
-            trusted,
-            suspect: listed.saturating_sub(trusted),
-        })
+        let suspect = runs.iter().map(|run| run.end - run.start).sum::<u64>().saturating_sub(trusted);
+        Tally { name: self.name_of(producer).to_string(), trusted, suspect, suspect_files: None }
+    }
+
+    /// What is trusted of a machine that goes, if the operator does not say. A gateway that only a former admin put in
+    /// another's place may be a thief's, and its versions would be read instead of that station's own.
+    pub(super) fn usual_cutoff(&self, roster: &Roster, deeds: &Deeds, machine: MachineId) -> Cutoff {
+        let is_unaccounted =
+            || deeds.replacements.contains(&machine) || roster.unaccounted(self.id()).contains(&machine);
+        if roster.station_of(machine).place > 0 && is_unaccounted() {
+            Cutoff::Nothing
+        } else {
+            Cutoff::Everything
+        }
     }
 
     fn listed_runs(&self, producer: MachineId) -> Vec<Run> {
         self.with_holdings(|store| store.runs(Shelf::Listed, producer).to_vec())
     }
 
-    /// The producer's objects that are not known to be older than this.
-    async fn saved_since(&self, producer: MachineId, time_ns: u64) -> Result<BTreeSet<ObjectId>> {
-        let mut listing = self.reader()?.objects(&self.station_of(producer).prefix());
-        let mut late = BTreeSet::new();
-        while let Some(page) = listing.next_page().await? {
-            let is_late = |object: &&crate::Listed| object.time_ns.is_none_or(|saved_ns| saved_ns >= time_ns);
-            late.extend(page.iter().filter(is_late).map(|object| object.id));
+    /// A producer's batches, and each batch and position at which they have the `wanted` object.
+    async fn read_log(&self, producer: MachineId, wanted: Option<ObjectId>) -> Result<(Log, Vec<Place>)> {
+        let (mut walk, mut entries, mut places) = (StoreWalk::of(producer), Vec::new(), Vec::new());
+        while let Some((_, batches)) = walk.next(self).await? {
+            for batch in batches {
+                let found = (batch.first()..).zip(batch.items()).filter(|(_, item)| Some(item.id) == wanted);
+                places.extend(found.map(|(position, _)| Place { batch: batch.id(), position }));
+                entries.push(Entry::new(&batch));
+            }
         }
-        Ok(late)
+        let mut labels = self.reader()?.labels_by_batch(producer).await?;
+        for entry in &mut entries {
+            entry.labels = labels.remove(&entry.batch.id).unwrap_or_default();
+        }
+        Ok((Log::new(entries), places))
     }
 
-    fn tips_through(&self, producer: MachineId, runs: &[Run], object: ObjectId) -> Result<Vec<Tip>> {
-        for run in runs {
-            if let (_, Some(batch)) = self.search(producer, run, |id| id == object)? {
-                return Ok(vec![Tip { start: 0, end: batch.end(), id: batch.id }]);
-            }
-        }
-        Err(AdminError::NotItsObject {
-            object,
-            name: self.name_of(producer),
-            station: self.station_of(producer),
-        }
-        .into())
-    }
-
-    fn tips_before(&self, producer: MachineId, runs: &[Run], late: &BTreeSet<ObjectId>) -> Result<Vec<Tip>> {
-        let (mut tips, mut cut_short) = (Vec::new(), BTreeSet::new());
-        // Runs are in order of position, so each comes after the one that it forks from.
-        for run in runs {
-            let follows_a_cut = run.base.is_some_and(|base| cut_short.contains(&base));
-            let last_good =
-                if follows_a_cut { None } else { self.search(producer, run, |id| late.contains(&id))?.0 };
-            tips.extend(last_good.map(|batch| Tip { start: run.start, end: batch.end(), id: batch.id }));
-            if last_good.is_none_or(|batch| batch.id != run.tip) {
-                cut_short.insert(run.tip);
-            }
-        }
-        Ok(tips)
-    }
-
-    /// Walks a run from its start to the first batch with a wanted object. Returns the batch before
-    /// that one, and that one.
-    fn search(
-        &self,
-        producer: MachineId,
-        run: &Run,
-        wanted: impl Fn(ObjectId) -> bool,
-    ) -> Result<(Option<BatchRef>, Option<BatchRef>)> {
-        let mut previous: Option<BatchRef> = None;
-        loop {
-            let rest = previous.map_or(run.start, |batch| batch.end())..run.end;
-            let step = self.with_holdings(|store| {
-                store.chain(Shelf::Listed, producer, run, rest, false, BATCHES_A_STEP)
-            })?;
-            if step.is_empty() {
-                return Ok((previous, None));
-            }
-            for (reference, _) in step {
-                let batch: Batch = self.read_store_here(|store| store.batch(&reference))?;
-                if batch.items().any(|item| wanted(item.id)) {
-                    return Ok((previous, Some(reference)));
-                }
-                previous = Some(reference);
-            }
-        }
+    fn unclear(&self, producer: MachineId, why: Unclear) -> Error {
+        AdminError::Unclear { name: self.name_of(producer), why }.into()
     }
 }
 

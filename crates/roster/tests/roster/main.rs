@@ -1,6 +1,7 @@
 //! The roster's rules, through its public interface.
 
 mod cast;
+mod deeds;
 mod input;
 mod model;
 mod names;

@@ -63,17 +63,21 @@ fn a_thief_cannot_backdate_a_retraction() {
 }
 
 #[test]
-fn a_retraction_outlives_a_restatement_that_leaves_its_author_out() {
-    let (retracted, object) = retracts(&founded(), "b");
-    assert!(retracted.restates("a c d").is_retracted(&object));
-}
-
-#[test]
 fn a_restatement_carries_forward_more_runs_than_one_record_holds_up_to_a_bound() {
     for (runs, kept) in [(300, 300), (20_000, MAX_TIPS + MAX_EXTRA_TIPS)] {
         let ends: Vec<u64> = (1..=runs).map(|n| n << 20).collect();
         let removed = founded().enrols("a", Role::Gateway, "gauge").removes("b", "gauge");
-        let vouched = removed.then(|roster| roster.vouch(&signer("b"), trust("gauge", &ends)));
-        assert_eq!(vouched.restates("a c d").trusted(id("gauge")).unwrap().len(), kept);
+        let vouched = removed.then(|roster| roster.vouch(&signer("a"), trust("gauge", &ends)));
+        let restated = vouched.restates("a c d").removes("c", "a");
+        assert_eq!(restated.trusted(id("gauge")).unwrap().len(), kept);
     }
+}
+
+#[test]
+fn a_removal_trusts_more_runs_than_its_record_holds() {
+    let ends: Vec<u64> = (1..=300).map(|n| n << 20).collect();
+    let plan = with_gauge().plan_removal(id("a"), &[id("gauge")], &[]);
+    let removed =
+        with_gauge().then(|roster| roster.remove_as_planned(&signer("a"), &plan, trust("gauge", &ends)));
+    assert_eq!(removed.trusted(id("gauge")).unwrap().len(), 300);
 }

@@ -1,6 +1,7 @@
 //! The commands that change the roster after enrolment. All work offline, and use the network if
 //! they can: to learn the latest before they act, and to pass on what they did.
 
+mod deeds;
 pub mod keep;
 pub mod recover;
 pub mod remove;
@@ -26,6 +27,7 @@ use crate::settings;
 
 /// Longer lists of gateways and archives are only counted.
 const MAX_NAMES_SHOWN: usize = 12;
+const SEE_ALL: &str = "... (--dry-run --json lists all)";
 
 /// How long a command may spend on the network.
 #[derive(clap::Args, Clone, Copy, Serialize, Deserialize)]
@@ -200,7 +202,7 @@ fn show_names(out: &mut dyn Write, heading: &str, machines: &[Described], most: 
     }
     for ((Reverse(role), admitter), names) in groups {
         let shown = if role == Role::Analyst { names.len() } else { names.len().min(most) };
-        let more = if shown < names.len() { ", ... (--dry-run --json lists all)" } else { "" };
+        let more = if shown < names.len() { format!(", {SEE_ALL}") } else { String::new() };
         let how_many = count(names.len() as u64, role.as_str());
         writeln!(out, "  {how_many}, admitted by {admitter}: {}{more}", names[..shown].join(", "))?;
     }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use zeroize::Zeroizing;
 
+use super::deeds::show_deeds;
 use super::salvage::Read;
 use super::{Consent, Patience, Report, Step, await_consent, pick, show_every_machine, show_machines};
 use crate::commands::Context;
@@ -65,6 +66,10 @@ struct RestateFlags {
     /// Bring back the machines that those left out had removed, even before the theft
     #[arg(long)]
     undo_removals: bool,
+    /// Keep what the admins left out retracted, brought back, trusted, allowed and settled. It ends otherwise
+    #[arg(long)]
+    #[serde(default)]
+    keep_deeds: bool,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
@@ -174,8 +179,8 @@ impl Call for Restate {
     type Reply = Step<RestatementOutline, Restated>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        let RestateFlags { without, keep, undo_removals, patience, .. } = self.flags;
-        let asked = Restatement { without, keep, undo_removals };
+        let RestateFlags { without, keep, undo_removals, keep_deeds, patience, .. } = self.flags;
+        let asked = Restatement { without, keep, undo_removals, keep_deeds };
         let synced = patience.sync(node).await;
         let plan = node.plan_restatement(RecoveryKey::from_phrase(&self.phrase)?, &asked).await?;
         await_consent(caller, &plan.outline, synced).await?;
@@ -203,6 +208,7 @@ fn show(out: &mut dyn Write, outline: &RestatementOutline) -> io::Result<()> {
         "These have too many trusted runs, and some become SUSPECT until you vouch for them:",
         &pick(&outline.machines, &outline.losing_trust),
     )?;
+    show_deeds(out, &outline.deeds)?;
     writeln!(out, "Any machine that this laptop has not heard of is left out too.")
 }
 

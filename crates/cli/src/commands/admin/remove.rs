@@ -7,7 +7,8 @@ use blindmesh_node::Node;
 use blindmesh_node::admin::{Described, Removal, RemovalOutline, Removed, Tally};
 use serde::{Deserialize, Serialize};
 
-use super::trust::CutoffFlags;
+use super::deeds::show_deeds;
+use super::trust::{CutoffFlags, show_suspect_files};
 use super::{Consent, Patience, Report, Step, await_consent, pick, show_machines};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
@@ -24,6 +25,10 @@ pub struct Remove {
     /// Keep this machine, which a removed admin had admitted
     #[arg(long, value_name = "NAME")]
     keep: Vec<String>,
+    /// Keep what these admins retracted, brought back, trusted, allowed and settled. It ends otherwise
+    #[arg(long)]
+    #[serde(default)]
+    keep_deeds: bool,
     #[command(flatten)]
     cutoff: CutoffFlags,
     /// Go ahead even if no admin, fewer than three archives, or fewer than three copies of an object would be left
@@ -59,6 +64,9 @@ impl Remove {
     pub fn run(self, context: &Context) -> Result<()> {
         let Some(report) = self.consent.obtain(context, self.patience, &self, show)? else { return Ok(()) };
         report.print(context, |Removed { removed, generation }| {
+            if removed.is_empty() {
+                return say!("{} their deeds. They were removed already.", paint(GOOD, "Kept"));
+            }
             say!("{} {}.", paint(GOOD, "Removed"), removed.join(", "))?;
             if let Some(generation) = generation {
                 say!("Whoever has seen this seals to the new generation, {}.", short(generation))?;
@@ -77,6 +85,7 @@ impl Call for Remove {
             targets: self.targets,
             admitted_by: self.admitted_by,
             keep: self.keep,
+            keep_deeds: self.keep_deeds,
             patience: self.patience.sync_timeout,
             cutoff: self.cutoff.cutoff(),
             force: self.force,
@@ -90,21 +99,25 @@ impl Call for Remove {
 }
 
 fn show(out: &mut dyn Write, outline: &RemovalOutline) -> io::Result<()> {
-    let RemovalOutline { targets, dependants, staying, machines } = outline;
+    let RemovalOutline { targets, dependants, staying, machines, deeds } = outline;
     show_tallies(out, "This removes, for good:", targets, machines)?;
     let heading = "These analysts owe their place to that, and are removed too, unless you --keep them:";
     show_tallies(out, heading, dependants, machines)?;
     let heading =
         "These owe their place to that. They stay, and raise an alert until you keep or remove them:";
     show_machines(out, heading, &pick(machines, staying))?;
-    writeln!(out, "Anything else that they wrote is suspect, and is not read by name until you vouch for it.")
+    writeln!(
+        out,
+        "Anything else that they wrote is suspect, and is not read by name until you vouch for it."
+    )?;
+    show_deeds(out, deeds)
 }
 
 fn show_tallies(out: &mut dyn Write, heading: &str, tallies: &[Tally], all: &[Described]) -> io::Result<()> {
     if !tallies.is_empty() {
         writeln!(out, "{heading}")?;
     }
-    for Tally { name, trusted, suspect } in tallies {
+    for tally @ Tally { name, trusted, suspect, .. } in tallies {
         let Some(Described { role, id, admitted_by, .. }) = all.iter().find(|it| it.name == *name) else {
             continue;
         };
@@ -114,6 +127,7 @@ fn show_tallies(out: &mut dyn Write, heading: &str, tallies: &[Tally], all: &[De
             out,
             "  {name} ({id}, {role}, admitted by {admitted_by}): {trusted} trusted, {suspect} suspect"
         )?;
+        show_suspect_files(out, tally)?;
     }
     Ok(())
 }

@@ -1,16 +1,17 @@
 //! `vouch`, and the flags that say how much of a machine's log to trust.
 
+use std::io::{self, Write};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context as _, Result};
-use blindmesh_node::admin::{Cutoff, Tally};
-use blindmesh_node::{Node, ObjectId};
+use blindmesh_node::admin::{Cutoff, SuspectFile, Tally};
+use blindmesh_node::{BatchId, Node, ObjectId};
 use serde::{Deserialize, Serialize};
 
-use super::{Patience, Report};
+use super::{MAX_NAMES_SHOWN, Patience, Report};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
-use crate::output::{GOOD, count, number, paint, say};
+use crate::output::{GOOD, count, number, paint, printable, say};
 
 #[derive(clap::Args, Serialize, Deserialize)]
 #[group(multiple = false)]
@@ -18,9 +19,13 @@ pub struct CutoffFlags {
     /// Trust only what it saved before this, by its own clock: 2027-01-04T09:30:00Z, or 3d for three days ago
     #[arg(long, value_name = "TIME", value_parser = moment_ns)]
     trust_before: Option<u64>,
-    /// Trust only this object, and what it published up to it. No false clock gets past this
+    /// Trust only this object, and what it had saved before it. No false clock gets past this
     #[arg(long, value_name = "ID")]
     trust_through: Option<ObjectId>,
+    /// Trust only this batch and those that it follows. When a flag above finds the choice unclear, it lists some
+    #[arg(long, value_name = "ID")]
+    #[serde(default)]
+    trust_batch: Vec<BatchId>,
     /// Trust nothing that it wrote
     #[arg(long)]
     trust_nothing: bool,
@@ -42,16 +47,21 @@ impl CutoffFlags {
     pub fn cutoff(&self) -> Cutoff {
         let before = self.trust_before.map(|time_ns| Cutoff::Before { time_ns });
         let nothing = self.trust_nothing.then_some(Cutoff::Nothing);
-        before.or(self.trust_through.map(Cutoff::Through)).or(nothing).unwrap_or_default()
+        let batches = (!self.trust_batch.is_empty()).then(|| Cutoff::Batches(self.trust_batch.clone()));
+        before.or(self.trust_through.map(Cutoff::Through)).or(batches).or(nothing).unwrap_or_default()
     }
 }
 
 impl Vouch {
     pub fn run(self, context: &Context) -> Result<()> {
-        self.patience.client(context)?.ask(&self)?.print(context, |Tally { name, trusted, suspect }| {
-            let (trusted, suspect) = (count(*trusted, "object"), number(*suspect));
-            say!("{} for {name}: {trusted} trusted, {suspect} still suspect.", paint(GOOD, "Vouched"))
-        })
+        self.patience.client(context)?.ask(&self)?.print(
+            context,
+            |tally @ Tally { name, trusted, suspect, .. }| {
+                let (trusted, suspect) = (count(*trusted, "object"), number(*suspect));
+                say!("{} for {name}: {trusted} trusted, {suspect} still suspect.", paint(GOOD, "Vouched"))?;
+                show_suspect_files(&mut anstream::stdout(), tally)
+            },
+        )
     }
 }
 
@@ -61,8 +71,37 @@ impl Call for Vouch {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         // No sync first: the operator vouches for what they could look at, not for what arrives now.
-        let tally = node.vouch(&self.machine, self.cutoff.cutoff()).await?;
+        let tally = node.vouch(&self.machine, &self.cutoff.cutoff()).await?;
         caller.output.message(&self.patience.deliver(node, true, tally).await).await
+    }
+}
+
+/// A line for each of the first few files that a choice leaves suspect.
+pub fn show_suspect_files(out: &mut dyn Write, tally: &Tally) -> io::Result<()> {
+    let Some(files) = &tally.suspect_files else {
+        return match tally.suspect {
+            0 => Ok(()),
+            _ => writeln!(
+                out,
+                "    This laptop cannot name those files now. `blindmesh ls --objects` marks them."
+            ),
+        };
+    };
+    for SuspectFile { name, suspect, trusted } in files.files.iter().take(MAX_NAMES_SHOWN) {
+        let extent = match trusted {
+            0 => "all of it is suspect".to_owned(),
+            _ => format!(
+                "suspect in {} of its {} versions or parts",
+                number(*suspect),
+                number(suspect + trusted)
+            ),
+        };
+        let unnamed = if name.ends_with('/') { "(sealed)" } else { "" };
+        writeln!(out, "    {}{unnamed}: {extent}", printable(name))?;
+    }
+    match files.count.saturating_sub(MAX_NAMES_SHOWN as u64) {
+        0 => Ok(()),
+        more => writeln!(out, "    ... and {} (--json lists up to 1,000)", count(more, "more file")),
     }
 }
 

@@ -1,0 +1,94 @@
+//! The part of a plan that says what the admins who leave have signed, and what becomes of it.
+
+use std::io::{self, Write};
+
+use blindmesh_node::admin::{DeedsOutline, NamedObject, Retrusted, Tally};
+
+use super::{MAX_NAMES_SHOWN, SEE_ALL};
+use crate::output::{COMMAND, count, number, paint, printable, size};
+
+pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
+    let DeedsOutline {
+        are_kept,
+        retracted,
+        restored,
+        trust,
+        allowances,
+        settled,
+        removed,
+        altered,
+        replacements,
+    } = deeds;
+    let mut ending = Vec::new();
+    show_objects(&mut ending, "retracted", "read by name again", retracted, *are_kept)?;
+    show_objects(&mut ending, "brought back", "hidden again", restored, *are_kept)?;
+    for Retrusted { with, without } in trust {
+        let (theirs, others) = (count(with.trusted, "object"), number(without.trusted));
+        writeln!(ending, "  They trusted {theirs} of {}. Without their word, it is {others}.", with.name)?;
+    }
+    for (producer, monthly_bytes) in allowances {
+        let whom = producer.as_deref().unwrap_or("every other machine");
+        writeln!(ending, "  They allowed {whom} {} a month.", size(*monthly_bytes))?;
+    }
+    if !settled.is_empty() {
+        writeln!(ending, "  They settled a contested name in favour of {}.", settled.join(", "))?;
+    }
+    if !ending.is_empty() {
+        let heading = match are_kept {
+            true => "You keep these deeds of theirs, and sign them as your own:",
+            false => {
+                "These deeds of theirs end, since any may be a thief's. If all are honest, add --keep-deeds:"
+            }
+        };
+        writeln!(out, "{heading}")?;
+        out.write_all(&ending)?;
+    }
+
+    if !removed.is_empty() {
+        let (vouch, restate) =
+            (paint(COMMAND, "blindmesh vouch NAME"), paint(COMMAND, "blindmesh recover restate --keep NAME"));
+        writeln!(
+            out,
+            "They removed these, which stay out. If a thief did that, {vouch} shows all that one wrote, and {restate} brings it back:"
+        )?;
+    }
+    for Tally { name, trusted, suspect, .. } in removed {
+        writeln!(out, "  {name}: {} trusted, {} suspect", count(*trusted, "object"), number(*suspect))?;
+    }
+    for (name, station) in replacements {
+        let remove = paint(COMMAND, format!("blindmesh remove {name}"));
+        writeln!(
+            out,
+            "They made {name} the gateway of {station}/, so its versions are read as the latest there. If it is not yours: {remove}"
+        )?;
+    }
+    if !altered.is_empty() {
+        let (names, members) = (altered.join(", "), paint(COMMAND, "blindmesh members"));
+        writeln!(
+            out,
+            "They made these admins, or changed their address or site, and that stays: {names}. Check each with {members}."
+        )?;
+    }
+    Ok(())
+}
+
+fn show_objects(
+    out: &mut dyn Write,
+    deed: &str,
+    outcome: &str,
+    objects: &[NamedObject],
+    are_kept: bool,
+) -> io::Result<()> {
+    if objects.is_empty() {
+        return Ok(());
+    }
+    let outcome = if are_kept { String::new() } else { format!(", which will be {outcome}") };
+    writeln!(out, "  They {deed} {}{outcome}:", count(objects.len() as u64, "object"))?;
+    for NamedObject { id, name } in objects.iter().take(MAX_NAMES_SHOWN) {
+        writeln!(out, "    {id}  {}", printable(name.as_deref().unwrap_or_default()))?;
+    }
+    if objects.len() > MAX_NAMES_SHOWN {
+        writeln!(out, "    {SEE_ALL}")?;
+    }
+    Ok(())
+}
