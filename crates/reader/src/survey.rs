@@ -62,7 +62,7 @@ impl Reader {
                 for batch in object.batches.iter().filter(|_| object.key.is_named()) {
                     let labels = batches.entry(batch.id).or_default();
                     labels.opened += 1;
-                    labels.newest_ns = labels.newest_ns.max(object.details.time_ns);
+                    labels.newest_ns = labels.newest_ns.max(object.details.saved_ns());
                     if object.position() + 1 == batch.end() {
                         labels.last_name = Some(object.key.name.clone());
                     }
