@@ -6,7 +6,7 @@ use blindmesh_seal::{BatchId, Dot, MachineId, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot};
-use crate::versions::Past;
+use crate::versions::{Follow, Past};
 use crate::{Reader, Result};
 
 /// A thief can make any number of names, and a plan must fit in one message.
@@ -76,8 +76,8 @@ impl Reader {
     /// For each of `dots`, whether the disk that saved `last` had saved it by then.
     pub async fn were_saved_by(&self, producer: MachineId, last: Dot, dots: Vec<Dot>) -> Result<Vec<bool>> {
         self.query(move |snapshot, _| {
-            let (history, mut past) = (snapshot.history(producer)?, Past::default());
-            history.extend(&mut past, last, false);
+            let (history, mut past) = (snapshot.history(producer)?, Past::empty(Follow::Own));
+            history.extend(&mut past, last);
             Ok(dots.iter().map(|&dot| history.covers(&past, dot)).collect())
         })
         .await
