@@ -44,6 +44,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [The roster](roster.md) | Judging each record on its own past, cheaply |
 | [Administration](administration.md) | What `remove` signs, and how the phrase gets back in |
 | [Ending a theft](thefts.md) | Six holes around sound cryptography, and a search for the next |
+| [What is trusted after a theft](trust.md) | Cutoffs that rest on proof or stop, and deeds that end with their author |
 | [The rewrap](rewrap.md) | Capsules and not keys, with the archives keeping the to-do list |
 | [Live writes during a removal](live-writes-during-removal.md) | Dead connections, and a rewrap that held the lock |
 | [Cryptography](cryptography.md) | Post-quantum sealing, shared among many objects |

@@ -176,9 +176,8 @@ impl Roster {
         let stay: BTreeSet<_> = stay.iter().copied().collect();
         let seats = stay.iter().map(seat).collect::<Result<_, _>>()?;
         let left_out = self.machines().map(|machine| machine.id).filter(|id| !stay.contains(id));
-        let (view, mut heeded) = (self.view(), &self.state().verdicts.heeded | &stay);
-        heeded.retain(|&admin| stay.contains(&admin) || self.member(admin).is_none());
-        let verdicts = Verdicts::heeding(&view, heeded);
+        let view = self.view();
+        let verdicts = Verdicts::heeding(&view, |admin| stay.contains(&admin) || admin == self.recovery_id());
         let carried = left_out.map(|machine| Trust { machine, tips: verdicts.trusted(machine) });
         let wanted = merged(carried.chain(trusted).filter(|trust| !trust.tips.is_empty()).collect());
 

@@ -43,13 +43,13 @@ impl Roster {
     /// Accounts for every record that these admins have signed, even if they are out already.
     pub fn deeds_of(&self, admins: &[MachineId]) -> Deeds {
         let (view, admins) = (self.view(), Machines::from_iter(admins.iter().copied()));
-        let heeded = &self.state().verdicts.heeded;
-        let with = Verdicts::heeding(&view, heeded | &admins);
-        let without = Verdicts::heeding(&view, heeded - &admins);
+        let with = Verdicts::heeding(&view, |admin| view.has_authority(admin) || admins.contains(&admin));
+        let without = Verdicts::heeding(&view, |admin| view.has_authority(admin) && !admins.contains(&admin));
+        let authors = &admins | &(&with.heeded - &without.heeded);
 
         let (mut deeds, mut objects) = (Deeds::default(), BTreeSet::new());
         let (mut producers, mut admitted) = (Machines::new(), Machines::new());
-        for (_, record) in statements(&view, &admins) {
+        for (_, record) in statements(&view, &authors) {
             // No wildcard: a new kind of deed must say here what is left of it when its author is out.
             match record.deed() {
                 Deed::Retract { objects: named } | Deed::Restore { objects: named } => objects.extend(named),

@@ -31,14 +31,15 @@ pub(crate) struct Verdicts {
 impl Verdicts {
     /// The verdicts that are in force.
     pub(crate) fn of(view: &View<'_>) -> Self {
-        let mut authors: Machines = view.graph.records().map(|(_, record)| record.author()).collect();
-        authors.retain(|&author| view.has_authority(author) || was_removed_in_version_1(view, author));
-        Self::heeding(view, authors)
+        Self::heeding(view, |admin| view.has_authority(admin))
     }
 
-    /// A record overrides only what it had seen, so any order with parents first gives one result.
-    pub(crate) fn heeding(view: &View<'_>, heeded: Machines) -> Self {
+    /// The verdicts as they would be if just these admins were in office.
+    pub(crate) fn heeding(view: &View<'_>, is_in_office: impl Fn(MachineId) -> bool) -> Self {
+        let mut heeded: Machines = view.graph.records().map(|(_, record)| record.author()).collect();
+        heeded.retain(|&admin| is_in_office(admin) || was_removed_in_version_1(view, admin, &is_in_office));
         let mut verdicts = Self::default();
+        // A record overrides only what it had seen, so any order with parents first gives one result.
         for (index, record) in statements(view, &heeded) {
             match record.deed() {
                 Deed::Remove { targets } => {
@@ -157,9 +158,13 @@ fn tips_in(removal: &Record, machine: MachineId) -> &[Tip] {
 }
 
 /// The first release's removals left their target's statements standing, and an upgrade must change no read.
-fn was_removed_in_version_1(view: &View<'_>, admin: MachineId) -> bool {
+fn was_removed_in_version_1(
+    view: &View<'_>,
+    admin: MachineId,
+    is_in_office: impl Fn(MachineId) -> bool,
+) -> bool {
     let removals = || view.standing_removals(admin).map(|removal| view.graph.record(removal));
-    removals().all(Record::is_version_1) && removals().any(|removal| view.has_authority(removal.author()))
+    removals().all(Record::is_version_1) && removals().any(|removal| is_in_office(removal.author()))
 }
 
 impl Roster {

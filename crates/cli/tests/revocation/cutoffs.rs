@@ -53,24 +53,26 @@ impl<'a> Desk<'a> {
     }
 
     /// The same objects, capsule and links, signed again at another position and after another batch.
-    fn moved(&self, Unsent { batch, parcel }: &Unsent, first: u64, prev: Option<BatchId>) -> Unsent {
-        let (items, records) = batch.entries().map(|(item, record)| (item.to_owned(), record)).unzip();
-        let draft = Draft::new(first, batch.capsule(), batch.first_link());
-        let batch =
-            Draft { items, records, era: batch.era().unwrap(), ..draft }.sign(&self.signer, prev, None);
-        let (_, capsules, bodies): (ByteVec, Vec<ByteVec>, ByteVec) =
-            minicbor::decode(&minicbor::to_vec(parcel).unwrap()).unwrap();
-        let fields = (ByteVec::from(batch.bytes().to_vec()), capsules, bodies);
-        Unsent { batch, parcel: minicbor::decode(&minicbor::to_vec(fields).unwrap()).unwrap() }
+    fn moved(&self, unsent: &Unsent, first: u64, prev: Option<BatchId>) -> Unsent {
+        unsent.with(Draft { first, ..unsent.draft() }.sign(&self.signer, prev, None))
+    }
+
+    /// Another object under an honest batch's capsule and links, whose keys are gone, so that it does not open.
+    fn in_place_of(&self, forged: &Unsent, honest: &Unsent) -> Unsent {
+        let Draft { items, records, .. } = forged.draft();
+        let draft = Draft { items, records, ..honest.draft() };
+        let mut forged = forged.with(draft.sign(&self.signer, None, None));
+        forged.parcel.capsules.clone_from(&honest.parcel.capsules);
+        forged
     }
 
     fn after(&self, unsent: &Unsent, prev: &Unsent) -> Unsent {
         self.moved(unsent, prev.batch.end(), Some(prev.batch.id()))
     }
 
-    /// Has a member carry these to the archives.
+    /// Slips these into the file that a courier brings from `gateway-1`.
     fn publish(&self, batches: &[&Unsent]) -> Result<()> {
-        let mut entries = self.exported_by("analyst-0")?;
+        let mut entries = self.exported_by("gateway-1")?;
         entries.retain(|entry| matches!(entry, Entry::Letter(_)));
         entries.extend(batches.iter().map(|unsent| Entry::Parcel(unsent.parcel.clone())));
         entries.push(Entry::End { objects: batches.len() as u64 });
@@ -82,6 +84,21 @@ impl<'a> Desk<'a> {
 }
 
 impl Unsent {
+    fn draft(&self) -> Draft {
+        let Self { batch, .. } = self;
+        let (items, records) = batch.entries().map(|(item, record)| (item.to_owned(), record)).unzip();
+        let draft = Draft::new(batch.first(), batch.capsule(), batch.first_link());
+        Draft { items, records, era: batch.era().unwrap(), ..draft }
+    }
+
+    /// The same capsules and bodies, with another batch.
+    fn with(&self, batch: Batch) -> Self {
+        let (_, capsules, bodies): (ByteVec, Vec<ByteVec>, ByteVec) =
+            minicbor::decode(&minicbor::to_vec(&self.parcel).unwrap()).unwrap();
+        let fields = (ByteVec::from(batch.bytes().to_vec()), capsules, bodies);
+        Self { batch, parcel: minicbor::decode(&minicbor::to_vec(fields).unwrap()).unwrap() }
+    }
+
     fn object(&self) -> String {
         self.batch.items().last().unwrap().id.to_string()
     }
@@ -107,7 +124,7 @@ fn offered<'a>(said: &'a str, remark: &str) -> Vec<&'a str> {
 #[test]
 fn the_last_good_object_signed_again_behind_a_forgery_stops_the_removal_and_the_honest_one_is_shown()
 -> Result<()> {
-    let mesh = Mesh::running(1, 3, 1)?;
+    let mesh = Mesh::running(2, 3, 1)?;
     let (admin, desk) = (&mesh["analyst-0"], Desk::new(&mesh));
     let (level, good) = (desk.save("level", b"honest")?, desk.save("status", b"well")?);
     let forged = desk.moved(&desk.save("level", b"forged")?, level.batch.first() - 1000, None);
@@ -122,7 +139,7 @@ fn the_last_good_object_signed_again_behind_a_forgery_stops_the_removal_and_the_
 
 #[test]
 fn a_good_object_that_only_the_thief_published_does_not_lend_its_trust_to_a_forgery() -> Result<()> {
-    let mesh = Mesh::running(1, 3, 1)?;
+    let mesh = Mesh::running(2, 3, 1)?;
     let desk = Desk::new(&mesh);
     let (level, good) = (desk.save("level", b"honest")?, desk.save("status", b"well")?);
     let forged = desk.after(&desk.save("level", b"forged")?, &level);
@@ -134,7 +151,7 @@ fn a_good_object_that_only_the_thief_published_does_not_lend_its_trust_to_a_forg
 
 #[test]
 fn a_forgery_that_is_withheld_until_after_the_removal_is_not_trusted_for_being_named() -> Result<()> {
-    let mesh = Mesh::running(1, 3, 1)?;
+    let mesh = Mesh::running(2, 3, 1)?;
     let (admin, desk) = (&mesh["analyst-0"], Desk::new(&mesh));
     let (level, good) = (desk.save("level", b"honest")?, desk.save("status", b"well")?);
     let forged = desk.after(&desk.save("level", b"forged")?, &level);
@@ -150,7 +167,7 @@ fn a_forgery_that_is_withheld_until_after_the_removal_is_not_trusted_for_being_n
 #[test]
 fn history_before_an_unsent_backlog_stays_trusted_and_a_forgery_in_its_place_stops_the_removal() -> Result<()>
 {
-    let mesh = Mesh::running(1, 3, 1)?;
+    let mesh = Mesh::running(2, 3, 1)?;
     let (admin, desk) = (&mesh["analyst-0"], Desk::new(&mesh));
     let (level, _backlog) = (desk.save("level", b"honest")?, desk.save("photo", b"unsent")?);
     let newest = desk.save("status", b"well")?;
@@ -161,6 +178,33 @@ fn history_before_an_unsent_backlog_stays_trusted_and_a_forgery_in_its_place_sto
 
     desk.publish(&[&desk.after(&desk.save("level", b"forged")?, &level)])?;
     stopped(admin, "--trust-through", &newest.object()).map(drop)
+}
+
+#[test]
+fn an_old_version_that_is_signed_again_later_in_the_log_stops_either_kind_of_removal() -> Result<()> {
+    let mesh = Mesh::running(2, 3, 1)?;
+    let (admin, desk) = (&mesh["analyst-0"], Desk::new(&mesh));
+    let (old, flood) = (desk.save("level", b"old")?, desk.save("level", b"flood")?);
+    let (_backlog, newest) = (desk.save("photo", b"unsent")?, desk.save("status", b"well")?);
+    desk.publish(&[&old, &flood, &desk.after(&old, &flood), &newest])?;
+    for (flag, value) in [("--trust-through", newest.object()), ("--trust-before", now())] {
+        assert!(stopped(admin, flag, &value)?.contains("signed again at another place"));
+    }
+    Ok(())
+}
+
+#[test]
+fn garbage_under_an_honest_objects_link_casts_no_doubt_on_the_honest_history() -> Result<()> {
+    let mesh = Mesh::running(2, 3, 1)?;
+    let (admin, desk) = (&mesh["analyst-0"], Desk::new(&mesh));
+    let (old, flood) = (desk.save("level", b"old")?, desk.save("level", b"flood")?);
+    let garbage = desk.in_place_of(&desk.save("level", b"forged")?, &old);
+    desk.publish(&[&old, &flood])?;
+    admin.remove("gateway-0", &["--trust-through", &flood.object()])?;
+    desk.publish(&[&garbage])?;
+    let read = admin.plain_command(["get", "gateway-0/level"]).output()?;
+    assert_eq!((&read.stdout[..], &*String::from_utf8_lossy(&read.stderr)), (&b"flood"[..], ""));
+    Ok(())
 }
 
 #[test]
@@ -234,7 +278,7 @@ fn a_clock_that_was_set_back_stops_a_removal_by_time() -> Result<()> {
 
 #[test]
 fn a_rival_history_from_before_the_time_stops_a_removal_by_time() -> Result<()> {
-    let mesh = Mesh::running(1, 3, 1)?;
+    let mesh = Mesh::running(2, 3, 1)?;
     let desk = Desk::new(&mesh);
     let (first, level) = (desk.save("first", b"")?, desk.save("level", b"honest")?);
     desk.publish(&[&first, &level, &desk.after(&desk.save("level", b"forged")?, &first)])?;

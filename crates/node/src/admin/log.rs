@@ -76,6 +76,10 @@ enum Doubt {
     ClockWentBack,
     #[error("it has two rival histories from before that time, and one may be a forgery")]
     Fork,
+    #[error(
+        "some objects were signed again at another place in its history, which can make an old version pass for the latest"
+    )]
+    Replayed,
 }
 
 /// A choice of batches that only the operator can make.
@@ -123,11 +127,19 @@ impl Entry {
         (self.era, self.batch.end())
     }
 
+    fn first_link(&self) -> u32 {
+        self.dot.end - self.batch.count
+    }
+
+    /// Where it puts its life's first link. Twins that only needed another page agree on that.
+    fn base(&self) -> (Option<EraId>, u64) {
+        (self.era, self.batch.end().wrapping_sub(self.dot.end.into()))
+    }
+
     /// Whether both claim one position for different saves.
     fn is_rival_of(&self, other: &Self) -> bool {
-        let saves = |it: &Self| (it.dot.life, it.batch.end().wrapping_sub(it.dot.end.into()));
         let overlaps = self.batch.first < other.batch.end() && other.batch.first < self.batch.end();
-        self.era == other.era && overlaps && saves(self) != saves(other)
+        self.era == other.era && overlaps && (self.dot.life, self.base()) != (other.dot.life, other.base())
     }
 }
 
@@ -230,7 +242,7 @@ impl Log {
                 None => self.nearest_before(entry, proved).map_err(|doubt| self.unclear(doubt, proved))?,
             };
         }
-        Ok(line)
+        self.check_no_replay(&line).and(Ok(line))
     }
 
     fn nearest_before(&self, entry: &Entry, proved: &Batches) -> Result<Option<&Entry>, Doubt> {
@@ -282,7 +294,24 @@ impl Log {
         {
             return Err(self.offering(Doubt::ClockWentBack, self.ends_of(&early).chain([newest])));
         }
-        Ok(early)
+        self.check_no_replay(&early).and(Ok(early))
+    }
+
+    /// Checks that no object is at two places in these batches.
+    fn check_no_replay(&self, batches: &Batches) -> Result<(), Unclear> {
+        let mut entries: Vec<_> = batches.iter().filter_map(|&id| self.get(id)).collect();
+        entries.sort_by_key(|entry| (entry.capsule, entry.first_link()));
+        for life in entries.chunk_by(|one, other| one.capsule == other.capsule) {
+            let mut furthest = life[0];
+            for &entry in life {
+                if entry.first_link() < furthest.dot.end && entry.base() != furthest.base() {
+                    let before = [entry, furthest].into_iter().filter_map(|twin| self.prev(twin));
+                    return Err(self.offering(Doubt::Replayed, self.ends_of(batches).chain(before)));
+                }
+                furthest = std::cmp::max_by_key(furthest, entry, |it| it.dot.end);
+            }
+        }
+        Ok(())
     }
 
     /// Whether a batch that is ranked after this one is its rival.

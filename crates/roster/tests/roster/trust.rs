@@ -66,9 +66,9 @@ fn a_thief_cannot_backdate_a_retraction() {
 fn a_restatement_carries_forward_more_runs_than_one_record_holds_up_to_a_bound() {
     for (runs, kept) in [(300, 300), (20_000, MAX_TIPS + MAX_EXTRA_TIPS)] {
         let ends: Vec<u64> = (1..=runs).map(|n| n << 20).collect();
-        let removed = founded().enrols("a", Role::Gateway, "gauge").removes("b", "gauge");
-        let vouched = removed.then(|roster| roster.vouch(&signer("a"), trust("gauge", &ends)));
-        let restated = vouched.restates("a c d").removes("c", "a");
+        let stay = ["a", "c", "d"].map(id);
+        let restated =
+            with_gauge().then(|roster| roster.restate(&signer(ROOT), &stay, trust("gauge", &ends)));
         assert_eq!(restated.trusted(id("gauge")).unwrap().len(), kept);
     }
 }

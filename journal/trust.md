@@ -1,0 +1,55 @@
+# What is trusted after a theft
+
+**The problem.** Four scripts read a thief's bytes, or lost honest ones, after the handbook's own commands. The options below
+were argued and attacked on paper; only the chosen ones were built.
+
+| Script | Cause |
+|---|---|
+| `--trust-before` trusted all of a replacement | It listed files under the machine's name, and not its station's. These are now two types. |
+| `--trust-through` left a growing file with only its tail | Newest-first under a cover breaks the chain of hashes, and only the last run was trusted. |
+| `--trust-through` trusted a forgery | The thief signed the good object again behind it, and the first batch found was taken. |
+| A thief's retraction outlived its removal | A record counted for ever once its author's remover had seen it. |
+
+## Which batches lead to the last good object
+
+| Option | |
+|---|---|
+| Hashes, and stop if the object is in two batches | The obvious cure, and it passes the script. But if the honest batch never left the card, the thief's is the only one. It also cuts history at each break. |
+| Hashes, and cross a break where positions meet | The thief can fill the place of an unsent backlog with forgeries, and the positions meet. |
+| Lives alone: trust all that opens under a link before the object's | Sound against a stolen gateway, whose old links are gone. But a thief with a laptop has the seeds, and gathering leaves many links unused. |
+| Follow what the disk had only heard of, too | It would cross to an earlier card unasked. It would also cross to a thief's clone, if the real gateway stayed on its pole. |
+| **Both: follow hashes, check each step by lives, and cross a break only to a proved batch** | Chosen. Anything earlier that is off that line stops the command. |
+
+Stopping needs a way on that a thief cannot block, and it can sign again every object on the card. So `--trust-batch` names a batch,
+and is taken at its word. The refusal says which stretches the lives prove.
+
+For `--trust-before` nothing can be proved, since a thief can append with a plausible date. The rule is only that the dates must tell
+one story: in the order in which reads rank batches, the early ones come first, with no fork, and the last is about the newest.
+
+**What attacking it found,** each now a test:
+
+- A tip used to start at position 0, so that a late backlog would be trusted by its hash. A thief could name a forgery, and hand it over after the removal.
+- The whole of the good object's batch was trusted. A thief who just goes on saving puts its own objects there.
+- An old version signed again further on is honest, proved and early, and rolls a file back. No object may be at two places.
+- A removal holds 128 runs, and the rest were dropped after the plan had counted them as trusted.
+- A gateway that a thief admitted with `--replaces` stayed trusted after `remove --admitted-by`, and outranked the honest station.
+- `remove LAPTOP GATEWAY` skipped the gateway if the thief had removed it first, and so kept the thief's choice of batches.
+
+## A stolen admin's deeds
+
+| Option | |
+|---|---|
+| Tell the operator, and change nothing | The thief goes on hiding versions until each is undone by hand. |
+| `remove` signs the opposite of each | No rule changes. But a thief can fill the roster so that these do not fit, and each new deed needs an opposite. |
+| The removal lists the records that it disowns | It allows a choice of deeds, but changes the format, and the list is as long as the thief likes. |
+| **A statement counts only while its author is an admin** | Chosen. Allowances and settlements already worked so. It holds however the author went, and costs no record. |
+
+One filter serves trust, retractions and allowances, and the account of deeds has a `match` with no wildcard, so a new deed does not compile
+until it says what is left of it.
+
+Taken alone, the rule would make every retired gateway's history suspect when the laptop that removed it is replaced. The first draft had
+the remover sign that trust again, which fails when an admin removes itself, and takes over a thief's second thoughts with the rest. So it is
+a rule: where only former admins removed a machine, what they all trusted stays so. That is never more than it had as a member.
+
+The default is to end deeds, and not to stop and ask, because a removal is urgent. The price is that an honest retraction ends too, unless
+`--keep-deeds` is given.
