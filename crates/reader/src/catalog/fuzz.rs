@@ -20,7 +20,10 @@ const OBJECT: ObjectId = ObjectId::from_bytes([3; 32]);
 const COLUMNS: [(&str, &[&str]); 6] = [
     ("producers", &["id", "lives", "revision"]),
     ("lives", &["producer", "life", "story"]),
-    ("batches", &["producer", "first", "count", "id", "sealed", "era", "life", "link", "may_have_twins"]),
+    (
+        "batches",
+        &["producer", "first", "count", "id", "sealed", "era", "life", "link", "may_have_twins", "is_open"],
+    ),
     ("objects", &["name", "tier", "major", "minor", "position", "id", "batch", "file", "details"]),
     ("hashes", &["prefix", "batch", "item", "crc"]),
     ("runs", &["level", "entries"]),
@@ -71,7 +74,7 @@ fn insert(db: &Connection, rows: &Rows) -> Result<BatchRef> {
     let details = [rows.details, &checksum(&key, &batch, dot, rows.details)].concat();
     execute(
         db,
-        "INSERT INTO batches VALUES (1, 1, ?, ?, ?, 1, 0, 0, 0, 1)",
+        "INSERT INTO batches VALUES (1, 1, ?, ?, ?, 1, 0, 0, 0, 1, 0)",
         (first, count, BATCH.as_bytes()),
     )?;
     let object = params![key.name, major, minor, position, OBJECT.as_bytes(), details];

@@ -60,7 +60,8 @@ pub(super) fn first_disputed_link(
     others: &[Overlap],
     unwritten: &[Entry],
 ) -> Result<Option<u32>> {
-    let Some((life, link)) = arrival.link else { return Ok(None) };
+    // A thief can claim any link, and cannot make an object open under one that was used before the theft.
+    let Some((life, link)) = arrival.link.filter(|_| arrival.is_open()) else { return Ok(None) };
     let mut disputed = Vec::new();
     for other in others {
         let Some((_, their_link)) = other.link.filter(|&(theirs, _)| theirs == life.cast_signed()) else {

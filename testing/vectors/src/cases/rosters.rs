@@ -116,12 +116,12 @@ fn add_histories(founded: &Founded, [one, other]: &[Signer; 2], cases: &mut Case
     cases.accept("a restatement after that", founded.with(&[&bob_out, &ada_out, &restated]));
     cases.accept("two retractions, one undone", founded.with(&[&retract, &restore]));
     let restorer_out = sign(ada, [&restore], remove(bob));
-    cases.accept("a restoration ends with its author", founded.with(&[&retract, &restore, &restorer_out]));
-    let remover_out = sign(&mesh.recovery.signer(), [&vouch], remove(ada));
     cases.accept(
-        "a vouching ends with its author, and what its removal trusted stays",
-        founded.with(&[&bob_out, &vouch, &remover_out]),
+        "a restoration outlasts a removal of version 1",
+        founded.with(&[&retract, &restore, &restorer_out]),
     );
+    let remover_out = sign(&mesh.recovery.signer(), [&vouch], remove(ada));
+    cases.accept("so does a vouching", founded.with(&[&bob_out, &vouch, &remover_out]));
 }
 
 fn add_overreach(founded: &Founded, stranger: &Signer, cases: &mut Cases) {

@@ -1,7 +1,7 @@
 //! Records of version 2, signed on a mesh that was founded under version 1.
 
-use blindmesh_roster::{Deed, Profile, Record, Role, Seat};
-use blindmesh_seal::{Heads, SealingKey, Signer};
+use blindmesh_roster::{Deed, Profile, Record, Role, Seat, Tip, Trust};
+use blindmesh_seal::{BatchId, Heads, ObjectId, SealingKey, Signer};
 use serde_json::json;
 
 use super::Cases;
@@ -15,6 +15,7 @@ pub(super) fn rosters() -> Cases {
     add_backdated_names(&founded, &newcomers[0], &mut cases);
     add_stations(&founded, &newcomers, &mut cases);
     add_doubts(&founded, &mut cases);
+    add_ended_deeds(&founded, &mut cases);
     cases
 }
 
@@ -58,6 +59,33 @@ fn add_names(founded: &Founded, [one, other]: &[Signer; 2], cases: &mut Cases) {
         ("unknown-machine", "an allowance for a stranger", allow(one)),
     ] {
         cases.refuse(reason, name, founded.with(&[&sign(bob, &[last], deed)]));
+    }
+}
+
+fn add_ended_deeds(founded: &Founded, cases: &mut Cases) {
+    let Founded { mesh, ada, bob, records } = founded;
+    let objects = |byte| vec![ObjectId::from_bytes([byte; 32])];
+    let hidden = sign(ada, &[&records[records.len() - 1]], Deed::Retract { objects: objects(0x55) });
+    let shown = sign(bob, &[&hidden], Deed::Restore { objects: objects(0x55) });
+    let other = sign(bob, &[&shown], Deed::Retract { objects: objects(0x66) });
+    let bob_out = sign(ada, &[&other], remove(bob));
+    cases.accept(
+        "a retraction and a restoration end with their author",
+        founded.with(&[&hidden, &shown, &other, &bob_out]),
+    );
+
+    let trust = |ends: &[u64]| {
+        let tips = ends.iter().map(|&end| Tip { start: 0, end, id: BatchId::from_bytes([end as u8; 32]) });
+        vec![Trust { machine: mesh.gateway.id(), tips: tips.collect() }]
+    };
+    for (name, first) in
+        [("an admin's trust outranks a former one's", ada), ("what former admins agree on is trusted", bob)]
+    {
+        let removed = sign(first, &[&hidden], Deed::Remove { targets: trust(&[1, 2]) });
+        let again = sign(bob, &[&removed], Deed::Remove { targets: trust(&[2, 3]) });
+        let vouched = sign(bob, &[&again], Deed::Vouch { trusted: trust(&[4]) });
+        let bob_out = sign(ada, &[&vouched], remove(bob));
+        cases.accept(name, founded.with(&[&hidden, &removed, &again, &vouched, &bob_out]));
     }
 }
 
