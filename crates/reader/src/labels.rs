@@ -11,7 +11,7 @@ use crate::conflict::{Conflict, MAX_CONFLICTS};
 use crate::layout::Layout;
 use crate::object::{Located, Opened};
 use crate::versions::Cause;
-use crate::{Reader, Stat};
+use crate::{Answer, Doubt, Doubts, Reader, Stat};
 
 /// What was given with an object that was saved through S3.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,25 +77,29 @@ impl Reader {
     }
 }
 
-impl Layout {
+impl Answer<Layout> {
     /// Drops the conflicts with versions that only repeat this one's bytes, as when a wiped gateway has saved its
     /// files again. Marks cannot show that, since they are random. A conflict stays if a digest is not to be had.
     pub async fn without_copies<F: Future<Output = Option<Digest>>>(
-        mut self,
+        self,
         digest_of: impl Fn(ObjectId) -> F,
     ) -> Self {
-        let mut standing = Vec::new();
-        for conflict in std::mem::take(&mut self.conflicts) {
-            if standing.len() == MAX_CONFLICTS {
-                break;
+        let (mut doubts, mut conflicts) = (Doubts::default(), 0);
+        for doubt in self.doubts {
+            if let Doubt::Conflict(conflict) = &doubt {
+                if conflicts == MAX_CONFLICTS || self.value.is_copy(conflict, &digest_of).await == Some(true)
+                {
+                    continue;
+                }
+                conflicts += 1;
             }
-            if self.is_copy(&conflict, &digest_of).await != Some(true) {
-                standing.push(conflict);
-            }
+            doubts.extend([doubt]);
         }
-        Self { conflicts: standing.into(), ..self }
+        Self { value: self.value, doubts }
     }
+}
 
+impl Layout {
     async fn is_copy<F: Future<Output = Option<Digest>>>(
         &self,
         conflict: &Conflict,
