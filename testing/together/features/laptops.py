@@ -7,7 +7,7 @@ from .feature import Feature, step
 
 class Laptops(Feature):
     draws = ["recover join --name --from --phrase-file"]
-    draws += ["recover restate --without --yes --phrase-file", "recover keys --phrase-file"]
+    draws += ["recover restate --without --keep-deeds --yes --phrase-file", "recover keys --phrase-file", "remove --keep-deeds"]
 
     @step(1.5)
     def steal_and_remove(self, dice):
@@ -20,12 +20,13 @@ class Laptops(Feature):
             mesh.administer("retract", write.id, by=thief)
         thief.stop(kill=True)
         mesh.analysts.remove(thief)
+        keep = ["--keep-deeds"] if dice.random() < 0.3 else []
         if dice.random() < 0.3:
-            mesh.administer("recover", "restate", "--without", thief.name, "--yes", "--phrase-file", mesh.phrase)
+            mesh.administer("recover", "restate", "--without", thief.name, *keep, "--yes", "--phrase-file", mesh.phrase)
         else:
-            mesh.administer("remove", thief.name, "--yes")
+            mesh.administer("remove", thief.name, *keep, "--yes")
         for write in hidden:
-            write.retracted = Known.NO
+            write.retracted = Known.YES if keep else Known.NO
         self._enrol_another(dice)
 
     def _enrol_another(self, dice):
