@@ -10,11 +10,12 @@ _DAY_NS = 86400 * 10**9
 class History:
     """What one producer's capsules and batches show of its lives."""
 
-    def __init__(self, batches, chains):
+    def __init__(self, batches, proved, chains):
+        """`proved` are the batches all of whose labels opened."""
         batches = [batch for batch in batches if not batch.has_old_labels]
         self._after = {batch.capsule[:8]: chains[batch.capsule].after for batch in batches if batch.capsule in chains}
         saved = defaultdict(set)
-        for batch in batches:
+        for batch in (batch for batch in proved if not batch.has_old_labels):
             for index, item in enumerate(batch.items):
                 saved[batch.capsule[:8], batch.first_link + index].add(item.id)
         self._split_at = {}

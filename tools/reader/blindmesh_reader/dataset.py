@@ -74,9 +74,12 @@ class Dataset:
             raise Unreadable(f"no machine is called {only}")
         batches, places = self._read_batches()
         chains = self._open_capsules()
+        self._opened = defaultdict(int)
         self.objects = self._read_objects(chains, batches, places)
+        proved = [batch for batch in batches.values() if self._opened[batch.id] == len(batch.items)]
         self._histories = {
-            id: History([batch for batch in batches.values() if batch.producer == id], chains) for id in self._producers
+            id: History(*([batch for batch in some if batch.producer == id] for some in (batches.values(), proved)), chains)
+            for id in self._producers
         }
         self._versions = defaultdict(list)
         for version in (o for o in self.objects if not o.hidden):
@@ -196,6 +199,7 @@ class Dataset:
         # Of an object's twins, the first that opens describes it: a trusted one, of the least era.
         for batch in sorted(batches.values(), key=lambda b: (b.id not in trusted, b.era_id, b.first, b.id)):
             for index, offset, item, bound, label in self._open(batch, chains):
+                self._opened[batch.id] += 1
                 dot = None if batch.has_old_labels else Dot(batch.capsule[:8], batch.first_link + index + 1, False)
                 new = Object(item, batch.producer, bound, label, batch.first + index, batch.era_id, dot)
                 known = found.setdefault((batch.producer, item.id), new)
