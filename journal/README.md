@@ -10,6 +10,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | | |
 |---|---|
 | [The second format](second-format.md) | Order without clocks, and what an attack on the design found |
+| [Lives](lives.md) | Proving the order of versions, and which of forks, twins, eras and shifts still pay |
 | [Positions](positions.md) | How an object gets its place in its producer's log |
 | [Batch and page](batch-and-page.md) | What one signature covers, and when it is made |
 | [Batch size](batch-size.md) | When to cut a batch |
@@ -69,6 +70,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Gathering rows](gathering.md) | Hold them at the end of the outbox, and replace them with one rename |
 | [The watched folder](watched-folder.md) | A file is known by its bytes |
 | [Random marks](random-marks.md) | A catalog keeps nothing against which a guess can be checked |
+| [Limits](limits.md) | Bound what is outstanding and not how often; every limit against its busiest honest user |
+| [Upgrades](upgrades.md) | Stopping a program that looks at no version; serving its gateways |
 
 ## Knowing that it works
 
@@ -79,5 +82,5 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |
 | [The simulator](simulation.md) | A seed replays a run; what 100,000 of them found |
-| [Lives of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
+| [Histories of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |

@@ -24,4 +24,5 @@ if [ $# = 0 ]; then
     python3 -m unittest discover --start-directory python/tests
     python3 -m unittest testing.promises.test_promises
     python3 -m unittest testing.together.test_{oracle,coverage}
+    scripts/test-first-release.sh
 fi
