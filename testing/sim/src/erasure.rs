@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{Capsule, CapsuleId, GenerationId, MachineId, Note, Subject};
-use blindmesh_store::{Disk, MemDisk, scan};
+use blindmesh_seal::{Capsule, CapsuleId, GenerationId, MachineId, MeshId, Note, Subject};
+use blindmesh_store::{Disk, MemDisk, Run, scan};
 use blindmesh_sync::limits::QUERY_CAPSULES;
 use blindmesh_sync::{Engine, Query, QueryId, Reply};
 use blindmesh_unseal::OpeningKey;
@@ -28,8 +28,32 @@ pub struct Erasure {
     asked: BTreeMap<(Process, QueryId), MachineId>,
     /// Every seal and rewrap, and the generation that opens it.
     traces: BTreeMap<Trace, (CapsuleId, Option<GenerationId>)>,
-    /// What each archive has been seen to have durably, with something that opens it.
-    openable: BTreeMap<usize, BTreeSet<CapsuleId>>,
+    last_looks: BTreeMap<usize, Look>,
+}
+
+/// What an archive had durably at one moment.
+struct Look {
+    /// The capsules with something that opens them.
+    openable: BTreeSet<CapsuleId>,
+    disk: MemDisk,
+    /// The runs that it had told others of, by producer. `None` if it was not running.
+    claims: Option<BTreeMap<MachineId, Vec<Run>>>,
+}
+
+impl Look {
+    /// Whether a batch that the archive claimed needs the capsule.
+    fn vouches_for(&self, mesh: MeshId, capsule: CapsuleId) -> bool {
+        let Some(claims) = &self.claims else { return true };
+        let mut is_needed = false;
+        let scanned = scan::batches(&self.disk, mesh, |scan::Found { batch, .. }| {
+            let is_claimed =
+                claims[&batch.producer()].iter().any(|run| run.positions().contains(&batch.first()));
+            is_needed |= is_claimed && batch.capsules().any(|id| id == capsule);
+            Ok::<_, blindmesh_store::Error>(())
+        });
+        scanned.expect("a copy can be read");
+        is_needed
+    }
 }
 
 impl Erasure {
@@ -179,16 +203,39 @@ impl World {
             if self.machines[archive].role != Role::Archive || self.ledger.harmed.contains(&archive) {
                 continue;
             }
-            let [durable, torn] =
-                [0, self.dice.u64(1..)].map(|seed| openable(&self.after_power_cut(archive, seed).1));
-            let before = self.erasure.openable.entry(archive).or_default();
-            if let Some(id) = before.iter().find(|id| !durable.contains(id) || !torn.contains(id)) {
-                let name = &self.machines[archive].name;
-                return Err(Violation::Replicated(format!("nothing on {name} opens {id:?} any more")));
-            }
-            *before = durable;
+            let [(disk, durable), (_, torn)] =
+                [0, self.dice.u64(1..)].map(|seed| self.after_power_cut(archive, seed));
+            self.check_against_last_look(archive, &durable)?;
+            self.check_against_last_look(archive, &torn)?;
+            let look = Look { openable: openable(&durable), disk, claims: self.own_claims(archive) };
+            self.erasure.last_looks.insert(archive, look);
         }
         Ok(())
+    }
+
+    fn check_against_last_look(&self, archive: usize, keys: &scan::Keys) -> Result<(), Violation> {
+        let Some(last) = self.erasure.last_looks.get(&archive) else { return Ok(()) };
+        let machine = &self.machines[archive];
+        // A failed fsync takes back all that was never confirmed, even if an earlier one happened to cover it.
+        let is_taken_back = |id: CapsuleId| {
+            machine.disk.is_failing_syncs()
+                && !keys.capsules.contains_key(&id)
+                && !last.vouches_for(self.recovery.mesh_id(), id)
+        };
+        match last.openable.difference(&openable(keys)).find(|id| !is_taken_back(**id)) {
+            Some(id) => {
+                Err(Violation::Replicated(format!("nothing on {} opens {id:?} any more", machine.name)))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn own_claims(&mut self, archive: usize) -> Option<BTreeMap<MachineId, Vec<Run>>> {
+        let (process, me) = (self.process(archive)?, self.machines[archive].id());
+        let producers: Vec<_> = self.machines.iter().map(|machine| machine.id()).collect();
+        Some(self.call(process, |engine, _| {
+            producers.into_iter().map(|producer| (producer, engine.claimed(me, producer).to_vec())).collect()
+        }))
     }
 
     fn finish_erasing(&mut self) -> Result<(), Violation> {

@@ -123,6 +123,11 @@ impl MemDisk {
         self.0.lock().syncs_left = failing.then_some(0);
     }
 
+    /// Whether the next sync would fail.
+    pub fn is_failing_syncs(&self) -> bool {
+        self.0.lock().syncs_left == Some(0)
+    }
+
     /// Makes syncs fail once this many more have succeeded.
     pub fn fail_syncs_after(&self, syncs: u64) {
         self.0.lock().syncs_left = Some(syncs);
