@@ -1,6 +1,7 @@
 //! The roster as the rest of the node sees it: a snapshot that needs no engine, and a copy in `identity/`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use blindmesh_roster::{MachineName, Role, Roster, Standing, StationName};
 use blindmesh_seal::{MachineId, MeshId};
@@ -9,7 +10,10 @@ use blindmesh_sync::ROSTER_FILE;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
+use crate::threads::blocking;
 use crate::{Alerts, Error, Event, Fault, Folder, IdentityFile, Node, Result};
+
+const RETRY_EVERY: Duration = Duration::from_secs(5);
 
 pub(crate) struct RosterCopy {
     snapshot: RwLock<Arc<Roster>>,
@@ -56,6 +60,11 @@ impl RosterCopy {
 
     pub fn get(&self) -> Arc<Roster> {
         self.snapshot.read().clone()
+    }
+
+    /// False while a save is under way.
+    fn is_behind(&self) -> bool {
+        self.saved.try_lock().is_some_and(|saved| *saved < self.get().record_count())
     }
 
     /// The store keeps the roster. This copy is for the day when the store is gone.
@@ -126,6 +135,17 @@ impl Node {
             match self.with_engine(|engine, _| engine.is_roster_stored()) {
                 Some(is_stored) => return if is_stored { Ok(()) } else { Err(Error::RosterNotStored) },
                 None => self.until_stopped(changes.changed()).await?.or(Err(Error::Stopped))?,
+            }
+        }
+    }
+
+    /// Saves the copy again for as long as it is behind, as it is after a change that found the disk full.
+    pub(crate) async fn keep_roster_copy(self) {
+        loop {
+            tokio::time::sleep(RETRY_EVERY).await;
+            if self.0.roster.is_behind() {
+                let node = self.clone();
+                blocking(move || node.0.roster.save(node.folder(), node.alerts())).await;
             }
         }
     }

@@ -99,3 +99,20 @@ fn a_running_gateway_publishes_nothing_until_its_card_has_taken_the_removal() ->
     assert_eq!(out(gateway)?, names("analyst-1"));
     Ok(())
 }
+
+#[test]
+fn the_rosters_spare_copy_catches_up_once_a_full_card_has_room() -> Result<()> {
+    let Some(scene) = Scene::new()? else { return Ok(()) };
+    let gateway = scene.gateway();
+    let spare = gateway.dir().join("identity/roster");
+    let before = fs::read(&spare)?;
+    gateway.start()?;
+    fill(&scene.loggers_file())?;
+    import(gateway, &scene.news)?;
+    wait_for_alert(gateway, "disk_errors")?;
+
+    fs::remove_file(scene.loggers_file())?;
+    wait_for_no_alert(gateway, "disk_errors")?;
+    assert!(fs::read(&spare)?.len() > before.len());
+    Ok(())
+}
