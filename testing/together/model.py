@@ -33,6 +33,8 @@ class Station:
     is_sending: bool = False
     # Writes that were not known to be replicated when their disk was lost.
     abandoned: set = field(default_factory=set)
+    # Whether every analyst has just accepted their loss, so that no listing may warn of it.
+    is_written_off: bool = False
 
     def all_writes(self):
         return [write for writes in self.writes.values() for write in writes]
@@ -95,7 +97,9 @@ class Write:
     def __repr__(self):
         facts = [f"{len(self.data)} bytes", f"disk {self.disk.number} of {self.disk.producer.name}"]
         facts += ["replicated"] if self.is_replicated else []
-        facts += [f"{what}: {known.value}" for what in ("suspect", "retracted") if (known := getattr(self, what)) != Known.NO]
+        facts += [
+            f"{what}: {known.value}" for what in ("suspect", "retracted") if (known := getattr(self, what)) != Known.NO
+        ]
         return f"write {self.made} ({', '.join(facts)})"
 
 

@@ -7,7 +7,7 @@ from .feature import Feature, step
 
 
 class Pins(Feature):
-    draws = ["pin", "unpin --all"]
+    draws = ["pin", "unpin --all", "get --no-wait"]
 
     def after_enrolling(self, dice):
         self._pinned = set()
@@ -17,7 +17,9 @@ class Pins(Feature):
         mesh, station = self.mesh, self.mesh.pick_gateway(dice).station
         only_if(mesh.has_three_archives and station not in self._pinned)
         mesh.alerts.add("pins_behind")
-        mesh.admin.must("pin", f"{station.name}/")
+        # A glob must be refused, unless it pins what `ls` would list.
+        if dice.random() < 0.7 or mesh.admin.ask("pin", f"{station.name[:2]}*/").code:
+            mesh.admin.must("pin", f"{station.name}/")
         self._pinned.add(station)
 
     @step(0.3)
@@ -38,7 +40,10 @@ class Pins(Feature):
         name = max(station.writes, key=lambda name: len(station.writes[name]) + 3 * dice.random())
         if dice.random() < 0.3:
             self.reads.judge(reader, name, ways.get(mesh, reader, name), [OFFLINE])
-        answer = ways.python(mesh, reader, name, stale=True) if dice.random() < 0.2 else ways.get_stale(mesh, reader, name)
+        if dice.random() < 0.2:
+            answer = ways.python(mesh, reader, name, stale=True)
+        else:
+            answer = ways.get(mesh, reader, name, "--stale", *dice.choice([[], ["--no-wait"]]))
         cause = OFFLINE._replace(may_refuse=False, may_be_older=False) if station in self._pinned else OFFLINE
         self.reads.judge(reader, name, answer, [cause])
         if answer.data is not None and not answer.word:
