@@ -103,7 +103,7 @@ pub(crate) enum News {
     },
     /// An archive's copies no longer count.
     Discounted,
-    /// We know of an object that no archive has, so our own summary is not the mesh's.
+    /// We know of an object that no live archive has, so our own summary is not the mesh's.
     KnowsOfTheLost,
     /// A scrub found damage.
     Damaged,

@@ -8,7 +8,7 @@ use blindmesh_store::Run;
 
 use super::HaveList;
 use crate::Now;
-use crate::limits::{LIVE_AFTER_CLOSE, LIVE_FOR};
+use crate::limits::{LIVE_AFTER_CLOSE, LIVE_FOR, STRANDED_RUNS};
 use crate::peers::Conn;
 
 /// One entry for each current archive. An archive's own is among them, and states only what is durable.
@@ -97,15 +97,24 @@ impl Claims {
         self.holders.get_mut(&archive).map(|holder| &mut holder.list).or(set_aside)
     }
 
-    /// Takes another's word for a dark archive's runs, if they reach further than those that we know.
-    pub fn hear_of(&mut self, archive: MachineId, producer: MachineId, runs: Vec<Run>) {
-        let end = |runs: &[Run]| runs.iter().map(|run| run.end).max();
-        let holder = self.holders.get_mut(&archive);
-        if let Some(holder) = holder.filter(|holder| end(&runs) > end(holder.list.runs(producer))) {
-            holder.list.set(producer, runs);
-            holder.hearsay.insert(producer);
-            self.version += 1;
+    /// Adds another's word for a dark archive's runs to what we know. Each may have heard of a different part.
+    pub fn hear_of(&mut self, archive: MachineId, producer: MachineId, mut heard: Vec<Run>) {
+        let Some(holder) = self.holders.get_mut(&archive) else { return };
+        let is_within =
+            |run: &Run, others: &[Run]| others.iter().any(|it| it.start <= run.start && run.end <= it.end);
+        let mut runs = holder.list.runs(producer).to_vec();
+        heard.retain(|run| !is_within(run, &runs));
+        if heard.is_empty() {
+            return;
         }
+        // Hearsay may be a lie, so it does not make a list long.
+        let most = runs.len().max(STRANDED_RUNS);
+        runs.retain(|run| !is_within(run, &heard));
+        runs.extend(heard);
+        runs.sort_unstable_by_key(|run| (run.start, run.end));
+        holder.list.set(producer, runs.split_off(runs.len().saturating_sub(most)));
+        holder.hearsay.insert(producer);
+        self.version += 1;
     }
 
     pub fn runs(&self, archive: MachineId, producer: MachineId) -> &[Run] {

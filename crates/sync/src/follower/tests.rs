@@ -224,3 +224,23 @@ fn what_three_archives_had_is_missed_when_all_roll_back_before_it_was_fetched() 
     scene.claim(0, 10);
     assert_eq!(counts(&mut scene.follower, &mut scene.kit), [(0..4, 4), (4..10, 1)]);
 }
+
+#[test]
+fn what_others_heard_of_a_dark_archives_backlog_adds_to_what_we_did_and_leaves_the_digest_alone() {
+    let mut scene = Scene::new();
+    let (producer, newest) = (id(GATEWAYS[0]), Run { start: 90, ..runs(100)[0] });
+    let with_backlog = |end| vec![ProducerRuns { producer, runs: vec![runs(end)[0], newest] }];
+    let summary = |scene: &mut Scene| {
+        let cx = scene.kit.cx();
+        scene.follower.snapshot(cx.role, cx.config, cx.roster, cx.store).summary()
+    };
+    let empty = summary(&mut scene);
+    scene.follower.on_have(&mut scene.kit.cx(), scene.peers[0], with_backlog(10), false, None).unwrap();
+    scene.lose(0);
+    scene.run_for(LIVE_FOR);
+    for (heard, known) in [(30, 40), (20, 40)] {
+        scene.follower.on_stranded(&mut scene.kit.cx(), id(ARCHIVES[1]), with_backlog(heard)).unwrap();
+        let summary = summary(&mut scene);
+        assert_eq!((summary.objects, summary.digest), (known, empty.digest));
+    }
+}

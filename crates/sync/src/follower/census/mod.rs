@@ -222,12 +222,9 @@ impl<'a> Snapshot<'a> {
         covering.filter(|(_, runs)| is_on_branch(runs)).map(|(archive, _)| archive).collect()
     }
 
-    /// Whether every archive is live, and we know of an object that none of them has.
-    ///
-    /// It lost all its copies, most likely before it was replicated. We go on reporting that, but it is
-    /// no longer in the set that all members agree on.
+    /// Whether we know of an object that no live archive has. It is then no part of their digest.
     pub fn knows_of_the_lost(&self, census: &Census) -> bool {
         let mut stretches = census.values().flat_map(|tally| &tally.stretches);
-        self.claims.iter().all(|(_, holder)| holder.counts()) && stretches.any(|stretch| stretch.copies == 0)
+        self.claims.live() > 0 && stretches.any(|stretch| stretch.copies == 0)
     }
 }

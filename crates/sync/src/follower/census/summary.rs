@@ -15,7 +15,8 @@ use crate::follower::producers;
 use crate::wire::Summary;
 
 impl Snapshot<'_> {
-    /// The count and digest of the object set: what is on our shelf, and what only dark archives have.
+    /// The count and digest of the object set. The count is of what is on our shelf, and what only dark archives
+    /// have. The digest is of our shelf alone, since members need not have heard the same last words of those.
     ///
     /// The digest names, for each producer, the count and the batch that ends each stretch of positions.
     /// It leaves out how twins were batched, since that is no part of the set.
@@ -26,10 +27,10 @@ impl Snapshot<'_> {
             |holder: &Holder| !holder.is_live && !holder.is_discounted && self.role != Role::Gateway;
         let dark: Vec<_> = self.claims.iter().filter(|(_, holder)| is_dark(holder)).collect();
         for producer in producers(self.roster) {
-            let mut runs: Vec<_> =
+            let claimed: Vec<_> =
                 dark.iter().flat_map(|(_, holder)| holder.list.runs(producer)).copied().collect();
-            let stranded = Ours::on(self.store, self.shelf, producer).gaps(&runs);
-            runs.retain(|run| stranded.contains(&(run.end - 1)));
+            let stranded = Ours::on(self.store, self.shelf, producer).gaps(&claimed);
+            let mut runs = Vec::new();
             let mut count = self.store.objects(self.shelf, producer);
             if self.shelf == Shelf::Listed {
                 runs.extend(self.unlost_runs(producer).into_iter().map(|(_, run)| run));
@@ -37,14 +38,14 @@ impl Snapshot<'_> {
             } else {
                 runs.extend(self.store.runs(Shelf::Held, producer));
             }
-            let count = stranded.iter().fold(count, |n, p| n + (p.end - p.start));
             self.sort_by_end(producer, &mut runs);
             for stretch in runs.iter().map(Run::positions).collect::<RangeSet<_>>() {
                 let tip = runs.get(runs.partition_point(|run| run.end < stretch.end)).map(|run| run.tip);
                 bytes.extend(count.to_le_bytes().into_iter().chain(stretch.start.to_le_bytes()));
                 bytes.extend(tip.iter().flat_map(|tip| tip.as_bytes()));
             }
-            objects = objects.saturating_add(count);
+            objects =
+                stranded.iter().map(|it| it.end - it.start).chain([count]).fold(objects, u64::saturating_add);
         }
         let digest = blake3::derive_key("blindmesh 1 object set", &bytes);
         Summary { objects, digest, live_archives: self.claims.live() as u32 }
