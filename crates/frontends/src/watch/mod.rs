@@ -165,7 +165,8 @@ fn own_folders(node: &Node) -> Vec<PathBuf> {
 /// Makes a round at every interval, and gathers whenever the node asks.
 async fn watch(node: Node, mut tracker: Tracker, gatherer: Gatherer) {
     loop {
-        tracker = round(&node, tracker).await;
+        // A row that is saved and not yet in its cursor would keep all held rows from being gathered.
+        tracker = node.unbroken(round(&node, tracker)).await;
         std::mem::take(tracker.trouble()).report(node.alerts());
         let next_round = Instant::now() + tracker.pause();
         while timeout_at(next_round, gatherer.wanted()).await.is_ok() {
