@@ -22,5 +22,5 @@ one run on loopback, in bytes above TCP, and both include a handshake and a caps
 **A wrong guess.** We meant to hold only the rows after the first, so that the publisher would have something to dial
 for. That row's capsule, from an earlier process, would have cost 2.5 kB: a third of the day.
 
-**Known.** If the card is too full even to record that rows were let go, a restart holds them again. Gathering them after
+**Since mended,** by a note for which room is set aside. If the card is too full even to record that rows were let go, a restart holds them again. Gathering them after
 they were sent then forks the log. Nothing is lost, but a read may warn of a conflict.

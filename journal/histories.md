@@ -37,7 +37,7 @@ whenever it signs past a hole; but a read costs a step for each era. Or a batch 
 **A second reader of the oracle found another.** With several disks, it let any read pass that began with the last write. So a
 file that was emptied last could read as its older bytes, in silence: 6 of the first 2,000 seeds. That is now a conflict.
 
-**What the oracle still allows:**
+**What the oracle then still allowed** is below. It now allows none of these: see [lives](lives.md) and [the watched folder](watched-folder.md).
 
 - After rot, or with several disks, a read may go on from the last write, since the format calls a prefix no conflict. That is
   right for a wiped gateway whose files have grown. It is **wrong** where another disk later cut the file back to its header:

@@ -28,9 +28,13 @@ fn every_test_that_is_named_exists() {
         let entries = walkdir::WalkDir::new(Path::new(ROOT).join(folder)).into_iter();
         entries.filter_entry(|entry| entry.file_name() != "target").flatten()
     });
-    let sources = files.filter(|file| file.path().extension().is_some_and(|extension| extension == "rs"));
+    let sources = files.filter(|file| {
+        file.path().extension().is_some_and(|extension| extension == "rs" || extension == "py")
+    });
     let code: String = sources.map(|file| fs::read_to_string(file.path()).unwrap()).collect();
     for test in tests_named_in(&threat_model()) {
-        assert!(code.contains(&format!("fn {test}(")), "there is no test called {test}");
+        // The tests of S3 clients are in Python.
+        let is_defined = ["fn", "def"].iter().any(|keyword| code.contains(&format!("{keyword} {test}(")));
+        assert!(is_defined, "there is no test called {test}");
     }
 }

@@ -58,9 +58,9 @@ impl Args {
     async fn serve(&self, node: &Node, claim: &Claim) -> Result<()> {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        match self.settings.watch.options() {
-            Some(options) => watch::start(node, options)?,
-            None => watch::stand_in(node),
+        let watcher = self.settings.watch.options().map(|options| watch::start(node, options)).transpose()?;
+        if watcher.is_none() {
+            watch::stand_in(node);
         }
         let listen = self.settings.listen.or(advertised_port(node.folder())?);
         let listening = node.start(NetOptions { listen, ..self.settings.network() }).await?;
@@ -75,6 +75,9 @@ impl Args {
             closed = self.stdin_closed() => closed?,
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
+        }
+        if let Some(watcher) = watcher {
+            watcher.stop().await;
         }
         Ok(())
     }

@@ -38,11 +38,13 @@ pub mod model {
 use std::ffi::OsString;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{self, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
 use blindmesh_node::{Gatherer, Node, OutboxMarks, blocking, replace_file};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::round::{gather, round};
 use self::tracker::{CURSORS, Surroundings, Tracker};
@@ -50,6 +52,8 @@ use self::trouble::Trouble;
 
 /// Beside the cursors: the path of the folder that they are of.
 const FOLDER_FILE: &str = "folder";
+/// How long a stop waits for a round, which may be packing a long file, or stuck on a hung card.
+const STOP_PATIENCE: Duration = Duration::from_secs(2);
 /// Between attempts to open the cursors.
 const LEAST_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -81,22 +85,39 @@ pub enum Error {
     Node(#[from] blindmesh_node::Error),
 }
 
+/// A folder that is being watched.
+#[derive(Clone, Default)]
+pub struct Watcher {
+    /// Taken for each round, and for each gathering.
+    turn: Arc<Mutex<()>>,
+}
+
+impl Watcher {
+    /// Lets the present round end, and begins no other. Call it before the node shuts down, or the cursors may not
+    /// know of the last parts: those would be saved again, and the rows that are held could not be gathered.
+    pub async fn stop(self) {
+        if let Ok(turn) = timeout(STOP_PATIENCE, self.turn.lock_owned()).await {
+            std::mem::forget(turn);
+        }
+    }
+}
+
 /// Checks the options, and watches until the node shuts down.
 ///
 /// A folder that is missing, or a disk that is full, is an alert and no error: the node has a backlog to send.
-pub fn start(node: &Node, mut options: Options) -> Result<(), Error> {
+pub fn start(node: &Node, mut options: Options) -> Result<Watcher, Error> {
     // An archive is told now that it cannot save, and not at every scan.
     drop(node.upload()?);
     options.folder = path::absolute(&options.folder).map_err(|error| Error::Folder(options.folder, error))?;
     if presence::overlaps(&options.folder, &own_folders(node)) {
         return Err(Error::Overlaps(options.folder));
     }
-    let at_start = node.outbox_marks();
+    let (at_start, watcher) = (node.outbox_marks(), Watcher::default());
     match take_up(node, &options, at_start) {
-        Some(tracker) => node.spawn(watch(node.clone(), tracker, node.gatherer())),
-        None => node.spawn(watch_once_possible(node.clone(), options, at_start)),
+        Some(tracker) => node.spawn(watch(node.clone(), tracker, node.gatherer(), watcher.clone())),
+        None => node.spawn(watch_once_possible(node.clone(), options, at_start, watcher.clone())),
     };
-    Ok(())
+    Ok(watcher)
 }
 
 /// Opens the cursors for watching, or raises an alert.
@@ -117,12 +138,12 @@ fn take_up(node: &Node, options: &Options, at_start: OutboxMarks) -> Option<Trac
     Some(tracker)
 }
 
-async fn watch_once_possible(node: Node, options: Options, at_start: OutboxMarks) {
+async fn watch_once_possible(node: Node, options: Options, at_start: OutboxMarks, watcher: Watcher) {
     loop {
         sleep(options.interval.max(LEAST_RETRY_PAUSE)).await;
         let (handle, options) = (node.clone(), options.clone());
         if let Some(tracker) = blocking(move || take_up(&handle, &options, at_start)).await {
-            return watch(node.clone(), tracker, node.gatherer()).await;
+            return watch(node.clone(), tracker, node.gatherer(), watcher).await;
         }
     }
 }
@@ -163,12 +184,15 @@ fn own_folders(node: &Node) -> Vec<PathBuf> {
 }
 
 /// Makes a round at every interval, and gathers whenever the node asks.
-async fn watch(node: Node, mut tracker: Tracker, gatherer: Gatherer) {
+async fn watch(node: Node, mut tracker: Tracker, gatherer: Gatherer, watcher: Watcher) {
     loop {
+        let turn = watcher.turn.lock().await;
         tracker = round(&node, tracker).await;
+        drop(turn);
         std::mem::take(tracker.trouble()).report(node.alerts());
         let next_round = Instant::now() + tracker.pause();
         while timeout_at(next_round, gatherer.wanted()).await.is_ok() {
+            let _turn = watcher.turn.lock().await;
             tracker = gather(&node, tracker).await;
         }
     }
