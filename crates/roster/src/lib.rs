@@ -19,6 +19,7 @@ mod addresses;
 mod armor;
 mod author;
 mod cbor;
+mod deeds;
 mod error;
 mod flood;
 mod generations;
@@ -41,6 +42,7 @@ mod trust;
 mod view;
 
 pub use addresses::Address;
+pub use deeds::{Deeds, TrustChange};
 pub use error::Error;
 pub use member::{Member, Role, Standing};
 pub use name::{MachineName, Station, StationName};
