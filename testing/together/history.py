@@ -51,7 +51,7 @@ def play(plan, options):
     with tempfile.TemporaryDirectory(prefix="together-", dir=options.scratch) as root:
         try:
             with closing(Mesh(options, Path(root), story)) as mesh:
-                _play_on(mesh, plan)
+                _play_or_explain(mesh, plan)
         except Failure as failure:
             story.tell(f"FAILED: {failure}", depth=0)
             return Outcome(plan, story, failure.kind)
@@ -61,6 +61,15 @@ def play(plan, options):
         finally:
             ways.s3_client.cache_clear()
     return Outcome(plan, story)
+
+
+def _play_or_explain(mesh, plan):
+    try:
+        _play_on(mesh, plan)
+    except Failure as failure:
+        if failure.kind == "stands still":
+            _tell_statuses(mesh)
+        raise
 
 
 def _play_on(mesh, plan):
@@ -89,3 +98,9 @@ def _take_step(mesh, features, step, dice):
         getattr(features[feature], name)(dice)
     except NotNow:
         mesh.tell("not now", depth=2)
+
+
+def _tell_statuses(mesh):
+    for machine in mesh.machines:
+        reply = machine.ask("status", "--timeout", "5s", quietly=True)
+        mesh.tell(f"{machine.name}: {reply.out.decode().strip() or reply.error}")

@@ -150,15 +150,12 @@ class Disk:
 
     def find_files(self, files):
         """The card holds `files`, which another disk knew. What this one has not saved as it is now, it saves again."""
-        mine, unscanned, self.files, self.unscanned = self.files, self.unscanned, {}, {}
+        mine, self.files, self.unscanned = self.files, {}, {}
         for name, write in files.items():
-            if mine.get(name) is write and name not in unscanned:
-                self.files[name] = write
-                continue
             self.write_file(name, write.data, write.times_s, like=write).appended_at = write.appended_at
             self.is_saving_again = True
-            if mine.get(name) is write:
-                # It may have been saved just before the copy was made.
+            if name in mine and mine[name].data == write.data:
+                # Nothing need tell this disk that the file was ever different.
                 del self.unscanned[name]
 
     def copy(self):

@@ -12,6 +12,8 @@ SCAN_BYTES = 16 << 20
 ALERT_PATIENCE_S = 30 + PATIENCE_S
 # Of the names in one folder, such as a backlog, only so many are read in every way.
 NAMES_READ = 6
+# Each of these cures needs those before it, and all the others.
+LAST_CURES = ["stopped", "partition", "over allowance", "stolen", "rot", "cloned"]
 
 
 def settle(mesh):
@@ -20,7 +22,7 @@ def settle(mesh):
         machine.cure(trouble)
     for gateway in mesh.gateways:
         catch_up(mesh, gateway)
-    wait_until("stands still", lambda: _disagreement(mesh))
+    await_agreement(mesh)
     for gateway in mesh.gateways:
         mesh.sync(gateway, quietly=True)
         gateway.disk.heard.update(gateway.disk.producer.writes())
@@ -31,6 +33,10 @@ def settle(mesh):
     mesh.alerts.clear()
     for station in mesh.stations:
         station.is_sending = False
+
+
+def await_agreement(mesh):
+    wait_until("stands still", lambda: _disagreement(mesh))
 
 
 def catch_up(mesh, gateway):
@@ -92,8 +98,7 @@ def _require_agreement(expected, answers, listed_size):
 
 
 def _urgency(trouble):
-    """The cures that need the network come last."""
-    return trouble in ("over allowance", "stolen", "rot", "cloned"), trouble == "partition", trouble == "stopped"
+    return LAST_CURES.index(trouble) if trouble in LAST_CURES else -1
 
 
 def _await_file(mesh, gateway, name, data):

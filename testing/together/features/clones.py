@@ -1,6 +1,7 @@
 """A gateway's card is copied, and both copies run until the operator deletes one."""
 
 from ..machine import copy_folder
+from ..settle import await_agreement
 from ..story import only_if
 from .acts import write_something
 from .feature import Feature, step
@@ -31,7 +32,7 @@ class Clones(Feature):
         self.mesh.retire(clone)
         original.troubles.pop("cloned", None)
         # The alert is raised only once the original has heard what the clone did.
-        self.mesh.spread_roster(self.mesh.admin)
+        await_agreement(self.mesh)
         self.mesh.sync(original)
         if "cloned" in original.alerts():
             original.must("write-off")

@@ -7,7 +7,11 @@ from .feature import Feature, step
 
 class Laptops(Feature):
     draws = ["recover join --name --from --phrase-file"]
-    draws += ["recover restate --without --keep-deeds --yes --phrase-file", "recover keys --phrase-file", "remove --keep-deeds"]
+    draws += [
+        "recover restate --without --keep-deeds --yes --phrase-file",
+        "recover keys --phrase-file",
+        "remove --keep-deeds",
+    ]
 
     @step(1.5)
     def steal_and_remove(self, dice):
