@@ -103,7 +103,9 @@ that an earlier cut had read ahead, before they rotted.
 **A gap after a gathering and a power cut** came once in about 100,000 histories: the cursor went back to a row inside the gathered part. The cursors
 are now synced first. The model had only guessed when they were durable. It is now told of each fsync.
 
-**With those excuses gone,** 100,000 histories pass, with 5.0 million reads and 120,000 gatherings. Rot now excuses only what it destroyed.
+**With those excuses gone,** seeds 0 to 99,999 pass, with 5.0 million reads and 120,000 gatherings. Rot now excuses only what it destroyed.
+Of another 100,000, one fails: a file was renamed away and back with no scan between, on a restored card. Its bytes, name and time
+are then those of a stale copy. We know no cure, and have not taught the oracle to excuse it.
 
 **A stop in mid-round** cancelled the round between a part's saving and its cursor's move. That is safe, but the held rows could then not be
 gathered, and a test of gathering failed one run in 48 on a busy machine. A stop now waits two seconds for the round. A kill still costs that gathering.
