@@ -6,7 +6,7 @@ from datetime import datetime, timezone
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 from fsspec.utils import glob_translate
 
-from .program import Error, NotWhole, Program
+from .program import NotWhole, Program
 
 # Each block costs a process and a round trip to the archives, so blocks are large.
 BLOCK_BYTES = 16 << 20
@@ -43,15 +43,13 @@ class FileSystem(AbstractFileSystem):
         path = self._strip_protocol(path)
         if not path:
             return _folder("")
-        if version is not None:
-            entries = [entry for entry in self.versions(path) if entry["version"] == version]
+        if version is None:
+            entries = self._file_or_folder(path)
         else:
-            entries = [entry for entry in self._list("--shallow", path) if entry["name"] == path]
+            entries = [entry for entry in self.versions(path) if entry["version"] == version]
         if not entries:
-            self._raise_if_unsure(path)
             raise FileNotFoundError(path)
-        # A name can be both, as in S3.
-        return min(entries, key=lambda entry: entry["type"] != "file")
+        return entries[0]
 
     def versions(self, path):
         """Every version of a name, the latest first. `open` takes the `version` of any."""
@@ -129,14 +127,17 @@ class FileSystem(AbstractFileSystem):
         except FileNotFoundError:
             return None
 
-    def _raise_if_unsure(self, path):
-        """A listing only warns when archives are dark. A read says whether they could be hiding this name."""
+    def _file_or_folder(self, path):
+        """A name can be both, as in S3, and is then the file. It can be known as a folder while archives are dark."""
         try:
-            self._program.output("get", "--range=0-0", "--", path)
+            return self._list("--exact", path) or self._folder_called(path)
         except NotWhole:
+            if folder := self._folder_called(path):
+                return folder
             raise
-        except Error:
-            pass
+
+    def _folder_called(self, path):
+        return [entry for entry in self._list("--shallow", path) if entry == _folder(path)]
 
 
 class File(AbstractBufferedFile):

@@ -25,7 +25,7 @@ NOT_DRAWN = {
     "get --since --until": "They choose files by the code that `ls` uses, where they are drawn.",
     "get --no-wait": "The Python reads use it, once one has found no archive. See python/tests/test_wheel.py.",
     "ls --no-wait": "The same.",
-    "ls --shallow --stale": "The Python reads use both.",
+    "ls --exact --shallow --stale": "The Python reads use them.",
     "status --timeout": "It only bounds a wait.",
     "passphrase --from --remove": "It changes how keys are kept, and no answer. See crates/cli/tests/command_line.",
     "remove --admitted-by --keep --force": "Rosters with rival admins are searched by testing/sim, and played by crates/cli/tests/revocation.",

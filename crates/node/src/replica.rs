@@ -96,6 +96,10 @@ impl Replica for Lent {
         self.0.with_engine(|engine, _| engine.vanished(producer))
     }
 
+    fn is_done_with(&self, gateway: MachineId, positions: &Range<u64>) -> bool {
+        self.0.with_engine(|engine, _| engine.is_done_with(gateway, positions))
+    }
+
     fn has_reported(&self, gateway: MachineId, fault: Fault) -> bool {
         self.0.with_engine(|engine, _| engine.has_reported(gateway, fault))
     }

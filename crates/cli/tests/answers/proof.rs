@@ -63,6 +63,7 @@ fn writing_off_an_abandoned_backlog_ends_the_warning_of_listings() -> Result<()>
     gateway.wipe()?;
     gateway.put_replicated("later", b"1.57")?;
     assert!(warning(analyst, &["ls"])?.contains("write-off"));
+    assert_eq!(warning(analyst, &["ls", "--exact", "gateway-0/later"])?, "");
 
     analyst.start()?;
     analyst.sync()?;
@@ -89,5 +90,40 @@ fn a_long_watched_file_of_which_only_the_first_part_has_arrived_says_so() -> Res
     };
     assert!(said(0)?.contains("only the start"));
     assert_eq!(said(1)?, "");
+    Ok(())
+}
+
+#[test]
+fn a_large_object_that_rotted_behind_newer_ones_can_be_written_off_and_a_live_backlog_cannot() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("old", b"1.21")?;
+    gateway.put("photo", &noise_bytes(0, 2 * MIB))?;
+    gateway.put("newest", b"1.42")?;
+    let largest = files_under(&gateway.data_dir().join("outbox"))
+        .into_iter()
+        .max_by_key(|path| path.metadata().expect("it exists").len());
+    analyst.start()?;
+    gateway.set_flags(["--rate-limit", "20kB"]);
+    gateway.start()?;
+    wait_until("the newest", || Ok(analyst.get("gateway-0/newest").is_ok()))?;
+    let is_waiting = || -> Result<bool> {
+        analyst.sync()?;
+        warning(analyst, &["write-off"])?;
+        Ok(warning(analyst, &["ls"])?.contains("on the way"))
+    };
+    assert!(is_waiting()?);
+
+    gateway.stop();
+    spoil(&largest.expect("the photo is there"), 2 * MIB as u64 - 5000, 16)?;
+    gateway.set_flags([""; 0]);
+    gateway.start()?;
+    wait_for_alert(analyst, "gateway_saved_lost")?;
+    warning(gateway, &["write-off"])?;
+    gateway.sync()?;
+    wait_for_no_alert(analyst, "gateway_saved_lost")?;
+    assert!(!is_waiting()?);
+    assert_eq!(warning(analyst, &["ls"])?, "");
+    assert!(warning(analyst, &["get", "gateway-0/old"])?.contains("written off"));
     Ok(())
 }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchRef, MachineId};
+use blindmesh_seal::{Batch, BatchRef, EraId, MachineId};
 use blindmesh_store::Run;
 
-use crate::whole::{Hole, doubts_about, holes_in};
+use crate::whole::{Hole, doubts_about, holes_of_log};
 use crate::{Absence, Absent, Doubt, Doubts, Result};
 
 /// What has been seen of each producer's log. It grows with the runs, and not with the batches.
@@ -55,12 +55,13 @@ impl Chains {
     }
 
     /// A folder cannot tell backlog that was still on its gateway from batches that this archive lacks or has lost.
-    pub fn doubts(self, roster: &Roster) -> Doubts {
+    pub fn doubts(self, roster: &Roster, last_era: impl Fn(&Run) -> Option<EraId>) -> Doubts {
         let why = |hole: &Hole| if hole.is_loss { Absence::Lost } else { Absence::NotInFolder };
         let mut doubts = Doubts::from_iter((self.damaged > 0).then_some(Doubt::Damaged(self.damaged)));
         for (producer, mut runs) in self.runs {
             runs.sort_unstable();
-            doubts.extend(doubts_about(roster, producer, &runs, &Vec::from_iter(holes_in(&runs)), why));
+            let holes = holes_of_log(&runs, roster.member(producer).is_none(), &last_era);
+            doubts.extend(doubts_about(roster, producer, &runs, &holes, why));
             let mut nameless = Absent::new(roster, producer, Absence::NotInFolder);
             for (_, positions) in self.nameless.iter().filter(|(batch, _)| batch.producer == producer) {
                 positions.iter().for_each(|&position| nameless.add(position..position + 1));

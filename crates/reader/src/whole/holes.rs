@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{EraId, MachineId};
 use blindmesh_store::{Run, files};
 use blindmesh_sync::{Fault, Vanished};
 
@@ -34,17 +34,11 @@ pub(crate) struct Hole {
     next_outbox: Option<u64>,
 }
 
-impl Hole {
-    fn is_for_good(&self) -> bool {
-        self.is_loss || self.is_abandoned
-    }
-}
-
 /// Each loss, by its producer and its first position.
 type WrittenOff = BTreeSet<(MachineId, u64)>;
 
 /// The holes before and between runs that are in order of their starts.
-pub(crate) fn holes_in(runs: &[Run]) -> impl Iterator<Item = Hole> {
+fn holes_in(runs: &[Run]) -> impl Iterator<Item = Hole> {
     let mut reached: Option<u64> = None;
     runs.iter().filter_map(move |run| {
         let before = reached.replace(run.end.max(reached.unwrap_or(0)));
@@ -66,16 +60,12 @@ pub(crate) fn holes_in(runs: &[Run]) -> impl Iterator<Item = Hole> {
 fn holes_of(host: &dyn Host, producer: MachineId) -> Vec<Hole> {
     let has_reported = host.has_reported(producer, Fault::SavedLost);
     let runs = host.trusted_runs(producer);
-    let mut holes: Vec<_> = holes_in(&runs).collect();
     let is_out = host.roster().member(producer).is_none();
-    if !holes.is_empty() {
-        // Backlog will never come from a machine that is out, or from a disk that has been wiped.
-        let present = present_outbox(host, producer, &runs);
-        for hole in &mut holes {
-            hole.next_outbox = present.filter(|start| start.abs_diff(hole.positions.end) >= ONE_OUTBOX);
-            hole.is_abandoned = is_out || hole.next_outbox.is_some();
-        }
-    }
+    let mut holes = holes_of_log(&runs, is_out, |run| {
+        let batch = host.batch_at(producer, run.end - 1)?;
+        // If that batch has rotted, its outbox only counts as an earlier one.
+        Some(host.batch(&batch).ok()?.era()?.id)
+    });
     // Until it sends something later, only its report tells of a loss at the end of its log. The report of a machine
     // that is out may be a thief's, so it only warns.
     if has_reported && !holes.iter().any(|hole| hole.is_loss) {
@@ -90,17 +80,31 @@ fn holes_of(host: &dyn Host, producer: MachineId) -> Vec<Hole> {
     holes
 }
 
+/// The holes of a log, and which are backlog that will never come: that of a machine that is out, or of a disk that
+/// has been wiped. `last_era` gives the era of a run's last batch.
+pub(crate) fn holes_of_log(
+    runs: &[Run],
+    is_out: bool,
+    last_era: impl Fn(&Run) -> Option<EraId>,
+) -> Vec<Hole> {
+    let mut holes: Vec<_> = holes_in(runs).collect();
+    if !holes.is_empty() {
+        let present = present_outbox(runs, last_era);
+        for hole in &mut holes {
+            hole.next_outbox = present.filter(|start| start.abs_diff(hole.positions.end) >= ONE_OUTBOX);
+            hole.is_abandoned = is_out || hole.next_outbox.is_some();
+        }
+    }
+    holes
+}
+
 /// Where a producer's latest outbox begins, if it has had several.
-fn present_outbox(host: &dyn Host, producer: MachineId, runs: &[Run]) -> Option<u64> {
+fn present_outbox(runs: &[Run], last_era: impl Fn(&Run) -> Option<EraId>) -> Option<u64> {
     let outboxes: Vec<_> = runs.chunk_by(|a, b| b.start.saturating_sub(a.end) < ONE_OUTBOX).collect();
-    let last_era = |runs: &[Run]| {
-        let batch = host.batch_at(producer, runs.last()?.end - 1)?;
-        Some(host.batch(&batch).ok()?.era()?.id)
-    };
     let eras = outboxes
         .iter()
         .filter(|_| outboxes.len() > 1)
-        .filter_map(|runs| Some((last_era(runs)?, runs[0].start)));
+        .filter_map(|runs| Some((last_era(runs.last()?)?, runs[0].start)));
     eras.max().map(|(_, start)| start)
 }
 
@@ -110,16 +114,12 @@ impl Reader {
         let mut holed: Vec<_> =
             producers.iter().map(|&producer| (producer, holes_of(host, producer))).collect();
         holed.retain(|(_, holes)| !holes.is_empty());
-        let has_loss = holed.iter().flat_map(|(_, holes)| holes).any(Hole::is_for_good);
-        let written_off = has_loss.then(|| written_off(host));
-        let (roster, written_off, mut doubts) =
-            (self.0.host.roster(), written_off.unwrap_or_default(), Vec::new());
+        let written_off = if holed.is_empty() { WrittenOff::new() } else { written_off(host) };
+        let (roster, mut doubts) = (self.0.host.roster(), Vec::new());
         for (producer, holes) in holed {
             let runs = self.runs_of(producer);
-            let is_known =
-                |hole: &Hole| hole.is_for_good() && written_off.contains(&(producer, hole.positions.start));
             let why = |hole: &Hole| match hole.is_loss {
-                _ if is_known(hole) => Absence::WrittenOff,
+                _ if written_off.contains(&(producer, hole.positions.start)) => Absence::WrittenOff,
                 false if hole.is_abandoned => Absence::Abandoned,
                 false => Absence::OnTheirWay,
                 true if runs.iter().all(|run| run.end <= hole.positions.start) => Absence::Reported,
@@ -133,11 +133,17 @@ impl Reader {
     /// The objects that the archives lost before this node had listed them.
     pub(super) fn vanished(&self, producer: MachineId) -> impl Iterator<Item = Doubt> {
         let Vanished { counted, written_off } = self.0.host.vanished(producer);
+        // Of a machine that is out, only what an admin has vouched for can be missed.
+        let tips = self.0.host.roster().trusted(producer);
+        let is_trusted = move |lost: &Range<u64>| {
+            tips.as_ref()
+                .is_none_or(|tips| tips.iter().any(|tip| tip.start < lost.end && lost.start < tip.end))
+        };
         let losses = [(Absence::Vanished, counted), (Absence::WrittenOff, written_off)];
         losses.into_iter().filter(|(_, positions)| !positions.is_empty()).filter_map(
             move |(why, positions)| {
                 let mut absent = Absent::new(&self.0.host.roster(), producer, why);
-                for range in positions {
+                for range in positions.into_iter().filter(&is_trusted) {
                     absent.add(range);
                 }
                 absent.located_in(&self.runs_of(producer)).into_doubt()
@@ -152,7 +158,11 @@ impl Reader {
         let host = &*self.0.host;
         let (mut known, mut objects) = (written_off(host), 0);
         for producer in producers {
-            let losses = holes_of(host, producer).into_iter().filter(Hole::is_for_good);
+            // If the end of a backlog rots after newer objects have overtaken it, no batch is left to show that.
+            let is_for_good = |hole: &Hole| {
+                hole.is_loss || hole.is_abandoned || host.is_done_with(producer, &hole.positions)
+            };
+            let losses = holes_of(host, producer).into_iter().filter(is_for_good);
             let fresh = losses.filter(|hole| known.insert((producer, hole.positions.start)));
             objects += fresh.map(|hole| hole.positions.end - hole.positions.start).sum::<u64>();
         }

@@ -27,7 +27,7 @@ use tokio::time::timeout;
 
 pub use self::doubt::{Absence, Absent, Doubt, Doubts};
 pub(crate) use self::fetch::Fetching;
-pub(crate) use self::holes::{Hole, doubts_about, holes_in};
+pub(crate) use self::holes::{Hole, doubts_about, holes_of_log};
 pub(crate) use self::roll_call::RollCalls;
 use crate::error::Hint;
 use crate::{Error, Reader, Result};

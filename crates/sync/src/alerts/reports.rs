@@ -4,6 +4,7 @@
 //! hearsay, for operators: no promise rests on them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
@@ -152,6 +153,12 @@ impl Reports {
     pub fn with_fault(&self, fault: Fault) -> impl Iterator<Item = MachineId> {
         let reported = self.latest.iter().filter(move |(_, heard)| heard.report.faults.contains(fault));
         reported.map(|(&gateway, _)| gateway)
+    }
+
+    /// Whether a gateway last said that nothing was waiting, or only what comes after these positions.
+    pub fn is_done_with(&self, gateway: MachineId, positions: &Range<u64>) -> bool {
+        let heard = self.latest.get(&gateway).filter(|heard| heard.age_then.is_some());
+        heard.is_some_and(|heard| heard.report.backlog.is_none_or(|backlog| positions.end <= backlog.first))
     }
 
     pub fn of(&self, gateway: MachineId, store: &Store, now: Now) -> Option<GatewayReport> {

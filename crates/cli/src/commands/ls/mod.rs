@@ -33,6 +33,9 @@ pub struct Args {
     /// List one folder: its names, and each folder in it once. The pattern is taken as it is, with no wildcards
     #[arg(long, group = "view", conflicts_with_all = ["since", "until"])]
     shallow: bool,
+    /// List the one file that has this very name, if there is one, with the warnings that `get` would give
+    #[arg(long, group = "view", conflicts_with_all = ["since", "until"])]
+    exact: bool,
     /// List each name's versions, the latest first, with a file that grew as one
     #[arg(long, group = "view")]
     versions: bool,
@@ -47,6 +50,7 @@ pub struct Args {
 enum View {
     Names,
     Shallow,
+    Exact,
     Versions,
     Objects,
 }
@@ -75,6 +79,7 @@ impl Args {
         let is_analyst = context.folder.role()? == Role::Analyst;
         let view = match (self.versions, self.names || is_analyst && !context.json && !self.objects) {
             _ if self.shallow => View::Shallow,
+            _ if self.exact => View::Exact,
             (true, _) => View::Versions,
             (false, true) => View::Names,
             (false, false) => View::Objects,
@@ -87,7 +92,7 @@ impl Args {
         }
         let replies = client.call(&list)?;
         match view {
-            View::Names => print(replies, context, names::HEADING, names::Line::describe),
+            View::Names | View::Exact => print(replies, context, names::HEADING, names::Line::describe),
             View::Shallow => print(replies, context, names::HEADING, names::Entry::describe),
             View::Versions => print(replies, context, versions::HEADING, versions::Line::describe),
             View::Objects => {
@@ -122,7 +127,7 @@ fn print<L: DeserializeOwned>(
 impl List {
     fn selection(&self) -> Result<Selection> {
         match self.view {
-            View::Shallow => Ok(Selection::of_prefix(&self.pattern)),
+            View::Shallow | View::Exact => Ok(Selection::of_prefix(&self.pattern)),
             _ => Selection::new(&self.pattern, self.period),
         }
     }
@@ -136,7 +141,7 @@ impl List {
                 doubts.without(&Absence::Reported).without(&Absence::Sealed)
             }
             View::Objects => doubts.without(&Absence::Reported),
-            View::Names | View::Shallow | View::Versions => doubts,
+            _ => doubts,
         }
     }
 }
@@ -152,11 +157,16 @@ impl Call for List {
             return objects::list_blind(node, &selection, output).await;
         }
         let reader = node.reader()?.demanding(self.demand);
+        if self.view == View::Exact {
+            return names::list_one(&reader, self.pattern, output).await;
+        }
         let doubts = selection.check(&reader).await?.for_listing();
         let verdict = reader.accept(self.lacks(&selection, doubts.clone()));
         let mut flaws = Flaws::default();
         match self.view {
-            View::Names => names::list(&reader, &mut selection, None, &mut flaws, output).await?,
+            View::Names | View::Exact => {
+                names::list(&reader, &mut selection, None, &mut flaws, output).await?
+            }
             View::Shallow => names::list(&reader, &mut selection, Some("/"), &mut flaws, output).await?,
             View::Versions => versions::list(&reader, &mut selection, &mut flaws, output).await?,
             View::Objects => objects::list_named(node, &reader, &mut selection, output).await?,

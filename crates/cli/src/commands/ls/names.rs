@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use blindmesh_node::{Browse, ObjectId, Reader, Stat, is_time_doubtful};
+use blindmesh_node::{Browse, ObjectId, ReadError, Reader, Stat, Target, is_time_doubtful};
 use serde::{Deserialize, Serialize};
 
 use super::Flaws;
@@ -55,11 +55,10 @@ pub async fn list(
                     continue;
                 }
                 // Its doubts are told whatever its date, since they may be about which version's date counts.
-                let Some(Stat { name, size, time_ns, id, .. }) = entry.answer.tell(flaws) else { continue };
-                if selection.has(&name, time_ns) {
-                    output
-                        .message(&Line { name, size, time_ns, time_doubtful: is_time_doubtful(time_ns), id })
-                        .await?;
+                if let Some(file) = entry.answer.tell(flaws)
+                    && selection.has(&file.name, file.time_ns)
+                {
+                    output.message(&Line::of(file)).await?;
                 }
             }
             request = page.next.map(|last| Browse { after: Some(last), ..asked });
@@ -68,7 +67,24 @@ pub async fn list(
     Ok(())
 }
 
+/// Opens the name as `get` does, so nothing is said that concerns only its neighbours.
+pub async fn list_one(reader: &Reader, name: String, output: &mut Output) -> Result<()> {
+    match reader.open(&Target::Name(name)).await {
+        Ok(answer) => {
+            let file = answer.tell(output);
+            output.message(&Line::of(file.stat().clone())).await
+        }
+        Err(ReadError::NotFound { doubts, .. }) => output.warn(&doubts.to_string()).await,
+        Err(why @ (ReadError::Hidden(_) | ReadError::NotAtHand(_))) => output.warn(&why.to_string()).await,
+        Err(error) => Err(error.into()),
+    }
+}
+
 impl Line {
+    fn of(Stat { name, size, time_ns, id, .. }: Stat) -> Self {
+        Self { name, size, time_ns, time_doubtful: is_time_doubtful(time_ns), id }
+    }
+
     pub fn describe(&self, out: &mut dyn Write) -> io::Result<()> {
         write!(out, "{:>10}  {}  {}", size(self.size), time(self.time_ns), printable(&self.name))?;
         if self.time_doubtful {
