@@ -30,6 +30,8 @@ Nothing in the parts showed that more was to come, so the label gained a flag. I
 
 We first meant to fall back on the version before for a gap too. But a gap is also what an ordinary backlog looks like, and in a flood
 `--range -4096` must give the newest rows, and not yesterday's. So a gap still exits 3, and says where the earlier version is.
+The test of every feature together then removed a gateway in the middle of that, and the name exited 3 for good. No newer rows come from a
+machine that is out, so there the name does fall back.
 
 ## A copy in a folder
 
@@ -40,7 +42,12 @@ secret of the laptop's, so a thief has one blind try. A manifest would give cert
 To keep replaced copies beside the new ones was rejected: the mesh has every version already, and a thief's rows would stay in the
 folder under a new name. `get -r` compares the old copy as it writes the new one, and names the file.
 
-## Python with no link
+## Python
+
+It listed a name, and then read that version by its id. So it warned of the station's other files, as a listing does, and missed what only
+a read by name finds. `ls --exact` now opens the name just as `get` does.
+
+### With no link
 
 Each call is a process, and each waited two seconds for archives whose packets vanish: DuckDB took over a minute for four pinned files.
 The node could remember on disk that it had just found nobody. But then every `--stale` read would go on saying so after the link had

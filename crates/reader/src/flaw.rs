@@ -16,7 +16,7 @@ pub enum Flaw {
     RetractedParts,
     /// Its producer had more of it, which has not arrived.
     Unfinished,
-    /// This later version is unfinished, and is still shorter than the one that was read.
+    /// This later version has not all arrived, so the one before it was read.
     LaterUnfinished(ObjectId),
     /// There is a later version, by a machine that is out, which no admin has vouched for.
     LaterSuspect,
@@ -57,8 +57,8 @@ impl Flaw {
             }
             Self::LaterUnfinished(id) => write!(
                 f,
-                "{name} has a later version, of which only the start has arrived, so this is the one before. \
-                 To read that start: `get {name} --version {id}`."
+                "{name} has a later version, which has not all arrived, so this is the one before. \
+                 To read what has: `get {name} --version {id} --stale`."
             ),
             Self::LaterSuspect => {
                 write!(f, "{name} has a later version that is suspect, and was left out. {VOUCH}")

@@ -107,27 +107,40 @@ fn version<'a>(
 }
 
 impl<'a> Choice<'a> {
-    /// A long file that is saved again arrives a part at a time. Until it has all arrived, or has caught up, the
-    /// name goes on reading as it did.
+    /// A file that is saved again arrives a part at a time, and the rest may never come. The name goes on reading as
+    /// it did, so long as that gives more.
     fn or_last_finished(mut self) -> Result<Self> {
+        let Some(worth_bytes) = self.yields_to()? else { return Ok(self) };
         let Parts { last, snapshot, visibility, .. } = &self.parts;
-        if !last.is_unfinished() {
-            return Ok(self);
-        }
         let mut finished = None;
         each_version(&last.key.name, snapshot, visibility, |other| {
-            finished = Some(other).filter(|other| !other.is_unfinished() && !visibility.is_hidden(other));
+            if other.key != last.key && !other.is_unfinished() && !visibility.is_hidden(&other) {
+                finished = Some(other);
+            }
             Ok(finished.is_none())
         })?;
         let Some(earlier) = finished.map(|other| Parts::new(other, snapshot, visibility)) else {
             return Ok(self);
         };
         let layout = earlier.layout()?;
-        if layout.stat.size > self.parts.layout()?.stat.size && layout.gaps().next().is_none() {
+        if layout.stat.size >= worth_bytes && layout.gaps().next().is_none() {
             self.flaws.push(Flaw::LaterUnfinished(last.key.id));
             self.parts = earlier;
         }
         Ok(self)
+    }
+
+    /// How long an earlier version must be, to be read instead of this one. `None` if none is.
+    ///
+    /// A gap counts only once its producer is out. Until then it is backlog, and the newest rows are wanted.
+    fn yields_to(&self) -> Result<Option<u64>> {
+        let Parts { last, visibility, .. } = &self.parts;
+        if visibility.roster.member(last.producer()).is_none()
+            && let Some(gap) = self.parts.layout()?.gaps().last()
+        {
+            return Ok(Some(gap.end));
+        }
+        Ok(last.part_end().filter(|_| last.is_unfinished()).map(|end| end.saturating_add(1)))
     }
 
     /// For a read. `known` are the doubts of a check that covered the name.

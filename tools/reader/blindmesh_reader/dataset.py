@@ -97,14 +97,26 @@ class Dataset:
         latest, doubts = shown[0], []
         if any(o.suspect for o in latest_first[: latest_first.index(latest)]):
             doubts.append("has a later version that is suspect, and was left out")
-        if _is_unfinished(latest):
-            doubts.append("has a latest version of which only the start is here")
-            earlier = next((o for o in _tips(shown) if not _is_unfinished(o)), None)
-            if earlier and earlier.size() > latest.size() and self._is_whole(earlier):
+        is_out = self.roster.machines[latest.producer].standing != "member"
+        gap_end = self._gap_end(latest) if is_out else 0
+        if gap_end or _is_unfinished(latest):
+            doubts.append("has a latest version that is not all here")
+            earlier = next((o for o in _tips(shown) if o is not latest and not _is_unfinished(o)), None)
+            if earlier and earlier.size() >= (gap_end or latest.size() + 1) and self._is_whole(earlier):
                 latest = earlier
         if latest.label.part and any(o.hidden for o in self._parts[latest.producer, latest.label.part.file]):
             doubts.append("has retracted parts, which were left out")
         return latest, doubts
+
+    def _gap_end(self, last):
+        """The least offset to which marks lead back from this object."""
+        if not last.label.part or not _has_marks(last):
+            return 0
+        joints = {(last.end(), last.label.part.after)}
+        for part in sorted(self._parts[last.producer, last.label.part.file], key=Object.end, reverse=True):
+            if (part.end(), (at := part.label.part).after) in joints:
+                joints.add((0, 0) if at.follows_unmarked else (at.offset, at.before))
+        return min(joints)[0]
 
     def _is_whole(self, last):
         try:

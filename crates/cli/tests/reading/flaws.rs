@@ -128,6 +128,18 @@ fn a_retracted_part_is_cut_out_with_a_warning_and_a_copy_follows_whichever_it_is
 }
 
 #[test]
+fn a_file_whose_gateway_is_removed_while_saving_it_again_reads_as_before() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    save(&fleet, &[(1, 0, "abcde"), (2, 4, "e")])?;
+    assert_eq!(run(&fleet, &["get", NAME, "--range", "-1"])?.stdout, b"e");
+    admin(&fleet, &["remove", "gateway-0", "--yes"])?;
+    let read = run(&fleet, &["get", NAME])?;
+    assert_eq!(read.stdout, b"abcde");
+    assert!(String::from_utf8_lossy(&read.stderr).contains("this is the one before"), "{read:?}");
+    Ok(())
+}
+
+#[test]
 fn a_file_that_is_saved_again_reads_as_before_until_it_has_caught_up() -> Result {
     let fleet = mesh(1, 3, 1)?;
     save(&fleet, &[(1, 0, "ab+")])?;
