@@ -13,7 +13,7 @@ it with no knowledge of its kind. A new kind then reaches every way of reading w
 |---|---|
 | `(File, Doubts)`, or `File::doubts()` | What we had. Six callers, and four dropped some. |
 | A value that panics if it is dropped unread | It finds the mistake only when a test has a doubt at that very place. |
-| **`Answer<T>`, opened by `tell`** | Chosen. To drop a doubt takes `despite_doubts`, which only `retract` and tests call. |
+| **`Answer<T>`, opened by `tell`** | Chosen. To drop a doubt takes `despite_doubts`, which only tests and code that shows nothing call. |
 
 **A listing does not go through a file's parts** unless some could be hidden or another disk has written to it. A row a minute is
 half a million parts a year, and `get -r --follow` lists twice a second. It makes the same choice of version, by the same code.

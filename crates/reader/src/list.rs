@@ -16,6 +16,7 @@ use crate::whole::producers_under;
 use crate::{Answer, Reader, Result, Stat};
 
 const OBJECTS_PER_PAGE: usize = 4096;
+const CONFIRMED_AT_ONCE: usize = 16;
 const MAX_FILES_PER_PAGE: usize = 10_000;
 
 /// An object: any version, or any part of an appended file.
@@ -143,9 +144,15 @@ impl Reader {
     pub async fn browse(&self, request: Browse) -> Result<Answer<Page>> {
         let prefix = request.prefix.clone();
         let mut page = self.query(move |snapshot, visibility| request.answer(snapshot, visibility)).await?;
-        let doubted = page.files.iter_mut().filter(|entry| !entry.answer.doubts.is_empty());
-        join_all(doubted.map(|Entry { name, answer }| self.confirm_conflicts(name, &mut answer.doubts)))
+        let mut doubted =
+            Vec::from_iter(page.files.iter_mut().filter(|entry| !entry.answer.doubts.is_empty()));
+        for some in doubted.chunks_mut(CONFIRMED_AT_ONCE) {
+            join_all(
+                some.iter_mut()
+                    .map(|Entry { name, answer }| self.confirm_conflicts(name, &mut answer.doubts)),
+            )
             .await;
+        }
         Ok(Answer { value: page, doubts: self.accept(self.rotten_under(&prefix))? })
     }
 }

@@ -14,6 +14,7 @@ use crate::intake::Intake;
 use crate::keys::Keyring;
 use crate::pins::Pins;
 use crate::ranges::Ranges;
+use crate::repeats::Verdicts;
 use crate::seeds::{SeedCache, WantedSeeds};
 use crate::tasks::blocking;
 use crate::visibility::Visibility;
@@ -38,6 +39,7 @@ pub(crate) struct Shared {
     pub window: Window,
     /// The batches that were read last, since neighbouring objects mostly share one.
     pub recent_batches: Mutex<VecDeque<Batch>>,
+    pub verdicts: Verdicts,
     pub pins: Pins,
     pub intake: Intake,
     pub roll_calls: RollCalls,
@@ -60,6 +62,7 @@ impl Reader {
             wanted_seeds: WantedSeeds::default(),
             window: Window::default(),
             recent_batches: Mutex::default(),
+            verdicts: Verdicts::default(),
             intake: Intake::default(),
             roll_calls: RollCalls::default(),
             fetching: Fetching::default(),

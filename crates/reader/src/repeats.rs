@@ -3,9 +3,11 @@
 //! A wiped or restored gateway saves rows again that its predecessor had saved. The catalog cannot show that they are
 //! the same, since it keeps no hash of any contents. So this looks at labels and, failing that, at the bytes.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use blindmesh_seal::ObjectId;
+use parking_lot::Mutex;
 
 use crate::catalog::Snapshot;
 use crate::conflict::{Conflict, MAX_CONFLICTS};
@@ -14,16 +16,27 @@ use crate::layout::Layout;
 use crate::resolve::{Which, resolve};
 use crate::versions::Cause;
 use crate::visibility::Visibility;
-use crate::{Answer, Doubt, Doubts, File, Reader, Result};
+use crate::{Answer, Doubt, Doubts, File, Fingerprint, Reader, Result};
 
-/// Each read of the name fetches up to this much of both versions, to compare them.
+/// Up to this much of both versions is fetched, to compare them.
 const MAX_COMPARED_BYTES: u64 = 16 << 20;
+
+const MAX_VERDICTS: usize = 16_384;
+
+/// Whether one file repeats another version, for the pairs that have been compared. `get -r --follow` lists each
+/// name twice a second, and would otherwise fetch both each time.
+pub(crate) type Verdicts = Mutex<HashMap<(Fingerprint, ObjectId), bool>>;
 
 /// Where labels and bytes come from. Each question gives `None` if it cannot be answered now, and the conflict then stays.
 pub(crate) trait Evidence {
     async fn digest_of(&self, part: ObjectId) -> Option<Digest>;
     async fn layout_of(&self, name: &str, version: ObjectId) -> Option<Layout>;
     async fn hash_of(&self, file: Layout, range: Range<u64>) -> Option<blake3::Hash>;
+
+    /// Where verdicts are remembered, if any name is asked about twice.
+    fn verdicts(&self) -> Option<&Verdicts> {
+        None
+    }
 }
 
 impl Answer<Layout> {
@@ -53,8 +66,23 @@ impl Layout {
         // The order is known, and the only doubt is whether the other has rows that this lacks.
         match self.pieces.iter().find(|piece| piece.end() == theirs.end) {
             Some(piece) => Some(evidence.digest_of(piece.object.as_ref()?.id).await? == theirs),
-            None => self.begins_with(conflict, evidence).await,
+            None => self.is_known_to_begin_with(conflict, evidence).await,
         }
+    }
+
+    async fn is_known_to_begin_with(&self, conflict: &Conflict, evidence: &impl Evidence) -> Option<bool> {
+        let pair = (self.stat.fingerprint, conflict.version);
+        if let Some(verdict) = evidence.verdicts().and_then(|verdicts| verdicts.lock().get(&pair).copied()) {
+            return Some(verdict);
+        }
+        let verdict = self.begins_with(conflict, evidence).await?;
+        if let Some(mut verdicts) = evidence.verdicts().map(Mutex::lock) {
+            if verdicts.len() >= MAX_VERDICTS {
+                verdicts.clear();
+            }
+            verdicts.insert(pair, verdict);
+        }
+        Some(verdict)
     }
 
     /// Compares the bytes, from where the two stop having the same parts to the other's end.
@@ -86,6 +114,10 @@ pub(crate) fn layout_in(
 }
 
 impl Evidence for Reader {
+    fn verdicts(&self) -> Option<&Verdicts> {
+        Some(&self.0.verdicts)
+    }
+
     async fn digest_of(&self, part: ObjectId) -> Option<Digest> {
         let part = self.open_label(part).await?;
         Digest::of(&part.label, part.plaintext_len())

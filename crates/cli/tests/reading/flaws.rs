@@ -135,7 +135,9 @@ fn a_file_whose_gateway_is_removed_while_saving_it_again_reads_as_before() -> Re
     admin(&fleet, &["remove", "gateway-0", "--yes"])?;
     let read = run(&fleet, &["get", NAME])?;
     assert_eq!(read.stdout, b"abcde");
-    assert!(String::from_utf8_lossy(&read.stderr).contains("this is the one before"), "{read:?}");
+    for output in [read, run(&fleet, &["retract", NAME])?] {
+        assert!(String::from_utf8_lossy(&output.stderr).contains("this is the one before"), "{output:?}");
+    }
     Ok(())
 }
 

@@ -6,17 +6,18 @@ use blindmesh_seal::ObjectId;
 
 use super::AdminError;
 use crate::threads::blocking;
-use crate::{Node, Result, Target};
+use crate::{Node, Result, Target, Warn};
 
 impl Node {
     /// Retracts objects: each by its id, or by a name, which means its latest version. The version
     /// before it is then what that name reads. Of a file that grows, all parts go, even those still to come.
-    pub async fn retract(&self, targets: &[String]) -> Result<Vec<ObjectId>> {
+    /// The admin is told if that may not be the version that it means.
+    pub async fn retract(&self, targets: &[String], admin: &mut impl Warn) -> Result<Vec<ObjectId>> {
         let mut roster = self.roster_as_admin()?;
         let mut objects = Vec::new();
         for target in targets {
             let file =
-                self.reader()?.at_hand_if(true).open(&Target::from(target.as_str())).await?.despite_doubts();
+                self.reader()?.at_hand_if(true).open(&Target::from(target.as_str())).await?.tell(admin);
             objects.push(file.stat().file.unwrap_or(file.stat().id));
         }
         let node = self.clone();

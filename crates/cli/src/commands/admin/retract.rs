@@ -50,8 +50,11 @@ impl Call for Retract {
     type Reply = Report<Changed>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        let ids =
-            if self.undo { node.restore(&self.objects).await? } else { node.retract(&self.objects).await? };
+        let ids = if self.undo {
+            node.restore(&self.objects).await?
+        } else {
+            node.retract(&self.objects, &mut caller.output).await?
+        };
         let report = self.patience.deliver(node, true, Changed { ids, retracted: !self.undo }).await;
         caller.output.message(&report).await
     }
