@@ -23,7 +23,7 @@ NOT_DRAWN = {
     ),
     "get --raw": "It gives ciphertext, which the model does not have. testing/promises checks it against the id.",
     "get --since --until": "They choose files by the code that `ls` uses, where they are drawn.",
-    "ls --shallow --stale --no-wait": "The Python reads use these.",
+    "ls --exact --shallow --stale --no-wait": "The Python reads use these.",
     "status --timeout": "It only bounds a wait.",
     "passphrase --from --remove": "It changes how keys are kept, and no answer. See crates/cli/tests/command_line.",
     "remove --admitted-by --keep --force": "Rosters with rival admins are searched by testing/sim, and played by crates/cli/tests/revocation.",
