@@ -15,8 +15,8 @@ NOT_DRAWN = {
     "demo --stay --exit": "It makes a mesh of its own. See crates/cli/tests/demo.rs.",
     "completions": "It touches no mesh.",
     "run --http": "The dashboard shows no names or contents. See crates/cli/tests/dashboard.",
-    "run --cold-store --hot-bytes": "It needs a bucket, and segments of hundreds of megabytes. See crates/cli/tests/cold_store.rs.",
-    "run --stale": "It makes every read one with `--stale`, which is drawn. See crates/cli/tests/reading/offline.rs.",
+    "run --cold-store --hot-bytes": "It needs a bucket, and full segments. See crates/cli/tests/cold_store.rs.",
+    "run --stale": "It makes every read one with `--stale`, which is drawn. See crates/cli/tests/answers/whole.rs.",
     "run --watch-delete": (
         "The model cannot know whether a file was deleted just before the logger added to it. See testing/histories, "
         "which owns the clock."
@@ -26,13 +26,12 @@ NOT_DRAWN = {
     "ls --exact --shallow --stale --no-wait": "The Python reads use these.",
     "status --timeout": "It only bounds a wait.",
     "passphrase --from --remove": "It changes how keys are kept, and no answer. See crates/cli/tests/command_line.",
-    "remove --admitted-by --keep --force": "Rosters with rival admins are searched by testing/sim, and played by crates/cli/tests/revocation.",
+    "remove --admitted-by --keep --force": "They are for rival admins. See testing/sim and crates/cli/tests/revocation.",
     "keep --admitted-by --yes --dry-run --sync-timeout": "The same.",
     "readmit --all --admin --sync-timeout": "The same.",
     "recover restate --keep --undo-removals --dry-run --sync-timeout": "The same.",
-    "recover read --suspect --versions": "They write what no read by name gives. See crates/cli/tests/revocation/recovery.rs.",
     "remove --trust-batch": "Only an operator can choose among rival histories. See crates/cli/tests/revocation/cutoffs.rs.",
-    "vouch --trust-before --trust-through --trust-batch": "They choose batches by the code that `remove` uses, where they are drawn.",
+    "vouch --trust-before --trust-through --trust-batch": "They choose batches by the same code as those of `remove`.",
     "allow --sync-timeout": "It only bounds a wait.",
     "vouch --sync-timeout": "It only bounds a wait.",
     "retract --sync-timeout": "It only bounds a wait.",

@@ -1,5 +1,6 @@
 """Reading in every way, and holding each answer against the model."""
 
+import shutil
 import time
 from collections import defaultdict
 
@@ -8,7 +9,7 @@ from .model import Known
 from .oracle import ABANDONED, LEFT_OUT, SENDING, Answer
 from .story import Failure
 
-DRAWS = ["get --recursive", "ls --names --since --until", "recover read --from --output --phrase-file"]
+DRAWS = ["get --recursive", "ls --names --since --until", "recover read --from --output --phrase-file --suspect --versions"]
 
 # Under this, a gateway's card has files that are no part of the model: see `settle.await_scans`.
 TICKS = "ticks"
@@ -110,6 +111,17 @@ class Reads:
         if reply.code and not station.abandoned and not any(it.may_refuse or it.may_be_absent for it in names.values()):
             raise Failure("refusal with no cause", f"recover read: {reply.error}")
         return answers
+
+    def rescue_every_version(self, archive, station):
+        """Nothing that was put and replicated is ever gone, however it was replaced or hidden since."""
+        mesh, folder = self._mesh, self._mesh.scratch("rescued")
+        flags = ["--from", archive.folder, "--output", folder, "--phrase-file", mesh.phrase, "--suspect", "--versions"]
+        archive.ask("recover", "read", *flags, f"{station.name}/")
+        for write in station.all_writes():
+            copies = (_read(folder / name) for name in (f"{write.name}@{write.id}", write.name))
+            if write.id and write.is_replicated and write.data not in copies:
+                mesh.name(write.name).fail("replicated object lost", f"`recover read --versions` lacks {write}")
+        shutil.rmtree(folder, ignore_errors=True)  # There is none if the station has saved nothing.
 
     def _names(self, station):
         return {name: self._mesh.name(name) for name in station.writes}

@@ -76,6 +76,7 @@ def compare_all_ways(mesh, reads, dice):
             _require_agreement(mesh.name(name), answers, sizes.get(name))
             reads.some_bytes(reader, name, dice)
         station.is_written_off = False
+        reads.rescue_every_version(dice.choice(mesh.archives[2:]), station)
 
 
 def _write_off(mesh, station):

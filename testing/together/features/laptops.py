@@ -37,17 +37,9 @@ class Laptops(Feature):
         mesh = self.mesh
         laptop = mesh.new_machine(mesh.scratch("laptop").name)
         if dice.random() < 0.3:
-            laptop.must(
-                "recover",
-                "join",
-                "--name",
-                laptop.name,
-                "--from",
-                mesh.archives[-1].folder,
-                "--phrase-file",
-                mesh.phrase,
-            )
-            laptop.must("recover", "keys", "--phrase-file", mesh.phrase)
+            phrase = ["--phrase-file", mesh.phrase]
+            laptop.must("recover", "join", "--name", laptop.name, "--from", mesh.archives[-1].folder, *phrase)
+            laptop.must("recover", "keys", *phrase)
         else:
             mesh.admit("analyst", [laptop], "--admin")
         laptop.use_proxy_and_serve_s3()
