@@ -47,7 +47,7 @@ impl Scene {
     fn hello(&self, version: u32, mesh: MeshId) -> Vec<u8> {
         let mut out = Vec::new();
         let heads = self.archive.roster().heads().clone();
-        wire::put_message(&mut out, &Message::Hello { version, mesh, heads });
+        wire::put_message(&mut out, &Message::hello(version, mesh, heads));
         out
     }
 
@@ -212,6 +212,7 @@ async fn a_gateway_that_is_back_before_its_old_connection_has_ended_is_told_wher
             report: None,
             tip: None,
             shown: None,
+            witnesses: None,
         },
     );
     let (mut upload, lane) = (hello.clone(), Lane::UrgentLarge);
