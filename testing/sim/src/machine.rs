@@ -101,6 +101,7 @@ impl Machine {
         let outbox = (self.role != Role::Archive)
             .then(|| Outbox::open(disk, mesh, &mut entropy(dice)))
             .transpose()?
+            .inspect(Outbox::recover_trail)
             .map(Arc::new);
         let (config, signer, roster) = (self.config.clone(), self.signer.clone(), self.roster.clone());
         let engine =
@@ -118,8 +119,12 @@ impl Machine {
             return Ok(Vec::new());
         };
         chain.take_if(|chain| !engine.roster().suits_saving(chain.capsule()) || dice.u8(..8) == 0);
+        if outbox.with_trail(|trail| trail.has_news()) {
+            *chain = None;
+        }
         let chain = chain.get_or_insert_with(|| {
-            Chain::start(mesh, me, &engine.roster().audience_for_saving(me), &mut entropy)
+            let after = outbox.with_trail(|trail| trail.begin_life(false));
+            Chain::start_after(mesh, me, &engine.roster().audience_for_saving(me), &after, &mut entropy)
         });
         let mut saved = Vec::new();
         for plaintext in plaintexts {
@@ -138,6 +143,7 @@ impl Machine {
             saved.push(Saved { item: sealed.item, link, record, body });
         }
         outbox.save(chain.capsule(), &saved)?;
+        outbox.note_trail();
         Ok(saved.iter().map(|saved| saved.item.id).collect())
     }
 }

@@ -131,6 +131,7 @@ impl Outbox {
 
     /// Writes the trail down, with no fsync of its own.
     pub fn note_trail(&self) {
+        let _one_at_a_time = self.noting_trail.lock();
         let trail = self.trail.lock().clone();
         // An older trail is true too, and the next start completes it.
         self.notes.set_trail(&trail).ok();

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use blindmesh_seal::{AccessRecord, SeededEntropy};
+use blindmesh_seal::{AccessRecord, Dot, MAX_DOTS, SeededEntropy};
 use blindmesh_store::log::{Log, LogName, Record};
 use blindmesh_store::{
     Bodies, Disk, Error, MemDisk, Options, Outbox, OutboxCursor, Saved, SavedBody, Scrub, Store, fuzz, scan,
@@ -19,6 +19,7 @@ const STRAY_FOLDERS: [&str; 5] = ["segments", "keys", "outbox", "large", "spool"
 /// An outbox's cursor, without its checksum.
 const CURSOR_BYTES: usize = 57;
 const REACH_AT: u64 = 2048;
+const TRAIL_AT: u64 = 512;
 
 static SAVED: LazyLock<[Saved; 2]> = LazyLock::new(|| {
     [0, 1].map(|link| {
@@ -122,8 +123,30 @@ pub fn outbox(input: &[u8]) -> bool {
     };
     let sent = std::iter::from_fn(send).take(2).count();
     _ = (outbox.pending(), outbox.lost());
+    outbox.recover_trail();
     _ = outbox.save(&FORGED.capsule, &SAVED[..1]);
     sent > 0
+}
+
+/// An outbox's note of its trail. A life is then begun, saved in and noted.
+pub fn trail(input: &[u8]) -> bool {
+    let (disk, note) = (Arc::new(MemDisk::new()), &input[..input.len().min(1500)]);
+    let open = || Outbox::open(disk.clone(), CAST.roster.mesh(), &mut SeededEntropy::new([0; 32])).unwrap();
+    drop(open());
+    let head = [&(note.len() as u16).to_le_bytes()[..], &checksummed(note)[note.len()..]].concat();
+    disk.open("outbox/cursor").unwrap().write_at(TRAIL_AT, &[&head, note]).unwrap();
+    let outbox = open();
+    let after = outbox.with_trail(|trail| trail.begin_life(false));
+    assert!(after.len() <= MAX_DOTS);
+    outbox.save(&FORGED.capsule, &SAVED[..1]).unwrap();
+    outbox.note_trail();
+    assert!(open().with_trail(|trail| trail.has(Dot::own(FORGED.capsule.id(), 1))));
+    !after.is_empty()
+}
+
+/// A digest, one dot, and one piece of news.
+pub fn trail_seeds() -> Vec<Vec<u8>> {
+    vec![[&[7; 4][..], &[1], &[2; 12], &[1], &[3; 12]].concat()]
 }
 
 pub fn outbox_seeds() -> Vec<Vec<u8>> {

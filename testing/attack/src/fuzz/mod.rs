@@ -38,6 +38,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "catalog", run: catalog::rows, seeds: catalog::seeds },
     Target { name: "table", run: index::table, seeds: index::table_seeds },
     Target { name: "outbox", run: disks::outbox, seeds: disks::outbox_seeds },
+    Target { name: "trail", run: disks::trail, seeds: disks::trail_seeds },
     Target { name: "ticket", run: rosters::ticket, seeds: rosters::ticket_seeds },
     Target { name: "record", run: rosters::record, seeds: rosters::record_seeds },
     Target { name: "request", run: rosters::request, seeds: rosters::request_seeds },

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use blindmesh_seal::{Heads, Note, ObjectId, Signature, Subject};
+use blindmesh_seal::{Chain, Dot, Heads, Note, ObjectId, SeededEntropy, Signature, Subject};
 use blindmesh_store::Run;
 use blindmesh_sync::courier::{Entry, Proof};
 use blindmesh_sync::wire::*;
@@ -116,9 +116,22 @@ pub fn batches() -> Vec<Vec<u8>> {
 
 pub fn keys() -> Vec<Vec<u8>> {
     let capsule = &FORGED.capsule;
-    [capsule.to_bytes(), capsule.without_reader_seal().to_bytes(), note().bytes().clone()]
-        .map(Vec::from)
-        .into()
+    let (after, mut entropy) = ([Dot::own(capsule.id(), 300)], SeededEntropy::new([4; 32]));
+    let next = Chain::start_after(
+        CAST.roster.mesh(),
+        capsule.producer(),
+        &CAST.roster.audience(),
+        &after,
+        &mut entropy,
+    );
+    [
+        capsule.to_bytes(),
+        capsule.without_reader_seal().to_bytes(),
+        next.capsule().to_bytes(),
+        note().bytes().clone(),
+    ]
+    .map(Vec::from)
+    .into()
 }
 
 pub fn courier_files() -> Vec<Vec<u8>> {
