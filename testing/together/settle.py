@@ -1,9 +1,10 @@
 """Curing every trouble, and then requiring that all arrives, that no alert stays, and that every way of reading agrees."""
 
+from . import ways
 from .reads import TICKS
 from .story import PATIENCE_S, Failure, wait_until
 
-DRAWS = ["ls --versions --objects", "get --version", "sync --timeout", "status --check"]
+DRAWS = ["ls --versions --objects", "get --version", "sync --timeout", "status --check", "write-off"]
 
 # A scan saves at least this much of each file.
 SCAN_BYTES = 16 << 20
@@ -36,9 +37,9 @@ def catch_up(mesh, gateway):
     disk = gateway.disk
     mesh.sync(gateway)
     if disk.is_saving_again:
-        await_scans(mesh, gateway, 3 + max((len(write.data) for write in disk.files.values()), default=0) // SCAN_BYTES)
+        await_scans(mesh, gateway, 2 + _scans(gateway))
     for write in disk.unscanned.values():
-        wait_until("watched file never arrives", lambda: _not_arrived(mesh, gateway, write.name, write.data))
+        _await_file(mesh, gateway, write.name, write.data)
     mesh.sync(gateway, quietly=True)
     disk.confirm_files()
 
@@ -49,13 +50,15 @@ def await_scans(mesh, gateway, scans):
     for _ in range(scans):
         name = f"{TICKS}/{mesh.scratch('tick').name}.csv"
         (gateway.card / name).write_bytes(b"tick\n")
-        wait_until("watched file never arrives", lambda: _not_arrived(mesh, gateway, f"{gateway.station.name}/{name}", b"tick\n"))
+        _await_file(mesh, gateway, f"{gateway.station.name}/{name}", b"tick\n")
         (gateway.card / name).unlink()
 
 
 def compare_all_ways(mesh, reads, dice):
     for station in mesh.stations:
         reader = dice.choice(mesh.analysts)
+        if station.abandoned and dice.random() < 0.5:
+            _write_off(mesh, station)
         sizes = reads.listing(reader, station, dice)
         # The first two archives may have rotted, and `recover read` rightly says so even after a repair.
         folders = [reads.mirror(mesh.admin, station), reads.rescue(dice.choice(mesh.archives[2:]), station)]
@@ -65,6 +68,13 @@ def compare_all_ways(mesh, reads, dice):
             answers = reads.every_way(reader, name) + [folder[name] for folder in folders if name in folder]
             _require_agreement(mesh.name(name), answers, sizes.get(name))
             reads.some_bytes(reader, name, dice)
+        station.is_written_off = False
+
+
+def _write_off(mesh, station):
+    for analyst in mesh.analysts:
+        analyst.must("write-off")
+    station.is_written_off = True
 
 
 def _require_agreement(expected, answers, listed_size):
@@ -85,14 +95,30 @@ def _urgency(trouble):
     return trouble in ("over allowance", "stolen", "rot", "cloned"), trouble == "stopped", trouble
 
 
+def _await_file(mesh, gateway, name, data):
+    """A long file takes several scans, and so may any file that waits behind it."""
+    wait_until(
+        "watched file never arrives", lambda: _not_arrived(mesh, gateway, name, data), _scans(gateway) * PATIENCE_S
+    )
+
+
+def _scans(gateway):
+    return 1 + sum(len(write.data) for write in gateway.disk.files.values()) // SCAN_BYTES
+
+
 def _not_arrived(mesh, gateway, name, data):
     mesh.sync(gateway, quietly=True)
+    if name in gateway.station.writes:
+        # This is when a file is most likely to be only partly here.
+        mesh.name(name).judge(ways.get(mesh, mesh.admin, name))
     versions = mesh.admin.ask("ls", "--versions", name, quietly=True).lines()
     for version in versions:
         if version["name"] == name and version["size"] >= len(data):
             if mesh.admin.ask("get", name, "--version", version["id"], quietly=True).out.startswith(data):
                 return None
-    return f"{name} has {len(data)} bytes, and its versions {[it['size'] for it in versions]}. Alerts: {gateway.alerts()}"
+    return (
+        f"{name} has {len(data)} bytes, and its versions {[it['size'] for it in versions]}. Alerts: {gateway.alerts()}"
+    )
 
 
 def _disagreement(mesh):

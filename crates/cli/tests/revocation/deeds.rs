@@ -1,0 +1,61 @@
+//! What a stolen admin has signed ends with its removal, and the plan says so.
+
+use blindmesh_lab::harness::{Node, Result};
+
+use crate::mesh::*;
+
+/// Removes `analyst-1`, and returns the plan.
+fn remove_the_laptop(admin: &Node, flags: &[&str]) -> Result<String> {
+    let done = admin.plain_command([&["remove", "analyst-1", "--yes"], flags].concat()).output()?;
+    assert!(done.status.success(), "{done:?}");
+    Ok(String::from_utf8_lossy(&done.stderr).into_owned())
+}
+
+#[test]
+fn a_stolen_admins_retraction_ends_with_its_removal_unless_it_is_kept() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 2)?;
+    let (admin, thief) = (&mesh["analyst-0"], &mesh["analyst-1"]);
+    mesh["gateway-0"].put_replicated("level", b"old")?;
+    let flood = mesh["gateway-0"].put_replicated("level", b"flood")?.id.to_string();
+    thief.output(thief.command(["retract", &flood]))?;
+
+    let plan = remove_the_laptop(admin, &[])?;
+    assert!(
+        plan.contains("retracted 1 object") && plan.contains(&format!("{flood}  gateway-0/level")),
+        "{plan}"
+    );
+    assert_eq!(admin.get("gateway-0/level")?, b"flood");
+    remove_the_laptop(admin, &["--keep-deeds"])?;
+    assert_eq!(admin.get("gateway-0/level")?, b"old");
+    Ok(())
+}
+
+#[test]
+fn a_restatement_carries_a_retraction_forward_only_if_it_is_kept() -> Result<()> {
+    for (flags, expected) in [(&[][..], "flood"), (&["--keep-deeds"], "old")] {
+        let mesh = Mesh::running(1, 3, 2)?;
+        let (admin, thief) = (&mesh["analyst-0"], &mesh["analyst-1"]);
+        mesh["gateway-0"].put_replicated("level", b"old")?;
+        let flood = mesh["gateway-0"].put_replicated("level", b"flood")?.id.to_string();
+        thief.output(thief.command(["retract", &flood]))?;
+        recover(&mesh, admin, &[&["restate", "--without", "analyst-1", "--yes"], flags].concat())?;
+        assert_eq!(admin.get("gateway-0/level")?, expected.as_bytes());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stolen_admins_vouching_for_a_stolen_gateway_ends_with_its_removal() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 2)?;
+    let (admin, thief) = (&mesh["analyst-0"], &mesh["analyst-1"]);
+    let honest = mesh["gateway-0"].put_replicated("level", b"honest")?.id.to_string();
+    mesh["gateway-0"].put_replicated("level", b"forged")?;
+    admin.remove("gateway-0", &["--trust-through", &honest])?;
+    thief.sync()?;
+    thief.output(thief.command(["vouch", "gateway-0"]))?;
+
+    let plan = remove_the_laptop(admin, &[])?;
+    assert!(plan.contains("They trusted 2 objects of gateway-0. Without their word, it is 1."), "{plan}");
+    assert_eq!(admin.get("gateway-0/level")?, b"honest");
+    Ok(())
+}
