@@ -48,7 +48,7 @@ that a name which is written again in peace reads without one.
 
 One archive's clock in eight says anything at all. `--without-clocks` plays a seed with none, so that more disks share an era.
 
-**With lives,** seeds 0 to 99,999 all pass without clocks, in 5.0 million reads. Of 100,000 more with clocks, from 5,000,000, three fail: 5076945, 5082791 and
+**With lives,** seeds 0 to 99,999 all pass, with clocks and without, in 5.0 million reads each time. Of 100,000 more with clocks, from 5,000,000, three fail: 5076945, 5082791 and
 5094643. In each, a file's last change was a rename back to a name under which this disk had already saved those very bytes, and meanwhile a `put` or another disk had used that name.
 The watcher sees nothing new, so nothing is saved, and no reader can know. In the first it could go by the kernel's time of change, but then every `chmod`, and every backup by hard
 links, would cost a part for each file. In the other two the card was restored, and the file looks just like one of an old card's, which must not become the latest.
