@@ -33,6 +33,7 @@ one story: in the order in which reads rank batches, the early ones come first, 
 - An old version signed again further on is honest, proved and early, and rolls a file back. No object may be at two places.
 - A suspect batch that claimed an honest object's link, and did not open, made that life look like a copied process. Its names then read with a
   warning for ever. Only a batch that opens can now dispute a link.
+- A restatement signed all trust again with the recovery key, so the vouching of a laptop that only later proved stolen could never end.
 - A removal holds 128 runs, and the rest were dropped after the plan had counted them as trusted.
 - A gateway that a thief admitted with `--replaces` stayed trusted after `remove --admitted-by`, and outranked the honest station.
 - `remove LAPTOP GATEWAY` skipped the gateway if the thief had removed it first, and so kept the thief's choice of batches.

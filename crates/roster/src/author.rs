@@ -178,7 +178,8 @@ impl Roster {
         let left_out = self.machines().map(|machine| machine.id).filter(|id| !stay.contains(id));
         let view = self.view();
         let verdicts = Verdicts::heeding(&view, |admin| stay.contains(&admin) || admin == self.recovery_id());
-        let carried = left_out.map(|machine| Trust { machine, tips: verdicts.trusted(machine) });
+        let carried =
+            left_out.map(|machine| Trust { machine, tips: verdicts.carried(&view, machine, &stay) });
         let wanted = merged(carried.chain(trusted).filter(|trust| !trust.tips.is_empty()).collect());
 
         let mut next = self.clone();

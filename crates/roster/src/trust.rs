@@ -68,6 +68,19 @@ impl Verdicts {
         BTreeSet::from_iter(said).into_iter().collect()
     }
 
+    /// Those that the recovery key may take over when these machines stay. What one of them alone trusts remains its own
+    /// word, for it may turn out to have been stolen too.
+    pub(crate) fn carried(&self, view: &View<'_>, producer: MachineId, stay: &Machines) -> Vec<Tip> {
+        let graph = view.graph;
+        let removals: Vec<_> =
+            view.standing_removals(producer).map(|it| tips_in(graph.record(it), producer)).collect();
+        let is_agreed = |tip| !removals.is_empty() && removals.iter().all(|tips| tips.contains(tip));
+        let said = self.tips.get(&producer).into_iter().flatten();
+        said.filter(|(record, tip)| !stay.contains(&graph.record(*record).author()) || is_agreed(tip))
+            .map(|&(_, tip)| tip)
+            .collect()
+    }
+
     /// The objects with a retraction that no restoration had seen, in order.
     pub(crate) fn retracted(&self, view: &View<'_>) -> Vec<ObjectId> {
         let (mut retractions, mut restorations) = (Vec::new(), Vec::new());

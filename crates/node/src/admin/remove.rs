@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{AdminError, Cutoff, DeedsOutline, Described, LOOK, Tally, describe, find_all, names_of};
 use crate::threads::blocking;
-use crate::{Node, Result};
+use crate::{Error, Node, Result};
 
 /// What an operator asks for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -98,7 +98,11 @@ impl Node {
                 Cutoff::Through(_) | Cutoff::Batches(_) if machine != leaving[0] => &Cutoff::Nothing,
                 _ => &removal.cutoff,
             };
-            let tips = self.tips(machine, cutoff).await?;
+            let tips = match self.tips(machine, cutoff).await {
+                // A second key's log is the thief's own work, and must not hold up the removal.
+                Err(Error::Admin(AdminError::Unclear { .. })) if !named.contains(&machine) => Vec::new(),
+                tips => tips?,
+            };
             tallies.push(self.tally(machine, &tips).await);
             trusted.push(Trust { machine, tips });
         }

@@ -49,6 +49,7 @@ fn every_statement_of_a_thief_ends_however_it_is_put_out() {
         ("left out", stolen.restates_on("a", "b")),
         ("removed, and then left out", stolen.expels("a", "b").restates_on("a", "b")),
         ("it removed the honest admin first", stolen.removes("b", "a").restates_on("c", "b")),
+        ("removed after a restatement that listed it", stolen.restates_on("a", "d").expels("a", "b")),
         ("by a second key", second_key.expels("a", "b")),
         ("by a second key that it removed itself", second_key.removes("b", "x").expels("a", "b")),
     ] {
