@@ -18,6 +18,9 @@ it with no knowledge of its kind. A new kind then reaches every way of reading w
 **A listing does not go through a file's parts** unless some could be hidden or another disk has written to it. A row a minute is
 half a million parts a year, and `get -r --follow` lists twice a second. It makes the same choice of version, by the same code.
 
+It costs something: `ls` of 50,000 names went from 0.26 s to 0.48 s in a test build, since it now looks for each one's conflicts. (The
+proof of order changed between the two measurements too.)
+
 ## Parts that are missing in some way
 
 | | Options | Chosen |

@@ -127,3 +127,27 @@ fn a_large_object_that_rotted_behind_newer_ones_can_be_written_off_and_a_live_ba
     assert!(warning(analyst, &["get", "gateway-0/old"])?.contains("written off"));
     Ok(())
 }
+
+#[test]
+fn a_loss_on_each_of_two_disks_casts_no_doubt_on_what_was_saved_after_both() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    for disk in ["first", "second"] {
+        gateway.wipe()?;
+        gateway.put_replicated(&format!("{disk}/before"), b"1.21")?;
+        gateway.put("spoilt", &noise_bytes(0, 8000))?;
+        let log = outbox_log(gateway);
+        let end = log.metadata()?.len();
+        gateway.put(&format!("{disk}/after"), b"1.42")?;
+        spoil(&log, end - 1500, 16)?;
+        wait_until("the hole", || {
+            exit_code(gateway, &["sync"])?;
+            Ok(exit_code(analyst, &["get", "--stale", &format!("gateway-0/{disk}/after")])? == 0)
+        })?;
+    }
+    assert_eq!(warning(analyst, &["get", "gateway-0/second/after"])?, "");
+    for name in ["gateway-0/second/before", "gateway-0/first/after"] {
+        assert_eq!(exit_code(analyst, &["get", name])?, UNHEALTHY, "{name}");
+    }
+    Ok(())
+}

@@ -56,10 +56,18 @@ pub struct Absent {
     producer: MachineId,
     /// The gateways that replaced it, all of whose objects are later.
     successors: Vec<MachineId>,
-    /// From the first of their positions to the last, if that says what was written after them.
-    span: Option<Range<u64>>,
-    /// Where an outbox begins that came after all of them.
-    pub(super) next_outbox: Option<u64>,
+    /// Where they lie: neighbours in one outbox make one span.
+    spans: Vec<Span>,
+    /// Whether positions say what was written after them.
+    is_located: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Span {
+    /// From the first that is absent to the last.
+    positions: Range<u64>,
+    /// Where an outbox begins that came after this one.
+    next_outbox: Option<u64>,
 }
 
 /// Why objects are absent.
@@ -140,18 +148,30 @@ impl Absent {
         let station = roster.station_of(producer);
         let later = roster.station_mates(producer).into_iter().skip(station.place as usize + 1);
         let (folder, successors) = (station.name, later.map(|machine| machine.id).collect());
-        Self { folder, objects: 0, why, producer, successors, span: None, next_outbox: None }
+        Self { folder, objects: 0, why, producer, successors, spans: Vec::new(), is_located: true }
     }
 
     pub(crate) fn add(&mut self, positions: Range<u64>) {
+        self.add_before(positions, None);
+    }
+
+    /// Adds positions of an outbox that is known to be earlier than the one that begins at `next_outbox`.
+    pub(super) fn add_before(&mut self, positions: Range<u64>, next_outbox: Option<u64>) {
         self.objects = self.objects.saturating_add(positions.end - positions.start);
-        let span = self.span.get_or_insert(positions.clone());
-        *span = span.start.min(positions.start)..span.end.max(positions.end);
+        let is_same_outbox = |span: &&mut Span| {
+            span.next_outbox == next_outbox && span.positions.start.abs_diff(positions.start) < ONE_OUTBOX
+        };
+        match self.spans.last_mut().filter(is_same_outbox) {
+            Some(Span { positions: all, .. }) => {
+                *all = all.start.min(positions.start)..all.end.max(positions.end)
+            }
+            None => self.spans.push(Span { positions, next_outbox }),
+        }
     }
 
     /// Positions tell what came first only in a log that has not forked.
     pub(crate) fn located_in(mut self, runs: &[Run]) -> Self {
-        self.span.take_if(|_| runs.is_empty() || runs.windows(2).any(|pair| pair[1].start < pair[0].end));
+        self.is_located = !runs.is_empty() && runs.windows(2).all(|pair| pair[0].end <= pair[1].start);
         self
     }
 
@@ -161,11 +181,11 @@ impl Absent {
 
     /// Whether all were written before the object at this place, so that none can be a later version of it.
     fn precedes(&self, (producer, position): (MachineId, u64)) -> bool {
-        let is_before = |span: &Range<u64>| span.end <= position && position - span.start < ONE_OUTBOX;
-        let has_it = |start: u64| (start..start + ONE_OUTBOX).contains(&position);
-        self.successors.contains(&producer)
-            || producer == self.producer
-                && (self.span.as_ref().is_some_and(is_before) || self.next_outbox.is_some_and(has_it))
+        let is_before = |Span { positions, next_outbox }: &Span| {
+            self.is_located && positions.end <= position && position - positions.start < ONE_OUTBOX
+                || next_outbox.is_some_and(|start| (start..start + ONE_OUTBOX).contains(&position))
+        };
+        self.successors.contains(&producer) || producer == self.producer && self.spans.iter().all(is_before)
     }
 }
 

@@ -185,8 +185,7 @@ pub(crate) fn doubts_about(
     let mut absent = BTreeMap::new();
     for hole in holes {
         let entry = absent.entry(why(hole)).or_insert_with(|| Absent::new(roster, producer, why(hole)));
-        entry.next_outbox = hole.next_outbox.filter(|_| entry.objects == 0 || entry.next_outbox.is_some());
-        entry.add(hole.positions.clone());
+        entry.add_before(hole.positions.clone(), hole.next_outbox);
     }
     absent.into_values().filter_map(|absent| absent.located_in(runs).into_doubt()).collect()
 }
