@@ -204,3 +204,17 @@ fn a_restored_gateway_whose_logger_went_on_raises_no_conflict_for_rows_that_it_h
     assert_eq!(station.wait_to_read("level.csv", "1\n2\n3\n4\n")?, Read::plainly("1\n2\n3\n4\n"));
     Ok(())
 }
+
+#[test]
+fn a_write_that_only_an_image_ever_sends_is_a_conflict_with_what_another_disk_wrote_since() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    gateway.put("config", b"in the image")?;
+    let image = Image::of(gateway)?;
+    gateway.wipe()?;
+    gateway.put_replicated("config", b"since")?;
+    image.restore(gateway)?;
+    gateway.sync()?;
+    assert_eq!(station.read("config")?, Read::against("in the image", &["since"]));
+    Ok(())
+}
