@@ -20,6 +20,10 @@ pub struct Args {
     /// Give up waiting after this long. A running node goes on trying
     #[arg(long, value_name = "TIME", value_parser = settings::duration)]
     pub timeout: Option<Duration>,
+    /// Set by `put --wait`.
+    #[arg(skip)]
+    #[serde(default)]
+    pub follows_write: bool,
 }
 
 impl Args {
@@ -72,9 +76,10 @@ impl Call for Args {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let timeout = self.timeout.unwrap_or(Duration::MAX);
+        let sync = async { if self.follows_write { node.replicate().await } else { node.sync().await } };
         tokio::select! {
             biased;
-            synced = node.sync() => synced?,
+            synced = sync => synced?,
             () = caller.input.hung_up() => return Ok(()),
             () = tokio::time::sleep(timeout) => {
                 let status = node.status();

@@ -8,7 +8,7 @@ use blindmesh_store::Run;
 use super::{Arrivals, Follower};
 use crate::cx::Cx;
 use crate::kit::{ARCHIVES, GATEWAYS, Kit, id};
-use crate::limits::LIVE_FOR;
+use crate::limits::{LIVE_FOR, RUNS_PER_LIST, RUNS_PER_PRODUCER};
 use crate::line::Uplink;
 use crate::wire::{Lane, Message, ProducerRuns};
 use crate::{ConnId, Now};
@@ -223,4 +223,16 @@ fn what_three_archives_had_is_missed_when_all_roll_back_before_it_was_fetched() 
     assert_eq!(counts(&mut scene.follower, &mut scene.kit), [(0..4, 4)]);
     scene.claim(0, 10);
     assert_eq!(counts(&mut scene.follower, &mut scene.kit), [(0..4, 4), (4..10, 1)]);
+}
+
+#[test]
+fn an_archive_whose_own_list_is_full_names_the_producers_that_it_leaves_out() {
+    let (mut kit, mut follower) = (Kit::new(ARCHIVES[0]), Follower::default());
+    follower.start(&mut kit.cx());
+    let run = |at| Run { start: 2 * at, end: 2 * at + 1, base: None, tip: BatchId::from_bytes([0; 32]) };
+    let runs: Vec<_> = (0..RUNS_PER_PRODUCER as u64).map(run).collect();
+    let last = (RUNS_PER_LIST / RUNS_PER_PRODUCER) as u8;
+    let held = (0..=last).map(|number| (MachineId::from_bytes([number; 32]), runs.clone()));
+    follower.on_committed(&mut kit.cx(), held.collect());
+    assert_eq!(follower.unclaimed_producers().collect::<Vec<_>>(), [MachineId::from_bytes([last; 32])]);
 }

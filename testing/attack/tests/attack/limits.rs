@@ -1,5 +1,8 @@
 //! A limit that is meant for a thief stops no honest machine, and drops no request without a word.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use blindmesh_attack::*;
 use blindmesh_seal::ObjectId;
 use blindmesh_sync::limits::{DATA_FRAME_BYTES, PASSED_ON_QUERIES, QUEUED_QUERIES, REREADS};
@@ -139,7 +142,30 @@ fn history_costs_nothing_even_if_its_last_holder_returns_after_the_emptied_have_
     assert_gateway_replicates(&mut ring, MB);
 }
 
-/// `put --wait` in a loop. No time passes, so no limit on its rate could let it through.
+/// Each round of witnesses costs radio bytes, and two writes to the card.
+#[test]
+fn a_write_that_is_waited_for_asks_no_witnesses_and_a_sync_does() {
+    let mut ring = archives();
+    assert_gateway_replicates(&mut ring, 1);
+    let (object, now) = (ring.save_quietly(GATEWAY), ring.now);
+    let challenges = Rc::new(Cell::new(0));
+    let counted = challenges.clone();
+    ring.tap = Box::new(move |_, sent| {
+        if let Some(Message::Visit { challenge: Some(_), .. }) = message(sent.clone()) {
+            counted.set(counted.get() + 1);
+        }
+        vec![sent]
+    });
+    ring.engine(GATEWAY).replicate(now);
+    ring.run_for(SECOND);
+    assert!(ring.replicated.contains(&object));
+    assert_eq!(challenges.get(), 0);
+    ring.save(GATEWAY);
+    ring.run_for(SECOND);
+    assert_eq!(challenges.get(), 1);
+}
+
+/// `sync` in a loop. No time passes, so no limit on its rate could let it through.
 #[test]
 fn a_gateway_that_syncs_without_a_pause_has_every_challenge_answered() {
     let mut ring = archives();
@@ -210,4 +236,32 @@ fn the_alert_for_another_version_ends_once_any_archive_has_seen_the_machine_upgr
     ring.break_in(GATEWAY, ARCHIVES[0]);
     ring.run_for(5 * SECOND);
     assert!(ARCHIVES.into_iter().all(|archive| !has_alert(&mut ring, archive, "other_version")));
+}
+
+/// Each wipe leaves one more run for good.
+#[test]
+fn a_gateway_that_is_wiped_every_day_for_a_year_is_never_refused() {
+    let mut ring = archives();
+    for day in 0..365 {
+        ring.start(GATEWAY, |_| {});
+        let object = ring.save(GATEWAY);
+        ring.run_for(5 * SECOND);
+        assert!(ring.replicated.contains(&object), "on day {day}");
+        ring.stop(GATEWAY);
+    }
+    for archive in ARCHIVES {
+        assert_eq!(runs(&mut ring, archive, GATEWAY).len(), 365);
+    }
+}
+
+/// More of them wait than an archive lets strangers, but one record admits all. One key stands for the crowd.
+#[test]
+fn a_crowd_of_new_gateways_is_let_in_by_an_archive_that_had_not_heard_of_them() {
+    let (mut ring, mut roster) = (Ring::of([ARCHIVES[0]], |_| {}), CAST.roster.clone());
+    let records = roster.admit(&CAST.signers[ADMIN], &CAST.requests[STRANGER..], false).unwrap();
+    let crowd: Vec<_> = (0..420).map(|_| ring.break_in(STRANGER, ARCHIVES[0])).collect();
+    let records = records.iter().map(|record| record.bytes().clone()).collect();
+    ring.say(crowd[419], &Message::Records { records, heads: Some(roster.heads().clone()) });
+    ring.settle();
+    assert!(ring.engine(ARCHIVES[0]).roster().member(CAST.signers[STRANGER].id()).is_some());
 }
