@@ -166,3 +166,23 @@ fn a_name_does_not_silently_fall_back_to_an_older_version_after_an_offline_remov
     assert_eq!(admin.get("gateway-0/level")?, b"tuesday");
     Ok(())
 }
+
+#[test]
+fn what_a_thiefs_own_gateway_wrote_under_an_honest_station_goes_with_it() -> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 2)?;
+    mesh["gateway-0"].put_replicated("level", b"honest")?;
+    mesh["analyst-1"].remove("gateway-0", &[])?;
+    enrol_as(&mut mesh, "analyst-1", "fake", &["--replaces", "gateway-0"])?
+        .put_replicated("level", b"forged")?;
+
+    let admin = &mesh["analyst-0"];
+    let plan = admin.plain_command(["remove", "analyst-1", "--yes"]).output()?;
+    let plan = String::from_utf8_lossy(&plan.stderr);
+    assert!(
+        plan.contains("They removed these") && plan.contains("made fake the gateway of gateway-0/"),
+        "{plan}"
+    );
+    admin.json::<Value>(&["remove", "--admitted-by", "analyst-1", "--yes"])?;
+    assert_eq!(admin.get("gateway-0/level")?, b"honest");
+    Ok(())
+}
