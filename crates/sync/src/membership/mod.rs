@@ -79,8 +79,12 @@ impl Membership {
     }
 
     /// For a gateway, whose answers come through its session.
-    pub fn set_quorum_reached(&mut self) {
+    pub fn set_quorum_reached(&mut self, cx: &Cx) {
         self.quorum.set_reached();
+        // It needs only one archive, and may never dial the others again. That one names any that are still old.
+        if cx.role == Role::Gateway {
+            self.other_versions = OtherVersions::default();
+        }
     }
 
     pub fn embargo(&self) -> Option<Embargo> {

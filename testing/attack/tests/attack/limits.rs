@@ -265,3 +265,15 @@ fn a_crowd_of_new_gateways_is_let_in_by_an_archive_that_had_not_heard_of_them() 
     ring.settle();
     assert!(ring.engine(ARCHIVES[0]).roster().member(CAST.signers[STRANGER].id()).is_some());
 }
+
+#[test]
+fn a_gateways_alert_for_another_version_ends_once_any_archive_serves_it() {
+    let mut ring = Ring::of([GATEWAY], |_| {});
+    ring.break_in_speaking(1, ARCHIVES[3], GATEWAY);
+    assert!(has_alert(&mut ring, GATEWAY, "other_version"));
+    ARCHIVES[..3].iter().for_each(|&archive| ring.start(archive, |_| {}));
+    let object = ring.save(GATEWAY);
+    ring.run_for(30 * SECOND);
+    assert!(ring.replicated.contains(&object));
+    assert!(!has_alert(&mut ring, GATEWAY, "other_version"));
+}
