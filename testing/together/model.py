@@ -35,6 +35,8 @@ class Station:
     abandoned: set = field(default_factory=set)
     # Whether every analyst has just accepted their loss, so that no listing may warn of it.
     is_written_off: bool = False
+    # Whether any analyst ever has.
+    was_written_off: bool = False
 
     def all_writes(self):
         return [write for writes in self.writes.values() for write in writes]
@@ -163,6 +165,13 @@ class Disk:
         twin.own, twin.heard, twin.outbox = set(self.own), set(self.heard), list(self.outbox)
         twin.files, twin.unscanned, twin.is_saving_again = dict(self.files), dict(self.unscanned), self.is_saving_again
         return twin
+
+    def revive(self):
+        """An image runs again, and may send what nobody could hear of while it lay in a drawer."""
+        unsent = {write for write in self.own if not write.is_replicated}
+        for write in self.producer.writes():
+            write.known_past -= unsent - write.own_past
+        self.producer.was_copied = self.producer.station.is_sending = True
 
     def confirm_outbox(self):
         for write in self.outbox:

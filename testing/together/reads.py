@@ -9,7 +9,11 @@ from .model import Known
 from .oracle import ABANDONED, LEFT_OUT, SENDING, Answer
 from .story import Failure
 
-DRAWS = ["get --recursive", "ls --names --since --until", "recover read --from --output --phrase-file --suspect --versions"]
+DRAWS = [
+    "get --recursive",
+    "ls --names --since --until",
+    "recover read --from --output --phrase-file --suspect --versions",
+]
 
 # Under this, a gateway's card has files that are no part of the model: see `settle.await_scans`.
 TICKS = "ticks"
@@ -86,6 +90,8 @@ class Reads:
             answers[name] = Answer("get -r", after, _about(name, reply.error, names))
             expected.judge(answers[name])
         is_empty = reply.code == 1 and all(expected.may_be_absent for expected in names.values())
+        # After `write-off` it still warns of the loss for each file that it writes, as `get` would.
+        has_own_cause |= any(ABANDONED in names[line["name"]].causes for line in reply.lines() if line["name"] in names)
         if not has_own_cause and not is_empty:
             self._judge_summary("get -r", reply, station, names.values())
         return answers
@@ -113,13 +119,18 @@ class Reads:
         return answers
 
     def rescue_every_version(self, archive, station):
-        """Nothing that was put and replicated is ever gone, however it was replaced or hidden since."""
+        """Nothing that was put and replicated is ever gone, though it be replaced or suspect. It writes nothing that is retracted."""
         mesh, folder = self._mesh, self._mesh.scratch("rescued")
         flags = ["--from", archive.folder, "--output", folder, "--phrase-file", mesh.phrase, "--suspect", "--versions"]
         archive.ask("recover", "read", *flags, f"{station.name}/")
+        copies = {(str(path.relative_to(folder)).partition("@")[0], path.read_bytes()) for path in _files(folder)}
         for write in station.all_writes():
-            copies = (_read(folder / name) for name in (f"{write.name}@{write.id}", write.name))
-            if write.id and write.is_replicated and write.data not in copies:
+            if (
+                write.id
+                and write.is_replicated
+                and write.retracted == Known.NO
+                and (write.name, write.data) not in copies
+            ):
                 mesh.name(write.name).fail("replicated object lost", f"`recover read --versions` lacks {write}")
         shutil.rmtree(folder, ignore_errors=True)  # There is none if the station has saved nothing.
 

@@ -31,8 +31,12 @@ class Clones(Feature):
     def _delete(self, clone, original):
         self.mesh.retire(clone)
         original.troubles.pop("cloned", None)
-        # The alert is raised only once the original has heard what the clone did.
-        await_agreement(self.mesh)
-        self.mesh.sync(original)
-        if "cloned" in original.alerts():
-            original.must("write-off")
+        end_the_alert(self.mesh, original)
+
+
+def end_the_alert(mesh, gateway):
+    # It is raised only once the gateway has heard what the other copy did.
+    await_agreement(mesh)
+    mesh.sync(gateway)
+    if "cloned" in gateway.alerts():
+        gateway.must("write-off")

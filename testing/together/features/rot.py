@@ -41,6 +41,7 @@ class Rot(Feature):
         gateway.start()
         write_something(mesh, gateway, dice)
         mesh.causes.add(ROTTED)
+        gateway.station.was_written_off = True
         mesh.alerts.add("saved_lost")
         mesh.set_link(gateway, "up")
         if not gateway.ask("sync", "--timeout", "25s").code or "saved_lost" not in gateway.alerts():
