@@ -123,6 +123,7 @@ class Mesh:
         return self.has_three_archives and gateway.troubles.keys() <= HARMLESS
 
     def sync(self, machine, quietly=False):
+        """Gives its status."""
         reply = machine.ask("sync", "--timeout", f"{PATIENCE_S}s", quietly=quietly)
         if reply.code:
             raise Failure(
@@ -130,6 +131,7 @@ class Mesh:
             )
         if machine in self.gateways:
             machine.disk.confirm_outbox()
+        return reply.lines()[0]
 
     def administer(self, *arguments, by=None):
         """Changes the roster, and lets every analyst hear of it, as the handbook says."""

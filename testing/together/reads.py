@@ -119,7 +119,7 @@ class Reads:
         return answers
 
     def rescue_every_version(self, archive, station):
-        """Nothing that was put and replicated is ever gone, though it be replaced or suspect. It writes nothing that is retracted."""
+        """Every put that was replicated is still there, even if it is replaced or suspect. Retracted ones are left out."""
         mesh, folder = self._mesh, self._mesh.scratch("rescued")
         flags = ["--from", archive.folder, "--output", folder, "--phrase-file", mesh.phrase, "--suspect", "--versions"]
         archive.ask("recover", "read", *flags, f"{station.name}/")

@@ -135,7 +135,7 @@ def _not_arrived(mesh, gateway, name, data):
 def _disagreement(mesh):
     statuses = {}
     for machine in mesh.archives + mesh.analysts:
-        statuses[machine.name] = machine.must("sync", "--timeout", f"{PATIENCE_S}s", quietly=True)[0]
+        statuses[machine.name] = mesh.sync(machine, quietly=True)
     views = {name: (it["roster"]["digest"][:8], it["objects"]["digest"][:8]) for name, it in statuses.items()}
     if len(set(views.values())) > 1:
         return f"the digests differ: {views}"
