@@ -22,6 +22,7 @@ pub enum Lie {
     HidesRecords,
     InflatesClaims,
     DeniesEverything,
+    NeverEndsAnswers,
 }
 
 impl Liar {
@@ -44,8 +45,10 @@ impl Liar {
 impl World {
     /// What a machine really sends in place of a frame.
     pub fn tamper(&mut self, from: usize, frame: Bytes) -> Option<Bytes> {
-        let Some(lie) = self.liar.as_ref().filter(|liar| liar.machine == from).map(|liar| liar.lie) else {
-            return Some(frame);
+        let lie = match &self.liar {
+            Some(liar) if liar.machine == from => liar.lie,
+            _ if self.network.never_last.contains(&from) => Lie::NeverEndsAnswers,
+            _ => return Some(frame),
         };
         let mut message = match (lie, Frame::decode(frame.clone()).expect("the engine sends valid frames")) {
             (Lie::GarblesBodies, Frame::Data(..)) => return Some(garbled(&frame)),
@@ -67,6 +70,7 @@ impl World {
                 runs.for_each(|run| (run.end, run.tip) = (run.end + 1_000_000, BatchId::from_bytes([7; 32])));
             }
             (Lie::DeniesEverything, Message::Reply { reply, .. }) => *reply = Reply::Missing,
+            (Lie::NeverEndsAnswers, Message::Answers { is_last, .. }) => *is_last = false,
             _ => {}
         }
         let mut out = Vec::new();

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 pub use erasure::run_erasure;
 pub use ledger::Violation;
-pub use theft::run_theft;
+pub use theft::{run_eclipse, run_theft};
 use world::World;
 
 /// What a run that kept every promise did.
@@ -35,6 +35,8 @@ pub struct Tally {
     pub faults: u64,
     /// Rewraps made.
     pub rewraps: u64,
+    /// The most syncs that a gateway took to hear of the response to a theft.
+    pub syncs_to_hear: u64,
     /// Frames delivered.
     pub frames: u64,
     /// A hash of every byte sent and when. Two runs of one seed have the same.

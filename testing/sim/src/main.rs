@@ -1,6 +1,8 @@
 //! Runs as many seeds as asked, on every core.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use blindmesh_sim::{Tally, Violation};
@@ -25,6 +27,9 @@ struct Args {
     /// Play thefts instead: only rosters, with a thief who signs and an operator who answers.
     #[arg(long, conflicts_with = "erasure")]
     theft: bool,
+    /// Play thefts in which a real gateway has to dial its way past the thief's archives.
+    #[arg(long, conflicts_with_all = ["erasure", "theft"])]
+    eclipse: bool,
     /// Instead, replay this one seed and tell its story.
     #[arg(long)]
     replay: Option<u64>,
@@ -34,6 +39,8 @@ impl Args {
     fn run(&self, seed: u64, verbose: bool) -> Result<Tally, Violation> {
         if self.theft {
             blindmesh_sim::run_theft(seed, verbose)
+        } else if self.eclipse {
+            blindmesh_sim::run_eclipse(seed, verbose)
         } else if self.erasure {
             blindmesh_sim::run_erasure(seed, verbose)
         } else {
@@ -49,6 +56,8 @@ struct Totals {
     objects: AtomicU64,
     faults: AtomicU64,
     rewraps: AtomicU64,
+    /// How many histories took each number of syncs.
+    syncs_to_hear: Mutex<BTreeMap<u64, u64>>,
 }
 
 fn main() -> ExitCode {
@@ -64,6 +73,10 @@ fn main() -> ExitCode {
     let [failed, objects, faults, rewraps] =
         [totals.failed, totals.objects, totals.faults, totals.rewraps].map(AtomicU64::into_inner);
     println!("{} seeds, {objects} objects, {faults} faults, {rewraps} rewraps: {failed} failed", args.seeds);
+    if args.eclipse {
+        let counts = totals.syncs_to_hear.into_inner().expect("nothing panics with it locked");
+        println!("histories, by the syncs that the gateway took to hear: {counts:?}");
+    }
     ExitCode::from(u8::from(failed > 0))
 }
 
@@ -77,6 +90,8 @@ fn play(args: &Args, totals: &Totals) {
                 totals.objects.fetch_add(tally.objects, Relaxed);
                 totals.rewraps.fetch_add(tally.rewraps, Relaxed);
                 totals.faults.fetch_add(tally.faults, Relaxed);
+                let mut counts = totals.syncs_to_hear.lock().expect("nothing panics with it locked");
+                *counts.entry(tally.syncs_to_hear).or_default() += 1;
             }
             Err(violation) => {
                 totals.failed.fetch_add(1, Relaxed);

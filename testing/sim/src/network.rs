@@ -1,6 +1,6 @@
 //! Connections: ordered, over the lines of their two machines. One that is cut goes silent, and never revives.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use blindmesh_seal::MachineId;
@@ -22,11 +22,16 @@ pub type Process = (usize, u32);
 pub struct Network {
     pub ends: BTreeMap<(Process, ConnId), End>,
     pub dials: BTreeMap<(Process, DialId), MachineId>,
+    /// Pairs of machines, the lower first, whose dials to each other hang.
+    pub severed: BTreeSet<(usize, usize)>,
+    /// Archives that never tell a publisher that its witnesses' answers are over.
+    pub never_last: BTreeSet<usize>,
 }
 
 /// One end of a connection.
 pub struct End {
     pub peer: (Process, ConnId),
+    pub opened_at: Now,
     pub is_cut: bool,
     flow: Flow,
     /// Frames that have yet to leave, and how much is left of each. A liar may have dropped one.
@@ -40,7 +45,16 @@ pub struct End {
 impl End {
     fn new(peer: (Process, ConnId), now: Now) -> Self {
         let (flow, unsent) = (Flow::new(now), VecDeque::new());
-        Self { peer, is_cut: false, flow, unsent, unsent_bytes: 0, heard_at: now, is_scheduled: false }
+        Self {
+            peer,
+            opened_at: now,
+            is_cut: false,
+            flow,
+            unsent,
+            unsent_bytes: 0,
+            heard_at: now,
+            is_scheduled: false,
+        }
     }
 }
 
@@ -54,8 +68,14 @@ impl World {
         self.machines[from].line.delay + self.machines[to].line.delay
     }
 
-    pub fn dial(&mut self, from: Process, dial: DialId, peer: MachineId) {
-        let Some(to) = self.machines.iter().position(|machine| machine.id() == peer) else { return };
+    /// A machine listens at port 1 of its name. A dial to anywhere else hangs.
+    pub fn dial(&mut self, from: Process, dial: DialId, peer: MachineId, address: &str) {
+        self.tell(from.0, format_args!("    dials {address}"));
+        let is_there = |it: &Machine| it.id() == peer && address.strip_suffix(":1") == Some(&it.name);
+        let Some(to) = self.machines.iter().position(is_there) else { return };
+        if self.network.severed.contains(&(to.min(from.0), to.max(from.0))) {
+            return;
+        }
         self.network.dials.insert((from, dial), peer);
         self.schedule(4 * self.one_way(from.0, to), from, Happening::Answer(dial, to));
     }

@@ -62,9 +62,16 @@ impl World {
 
     pub fn of(cast: Cast, mut dice: Rng, verbose: bool) -> Self {
         let (recovery, machines) = cast::found(cast, &mut dice);
+        let mut world = Self::among(recovery, machines, dice, verbose);
+        (0..world.machines.len()).for_each(|machine| world.start(machine));
+        world
+    }
+
+    /// None of the machines is started.
+    pub fn among(recovery: RecoveryKey, machines: Vec<Machine>, dice: Rng, verbose: bool) -> Self {
         let ledger = Ledger::new(&machines[0].roster);
         let (network, erasure, tally, agenda) = Default::default();
-        let mut world = Self {
+        Self {
             dice,
             now: Now::ZERO,
             recovery,
@@ -78,9 +85,7 @@ impl World {
             has_cold_disks: false,
             agenda,
             happenings: 0,
-        };
-        (0..world.machines.len()).for_each(|machine| world.start(machine));
-        world
+        }
     }
 
     pub fn tell(&self, machine: usize, story: impl Display) {
@@ -208,7 +213,7 @@ impl World {
     pub fn carry_out(&mut self, process: Process) -> Result<(), Violation> {
         while let Some(action) = self.call(process, Engine::poll) {
             match action {
-                Action::Dial { dial, peer, .. } => self.dial(process, dial, peer),
+                Action::Dial { dial, peer, address } => self.dial(process, dial, peer, &address),
                 Action::CancelDial(dial) => _ = self.network.dials.remove(&(process, dial)),
                 Action::Gather => unreachable!("nothing here holds objects"),
                 Action::Wake(conn) => self.wake(process, conn),

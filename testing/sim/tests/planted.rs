@@ -51,3 +51,13 @@ fn the_search_for_thefts_finds_each_hole_that_is_put_back() {
         assert!(violation.starts_with("seed "), "{hole}: {violation}");
     }
 }
+
+/// So were these: addresses that went with an archive's role, witnesses that needed a session, and a round that
+/// was kept only in memory.
+#[test]
+fn the_search_for_eclipses_finds_each_hole_that_is_put_back() {
+    for hole in ["forget-addresses", "ask-only-in-session", "forget-unfinished-rounds"] {
+        let violation = first_violation(hole, &["--eclipse"]);
+        assert!(violation.contains("the gateway has not heard"), "{hole}: {violation}");
+    }
+}

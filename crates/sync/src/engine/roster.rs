@@ -28,8 +28,7 @@ impl Engine {
         self.membership.has_quorum()
     }
 
-    /// Whether a gateway has reached somebody, and has witnesses still to hear. That ends with
-    /// [`Event::WitnessesAsked`].
+    /// Whether a gateway's latest sync has witnesses still to hear. That ends with [`Event::WitnessesAsked`].
     pub fn is_asking_witnesses(&self) -> bool {
         self.side.publisher().is_some_and(|it| it.is_asking_witnesses())
     }

@@ -19,8 +19,10 @@ const SUPERSEDED: Duration = Duration::from_millis(500);
 
 /// The role in which we deal with a peer: none, unless both of us are members and one is an archive.
 pub(crate) fn role_of(cx: &Cx, peer: MachineId) -> Option<Role> {
-    let role = cx.roster.member(cx.me()).and(cx.roster.member(peer))?.role;
-    // An archive that a thief has admitted again as a gateway still has records to trade.
+    // A machine that a thief has admitted again as a gateway cannot act as one. It still has records to trade.
+    let true_role =
+        |id| cx.roster.member(id).map(|it| it.role).filter(|&it| cx.roster.role_asked_by(id) == Some(it));
+    let role = true_role(cx.me()).and(true_role(peer))?;
     (cx.role == Role::Archive || role == Role::Archive).then_some(role)
 }
 

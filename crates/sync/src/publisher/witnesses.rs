@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use blindmesh_roster::{Address, Role};
 use blindmesh_seal::{Heads, MachineId, planted};
+use blindmesh_store::Mark;
 
 use super::schedule::{Outcome, Schedule};
 use crate::cx::Cx;
@@ -40,6 +41,8 @@ struct Round {
     link: Option<Link>,
     unheard: Vec<Address>,
     calls: BTreeMap<DialId, Call>,
+    /// Where the store's writes had got to when the finished round was saved.
+    last_save: Option<Mark>,
 }
 
 /// How far our archive has come with passing on the witnesses' answers.
@@ -87,6 +90,7 @@ impl Witnesses {
             link: None,
             unheard: self.schedule.begin_sync(cx),
             calls: BTreeMap::new(),
+            last_save: None,
         });
     }
 
@@ -106,17 +110,33 @@ impl Witnesses {
         cx.conns.iter().for_each(|(conn, _)| self.listen_to(cx, conn));
         self.end_finished_calls(cx);
         self.dial_the_unheard(cx, is_uploading);
-        let is_over =
-            |round: &Round| round.link.is_some() && round.unheard.is_empty() && round.calls.is_empty();
-        if self.round.as_ref().is_some_and(is_over) {
+        self.end_round_if_over(cx);
+    }
+
+    pub fn on_committed(&self, cx: &mut Cx) {
+        if self.round.as_ref().is_some_and(|round| round.last_save.is_some()) {
+            cx.wake_by(cx.now);
+        }
+    }
+
+    /// A round ends once the disk has it, or a gateway that is switched off after each sync would repeat it.
+    fn end_round_if_over(&mut self, cx: &mut Cx) {
+        let Some(round) = &mut self.round else { return };
+        if round.link.is_none() || !round.unheard.is_empty() || !round.calls.is_empty() {
+            return;
+        }
+        if round.last_save.is_none() {
+            cx.save_state(SCHEDULE_FILE, &self.schedule);
+            round.last_save = Some(cx.store.mark());
+        }
+        if round.last_save <= Some(cx.store.durable()) || !cx.store.can_commit() {
             self.round = None;
-            self.save(cx);
             cx.emit(Event::WitnessesAsked);
         }
     }
 
-    fn save(&self, cx: &mut Cx) {
-        if self.round.is_none() || !planted::active("forget-unfinished-rounds") {
+    fn save_progress(&self, cx: &mut Cx) {
+        if !planted::active("forget-unfinished-rounds") {
             cx.save_state(SCHEDULE_FILE, &self.schedule);
         }
     }
@@ -168,7 +188,7 @@ impl Witnesses {
         link.heard_at = link.heard_at.max(open.heard_at);
         if is_first {
             // If this process ends before the round does, the next one knows who is overdue.
-            self.save(cx);
+            self.save_progress(cx);
         }
         if let Some(heads) = &open.their_heads {
             self.on_heads(cx, open.peer, heads);
@@ -204,7 +224,7 @@ impl Witnesses {
             None if call.was_link_up => self.schedule.note(&call.address, Outcome::Silent),
             None => {}
         }
-        self.save(cx);
+        self.save_progress(cx);
         cx.wake_by(cx.now);
     }
 

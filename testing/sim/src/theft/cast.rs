@@ -1,9 +1,11 @@
 //! The machines of every history. Their keys are made once, since that takes longer than a history.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use blindmesh_roster::{Profile, Request, Role};
 use blindmesh_seal::{MachineId, MachineKey, MeshId, SealingKey, Signer};
+use blindmesh_sync::affinity;
 
 pub const ADA: usize = 0;
 pub const BEN: usize = 1;
@@ -19,6 +21,13 @@ pub const NEWCOMERS: [usize; 2] = [8, 9];
 /// Keys that the thief made.
 pub const MADE_UP: [usize; 3] = [10, 11, 12];
 pub const RECOVERY: usize = 13;
+/// Archives that do as the thief says. Their keys are ground, so that `VICTIM` prefers them.
+pub const HOSTILE: [usize; 3] = [14, 15, 16];
+/// Archives that are only addresses, where nothing listens.
+pub const DUMMIES: Range<usize> = 17..117;
+/// The gateway that is never stolen.
+pub const VICTIM: usize = GATEWAYS[1];
+const HOSTILE_NAMES: [&str; 3] = ["annex-0", "annex-1", "annex-2"];
 
 pub const MACHINES: [(&str, Role); 13] = [
     ("ada", Role::Analyst),
@@ -42,11 +51,14 @@ pub struct Cast {
     pub sealing_key: SealingKey,
     /// By key, then by the machine whose name it asks for, and then by role.
     requests: Vec<Vec<[Request; 3]>>,
+    keys: Vec<MachineKey>,
 }
 
 pub static CAST: LazyLock<Cast> = LazyLock::new(|| {
-    let (key, sealing_key) =
-        (|who: usize| MachineKey::from_seed([who as u8; 32]), SealingKey::from_seed(&[0; 32]));
+    let mut keys = Vec::from_iter((0..=u8::MAX).map(|seed| MachineKey::from_seed([seed; 32])));
+    let victim = keys[VICTIM].id();
+    keys[HOSTILE[0]..].sort_by_cached_key(|key| affinity(victim, key.id()));
+    let (key, sealing_key) = (|who: usize| keys[who].clone(), SealingKey::from_seed(&[0; 32]));
     let mesh = MeshId::of(key(RECOVERY).id(), &sealing_key);
     let request = |who, name, role| {
         let sealing_key = (role == Role::Analyst).then(|| sealing_key.clone());
@@ -55,9 +67,10 @@ pub static CAST: LazyLock<Cast> = LazyLock::new(|| {
     let under_every_name =
         |who| MACHINES.map(|(name, _)| Role::ALL.map(|role| request(who, name, role))).to_vec();
     Cast {
-        signers: (0..=RECOVERY).map(|who| Signer::new(key(who), mesh)).collect(),
+        signers: (0..DUMMIES.end).map(|who| Signer::new(key(who), mesh)).collect(),
         requests: (0..RECOVERY).map(under_every_name).collect(),
         sealing_key,
+        keys,
     }
 });
 
@@ -74,7 +87,27 @@ pub fn who(machine: MachineId) -> usize {
 }
 
 pub fn name(who: usize) -> &'static str {
-    MACHINES.get(who).map_or("the phrase", |(name, _)| name)
+    match who {
+        ..RECOVERY => MACHINES[who].0,
+        RECOVERY => "the phrase",
+        _ => HOSTILE_NAMES.get(who - HOSTILE[0]).unwrap_or(&"dummy"),
+    }
+}
+
+/// What an archive asks for at the address where it listens.
+pub fn listening_request(who: usize) -> Request {
+    archive_request(who, 1)
+}
+
+/// The same at an address that it has left.
+pub fn old_request(who: usize) -> Request {
+    archive_request(who, 2)
+}
+
+fn archive_request(who: usize, port: u16) -> Request {
+    let name = if DUMMIES.contains(&who) { format!("dummy-{who}") } else { name(who).to_owned() };
+    let address = format!("{name}:{port}");
+    Request::new(&CAST.keys[who], Role::Archive, &name, Some(&address), None, None).expect("a valid request")
 }
 
 /// What a machine honestly asks for.

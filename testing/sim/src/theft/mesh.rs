@@ -50,6 +50,10 @@ pub struct Mesh {
     pub stolen: Vec<usize>,
     /// Stolen, or lost with no thief.
     pub gone: Vec<usize>,
+    /// Whether the `HOSTILE` archives owe their place to the thief. If not, the operator takes them for its own.
+    pub has_thiefs_archives: bool,
+    /// A gateway that hears nothing, for now, but through its engine.
+    pub away: Option<usize>,
     /// The removals and restatements with which an operator has answered.
     pub responses: Vec<RecordId>,
     /// Generations that the thief minted, or that an honest analyst granted to it.
@@ -65,7 +69,20 @@ impl Mesh {
         let pasts = ENROLMENTS[dice.usize(..4)].clone();
         let rosters = vec![pasts[pasts.len() - 1].clone(); FOUNDING];
         let (stolen, gone, responses, leaked, relied_on) = Default::default();
-        Self { dice, verbose, rosters, pasts, stolen, gone, responses, leaked, relied_on, published: 0 }
+        Self {
+            dice,
+            verbose,
+            rosters,
+            pasts,
+            stolen,
+            gone,
+            responses,
+            leaked,
+            relied_on,
+            published: 0,
+            has_thiefs_archives: false,
+            away: None,
+        }
     }
 
     pub fn tell(&self, story: impl FnOnce() -> String) {
@@ -84,7 +101,7 @@ impl Mesh {
     }
 
     pub fn honest(&self) -> Vec<usize> {
-        (0..FOUNDING).filter(|who| !self.gone.contains(who)).collect()
+        (0..FOUNDING).filter(|&who| !self.gone.contains(&who) && self.away != Some(who)).collect()
     }
 
     pub fn any_honest(&mut self) -> usize {
@@ -93,7 +110,9 @@ impl Mesh {
     }
 
     pub fn is_thiefs(&self, machine: MachineId) -> bool {
-        self.stolen.contains(&who(machine)) || MADE_UP.contains(&who(machine))
+        let who = who(machine);
+        let is_its_archive = DUMMIES.contains(&who) || self.has_thiefs_archives && HOSTILE.contains(&who);
+        self.stolen.contains(&who) || MADE_UP.contains(&who) || is_its_archive
     }
 
     /// Gives a machine a new roster. An analyst then mints and grants, as it does unasked.
@@ -194,6 +213,17 @@ impl Mesh {
             Some(generation) => Err(Violation::Revoked(format!("the thief has generation {generation:?}"))),
             None => Ok(()),
         }
+    }
+
+    /// Every honest machine has the role that it asked for.
+    pub fn check_roles(&self) -> Result<(), Violation> {
+        for honest in self.honest() {
+            let role = self.rosters[ADA].member(id(honest)).map(|member| member.role);
+            if role != Some(MACHINES[honest].1) {
+                return Err(Violation::Converges(format!("{} ends as {role:?}", name(honest))));
+            }
+        }
+        Ok(())
     }
 
     /// All honest machines agree, are members under their own names, and can publish. None is the thief's.

@@ -4,13 +4,19 @@
 //! to anyone, and an operator, who does what `docs/OPERATIONS.md` says through the roster's own plans. The
 //! rosters are real. Keys are only names, and there are no disks or frames, so that a history takes
 //! milliseconds.
+//!
+//! `eclipse` goes on from there: it gives one gateway and the archives real engines, which have to dial.
 
 mod cast;
+mod eclipse;
+mod engines;
 mod mesh;
 mod operator;
+mod plots;
 mod thief;
 
 use self::cast::{ADA, ARCHIVES, BEN, CARL, DORA, GATEWAYS, NEWCOMERS};
+pub use self::eclipse::run_eclipse;
 use self::mesh::Mesh;
 use self::thief::Thief;
 use crate::{Tally, Violation};

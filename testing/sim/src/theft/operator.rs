@@ -77,7 +77,12 @@ fn answer_alerts(mesh: &mut Mesh) -> Result<(), Violation> {
     // Any machine that holds itself to be removed has that alert.
     let is_removed =
         |who| [ADA, who].iter().any(|&it| mesh.rosters[it].standing(id(who)) == Standing::Removed);
-    if !roster.is_admin(me) || mesh.honest().into_iter().any(is_removed) {
+    // One that is away raises none, but `members` shows it.
+    let is_shown_removed = |who| roster.standing(id(who)) == Standing::Removed;
+    if !roster.is_admin(me)
+        || mesh.honest().into_iter().any(is_removed)
+        || mesh.away.is_some_and(is_shown_removed)
+    {
         return restate(mesh);
     }
     let contested =

@@ -78,7 +78,8 @@ impl Thief {
     }
 
     fn choose_deed(&self, mesh: &mut Mesh, past: &Roster) -> Deed {
-        let known: Vec<_> = past.machines().map(|machine| who(machine.id)).collect();
+        let known: Vec<_> =
+            past.machines().map(|machine| who(machine.id)).filter(|&it| it < RECOVERY).collect();
         let (anyone, own) = (pick(mesh, &known), pick(mesh, &self.keys));
         let target = id(if mesh.dice.bool() { anyone } else { own });
         // Its own name, the stolen machine's, or anyone's.
