@@ -13,23 +13,24 @@ use crate::limits::{DIAL_STAGGER, DIAL_TIMEOUT, REDIAL, REDIAL_OUT};
 use crate::{Action, DialId, Now};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
+/// How many of an archive's latest addresses are tried. A thief can sign thousands for its own.
+const ADDRESSES_PER_ARCHIVE: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Dialler {
-    /// Whom each dial in progress is to, and when it began.
-    dials: BTreeMap<DialId, (MachineId, Now)>,
+    dials: BTreeMap<DialId, Dial>,
     schedule: BTreeMap<MachineId, Redial>,
     /// Every other machine that was ever an archive with an address, whatever the roster now says of it.
-    dialable: BTreeMap<MachineId, Addresses>,
+    /// The roster's choice of address is last. It may be an old one, if a thief has admitted that again.
+    dialable: BTreeMap<MachineId, Vec<String>>,
 }
 
-/// A thief can make an archive's old address its latest, so dials that come to nothing go through them all.
-#[derive(Default)]
-struct Addresses {
-    /// The roster's choice is first.
-    all: Vec<String>,
-    /// Dials since the last that succeeded.
-    tries: usize,
+/// A dial in progress.
+struct Dial {
+    peer: MachineId,
+    began: Now,
+    /// The peer's other addresses, to be tried if this one fails or is slow.
+    untried: Vec<String>,
 }
 
 #[derive(Default)]
@@ -42,7 +43,7 @@ struct Redial {
 impl Dialler {
     /// Whom a dial is to, unless it has been called off.
     pub fn peer_of(&self, dial: DialId) -> Option<MachineId> {
-        self.dials.get(&dial).map(|&(peer, _)| peer)
+        self.dials.get(&dial).map(|dial| dial.peer)
     }
 
     /// Whether a dial to this archive has failed outright since `since`.
@@ -57,18 +58,27 @@ impl Dialler {
     }
 
     pub fn dial(&mut self, cx: &mut Cx, peer: MachineId) {
-        if let Some(addresses) = self.dialable.get_mut(&peer) {
-            let address = addresses.all[addresses.tries % addresses.all.len()].clone();
-            addresses.tries += 1;
-            let dial = DialId(cx.next_number());
-            self.dials.insert(dial, (peer, cx.now));
-            cx.act(Action::Dial { dial, peer, address });
-        }
+        let addresses = self.dialable.get(&peer).cloned().unwrap_or_default();
+        self.dial_last_of(cx, peer, addresses);
     }
 
-    /// Says whom the dial was to, unless it had been called off.
+    fn dial_last_of(&mut self, cx: &mut Cx, peer: MachineId, mut untried: Vec<String>) {
+        let Some(address) = untried.pop() else { return };
+        if !untried.is_empty() {
+            cx.wake_by(cx.now + DIAL_STAGGER);
+        }
+        let dial = DialId(cx.next_number());
+        self.dials.insert(dial, Dial { peer, began: cx.now, untried });
+        cx.act(Action::Dial { dial, peer, address });
+    }
+
+    /// Says whom the dial was to, unless it had been called off, or there is another address to try.
     pub fn on_failed(&mut self, cx: &mut Cx, dial: DialId) -> Option<MachineId> {
-        let (peer, _) = self.dials.remove(&dial)?;
+        let Dial { peer, untried, .. } = self.dials.remove(&dial)?;
+        if !untried.is_empty() {
+            self.dial_last_of(cx, peer, untried);
+            return None;
+        }
         if cx.role != Role::Gateway && role_of(cx, peer).is_some() {
             self.back_off(peer, cx.now);
             self.schedule.entry(peer).or_default().failed_at = Some(cx.now);
@@ -79,14 +89,13 @@ impl Dialler {
 
     /// Calls off the dials that this one makes needless, and says how long it took.
     pub fn on_succeeded(&mut self, cx: &mut Cx, dial: DialId, peer: MachineId) -> Duration {
-        let began = self.dials.remove(&dial).map_or(cx.now, |(_, began)| began);
+        let began = self.dials.remove(&dial).map_or(cx.now, |dial| dial.began);
         self.cancel(cx, |to, _| to == peer);
-        self.dialable.entry(peer).and_modify(|addresses| addresses.tries = 0);
         cx.now - began
     }
 
     pub fn cancel(&mut self, cx: &mut Cx, is_needless: impl Fn(MachineId, Now) -> bool) {
-        let cancelled = self.dials.extract_if(.., |_, &mut (peer, began)| is_needless(peer, began));
+        let cancelled = self.dials.extract_if(.., |_, dial| is_needless(dial.peer, dial.began));
         cancelled.for_each(|(dial, _)| cx.act(Action::CancelDial(dial)));
     }
 
@@ -110,7 +119,6 @@ impl Dialler {
 
     pub fn redial_now(&mut self, cx: &mut Cx) {
         self.schedule.clear();
-        self.dialable.values_mut().for_each(|addresses| addresses.tries = 0);
         cx.wake_by(cx.now);
     }
 
@@ -118,10 +126,12 @@ impl Dialler {
     pub fn on_roster_changed(&mut self, cx: &Cx) {
         self.dialable.clear();
         for address in cx.roster.addresses().iter().filter(|address| address.archive != cx.me()) {
-            let latest = cx.roster.machine(address.archive).and_then(|machine| machine.address.as_ref());
-            let all = &mut self.dialable.entry(address.archive).or_default().all;
-            let place = if latest == Some(&address.host_and_port) { 0 } else { all.len() };
-            all.insert(place, address.host_and_port.clone());
+            self.dialable.entry(address.archive).or_default().push(address.host_and_port.clone());
+        }
+        for (&archive, addresses) in &mut self.dialable {
+            let chosen = cx.roster.machine(archive).and_then(|machine| machine.address.as_ref());
+            addresses.sort_by_key(|address| Some(address) == chosen);
+            addresses.drain(..addresses.len().saturating_sub(ADDRESSES_PER_ARCHIVE));
         }
         let soon = cx.now + REDIAL.max(DIAL_STAGGER);
         self.schedule.retain(|&archive, redial| redial.at <= soon || role_of(cx, archive).is_none());
@@ -131,6 +141,13 @@ impl Dialler {
     pub fn tick(&mut self, cx: &mut Cx) {
         let now = cx.now;
         self.cancel(cx, |_, began| now > began + DIAL_TIMEOUT);
+        let mut slow = Vec::new();
+        for dial in self.dials.values_mut().filter(|dial| !dial.untried.is_empty()) {
+            if cx.is_due(dial.began + DIAL_STAGGER) {
+                slow.push((dial.peer, std::mem::take(&mut dial.untried)));
+            }
+        }
+        slow.into_iter().for_each(|(peer, untried)| self.dial_last_of(cx, peer, untried));
         let unconnected = |id: &MachineId| cx.role != Role::Gateway && cx.conns.of_peer(*id).next().is_none();
         for archive in self.dialable.keys().copied().filter(unconnected).collect::<Vec<_>>() {
             let redial = self.schedule.entry(archive).or_default();

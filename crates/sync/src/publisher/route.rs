@@ -259,7 +259,7 @@ impl Route {
     fn plan_round(&self, cx: &mut Cx, wanted: Wanted) -> Vec<MachineId> {
         let dialable = cx.roster.addresses().iter().map(|address| address.archive);
         let seniors: BTreeSet<_> = dialable.clone().take(SENIOR_ADDRESSES).collect();
-        let mut archives = Vec::from_iter(BTreeSet::from_iter(dialable.clone()));
+        let mut archives = Vec::from_iter(BTreeSet::from_iter(dialable));
         archives.sort_by_cached_key(|&id| self.rank(cx, id));
         // Only the first few have our latest batches. The rest go by chance, which no thief can grind keys for.
         let untried = archives.iter().take_while(|&&id| is_archive(cx, id) && !self.is_shunned(id)).count();
@@ -270,9 +270,6 @@ impl Route {
         let juniors = archives.iter().copied().filter(|id| !seniors.contains(id));
         let left_out: BTreeSet<_> = juniors.skip(COPIES + JUNIORS_PER_SYNC).collect();
         archives.retain(|id| !left_out.contains(id));
-        // An archive that has had several addresses is dialled once for each.
-        let mut seen = BTreeSet::new();
-        archives.extend(dialable.take(SENIOR_ADDRESSES).filter(|&archive| !seen.insert(archive)));
         match wanted {
             Wanted::Home => {}
             Wanted::Another => archives.retain(|&id| Some(id) != self.home),

@@ -13,7 +13,7 @@
 
 use std::collections::BTreeMap;
 
-use blindmesh_roster::Address;
+use blindmesh_roster::{Address, Roster};
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
@@ -57,26 +57,29 @@ impl Schedule {
     }
 
     /// Counts a sync, and gives its witnesses.
-    pub fn begin_sync(&mut self, cx: &mut Cx) -> Vec<Address> {
+    pub fn begin_sync(&mut self, roster: &Roster) -> Vec<Address> {
         self.sync += 1;
-        let (mut witnesses, mut juniors, mut spares) = (Vec::new(), Vec::new(), Vec::new());
-        for (place, address) in cx.roster.addresses().iter().enumerate() {
+        let mut due = Vec::new();
+        for (place, address) in roster.addresses().iter().enumerate() {
             // Neighbours get different turns, so that every sync costs about the same.
             let period = u64::from(TURNS);
-            let due = self.sync + (place as u64 + period - self.sync % period) % period;
-            let turn = *self.turns.entry(fingerprint(address)).or_insert(Turn { due, wait: TURNS });
-            match (place < SENIOR_ADDRESSES, turn.due <= self.sync) {
-                (true, true) => witnesses.push(address),
-                (true, false) if turn.wait == TURNS => spares.push(address),
-                (false, true) => juniors.push((turn.due, address)),
-                _ => {}
+            let first = self.sync + (place as u64 + period - self.sync % period) % period;
+            let turn = self.turns.entry(fingerprint(address)).or_insert(Turn { due: first, wait: TURNS });
+            if turn.due <= self.sync {
+                due.push((place, turn.due, address));
             }
         }
-        juniors.sort_by_key(|&(due, _)| due);
-        witnesses.extend(juniors.into_iter().take(JUNIORS_PER_SYNC).map(|(_, address)| address));
-        // A gateway that returns to one image at each boot never leaves that image's turn.
-        witnesses.extend(spares.get(cx.random_below(spares.len() as u64) as usize));
-        witnesses.into_iter().cloned().collect()
+        let seniors = due.partition_point(|&(place, ..)| place < SENIOR_ADDRESSES);
+        due[seniors..].sort_by_key(|&(_, since, _)| since);
+        due.into_iter().take(seniors + JUNIORS_PER_SYNC).map(|(.., address)| address.clone()).collect()
+    }
+
+    /// Any senior address whose last answer took no dial.
+    pub fn draw_cheap_address(&self, cx: &mut Cx) -> Option<Address> {
+        let is_cheap =
+            |it: &&Address| self.turns.get(&fingerprint(it)).is_some_and(|turn| turn.wait == TURNS);
+        let cheap: Vec<_> = cx.roster.addresses().iter().take(SENIOR_ADDRESSES).filter(is_cheap).collect();
+        cheap.get(cx.random_below(cheap.len() as u64) as usize).copied().cloned()
     }
 
     /// Whether an earlier sync should have asked this address, and did not.

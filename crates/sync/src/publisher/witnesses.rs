@@ -76,6 +76,13 @@ impl Witnesses {
         let saved = cx.load_state::<Option<Schedule>>(SCHEDULE_FILE);
         self.schedule = saved.unwrap_or_else(|| Schedule::new(cx));
         self.on_sync(cx);
+        // A gateway that returns to one image at each boot never leaves that image's turn, so chance adds one.
+        if let Some(round) = &mut self.round
+            && let Some(spare) = self.schedule.draw_cheap_address(cx)
+            && !round.unheard.contains(&spare)
+        {
+            round.unheard.push(spare);
+        }
     }
 
     /// Begins a round, unless one is under way.
@@ -88,7 +95,7 @@ impl Witnesses {
             began_at: cx.now,
             hearsay: Hearsay::Unasked,
             link: None,
-            unheard: self.schedule.begin_sync(cx),
+            unheard: self.schedule.begin_sync(cx.roster),
             calls: BTreeMap::new(),
             last_save: None,
         });

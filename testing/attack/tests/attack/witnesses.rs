@@ -93,3 +93,25 @@ fn an_archive_whose_answer_is_never_passed_on_costs_one_handshake_a_day() {
     }
     assert!((2..=3).contains(&*greetings.borrow()), "{greetings:?}");
 }
+
+/// Whatever such a witness said is lost with the process, and must not count as having been heard.
+#[test]
+fn a_witness_that_was_dialled_while_the_disk_refused_everything_is_dialled_again_after_a_restart() {
+    let mut ring = Ring::of(ARCHIVES, |_| {});
+    let greetings = silence(&mut ring, other_archives(GATEWAY)[0]);
+    ring.start(GATEWAY, |_| {});
+    let dials_in_one_sync = |ring: &mut Ring, is_disk_dead: bool| {
+        if is_disk_dead {
+            ring.disk(GATEWAY).halt_after(0);
+        }
+        sync(ring, GATEWAY);
+        ring.run_for(35 * SECOND);
+        ring.disk(GATEWAY).revive();
+        ring.restart(GATEWAY);
+        greetings.take()
+    };
+    while dials_in_one_sync(&mut ring, false) == 0 {}
+    let pairs =
+        (0..TURNS_AFTER_DIAL).map(|_| [true, false].map(|is_dead| dials_in_one_sync(&mut ring, is_dead)));
+    assert_eq!(Vec::from_iter(pairs.filter(|&pair| pair != [0, 0])), [[1, 1]]);
+}

@@ -7,9 +7,9 @@ use crate::limits::{JUNIORS_PER_SYNC, SENIOR_ADDRESSES, TURNS, TURNS_AFTER_DIAL}
 use crate::publisher::schedule::{Outcome as Asked, Schedule};
 
 /// Plays syncs in which every witness is asked with this outcome, and gives each one's witnesses.
-fn play(kit: &mut Kit, schedule: &mut Schedule, syncs: u32, outcome: Asked) -> Vec<Vec<Address>> {
+fn play(kit: &Kit, schedule: &mut Schedule, syncs: u32, outcome: Asked) -> Vec<Vec<Address>> {
     let sync = |_| {
-        let witnesses = schedule.begin_sync(&mut kit.cx());
+        let witnesses = schedule.begin_sync(&kit.roster);
         witnesses.iter().for_each(|witness| schedule.note(witness, outcome));
         witnesses
     };
@@ -29,29 +29,29 @@ fn assert_asked_every(syncs: usize, addresses: &[Address], played: &[Vec<Address
 }
 
 #[test]
-fn thirty_archives_are_heard_in_six_syncs_for_six_answers_each() {
+fn thirty_archives_are_heard_in_six_syncs_for_five_answers_each() {
     let (mut kit, mut schedule) = (Kit::new(ME), Schedule::default());
     admit_archives(&mut kit, 30 - ARCHIVES.len());
-    let played = play(&mut kit, &mut schedule, 100, Asked::Heard);
+    let played = play(&kit, &mut schedule, 100, Asked::Heard);
     assert_asked_every(TURNS as usize, kit.roster.addresses(), &played);
-    assert!(played.iter().all(|witnesses| witnesses.len() <= 6));
+    assert!(played.iter().all(|witnesses| witnesses.len() <= 5));
 }
 
 #[test]
 fn a_thousand_more_archives_neither_delay_the_first_nor_make_a_sync_much_dearer() {
     let (mut kit, mut schedule) = (Kit::new(ME), Schedule::default());
     admit_archives(&mut kit, 1_000);
-    let played = play(&mut kit, &mut schedule, 600, Asked::Dialled);
+    let played = play(&kit, &mut schedule, 600, Asked::Dialled);
     let (seniors, juniors) = kit.roster.addresses().split_at(SENIOR_ADDRESSES);
     assert_asked_every(TURNS_AFTER_DIAL as usize, seniors, &played);
     assert_asked_every(TURNS_AFTER_DIAL as usize + juniors.len() / JUNIORS_PER_SYNC, juniors, &played);
-    assert!(played.iter().all(|witnesses| witnesses.len() <= 16));
+    assert!(played.iter().all(|witnesses| witnesses.len() <= 15));
 }
 
 #[test]
 fn archives_that_are_gone_for_good_are_dialled_twelve_times_in_the_first_two_years() {
-    let (mut kit, mut schedule) = (Kit::new(ME), Schedule::default());
-    let played = play(&mut kit, &mut schedule, 2 * 365 * 24, Asked::Silent);
+    let (kit, mut schedule) = (Kit::new(ME), Schedule::default());
+    let played = play(&kit, &mut schedule, 2 * 365 * 24, Asked::Silent);
     assert!(played.concat().len() <= 12 * ARCHIVES.len());
 }
 
