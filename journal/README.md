@@ -10,6 +10,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | | |
 |---|---|
 | [The second format](second-format.md) | Order without clocks, and what an attack on the design found |
+| [Lives](lives.md) | Proving the order of versions, and which of forks, twins, eras and shifts still pay |
 | [Positions](positions.md) | How an object gets its place in its producer's log |
 | [Batch and page](batch-and-page.md) | What one signature covers, and when it is made |
 | [Batch size](batch-size.md) | When to cut a batch |
@@ -61,12 +62,15 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Alerts](alerts.md) | Raised where faults come from, and carried in a bit each |
 | [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |
 | [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
+| [One answer](one-answer.md) | One function decides what a name reads as, and its doubts cannot be left behind |
 | [Reading fast](reading-speed.md) | Shared queries, and a window that follows the link |
 | [Folders](folders.md) | Knowing that a copy is current, with no record beside it |
 | [Pins](pins.md) | Reading with no link, and what a thief gains by it |
 | [Gathering rows](gathering.md) | Hold them at the end of the outbox, and replace them with one rename |
 | [The watched folder](watched-folder.md) | A file is known by its bytes |
 | [Random marks](random-marks.md) | A catalog keeps nothing against which a guess can be checked |
+| [Limits](limits.md) | Bound what is outstanding and not how often; every limit against its busiest honest user |
+| [Upgrades](upgrades.md) | Stopping a program that looks at no version; serving its gateways |
 
 ## Knowing that it works
 
@@ -77,5 +81,5 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |
 | [The simulator](simulation.md) | A seed replays a run; what 100,000 of them found |
-| [Lives of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
+| [Histories of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |

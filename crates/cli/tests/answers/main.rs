@@ -3,8 +3,11 @@
 
 mod alerts;
 mod gathering;
+mod lives;
 mod losses;
+mod mirror;
 mod order;
+mod proof;
 mod times;
 mod watching;
 mod whole;

@@ -21,6 +21,7 @@ use std::time::Duration;
 use blindmesh_seal::BatchId;
 pub(crate) use frontier::Known;
 pub use frontier::last_batches;
+pub(crate) use gathering::Challenge;
 pub(crate) use partners::{PartnerReceipt, VerifyReceipt};
 use receipts::Unsigned;
 pub(crate) use receipts::{SignReceipts, Signed};

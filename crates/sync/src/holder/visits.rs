@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::frontier::{Frontier, Known};
-use super::gathering::Gathering;
+use super::gathering::{Challenge, Gathering};
 use super::{Holder, View};
 use crate::cx::Cx;
 use crate::limits::{COPIES, PROGRESS};
 use crate::peers::Conn;
-use crate::wire::{Challenge, Message, Summary};
-use crate::{Answer, ConnId, Nonce, Now};
+use crate::wire::{Message, Summary};
+use crate::{Answer, ConnId, Now};
 
 /// The least time between two summaries, for each machine of the roster.
 const WELCOME_PER_MACHINE: Duration = Duration::from_micros(15);
@@ -71,12 +71,6 @@ impl Holder {
     /// Whether we owe a publisher receipts.
     pub fn owes_receipts(&self, conn: ConnId) -> bool {
         self.visits.visitors.get(&conn).is_some_and(|visitor| visitor.relays > 0)
-    }
-
-    /// Whether we are still gathering answers to this challenge of a publisher's.
-    pub fn awaits_answers(&self, conn: ConnId, nonce: Nonce) -> bool {
-        let gathering = self.visits.visitors.get(&conn).and_then(|visitor| visitor.challenge.as_ref());
-        gathering.is_some_and(|gathering| gathering.nonce() == nonce)
     }
 
     pub fn on_visit(
