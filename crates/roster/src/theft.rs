@@ -46,7 +46,8 @@ impl Roster {
         let was_removed = |machine| {
             self.graph().removals_of(machine).any(|removal| {
                 let author = self.graph().record(removal).author();
-                let is_ours = accounted.contains(&author) && view.has_authority(author);
+                let is_ours =
+                    accounted.contains(&author) && view.has_authority(author) && !stolen.contains(&author);
                 view.effect(removal, machine) == Effect::Removes
                     && (is_ours || planted::active("trust-any-removal"))
             })
@@ -79,7 +80,9 @@ impl Roster {
         let kept: Vec<_> = plan.kept.iter().copied().filter(|&id| self.member(id).is_some()).collect();
         let leaving: Machines = trusted.iter().map(|trust| trust.machine).collect();
         unless_full(next.keep(signer, &kept))?;
-        next.remove(signer, trusted)?;
+        if !trusted.is_empty() {
+            next.remove(signer, trusted.clone())?;
+        }
         let owners: Vec<_> = next
             .disputed_names()
             .filter_map(|(_, owner, machines)| {
@@ -93,6 +96,8 @@ impl Roster {
             .collect();
         if next.is_admin(signer.id()) {
             unless_full(next.settle(signer, &owners))?;
+            // A removal has room only for each machine's longest runs, and a thief can make longer ones.
+            unless_full(next.vouch(signer, next.still_untrusted(trusted)))?;
         }
         *self = next;
         Ok(())

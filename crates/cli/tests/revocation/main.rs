@@ -4,6 +4,8 @@ mod allowances;
 mod attacker;
 mod commands;
 mod couriers;
+mod cutoffs;
+mod deeds;
 mod eclipse;
 #[allow(dead_code, unused_imports, reason = "it is shared with other tests")]
 #[path = "../answers/field.rs"]
