@@ -53,8 +53,9 @@ fn the_handbook_ends_every_theft() {
 #[test]
 fn every_gateway_that_can_reach_an_honest_archive_hears_the_response_to_a_theft() {
     // These found archives that hung up on each other over a recast role, a sync that ended before its turn was
-    // on the disk, and a round of dials that never came to an archive's true address.
-    let once_failed = [11, 356, 1680, 79600, 81555];
+    // on the disk, a round of dials that never came to an archive's true address, and an archive that hung up
+    // on a gateway's call when the same gateway dialled again.
+    let once_failed = [11, 356, 1680, 55809, 79600, 81555];
     for seed in once_failed.into_iter().chain(100..200) {
         if let Err(violation) = blindmesh_sim::run_eclipse(seed, false) {
             panic!("seed {seed}: {violation}\nreplay it with --eclipse --replay {seed}");

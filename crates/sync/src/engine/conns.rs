@@ -77,7 +77,7 @@ impl Engine {
         }
         let is_in_use = |conn| {
             self.follower.is_followed_on(conn)
-                || matches!(&self.side, Side::Archive { holder, .. } if holder.owes_receipts(conn))
+                || matches!(&self.side, Side::Archive { holder, .. } if holder.owes_receipts(conn) || !holder.was_visited_on(conn))
         };
         let Some(replaced) = peers::replaced_by(cx!(self), new, is_in_use) else { return false };
         replaced.into_iter().for_each(|conn| self.close(conn, false));

@@ -57,6 +57,7 @@ impl Visits {
 pub(super) struct Visitor {
     /// Its batches that we are relaying.
     pub relays: usize,
+    has_visited: bool,
     challenge: Option<Gathering>,
     frontier: Frontier,
     /// We have told it that it would do better elsewhere.
@@ -68,6 +69,11 @@ pub(super) struct Visitor {
 }
 
 impl Holder {
+    /// Whether a visit has been made on this connection. A gateway makes none to a witness.
+    pub fn was_visited_on(&self, conn: ConnId) -> bool {
+        self.visits.visitors.get(&conn).is_some_and(|visitor| visitor.has_visited)
+    }
+
     /// Whether we owe a publisher receipts.
     pub fn owes_receipts(&self, conn: ConnId) -> bool {
         self.visits.visitors.get(&conn).is_some_and(|visitor| visitor.relays > 0)
@@ -83,6 +89,7 @@ impl Holder {
     ) {
         let Some(visitor) = self.visits.visitor(cx, conn) else { return };
         visitor.frontier.on_visit(known);
+        visitor.has_visited = true;
         visitor.progress_every = Duration::from_millis(progress_ms.into());
         if let Some(challenge) = challenge {
             visitor.challenge = Some(Gathering::new(cx, conn, challenge));

@@ -28,7 +28,8 @@ pub(crate) fn role_of(cx: &Cx, peer: MachineId) -> Option<Role> {
 
 /// The connections that a new one replaces. `None` if it is the new one that has to go.
 ///
-/// One that `is_in_use` follows us, or awaits receipts. It may be a clone's, and quiet with good reason.
+/// One that `is_in_use` follows us, awaits receipts, or is a gateway's call on us as its witness. It may be a
+/// clone's, and quiet with good reason.
 pub(crate) fn replaced_by(cx: &Cx, new: &Conn, is_in_use: impl Fn(ConnId) -> bool) -> Option<Vec<ConnId>> {
     match new.role {
         _ if new.peer == cx.me() => None,
