@@ -18,7 +18,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Failover](failover.md) | Leaving an archive that is slow or silent |
 | [Overload](overload.md) | Staying with an archive when all are busy |
 | [The newest first](newest-first.md) | Overtaking a backlog without splitting the log |
-| [Witnesses](witnesses.md) | Why no set of archives can keep a removal from a gateway |
+| [Witnesses](witnesses.md) | Why neither a thief nor its archives can keep a removal from a gateway |
 | [Long uploads](long-uploads.md) | Resuming a large object after an outage, or at another archive |
 | [The last resort](last-resort.md) | When a gateway publishes on one archive's roster |
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |

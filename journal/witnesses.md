@@ -32,4 +32,77 @@ where the first version had measured 66; after later savings, 63.7 (`storm.toml`
 - Witnesses are asked through a session. Thousands of archives that never answer would keep a gateway from having one,
   if they came first. Beyond its first three choices a gateway now dials in random order.
 
-**Left.** A thief can still raise a gateway's bill, by admitting archives, until it is removed.
+## The second design: ask addresses, and not members
+
+**The problem.** The first design asked the roster whom to dial, and a stolen founder writes the roster. On the past of the first
+day it voided the honest archives, and admitted their keys as gateways, which needs no consent. A gateway then had no address for
+them, and published to the thief for good. Witnesses were also dialled only from a session, and a round was only in memory, so a
+home that hung up, or a `sync` that timed out, began the same round for ever. The search for thefts passed throughout: its machines
+had no addresses.
+
+| Option | Bound | Why not |
+|---|---|---|
+| Let a role need the machine's consent, in the roster's merge | 24 syncs | It leaves the old-address trick. And a stolen gateway could consent to be an archive, for good, so that its honest history was refused. |
+| No answers passed on: each idle sync goes to the next address | As many syncs as archives | A busy gateway has no idle sync, and pays a handshake every time. |
+| Every address once in 6 syncs | 6 | A removed archive that is left running costs 8 kB a day, and a thief's 9,000 cost 76 MB. |
+| Every address once in 24 | 24 | The simplest, and about 290 B cheaper a sync. But the usual case would be four times slower. |
+| Double the wait at every dial, answered or not | None | A hostile home, by passing nothing on for a year, buys a year. |
+| One queue, with a fixed number a sync | Grows with the thief's archives | |
+| **6 syncs if the answer was passed on, 24 if dialled, doubling if silent; the first 64 addresses never queue** | 25 | Chosen. |
+
+Only the last was built, and the others' figures are arithmetic. The one extra sync is for a gateway that is stopped before it
+has waited out its archive: the next one finds the witness overdue, and dials at once. The order in which a gateway learned of
+addresses is the one order that a thief cannot choose its place in. A sync counts only once somebody has been heard, or a link
+that is up for one hour a day would always meet the same turn. A call on a witness has no role, so it cannot become the session,
+and no new record closes it.
+
+That replaced the slots, the separate period for archives that are out, the waves of 16 dials, and the route's exceptions for
+witnesses' connections.
+
+| Packet links, 36 gateways, one run each | Before | After |
+|---|---|---|
+| 30 archives: the dearest empty sync; an idle day | 2,864 B; 63.7 kB | 2,811 B; 63.0 kB |
+| 16 archives | 2,701 B; 58.4 kB | 2,627 B; 57.3 kB |
+| 30 archives: p99 over floor; the newest objects' p99 | 1.043; 2.52 s | 1.043; 2.55 s |
+| 16 archives, of which 4 destroyed, and 4 removed and left running | 5,199 B; 79 kB | 6,565 B; **103 kB** |
+
+The lab multiplies one sync by 24, and in the last row that sync is among the first six after the removal, in which each removed
+archive has its one dial of the day. Counted over 48 real syncs of such a mesh, in payload alone, a day cost 34 kB before and 35
+after. A workload that once measured 164 kB with 16 archives was not to hand. With no answer passed on at all, 16 archives now
+come to 57 + 16 × 2.1 = 91 kB.
+
+### The search
+
+`blindmesh-sim --eclipse` adds real engines to the search for thefts: a gateway, two honest archives and three of the thief's, with
+disks, lines and addresses. The thief's archives hang up, fall silent or vanish. The gateway runs unattended, or is nudged, or runs
+only to sync, and may be cut short or lose power. After the response it hears only what it dials for, and must have it in 25 syncs.
+A history takes about 0.1 s.
+
+It found five faults in the new design, which had passed both scripts:
+
+| Found in | Fault | Cure |
+|---|---|---|
+| 1 of 300 | Two honest archives hung up on each other, since one saw the other as a gateway | A recast machine trades only records |
+| 1 of 2,000 | A short `sync` ended before its turn was on the disk | A round ends when the disk has it |
+| 1 of 2,000 | With only dead addresses before it, an archive was always dialled at its old one | Each was listed once for each address |
+| 11 of 100,000 | That cure failed when the two dials were adjacent (nine of these were traced) | A slow dial goes on to the next address |
+| 1 of 100,000 | The gateway's second connection made the witness close the first | Only a connection with a visit is superseded |
+
+SEARCH-RESULT
+
+| Put back | Histories of 1,000 that fail |
+|---|---|
+| An address goes with the archive's present description | 322 |
+| Witnesses are dialled only from a session | 81 |
+| An unfinished round is only in memory | 54 |
+
+The gateway in this search uploads nothing, its thief admits at most 100 dead addresses, and the `sync` command's rule for
+giving up is imitated. That rule had a hole too, found by reading: a thief could end each `sync` early by putting the gateway out.
+
+### A disk that refuses even an empty file
+
+With no inodes left, a card still takes a removal, since the reserve is an existing file. On a read-only card the program does not
+start. What remains is a card that fails under a running gateway and recovers at the reboot. It is then the same, byte for byte, as
+one that never heard. The only cure would be a mark written beforehand, with every start after a power cut publishing nothing until
+all archives had been asked. That would make the first upload wait, and was not built. The schedule's write fails too, so the
+witness that told the gateway is still due.

@@ -131,8 +131,8 @@ impl Engines {
             let archive = HONEST[self.world.dice.usize(..2)];
             self.world.stop(archive, false)?;
         }
-        for machine in 0..MACHINES.len() {
-            if self.world.machines[machine].roster.machine(id(MACHINES[machine])).is_some() {
+        for (machine, who) in MACHINES.into_iter().enumerate() {
+            if self.world.machines[machine].roster.machine(id(who)).is_some() {
                 self.world.start(machine);
             }
         }
