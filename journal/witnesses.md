@@ -88,7 +88,8 @@ It found five faults in the new design, which had passed both scripts:
 | 11 of 100,000 | That cure failed when the two dials were adjacent (nine of these were traced) | A slow dial goes on to the next address |
 | 1 of 100,000 | The gateway's second connection made the witness close the first | Only a connection with a visit is superseded |
 
-SEARCH-RESULT
+With those cured, **seeds 0 to 99,999 all passed**, with a million records by thieves. The gateway heard at its first sync in 38% of
+them and within six in 69%, and 95 took all 25. That was three hours of one core.
 
 | Put back | Histories of 1,000 that fail |
 |---|---|
