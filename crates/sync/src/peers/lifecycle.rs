@@ -19,14 +19,17 @@ const SUPERSEDED: Duration = Duration::from_millis(500);
 
 /// The role in which we deal with a peer: none, unless both of us are members and one is an archive.
 pub(crate) fn role_of(cx: &Cx, peer: MachineId) -> Option<Role> {
-    let role = cx.roster.member(cx.me()).and(cx.roster.member(peer))?.role;
-    // An archive that a thief has admitted again as a gateway still has records to trade.
+    // A machine that a thief has admitted again as a gateway cannot act as one. It still has records to trade.
+    let true_role =
+        |id| cx.roster.member(id).map(|it| it.role).filter(|&it| cx.roster.role_asked_by(id) == Some(it));
+    let role = true_role(cx.me()).and(true_role(peer))?;
     (cx.role == Role::Archive || role == Role::Archive).then_some(role)
 }
 
 /// The connections that a new one replaces. `None` if it is the new one that has to go.
 ///
-/// One that `is_in_use` follows us, or awaits receipts. It may be a clone's, and quiet with good reason.
+/// One that `is_in_use` follows us, awaits receipts, or is a gateway's call on us as its witness. It may be a
+/// clone's, and quiet with good reason.
 pub(crate) fn replaced_by(cx: &Cx, new: &Conn, is_in_use: impl Fn(ConnId) -> bool) -> Option<Vec<ConnId>> {
     match new.role {
         _ if new.peer == cx.me() => None,
