@@ -63,3 +63,11 @@ cut sets back costs a question to the archive, and no data. So a short drained l
 Over 20 watched rows of 100 bytes, each replicated before the next, the outbox and the store's copy went from four fsyncs a row to
 two, and the whole gateway, with the watcher as it then was, from ten to eight and from 39 kB of writes to 24 kB. An analyst's
 log still goes at once, since an analyst can open the capsule in it.
+
+## Third try: the second fsync
+
+A power cut that lost the note, and then damage that shortened the log, still lost confirmed objects without a word. We looked for a
+cure with one fsync, and there is none. Whatever one fsync writes, in one file or in two at once, a power cut just before it returns
+can leave the same bytes as damage just after. So the note now gets an fsync of its own, after the log's and before the answer, which is the
+option that we first turned down. It is one for each group of saves, of a page that is overwritten in place. The test of a torn save had been
+making its tear in a confirmed one, and so had demanded the silence.

@@ -34,8 +34,44 @@ damaged, whenever their answers come, and no others.
 
 A second hundred, at `a38d6b3`, was stopped after about three quarters of the tests. It caught a new fault: the cure for
 [a near liar](simulation.md) kept a gateway that is nudged every two seconds from the only archive in reach, in 12 runs. A nudge now
-ends that wait. These still fail now and then:
+ends that wait. These still failed now and then, and the next section has their causes:
 
 - **Objects that are lost for good, 4.** An analyst counts copies from claims. If all three holders roll back before it has listed
   those batches, it forgets them with no alert. Making the test wait for the listing was refused in review, since that hides the fault.
 - **A roster full of made-up machines, 3,** at about 33 MiB in a test build; **2 GiB in little memory, 1;** and **the fewest copies first, 1.**
+
+## Finding the causes
+
+Three runs to a core showed in minutes what one had shown once in a hundred. Printing the figure behind a failure did more: two of
+these tests had been passing by a hair every time.
+
+| Test | Failed | Cause | Cure |
+|---|---|---|---|
+| 2 GiB in little memory | 1 of 2 | A read's window could reach 48 MiB, under a bound of 64. With 16 MiB it still failed 2 of 30: each thread's heap kept its own peak. | 16 MiB, and one heap. It takes 44 MiB. |
+| The fewest copies first | 1 of 200 | About 600 safe objects went first in most runs, against a limit of 750. A new archive left the scarce ones for a second to a relay that could not be coming, and asked for megabytes of the others meanwhile. | No such wait just after meeting an archive. Under 150 went first, in 8 runs of 8. |
+| A roster full of made-up machines | 27 of 100 | A start worked out the roster twice, and two frames in one turn kept three rosters in memory. With those mended, 2 of 100. | Also a sorted list of grants in place of a map. It grows by 10 MiB, and did by 12 to 15. |
+| A range of a packed file | 2 of 24 | After 100 ms of silence a read asked another archive for all that it had on its way. | A query's patience grows with its bytes. |
+| Rot on every archive | | The test assumed that one object's batch had three objects. | It takes the fullest batch. |
+| Gathered rows' date | 5 of 100 | A stop came between a row's save and its cursor, so no row was gathered. | A shutdown lets the round end. |
+
+**Wrong guesses.** We blamed the roster's memory on holes in the heap, but `MALLOC_MMAP_THRESHOLD_` changed nothing, and a heap profile
+showed three live rosters. For the analyst we made the opposite mistake, and took the window for the whole cause.
+
+**An analyst at 534 MiB** had the same cause. Four analysts followed one rough drain of 2 million objects from 962 gateways. The two
+with a heap for each thread took 324 and 322 MiB, and the two with one heap 199 each, for 7% more CPU. We did not see 534 again.
+
+**Objects that are lost before they are listed.** A node now keeps the positions that it has counted on three archives until it lists
+them. If the claims go, they are counted with no copy, stop reads, and can be written off. Counting only what is listed would have been
+less code, but an analyst that is behind would then report no loss at all. One archive's word is not enough, or a liar could leave
+an alarm behind it.
+
+**487 objects known and not held** was two faults. The lab wanted an archive to hold all that it knows of, even what was destroyed
+before it was replicated. With that mended the new test passed once, and then failed 60 of 100: the survivors had each heard
+different last words from the dead, and those were part of their digests for good. Hearsay was also taken only if it ended
+later, so the backlog behind a jump was dropped. It is now added up, and left out of the digest. Making all members agree on hearsay
+would need analysts to tell archives, and a liar could keep them from ever agreeing.
+
+**The two erasure seeds** replay at `0b27b38`. In 94032 an archive lost power with a batch half written, whose other copies were
+then lost, and the check allows `damaged` only after rot. In 95261 an archive that only dials had a batch and two capsules that no other had, and
+no analyst hears what it wants rewrapped. Neither lost anything that was replicated, and both are [known limits](../docs/KNOWN-LIMITS.md). Of
+5,000 more seeds one failed, 98870, and there the check was wrong: a failed fsync rightly took back a capsule that the archive had never claimed.

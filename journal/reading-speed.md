@@ -9,7 +9,7 @@ is 1,094 round trips, or 55 s.
 - **Ranges and capsules share queries.** Each part of a read still asks for its own bytes, and a gatherer sends together whatever
   is asked within a millisecond. That serves a file's parts, a folder's files, a pin and parallel S3 requests alike.
 - **Many files go through one pipeline,** so that a folder has one window, in the order in which it is written.
-- **The window follows the link:** three round trips' worth of what was delivered, between 2 and 48 MiB.
+- **The window follows the link:** three round trips' worth of what was delivered, between 2 and 48 MiB. The most is [now 16](flaky-convergence.md#finding-the-causes).
 - **Each archive is asked as much as it answers.** Sharing by the count of open queries would put a third of the window on a home server.
 
 The rivals were argued and not built. A fixed window of 48 MiB is 25 minutes of queue on a radio. Having the archives stream whole
