@@ -106,29 +106,54 @@ fn files_of_two_restored_lives_with_no_clock_are_not_taken_for_each_other() -> R
 
 #[test]
 fn a_restored_gateway_whose_clock_resumes_from_the_image_is_read_alone_from_its_first_row() -> Result<()> {
+    assert_eq!(versions_after_a_restore(|gateway| _ = gateway.stop())?, [NEW_LIFE, OLD_LIFE]);
+    Ok(())
+}
+
+/// A kill between a row's save and its cursor has that row saved again. The file as it then was stays listed.
+#[test]
+fn so_is_one_that_is_killed_after_each_row() -> Result<()> {
+    let mut versions = versions_after_a_restore(Node::kill)?;
+    let is_start_of = |life: &str, text: &str| life != text && life.starts_with(text);
+    versions.retain(|text| !is_start_of(NEW_LIFE, text) && !is_start_of(OLD_LIFE, text));
+    assert_eq!(versions, [NEW_LIFE, OLD_LIFE]);
+    Ok(())
+}
+
+const OLD_LIFE: &str = "life,row\nold,1\nold,2\nold,3\n";
+const NEW_LIFE: &str = "life,row\nnew,1\nnew,2\nnew,3\nnew,4\n";
+
+/// Checks each read on the way, and returns the text of every version.
+fn versions_after_a_restore(end: fn(&Node)) -> Result<Vec<String>> {
     let station = Station::new()?;
     let log_at = |minute: u32, row: &str| {
         set_clock(station.gateway(), &format!("@2027-01-05 10:{minute:02}:00"));
         station.watch(&[])?;
         station.log("level.csv", row)?;
-        station.sync_and_kill()
+        station.gateway().sync()?;
+        end(station.gateway());
+        Result::<()>::Ok(())
     };
     log_at(0, "life,row\n")?;
     let image = Image::of(station.gateway())?;
     (1..4).try_for_each(|row| log_at(10 * row + 2, &format!("old,{row}\n")))?;
-    let (old, mut new) = ("life,row\nold,1\nold,2\nold,3\n", "life,row\n".to_owned());
+    let mut new = "life,row\n".to_owned();
     image.restore(station.gateway())?;
     fs::write(station.logger.join("level.csv"), &new)?;
     for row in 1..5 {
         log_at(10 * row, &format!("new,{row}\n"))?;
         new += &format!("new,{row}\n");
         station.watch(&[])?;
-        assert_eq!(station.wait_to_read("level.csv", &new)?, Read::against(&new, &[old]));
+        assert_eq!(station.wait_to_read("level.csv", &new)?, Read::against(&new, &[OLD_LIFE]));
+        end(station.gateway());
     }
-    assert_eq!(station.versions("level.csv")?.len(), 2);
     let listed = attempt(station.analyst(), &["ls"])?;
     assert!(String::from_utf8_lossy(&listed.stderr).contains("level.csv has a conflicting"), "{listed:?}");
-    Ok(())
+    let read = |version: Version| {
+        let got = attempt(station.analyst(), &["get", "gateway-0/level.csv", "--version", &version.id])?;
+        Ok(String::from_utf8_lossy(&got.stdout).into_owned())
+    };
+    station.versions("level.csv")?.into_iter().map(read).collect()
 }
 
 #[test]
