@@ -99,11 +99,15 @@ fn a_running_gateways_memory_has_no_row_of_a_watched_file() -> Result<()> {
     for (saved, count) in (1..).zip([1, 1, 30, 1, 3000, 1, 1, 200, 1]) {
         let row = |row| format!("2027-01-04T09:{saved:02}:00Z,telltale,{row},1.{}\n", row * 7919 % 1000);
         file.write_all((0..count).map(row).collect::<String>().as_bytes())?;
-        gateway.wait_for("the rows", |status| status.objects.held >= saved)?;
-        gateway.sync()?;
+        // A scan can come in the middle of a write, so one more object does not show that all its rows are saved.
+        let written = fs::read(logger.path().join("level.csv"))?;
+        wait_until("the rows", || {
+            gateway.sync()?;
+            Ok(mesh["analyst-0"].get("gateway-0/level.csv").is_ok_and(|read| read == written))
+        })?;
         // The file is read again a few seconds after each change, and may be in memory just then.
         let is_clean = || Ok::<_, Error>(holding(&memory_of(gateway)?, b"telltale").next().is_none());
-        assert!(is_clean()? || is_clean()?, "a row is in memory after part {saved}");
+        assert!(is_clean()? || is_clean()?, "a row is in memory after write {saved}");
     }
     Ok(())
 }
