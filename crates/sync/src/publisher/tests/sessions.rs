@@ -201,3 +201,15 @@ fn an_upload_that_moves_excuses_silence_but_not_for_long() {
     }
     assert!(rivals[..4] == [0; 4] && rivals[5] > 0, "{rivals:?}");
 }
+
+#[test]
+fn a_visit_that_is_cut_off_before_the_next_tick_is_made_again() {
+    let mut gateway = Gateway::new();
+    let conn = gateway.check_in(ARCHIVES[0]);
+    gateway.publisher.tick(&mut gateway.kit.cx());
+    gateway.publisher.refresh_summary(&mut gateway.kit.cx());
+    gateway.hang_up(conn);
+    gateway.kit.news();
+    gateway.publisher.tick(&mut gateway.kit.cx());
+    assert!(gateway.kit.news().iter().any(|news| matches!(news, News::Dial(_))));
+}
