@@ -101,17 +101,19 @@ fn a_running_gateway_publishes_nothing_until_its_card_has_taken_the_removal() ->
 }
 
 #[test]
-fn the_rosters_spare_copy_catches_up_once_a_full_card_has_room() -> Result<()> {
+fn the_rosters_spare_copy_catches_up_once_it_can_be_written_again() -> Result<()> {
     let Some(scene) = Scene::new()? else { return Ok(()) };
     let gateway = scene.gateway();
     let spare = gateway.dir().join("identity/roster");
     let before = fs::read(&spare)?;
     gateway.start()?;
-    fill(&scene.loggers_file())?;
+    // A full card would not do: the node now and then frees a block, which is room enough.
+    fs::remove_file(&spare)?;
+    fs::create_dir(&spare)?;
     import(gateway, &scene.news)?;
     wait_for_alert(gateway, "disk_errors")?;
 
-    fs::remove_file(scene.loggers_file())?;
+    fs::remove_dir(&spare)?;
     wait_for_no_alert(gateway, "disk_errors")?;
     assert!(fs::read(&spare)?.len() > before.len());
     Ok(())
