@@ -75,3 +75,16 @@ would need analysts to tell archives, and a liar could keep them from ever agree
 then lost, and the check allows `damaged` only after rot. In 95261 an archive that only dials had a batch and two capsules that no other had, and
 no analyst hears what it wants rewrapped. Neither lost anything that was replicated, and both are [known limits](../docs/KNOWN-LIMITS.md). Of
 5,000 more seeds one failed, 98870, and there the check was wrong: a failed fsync rightly took back a capsule that the archive had never claimed.
+
+## The third hundred
+
+272 tests, 100 runs each, three to a core, with the first five cures above. Five tests failed: the stranded objects' (60), the
+gathered rows' (5), and these three, once each.
+
+- **A `sync` that never ended,** after a restatement. It needed one more visit, its archive had just been put out, and nothing
+  dialled another for an hour. Our first guess was a visit cut off before the next tick. That gap was real, but 27 of 1,800 still hung.
+  A `sync` that lacks a visit now makes one due, and none of 480 hung.
+- **A third version of a watched file.** A kill between a row's save and its cursor saves the row again, and the file as it then was
+  stays listed. The test now counts versions exactly after clean stops, and checks their bytes after kills.
+- **A row in a gateway's memory.** A scan had split one write in two, and the test looked while the second half was being packed.
+  It now waits until the file reads whole.

@@ -201,6 +201,14 @@ impl Route {
         cx.is_due(self.next_visit)
     }
 
+    /// Makes a visit due. Any backoff still holds.
+    pub fn visit_now(&mut self, cx: &mut Cx) {
+        if self.next_visit > cx.now {
+            self.next_visit = cx.now;
+            cx.wake_by(cx.now);
+        }
+    }
+
     pub fn on_nudge(&mut self, cx: &mut Cx) {
         // A hook that fires in a loop must not cost a handshake each time.
         if cx.now >= self.next_nudge {

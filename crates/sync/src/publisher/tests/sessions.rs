@@ -213,3 +213,15 @@ fn a_visit_that_is_cut_off_before_the_next_tick_is_made_again() {
     gateway.publisher.tick(&mut gateway.kit.cx());
     assert!(gateway.kit.news().iter().any(|news| matches!(news, News::Dial(_))));
 }
+
+#[test]
+fn a_sync_that_needs_another_visit_dials_though_the_last_session_ended_well() {
+    let mut gateway = Gateway::new();
+    let conn = gateway.check_in(ARCHIVES[0]);
+    gateway.publisher.tick(&mut gateway.kit.cx());
+    gateway.hang_up(conn);
+    gateway.kit.news();
+    assert!(!gateway.publisher.is_visited_since(&mut gateway.kit.cx(), u64::MAX));
+    gateway.publisher.tick(&mut gateway.kit.cx());
+    assert!(gateway.kit.news().iter().any(|news| matches!(news, News::Dial(_))));
+}
