@@ -23,6 +23,7 @@ if [ $# = 0 ]; then
     python3 -m unittest discover --start-directory tools/reader
     python3 -m unittest discover --start-directory python/tests
     python3 -m unittest testing.promises.test_promises
-    python3 -m unittest testing.together.test_{oracle,coverage}
+    BLINDMESH_OLD="${BLINDMESH_OLD:-$(scripts/build-first-release.sh)}" \
+        python3 -m unittest testing.together.test_{oracle,coverage,histories}
     scripts/test-first-release.sh
 fi

@@ -34,7 +34,7 @@ def parse_options(arguments=None):
     )
     option("--seed", type=int, default=0, help="the first seed")
     option("--histories", type=int, default=1)
-    option("--jobs", type=int, default=os.cpu_count(), help="how many to play at once")
+    option("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="how many to play at once")
     option("--features", type=_words, help="these, and not those that the seed draws: put,wipe")
     option("--steps", type=_words, help="only the steps with these numbers: 3,7,14")
     option("--reduce", action="store_true", help="leave out of a failing history every step that it can do without")
