@@ -78,6 +78,10 @@ class Name:
         return not self._sure or self.may_be_older
 
     @property
+    def may_be_hidden(self):
+        return not self._sure and any(write.suspect != Known.NO or write.retracted != Known.NO for write in self.writes)
+
+    @property
     def may_be_older(self):
         return any(cause.may_be_older for cause in self.causes)
 

@@ -142,7 +142,7 @@ class Reads:
         causes = self._mesh.causes.union(*(expected.causes for expected in names))
         causes |= {ABANDONED} if station.abandoned else set()
         causes -= {ABANDONED} if station.is_written_off else set()
-        causes |= {LEFT_OUT} if any(expected.may_be_absent for expected in names) else set()
+        causes |= {LEFT_OUT} if any(expected.may_be_hidden for expected in names) else set()
         causes |= {SENDING} if station.is_sending else set()
         if reply.code and not any(cause.may_refuse for cause in causes):
             raise Failure("refusal with no cause", f"{way} {station.name}/: {reply.error}")
