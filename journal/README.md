@@ -83,4 +83,5 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |
 | [The simulator](simulation.md) | A seed replays a run; what 100,000 of them found |
 | [Histories of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
+| [Every feature together](together.md) | One test of real nodes against one model, and how many known bugs it finds by itself |
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |
