@@ -4,13 +4,18 @@ use std::time::Duration;
 
 use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
+use blindmesh_node::Contents;
 use bytes::Bytes;
-use futures_util::StreamExt;
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use hyper::HeaderMap;
 use s3s::checksum::ChecksumHasher;
 use s3s::crypto::{Checksum as _, Md5};
-use s3s::dto::{Checksum, StreamingBlob};
+use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, TrailingHeaders, s3_error};
+
+use super::checksum::{Algorithm, Checksum};
+use super::error::to_s3;
 
 /// A client that sends nothing for this long has gone.
 const BODY_PATIENCE: Duration = Duration::from_secs(60);
@@ -19,39 +24,54 @@ const CONTENT_MD5: &str = "content-md5";
 const CHECKSUM: &str = "x-amz-checksum-";
 
 /// Hashes bytes in every way that their sender claims to have.
+#[derive(Default)]
 pub(super) struct Digests {
     md5: Md5,
+    claimed_md5: Option<[u8; 16]>,
     others: ChecksumHasher,
-    /// Header names. One that is promised as a trailer has no value yet.
-    claims: Vec<(String, Option<String>)>,
+    claims: Vec<Claim>,
+    /// The checksum to keep with the object.
+    kept: Option<Algorithm>,
+}
+
+struct Claim {
+    header: String,
+    algorithm: Algorithm,
+    /// `None` if it is promised as a trailer.
+    value: Option<String>,
+}
+
+/// What some bytes hash to.
+pub(super) struct Sums {
+    pub md5: [u8; 16],
+    pub checksum: Option<Checksum>,
 }
 
 impl Digests {
     pub fn claimed_in(headers: &HeaderMap) -> S3Result<Self> {
+        let claimed_md5 = headers.get(CONTENT_MD5).map(parse_md5).transpose()?;
+        let mut digests = Self { claimed_md5, ..Self::default() };
         let given = headers.iter().map(|(name, value)| (name.to_string(), Some(text(value))));
         let trailers: Vec<_> = headers.get_all("x-amz-trailer").iter().map(text).collect();
         let promised =
             trailers.iter().flat_map(|list| list.split(',')).map(|name| (name.trim().to_lowercase(), None));
-        let (mut others, mut claims) = (ChecksumHasher::default(), Vec::new());
-        for (name, value) in given.chain(promised) {
-            match name.strip_prefix(CHECKSUM) {
-                None if name == CONTENT_MD5 => {}
+        for (header, value) in given.chain(promised) {
+            let algorithm = match header.strip_prefix(CHECKSUM) {
                 None | Some("algorithm" | "type" | "mode") => continue,
-                Some("crc32") => others.crc32 = Some(Default::default()),
-                Some("crc32c") => others.crc32c = Some(Default::default()),
-                Some("crc64nvme") => others.crc64nvme = Some(Default::default()),
-                Some("sha1") => others.sha1 = Some(Default::default()),
-                Some("sha256") => others.sha256 = Some(Default::default()),
-                Some(_) => {
-                    return Err(s3_error!(
-                        InvalidRequest,
-                        "{name} is not a checksum that can be checked here."
-                    ));
-                }
-            }
-            claims.push((name, value));
+                Some(name) => Algorithm::named(name)?,
+            };
+            digests.keep(Some(algorithm));
+            digests.claims.push(Claim { header, algorithm, value });
         }
-        Ok(Self { md5: Md5::new(), others, claims })
+        Ok(digests)
+    }
+
+    /// Has this checksum worked out and kept, claimed or not. Call it before the first bytes.
+    pub fn keep(&mut self, algorithm: Option<Algorithm>) {
+        if let Some(algorithm) = algorithm {
+            algorithm.switch_on(&mut self.others);
+            self.kept = Some(algorithm);
+        }
     }
 
     pub fn update(&mut self, bytes: &[u8]) {
@@ -59,58 +79,64 @@ impl Digests {
         self.others.update(bytes);
     }
 
-    /// Returns the MD5, if every claim is true.
-    pub fn check(self, trailers: &HeaderMap) -> S3Result<[u8; 16]> {
-        let (md5, others) = (self.md5.finalize(), self.others.finalize());
-        for (name, claimed) in self.claims {
-            let claimed = claimed.or_else(|| trailers.get(&name).map(text));
-            if claimed != actual(&name, &md5, &others) {
-                return Err(s3_error!(BadDigest, "The {name} does not match the bytes. Nothing was saved."));
+    /// Fails unless every claim is true.
+    pub fn check(self, trailers: &HeaderMap) -> S3Result<Sums> {
+        let (md5, mut others) = (self.md5.finalize(), self.others.finalize());
+        if self.claimed_md5.is_some_and(|claimed| claimed != md5) {
+            return Err(mismatch(CONTENT_MD5));
+        }
+        for Claim { header, algorithm, value } in self.claims {
+            let claimed = value.or_else(|| trailers.get(&header).map(text));
+            if claimed != *algorithm.field(&mut others) {
+                return Err(mismatch(&header));
             }
         }
-        Ok(md5)
+        Ok(Sums { md5, checksum: self.kept.and_then(|algorithm| Checksum::found(algorithm, &mut others)) })
     }
 }
 
-fn actual(header: &str, md5: &[u8; 16], others: &Checksum) -> Option<String> {
-    match header.strip_prefix(CHECKSUM) {
-        Some("crc32") => others.checksum_crc32.clone(),
-        Some("crc32c") => others.checksum_crc32c.clone(),
-        Some("crc64nvme") => others.checksum_crc64nvme.clone(),
-        Some("sha1") => others.checksum_sha1.clone(),
-        Some("sha256") => others.checksum_sha256.clone(),
-        _ => Some(BASE64_STANDARD.encode(md5)),
-    }
+pub(super) fn mismatch(what: &str) -> S3Error {
+    s3_error!(BadDigest, "The {what} does not match the bytes. Nothing was saved.")
+}
+
+fn parse_md5(value: &hyper::header::HeaderValue) -> S3Result<[u8; 16]> {
+    let md5 = BASE64_STANDARD.decode(value.as_bytes()).ok().and_then(|bytes| bytes.try_into().ok());
+    md5.ok_or(s3_error!(InvalidDigest, "The Content-MD5 is not 16 bytes in base 64."))
 }
 
 fn text(value: &hyper::header::HeaderValue) -> String {
     String::from_utf8_lossy(value.as_bytes()).into_owned()
 }
 
-/// A request's body. Its bytes mean nothing until [`finish`](Self::finish) has passed them.
+/// The bytes to save: a request's body, or what a copy reads. They mean nothing until [`finish`](Self::finish) has
+/// passed them.
 pub(super) struct Body {
-    stream: Option<StreamingBlob>,
+    stream: BoxStream<'static, S3Result<Bytes>>,
     trailers: Option<TrailingHeaders>,
-    digests: Digests,
+    pub digests: Digests,
     claimed_len: Option<i64>,
-    len: u64,
+    pub len: u64,
 }
 
 impl Body {
-    pub fn new<T>(
+    pub fn of_request<T>(
         request: &S3Request<T>,
         stream: Option<StreamingBlob>,
         claimed_len: Option<i64>,
     ) -> S3Result<Self> {
         let (trailers, digests) = (request.trailing_headers.clone(), Digests::claimed_in(&request.headers)?);
+        let stream = stream::iter(stream).flatten().map_err(|error| broken(&error.to_string())).boxed();
         Ok(Self { stream, trailers, digests, claimed_len, len: 0 })
     }
 
+    pub fn of_file(contents: Contents) -> Self {
+        let stream = contents.into_stream().map_err(to_s3).boxed();
+        Self { stream, trailers: None, digests: Digests::default(), claimed_len: None, len: 0 }
+    }
+
     pub async fn next(&mut self) -> S3Result<Option<Bytes>> {
-        let Some(stream) = &mut self.stream else { return Ok(None) };
-        let next =
-            tokio::time::timeout(BODY_PATIENCE, stream.next()).await.or(Err(s3_error!(RequestTimeout)))?;
-        let bytes = next.transpose().map_err(|error| broken(&error.to_string()))?;
+        let next = tokio::time::timeout(BODY_PATIENCE, self.stream.try_next());
+        let bytes = next.await.or(Err(s3_error!(RequestTimeout)))??;
         if let Some(bytes) = &bytes {
             self.digests.update(bytes);
             self.len += bytes.len() as u64;
@@ -118,8 +144,7 @@ impl Body {
         Ok(bytes)
     }
 
-    /// Returns the MD5.
-    pub fn finish(self) -> S3Result<[u8; 16]> {
+    pub fn finish(self) -> S3Result<Sums> {
         if self.claimed_len.is_some_and(|claimed| u64::try_from(claimed) != Ok(self.len)) {
             return Err(s3_error!(IncompleteBody));
         }

@@ -1,13 +1,13 @@
 //! The operations that the bucket has. `s3s` answers any other with `NotImplemented`.
 
 use blindmesh_node::Node;
-use hyper::header::IF_RANGE;
 use s3s::dto::*;
-use s3s::{S3, S3Request, S3Response, S3Result};
+use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use super::BUCKET;
 use super::doubt::Warnings;
 use super::multipart::Uploads;
+use super::read::target;
 
 pub(super) struct Bucket {
     pub node: Node,
@@ -50,13 +50,13 @@ impl S3 for Bucket {
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
         let mut warnings = Warnings::default();
-        let output = self.head(request.input, &mut warnings).await;
+        let output = self.head(request, &mut warnings).await;
         warnings.reply(output)
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
         let mut warnings = Warnings::default();
-        let output = self.get(request.input, request.headers.get(IF_RANGE), &mut warnings).await;
+        let output = self.get(request, &mut warnings).await;
         warnings.reply(output)
     }
 
@@ -68,7 +68,7 @@ impl S3 for Bucket {
         &self,
         request: S3Request<CreateMultipartUploadInput>,
     ) -> Answer<CreateMultipartUploadOutput> {
-        self.begin_upload(request.input).map(S3Response::new)
+        self.begin_upload(request).map(S3Response::new)
     }
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Answer<UploadPartOutput> {
@@ -86,7 +86,82 @@ impl S3 for Bucket {
         &self,
         request: S3Request<AbortMultipartUploadInput>,
     ) -> Answer<AbortMultipartUploadOutput> {
-        self.uploads.end(&request.input.upload_id, &request.input.key)?;
+        self.uploads.abort(&request.input.upload_id, &request.input.key)?;
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
+    }
+
+    async fn list_multipart_uploads(
+        &self,
+        request: S3Request<ListMultipartUploadsInput>,
+    ) -> Answer<ListMultipartUploadsOutput> {
+        self.uploads.list(request.input).map(S3Response::new)
+    }
+
+    async fn list_parts(&self, request: S3Request<ListPartsInput>) -> Answer<ListPartsOutput> {
+        self.uploads.list_parts(request.input).map(S3Response::new)
+    }
+
+    async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Answer<CopyObjectOutput> {
+        let mut warnings = Warnings::default();
+        let output = self.copy(request, &mut warnings).await;
+        warnings.reply(output)
+    }
+
+    async fn upload_part_copy(
+        &self,
+        request: S3Request<UploadPartCopyInput>,
+    ) -> Answer<UploadPartCopyOutput> {
+        let mut warnings = Warnings::default();
+        let output = self.copy_part(request.input, &mut warnings).await;
+        warnings.reply(output)
+    }
+
+    async fn get_object_attributes(
+        &self,
+        request: S3Request<GetObjectAttributesInput>,
+    ) -> Answer<GetObjectAttributesOutput> {
+        let mut warnings = Warnings::default();
+        let output = self.attributes(request.input, &mut warnings).await;
+        warnings.reply(output)
+    }
+
+    async fn list_object_versions(
+        &self,
+        request: S3Request<ListObjectVersionsInput>,
+    ) -> Answer<ListObjectVersionsOutput> {
+        let mut warnings = Warnings::default();
+        let output = self.list_versions(request.input, &mut warnings).await;
+        warnings.reply(output)
+    }
+
+    async fn get_bucket_versioning(
+        &self,
+        _: S3Request<GetBucketVersioningInput>,
+    ) -> Answer<GetBucketVersioningOutput> {
+        let status = Some(BucketVersioningStatus::from_static(BucketVersioningStatus::ENABLED));
+        Ok(S3Response::new(GetBucketVersioningOutput { status, ..Default::default() }))
+    }
+
+    async fn put_bucket_versioning(
+        &self,
+        request: S3Request<PutBucketVersioningInput>,
+    ) -> Answer<PutBucketVersioningOutput> {
+        match request.input.versioning_configuration.status {
+            Some(status) if status.as_str() == BucketVersioningStatus::ENABLED => {
+                Ok(S3Response::new(PutBucketVersioningOutput::default()))
+            }
+            _ => Err(s3_error!(NotImplemented, "Every version is always kept.")),
+        }
+    }
+
+    /// Clients ask for these before they copy an object.
+    async fn get_object_tagging(
+        &self,
+        request: S3Request<GetObjectTaggingInput>,
+    ) -> Answer<GetObjectTaggingOutput> {
+        let mut warnings = Warnings::default();
+        let target = target(&request.input.key, request.input.version_id.as_deref())?;
+        let opened = self.open(&target, &mut warnings).await;
+        warnings.reply(opened.map(|_| S3Response::new(GetObjectTaggingOutput::default())))
     }
 }

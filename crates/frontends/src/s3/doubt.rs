@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use blindmesh_node::{Doubt, Doubts, Warn};
-use hyper::HeaderMap;
 use hyper::header::{HeaderName, HeaderValue};
 use s3s::{S3Response, S3Result};
 
@@ -21,19 +20,27 @@ impl Warn for Warnings {
 
 impl Warnings {
     /// A refusal has the header too, since a 304 tells a client to go on with the copy that it has.
-    pub fn reply<T>(self, outcome: S3Result<T>) -> S3Result<S3Response<T>> {
+    pub fn reply<T>(self, mut outcome: S3Result<S3Response<T>>) -> S3Result<S3Response<T>> {
         if self.0.is_empty() {
-            return outcome.map(S3Response::new);
+            return outcome;
         }
         let codes = HeaderValue::from_str(&Vec::from_iter(self.0).join(", ")).expect("codes are plain words");
-        let headers = HeaderMap::from_iter([(HEADER, codes)]);
-        match outcome {
-            Ok(output) => Ok(S3Response::with_headers(output, headers)),
-            Err(mut error) => {
+        match &mut outcome {
+            Ok(response) => {
+                response.headers.insert(HEADER, codes);
+            }
+            Err(error) => {
+                let mut headers = error.headers().cloned().unwrap_or_default();
+                headers.insert(HEADER, codes);
                 error.set_headers(headers);
-                Err(error)
             }
         }
+        outcome
+    }
+
+    /// Notes that a listing has left something out.
+    pub fn note_hidden(&mut self) {
+        self.0.insert("hidden");
     }
 
     /// Whether one of them is of this kind.

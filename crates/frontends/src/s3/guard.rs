@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, ORIGIN};
 use hyper::{HeaderMap, Method, Uri};
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::{S3Result, s3_error};
 
 use super::BUCKET;
+
+const MAX_URL_LIFETIME_S: u64 = 7 * 24 * 3600;
 
 /// Refuses, before the signature is even looked at, what `s3s` would let through.
 pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
@@ -18,6 +20,14 @@ pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Resul
     if method == Method::POST && headers.get_all(CONTENT_TYPE).iter().any(is_form) {
         return Err(s3_error!(NotImplemented, "A form would be held whole in memory: use PUT."));
     }
+    if method == Method::OPTIONS {
+        return Err(if headers.contains_key(ORIGIN) {
+            s3_error!(AccessDenied, "No web page may use this bucket.")
+        } else {
+            s3_error!(InvalidRequest, "An OPTIONS request needs an Origin.")
+        });
+    }
+    check_lifetime(uri)?;
     // Whoever holds a presigned URL could otherwise change what it does. The payload's hash is always signed.
     let names = headers.keys().map(|name| name.as_str());
     let meaningful: Vec<_> =
@@ -25,6 +35,17 @@ pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Resul
     for signed in signed_header_lists(uri, headers) {
         if let Some(name) = meaningful.iter().find(|name| !signed.split(';').any(|signed| signed == **name)) {
             return Err(s3_error!(AccessDenied, "The header {name} was not signed."));
+        }
+    }
+    Ok(())
+}
+
+/// A presigned URL cannot be taken back, so none lasts longer than S3 lets it.
+fn check_lifetime(uri: &Uri) -> S3Result<()> {
+    let query = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    for (_, seconds) in query.filter(|(key, _)| key == "X-Amz-Expires") {
+        if !seconds.parse().is_ok_and(|seconds| (1..=MAX_URL_LIFETIME_S).contains(&seconds)) {
+            return Err(s3_error!(AccessDenied, "A presigned URL can last from a second to a week."));
         }
     }
     Ok(())
@@ -80,7 +101,14 @@ impl S3Access for Policy {
                 AccessDenied,
                 "Nothing is ever deleted. An admin can hide an object with `blindmesh retract`."
             )),
-            "GetObject" | "HeadObject" | "ListObjects" | "ListObjectsV2" | "CopyObject"
+            "GetObject"
+            | "HeadObject"
+            | "GetObjectAttributes"
+            | "GetObjectTagging"
+            | "ListObjects"
+            | "ListObjectsV2"
+            | "ListObjectVersions"
+            | "CopyObject"
             | "UploadPartCopy"
                 if !self.can_read =>
             {

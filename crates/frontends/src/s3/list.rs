@@ -1,14 +1,15 @@
 //! `ListObjectsV2`, and the older `ListObjects` in terms of it.
 
-use blindmesh_node::{Attributes, Browse, Page, Stat, Warn};
+use blindmesh_node::{Browse, Page, Stat, Warn};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
 use s3s::{S3Response, S3Result, s3_error};
 
 use super::bucket::{Answer, Bucket};
+use super::details::Details;
 use super::doubt::Warnings;
 use super::error::to_s3;
-use super::read::{modified, signed, tag};
+use super::read::{modified, signed};
 
 const MAX_KEYS: i32 = 1000;
 
@@ -16,16 +17,16 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'
 
 /// How names are written in a listing. XML cannot carry every one as it is.
 #[derive(Clone, Copy)]
-struct Encoding {
+pub(super) struct Encoding {
     is_url: bool,
 }
 
 impl Encoding {
-    fn new(asked: Option<&EncodingType>) -> Self {
+    pub fn new(asked: Option<&EncodingType>) -> Self {
         Self { is_url: asked.is_some_and(|asked| asked.as_str() == EncodingType::URL) }
     }
 
-    fn apply(self, name: String) -> String {
+    pub fn apply(self, name: String) -> String {
         if self.is_url { utf8_percent_encode(&name, ESCAPED).to_string() } else { name }
     }
 }
@@ -33,13 +34,11 @@ impl Encoding {
 impl Bucket {
     pub(super) async fn list(&self, input: ListObjectsV2Input) -> Answer<ListObjectsV2Output> {
         let encoding = Encoding::new(input.encoding_type.as_ref());
-        let after =
-            input.continuation_token.as_deref().map(from_token).transpose()?.or(input.start_after.clone());
-        let (prefix, max_keys) =
-            (input.prefix.unwrap_or_default(), input.max_keys.unwrap_or(MAX_KEYS).min(MAX_KEYS));
-        let limit =
-            max_keys.try_into().or(Err(s3_error!(InvalidArgument, "max-keys cannot be negative.")))?;
-        let request = Browse { prefix: prefix.clone(), delimiter: input.delimiter.clone(), after, limit };
+        let token = input.continuation_token.as_deref().filter(|token| !token.is_empty());
+        let after = token.map(from_token).transpose()?.or(input.start_after.clone());
+        let (prefix, limit) = (input.prefix.unwrap_or_default(), page_size(input.max_keys)?);
+        let delimiter = input.delimiter.filter(|delimiter| !delimiter.is_empty());
+        let request = Browse { prefix: prefix.clone(), delimiter: delimiter.clone(), after, limit };
         let mut warnings = Warnings::default();
         let Page { files, folders, next } = self.browse(request, &mut warnings).await.map_err(to_s3)?;
         let files: Vec<_> = files.into_iter().filter_map(|entry| entry.answer.tell(&mut warnings)).collect();
@@ -49,11 +48,11 @@ impl Bucket {
         let output = ListObjectsV2Output {
             name: Some(input.bucket),
             prefix: Some(encoding.apply(prefix)),
-            delimiter: input.delimiter.map(|delimiter| encoding.apply(delimiter)),
+            delimiter: delimiter.map(|delimiter| encoding.apply(delimiter)),
             start_after: input.start_after.map(|after| encoding.apply(after)),
             continuation_token: input.continuation_token,
             encoding_type: input.encoding_type,
-            max_keys: Some(max_keys),
+            max_keys: Some(limit as i32),
             key_count: Some((files.len() + folders.len()) as i32),
             is_truncated: Some(next.is_some()),
             next_continuation_token: next.map(hex::encode),
@@ -61,17 +60,21 @@ impl Bucket {
                 files
                     .into_iter()
                     .zip(attributes)
-                    .map(|(file, more)| describe(file, more, encoding))
+                    .map(|(file, more)| describe(Details::of(&file, more), file, input.fetch_owner, encoding))
                     .collect(),
             ),
             common_prefixes: Some(folders.into_iter().map(folder).collect()),
             request_charged: None,
         };
-        warnings.reply(Ok(output))
+        warnings.reply(Ok(S3Response::new(output)))
     }
 
     /// Later pages are checked like the first, since a client may keep a token for as long as it likes.
-    async fn browse(&self, request: Browse, warnings: &mut Warnings) -> blindmesh_node::Result<Page> {
+    pub(super) async fn browse(
+        &self,
+        request: Browse,
+        warnings: &mut Warnings,
+    ) -> blindmesh_node::Result<Page> {
         let reader = self.node.reader()?;
         warnings.warn_of(&reader.accept(reader.check(&request.prefix).await?)?.for_listing());
         Ok(reader.browse(request).await?.tell(warnings))
@@ -87,6 +90,7 @@ impl Bucket {
             start_after,
             max_keys,
             encoding_type,
+            fetch_owner: Some(true),
             ..Default::default()
         };
         let S3Response { output: page, headers, .. } = self.list(input).await?;
@@ -114,12 +118,25 @@ pub(super) fn from_token(token: &str) -> S3Result<String> {
     name.ok_or(s3_error!(InvalidArgument, "The continuation token is not one of ours."))
 }
 
-fn describe(file: Stat, attributes: Option<Attributes>, encoding: Encoding) -> Object {
+/// How many entries to give, of however many were asked for.
+pub(super) fn page_size(asked: Option<i32>) -> S3Result<usize> {
+    let size = asked.unwrap_or(MAX_KEYS).min(MAX_KEYS);
+    size.try_into().or(Err(s3_error!(InvalidArgument, "A page's size cannot be negative.")))
+}
+
+/// A file's owner is its station.
+pub(super) fn owner_of(name: &str) -> Owner {
+    let station = name.split('/').next().map(str::to_owned);
+    Owner { id: station.clone(), display_name: station }
+}
+
+fn describe(details: Details, file: Stat, with_owner: Option<bool>, encoding: Encoding) -> Object {
     Object {
         size: Some(signed(file.size)),
-        e_tag: Some(tag(&file, attributes)),
+        e_tag: Some(details.tag(&file)),
         last_modified: Some(modified(&file)),
         storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
+        owner: (with_owner == Some(true)).then(|| owner_of(&file.name)),
         key: Some(encoding.apply(file.name)),
         ..Default::default()
     }

@@ -1,11 +1,15 @@
 //! `run --s3`: the dataset as one bucket, for boto3, rclone, DuckDB and the like.
 //!
 //! Whoever can save takes uploads, under its own name. Only an analyst lists and reads. Nothing can be
-//! deleted or copied. `docs/S3.md` is the user's guide.
+//! deleted. `docs/S3.md` is the user's guide.
 
 mod body;
 mod bucket;
+mod checksum;
+mod conditions;
+mod copy;
 mod credentials;
+mod details;
 mod doubt;
 mod error;
 #[cfg(feature = "testing")]
@@ -15,6 +19,7 @@ mod guard;
 mod list;
 mod multipart;
 mod read;
+mod versions;
 mod write;
 
 use std::net::SocketAddr;

@@ -38,6 +38,10 @@ pub struct Meta {
     pub digest: Option<u64>,
     /// The plaintext's MD5, for S3 clients.
     pub md5: Option<[u8; 16]>,
+    /// The checksum that an S3 client asked to have kept.
+    pub checksum: Option<blindmesh_seal::Checksum>,
+    /// HTTP headers to give back with the object: lower-case names, and their values.
+    pub headers: Vec<(String, String)>,
 }
 
 /// An object that is durably on this machine's disk.

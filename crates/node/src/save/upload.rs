@@ -75,7 +75,7 @@ impl Upload {
         self.end_block().await?;
         let Self { node, saver, packer, mut encryptor, size, mut ciphertext, mut file, .. } = self;
         let index = packer.finish().inspect(|index| encryptor.update(index, &mut ciphertext));
-        let Meta { name, written_ns, media_type, part, digest, md5 } = meta;
+        let Meta { name, written_ns, media_type, part, digest, md5, checksum, headers } = meta;
         let packed = index.map(|_| size);
         let label = Label {
             name,
@@ -86,7 +86,8 @@ impl Upload {
             digest,
             md5,
             packed,
-            ..Label::default()
+            checksum,
+            headers,
         };
         let sealed = encryptor.finish(&label, &mut ciphertext)?;
         planted::scribble(&node, "name-on-disk", label.name.as_bytes());

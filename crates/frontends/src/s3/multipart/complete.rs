@@ -1,0 +1,168 @@
+//! `CompleteMultipartUpload`: joining the parts into one object, once, however often it is asked for.
+
+use std::sync::Arc;
+
+use hyper::HeaderMap;
+use s3s::dto::{self, *};
+use s3s::{S3Request, S3Result, s3_error};
+
+use super::part::Part;
+use super::{Unfinished, Wanted};
+use crate::s3::body::{Digests, mismatch};
+use crate::s3::bucket::Bucket;
+use crate::s3::checksum::{Checksum, copy_checksums, fields};
+use crate::s3::details::md5_tag;
+use crate::s3::error::{conditional_write, to_s3};
+use crate::s3::write::Written;
+
+/// S3's own bound, for every part but the last.
+const MIN_PART_BYTES: u64 = 5 << 20;
+const MAX_REMEMBERED: usize = 1024;
+
+/// An upload that is saved.
+pub(super) struct Completed {
+    /// A hash of the upload's id and key, and of the parts that the request listed.
+    request: blake3::Hash,
+    written: Written,
+}
+
+impl Bucket {
+    /// Answers only once the object is saved.
+    pub(in crate::s3) async fn complete_upload(
+        &self,
+        S3Request { input, headers, .. }: S3Request<CompleteMultipartUploadInput>,
+    ) -> S3Result<CompleteMultipartUploadOutput> {
+        if input.if_match.is_some() || input.if_none_match.is_some() {
+            return Err(conditional_write());
+        }
+        // An upload that is not open may have been completed.
+        let turn =
+            self.uploads.with(&input.upload_id, &input.key, |upload| upload.turn.clone()).unwrap_or_default();
+        let _turn = turn.lock().await;
+        let request = hash_of(&input);
+        let earlier = self
+            .uploads
+            .completed
+            .lock()
+            .iter()
+            .find(|it| it.request == request)
+            .map(|it| it.written.clone());
+        let written = match earlier {
+            Some(written) => written,
+            None => {
+                let written = self.join_parts(&input, headers).await?;
+                self.note_completed(&input.upload_id, Completed { request, written: written.clone() });
+                written
+            }
+        };
+
+        let checksum = fields(written.checksum.as_ref());
+        let mut output = CompleteMultipartUploadOutput {
+            bucket: Some(input.bucket),
+            key: Some(input.key),
+            e_tag: Some(md5_tag(written.md5)),
+            version_id: Some(written.version),
+            checksum_type: checksum.checksum_type.clone(),
+            ..Default::default()
+        };
+        copy_checksums!(checksum => output);
+        Ok(output)
+    }
+
+    async fn join_parts(
+        &self,
+        input: &CompleteMultipartUploadInput,
+        mut headers: HeaderMap,
+    ) -> S3Result<Written> {
+        let (heading, wanted, parts) = self.uploads.with(&input.upload_id, &input.key, |upload| {
+            (upload.heading.clone(), upload.checksum, upload.choose(listed_parts(input)))
+        })?;
+        let parts = parts?;
+        let sizes: Vec<_> = parts.iter().map(|part| part.len).collect();
+        if input.mpu_object_size.is_some_and(|size| u64::try_from(size) != Ok(sizes.iter().sum())) {
+            return Err(s3_error!(InvalidRequest, "The parts do not add up to the size that was given."));
+        }
+        let composite = composite_of(&parts, wanted, input)?;
+        let is_claim_of_whole = match wanted {
+            Some(wanted) => !wanted.is_composite,
+            None => input.checksum_type.as_ref().is_some_and(|it| it.as_str() == ChecksumType::FULL_OBJECT),
+        };
+        // That one is of the request's own body.
+        headers.remove("content-md5");
+        let mut digests = if is_claim_of_whole { Digests::claimed_in(&headers)? } else { Digests::default() };
+        digests.keep(wanted.filter(|it| !it.is_composite).map(|it| it.algorithm));
+
+        let mut whole = self.node.upload().map_err(to_s3)?;
+        for part in parts {
+            part.copy_to(&self.node, &mut whole, &mut digests).await?;
+        }
+        let mut sums = digests.check(&HeaderMap::new())?;
+        sums.checksum = sums.checksum.or(composite);
+        heading.save(whole, sums, sizes).await
+    }
+
+    fn note_completed(&self, id: &str, upload: Completed) {
+        let mut completed = self.uploads.completed.lock();
+        if completed.len() == MAX_REMEMBERED {
+            completed.pop_front();
+        }
+        completed.push_back(upload);
+        self.uploads.open.lock().remove(id);
+    }
+}
+
+impl Unfinished {
+    fn choose(&self, listed: &[CompletedPart]) -> S3Result<Vec<Arc<Part>>> {
+        let Some((_, all_but_last)) = listed.split_last() else {
+            return Err(s3_error!(MalformedXML, "An upload needs at least one part."));
+        };
+        if !listed.is_sorted_by(|a, b| a.part_number < b.part_number) {
+            return Err(s3_error!(InvalidPartOrder));
+        }
+        let mut parts = Vec::new();
+        for listed in listed {
+            let part = listed.part_number.and_then(|number| self.parts.get(&number));
+            parts.push(part.filter(|part| is_listed_as(part, listed)).ok_or(s3_error!(InvalidPart))?.clone());
+        }
+        if parts[..all_but_last.len()].iter().any(|part| part.len < MIN_PART_BYTES) {
+            return Err(s3_error!(EntityTooSmall, "Every part but the last must have at least 5 MiB."));
+        }
+        Ok(parts)
+    }
+}
+
+fn is_listed_as(part: &Part, listed: &CompletedPart) -> bool {
+    let mut claims = dto::Checksum::default();
+    copy_checksums!(listed.clone() => claims);
+    listed.e_tag.as_ref().is_some_and(|tag| tag.value() == md5_tag(part.sums.md5).value())
+        && part.sums.checksum.as_ref().is_none_or(|checksum| agrees(checksum, claims))
+}
+
+/// The checksum of the parts' checksums, if the upload was begun with one. Fails if the client gives another.
+fn composite_of(
+    parts: &[Arc<Part>],
+    wanted: Option<Wanted>,
+    input: &CompleteMultipartUploadInput,
+) -> S3Result<Option<Checksum>> {
+    let Some(Wanted { algorithm, is_composite: true }) = wanted else { return Ok(None) };
+    let of_parts: Vec<_> = parts.iter().filter_map(|part| part.sums.checksum.as_ref()).collect();
+    let mut claims = dto::Checksum::default();
+    copy_checksums!(input.clone() => claims);
+    match Checksum::composite(algorithm, &of_parts) {
+        Some(composite) if agrees(&composite, claims) => Ok(Some(composite)),
+        _ => Err(mismatch("checksum")),
+    }
+}
+
+fn agrees(checksum: &Checksum, mut claims: dto::Checksum) -> bool {
+    checksum.algorithm.field(&mut claims).as_ref().is_none_or(|claim| checksum.is_meant_by(claim))
+}
+
+fn listed_parts(input: &CompleteMultipartUploadInput) -> &[CompletedPart] {
+    input.multipart_upload.as_ref().and_then(|upload| upload.parts.as_deref()).unwrap_or_default()
+}
+
+fn hash_of(input: &CompleteMultipartUploadInput) -> blake3::Hash {
+    let parts: Vec<_> = listed_parts(input).iter().map(|part| (part.part_number, &part.e_tag)).collect();
+    blake3::hash(format!("{:?}", (&input.upload_id, &input.key, parts)).as_bytes())
+}

@@ -1,0 +1,137 @@
+//! `ListObjectVersions`.
+
+use blindmesh_node::{Browse, Page, Reader, Version};
+use s3s::dto::*;
+use s3s::{S3Response, S3Result, s3_error};
+
+use super::bucket::{Answer, Bucket};
+use super::details::Details;
+use super::doubt::Warnings;
+use super::error::to_s3;
+use super::list::{Encoding, owner_of, page_size};
+use super::read::{modified, signed};
+
+/// One entry of the listing.
+enum Entry {
+    Version(Version),
+    Folder(String),
+}
+
+impl Bucket {
+    pub(super) async fn list_versions(
+        &self,
+        input: ListObjectVersionsInput,
+        warnings: &mut Warnings,
+    ) -> Answer<ListObjectVersionsOutput> {
+        let (encoding, limit) = (Encoding::new(input.encoding_type.as_ref()), page_size(input.max_keys)?);
+        let request = Browse {
+            prefix: input.prefix.clone().unwrap_or_default(),
+            delimiter: input.delimiter.clone().filter(|delimiter| !delimiter.is_empty()),
+            after: input.key_marker.clone().filter(|key| !key.is_empty()),
+            limit: limit + 1,
+        };
+        let after_version = input.version_id_marker.as_deref().filter(|id| !id.is_empty());
+        let mut entries = self.entries(request, after_version, warnings).await?;
+        let is_truncated = entries.len() > limit && limit > 0;
+        entries.truncate(limit);
+        let (next_key, next_version) = match entries.last().filter(|_| is_truncated) {
+            Some(Entry::Version(Version { stat, .. })) => {
+                (Some(stat.name.clone()), Some(stat.id.to_string()))
+            }
+            Some(Entry::Folder(name)) => (Some(name.clone()), None),
+            None => (None, None),
+        };
+        let (mut versions, mut folders) = (Vec::new(), Vec::new());
+        for entry in entries {
+            match entry {
+                Entry::Version(version) => versions.push(version),
+                Entry::Folder(name) => folders.push(CommonPrefix { prefix: Some(encoding.apply(name)) }),
+            }
+        }
+        let encode = |text: Option<String>| text.map(|text| encoding.apply(text));
+        Ok(S3Response::new(ListObjectVersionsOutput {
+            versions: Some(describe(&self.node.reader().map_err(to_s3)?, versions, encoding).await),
+            common_prefixes: Some(folders),
+            is_truncated: Some(is_truncated),
+            next_key_marker: encode(next_key),
+            next_version_id_marker: next_version,
+            name: Some(input.bucket),
+            prefix: encode(input.prefix.or(Some(String::new()))),
+            delimiter: encode(input.delimiter),
+            key_marker: encode(input.key_marker.or(Some(String::new()))),
+            version_id_marker: input.version_id_marker.or(Some(String::new())),
+            encoding_type: input.encoding_type,
+            max_keys: Some(limit as i32),
+            ..Default::default()
+        }))
+    }
+
+    /// At least as many entries as the request's limit, if there are so many.
+    async fn entries(
+        &self,
+        mut request: Browse,
+        after_version: Option<&str>,
+        warnings: &mut Warnings,
+    ) -> S3Result<Vec<Entry>> {
+        let (reader, mut entries) = (self.node.reader().map_err(to_s3)?, Vec::new());
+        let mut page = self.browse(request.clone(), warnings).await.map_err(to_s3)?;
+        if let Some(id) = after_version {
+            let unknown = || s3_error!(InvalidArgument, "The markers name no version.");
+            let name = request.after.as_deref().ok_or_else(unknown)?;
+            let mut versions = versions_of(&reader, name, warnings).await?;
+            let place = versions.iter().position(|it| it.stat.id.to_string() == id).ok_or_else(unknown)?;
+            entries.extend(shown(versions.split_off(place + 1), warnings));
+        }
+        loop {
+            let Page { files, folders, next } = page;
+            let files = files.into_iter().map(|file| (file.name, false));
+            let mut names = Vec::from_iter(files.chain(folders.into_iter().map(|name| (name, true))));
+            names.sort();
+            for (name, is_folder) in names {
+                if entries.len() >= request.limit {
+                    return Ok(entries);
+                } else if is_folder {
+                    entries.push(Entry::Folder(name));
+                } else {
+                    entries.extend(shown(versions_of(&reader, &name, warnings).await?, warnings));
+                }
+            }
+            if next.is_none() {
+                return Ok(entries);
+            }
+            request.after = next;
+            page = reader.browse(request.clone()).await.map_err(to_s3)?.tell(warnings);
+        }
+    }
+}
+
+/// Newest first.
+async fn versions_of(reader: &Reader, name: &str, warnings: &mut Warnings) -> S3Result<Vec<Version>> {
+    Ok(reader.versions(name).await.map_err(to_s3)?.tell(warnings))
+}
+
+/// S3 has no way to mark a version as suspect or retracted, so those are left out.
+fn shown(versions: Vec<Version>, warnings: &mut Warnings) -> Vec<Entry> {
+    let (hidden, shown): (Vec<_>, Vec<_>) = versions.into_iter().partition(|it| it.suspect || it.retracted);
+    if !hidden.is_empty() {
+        warnings.note_hidden();
+    }
+    shown.into_iter().map(Entry::Version).collect()
+}
+
+async fn describe(reader: &Reader, versions: Vec<Version>, encoding: Encoding) -> Vec<ObjectVersion> {
+    let files: Vec<_> = versions.iter().map(|version| version.stat.clone()).collect();
+    let attributes = reader.attributes_of_each(&files).await;
+    let describe = |(Version { stat, latest, .. }, attributes)| ObjectVersion {
+        version_id: Some(stat.id.to_string()),
+        is_latest: Some(latest),
+        size: Some(signed(stat.size)),
+        e_tag: Some(Details::of(&stat, attributes).tag(&stat)),
+        last_modified: Some(modified(&stat)),
+        storage_class: Some(ObjectVersionStorageClass::from_static(ObjectVersionStorageClass::STANDARD)),
+        owner: Some(owner_of(&stat.name)),
+        key: Some(encoding.apply(stat.name)),
+        ..Default::default()
+    };
+    versions.into_iter().zip(attributes).map(describe).collect()
+}
