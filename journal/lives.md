@@ -46,6 +46,12 @@ positions, shifts, jumps and clocks are in no step, so a bug in any of them cost
   predecessor. That is a second kind of proof, for one release. Its clock is used instead, and only to add a warning.
 - **The catalog's columns for lives had no checksum,** so a flipped bit could have hidden a conflict. And the trail had one copy, whose loss left a warning for good.
 - **A `put` while rows were held could not name what had been heard.** It now lets them go first, as it would have a moment later.
+- **Gathering could cut the chain.** A life whose rows are all gathered publishes nothing. After 64 such starts with no link, the trail had forgotten the
+  last `put`, and nothing led back to it: one disk warned for ever. The trail now keeps the life of the last object that is not held.
+- **No life joins two machines,** so a replaced gateway's late write, once vouched for, lost in silence. To warn of all that was vouched for after the replacement
+  came would never end, and the handbook advises just that order. So the roster proves what was trusted before, and for the rest the clocks can add a warning.
+  A laptop's unsent write is compared by its clock too.
+- **A life is only 64 bits.** Widening it would cost every capsule 8 bytes a dot. Instead, a life that two capsules share proves nothing.
 
 ## What it costs on the radio
 

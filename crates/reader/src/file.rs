@@ -82,6 +82,13 @@ pub struct File {
 }
 
 impl File {
+    /// Whether it may once have read without some of its parts, which were retracted then.
+    pub fn may_have_been_cut(&self) -> bool {
+        let Some((_, earlier)) = self.layout.pieces.split_last() else { return false };
+        let retracted = self.reader.0.host.roster().ever_retracted();
+        earlier.iter().filter_map(|piece| piece.object.as_ref()).any(|part| retracted.contains(&part.id))
+    }
+
     pub(crate) fn new(reader: &Reader, layout: Layout) -> Self {
         Self { reader: reader.clone(), gaps: layout.gaps().collect(), layout: layout.into() }
     }

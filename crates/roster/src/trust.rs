@@ -190,6 +190,21 @@ impl Roster {
         Some(self.state().verdicts.trusted(producer))
     }
 
+    /// The runs of `producer` that were named before `successor` was admitted, and so saved before all that it saved.
+    pub fn trusted_before(&self, producer: MachineId, successor: MachineId) -> Vec<Tip> {
+        let (graph, mut tips) = (self.graph(), Vec::new());
+        for (index, record) in graph.records() {
+            if let Deed::Remove { targets: trusts }
+            | Deed::Vouch { trusted: trusts }
+            | Deed::Restate { trusted: trusts, .. } = record.deed()
+                && graph.grants_to(successor).all(|grant| graph.saw(grant.record, index))
+            {
+                tips.extend(trusts.iter().filter(|trust| trust.machine == producer).flat_map(|it| &it.tips));
+            }
+        }
+        tips
+    }
+
     /// How many bytes a month the archives take from a producer.
     pub fn allowance(&self, producer: MachineId) -> u64 {
         let verdicts = &self.state().verdicts;
@@ -204,6 +219,17 @@ impl Roster {
     /// Every object that is hidden from reads by name.
     pub fn retracted(&self) -> impl Iterator<Item = ObjectId> {
         self.retracted_objects().iter().copied()
+    }
+
+    /// Every object that any record has retracted, whether or not that still holds.
+    pub fn ever_retracted(&self) -> BTreeSet<ObjectId> {
+        let mut retracted = BTreeSet::new();
+        for (_, record) in self.graph().records() {
+            if let Deed::Retract { objects } = record.deed() {
+                retracted.extend(objects);
+            }
+        }
+        retracted
     }
 
     fn retracted_objects(&self) -> &[ObjectId] {

@@ -90,6 +90,18 @@ impl Logger {
         self.files.remove(name).map_or(Ok(()), |_| fs::remove_file(self.folder.join(name)))
     }
 
+    /// A scan finds the files, and the one before had found them as in `seen`.
+    ///
+    /// A file that is back under its name, unwritten since, leaves no sign of having been away. So that is no change.
+    pub fn note_scan(&mut self, seen: &mut Files) {
+        for (name, file) in &mut self.files {
+            if let Some(before) = seen.get(name).filter(|before| before.written_at == file.written_at) {
+                file.changed_at = file.changed_at.min(before.changed_at);
+            }
+        }
+        seen.clone_from(&self.files);
+    }
+
     /// The files that the watcher has deleted since this was last asked.
     pub fn take_deleted(&mut self) -> Vec<(&'static str, LoggedFile)> {
         self.files.extract_if(.., |name, _| !self.folder.join(name).exists()).collect()

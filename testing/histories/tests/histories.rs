@@ -41,6 +41,11 @@ fn a_fork_that_no_batch_shows_is_a_conflict() {
     ]);
 }
 
+#[test]
+fn a_file_that_is_found_just_as_the_last_scan_left_it_is_no_new_write() {
+    assert_pass(&[4_016_991, 5_076_945, 5_082_791, 5_094_643]);
+}
+
 macro_rules! caught {
     ($($name:ident: $bug:literal,)*) => {$(
         #[test]

@@ -30,6 +30,9 @@ class History:
         for (life, link), objects in saved.items():
             if len(objects) > 1:
                 self._split_at[life] = min(link, self._split_at.get(life, link))
+        for life, count in Counter(capsule[:8] for capsule in {batch.capsule for batch in batches}).items():
+            if count > 1:
+                self._after[life], self._split_at[life] = [], 0
 
     def conflicts(self, latest, versions, begins_with):
         """Those of `versions` that conflict. `begins_with(other)` says whether `latest` has all its bytes."""
@@ -47,7 +50,7 @@ class History:
             return has_other_rows or not (other in same or self._is_in(past, other))
 
         old = max((other for other in others if not other.era), key=lambda it: it.lateness(), default=None)
-        is_later = old and _START_OF_2020_NS <= latest.label.time_ns < old.label.time_ns < time.time_ns() + _DAY_NS
+        is_later = old and is_dated_later(old, latest)
         return list(filter(conflicts, others)) + ([old] if is_later and not self._is_before_upgrade(old) else [])
 
     def _is_before_upgrade(self, version):
@@ -67,6 +70,10 @@ class History:
     def _is_in(self, past, version):
         life, end, _ = version.dot
         return end <= min(past.get(life, 0), self._split_at.get(life, end))
+
+
+def is_dated_later(other, latest):
+    return _START_OF_2020_NS <= latest.label.time_ns < other.label.time_ns < time.time_ns() + _DAY_NS
 
 
 def _is_same(one, other):

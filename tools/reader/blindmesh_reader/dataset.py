@@ -8,7 +8,7 @@ from blake3 import blake3
 from . import labels, objects
 from .batches import Batch, Item
 from .capsules import Capsule, Dot
-from .conflicts import History
+from .conflicts import History, is_dated_later
 from .conventions import Refused, derive
 from .folder import Place
 from .roster import Roster
@@ -129,7 +129,7 @@ class Dataset:
         return True
 
     def conflicts(self, latest):
-        """Its producer's other versions of its name that it is not proved to have replaced."""
+        """The other versions of its name that it is not proved to have replaced."""
 
         def begins_with(other):
             try:
@@ -138,7 +138,16 @@ class Dataset:
                 return False
 
         versions = self._versions[latest.producer, latest.label.name]
-        return self._histories[latest.producer].conflicts(latest, versions, begins_with)
+        return self._histories[latest.producer].conflicts(latest, versions, begins_with) + [*self._of_other_gateways(latest)]
+
+    def _of_other_gateways(self, latest):
+        ours = self.roster.machines[latest.producer]
+        for id, machine in self.roster.machines.items():
+            versions = self._versions.get((id, latest.label.name))
+            if versions and machine.station == ours.station and machine.place < ours.place:
+                other, tips = max(versions, key=Object.lateness), self.roster.tips_before(id, latest.producer)
+                if is_dated_later(other, latest) and not any(tip.start <= other.position < tip.end for tip in tips):
+                    yield other
 
     def contents(self, latest):
         """Yields, piece by piece, the file whose latest object this is."""

@@ -128,6 +128,10 @@ class State:
             kept.append(record)
         return {tip for record in kept for tip in record.trusts[machine]} | self._agreed_by_former_admins(machine)
 
+    def tips_before(self, machine, successor):
+        earlier = [record for record in self.records if all(self.seen(it, record) for it in self.grants[successor])]
+        return {tip for record in earlier for tip in record.trusts.get(machine, [])}
+
     def _agreed_by_former_admins(self, machine):
         removals = self._standing_removals(machine)
         if not self.valid_grants(machine) or any(self._is_heeded(removal.author) for removal in removals):

@@ -218,3 +218,46 @@ fn a_write_that_only_an_image_ever_sends_is_a_conflict_with_what_another_disk_wr
     assert_eq!(station.read("config")?, Read::against("in the image", &["since"]));
     Ok(())
 }
+
+#[test]
+fn a_gateway_that_starts_more_often_than_a_capsule_has_dots_while_it_holds_rows_raises_no_conflict()
+-> Result<()> {
+    let station = Station::new()?;
+    station.gateway().put_replicated("config", b"first")?;
+    station.mesh.of(Role::Archive).for_each(|archive| _ = archive.stop());
+    station.gateway().put("config", b"second")?;
+    let mut rows = String::new();
+    for start in 0..blindmesh_seal::MAX_DOTS + 6 {
+        let row = format!("row {start}\n");
+        station.watch(&[])?;
+        station.log("level.csv", &row)?;
+        station.gateway().stop();
+        rows += &row;
+    }
+    start_all(station.mesh.of(Role::Archive))?;
+    station.watch(&[])?;
+    assert_eq!(station.wait_to_read("level.csv", &rows)?, Read::plainly(&rows));
+    station.gateway().put_replicated("config", b"third")?;
+    assert_eq!(station.read("config")?, Read::plainly("third"));
+    Ok(())
+}
+
+#[test]
+fn a_restored_laptop_warns_that_what_it_has_yet_to_send_is_older_than_what_it_went_on_to_save() -> Result<()>
+{
+    let mesh = mesh()?;
+    let analyst = &mesh["analyst-0"];
+    analyst.sync()?;
+    analyst.put("notes", &blindmesh_lab::harness::noise_bytes(0, 16 << 20))?;
+    let image = Image::of(analyst)?;
+    analyst.wipe()?;
+    let later = analyst.put_replicated("notes", b"the last write")?.id.to_string();
+
+    image.restore(analyst)?;
+    analyst.set_flags(["--rate-limit", "200kB"]);
+    analyst.start()?;
+    let read = attempt(analyst, &["get", "analyst-0/notes"])?;
+    let said = String::from_utf8_lossy(&read.stderr);
+    assert!(read.status.success() && said.contains(&later), "{said}");
+    Ok(())
+}

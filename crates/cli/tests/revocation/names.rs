@@ -10,7 +10,7 @@ use blindmesh_seal::Heads;
 use serde_json::Value;
 
 use crate::attacker::assert_new_objects_are_closed_to;
-use crate::field::{UNHEALTHY, attempt, wait_for_alert};
+use crate::field::{UNHEALTHY, attempt, set_clock, wait_for_alert};
 use crate::forger::{Forger, made_up};
 use crate::mesh::*;
 
@@ -125,6 +125,48 @@ fn a_replacement_goes_on_under_a_stolen_gateways_prefix_and_the_thiefs_late_obje
     let read = attempt(admin, &["get", "gateway-0/january"])?;
     assert_eq!(read.stdout, b"1.42");
     assert!(String::from_utf8_lossy(&read.stderr).contains("suspect"), "{read:?}");
+    Ok(())
+}
+
+/// What `get` gives, and whether it warns of a conflict.
+fn read_level(mesh: &Mesh) -> Result<(String, bool)> {
+    let read = attempt(&mesh["analyst-0"], &["get", "gateway-0/level"])?;
+    let has_conflict = String::from_utf8_lossy(&read.stderr).contains("conflicting");
+    Ok((String::from_utf8_lossy(&read.stdout).into_owned(), has_conflict))
+}
+
+#[test]
+fn what_a_replaced_gateway_saved_after_its_replacement_did_is_a_conflict_until_the_next_write() -> Result<()>
+{
+    let mut mesh = Mesh::running(1, 3, 1)?;
+    mesh["gateway-0"].put_replicated("level", b"old")?;
+    mesh["analyst-0"].remove("gateway-0", &[])?;
+    let new = enrol_as(&mut mesh, "analyst-0", "spare", &["--replaces", "gateway-0"])?;
+    new.put_replicated("level", b"new")?;
+
+    // It was only out of reach, and a courier brings what it has.
+    let (found, file) = (&mesh["gateway-0"], mesh.root().join("courier").to_string_lossy().into_owned());
+    found.put("level", b"the last write")?;
+    found.output(found.command(["export", &file]))?;
+    new.output(new.command(["import", &file]))?;
+    mesh["analyst-0"].wait_for("the late object", |status| status.objects.suspect == 1)?;
+    mesh["analyst-0"].json::<Value>(&["vouch", "gateway-0"])?;
+    assert_eq!(read_level(&mesh)?, ("new".to_owned(), true));
+
+    new.put_replicated("level", b"newer")?;
+    assert_eq!(read_level(&mesh)?, ("newer".to_owned(), false));
+    Ok(())
+}
+
+#[test]
+fn a_replacement_whose_clock_is_behind_has_no_conflict_with_what_was_trusted_before_it_came() -> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 1)?;
+    mesh["gateway-0"].put_replicated("level", b"old")?;
+    mesh["analyst-0"].remove("gateway-0", &[])?;
+    let new = enrol_as(&mut mesh, "analyst-0", "spare", &["--replaces", "gateway-0"])?;
+    set_clock(&new, "-30d");
+    new.put_replicated("level", b"new")?;
+    assert_eq!(read_level(&mesh)?, ("new".to_owned(), false));
     Ok(())
 }
 

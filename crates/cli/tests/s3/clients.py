@@ -198,6 +198,40 @@ def a_replacement_takes_the_keys_that_the_old_gateway_took():
     assert [file["name"] for file in blindmesh("analyst-0", "ls", "--names")] == ["gateway-0/level.csv"]
 
 
+def a_date_does_not_show_that_a_file_is_unchanged_once_a_retracted_part_is_back():
+    Path("logger").mkdir()
+    os.kill(NODES["gateway-0"]["pid"], signal.SIGKILL)
+    with started("gateway-0", "--watch=logger", "--watch-interval=20ms"):
+        for count, rows in enumerate([b"9.99\n", b"1.42\n"], 1):
+            time.sleep(1)
+            with open("logger/level.csv", "ab") as file:
+                file.write(rows)
+            while len(parts := blindmesh("analyst-0", "ls")) < count:
+                blindmesh("gateway-0", "sync")
+    analyst, level = client("analyst-0"), {"Bucket": BUCKET, "Key": "gateway-0/level.csv"}
+    level["IfUnmodifiedSince"] = analyst.head_object(**level)["LastModified"]
+    assert analyst.get_object(**level)["Body"].read() == b"9.99\n1.42\n"
+    blindmesh("analyst-0", "retract", parts[0]["id"])
+    blindmesh("analyst-0", "retract", "--undo", parts[0]["id"])
+    assert refusal(analyst.get_object, **level) == "PreconditionFailed"
+
+
+def the_start_of_a_long_file_is_refused_and_can_be_read_by_its_version():
+    Path("logger").mkdir()
+    Path("logger/level.csv").write_bytes(b"2027-01-04T18:30,1.42\n" * MIB)
+    os.kill(NODES["gateway-0"]["pid"], signal.SIGKILL)
+    with started("gateway-0", "--watch=logger", "--watch-interval=20ms"):
+        while len(parts := blindmesh("analyst-0", "ls")) < 2:
+            blindmesh("gateway-0", "sync")
+    # To a reader, a last part that is retracted is like one that has yet to arrive.
+    blindmesh("analyst-0", "retract", parts[1]["id"])
+
+    analyst, key = client("analyst-0"), "gateway-0/level.csv"
+    assert refusal(analyst.get_object, Key=key) == "ServiceUnavailable"
+    assert refusal(analyst.head_object, Key=key) == "503"
+    assert analyst.head_object(Bucket=BUCKET, Key=key, VersionId=parts[0]["id"])["ContentLength"] <= 16 * MIB
+
+
 def boto3_lists_with_prefixes_delimiters_and_pages():
     names = ["2027/01/a b+c%.csv", "2027/01/b.csv", "2027/02/é&<.csv", "readme"]
     for gateway in ["gateway-0", "gateway-1"]:

@@ -25,9 +25,10 @@ impl Bucket {
         let target = target(&input.key, input.version_id.as_deref(), input.part_number)?;
         let reader = self.node.reader().map_err(to_s3)?;
         let file = reader.open(&target).await.map_err(|error| refusal(error, &target))?.tell(warnings);
+        expect_whole(&target, warnings)?;
         let stat = file.stat();
         let tag = tag(stat, reader.attributes(stat).await);
-        expect_unchanged(&reader, stat, &tag, input.if_match, input.if_unmodified_since, warnings).await?;
+        expect_unchanged(&reader, &file, &tag, input.if_match, input.if_unmodified_since, warnings).await?;
         expect_changed(&tag, input.if_none_match)?;
         let output = HeadObjectOutput {
             content_length: Some(signed(stat.size)),
@@ -55,9 +56,10 @@ impl Bucket {
         let reader = self.node.reader().map_err(to_s3)?;
         let answer = reader.read(&target, choose).await.map_err(|error| refusal(error, &target))?;
         let (file, contents) = answer.tell(warnings);
+        expect_whole(&target, warnings)?;
         let stat = file.stat();
         let tag = tag(stat, reader.attributes(stat).await);
-        expect_unchanged(&reader, stat, &tag, input.if_match, input.if_unmodified_since, warnings).await?;
+        expect_unchanged(&reader, &file, &tag, input.if_match, input.if_unmodified_since, warnings).await?;
         expect_changed(&tag, input.if_none_match)?;
         let asked = wanted_range(input.range.filter(|_| may_resume(&tag, if_range)), stat)?;
         let range = asked.clone().unwrap_or(0..stat.size);
@@ -96,6 +98,17 @@ fn refusal(error: ReadError, target: &Target) -> S3Error {
     refusal
 }
 
+/// Clients show no warning, so the start of a long file would pass for all of it.
+fn expect_whole(target: &Target, warnings: &Warnings) -> S3Result<()> {
+    if warnings.is_cut_short && matches!(target, Target::Name(_)) {
+        return Err(s3_error!(
+            ServiceUnavailable,
+            "Only the start of this file has arrived. Try again later, or read that start with `blindmesh get`."
+        ));
+    }
+    Ok(())
+}
+
 /// The range that a request asks for, if it is for less than all.
 fn wanted_range(range: Option<Range>, stat: &Stat) -> S3Result<Option<std::ops::Range<u64>>> {
     Ok(range.map(|range| range.check(stat.size)).transpose()?.filter(|range| !range.is_empty()))
@@ -119,7 +132,7 @@ async fn body(mut contents: Contents) -> S3Result<StreamingBlob> {
 
 async fn expect_unchanged(
     reader: &Reader,
-    stat: &Stat,
+    file: &File,
     tag: &ETag,
     from: Option<ETagCondition>,
     since: Option<Timestamp>,
@@ -127,9 +140,9 @@ async fn expect_unchanged(
 ) -> S3Result<()> {
     let is_unchanged = match (from, since) {
         (Some(condition), _) => matches(tag, &condition),
-        // A retraction changes a file, and leaves its date as it was.
-        (None, Some(_)) if warnings.has("retracted") => false,
-        (None, Some(since)) => is_only_one_by(reader, stat, since).await?,
+        // A retraction changes a file, and leaves its date as it was. So does undoing one.
+        (None, Some(_)) if warnings.has("retracted") || file.may_have_been_cut() => false,
+        (None, Some(since)) => is_only_one_by(reader, file.stat(), since).await?,
         (None, None) => true,
     };
     if is_unchanged { Ok(()) } else { Err(s3_error!(PreconditionFailed)) }

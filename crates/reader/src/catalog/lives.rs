@@ -27,9 +27,7 @@ pub(super) fn note_batch(
     let known = story(db, producer, life)?;
     let is_new = known.is_none();
     let mut story = known.unwrap_or_default();
-    if !arrival.sealed {
-        story.after.clone_from(&arrival.after);
-    }
+    story.note_capsule(arrival.capsule, Some(&arrival.after[..]).filter(|_| !arrival.sealed));
     story.note_batch(era.id, arrival.batch.positions(), link + arrival.batch.count);
     story.split_at = story.split_at.into_iter().chain(split_at).min();
     if story.places.len() > 1 {

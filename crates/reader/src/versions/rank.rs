@@ -19,6 +19,12 @@ impl Rank {
     /// Above that of any object.
     pub const GREATEST: Self = Self { tier: i64::MAX, major: 0, minor: 0 };
 
+    /// What parts its machine's versions from those of the station's earlier gateways, if there are any.
+    pub fn least_of_its_machine(self) -> Option<Self> {
+        let place = self.tier / 2;
+        (place > 0).then_some(Self { tier: 2 * place, major: i64::MIN, minor: i64::MIN })
+    }
+
     /// Of an object with `size` bytes of plaintext, whose producer is at `place` in its station's succession.
     pub fn new(place: u32, era: Option<EraId>, label: &Label, size: u64) -> Self {
         let era = era.filter(|_| !planted::active("order-by-clock"));

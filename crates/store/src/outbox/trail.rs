@@ -3,7 +3,7 @@
 //! Every entry is a true statement about the past, so it stays true when the disk is copied or restored. Forgetting
 //! one can make a read warn, and can never keep it from warning.
 
-use blindmesh_seal::{Dot, Life, MAX_DOTS};
+use blindmesh_seal::{Dot, Life, MAX_DOTS, life_of};
 use bytes::{Buf, BufMut};
 
 use super::{Cut, Outbox};
@@ -23,6 +23,8 @@ pub struct Trail {
     news: Vec<Dot>,
     /// An archive's digest of the other disks' runs that it has shown.
     shown: u32,
+    /// The last life with an object that is not held. The outbox shows which that is, so it is not written down.
+    last_unheld: Option<Life>,
 }
 
 impl Trail {
@@ -88,10 +90,12 @@ impl Trail {
         }
     }
 
-    /// The first dot stays, since it is the one whose capsule readers are sure to have.
+    /// The first dot stays, since it is the one whose capsule readers are sure to have. So does that of the last unheld
+    /// object: the lives after it may have their rows gathered, and then publish nothing that leads back to it.
     fn trim_to(&mut self, most: usize) {
-        if self.dots.len() > most {
-            self.dots.drain(1..=self.dots.len() - most);
+        while self.dots.len() > most {
+            let oldest = if Some(self.dots[1].life) == self.last_unheld { 2 } else { 1 };
+            self.dots.remove(oldest);
         }
     }
 
@@ -110,7 +114,7 @@ impl Trail {
     pub(super) fn decode(mut bytes: &[u8]) -> Option<Self> {
         let shown = bytes.try_get_u32_le().ok()?;
         let dots = decode_dots(&mut bytes, MAX_DOTS + 1)?;
-        Some(Self { shown, dots, news: decode_dots(&mut bytes, MAX_NEWS)? })
+        Some(Self { shown, dots, news: decode_dots(&mut bytes, MAX_NEWS)?, last_unheld: None })
     }
 }
 
@@ -127,6 +131,17 @@ impl Outbox {
     /// Reads or changes the trail, in memory. Saves are added to it unasked.
     pub fn with_trail<T>(&self, using: impl FnOnce(&mut Trail) -> T) -> T {
         using(&mut self.trail.lock())
+    }
+
+    /// What a new capsule is to name.
+    pub fn begin_life(&self) -> Vec<Dot> {
+        let held = self.held();
+        let is_holding = !held.is_empty();
+        // If that object cannot be read, its life is kept no longer than any other, and a read may warn.
+        let before = held.start.checked_sub(1).filter(|_| is_holding).and_then(|at| self.cut(at, 0).ok()?);
+        let mut trail = self.trail.lock();
+        trail.last_unheld = before.map(|cut| life_of(cut.capsule.id()));
+        trail.begin_life(is_holding)
     }
 
     /// Writes the trail down, with no fsync of its own.
