@@ -14,7 +14,7 @@ The first release cannot be changed, so the folder has to trip it before it writ
 | New outbox entries under a new folder's name | Goes on from its old position, and so forks the log. It still meets new batches in the store. | |
 | Rename the profile | Says to run `request`, which overwrites the keys. | Worse than the bug. |
 | A directory or a looping link in the profile's place | Stops, with no advice. | Not one atomic step, or not on a card with FAT. |
-| **A profile that it cannot parse** | Stops in every command, before the lock. It advises restoring the file from a backup, which is wrong. | Chosen. The file itself says not to. |
+| **A profile that it cannot parse** | Stops in every command, before the lock. It advises restoring the file from a backup, which is wrong. | Chosen. The file itself says not to. Only `site` has another type, so scripts can still read the rest. |
 
 The version is also in the *name* of an empty file in `data/`, because either half of a folder can be restored without the other,
 and a name needs no free block and cannot lose a bit in a data block. The second format wrote no version. It always made

@@ -7,6 +7,8 @@
 use std::fs::{self, File};
 use std::io;
 
+use blindmesh_roster::Role;
+use blindmesh_seal::MeshId;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::{create_private_dir, sync_dir};
@@ -27,7 +29,25 @@ const NOTE: &str = "If blindmesh calls this file damaged, that program is older 
 struct ProfileFile {
     folder_version: u32,
     note: String,
-    machine: Profile,
+    name: String,
+    role: Role,
+    address: Option<String>,
+    /// A list of one or none. The first release expects a string, and that alone makes it refuse the folder.
+    site: Vec<String>,
+    mesh: Option<MeshId>,
+}
+
+impl From<Profile> for ProfileFile {
+    fn from(Profile { name, role, address, site, mesh }: Profile) -> Self {
+        let site = Vec::from_iter(site);
+        Self { folder_version: VERSION, note: NOTE.to_owned(), name, role, address, site, mesh }
+    }
+}
+
+impl From<ProfileFile> for Profile {
+    fn from(ProfileFile { name, role, address, site, mesh, .. }: ProfileFile) -> Self {
+        Self { name, role, address, site: site.into_iter().next(), mesh }
+    }
 }
 
 /// What every version's profile can be read as.
@@ -42,7 +62,7 @@ impl Folder {
     pub fn profile(&self) -> Result<Profile> {
         let bytes = self.require(IdentityFile::Profile)?;
         self.check_version()?;
-        let parsed = serde_json::from_slice(&bytes).map(|file: ProfileFile| file.machine);
+        let parsed = serde_json::from_slice::<ProfileFile>(&bytes).map(Profile::from);
         // The first release wrote the profile bare.
         let parsed = parsed.or_else(|_| serde_json::from_slice(&bytes));
         parsed.map_err(|_| self.damaged(IdentityFile::Profile))
@@ -50,7 +70,7 @@ impl Folder {
 
     /// Replaces the profile. From then on the first release refuses the folder.
     pub(crate) fn save_profile(&self, profile: &Profile) -> Result<()> {
-        let file = ProfileFile { folder_version: VERSION, note: NOTE.to_owned(), machine: profile.clone() };
+        let file = ProfileFile::from(profile.clone());
         let json = serde_json::to_vec_pretty(&file).map_err(io::Error::from)?;
         self.write_identity(IdentityFile::Profile, &json)
     }

@@ -205,22 +205,27 @@ impl World {
             }
             let [(disk, durable), (_, torn)] =
                 [0, self.dice.u64(1..)].map(|seed| self.after_power_cut(archive, seed));
-            self.check_against_last_look(archive, &durable)?;
-            self.check_against_last_look(archive, &torn)?;
             let look = Look { openable: openable(&durable), disk, claims: self.own_claims(archive) };
+            self.check_against_last_look(archive, &look, &durable)?;
+            self.check_against_last_look(archive, &look, &torn)?;
             self.erasure.last_looks.insert(archive, look);
         }
         Ok(())
     }
 
-    fn check_against_last_look(&self, archive: usize, keys: &scan::Keys) -> Result<(), Violation> {
+    fn check_against_last_look(
+        &self,
+        archive: usize,
+        now: &Look,
+        keys: &scan::Keys,
+    ) -> Result<(), Violation> {
         let Some(last) = self.erasure.last_looks.get(&archive) else { return Ok(()) };
         let machine = &self.machines[archive];
         // A failed fsync takes back all that was never confirmed, even if an earlier one happened to cover it.
         let is_taken_back = |id: CapsuleId| {
             machine.disk.is_failing_syncs()
                 && !keys.capsules.contains_key(&id)
-                && !last.vouches_for(self.recovery.mesh_id(), id)
+                && ![last, now].iter().any(|look| look.vouches_for(self.recovery.mesh_id(), id))
         };
         match last.openable.difference(&openable(keys)).find(|id| !is_taken_back(**id)) {
             Some(id) => {

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use blindmesh_lab::harness::{Node, Result};
 use blindmesh_links::Link;
 use blindmesh_node::Folder;
-use blindmesh_seal::{Batch, BatchId, Draft, Signer};
+use blindmesh_seal::{Batch, BatchId, Chain, Draft, OsEntropy, Readers, Signer};
 use blindmesh_sync::courier::{Entry, Found, Parcel, Scanner};
 use minicbor::bytes::ByteVec;
 use serde_json::{Value, json};
@@ -64,6 +64,19 @@ impl<'a> Desk<'a> {
         let mut forged = forged.with(draft.sign(&self.signer, None, None));
         forged.parcel.capsules.clone_from(&honest.parcel.capsules);
         forged
+    }
+
+    /// The same objects, under a capsule whose seal no analyst can open.
+    fn sealed_to_nobody(&self, unsent: &Unsent) -> Unsent {
+        let mut audience = roster_of(&self.mesh["gateway-0"]).audience();
+        if let Readers::Generation(_, key) = &mut audience.readers {
+            key.clone_from(&audience.recovery);
+        }
+        let chain = Chain::start(self.signer.mesh(), self.signer.id(), &audience, &mut OsEntropy);
+        let draft = Draft { capsule: chain.capsule().id(), ..unsent.draft() };
+        let mut sealed = unsent.with(draft.sign(&self.signer, None, None));
+        sealed.parcel.capsules = vec![chain.capsule().to_bytes().to_vec().into()];
+        sealed
     }
 
     fn after(&self, unsent: &Unsent, prev: &Unsent) -> Unsent {
@@ -204,6 +217,18 @@ fn garbage_under_an_honest_objects_link_casts_no_doubt_on_the_honest_history() -
     desk.publish(&[&garbage])?;
     let read = admin.plain_command(["get", "gateway-0/level"]).output()?;
     assert_eq!((&read.stdout[..], &*String::from_utf8_lossy(&read.stderr)), (&b"flood"[..], ""));
+    Ok(())
+}
+
+#[test]
+fn a_suspect_batch_that_nobody_can_open_does_not_stop_a_pin() -> Result<()> {
+    let mesh = Mesh::running(2, 3, 1)?;
+    let (admin, desk) = (&mesh["analyst-0"], Desk::new(&mesh));
+    let honest = desk.save("level", b"1.42")?;
+    let garbage = desk.sealed_to_nobody(&desk.save("level", b"forged")?);
+    desk.publish(&[&honest, &garbage])?;
+    admin.remove("gateway-0", &["--trust-through", &honest.object()])?;
+    assert_eq!(admin.json::<Value>(&["pin", "gateway-0/"])?["objects"], 1);
     Ok(())
 }
 

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use blindmesh_lab::harness::{Fleet, Launcher, Result, Role, files_under, wait_until};
+use blindmesh_node::Profile;
 use serde_json::Value;
 
 use crate::{BINARY, assert_refuses_its_folder};
@@ -111,12 +112,29 @@ fn a_folder_of_a_later_version_is_refused_untouched_whichever_half_of_it_says_so
 fn a_folder_that_has_been_opened_has_no_profile_that_the_first_release_can_parse() -> Result<()> {
     let fleet = unpack("first-release.tar.gz")?;
     let gateway = &fleet["gateway-0"];
-    let has_old_fields = || -> Result<bool> {
-        let profile: Value = serde_json::from_slice(&fs::read(gateway.dir().join("identity/profile.json"))?)?;
-        Ok(profile.get("role").is_some())
-    };
-    assert!(has_old_fields()?);
+    let path = gateway.dir().join("identity/profile.json");
+    let before = fs::read(&path)?;
     gateway.status()?;
-    assert!(!has_old_fields()?);
+    let after = fs::read(&path)?;
+    // The first release reads the file as a bare profile.
+    assert!(serde_json::from_slice::<Profile>(&before).is_ok());
+    assert!(serde_json::from_slice::<Profile>(&after).is_err());
+
+    let (before, after): (Value, Value) = (serde_json::from_slice(&before)?, serde_json::from_slice(&after)?);
+    for field in ["name", "role", "address", "mesh"] {
+        assert_eq!(before[field], after[field], "scripts read {field}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_admin_is_warned_before_the_first_record_that_the_first_releases_gateways_cannot_read() -> Result<()> {
+    let warns = |fleet: &Fleet| -> Result<bool> {
+        let mut remove = fleet["analyst-0"].plain_command(["remove", "gateway-0", "--dry-run"]);
+        let said = remove.arg("--sync-timeout=0s").output()?.stderr;
+        Ok(String::from_utf8_lossy(&said).contains("first release"))
+    };
+    assert!(warns(&unpack("first-release.tar.gz")?)?);
+    assert!(!warns(&upgraded()?)?);
     Ok(())
 }

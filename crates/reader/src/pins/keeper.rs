@@ -80,9 +80,20 @@ impl Reader {
             while self.0.host.is_online()
                 && self.keep_some(walk, &prefixes, &mut tried[walk as usize]).await?
             {}
-            batches += self.in_locker(move |shelves| shelves.count_owed(walk)).await?;
+            batches += self.count_missed(walk).await?;
         }
         if batches == 0 { Ok(()) } else { Err(Error::NotAllPinned { batches }) }
+    }
+
+    /// How many batches are owed, but for suspect ones. Those are still tried, since an admin may vouch for them.
+    pub(super) async fn count_missed(&self, walk: Walk) -> Result<u64> {
+        let (mut missed, mut after) = (0, 0);
+        loop {
+            let owed = self.in_locker(move |shelves| shelves.owed(walk, after, ARRIVALS_AT_ONCE)).await?;
+            let Some(&(last, _)) = owed.last() else { return Ok(missed) };
+            missed += owed.iter().filter(|(_, batch)| !self.0.host.is_suspect(batch)).count() as u64;
+            after = last;
+        }
     }
 
     async fn note_arrivals(&self, walk: Walk, prefixes: &[String]) -> Result<()> {

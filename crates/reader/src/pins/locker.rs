@@ -137,10 +137,6 @@ impl Shelves<'_> {
             .collect()
     }
 
-    pub fn count_owed(&self, walk: Walk) -> Result<u64> {
-        Ok(self.0.query_row("SELECT count(*) FROM owed WHERE walk = ?", [walk as u8], |row| row.get(0))?)
-    }
-
     pub fn settle(&self, number: i64) -> Result<()> {
         Ok(self.0.prepare_cached("DELETE FROM owed WHERE number = ?")?.execute([number]).map(drop)?)
     }

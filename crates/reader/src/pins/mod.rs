@@ -73,7 +73,7 @@ impl Reader {
         let doubts = self.check(prefix).await?;
         self.0.pins.rounds.request().await?;
         let doubts = self.accept(doubts)?.for_listing();
-        match self.in_locker(|shelves| shelves.count_owed(Walk::Pinned)).await? {
+        match self.count_missed(Walk::Pinned).await? {
             0 => Ok(Answer { value: (), doubts }),
             batches => Err(Error::NotAllPinned { batches }),
         }
