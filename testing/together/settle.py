@@ -1,6 +1,7 @@
 """Curing every trouble, and then requiring that all arrives, that no alert stays, and that every way of reading agrees."""
 
 from . import ways
+from .oracle import ABANDONED
 from .reads import TICKS
 from .story import PATIENCE_S, Failure, wait_until
 
@@ -12,14 +13,17 @@ SCAN_BYTES = 16 << 20
 ALERT_PATIENCE_S = 30 + PATIENCE_S
 # Of the names in one folder, such as a backlog, only so many are read in every way.
 NAMES_READ = 6
+# Each of these cures needs those before it, and all the others.
+LAST_CURES = ["stopped", "partition", "over allowance", "stolen", "rot", "cloned", "seems cloned"]
 
 
 def settle(mesh):
-    while troubled := [machine for machine in mesh.machines if machine.troubles]:
-        troubled[0].cure(min(troubled[0].troubles, key=_urgency))
+    while troubles := [(machine, trouble) for machine in mesh.machines for trouble in machine.troubles]:
+        machine, trouble = min(troubles, key=lambda it: _urgency(it[1]))
+        machine.cure(trouble)
     for gateway in mesh.gateways:
         catch_up(mesh, gateway)
-    wait_until("stands still", lambda: _disagreement(mesh))
+    await_agreement(mesh)
     for gateway in mesh.gateways:
         mesh.sync(gateway, quietly=True)
         gateway.disk.heard.update(gateway.disk.producer.writes())
@@ -30,6 +34,10 @@ def settle(mesh):
     mesh.alerts.clear()
     for station in mesh.stations:
         station.is_sending = False
+
+
+def await_agreement(mesh):
+    wait_until("stands still", lambda: _disagreement(mesh))
 
 
 def catch_up(mesh, gateway):
@@ -69,12 +77,13 @@ def compare_all_ways(mesh, reads, dice):
             _require_agreement(mesh.name(name), answers, sizes.get(name))
             reads.some_bytes(reader, name, dice)
         station.is_written_off = False
+        reads.rescue_every_version(dice.choice(mesh.archives[2:]), station)
 
 
 def _write_off(mesh, station):
     for analyst in mesh.analysts:
         analyst.must("write-off")
-    station.is_written_off = True
+    station.is_written_off = station.was_written_off = True
 
 
 def _require_agreement(expected, answers, listed_size):
@@ -82,6 +91,9 @@ def _require_agreement(expected, answers, listed_size):
     for answer in answers[1:]:
         if plain.is_refused:
             agrees = answer.data is None or bool(answer.word)
+        elif answer.way == "get -r" and expected.station.was_written_off and ABANDONED in expected.causes:
+            # It no longer warns of the loss for a copy that it leaves as it was.
+            agrees = answer.data == plain.data
         else:
             agrees = answer.data == plain.data and (plain.data is None or bool(answer.word) >= bool(plain.word))
         if not agrees:
@@ -91,8 +103,7 @@ def _require_agreement(expected, answers, listed_size):
 
 
 def _urgency(trouble):
-    """The cures that need the network come last."""
-    return trouble in ("over allowance", "stolen", "rot", "cloned"), trouble == "stopped", trouble
+    return LAST_CURES.index(trouble) if trouble in LAST_CURES else -1
 
 
 def _await_file(mesh, gateway, name, data):
@@ -124,7 +135,7 @@ def _not_arrived(mesh, gateway, name, data):
 def _disagreement(mesh):
     statuses = {}
     for machine in mesh.archives + mesh.analysts:
-        statuses[machine.name] = machine.must("sync", "--timeout", f"{PATIENCE_S}s", quietly=True)[0]
+        statuses[machine.name] = mesh.sync(machine, quietly=True)
     views = {name: (it["roster"]["digest"][:8], it["objects"]["digest"][:8]) for name, it in statuses.items()}
     if len(set(views.values())) > 1:
         return f"the digests differ: {views}"
