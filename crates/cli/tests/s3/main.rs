@@ -61,6 +61,8 @@ macro_rules! tests {
 tests! {
     boto3_writes_on_a_gateway_and_reads_on_an_analyst: 1,
     a_replacement_takes_the_keys_that_the_old_gateway_took: 1,
+    a_date_does_not_show_that_a_file_is_unchanged_once_a_retracted_part_is_back: 1,
+    the_start_of_a_long_file_is_refused_and_can_be_read_by_its_version: 1,
     boto3_lists_with_prefixes_delimiters_and_pages: 2,
     a_laptop_gives_md5s_as_etags_and_keeps_none: 1,
     only_an_etag_shows_that_a_file_has_not_changed: 1,
@@ -75,6 +77,11 @@ tests! {
     strangers_cannot_hold_every_connection: 1,
     a_slow_upload_is_not_turned_out_with_the_strangers: 1,
     rclone_copies_a_folder_in_and_out: 1,
+    a_second_rclone_copy_or_aws_sync_moves_nothing: 1,
+    metadata_and_checksums_come_back_and_no_disk_shows_them: 1,
+    a_copy_has_the_bytes_and_the_metadata_and_hides_no_thief: 1,
+    an_upload_is_listed_until_it_is_completed_and_is_saved_once: 1,
+    versions_are_listed_newest_first_on_pages_of_any_size: 1,
     duckdb_and_pandas_query_across_gateways: 6,
 }
 

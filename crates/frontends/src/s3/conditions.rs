@@ -1,6 +1,6 @@
 //! The `If-` headers of a read, or of a copy's source.
 
-use blindmesh_node::{Reader, Stat};
+use blindmesh_node::{File, Reader, Stat};
 use hyper::HeaderMap;
 use hyper::header::{ETAG, HeaderValue};
 use s3s::dto::{ETag, ETagCondition, Timestamp};
@@ -13,7 +13,7 @@ pub(super) const SECOND_NS: u64 = 1_000_000_000;
 
 pub(super) async fn expect_unchanged(
     reader: &Reader,
-    stat: &Stat,
+    file: &File,
     tag: &ETag,
     from: Option<ETagCondition>,
     since: Option<Timestamp>,
@@ -21,9 +21,9 @@ pub(super) async fn expect_unchanged(
 ) -> S3Result<()> {
     let is_unchanged = match (from, since) {
         (Some(condition), _) => matches(tag, &condition),
-        // A retraction changes a file, and leaves its date as it was.
-        (None, Some(_)) if warnings.has("retracted") => false,
-        (None, Some(since)) => is_only_one_by(reader, stat, since).await?,
+        // A retraction changes a file, and leaves its date as it was. So does undoing one.
+        (None, Some(_)) if warnings.has("retracted") || file.may_have_been_cut() => false,
+        (None, Some(since)) => is_only_one_by(reader, file.stat(), since).await?,
         (None, None) => true,
     };
     if is_unchanged { Ok(()) } else { Err(s3_error!(PreconditionFailed)) }

@@ -123,8 +123,7 @@ impl Bucket {
                 "A copy would hide a warning ({flaw}): `blindmesh get` explains it. Nothing was saved."
             ));
         }
-        expect_unchanged(reader, file.stat(), tag, source.if_match, source.if_unmodified_since, warnings)
-            .await?;
+        expect_unchanged(reader, file, tag, source.if_match, source.if_unmodified_since, warnings).await?;
         if is_known(tag, source.if_none_match.as_ref()) {
             return Err(s3_error!(PreconditionFailed));
         }

@@ -39,7 +39,7 @@ impl Bucket {
     pub(super) async fn open(&self, target: &Target, warnings: &mut Warnings) -> S3Result<Opened> {
         let reader = self.node.reader().map_err(to_s3)?;
         let file = reader.open(target).await.map_err(|error| refusal(error, target))?.tell(warnings);
-        Opened::new(reader, file).await
+        Opened::new(reader, file, target, warnings).await
     }
 
     pub(super) async fn head(
@@ -83,7 +83,7 @@ impl Bucket {
         let reader = self.node.reader().map_err(to_s3)?;
         let answer = reader.read(&target, choose).await.map_err(|error| refusal(error, &target))?;
         let (file, contents) = answer.tell(warnings);
-        let opened = Opened::new(reader, file).await?;
+        let opened = Opened::new(reader, file, &target, warnings).await?;
         opened.check(input.if_match, input.if_unmodified_since, input.if_none_match, warnings).await?;
         let extent =
             opened.extent(input.range.filter(|_| may_resume(&opened.tag, if_range)), input.part_number)?;
@@ -140,7 +140,14 @@ impl Bucket {
 }
 
 impl Opened {
-    async fn new(reader: Reader, file: File) -> S3Result<Self> {
+    async fn new(reader: Reader, file: File, target: &Target, warnings: &Warnings) -> S3Result<Self> {
+        // Clients show no warning, so the start of a long file would pass for all of it.
+        if warnings.is_cut_short && matches!(target, Target::Name(_)) {
+            return Err(s3_error!(
+                ServiceUnavailable,
+                "Only the start of this file has arrived. Try again later, or read that start with `blindmesh get`."
+            ));
+        }
         let details = Details::read(&reader, file.stat()).await?;
         Ok(Self { tag: details.tag(file.stat()), reader, file, details })
     }
@@ -152,7 +159,7 @@ impl Opened {
         if_none_match: Option<ETagCondition>,
         warnings: &Warnings,
     ) -> S3Result<()> {
-        expect_unchanged(&self.reader, self.file.stat(), &self.tag, if_match, since, warnings).await?;
+        expect_unchanged(&self.reader, &self.file, &self.tag, if_match, since, warnings).await?;
         if is_known(&self.tag, if_none_match.as_ref()) { Err(not_modified(&self.tag)) } else { Ok(()) }
     }
 
