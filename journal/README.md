@@ -84,3 +84,4 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [The simulator](simulation.md) | A seed replays a run; what 100,000 of them found |
 | [Histories of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |
+| [S3's other calls](s3-calls.md) | Metadata, copies and versions with no coordinator, and what is refused |

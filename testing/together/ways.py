@@ -1,5 +1,6 @@
 """Every way of reading one name. Each gives an `Answer`, and judges nothing."""
 
+import hashlib
 import warnings
 from functools import cache
 
@@ -9,7 +10,7 @@ from botocore.exceptions import ClientError
 
 from .machine import S3_PORT
 from .oracle import Answer
-from .story import PATIENCE_S
+from .story import PATIENCE_S, Failure
 
 DRAWS = ["get --output --stale --range", "s3-credentials", "run --s3"]
 
@@ -49,7 +50,27 @@ def s3(mesh, reader, name, part=None):
         status = error.response["ResponseMetadata"]["HTTPStatusCode"]
         return Answer(way, None, str(error), is_refused=status != 404)
     doubt = reply["ResponseMetadata"]["HTTPHeaders"].get("x-blindmesh-doubt", "")
-    return Answer(way, reply["Body"].read(), doubt, part=part)
+    answer = Answer(way, reply["Body"].read(), doubt, part=part)
+    if not part and not doubt:
+        _compare_other_s3_calls(reader, name, reply, answer.data)
+    return answer
+
+
+def _compare_other_s3_calls(reader, name, reply, data):
+    """They must describe the very version that was read. The copy is abandoned, so that it changes no listing."""
+    client, version = s3_client(reader), {"Bucket": "blindmesh", "Key": name, "VersionId": reply["VersionId"]}
+    upload = {"Bucket": "blindmesh", "Key": f"{reader.name}/copy"}
+    upload["UploadId"] = client.create_multipart_upload(**upload)["UploadId"]
+    copied = client.upload_part_copy(**upload, PartNumber=1, CopySource=version)["CopyPartResult"]
+    client.abort_multipart_upload(**upload)
+    facts = {
+        "a copy": copied["ETag"].strip('"') == hashlib.md5(data).hexdigest(),
+        "its attributes": client.get_object_attributes(**version, ObjectAttributes=["ObjectSize"])["ObjectSize"] == len(data),
+        "its metadata": reply["Metadata"] in ({}, {"size": str(len(data))}),
+        "its versions": any(it["Key"] == name for it in client.list_object_versions(Bucket="blindmesh", Prefix=name)["Versions"]),
+    }
+    if not all(facts.values()):
+        raise Failure("S3's calls disagree", f"{name}: {facts}")
 
 
 def python(mesh, reader, name, stale=False):

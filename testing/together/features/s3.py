@@ -28,12 +28,16 @@ class S3(Feature):
 
 
 def _at_once(client, where, data):
-    return client.put_object(**where, Body=data)
+    return client.put_object(**where, Body=data, Metadata={"size": str(len(data))}, ChecksumAlgorithm="SHA256")
 
 
 def _in_parts(client, where, data):
-    upload = {**where, "UploadId": client.create_multipart_upload(**where)["UploadId"]}
+    upload = {**where, "UploadId": client.create_multipart_upload(**where, Metadata={"size": str(len(data))})["UploadId"]}
     part = client.upload_part(**upload, PartNumber=1, Body=data)
-    return client.complete_multipart_upload(
-        **upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]}
-    )
+    if upload["UploadId"] not in [it["UploadId"] for it in client.list_multipart_uploads(Bucket=where["Bucket"])["Uploads"]]:
+        raise Failure("upload not listed", upload)
+    listed = {"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]}
+    first, again = (client.complete_multipart_upload(**upload, MultipartUpload=listed) for _ in range(2))
+    if first["VersionId"] != again["VersionId"]:
+        raise Failure("upload saved twice", upload)
+    return first

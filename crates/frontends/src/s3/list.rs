@@ -82,6 +82,8 @@ impl Bucket {
 
     pub(super) async fn list_v1(&self, input: ListObjectsInput) -> Answer<ListObjectsOutput> {
         let ListObjectsInput { bucket, prefix, delimiter, marker, max_keys, encoding_type, .. } = input;
+        // In this older call, clients do not decode the prefix that comes back.
+        let plain_prefix = prefix.clone().filter(|prefix| prefix.chars().all(|it| it >= ' ' || it == '\n'));
         let (encoding, start_after) = (Encoding::new(encoding_type.as_ref()), marker);
         let input = ListObjectsV2Input {
             bucket,
@@ -97,7 +99,7 @@ impl Bucket {
         let next = page.next_continuation_token.as_deref().map(from_token).transpose()?;
         let output = ListObjectsOutput {
             name: page.name,
-            prefix: page.prefix,
+            prefix: plain_prefix.or(page.prefix),
             delimiter: page.delimiter,
             marker: Some(page.start_after.unwrap_or_default()),
             encoding_type: page.encoding_type,

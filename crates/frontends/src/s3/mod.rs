@@ -105,10 +105,11 @@ async fn converse(socket: TcpStream, service: S3Service, signed: &guard::Signed)
     let _ = socket.set_nodelay(true);
     let answer = |mut request: hyper::Request<hyper::body::Incoming>| async {
         request.extensions_mut().insert(signed.clone());
-        match guard::screen(request.method(), request.uri(), request.headers()) {
+        let response = match guard::screen(request.method(), request.uri(), request.headers()) {
             Ok(()) => service.call(request.map(Into::into)).await,
             Err(refusal) => refusal.to_http_response().map_err(|error| s3s::HttpError::new(error.into())),
-        }
+        };
+        response.map(error::with_request_id)
     };
     http1::Builder::new()
         .timer(TokioTimer::new())
