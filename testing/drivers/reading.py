@@ -76,7 +76,7 @@ class Mesh:
         dice, logger = random.Random(0), self.root / "logger"
         (self.plain / SMALL).mkdir(parents=True)
         logger.mkdir()
-        self.start(self.gateway, "--watch", logger, "--watch-interval", "1ms")
+        self.start(self.gateway, "--watch", logger, "--watch-interval", "1ms", "--watch-gather-for", "0s")
         self.log_rows(logger / Path(GROWING).name, dice)
         for number in range(self.settings.files):
             (self.plain / SMALL / f"{number:05}.csv").write_text("".join(row(dice, hour) for hour in range(24)))

@@ -85,6 +85,9 @@ pub struct Watch {
     /// The pause between scans
     #[arg(long, value_name = "TIME", value_parser = duration, default_value = "5s")]
     watch_interval: Duration,
+    /// The longest that a row waits to be sent with others. One that follows a quiet spell is sent at once
+    #[arg(long, value_name = "TIME", value_parser = duration, default_value = "1m")]
+    watch_gather_for: Duration,
     /// A file that has not changed for this long is finished, and even an unended line is saved
     #[arg(long, value_name = "TIME", value_parser = duration, default_value = "1h")]
     watch_finished_after: Duration,
@@ -101,6 +104,7 @@ impl Watch {
         Some(watch::Options {
             folder: self.watch.clone()?,
             interval: self.watch_interval,
+            gather_for: self.watch_gather_for,
             finished_after: self.watch_finished_after,
             delete: self.watch_delete,
         })

@@ -21,11 +21,15 @@ use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
+use std::time::Duration;
 
 use clap::Parser;
 
 use crate::history::History;
 use crate::oracle::Tally;
+use crate::record::Record;
+
+const LIVE_GATHER_FOR: Duration = Duration::from_secs(20);
 
 /// Plays seeded histories, and prints a line for each that breaks a rule.
 #[derive(Parser)]
@@ -44,6 +48,9 @@ struct Args {
     /// No archive tells the time, so more disks share an era
     #[arg(long)]
     without_clocks: bool,
+    /// The link is mostly up, and rows leave unasked, gathered for a few scans
+    #[arg(long)]
+    live: bool,
     /// Play only this seed, and tell its story
     #[arg(long, value_name = "SEED")]
     replay: Option<u64>,
@@ -58,9 +65,10 @@ fn main() -> ExitCode {
         let goes_on = !args.fail_fast || failures.load(Relaxed) == 0;
         Some(next.fetch_add(1, Relaxed)).filter(|seed| goes_on && seeds.contains(seed))
     };
+    let gather_for = if args.live { LIVE_GATHER_FOR } else { Duration::ZERO };
     let play = || {
         while let Some(seed) = take_seed() {
-            match History::play(seed, !args.without_clocks, args.replay.is_some()) {
+            match History::play(Record::new(seed, !args.without_clocks, gather_for, args.replay.is_some())) {
                 Ok(more) => tally.lock().expect("no player panics").add(&more),
                 Err(error) => {
                     failures.fetch_add(1, Relaxed);

@@ -14,6 +14,13 @@ fn every_read_agrees_with_the_model() {
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
 
+#[test]
+fn so_does_every_read_of_rows_that_are_gathered_while_the_link_is_up() {
+    let mut histories = Command::new(env!("CARGO_BIN_EXE_blindmesh-histories"));
+    let played = histories.args(["--seeds=300", "--fail-fast", "--live"]).output().unwrap();
+    assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+}
+
 /// Each of these once failed, with no clocks. It is played with them too.
 fn assert_pass(seeds: &[u32]) {
     for (seed, clocks) in seeds.iter().flat_map(|seed| [(seed, Some("--without-clocks")), (seed, None)]) {

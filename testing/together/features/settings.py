@@ -10,6 +10,7 @@ OF_GATEWAYS = {
     "rate-limit": ["20MB", "1GB"],
     "monthly-budget": ["10GB"],
     "sync-interval": ["1s", "1h"],
+    "watch-gather-for": ["0s", "1s", "1h"],
 }
 OF_ANALYSTS = {"keep": ["catalog", "all"], "rate-limit": ["50MB", "1GB"]}
 OF_ARCHIVES = {"scrub-interval": ["1s"], "audit-interval": ["1s"], "retire-after": ["0s"]}

@@ -1,14 +1,16 @@
-//! Rows that pile up while the link is down leave as few parts, and none is lost for it.
+//! Rows that pile up, while the link is down or just after others have left, leave as few parts, and none is lost for it.
 
-use std::fs;
+use std::io::Write;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use blindmesh_lab::sensor::Set;
 
 use crate::field::*;
 use crate::station::*;
 
-/// Logs numbered rows while offline, and returns them all.
-fn log_offline(station: &Station, name: &str, count: usize) -> Result<String> {
+/// Logs numbered rows that stay in the outbox, and returns them all.
+fn log_rows(station: &Station, name: &str, count: usize) -> Result<String> {
     let rows: Vec<_> = (0..count).map(|row| format!("{name},{row}\n")).collect();
     rows.iter().try_for_each(|row| station.log(name, row))?;
     Ok(rows.concat())
@@ -44,8 +46,8 @@ fn a_day_of_rows_costs_the_link_little_more_than_the_days_file_saved_once() -> R
 fn rows_are_gathered_when_the_link_returns_and_then_leave_one_by_one() -> Result<()> {
     let station = Station::new()?;
     station.mesh.of(Role::Archive).for_each(|archive| archive.kill());
-    station.watch(&[])?;
-    let (level, rain) = (log_offline(&station, "level.csv", 9)?, log_offline(&station, "rain.csv", 9)?);
+    station.watch(&["--watch-gather-for=0s"])?;
+    let (level, rain) = (log_rows(&station, "level.csv", 9)?, log_rows(&station, "rain.csv", 9)?);
     fs::rename(station.logger.join("rain.csv"), station.logger.join("rain.csv.1"))?;
     station.mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
     station.wait_to_read("level.csv", &level)?;
@@ -63,7 +65,7 @@ fn rows_whose_file_is_truncated_or_deleted_while_the_gateway_is_off_leave_as_the
     let station = Station::new()?;
     station.watch(&OFFLINE)?;
     let names = ["truncated.csv", "deleted.csv", "kept.csv"];
-    let texts = names.iter().map(|name| log_offline(&station, name, 3)).collect::<Result<Vec<_>>>()?;
+    let texts = names.iter().map(|name| log_rows(&station, name, 3)).collect::<Result<Vec<_>>>()?;
     station.gateway().kill();
     fs::write(station.logger.join(names[0]), "")?;
     fs::remove_file(station.logger.join(names[1]))?;
@@ -81,15 +83,15 @@ fn a_put_an_export_and_a_deletion_each_have_the_rows_gathered_first() -> Result<
     let (gateway, file) = (station.gateway(), station.mesh.root().join("courier"));
     let waiting = || Ok::<_, blindmesh_lab::harness::Error>(gateway.status()?.objects.unreplicated);
     station.watch(&OFFLINE)?;
-    log_offline(&station, "a.csv", 5)?;
+    log_rows(&station, "a.csv", 5)?;
     gateway.put("a.csv", b"later than its rows")?;
     assert_eq!(waiting()?, 2);
 
-    log_offline(&station, "b.csv", 5)?;
+    log_rows(&station, "b.csv", 5)?;
     gateway.output(gateway.command(["export", &file.to_string_lossy()]))?;
     assert_eq!(waiting()?, 3);
 
-    let rows = log_offline(&station, "c.csv", 5)?;
+    let rows = log_rows(&station, "c.csv", 5)?;
     gateway.stop();
     station.watch(&[&OFFLINE[..], &["--watch-delete", "--watch-finished-after=0s"]].concat())?;
     wait_until("the files to be deleted", || Ok(files_under(&station.logger).is_empty()))?;
@@ -97,5 +99,74 @@ fn a_put_an_export_and_a_deletion_each_have_the_rows_gathered_first() -> Result<
     gateway.sync()?;
     assert_eq!((objects(&station)?, station.read("c.csv")?.text), (4, rows));
     assert_eq!(station.read("a.csv")?, Read::plainly("later than its rows"));
+    Ok(())
+}
+
+fn wait_until_replicated(station: &Station) -> Result<()> {
+    station
+        .gateway()
+        .wait_for("the rows to leave unasked", |status| status.objects.unreplicated == 0)
+        .map(drop)
+}
+
+#[test]
+fn a_row_after_a_quiet_spell_leaves_at_once_and_the_next_wait_for_a_sync_or_a_put() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    station.watch(&["--watch-gather-for=1h"])?;
+    gateway.sync()?;
+    station.log("level.csv", "first\n")?;
+    wait_until_replicated(&station)?;
+
+    let before_sync = log_rows(&station, "level.csv", 5)?;
+    assert_eq!(gateway.status()?.objects.unreplicated, 5);
+    assert_eq!(gateway.sync()?.objects.unreplicated, 0);
+
+    let before_put = log_rows(&station, "level.csv", 5)?;
+    let note = station.mesh.root().join("note");
+    fs::write(&note, "waited for")?;
+    gateway.output(gateway.command(["put", "--wait", &note.to_string_lossy()]))?;
+    assert_eq!(station.read("level.csv")?, Read::plainly(&format!("first\n{before_sync}{before_put}")));
+    assert_eq!(objects(&station)?, 4);
+    Ok(())
+}
+
+#[test]
+fn live_rows_that_wait_survive_a_kill_and_their_files_deletion() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&["--watch-gather-for=1h"])?;
+    station.gateway().sync()?;
+    let rows = log_rows(&station, "level.csv", 5)?;
+    station.gateway().kill();
+    fs::remove_file(station.logger.join("level.csv"))?;
+
+    station.gateway().start()?;
+    wait_until_replicated(&station)?;
+    assert_eq!(station.read("level.csv")?, Read::plainly(&rows));
+    Ok(())
+}
+
+/// A row a second for four minutes, with every time cut to a twentieth.
+#[test]
+fn live_rows_leave_unasked_and_cost_the_link_less_than_their_bytes() -> Result<()> {
+    let station = Station::new()?;
+    let (gateway, level) = (station.gateway(), station.logger.join("level.csv"));
+    let link_bytes = || gateway.status().map(|status| status.link.sent + status.link.received);
+    station.watch(&["--watch-gather-for=3s"])?;
+    gateway.put("first", b"pays for the capsule")?;
+    gateway.sync()?;
+
+    let (before, began, mut file) = (link_bytes()?, Instant::now(), fs::File::create(&level)?);
+    for row in 0..240 {
+        let (minute, second, depth) = (row / 60, row % 60, 400 + row * 7 % 31);
+        writeln!(file, "2027-01-05T04:{minute:02}:{second:02}Z,1.{depth},8.{},12.6{},OK", row % 4, row % 3)?;
+        // By the clock, so that a busy machine does not spread the rows over more gatherings.
+        thread::sleep((began + row * Duration::from_millis(50)).saturating_duration_since(Instant::now()));
+    }
+    let rows = fs::read(&level)?;
+    let read = || attempt(station.analyst(), &["get", "gateway-0/level.csv"]);
+    wait_until("the last row to leave unasked", || Ok(read()?.stdout == rows))?;
+    let spent = link_bytes()? - before;
+    assert!(spent <= rows.len() as u64, "{} bytes of rows cost {spent}", rows.len());
     Ok(())
 }

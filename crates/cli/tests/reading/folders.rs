@@ -33,7 +33,14 @@ fn logger(fleet: &Fleet) -> Result<impl FnMut(&str) -> Result> {
     let (gateway, folder) = (&fleet["gateway-0"], fleet.root().join("logger"));
     fs::create_dir(&folder)?;
     gateway.stop();
-    gateway.add_flags(["--watch", folder.to_str().unwrap(), "--watch-interval", "5ms"]);
+    gateway.add_flags([
+        "--watch",
+        folder.to_str().unwrap(),
+        "--watch-interval",
+        "5ms",
+        "--watch-gather-for",
+        "0s",
+    ]);
     gateway.start()?;
     let (mut file, mut all) = (fs::File::create(folder.join("level.csv"))?, String::new());
     Ok(move |rows: &str| {

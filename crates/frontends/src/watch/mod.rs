@@ -60,6 +60,8 @@ pub struct Options {
     pub folder: PathBuf,
     /// The pause between scans.
     pub interval: Duration,
+    /// The longest that a row waits for others to join it, while the link is up.
+    pub gather_for: Duration,
     /// A file that has not changed for this long is finished, so even an unended last line is saved. One that
     /// never stops changing is saved as it is after this long.
     pub finished_after: Duration,
@@ -132,7 +134,9 @@ async fn watch_once_possible(node: Node, options: Options, at_start: OutboxMarks
 /// It checks the cursors against the outbox while it still can, and gathers any rows that were left held.
 pub fn stand_in(node: &Node) {
     let Some(folder) = last_folder(node) else { return };
-    let options = Options { folder, interval: Duration::MAX, finished_after: Duration::MAX, delete: false };
+    let never = Duration::MAX;
+    let options =
+        Options { folder, interval: never, gather_for: Duration::ZERO, finished_after: never, delete: false };
     let at_start = node.outbox_marks();
     // Cursors that cannot be written must not stop a command. The next watcher raises the alert.
     if let Some(tracker) = open_tracker(node, options, at_start).ok().filter(|_| !at_start.held().is_empty())

@@ -1,7 +1,7 @@
 //! Saving pieces on a node.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use blindmesh_node::{Node, OutboxMarks, Saving, Upload};
 
@@ -19,8 +19,12 @@ impl Outlet for Node {
         self.outbox_marks()
     }
 
-    fn is_link_up(&self) -> bool {
-        self.is_publishing()
+    fn would_gather(&self) -> bool {
+        Node::would_gather(self)
+    }
+
+    fn hold_for(&self, wait: Duration) {
+        Node::hold_for(self, wait);
     }
 
     async fn blocking<R: Send + 'static>(&self, work: impl FnOnce() -> R + Send + 'static) -> R {

@@ -1,10 +1,11 @@
 //! One round of watching, from the scan to the deletions.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use blindmesh_node::OutboxMarks;
 
+use super::files;
 use super::piece::Piece;
 use super::tracker::Tracker;
 use super::trouble::Trouble;
@@ -15,8 +16,10 @@ pub trait Outlet {
     fn now(&self) -> Instant;
     /// How far the outbox has come.
     fn marks(&self) -> OutboxMarks;
-    /// Whether what is saved now would be sent now.
-    fn is_link_up(&self) -> bool;
+    /// Whether rows that were held now would be asked for at once, so that holding them would gain nothing.
+    fn would_gather(&self) -> bool;
+    /// Keeps the link from asking for held rows for this long.
+    fn hold_for(&self, wait: Duration);
     /// Does work that may wait for a disk.
     fn blocking<R: Send + 'static>(
         &self,
@@ -41,12 +44,15 @@ pub trait Outlet {
 pub async fn round(outlet: &impl Outlet, tracker: Tracker) -> Tracker {
     let (now, marks) = (outlet.now(), outlet.marks());
     let (mut tracker, pieces) = lend(outlet, tracker, move |tracker| tracker.scan(now, marks)).await;
-    let hold = !outlet.is_link_up() && tracker.may_hold(&pieces, outlet.marks().held());
+    let hold = !outlet.would_gather() && tracker.may_hold(&pieces, outlet.marks().held());
     if !hold && !pieces.is_empty() {
         tracker = replace_held(outlet, tracker).await;
     }
     let saved = outlet.save(pieces, hold, tracker.trouble()).await;
     let held = outlet.marks().held();
+    if held.is_empty() && saved.iter().any(|(piece, _)| files::has_lines(&piece.name)) {
+        outlet.hold_for(tracker.hold());
+    }
     (tracker, ()) = lend(outlet, tracker, move |tracker| tracker.settle(&saved, held)).await;
     if tracker.is_deletion_due() {
         tracker = delete_finished(outlet, tracker).await;
@@ -88,7 +94,7 @@ async fn replace_held(outlet: &impl Outlet, tracker: Tracker) -> Tracker {
     let positions = held.clone();
     let (tracker, gathered) =
         lend(outlet, tracker, move |tracker| tracker.prepare_to_gather(&positions)).await;
-    match gathered {
+    let tracker = match gathered {
         Some(pieces) if outlet.replace_held(held.clone(), &pieces).await => {
             lend(outlet, tracker, move |tracker| tracker.note_gathered(&pieces, held.start)).await.0
         }
@@ -96,7 +102,9 @@ async fn replace_held(outlet: &impl Outlet, tracker: Tracker) -> Tracker {
             outlet.let_go().await;
             tracker
         }
-    }
+    };
+    outlet.hold_for(tracker.hold());
+    tracker
 }
 
 /// Lends `state` to a thread that may wait for a disk.

@@ -34,7 +34,8 @@ impl Logger {
         let dir = tempfile::tempdir().unwrap();
         let folder = dir.path().canonicalize().unwrap().join("in");
         fs::create_dir(&folder).unwrap();
-        let mut options = Options { folder, interval: HOUR, finished_after: HOUR, delete: false };
+        let mut options =
+            Options { folder, interval: HOUR, gather_for: HOUR, finished_after: HOUR, delete: false };
         change(&mut options);
         let tracker = open(&dir, &options, OutboxMarks::default());
         Self { dir, options, tracker, now: Instant::now(), saved: Vec::new(), outbox: OutboxMarks::default() }

@@ -1,12 +1,13 @@
 //! Objects that are saved but not yet to be sent, because their maker may put fewer in their place.
 //!
-//! The watched folder holds rows while the link is down. Whatever needs them to go asks it to gather them
-//! first: the publisher, an export, or a save that must come after them.
+//! The watched folder holds rows while the link is down, and for a while after some have left. Whatever needs
+//! them to go asks it to gather them first: the publisher, an export, or a save that must come after them.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use blindmesh_sync::Engine;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::timeout;
 
@@ -46,9 +47,14 @@ impl Node {
         Gatherer(self.clone())
     }
 
-    /// Whether what is saved now would be sent now.
-    pub fn is_publishing(&self) -> bool {
-        self.with_engine(|engine, _| engine.is_publishing())
+    /// Whether an object that was held now would be asked for at once.
+    pub fn would_gather(&self) -> bool {
+        self.with_engine(Engine::would_gather)
+    }
+
+    /// Keeps the link from asking for held objects for this long. A sync, an export or another save still does.
+    pub fn hold_for(&self, wait: Duration) {
+        self.with_engine(|engine, now| engine.hold_for(now, wait));
     }
 
     /// Like [`queue`](Self::queue), but the object is held if it can be. Only a gateway's can: an analyst reads

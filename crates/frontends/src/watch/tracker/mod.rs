@@ -189,6 +189,11 @@ impl Tracker {
         if self.has_backlog { Duration::ZERO } else { self.options.interval }
     }
 
+    /// How long to hold further rows once some have left. One of them may have waited for a scan already.
+    pub(super) fn hold(&self) -> Duration {
+        self.options.gather_for.saturating_sub(self.options.interval)
+    }
+
     /// What has gone wrong, until it is taken. It has held up no other file.
     pub fn trouble(&mut self) -> &mut Trouble {
         &mut self.trouble
