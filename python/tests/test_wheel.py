@@ -146,6 +146,7 @@ class Reading(unittest.TestCase):
         logger.mkdir()
         (logger / "level.csv").write_bytes(b"level\n1.42\n")
         command = [self.program, "--dir", self.enrol("gateway", "weir"), "run", "--watch", logger]
+        command += ["--watch-gather-for", "0s"]
         self.addCleanup(self.enterContext(subprocess.Popen(command, stderr=subprocess.DEVNULL)).terminate)
         self.wait_for_size(name, 11)
         with self.mesh.open(name) as file, open(logger / "level.csv", "ab", buffering=0) as rows:

@@ -134,7 +134,7 @@ def fill(mesh):
     log.parent.mkdir()
     log.write_bytes(b"12:00,1.25\n")
     mesh.run("gauge", "sync")
-    mesh.start("gauge", "--watch", log.parent, "--watch-interval", "50ms")
+    mesh.start("gauge", "--watch", log.parent, "--watch-interval", "50ms", "--watch-gather-for", "0s")
     mesh.wait_until_saved(len(files) + 3)
     with open(log, "ab") as file:
         file.write(b"12:15,1.31\n")
