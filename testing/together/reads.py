@@ -1,5 +1,6 @@
 """Reading in every way, and holding each answer against the model."""
 
+import shutil
 import time
 from collections import defaultdict
 
@@ -8,7 +9,11 @@ from .model import Known
 from .oracle import ABANDONED, LEFT_OUT, SENDING, Answer
 from .story import Failure
 
-DRAWS = ["get --recursive", "ls --names --since --until", "recover read --from --output --phrase-file"]
+DRAWS = [
+    "get --recursive",
+    "ls --names --since --until",
+    "recover read --from --output --phrase-file --suspect --versions",
+]
 
 # Under this, a gateway's card has files that are no part of the model: see `settle.await_scans`.
 TICKS = "ticks"
@@ -85,6 +90,8 @@ class Reads:
             answers[name] = Answer("get -r", after, _about(name, reply.error, names))
             expected.judge(answers[name])
         is_empty = reply.code == 1 and all(expected.may_be_absent for expected in names.values())
+        # After `write-off` it still warns of the loss for each file that it writes, as `get` would.
+        has_own_cause |= any(ABANDONED in names[line["name"]].causes for line in reply.lines() if line["name"] in names)
         if not has_own_cause and not is_empty:
             self._judge_summary("get -r", reply, station, names.values())
         return answers
@@ -110,6 +117,22 @@ class Reads:
         if reply.code and not station.abandoned and not any(it.may_refuse or it.may_be_absent for it in names.values()):
             raise Failure("refusal with no cause", f"recover read: {reply.error}")
         return answers
+
+    def rescue_every_version(self, archive, station):
+        """Every put that was replicated is still there, even if it is replaced or suspect. Retracted ones are left out."""
+        mesh, folder = self._mesh, self._mesh.scratch("rescued")
+        flags = ["--from", archive.folder, "--output", folder, "--phrase-file", mesh.phrase, "--suspect", "--versions"]
+        archive.ask("recover", "read", *flags, f"{station.name}/")
+        copies = {(str(path.relative_to(folder)).partition("@")[0], path.read_bytes()) for path in _files(folder)}
+        for write in station.all_writes():
+            if (
+                write.id
+                and write.is_replicated
+                and write.retracted == Known.NO
+                and (write.name, write.data) not in copies
+            ):
+                mesh.name(write.name).fail("replicated object lost", f"`recover read --versions` lacks {write}")
+        shutil.rmtree(folder, ignore_errors=True)  # There is none if the station has saved nothing.
 
     def _names(self, station):
         return {name: self._mesh.name(name) for name in station.writes}
