@@ -35,6 +35,8 @@ pub(crate) struct Choice<'a> {
     parts: Parts<'a>,
     which: Which,
     flaws: Vec<Flaw>,
+    /// Whether its name is known to have no other object, as most names have none.
+    is_alone: bool,
 }
 
 /// Chooses the version that a name reads as, or finds the one that is asked for.
@@ -56,8 +58,10 @@ fn latest_shown<'a>(
     visibility: &'a Visibility<'a>,
 ) -> Result<Resolved<Choice<'a>>> {
     let (mut shown, mut has_suspect, mut retracted_files) = (None, false, BTreeSet::new());
+    let mut objects_seen = 0;
     snapshot.versions(name, |object| {
-        if !object.key.is_named() {
+        objects_seen += 1;
+        if shown.is_some() || !object.key.is_named() {
             return Ok(false);
         }
         if !visibility.counts(&object) {
@@ -70,7 +74,7 @@ fn latest_shown<'a>(
         } else {
             shown = Some(object);
         }
-        Ok(shown.is_none())
+        Ok(true)
     })?;
     let Some(last) = shown else {
         let is_hidden = has_suspect || !retracted_files.is_empty();
@@ -83,7 +87,8 @@ fn latest_shown<'a>(
     if last.file_id().is_some() && retracted_files.contains(&last.file_id()) {
         flaws.push(Flaw::RetractedParts);
     }
-    Ok(Resolved::Found(Choice { parts: Parts::new(last, snapshot, visibility), which: Which::Latest, flaws }))
+    let parts = Parts::new(last, snapshot, visibility);
+    Ok(Resolved::Found(Choice { parts, which: Which::Latest, flaws, is_alone: objects_seen == 1 }))
 }
 
 fn version<'a>(
@@ -103,6 +108,7 @@ fn version<'a>(
         parts: Parts::new(last, snapshot, visibility),
         which: Which::Version(id),
         flaws,
+        is_alone: false,
     }))
 }
 
@@ -174,7 +180,8 @@ impl<'a> Choice<'a> {
         let Parts { last, snapshot, visibility, .. } = &self.parts;
         let mut doubts = Doubts::default();
         if self.which == Which::Latest {
-            let rivals = Rivals { latest: last, file: self.parts.file_if_known(), snapshot, visibility };
+            let file = self.parts.file_if_known();
+            let rivals = Rivals { latest: last, file, is_alone: self.is_alone, snapshot, visibility };
             doubts.extend(rivals.conflicts()?.into_iter().map(Doubt::Conflict));
         }
         let unfinished = last.is_unfinished().then_some(Flaw::Unfinished);
