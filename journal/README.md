@@ -61,6 +61,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [The engine's parts](engine-parts.md) | Each owns its state, and none waits for the disk |
 | [The command line](command-line.md) | How a command reaches its node; the dashboard |
 | [Alerts](alerts.md) | Raised where faults come from, and carried in a bit each |
+| [Telling a person](telling.md) | What counts as data, what is usual, and why a storm is one message |
 | [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |
 | [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
 | [One answer](one-answer.md) | One function decides what a name reads as, and its doubts cannot be left behind |

@@ -12,6 +12,7 @@ tools=(
     "mkfs.ext4 e2fsprogs"
     "strace strace"
     "faketime faketime"
+    "openssl openssl"
     "rclone rclone"
     "chromium chromium"
     "dpkg-shlibdeps dpkg-dev"

@@ -8,6 +8,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail};
+use blindmesh_frontends::monitor::{Notify, Target};
 use blindmesh_frontends::watch;
 use blindmesh_node::{BucketLocation, ColdStore, Folder, Keep, NetOptions, Options};
 use clap::Parser;
@@ -41,6 +42,13 @@ pub struct Settings {
     /// Serve the dataset as an S3 bucket here; see `s3-credentials`. A bare port is on loopback
     #[arg(long, value_name = "ADDR", value_parser = local_address, help_heading = "Front ends")]
     pub s3: Option<SocketAddr>,
+
+    /// Send alerts and their ends to URL (as JSON), slack:URL, ntfy:URL or command:LINE
+    #[arg(long, value_name = "TARGET", help_heading = "Messages")]
+    notify: Option<Target>,
+    /// Tell of an alert once it has not changed for this long, so that a storm is one message
+    #[arg(long, value_name = "TIME", value_parser = duration, default_value = "5m", help_heading = "Messages")]
+    notify_after: Duration,
 
     /// The longest that a gateway goes without syncing [default: at most 1h]
     #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
@@ -134,6 +142,10 @@ impl Settings {
                 .map(|location| ColdStore { location, local_bytes: self.hot_bytes }),
             ..Options::default()
         }
+    }
+
+    pub fn notify(&self) -> Option<Notify> {
+        Some(Notify { target: self.notify.clone()?, after: self.notify_after, proxy: self.proxy.clone() })
     }
 
     pub fn network(&self) -> NetOptions {

@@ -2,6 +2,7 @@
 
 mod accept;
 pub mod dashboard;
+pub mod monitor;
 pub mod s3;
 pub mod watch;
 pub mod words;

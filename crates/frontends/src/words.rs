@@ -1,6 +1,7 @@
 //! Numbers and times, as a person would say them.
 
-use std::time::Duration;
+use std::cmp::Ordering;
+use std::time::{Duration, UNIX_EPOCH};
 
 /// `1,234,567`.
 pub fn number(n: u64) -> String {
@@ -24,7 +25,7 @@ pub(crate) fn compact(n: f64) -> String {
 }
 
 /// In the one unit that suits it.
-pub(crate) fn span(duration: Duration) -> String {
+pub fn span(duration: Duration) -> String {
     match duration.as_secs() {
         seconds @ ..120 => format!("{seconds} s"),
         seconds @ ..7_200 => format!("{} min", seconds / 60),
@@ -33,10 +34,32 @@ pub(crate) fn span(duration: Duration) -> String {
     }
 }
 
-pub(crate) fn ago(duration: Option<Duration>) -> String {
+/// `3 h ago`, or `not heard`.
+pub fn ago(duration: Option<Duration>) -> String {
     match duration {
         None => "not heard".to_owned(),
         Some(duration) if duration.as_secs() < 10 => "just now".to_owned(),
         Some(duration) => format!("{} ago", span(duration)),
     }
+}
+
+/// `2027-01-04`, in UTC.
+pub fn date(unix_s: u64) -> String {
+    const END_OF_9999: u64 = 253_402_300_799;
+    let time = UNIX_EPOCH + Duration::from_secs(unix_s.min(END_OF_9999));
+    humantime::format_rfc3339_seconds(time).to_string().chars().take_while(|&c| c != 'T').collect()
+}
+
+/// `weir, ford and 7 more`.
+pub(crate) fn some_of(names: &[String], at_most: usize) -> String {
+    match names.split_at_checked(at_most) {
+        Some((first, rest)) if !rest.is_empty() => format!("{} and {} more", first.join(", "), rest.len()),
+        _ => names.join(", "),
+    }
+}
+
+/// By name, with gauge-9 before gauge-10.
+pub fn in_order(a: &str, b: &str) -> Ordering {
+    let stem = |name| str::trim_end_matches(name, char::is_numeric);
+    (stem(a), a.len(), a).cmp(&(stem(b), b.len(), b))
 }

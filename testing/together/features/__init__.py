@@ -14,6 +14,7 @@ from .laptops import Laptops
 from .large import Large
 from .links import Links
 from .lost_cards import LostCards
+from .messages import Messages
 from .pins import Pins
 from .put import Put
 from .restores import Restores
@@ -44,6 +45,7 @@ OPTIONAL = {
     "large": Large,
     "links": Links,
     "lost_cards": LostCards,
+    "messages": Messages,
     "pins": Pins,
     "restores": Restores,
     "retractions": Retractions,

@@ -215,7 +215,7 @@ impl Call for Unpack {
     const NAME: &str = "import";
     type Reply = Unpacking;
 
-    async fn serve(self, node: &Node, Caller { input, output }: &mut Caller) -> Result<()> {
+    async fn serve(self, node: &Node, Caller { input, output, .. }: &mut Caller) -> Result<()> {
         let (needs_link, link_needed) = oneshot::channel();
         let importing = async {
             let mut import = node.import(self.patience, needs_link).await;

@@ -8,6 +8,7 @@ mod get;
 mod ls;
 mod manual;
 mod members;
+mod monitor;
 mod passphrase;
 mod pin;
 mod put;
@@ -56,6 +57,12 @@ pub enum Command {
     Events,
     /// List the roster
     Members,
+    /// List the stations, and when each last sent data
+    Stations,
+    /// Say how long a station may go without sending data, or let it rest for the winter
+    Expect(monitor::Expect),
+    /// Have the running node send a test message to its --notify target
+    TestNotify,
     /// Remove a stolen or retired machine, offline if need be
     Remove(admin::remove::Remove),
     /// Keep machines that a removed admin admitted, or that are otherwise in doubt
@@ -118,6 +125,9 @@ impl Command {
             Self::Status(args) => args.run(context),
             Self::Events => events::run(context),
             Self::Members => members::run(context),
+            Self::Stations => monitor::stations(context),
+            Self::Expect(args) => args.run(context),
+            Self::TestNotify => monitor::test_notify(context),
             Self::Remove(args) => args.run(context),
             Self::Keep(args) => args.run(context),
             Self::Allow(args) => args.run(context),
@@ -157,6 +167,8 @@ macro_rules! with_every_call {
             get::Mirror,
             ls::List,
             members::Members,
+            monitor::Stations,
+            monitor::TestNotify,
             pin::Pin,
             pin::Unpin,
             put::Save,

@@ -60,7 +60,7 @@ impl Call for Pin {
     const NAME: &str = "pin";
     type Reply = Pinned;
 
-    async fn serve(self, node: &Node, Caller { input, output }: &mut Caller) -> Result<()> {
+    async fn serve(self, node: &Node, Caller { input, output, .. }: &mut Caller) -> Result<()> {
         let reader = node.reader()?;
         if let Some(prefix) = &self.prefix {
             tokio::select! {

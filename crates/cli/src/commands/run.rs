@@ -5,9 +5,10 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 use std::{future, io};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
+use blindmesh_frontends::monitor::Monitor;
 use blindmesh_frontends::{dashboard, s3, watch};
-use blindmesh_node::{Folder, NetOptions, Node, Options};
+use blindmesh_node::{Folder, NetOptions, Node, Options, Role};
 use sd_notify::NotifyState;
 use tokio::net::UnixListener;
 use tokio::net::unix::pipe;
@@ -34,7 +35,12 @@ pub struct Args {
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         logging::start(context.json)?;
-        let runtime = blindmesh_node::runtime(context.folder.role()?)?;
+        let role = context.folder.role()?;
+        ensure!(
+            role != Role::Gateway || self.settings.notify().is_none(),
+            "a gateway sends no messages, for they would cost radio bytes: its alerts reach the archives, so set `notify` on one of those"
+        );
+        let runtime = blindmesh_node::runtime(role)?;
         let folder = folder::unlock(&context.folder)?;
         let claim = claim(&folder)?;
         let outcome = runtime.block_on(self.run_node(&folder, &claim));
@@ -64,6 +70,7 @@ impl Args {
         }
         let listen = self.settings.listen.or(advertised_port(node.folder())?);
         let listening = node.start(NetOptions { listen, ..self.settings.network() }).await?;
+        let monitor = self.start_monitor(node).await;
         self.start_front_ends(node).await?;
         let socket = UnixListener::from_std(claim.listen().context("cannot make the local socket")?)?;
 
@@ -71,12 +78,28 @@ impl Args {
         tracing::info!(name = node.name(), role = %node.role(), listening, version = clap::crate_version!(), "running");
         let _ = sd_notify::notify(false, &[NotifyState::Ready]);
         tokio::select! {
-            () = local::accept(socket, node.clone()) => {}
+            () = local::accept(socket, node.clone(), monitor) => {}
             closed = self.stdin_closed() => closed?,
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
         Ok(())
+    }
+
+    /// Stations are watched where a person will see it. Else each `expect` would be needed on every archive.
+    async fn start_monitor(&self, node: &Node) -> Option<Monitor> {
+        let notify = self.settings.notify();
+        let is_seen = match node.role() {
+            Role::Analyst => true,
+            Role::Archive => notify.is_some() || self.settings.http.is_some(),
+            Role::Gateway => false,
+        };
+        if !is_seen {
+            return None;
+        }
+        let monitor = Monitor::open(node, notify).await;
+        monitor.start();
+        Some(monitor)
     }
 
     async fn start_front_ends(&self, node: &Node) -> Result<()> {

@@ -41,7 +41,7 @@ impl Call for Verify {
     const NAME: &str = "verify";
     type Reply = Verified;
 
-    async fn serve(self, node: &Node, Caller { input, output }: &mut Caller) -> Result<()> {
+    async fn serve(self, node: &Node, Caller { input, output, .. }: &mut Caller) -> Result<()> {
         let (progress, mut latest) = watch::channel(Verified::default());
         let mut verifying = std::pin::pin!(node.verify(|so_far| _ = progress.send(so_far)));
         loop {

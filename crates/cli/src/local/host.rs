@@ -65,7 +65,11 @@ impl Host {
         let Some(claim) = Socket::of(self.node.folder().path()).claim()? else { return Ok(()) };
         let listener = claim.listen().context("cannot make the local socket")?;
         let _entered = self.runtime.enter();
-        self.node.spawn(super::accept(tokio::net::UnixListener::from_std(listener)?, self.node.clone()));
+        self.node.spawn(super::accept(
+            tokio::net::UnixListener::from_std(listener)?,
+            self.node.clone(),
+            None,
+        ));
         self.claim = Some(claim);
         Ok(())
     }
@@ -74,7 +78,7 @@ impl Host {
         let (ours, theirs) = UnixStream::pair()?;
         theirs.set_nonblocking(true)?;
         let _entered = self.runtime.enter();
-        self.runtime.spawn(super::answer(tokio::net::UnixStream::from_std(theirs)?, self.node.clone()));
+        self.runtime.spawn(super::answer(tokio::net::UnixStream::from_std(theirs)?, self.node.clone(), None));
         Ok(ours)
     }
 }

@@ -7,6 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::Result;
+use blindmesh_frontends::monitor::Monitor;
 use blindmesh_node::{Doubts, Warn};
 use blindmesh_node::{Fault, Node};
 use serde::Serialize;
@@ -27,6 +28,8 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 pub struct Caller {
     pub input: Input,
     pub output: Output,
+    /// The one that `run` has started, if any.
+    pub monitor: Option<Monitor>,
 }
 
 /// What a caller sends.
@@ -42,21 +45,22 @@ pub struct Output {
 }
 
 /// Answers every call that comes.
-pub async fn accept(listener: UnixListener, node: Node) {
+pub async fn accept(listener: UnixListener, node: Node, monitor: Option<Monitor>) {
     loop {
         match node.alerts().track_about(Fault::CannotAccept, "a command", listener.accept().await) {
-            Some((socket, _)) => drop(tokio::spawn(answer(socket, node.clone()))),
+            Some((socket, _)) => drop(tokio::spawn(answer(socket, node.clone(), monitor.clone()))),
             None => tokio::time::sleep(ACCEPT_RETRY).await,
         }
     }
 }
 
 /// Answers one call.
-pub async fn answer(socket: UnixStream, node: Node) {
+pub async fn answer(socket: UnixStream, node: Node, monitor: Option<Monitor>) {
     let (read, write) = socket.into_split();
     let mut caller = Caller {
         input: Input::new(BufReader::with_capacity(BUFFER_BYTES, read)),
         output: Output { socket: write, gathered: Vec::new() },
+        monitor,
     };
     let outcome = async {
         let name: String = caller.input.message().await?.ok_or_else(frame::out_of_step)?;

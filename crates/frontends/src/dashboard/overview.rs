@@ -1,12 +1,12 @@
 //! What the node knows of the whole mesh, judged and put in order of concern.
 
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::time::Duration;
 
 use blindmesh_node::{ArchiveStatus, Node, Role, State, Status};
 
-use crate::words::{count, number};
+use crate::words::{count, in_order, number};
 
 /// A gateway with a link checks in every hour.
 const QUIET_AFTER: Duration = Duration::from_secs(3 * 3600);
@@ -130,12 +130,6 @@ impl Overview {
             _ => verdict(Tone::Warn, "Safe, but it needs attention", &reason),
         }
     }
-}
-
-/// By name, with gauge-9 before gauge-10.
-fn in_order(a: &str, b: &str) -> Ordering {
-    let stem = |name| str::trim_end_matches(name, char::is_numeric);
-    (stem(a), a.len(), a).cmp(&(stem(b), b.len(), b))
 }
 
 impl Archive {

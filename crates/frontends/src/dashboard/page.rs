@@ -6,7 +6,7 @@ use maud::{DOCTYPE, Markup, html};
 use super::chart;
 use super::history::{Sample, Span};
 use super::overview::{Archive, Gateway, Overview, Tone};
-use crate::words::{ago, count, number};
+use crate::words::{ago, count, number, some_of};
 
 /// Rows beyond these are folded away, so that a thousand machines fit on a screen or two.
 const ARCHIVE_ROWS: usize = 10;
@@ -89,20 +89,13 @@ fn removals(overview: &Overview) -> Markup {
                 n => { (count(n as u64, "member")) " have not seen a removal" }
             }
             small {
-                "Removed: " (some_of(&overview.removed)) "."
+                "Removed: " (some_of(&overview.removed, 5)) "."
                 @if access.to_rewrap > 0 { " " (number(access.to_rewrap)) " still to rewrap." }
                 @if access.to_erase > 0 { " " (count(access.to_erase, "old seal")) " still to erase." }
             }
         }
         (tags(first))
         @if !rest.is_empty() { details #more-unaware { summary { (rest.len()) " more" } (tags(rest)) } }
-    }
-}
-
-fn some_of(names: &[String]) -> String {
-    match names.split_at_checked(5) {
-        Some((first, rest)) if !rest.is_empty() => format!("{} and {} more", first.join(", "), rest.len()),
-        _ => names.join(", "),
     }
 }
 

@@ -86,6 +86,12 @@ faults! {
     WatchUnsaved = 3, "watch_unsaved",
         "files in the watched folder are not being saved",
         "Mend or move the files that `blindmesh status` names on that machine.";
+    NoData = 61, "no_data",
+        "stations have sent no data for longer than is expected of them",
+        "`blindmesh stations` shows for how long. If the gateway still checks in, look at the logger; if not, at its power and its radio. If the station is meant to be quiet: blindmesh expect --help";
+    NotifyFailed = 62, "notify_failed",
+        "nobody is being told of alerts",
+        "Check the `notify` setting, and try it: blindmesh test-notify. The messages are kept, and tried again.";
     HoldersDark = 18, "holders_dark",
         "archives are dark",
         "Look at each. If one is gone for good, admit another, and remove it.";

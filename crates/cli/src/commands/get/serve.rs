@@ -137,7 +137,7 @@ impl Source {
         &mut self,
         offers: Vec<(String, Offer)>,
         doubts: &Doubts,
-        Caller { input, output }: &mut Caller,
+        Caller { input, output, .. }: &mut Caller,
     ) -> Result<()> {
         self.warnings.say(output).await?;
         output.message(&Reply::Page(offers)).await?;

@@ -1,0 +1,262 @@
+//! A person is told when data stops: `stations`, `expect` and `run --notify`, against a real HTTP server.
+
+#[allow(dead_code, unused_imports, reason = "the tests of answers use the rest")]
+#[path = "../answers/field.rs"]
+mod field;
+mod webhook;
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use field::*;
+use serde_json::{Value, json};
+use webhook::Webhook;
+
+fn notify(node: &Node, target: &str, after: &str) -> Result<()> {
+    node.stop();
+    node.set_flags(["--notify", target, "--notify-after", after]);
+    node.start()
+}
+
+fn expect(node: &Node, args: &[&str]) -> Result<()> {
+    node.output(node.command([&["expect"], args].concat())).map(drop)
+}
+
+fn station(node: &Node, name: &str) -> Result<Value> {
+    let mut lines = Vec::<Value>::new();
+    node.each_line(&["stations"], |line| lines.push(line))?;
+    Ok(lines.into_iter().find(|line| line["station"] == name).unwrap_or_default())
+}
+
+/// Waits until the monitor has made its first look.
+fn wait_until_watching(node: &Node) -> Result<()> {
+    wait_until("a first look", || Ok(node.dir().join("monitor/stations.json").exists()))
+}
+
+/// What a command that must fail says.
+fn refusal(node: &Node, args: &[&str]) -> Result<String> {
+    let output = attempt(node, args)?;
+    assert!(!output.status.success(), "{args:?} succeeded");
+    Ok(String::from_utf8_lossy(&output.stderr).into_owned())
+}
+
+#[test]
+fn a_gateway_that_checks_in_with_no_data_is_told_of_whatever_its_clock_says() -> Result<()> {
+    let (mesh, webhook) = (mesh()?, Webhook::http());
+    let (gateway, archive) = (&mesh["gateway-0"], &mesh["archive-0"]);
+    notify(archive, &webhook.url, "0s")?;
+    wait_until_watching(archive)?;
+    set_clock(gateway, "+10y");
+    gateway.add_flags(["--sync-interval", "1s"]);
+    gateway.start()?;
+    assert_eq!(station(archive, "gateway-0")?["state"], "no_data_yet");
+    gateway.put_replicated("level.csv", b"1.42")?;
+    wait_until("its data", || Ok(station(archive, "gateway-0")?["data_ago_s"].is_u64()))?;
+
+    expect(archive, &["gateway-0", "--within", "15s"])?;
+    webhook.expect(&["no data from gateway-0"]);
+    assert!(wait_for_alert(archive, "no_data")?.ends_with("gateway-0"));
+    assert_eq!(station(archive, "gateway-0")?["state"], "overdue");
+    assert_eq!(exit_code(archive, &["status", "--check"])?, UNHEALTHY);
+
+    gateway.put_replicated("level.csv", b"1.57")?;
+    webhook.expect(&["no data from gateway-0", "gateway-0 no longer overdue"]);
+    expect(archive, &["gateway-0", "--nothing-until", "2999-04-01"])?;
+    archive.wipe()?;
+    archive.start()?;
+    assert_eq!(station(archive, "gateway-0")?["state"], "resting");
+    Ok(())
+}
+
+#[test]
+fn a_laptop_that_was_shut_blames_only_the_station_that_sent_nothing_meanwhile() -> Result<()> {
+    let (mut mesh, webhook) = (mesh()?, Webhook::http());
+    mesh.enrol(Role::Gateway, 1)?;
+    let laptop = &mesh["analyst-0"];
+    notify(laptop, &webhook.url, "0s")?;
+    wait_until_watching(laptop)?;
+    laptop.stop();
+    mesh["gateway-1"].put_replicated("level.csv", b"1.42")?;
+    set_clock(laptop, "+4d");
+    laptop.start()?;
+    webhook.expect(&["no data from gateway-0"]);
+    assert_eq!(station(laptop, "gateway-1")?["state"], "sending");
+    Ok(())
+}
+
+#[test]
+fn a_replacements_first_data_ends_its_stations_alert() -> Result<()> {
+    let mut mesh = mesh()?;
+    let successor = mesh.add(Role::Gateway);
+    let (laptop, request, ticket) =
+        (&mesh["analyst-0"], mesh.root().join("request"), mesh.root().join("ticket"));
+    laptop.start()?;
+    expect(laptop, &["gateway-0", "--within", "15s"])?;
+    wait_for_alert(laptop, "no_data")?;
+    laptop.remove("gateway-0", &[])?;
+    wait_for_no_alert(laptop, "no_data")?;
+
+    fs::write(
+        &request,
+        attempt(&successor, &["request", "--role", "gateway", "--name", "gateway-1"])?.stdout,
+    )?;
+    let mut admit = laptop.command(["admit", "--role", "gateway", "--replaces", "gateway-0"]);
+    admit.arg("--out").arg(&ticket).arg(request);
+    laptop.output(admit)?;
+    assert!(wait_for_alert(laptop, "no_data")?.ends_with("gateway-0"));
+    successor.output(successor.command(["join".as_ref(), ticket.as_os_str()]))?;
+    successor.put_replicated("level.csv", b"1.42")?;
+    wait_for_no_alert(laptop, "no_data")?;
+    assert_eq!(station(laptop, "gateway-0")?["gateway"], "gateway-1");
+    Ok(())
+}
+
+#[test]
+fn three_hundred_stations_that_fall_silent_one_after_another_are_one_message() -> Result<()> {
+    let (mut mesh, webhook) = (mesh()?, Webhook::http());
+    mesh.enrol(Role::Gateway, 299)?;
+    let (laptop, names) =
+        (&mesh["analyst-0"], mesh.of(Role::Gateway).map(|it| it.name()).collect::<Vec<_>>());
+    // Rests that end over 27 s, which is longer than the wait.
+    for (some, step) in names.chunks(30).zip(0..) {
+        expect(laptop, &[some, &["--within", "1s"]].concat())?;
+        expect(laptop, &[some, &["--nothing-until", &format!("{}s", 15 + 3 * step)]].concat())?;
+    }
+    notify(laptop, &webhook.url, "20s")?;
+    webhook.expect(&["no data from 300 stations"]);
+    let message = &webhook.messages()[0];
+    assert_eq!(message["began"][0]["names"].as_array().unwrap().len(), 300);
+    assert!(message["text"].as_str().unwrap().contains("and 280 more"));
+    Ok(())
+}
+
+#[test]
+fn what_a_webhook_refuses_is_shown_and_arrives_once_and_in_order_after_a_crash() -> Result<()> {
+    let (mesh, webhook) = (mesh()?, Webhook::http());
+    let archive = &mesh["archive-0"];
+    webhook.answer_with(503);
+    notify(archive, &webhook.url, "0s")?;
+    expect(archive, &["gateway-0", "--within", "1s"])?;
+    assert!(
+        wait_for_alert(archive, "notify_failed")?.contains("503 Service Unavailable (1 message waiting)")
+    );
+    expect(archive, &["gateway-0", "--as-usual"])?;
+    wait_until("a second", || Ok(wait_for_alert(archive, "notify_failed")?.contains("2 messages waiting")))?;
+
+    archive.kill();
+    archive.start()?;
+    wait_for_alert(archive, "notify_failed")?;
+    webhook.answer_with(200);
+    webhook.expect(&["no data from gateway-0", "gateway-0 no longer overdue"]);
+    wait_for_no_alert(archive, "notify_failed")?;
+    assert_eq!(webhook.requests()[0]["headers"]["idempotency-key"], webhook.messages()[0]["id"]);
+    assert!(!archive.log().contains("s3cret"));
+    Ok(())
+}
+
+/// A node that starts takes a while to call an archive dark again. That must not pass for the alert's end.
+#[test]
+fn a_restart_neither_ends_nor_repeats_an_alert_and_an_end_during_it_is_told() -> Result<()> {
+    let (mut mesh, webhook) = (mesh()?, Webhook::http());
+    let (spare, laptop) = (mesh.enrol(Role::Archive, 1)?.remove(0), &mesh["analyst-0"]);
+    notify(laptop, &webhook.url, "0s")?;
+    webhook.expect(&["holders_dark"]);
+    assert_eq!(webhook.messages()[0]["began"][0]["names"], json!(["archive-3"]));
+    expect(laptop, &["gateway-0", "--within", "1s"])?;
+    let told = ["holders_dark", "no data from gateway-0", "holders_dark has ended"];
+    webhook.expect(&told[..2]);
+    wait_until("its note of that", || Ok(laptop.log().contains("no data from gateway-0")))?;
+
+    laptop.stop();
+    laptop.start()?;
+    wait_for_alert(laptop, "holders_dark")?;
+    laptop.kill();
+    webhook.expect(&told[..2]);
+    spare.start()?;
+    let restarted = Instant::now();
+    laptop.start()?;
+    webhook.expect(&told);
+    assert!(restarted.elapsed() > Duration::from_secs(50), "it was sure of the end before it could be");
+    Ok(())
+}
+
+#[test]
+fn no_files_name_leaves_in_a_message() -> Result<()> {
+    let (mesh, webhook) = (mesh()?, Webhook::http());
+    let (laptop, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    let card = mesh.root().join("otter-holt");
+    fs::create_dir(&card)?;
+    laptop.set_flags(["--notify", &webhook.url, "--notify-after", "0s"]);
+    for node in [laptop, gateway] {
+        node.add_flags(["--watch", card.to_str().unwrap(), "--watch-interval", "100ms"]);
+        node.start()?;
+    }
+    fs::remove_dir(&card)?;
+    assert!(wait_for_alert(laptop, "watch_gone")?.contains("otter"), "`status` here does name it");
+    let sent = || json!(webhook.requests()).to_string();
+    wait_until("both alerts", || {
+        Ok(sent().contains("\\\"watch_gone") && sent().contains("gateway_watch_gone"))
+    })?;
+    assert!(!sent().contains("otter"), "{}", sent());
+    Ok(())
+}
+
+#[test]
+fn a_test_message_reaches_slack_ntfy_and_a_command_and_only_a_trusted_server() -> Result<()> {
+    let (mesh, webhook) = (Fleet::found(BINARY)?, Webhook::https());
+    let laptop = &mesh["analyst-0"];
+    let send_to = |target: &str| -> Result<Value> {
+        notify(laptop, target, "1h")?;
+        assert_eq!(laptop.json::<Value>(&["test-notify"])?, json!({"delivered": true}));
+        Ok(webhook.requests().pop().unwrap_or_default())
+    };
+    notify(laptop, &webhook.url, "1h")?;
+    let said = refusal(laptop, &["test-notify"])?;
+    assert!(
+        said.contains("certificate") && !said.contains("s3cret") && webhook.requests().is_empty(),
+        "{said}"
+    );
+
+    laptop.set_env("SSL_CERT_FILE", webhook.certificate().to_str().unwrap());
+    let slack = send_to(&format!("slack:{}", webhook.url))?;
+    assert_eq!(slack["headers"]["content-type"], "application/json");
+    assert!(slack["body"].as_str().unwrap().starts_with(r#"{"text":"*blindmesh: a test*\nThis is a test."#));
+
+    let ntfy = send_to(&format!("ntfy:{}", webhook.url.replace("//", "//ada:heron@")))?;
+    assert_eq!(ntfy["headers"]["title"], "blindmesh: a test");
+    assert_eq!(ntfy["headers"]["authorization"], "Basic YWRhOmhlcm9u");
+    assert!(ntfy["body"].as_str().unwrap().starts_with("This is a test."));
+    webhook.answer_with(302);
+    assert!(refusal(laptop, &["test-notify"])?.contains("answered 302"));
+
+    let mail = mesh.root().join("mail");
+    send_to(&format!("command:(echo \"$BLINDMESH_TITLE\"; cat) > {}", mail.display()))?;
+    assert!(fs::read_to_string(mail)?.starts_with("blindmesh: a test\nThis is a test."));
+    notify(laptop, "command:exit 7", "1h")?;
+    assert!(refusal(laptop, &["test-notify"])?.contains("the command failed (exit status: 7)"));
+    Ok(())
+}
+
+#[test]
+fn mistakes_are_explained_and_change_nothing() -> Result<()> {
+    let mesh = mesh()?;
+    let (laptop, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    let mistakes: [(_, &[&str], _); 10] = [
+        (laptop, &["expect", "gateway-0", "wier", "--within", "1h"], "no station is named wier"),
+        (laptop, &["expect", "gateway-0"], "--within"),
+        (laptop, &["expect", "gateway-0", "--within", "0s"], "less than a second"),
+        (laptop, &["expect", "gateway-0", "--nothing-until", "2001-04-01"], "has passed already"),
+        (laptop, &["expect", "gateway-0", "--nothing-until", "spring"], "a date such as"),
+        (laptop, &["run", "--notify", "ada@example.org"], "slack:https://"),
+        (laptop, &["test-notify"], "only a running node"),
+        (&mesh["archive-0"], &["test-notify"], "set `notify`"),
+        (gateway, &["run", "--notify", "command:true"], "radio bytes"),
+        (gateway, &["stations"], "ask an archive"),
+    ];
+    for (node, args, explanation) in mistakes {
+        let said = refusal(node, args)?;
+        assert!(said.contains(explanation), "{args:?}: {said}");
+    }
+    assert_eq!(station(laptop, "gateway-0")?["limit_is_set"], false);
+    Ok(())
+}

@@ -1,0 +1,188 @@
+//! Noticing that a station's data has stopped, and telling a person of that and of every other alert.
+//!
+//! The monitor only reads what its node knows anyway, so it costs gateways nothing. `stations` judges
+//! silences, `news` works out what a person has yet to be told, and `target` delivers it. What they
+//! remember is in the folder `monitor/`, beside `data/`, so that it outlives a wiped disk.
+
+mod message;
+mod news;
+mod notifier;
+mod saved;
+mod stations;
+mod target;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use blindmesh_node::{Fault, Node, State, Status};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use self::message::Message;
+use self::news::{Certainty, Standing};
+use self::notifier::Notifier;
+pub use self::notifier::Notify;
+use self::stations::Stations;
+pub use self::stations::{Expectation, Flow, StationView};
+pub use self::target::{DeliveryError, Target};
+use crate::words::some_of;
+
+const LOOK_EVERY: Duration = Duration::from_secs(3);
+/// Arrivals are saved no more often than this. Those that a crash loses are seen again at the next start.
+const SAVE_EVERY: Duration = Duration::from_secs(60);
+/// A sync may never end, as when a batch is rightly declined, and that must not hide a silence for ever.
+const SYNC_PATIENCE: Duration = Duration::from_secs(120);
+/// A node that has started, or has its link back, takes up to this long to find its alerts again: 20 s to
+/// call an archive dark, and 30 s more to raise `below_three`.
+const ALERTS_RETURN_WITHIN: Duration = Duration::from_secs(60);
+const STATIONS_FILE: &str = "stations.json";
+
+/// Why the monitor could not do as it was asked.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The name is no station's.
+    #[error("no station is named {0}, so nothing was changed: `blindmesh stations` lists them")]
+    UnknownStation(String),
+    /// The disk refused.
+    #[error("cannot save that in the node's folder, so nothing was changed: {0}")]
+    Unsaved(#[from] std::io::Error),
+    /// There is no target.
+    #[error("this node sends no messages: set `notify` in its config.toml, and start it again")]
+    NoTarget,
+    /// The target did not take it.
+    #[error("the test message was not delivered: {0}")]
+    Undelivered(#[from] DeliveryError),
+}
+
+/// What one node knows of the stations' silences. Clones are cheap, and are the same monitor.
+#[derive(Clone)]
+pub struct Monitor(Arc<Shared>);
+
+struct Shared {
+    node: Node,
+    notify: Option<Notify>,
+    stations: Mutex<Stations>,
+    /// What the file holds. Whoever changes the stations holds this, so that saves keep their order.
+    saved: tokio::sync::Mutex<Stations>,
+}
+
+impl Monitor {
+    /// Reads what was known at the last stop. Nothing is judged or sent until [`start`](Self::start).
+    pub async fn open(node: &Node, notify: Option<Notify>) -> Self {
+        let stations: Stations = saved::load(node, STATIONS_FILE).await;
+        let saved = stations.clone().into();
+        Self(Arc::new(Shared { node: node.clone(), notify, stations: stations.into(), saved }))
+    }
+
+    /// Watches the stations, and sends messages if it has a target, until the node shuts down.
+    pub fn start(&self) {
+        self.raise_alert();
+        self.0.node.spawn(self.clone().watch_stations());
+        if let Some(notify) = &self.0.notify {
+            self.0.node.spawn(self.clone().tell(notify.clone()));
+        }
+    }
+
+    /// Every station that has a gateway.
+    pub fn stations(&self) -> Vec<StationView> {
+        let sightings = stations::sight(&self.0.node);
+        self.0.stations.lock().views(&sightings, unix_now())
+    }
+
+    /// Says what to expect of these stations from now on: of all of them, or on an error of none.
+    pub async fn expect(&self, names: &[String], expectation: Expectation) -> Result<(), Error> {
+        let (mut saved, sightings) = (self.0.saved.lock().await, stations::sight(&self.0.node));
+        let mut changed = self.0.stations.lock().clone();
+        for name in names {
+            if !sightings.contains_key(name) {
+                return Err(Error::UnknownStation(name.clone()));
+            }
+            changed.expect(name, expectation, unix_now());
+        }
+        saved::save(&self.0.node, STATIONS_FILE, &changed).await?;
+        *saved = changed.clone();
+        self.publish(changed);
+        Ok(())
+    }
+
+    /// Sends a message that says only that messages arrive. It is tried once.
+    pub async fn send_test(&self) -> Result<(), Error> {
+        let notify = self.0.notify.as_ref().ok_or(Error::NoTarget)?;
+        Ok(notify.deliver(&Message::test(self.0.node.name(), unix_now())).await?)
+    }
+
+    async fn watch_stations(self) {
+        let (node, mut saved_at) = (&self.0.node, None::<Instant>);
+        loop {
+            // A laptop that was shut has heard nothing. Before it blames a station, it asks the archives.
+            let sightings = stations::sight(node);
+            let is_any_falling_due = self.0.stations.lock().is_any_falling_due(&sightings, unix_now());
+            if is_any_falling_due && is_in_touch(&node.status()) {
+                // However that ends, the next line asks whether this node can still judge.
+                let _ = timeout(SYNC_PATIENCE, node.sync()).await;
+            }
+            if is_in_touch(&node.status()) {
+                self.look(is_any_falling_due, &mut saved_at).await;
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// A change of verdict is saved before anyone is told of it, so that a crash cannot take it back.
+    async fn look(&self, has_synced: bool, saved_at: &mut Option<Instant>) {
+        let mut saved = self.0.saved.lock().await;
+        let mut stations = self.0.stations.lock().clone();
+        let sightings = stations::sight(&self.0.node);
+        stations.observe(&sightings, unix_now());
+        if has_synced {
+            stations.mark_overdue(&sightings, unix_now());
+        }
+        let is_urgent = !stations.overdue().eq(saved.overdue());
+        let is_time = saved_at.is_none_or(|at| at.elapsed() > SAVE_EVERY);
+        if (is_urgent || is_time) && saved::save_or_alert(&self.0.node, STATIONS_FILE, &stations).await {
+            (*saved, *saved_at) = (stations.clone(), Some(Instant::now()));
+        }
+        self.publish(stations);
+    }
+
+    fn publish(&self, stations: Stations) {
+        *self.0.stations.lock() = stations;
+        self.raise_alert();
+    }
+
+    fn raise_alert(&self) {
+        match self.overdue().as_slice() {
+            [] => self.0.node.alerts().clear(Fault::NoData),
+            names => self.0.node.alerts().raise(Fault::NoData, some_of(names, 12)),
+        }
+    }
+
+    fn overdue(&self) -> Vec<String> {
+        self.0.stations.lock().overdue().cloned().collect()
+    }
+
+    async fn tell(self, notify: Notify) {
+        let node = &self.0.node;
+        let (mut notifier, mut in_touch_since) = (Notifier::open(node, notify).await, None);
+        loop {
+            let status = node.status();
+            in_touch_since = is_in_touch(&status).then(|| in_touch_since.unwrap_or_else(Instant::now));
+            let certainty = match in_touch_since {
+                Some(since) if since.elapsed() > ALERTS_RETURN_WITHIN => Certainty::Whole,
+                _ => Certainty::MayLackSome,
+            };
+            notifier.step(Standing::of(&status, self.overdue()), certainty).await;
+            sleep(LOOK_EVERY).await;
+        }
+    }
+}
+
+/// Whether this node would hear of a station's data. An archive counts itself among the live.
+fn is_in_touch(status: &Status) -> bool {
+    status.state == State::Ready && status.archives.iter().any(|it| it.live && it.name != status.name)
+}
+
+/// In seconds. Only this machine's clock is ever used, so a gateway's may be as wrong as it likes.
+pub fn unix_now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}

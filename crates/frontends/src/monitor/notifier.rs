@@ -1,0 +1,115 @@
+//! Getting each message delivered, in order, however often the target fails or this node restarts.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use blindmesh_node::{Fault, Node};
+use serde::{Deserialize, Serialize};
+
+use super::message::Message;
+use super::news::{Certainty, Gatherer, News, Standing};
+use super::target::{DeliveryError, Target};
+use super::{saved, unix_now};
+use crate::words::count;
+
+const FILE: &str = "messages.json";
+const FIRST_RETRY: Duration = Duration::from_secs(2);
+const LONGEST_RETRY: Duration = Duration::from_secs(300);
+/// While this many wait, no more are written. The next one then has all that has changed since.
+const MAX_WAITING: usize = 100;
+
+/// How a person is told.
+#[derive(Clone)]
+pub struct Notify {
+    /// Where messages go.
+    pub target: Target,
+    /// How long an alert must stay as it is before it is told.
+    pub after: Duration,
+    /// The `HOST:PORT` of a SOCKS5 proxy through which to reach a webhook.
+    pub proxy: Option<String>,
+}
+
+pub struct Notifier {
+    node: Node,
+    notify: Notify,
+    gatherer: Gatherer,
+    outbox: Outbox,
+    is_saved: bool,
+    retry_at: Instant,
+    retry_after: Duration,
+}
+
+/// One file has both, so an alert counts as told exactly when its message is sure to be sent.
+#[derive(Default, Serialize, Deserialize)]
+struct Outbox {
+    told: Standing,
+    waiting: VecDeque<Message>,
+}
+
+impl Notify {
+    pub(super) async fn deliver(&self, message: &Message) -> Result<(), DeliveryError> {
+        self.target.deliver(message, self.proxy.as_deref()).await
+    }
+}
+
+impl Notifier {
+    pub async fn open(node: &Node, notify: Notify) -> Self {
+        Self {
+            node: node.clone(),
+            notify,
+            gatherer: Gatherer::default(),
+            outbox: saved::load(node, FILE).await,
+            is_saved: true,
+            retry_at: Instant::now(),
+            retry_after: FIRST_RETRY,
+        }
+    }
+
+    /// Writes a message if there is news, and delivers those that wait.
+    pub async fn step(&mut self, standing: Standing, certainty: Certainty) {
+        if self.outbox.waiting.len() < MAX_WAITING {
+            self.write(standing, certainty);
+        }
+        self.save().await;
+        while !self.outbox.waiting.is_empty() && Instant::now() >= self.retry_at {
+            // A stop between a delivery and the note of it would cause a repeat.
+            self.node.clone().unbroken(self.deliver_first()).await;
+        }
+    }
+
+    fn write(&mut self, mut standing: Standing, certainty: Certainty) {
+        if certainty == Certainty::MayLackSome {
+            standing.keep_unsure(&self.outbox.told);
+        }
+        let news = self.gatherer.take(&standing, &mut self.outbox.told, self.notify.after, Instant::now());
+        if news != News::default() {
+            self.outbox.waiting.push_back(Message::of(news, self.node.name(), unix_now()));
+            self.is_saved = false;
+        }
+    }
+
+    async fn deliver_first(&mut self) {
+        let Some(message) = self.outbox.waiting.front() else { return };
+        match self.notify.deliver(message).await {
+            Ok(()) => {
+                tracing::info!(id = message.id, title = message.title, "sent a message");
+                self.outbox.waiting.pop_front();
+                (self.is_saved, self.retry_after) = (false, FIRST_RETRY);
+                self.save().await;
+                self.node.alerts().clear(Fault::NotifyFailed);
+            }
+            Err(error) => {
+                let waiting = count(self.outbox.waiting.len() as u64, "message");
+                self.node.alerts().raise(Fault::NotifyFailed, format!("{error} ({waiting} waiting)"));
+                self.retry_at = Instant::now() + self.retry_after;
+                self.retry_after = (self.retry_after * 2).min(LONGEST_RETRY);
+            }
+        }
+    }
+
+    async fn save(&mut self) {
+        if !self.is_saved {
+            self.is_saved = saved::save_or_alert(&self.node, FILE, &self.outbox).await;
+        }
+    }
+}
