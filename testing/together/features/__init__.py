@@ -15,6 +15,7 @@ from .large import Large
 from .links import Links
 from .lost_cards import LostCards
 from .messages import Messages
+from .partitions import Partitions
 from .pins import Pins
 from .put import Put
 from .restores import Restores
@@ -46,6 +47,7 @@ OPTIONAL = {
     "links": Links,
     "lost_cards": LostCards,
     "messages": Messages,
+    "partitions": Partitions,
     "pins": Pins,
     "restores": Restores,
     "retractions": Retractions,
