@@ -1,4 +1,23 @@
 //! The ways in and out for people who never learn the protocol. Each is a thin client of a `Node`.
+//!
+//! Each is started on a node, and ends with it:
+//!
+//! ```
+//! use blindmesh_frontends::s3;
+//! use blindmesh_node::{Folder, Node, Options, Role, admin};
+//!
+//! # let disk = tempfile::tempdir()?;
+//! let folder = Folder::new(disk.path().join("laptop"));
+//! admin::init(&folder, "ada")?;
+//! blindmesh_node::runtime(Role::Analyst)?.block_on(async {
+//!     let node = Node::open(&folder, Options::default()).await?;
+//!     let address = s3::start(&node, "127.0.0.1:0".parse()?).await?;
+//!     println!("The bucket is at http://{address}/{}", s3::BUCKET);
+//!     node.shutdown().await;
+//!     Ok::<(), Box<dyn std::error::Error>>(())
+//! })?;
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod accept;
 pub mod dashboard;

@@ -3,6 +3,25 @@
 //! A [`Reader`] writes names to disk, and never a seed or an object's key: a laptop that kept those
 //! would make the rewrap pointless once it is stolen. It asks an archive for them each time, but for what
 //! its user has pinned.
+//!
+//! Every read gives an [`Answer`], whose value comes out only by telling someone of its doubts. A node makes the reader.
+//!
+//! ```
+//! use blindmesh_reader::{Doubts, Reader, Result, Target, Warn};
+//!
+//! struct Terminal;
+//!
+//! impl Warn for Terminal {
+//!     fn warn_of(&mut self, doubts: &Doubts) {
+//!         doubts.iter().for_each(|doubt| eprintln!("{doubt}"));
+//!     }
+//! }
+//!
+//! async fn size_of(reader: &Reader, name: &str) -> Result<u64> {
+//!     let file = reader.open(&Target::from(name)).await?.tell(&mut Terminal);
+//!     Ok(file.stat().size)
+//! }
+//! ```
 
 mod answer;
 mod canvass;

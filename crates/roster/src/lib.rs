@@ -13,6 +13,28 @@
 //! | 7: what to take from whom, and what to send | `merge.rs` |
 //! | 8: no flood hides a removal | `flood.rs` |
 //! | 9: a name belongs to its first admission | `rights.rs`, `names.rs`, `stations.rs` |
+//!
+//! A removal ends the use of every key that was made before it:
+//!
+//! ```
+//! use blindmesh_roster::{Request, Role, Roster, Trust};
+//! # use blindmesh_seal::{MachineKey, MeshId, OsEntropy, SealingKey, Signer};
+//! # let [recovery, ada, weir] = [(); 3].map(|()| MachineKey::generate(&mut OsEntropy));
+//! # let [recovery_seal, adas_seal, generation] = [1, 2, 3].map(|seed| SealingKey::from_seed(&[seed; 32]));
+//! # let mesh = MeshId::of(recovery.id(), &recovery_seal);
+//! # let [recovery, ada, weir] = [recovery, ada, weir].map(|key| Signer::new(key, mesh));
+//!
+//! let founder = Request::new(ada.key(), Role::Analyst, "ada", None, None, Some(adas_seal))?;
+//! let mut roster = Roster::found(&recovery, recovery_seal, &founder)?;
+//! roster.admit(&ada, &[Request::new(weir.key(), Role::Gateway, "weir", None, None, None)?], false)?;
+//! roster.mint(&ada, generation)?;
+//! assert!(roster.current_generation().is_some());
+//!
+//! roster.remove(&ada, vec![Trust { machine: weir.id(), tips: Vec::new() }])?;
+//! assert!(roster.member(weir.id()).is_none());
+//! assert!(roster.current_generation().is_none());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod account;
 mod addresses;

@@ -13,6 +13,25 @@
 //! The logs are the truth. The index only says where things are in them, and is rebuilt whenever it
 //! is in doubt. A [`Store`] has one owner, and hands out its fsyncs as a [`Commit`]. After
 //! [`Store::set_blocking`], it hands out its reads and writes too, as a [`Backlog`].
+//!
+//! What has been committed outlives a power cut, here on a disk in memory:
+//!
+//! ```
+//! use std::sync::Arc;
+//!
+//! use blindmesh_seal::MeshId;
+//! use blindmesh_store::{MemDisk, Options, Store};
+//!
+//! let (disk, mesh) = (Arc::new(MemDisk::new()), MeshId::from_bytes([7; 32]));
+//! let mut store = Store::open(disk.clone(), mesh, Options::default())?;
+//! store.save_file("greeting", b"hello")?;
+//! store.commit()?;
+//!
+//! disk.crash(0);
+//! let store = Store::open(disk, mesh, Options::default())?;
+//! assert_eq!(store.load_file("greeting")?.as_deref(), Some(&b"hello"[..]));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 pub mod disk;
 mod error;

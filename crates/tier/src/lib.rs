@@ -6,6 +6,24 @@
 //!
 //! The store's owner never waits for the network: a read of moved bytes fails as *cold*, and works once
 //! they have been fetched. An outage looks the same, for longer. It is never taken for rot.
+//!
+//! A disk remembers its bucket, and one that was never given any stays a plain disk:
+//!
+//! ```
+//! use std::sync::Arc;
+//! use std::time::Duration;
+//!
+//! use blindmesh_store::MemDisk;
+//! use blindmesh_tier::{Options, TieredDisk};
+//!
+//! let options = || Options { local_bytes: None, patience: Duration::from_secs(30), settings: Vec::new() };
+//! let disk = Arc::new(MemDisk::new());
+//! assert!(TieredDisk::open(disk.clone(), options())?.is_none());
+//!
+//! // From now on `open` gives a disk to use in its place.
+//! TieredDisk::attach(&*disk, &"s3://rivers/north".parse()?)?;
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod bucket;
 mod cache;
