@@ -96,8 +96,8 @@ impl Replica for Lent {
         self.0.with_engine(|engine, _| engine.vanished(producer))
     }
 
-    fn is_done_with(&self, gateway: MachineId, positions: &Range<u64>) -> bool {
-        self.0.with_engine(|engine, _| engine.is_done_with(gateway, positions))
+    fn done_before(&self, gateway: MachineId) -> Option<u64> {
+        self.0.with_engine(|engine, _| engine.done_before(gateway))
     }
 
     fn has_reported(&self, gateway: MachineId, fault: Fault) -> bool {

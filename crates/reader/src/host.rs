@@ -76,8 +76,8 @@ pub trait Replica {
     fn is_written_off(&self, batch: &BatchRef) -> bool;
     /// A producer's objects that three archives had, that none has now, and that were never listed here.
     fn vanished(&self, producer: MachineId) -> blindmesh_sync::Vanished;
-    /// Whether a gateway last said that nothing was waiting, or only what comes after these positions.
-    fn is_done_with(&self, gateway: MachineId, positions: &Range<u64>) -> bool;
+    /// The position before which a gateway that has lost objects has said that it has nothing left to send.
+    fn done_before(&self, gateway: MachineId) -> Option<u64>;
     /// Whether a gateway has reported a fault, and not yet its end.
     fn has_reported(&self, gateway: MachineId, fault: Fault) -> bool;
 

@@ -159,8 +159,10 @@ impl Reader {
         let (mut known, mut objects) = (written_off(host), 0);
         for producer in producers {
             // If the end of a backlog rots after newer objects have overtaken it, no batch is left to show that.
+            let done_before = host.done_before(producer);
             let is_for_good = |hole: &Hole| {
-                hole.is_loss || hole.is_abandoned || host.is_done_with(producer, &hole.positions)
+                let past_it = done_before.and_then(|done| done.checked_sub(hole.positions.end));
+                hole.is_loss || hole.is_abandoned || past_it.is_some_and(|distance| distance < ONE_OUTBOX)
             };
             let losses = holes_of(host, producer).into_iter().filter(is_for_good);
             let fresh = losses.filter(|hole| known.insert((producer, hole.positions.start)));

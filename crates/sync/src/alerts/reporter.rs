@@ -65,13 +65,14 @@ impl Reporter {
     }
 
     /// The report for a visit, unless there is nothing to say. If objects are waiting, `waiting_from` is
-    /// the position in the log at which the outbox begins.
+    /// the position in the log at which the outbox begins. `end` is that at which it ends.
     pub fn report(
         &mut self,
         now: Now,
         faults: Faults,
         outbox: &Outbox,
         waiting_from: Option<u64>,
+        end: u64,
     ) -> Option<Report> {
         self.watch(now, outbox);
         let backlog = waiting_from.map(|first| Backlog {
@@ -86,12 +87,14 @@ impl Reporter {
             spared_kb: kb(self.costs.spared),
             backlog,
             budget_kb: self.costs.budget.map(kb),
+            done_before: (outbox.lost() > 0).then_some(waiting_from.unwrap_or(end)),
         };
         let told = self.told.get_or_insert(report);
         let is_news = std::mem::take(&mut self.has_saved_since_report)
             || report.spent_kb.abs_diff(told.spent_kb) >= NOTABLE_SPENDING_KB;
         told.faults = faults;
-        (is_news || !faults.is_empty() || backlog.is_some()).then(|| *self.told.insert(report))
+        let is_due = is_news || !faults.is_empty() || backlog.is_some() || report.done_before.is_some();
+        is_due.then(|| *self.told.insert(report))
     }
 }
 
@@ -122,7 +125,7 @@ mod tests {
     fn a_fault_is_told_at_every_visit_and_good_health_at_none() {
         let (mut reporter, outbox) = (Reporter::default(), empty_outbox());
         let (well, ill) = (Faults::default(), Faults::from_iter([Fault::WatchGone]));
-        let told = [well, ill, ill, well].map(|faults| reporter.report(Now::ZERO, faults, &outbox, None));
+        let told = [well, ill, ill, well].map(|faults| reporter.report(Now::ZERO, faults, &outbox, None, 0));
         assert_eq!(told.map(|report| report.map(|report| report.faults)), [None, Some(ill), Some(ill), None]);
         assert!(!reporter.wants_visit(Now::ZERO, well));
     }
@@ -130,12 +133,12 @@ mod tests {
     #[test]
     fn an_alert_that_flaps_causes_few_visits() {
         let (mut reporter, outbox) = (Reporter::default(), empty_outbox());
-        reporter.report(Now::ZERO, Faults::default(), &outbox, None);
+        reporter.report(Now::ZERO, Faults::default(), &outbox, None, 0);
         let mut visits = 0;
         for second in 0..3_600 {
             let (now, faults) = (Now::from_secs(second), (second % 2 == 0).then_some(Fault::WatchGone));
             if reporter.wants_visit(now, faults.into_iter().collect()) {
-                reporter.report(now, faults.into_iter().collect(), &outbox, None);
+                reporter.report(now, faults.into_iter().collect(), &outbox, None, 0);
                 visits += 1;
             }
         }

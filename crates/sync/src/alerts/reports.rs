@@ -4,7 +4,6 @@
 //! hearsay, for operators: no promise rests on them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
@@ -155,10 +154,10 @@ impl Reports {
         reported.map(|(&gateway, _)| gateway)
     }
 
-    /// Whether a gateway last said that nothing was waiting, or only what comes after these positions.
-    pub fn is_done_with(&self, gateway: MachineId, positions: &Range<u64>) -> bool {
-        let heard = self.latest.get(&gateway).filter(|heard| heard.age_then.is_some());
-        heard.is_some_and(|heard| heard.report.backlog.is_none_or(|backlog| positions.end <= backlog.first))
+    /// The position before which a gateway that has lost objects has nothing left to send. Unlike the absence of a
+    /// backlog, that stays true however old the report is.
+    pub fn done_before(&self, gateway: MachineId) -> Option<u64> {
+        self.latest.get(&gateway)?.report.done_before
     }
 
     pub fn of(&self, gateway: MachineId, store: &Store, now: Now) -> Option<GatewayReport> {
@@ -235,6 +234,17 @@ mod tests {
             kit.advance(Duration::from_secs(10));
         }
         assert_eq!(reports.of(id(GATEWAYS[0]), &kit.store, kit.now).unwrap().saved_ago_s, Some(90));
+    }
+
+    #[test]
+    fn a_report_with_no_backlog_gives_up_no_position() {
+        let (mut kit, mut reports) = (Kit::new(ARCHIVES[0]), Reports::default());
+        let gateway = kit.connect(GATEWAYS[0]);
+        let after_a_loss = Report { done_before: Some(7), ..Report::default() };
+        for (report, done_before) in [(None, None), (Some(after_a_loss), Some(7)), (None, Some(7))] {
+            reports.on_visit(&kit.cx(), gateway, report);
+            assert_eq!(reports.done_before(id(GATEWAYS[0])), done_before);
+        }
     }
 
     #[test]

@@ -24,6 +24,8 @@ pub struct Report {
     #[n(4)] pub backlog: Option<Backlog>,
     /// Its monthly budget.
     #[n(5)] pub budget_kb: Option<u32>,
+    /// If its outbox has ever lost anything: the position before which it has nothing left to send.
+    #[n(6)] pub done_before: Option<u64>,
 }
 
 /// The objects in an outbox. They are given by position, so that a reader of the report can see them
