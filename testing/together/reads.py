@@ -90,8 +90,8 @@ class Reads:
             answers[name] = Answer("get -r", after, _about(name, reply.error, names))
             expected.judge(answers[name])
         is_empty = reply.code == 1 and all(expected.may_be_absent for expected in names.values())
-        # After `write-off` it still warns of the loss for each file that it writes, as `get` would.
-        has_own_cause |= any(ABANDONED in names[line["name"]].causes for line in reply.lines() if line["name"] in names)
+        # After `write-off` it still warns of the loss if `get` would for any of the files.
+        has_own_cause |= any(ABANDONED in expected.causes for expected in names.values())
         if not has_own_cause and not is_empty:
             self._judge_summary("get -r", reply, station, names.values())
         return answers

@@ -1,7 +1,6 @@
 """Curing every trouble, and then requiring that all arrives, that no alert stays, and that every way of reading agrees."""
 
 from . import ways
-from .oracle import ABANDONED
 from .reads import TICKS
 from .story import PATIENCE_S, Failure, wait_until
 
@@ -83,7 +82,7 @@ def compare_all_ways(mesh, reads, dice):
 def _write_off(mesh, station):
     for analyst in mesh.analysts:
         analyst.must("write-off")
-    station.is_written_off = station.was_written_off = True
+    station.is_written_off = True
 
 
 def _require_agreement(expected, answers, listed_size):
@@ -91,9 +90,6 @@ def _require_agreement(expected, answers, listed_size):
     for answer in answers[1:]:
         if plain.is_refused:
             agrees = answer.data is None or bool(answer.word)
-        elif answer.way == "get -r" and expected.station.was_written_off and ABANDONED in expected.causes:
-            # It no longer warns of the loss for a copy that it leaves as it was.
-            agrees = answer.data == plain.data
         else:
             agrees = answer.data == plain.data and (plain.data is None or bool(answer.word) >= bool(plain.word))
         if not agrees:

@@ -13,7 +13,7 @@ use crate::layout::{Parts, each_version};
 use crate::resolve::{Choice, Resolved, Which, resolve};
 use crate::visibility::Visibility;
 use crate::whole::producers_under;
-use crate::{Answer, Reader, Result, Stat};
+use crate::{Answer, Doubts, Reader, Result, Stat};
 
 const OBJECTS_PER_PAGE: usize = 4096;
 const CONFIRMED_AT_ONCE: usize = 16;
@@ -142,8 +142,14 @@ impl Reader {
 
     /// Lists a page of files, as this node knows them. [`check`](Self::check) says whether that is whole.
     pub async fn browse(&self, request: Browse) -> Result<Answer<Page>> {
+        self.browse_knowing(request, Doubts::default()).await
+    }
+
+    /// The same, and each file has those of the `known` doubts that a read of it would.
+    pub async fn browse_knowing(&self, request: Browse, known: Doubts) -> Result<Answer<Page>> {
         let prefix = request.prefix.clone();
-        let mut page = self.query(move |snapshot, visibility| request.answer(snapshot, visibility)).await?;
+        let mut page =
+            self.query(move |snapshot, visibility| request.answer(&known, snapshot, visibility)).await?;
         let mut doubted =
             Vec::from_iter(page.files.iter_mut().filter(|entry| !entry.answer.doubts.is_empty()));
         for some in doubted.chunks_mut(CONFIRMED_AT_ONCE) {
@@ -250,7 +256,7 @@ impl Reader {
 
 impl Browse {
     /// Seeks from name to name, so the cost follows the page, and not the versions or the folders' sizes.
-    fn answer(&self, snapshot: &Snapshot, visibility: &Visibility) -> Result<Page> {
+    fn answer(&self, known: &Doubts, snapshot: &Snapshot, visibility: &Visibility) -> Result<Page> {
         let (mut page, mut last, mut shown) = (Page::default(), self.after.clone().unwrap_or_default(), 0);
         let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(self.prefix.clone());
         while let Some(name) = snapshot.first_name(&from)?.filter(|name| name.starts_with(&self.prefix)) {
@@ -278,7 +284,9 @@ impl Browse {
                 page.folders.push(folder.to_owned());
                 last = folder.to_owned();
             } else if !page.files.last().is_some_and(is_in_folder) {
-                page.files.extend(resolved.listed(&name)?.map(|answer| Entry { name: name.clone(), answer }));
+                page.files.extend(
+                    resolved.listed(&name, known)?.map(|answer| Entry { name: name.clone(), answer }),
+                );
                 if folder.is_none() {
                     last = name;
                 }

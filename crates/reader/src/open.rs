@@ -122,7 +122,9 @@ impl Reader {
         }
         // If the name cannot be opened now, they all stand.
         if let Ok(answer) = self.open_checked(name, Which::Latest, Doubts::default()).await {
+            let losses = doubts.written_off();
             *doubts = answer.doubts;
+            doubts.extend(losses);
         }
     }
 

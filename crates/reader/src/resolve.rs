@@ -5,13 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::ObjectId;
+use blindmesh_seal::{Dot, ObjectId};
 
 use crate::catalog::{Object, Snapshot};
 use crate::conflict::Rivals;
 use crate::layout::{Layout, Parts, each_version};
+use crate::versions::{Follow, Past};
 use crate::visibility::Visibility;
-use crate::{Answer, Doubt, Doubts, Flaw, Result, Stat};
+use crate::{Absent, Answer, Doubt, Doubts, Flaw, Result, Stat};
 
 /// Which version of a name is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -146,7 +147,7 @@ impl<'a> Choice<'a> {
     /// For a read. `known` are the doubts of a check that covered the name.
     pub fn read(self, known: &Doubts) -> Result<Answer<Layout>> {
         let layout = self.parts.layout()?;
-        let mut doubts = self.among(known);
+        let mut doubts = self.among(known)?;
         doubts.extend(self.doubts()?);
         Ok(Answer { value: layout, doubts })
     }
@@ -162,12 +163,40 @@ impl<'a> Choice<'a> {
 
     /// Nothing that is absent can replace a version that was asked for by its id. But a node that hears no
     /// archive does not know what has been hidden since.
-    fn among(&self, known: &Doubts) -> Doubts {
-        let last = &self.parts.last;
-        match self.which {
-            Which::Latest => known.about(&last.key.name, Some((last.producer(), last.position()))),
-            Which::Version(_) => known.iter().filter(|doubt| doubt.is_cut_off()).cloned().collect(),
+    fn among(&self, known: &Doubts) -> Result<Doubts> {
+        if self.which != Which::Latest {
+            return Ok(known.iter().filter(|doubt| doubt.is_cut_off()).cloned().collect());
         }
+        let (last, mut doubts) = (&self.parts.last, Doubts::default());
+        for doubt in known.about(&last.key.name, Some((last.producer(), last.position()))) {
+            let is_ruled_out = match &doubt {
+                Doubt::Absent(absent) => self.is_proved_later_than(absent)?,
+                _ => false,
+            };
+            if !is_ruled_out {
+                doubts.extend([doubt]);
+            }
+        }
+        Ok(doubts)
+    }
+
+    /// Positions say nothing across forks and disks, but lives do. What a hole held was saved before the batch that
+    /// follows it, and so before all that is proved to be no earlier than that.
+    fn is_proved_later_than(&self, absent: &Absent) -> Result<bool> {
+        let Parts { last, snapshot, visibility, .. } = &self.parts;
+        let producer = last.producer();
+        let Some((ends, dot)) = absent.hole_ends_of(producer).zip(last.dot) else { return Ok(false) };
+        let (history, mut past) = (snapshot.history(producer)?, Past::empty(Follow::All));
+        history.extend(&mut past, dot);
+        for &end in ends {
+            let mut next = snapshot.batches_from(producer, end)?;
+            next.retain(|(batch, _)| !visibility.are_all_suspect(producer, [batch].into_iter()));
+            let is_proved = |(_, dot): &(_, Option<Dot>)| dot.is_some_and(|dot| history.covers(&past, dot));
+            if next.is_empty() || !next.iter().all(is_proved) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn doubts(&self) -> Result<Doubts> {
@@ -199,10 +228,16 @@ impl<T> Resolved<T> {
 }
 
 impl Resolved<Choice<'_>> {
-    /// As a listing shows it: with no [`Stat`] if it is hidden, and not at all if it is absent.
-    pub fn listed(self, name: &str) -> Result<Option<Answer<Option<Stat>>>> {
+    /// As a listing shows it: with no [`Stat`] if it is hidden, and not at all if it is absent. It has those of
+    /// the `known` doubts that bear on it.
+    pub fn listed(self, name: &str, known: &Doubts) -> Result<Option<Answer<Option<Stat>>>> {
         Ok(match self {
-            Self::Found(choice) => Some(choice.list()?.map(Some)),
+            Self::Found(choice) => {
+                let bearing = choice.among(known)?;
+                let mut answer = choice.list()?;
+                answer.doubts.extend(bearing);
+                Some(answer.map(Some))
+            }
             Self::Hidden => {
                 Some(Answer { value: None, doubts: Doubt::Flaw(name.to_owned(), Flaw::Hidden).into() })
             }

@@ -50,8 +50,8 @@ pub(crate) enum News {
 
     // From transfer and the holder.
     Stored(Stored),
-    /// A large object's hash has been checked, whatever came of it.
-    Hashed(BatchId),
+    /// A parcel that had all arrived no longer waits to be hashed, or for the disk. It may not have been stored.
+    Finished(BatchId),
     /// A partner is to be sent a batch.
     Push {
         conn: ConnId,

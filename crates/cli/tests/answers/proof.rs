@@ -151,3 +151,53 @@ fn a_loss_on_each_of_two_disks_casts_no_doubt_on_what_was_saved_after_both() -> 
     }
     Ok(())
 }
+
+/// Saves `before` and `after`, and between them an object that rots unsent.
+fn lose_one_between(mesh: &Fleet, before: &str, after: &str) -> Result<()> {
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated(before, b"1.21")?;
+    gateway.put("spoilt", &noise_bytes(0, 8000))?;
+    let log = outbox_log(gateway);
+    let end = log.metadata()?.len();
+    gateway.put(after, b"1.42")?;
+    spoil(&log, end - 1500, 16)?;
+    wait_until("the hole", || {
+        exit_code(gateway, &["sync"])?;
+        Ok(exit_code(analyst, &["get", "--stale", &format!("gateway-0/{after}")])? == 0)
+    })?;
+    warning(gateway, &["write-off"])?;
+    gateway.sync()?;
+    analyst.sync()?;
+    warning(analyst, &["write-off"]).map(drop)
+}
+
+#[test]
+fn a_loss_in_a_forked_log_casts_doubt_only_on_what_is_not_proved_to_be_later() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("first", b"1.00")?;
+    let image = Image::of(gateway)?;
+    gateway.put_replicated("other side", b"1.10")?;
+    image.restore(gateway)?;
+    lose_one_between(&mesh, "before", "after")?;
+    assert_eq!(warning(analyst, &["get", "gateway-0/after"])?, "");
+    for name in ["gateway-0/before", "gateway-0/other side"] {
+        assert!(warning(analyst, &["get", name])?.contains("written off"), "{name}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_kept_folder_is_told_of_a_written_off_loss_until_its_files_are_saved_again() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    let copy = mesh.root().join("copy").to_string_lossy().into_owned();
+    let update = || warning(analyst, &["get", "-r", "gateway-0/", "-o", &copy]);
+    lose_one_between(&mesh, "before", "after")?;
+    for _ in 0..2 {
+        assert!(update()?.contains("written off"));
+    }
+    gateway.put_replicated("before", b"1.50")?;
+    assert!(!update()?.contains("written off"));
+    Ok(())
+}

@@ -60,6 +60,8 @@ pub struct Absent {
     spans: Vec<Span>,
     /// Whether positions say what was written after them.
     is_located: bool,
+    /// If they are holes in a log, the position that follows each.
+    hole_ends: Vec<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -148,7 +150,16 @@ impl Absent {
         let station = roster.station_of(producer);
         let later = roster.station_mates(producer).into_iter().skip(station.place as usize + 1);
         let (folder, successors) = (station.name, later.map(|machine| machine.id).collect());
-        Self { folder, objects: 0, why, producer, successors, spans: Vec::new(), is_located: true }
+        Self {
+            folder,
+            objects: 0,
+            why,
+            producer,
+            successors,
+            spans: Vec::new(),
+            is_located: true,
+            hole_ends: Vec::new(),
+        }
     }
 
     pub(crate) fn add(&mut self, positions: Range<u64>) {
@@ -156,7 +167,7 @@ impl Absent {
     }
 
     /// Adds positions of an outbox that is known to be earlier than the one that begins at `next_outbox`.
-    pub(super) fn add_before(&mut self, positions: Range<u64>, next_outbox: Option<u64>) {
+    fn add_before(&mut self, positions: Range<u64>, next_outbox: Option<u64>) {
         self.objects = self.objects.saturating_add(positions.end - positions.start);
         let is_same_outbox = |span: &&mut Span| {
             span.next_outbox == next_outbox && span.positions.start.abs_diff(positions.start) < ONE_OUTBOX
@@ -167,6 +178,16 @@ impl Absent {
             }
             None => self.spans.push(Span { positions, next_outbox }),
         }
+    }
+
+    pub(super) fn add_hole(&mut self, positions: Range<u64>, next_outbox: Option<u64>) {
+        self.hole_ends.push(positions.end);
+        self.add_before(positions, next_outbox);
+    }
+
+    /// The position that follows each hole, if all that is absent is holes in this producer's log.
+    pub(crate) fn hole_ends_of(&self, producer: MachineId) -> Option<&[u64]> {
+        (producer == self.producer && !self.hole_ends.is_empty()).then_some(&self.hole_ends)
     }
 
     /// Positions tell what came first only in a log that has not forked.
@@ -216,10 +237,16 @@ impl Doubts {
         self
     }
 
-    /// Those that a listing tells of. A loss that is written off is told only to whoever reads a file that it
-    /// may have cut short.
+    /// Those that a listing tells of. A loss that is written off is told only to whoever reads, or keeps a copy of, a
+    /// file that it may have cut short.
     pub fn for_listing(self) -> Self {
         self.without(&Absence::WrittenOff)
+    }
+
+    /// Just those that [`for_listing`](Self::for_listing) leaves out.
+    pub fn written_off(&self) -> Self {
+        let is_it = |doubt: &&Doubt| matches!(doubt, Doubt::Absent(Absent { why: Absence::WrittenOff, .. }));
+        self.iter().filter(is_it).cloned().collect()
     }
 
     /// Whether something that was saved for good could exist, and not have been found.

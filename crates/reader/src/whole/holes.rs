@@ -187,7 +187,7 @@ pub(crate) fn doubts_about(
     let mut absent = BTreeMap::new();
     for hole in holes {
         let entry = absent.entry(why(hole)).or_insert_with(|| Absent::new(roster, producer, why(hole)));
-        entry.add_before(hole.positions.clone(), hole.next_outbox);
+        entry.add_hole(hole.positions.clone(), hole.next_outbox);
     }
     absent.into_values().filter_map(|absent| absent.located_in(runs).into_doubt()).collect()
 }

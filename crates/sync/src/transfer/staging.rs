@@ -174,7 +174,7 @@ impl Transfer {
     }
 
     pub fn is_finishing_for(&self, producer: MachineId) -> bool {
-        self.staging.finishing.values().any(|&(of, _)| of == producer)
+        self.staging.finishing.values().any(|&(of, _)| of == producer) || self.has_cold_answer(producer)
     }
 
     /// The memory that a connection's unfinished parcels take.

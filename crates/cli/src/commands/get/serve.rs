@@ -102,7 +102,8 @@ impl Source {
         for prefix in self.selection.prefixes(&self.reader) {
             let mut request = Some(Browse { prefix, limit: PAGE_FILES, ..Browse::default() });
             while let Some(asked) = request {
-                let page = self.reader.browse(asked.clone()).await?.tell(&mut self.warnings);
+                let page = self.reader.browse_knowing(asked.clone(), doubts.written_off()).await?;
+                let page = page.tell(&mut self.warnings);
                 for entry in page.files {
                     let Some((name, offer)) = self.offer(entry) else { continue };
                     selected += usize::from(matches!(offer, Offer::Selected(_)));
