@@ -5,13 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::ObjectId;
+use blindmesh_seal::{Dot, ObjectId};
 
 use crate::catalog::{Object, Snapshot};
 use crate::conflict::Rivals;
 use crate::layout::{Layout, Parts, each_version};
+use crate::versions::{Follow, Past};
 use crate::visibility::Visibility;
-use crate::{Answer, Doubt, Doubts, Flaw, Result, Stat};
+use crate::{Absent, Answer, Doubt, Doubts, Flaw, Result, Stat};
 
 /// Which version of a name is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +36,8 @@ pub(crate) struct Choice<'a> {
     parts: Parts<'a>,
     which: Which,
     flaws: Vec<Flaw>,
+    /// Whether its name is known to have no other object, as most names have none.
+    is_alone: bool,
 }
 
 /// Chooses the version that a name reads as, or finds the one that is asked for.
@@ -56,8 +59,10 @@ fn latest_shown<'a>(
     visibility: &'a Visibility<'a>,
 ) -> Result<Resolved<Choice<'a>>> {
     let (mut shown, mut has_suspect, mut retracted_files) = (None, false, BTreeSet::new());
+    let mut objects_seen = 0;
     snapshot.versions(name, |object| {
-        if !object.key.is_named() {
+        objects_seen += 1;
+        if shown.is_some() || !object.key.is_named() {
             return Ok(false);
         }
         if !visibility.counts(&object) {
@@ -70,7 +75,7 @@ fn latest_shown<'a>(
         } else {
             shown = Some(object);
         }
-        Ok(shown.is_none())
+        Ok(true)
     })?;
     let Some(last) = shown else {
         let is_hidden = has_suspect || !retracted_files.is_empty();
@@ -83,7 +88,8 @@ fn latest_shown<'a>(
     if last.file_id().is_some() && retracted_files.contains(&last.file_id()) {
         flaws.push(Flaw::RetractedParts);
     }
-    Ok(Resolved::Found(Choice { parts: Parts::new(last, snapshot, visibility), which: Which::Latest, flaws }))
+    let parts = Parts::new(last, snapshot, visibility);
+    Ok(Resolved::Found(Choice { parts, which: Which::Latest, flaws, is_alone: objects_seen == 1 }))
 }
 
 fn version<'a>(
@@ -103,6 +109,7 @@ fn version<'a>(
         parts: Parts::new(last, snapshot, visibility),
         which: Which::Version(id),
         flaws,
+        is_alone: false,
     }))
 }
 
@@ -146,7 +153,7 @@ impl<'a> Choice<'a> {
     /// For a read. `known` are the doubts of a check that covered the name.
     pub fn read(self, known: &Doubts) -> Result<Answer<Layout>> {
         let layout = self.parts.layout()?;
-        let mut doubts = self.among(known);
+        let mut doubts = self.among(known)?;
         doubts.extend(self.doubts()?);
         Ok(Answer { value: layout, doubts })
     }
@@ -162,19 +169,48 @@ impl<'a> Choice<'a> {
 
     /// Nothing that is absent can replace a version that was asked for by its id. But a node that hears no
     /// archive does not know what has been hidden since.
-    fn among(&self, known: &Doubts) -> Doubts {
-        let last = &self.parts.last;
-        match self.which {
-            Which::Latest => known.about(&last.key.name, Some((last.producer(), last.position()))),
-            Which::Version(_) => known.iter().filter(|doubt| doubt.is_cut_off()).cloned().collect(),
+    fn among(&self, known: &Doubts) -> Result<Doubts> {
+        if self.which != Which::Latest {
+            return Ok(known.iter().filter(|doubt| doubt.is_cut_off()).cloned().collect());
         }
+        let (last, mut doubts) = (&self.parts.last, Doubts::default());
+        for doubt in known.about(&last.key.name, Some((last.producer(), last.position()))) {
+            let is_ruled_out = match &doubt {
+                Doubt::Absent(absent) => self.is_proved_later_than(absent)?,
+                _ => false,
+            };
+            if !is_ruled_out {
+                doubts.extend([doubt]);
+            }
+        }
+        Ok(doubts)
+    }
+
+    /// Positions say nothing across forks and disks, but lives do. What a hole held was saved before the batch that
+    /// follows it, and so before all that is proved to be no earlier than that.
+    fn is_proved_later_than(&self, absent: &Absent) -> Result<bool> {
+        let Parts { last, snapshot, visibility, .. } = &self.parts;
+        let producer = last.producer();
+        let Some((ends, dot)) = absent.hole_ends_of(producer).zip(last.dot) else { return Ok(false) };
+        let (history, mut past) = (snapshot.history(producer)?, Past::empty(Follow::All));
+        history.extend(&mut past, dot);
+        for &end in ends {
+            let mut next = snapshot.batches_from(producer, end)?;
+            next.retain(|(batch, _)| !visibility.are_all_suspect(producer, [batch].into_iter()));
+            let is_proved = |(_, dot): &(_, Option<Dot>)| dot.is_some_and(|dot| history.covers(&past, dot));
+            if next.is_empty() || !next.iter().all(is_proved) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn doubts(&self) -> Result<Doubts> {
         let Parts { last, snapshot, visibility, .. } = &self.parts;
         let mut doubts = Doubts::default();
         if self.which == Which::Latest {
-            let rivals = Rivals { latest: last, file: self.parts.file_if_known(), snapshot, visibility };
+            let file = self.parts.file_if_known();
+            let rivals = Rivals { latest: last, file, is_alone: self.is_alone, snapshot, visibility };
             doubts.extend(rivals.conflicts()?.into_iter().map(Doubt::Conflict));
         }
         let unfinished = last.is_unfinished().then_some(Flaw::Unfinished);
@@ -199,10 +235,16 @@ impl<T> Resolved<T> {
 }
 
 impl Resolved<Choice<'_>> {
-    /// As a listing shows it: with no [`Stat`] if it is hidden, and not at all if it is absent.
-    pub fn listed(self, name: &str) -> Result<Option<Answer<Option<Stat>>>> {
+    /// As a listing shows it: with no [`Stat`] if it is hidden, and not at all if it is absent. It has those of
+    /// the `known` doubts that bear on it.
+    pub fn listed(self, name: &str, known: &Doubts) -> Result<Option<Answer<Option<Stat>>>> {
         Ok(match self {
-            Self::Found(choice) => Some(choice.list()?.map(Some)),
+            Self::Found(choice) => {
+                let bearing = choice.among(known)?;
+                let mut answer = choice.list()?;
+                answer.doubts.extend(bearing);
+                Some(answer.map(Some))
+            }
             Self::Hidden => {
                 Some(Answer { value: None, doubts: Doubt::Flaw(name.to_owned(), Flaw::Hidden).into() })
             }

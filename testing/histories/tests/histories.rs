@@ -14,6 +14,13 @@ fn every_read_agrees_with_the_model() {
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
 
+#[test]
+fn so_does_every_read_of_rows_that_are_gathered_while_the_link_is_up() {
+    let mut histories = Command::new(env!("CARGO_BIN_EXE_blindmesh-histories"));
+    let played = histories.args(["--seeds=300", "--fail-fast", "--live"]).output().unwrap();
+    assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+}
+
 /// Each of these once failed, with no clocks. It is played with them too.
 fn assert_pass(seeds: &[u32]) {
     for (seed, clocks) in seeds.iter().flat_map(|seed| [(seed, Some("--without-clocks")), (seed, None)]) {
@@ -39,6 +46,11 @@ fn a_fork_that_no_batch_shows_is_a_conflict() {
         16434, 25299, 27376, 37578, 38738, 42777, 43691, 58813, 59750, 62096, 69790, 74150, 75824, 79337,
         85313, 87713, 87984, 96868, 98889, 99381,
     ]);
+}
+
+#[test]
+fn a_file_that_is_found_just_as_the_last_scan_left_it_is_no_new_write() {
+    assert_pass(&[4_016_991, 5_076_945, 5_082_791, 5_094_643]);
 }
 
 macro_rules! caught {

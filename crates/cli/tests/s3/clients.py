@@ -18,6 +18,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import boto3
@@ -198,6 +199,40 @@ def a_replacement_takes_the_keys_that_the_old_gateway_took():
     assert [file["name"] for file in blindmesh("analyst-0", "ls", "--names")] == ["gateway-0/level.csv"]
 
 
+def a_date_does_not_show_that_a_file_is_unchanged_once_a_retracted_part_is_back():
+    Path("logger").mkdir()
+    os.kill(NODES["gateway-0"]["pid"], signal.SIGKILL)
+    with started("gateway-0", "--watch=logger", "--watch-interval=20ms"):
+        for count, rows in enumerate([b"9.99\n", b"1.42\n"], 1):
+            time.sleep(1)
+            with open("logger/level.csv", "ab") as file:
+                file.write(rows)
+            while len(parts := blindmesh("analyst-0", "ls")) < count:
+                blindmesh("gateway-0", "sync")
+    analyst, level = client("analyst-0"), {"Bucket": BUCKET, "Key": "gateway-0/level.csv"}
+    level["IfUnmodifiedSince"] = analyst.head_object(**level)["LastModified"]
+    assert analyst.get_object(**level)["Body"].read() == b"9.99\n1.42\n"
+    blindmesh("analyst-0", "retract", parts[0]["id"])
+    blindmesh("analyst-0", "retract", "--undo", parts[0]["id"])
+    assert refusal(analyst.get_object, **level) == "PreconditionFailed"
+
+
+def the_start_of_a_long_file_is_refused_and_can_be_read_by_its_version():
+    Path("logger").mkdir()
+    Path("logger/level.csv").write_bytes(b"2027-01-04T18:30,1.42\n" * MIB)
+    os.kill(NODES["gateway-0"]["pid"], signal.SIGKILL)
+    with started("gateway-0", "--watch=logger", "--watch-interval=20ms"):
+        while len(parts := blindmesh("analyst-0", "ls")) < 2:
+            blindmesh("gateway-0", "sync")
+    # To a reader, a last part that is retracted is like one that has yet to arrive.
+    blindmesh("analyst-0", "retract", parts[1]["id"])
+
+    analyst, key = client("analyst-0"), "gateway-0/level.csv"
+    assert refusal(analyst.get_object, Key=key) == "ServiceUnavailable"
+    assert refusal(analyst.head_object, Key=key) == "503"
+    assert analyst.head_object(Bucket=BUCKET, Key=key, VersionId=parts[0]["id"])["ContentLength"] <= 16 * MIB
+
+
 def boto3_lists_with_prefixes_delimiters_and_pages():
     names = ["2027/01/a b+c%.csv", "2027/01/b.csv", "2027/02/é&<.csv", "readme"]
     for gateway in ["gateway-0", "gateway-1"]:
@@ -235,7 +270,13 @@ def what_is_not_allowed_gets_a_proper_error():
     assert refusal(gateway.list_objects_v2) == "AccessDenied"
     assert refusal(gateway.put_object, Key="up/../../out") == "InvalidArgument"
     assert refusal(analyst.put_object, Key=key) == "AccessDenied"
-    assert refusal(analyst.copy_object, Key="analyst-0/copy", CopySource=f"{BUCKET}/{key}") == "NotImplemented"
+    assert refusal(gateway.copy_object, Key="copy", CopySource=f"{BUCKET}/{key}") == "AccessDenied"
+    assert refusal(gateway.list_object_versions) == "AccessDenied"
+    assert refusal(gateway.put_object, Key="tagged", Tagging="a=b") == "NotImplemented"
+    assert refusal(gateway.put_object, Key="long", Metadata={"a": "x" * 2048}) == "MetadataTooLarge"
+    assert refusal(gateway.put_object, Key="short", ContentMD5="YWJj") == "InvalidDigest"
+    too_lasting = analyst.generate_presigned_url("get_object", {"Bucket": BUCKET, "Key": key}, ExpiresIn=8 * 86400)
+    assert send(too_lasting, method="GET")[0] == 403
     assert refusal(analyst.get_object, Key="gateway-0/never") == "NoSuchKey"
 
     assert refusal(client("analyst-0", secret_key="wrong").get_object, Key=key) == "SignatureDoesNotMatch"
@@ -400,6 +441,110 @@ def rclone_copies_a_folder_in_and_out():
     rclone("analyst-0", "copy", f"mesh:{BUCKET}/gateway-0", "out")
     rclone("analyst-0", "check", "in", f"mesh:{BUCKET}/gateway-0")
     assert {str(path.relative_to("out")): path.read_bytes() for path in Path("out").rglob("*.*")} == files
+
+
+def a_second_rclone_copy_or_aws_sync_moves_nothing():
+    Path("in").mkdir()
+    for name, size in [("level.csv", 5), ("camera.raw", 12 * MIB)]:
+        Path("in", name).write_bytes(random.randbytes(size))
+        os.utime(Path("in", name), (time.time() - 86400,) * 2)
+    s3 = NODES["analyst-0"]["s3"]
+    keys = {"AWS_ACCESS_KEY_ID": s3["access_key"], "AWS_SECRET_ACCESS_KEY": s3["secret_key"]}
+
+    def copy_with_both():
+        rclone("analyst-0", "copy", "--s3-upload-cutoff=5M", "in", f"mesh:{BUCKET}/analyst-0/rclone")
+        aws = [sys.executable, "-m", "awscli", "--endpoint-url", s3["url"], "--region", "us-east-1"]
+        subprocess.run([*aws, "s3", "sync", "in", f"s3://{BUCKET}/analyst-0/aws"], check=True, env=os.environ | keys)
+        settle()
+        return len(client("analyst-0").list_object_versions(Bucket=BUCKET)["Versions"])
+
+    assert [copy_with_both(), copy_with_both()] == [4, 4]
+
+
+def metadata_and_checksums_come_back_and_no_disk_shows_them():
+    gateway, analyst, level = client("gateway-0"), client("analyst-0"), {"Bucket": BUCKET, "Key": "gateway-0/level"}
+    given = {"Metadata": {"sighting": "an otter"}, "CacheControl": "max-age=60", "ContentLanguage": "cy"}
+    sha256 = base64.b64encode(hashlib.sha256(b"1.42").digest()).decode()
+    assert gateway.put_object(**level, **given, Body=b"1.42", ChecksumAlgorithm="SHA256")["ChecksumSHA256"] == sha256
+    settle()
+    for read in (analyst.head_object, analyst.get_object):
+        assert read(**level, ChecksumMode="ENABLED").items() >= (given | {"ChecksumSHA256": sha256}).items()
+        assert read(**level, ResponseCacheControl="no-cache")["CacheControl"] == "no-cache"
+    assert "ChecksumSHA256" not in analyst.get_object(**level, Range="bytes=1-")
+    said = analyst.get_object_attributes(**level, ObjectAttributes=["Checksum", "ObjectSize"])
+    assert (said["Checksum"]["ChecksumSHA256"], said["ObjectSize"]) == (sha256, 4)
+    for node in NODES.values():
+        disk = b"".join(path.read_bytes() for path in Path(node["dir"]).rglob("*") if path.is_file())
+        assert b"an otter" not in disk and base64.b64decode(sha256) not in disk
+
+
+def a_copy_has_the_bytes_and_the_metadata_and_hides_no_thief():
+    analyst, large = client("analyst-0"), random.randbytes(11 * MIB)
+    source, copy = {"Bucket": BUCKET, "Key": "gateway-0/large"}, {"Bucket": BUCKET, "Key": "analyst-0/copy"}
+    put = client("gateway-0").put_object(**source, Body=large, Metadata={"river": "wye"})
+    settle()
+    assert analyst.copy_object(**copy, CopySource=source)["CopyObjectResult"]["ETag"] == put["ETag"]
+    assert analyst.head_object(**copy)["Metadata"] == {"river": "wye"}
+    assert refusal(analyst.copy_object, **copy, CopySource=copy) == "InvalidRequest"
+    assert refusal(analyst.copy_object, **copy, CopySource=source, CopySourceIfMatch='"00"') == "PreconditionFailed"
+    analyst.copy_object(**copy, CopySource=copy, MetadataDirective="REPLACE", Metadata={"river": "usk"})
+    assert analyst.head_object(**copy)["Metadata"] == {"river": "usk"}
+    analyst.copy(source, BUCKET, "analyst-0/in-parts")
+    for key in ("analyst-0/copy", "analyst-0/in-parts"):
+        assert analyst.get_object(Bucket=BUCKET, Key=key)["Body"].read() == large
+
+    blindmesh("analyst-0", "remove", "gateway-0", "--trust-nothing", "--yes")
+    suspect = source | {"VersionId": put["VersionId"]}
+    assert refusal(analyst.copy_object, **copy, CopySource=suspect) == "InvalidObjectState"
+
+
+def an_upload_is_listed_until_it_is_completed_and_is_saved_once():
+    gateway, key, parts = client("gateway-0"), {"Bucket": BUCKET, "Key": "gateway-0/raw"}, [os.urandom(5 * MIB), b"end"]
+    upload = key | {"UploadId": gateway.create_multipart_upload(**key, ChecksumAlgorithm="CRC32")["UploadId"]}
+    listed = []
+    for number, part in enumerate([*parts, b"unused"], 1):
+        listed.append({"PartNumber": number, "ETag": gateway.upload_part(**upload, PartNumber=number, Body=part)["ETag"]})
+    assert [it["UploadId"] for it in gateway.list_multipart_uploads(Bucket=BUCKET)["Uploads"]] == [upload["UploadId"]]
+    pages = gateway.get_paginator("list_parts").paginate(**upload, PaginationConfig={"PageSize": 2})
+    assert [part["Size"] for page in pages for part in page["Parts"]] == [5 * MIB, 3, 6]
+    assert refusal(gateway.complete_multipart_upload, **upload, MultipartUpload={"Parts": listed}) == "EntityTooSmall"
+
+    def complete(_):
+        return gateway.complete_multipart_upload(**upload, MultipartUpload={"Parts": listed[:2]})["VersionId"]
+
+    with ThreadPoolExecutor(4) as pool:
+        (version,) = set(pool.map(complete, range(8)))
+    assert refusal(gateway.complete_multipart_upload, **upload, MultipartUpload={"Parts": listed[:1]}) == "NoSuchUpload"
+    assert "Uploads" not in gateway.list_multipart_uploads(Bucket=BUCKET)
+    settle()
+    analyst = client("analyst-0")
+    assert [it["VersionId"] for it in analyst.list_object_versions(Bucket=BUCKET)["Versions"]] == [version]
+    composite = crc32(b"".join(base64.b64decode(crc32(part)) for part in parts)) + "-2"
+    assert analyst.head_object(**key, ChecksumMode="ENABLED")["ChecksumCRC32"] == composite
+    assert [analyst.get_object(**key, PartNumber=number)["Body"].read() for number in (1, 2)] == parts
+    assert refusal(analyst.get_object, **key, PartNumber=3) == "InvalidPart"
+
+
+def versions_are_listed_newest_first_on_pages_of_any_size():
+    gateway, analyst, written = client("gateway-0"), client("analyst-0"), {}
+    for name in ["a", "b/c", "a", "d", "a", "d", "e"]:
+        version = gateway.put_object(Bucket=BUCKET, Key=name, Body=name)["VersionId"]
+        written.setdefault(f"gateway-0/{name}", []).insert(0, version)
+    settle()
+    for key in ("gateway-0/a", "gateway-0/e"):
+        blindmesh("analyst-0", "retract", written[key].pop(0))
+    expected = [(key, version, version == ids[0]) for key, ids in sorted(written.items()) for version in ids]
+    for size in [1, 2, 1000]:
+
+        def listed(**request):
+            paginator = analyst.get_paginator("list_object_versions")
+            pages = list(paginator.paginate(Bucket=BUCKET, PaginationConfig={"PageSize": size}, **request))
+            versions = [(it["Key"], it["VersionId"], it["IsLatest"]) for page in pages for it in page.get("Versions", [])]
+            return versions, [folder["Prefix"] for page in pages for folder in page.get("CommonPrefixes", [])]
+
+        assert listed() == (expected, [])
+        assert listed(Prefix="gateway-0/", Delimiter="/") == (expected[:2] + expected[3:], ["gateway-0/b/"])
+    assert doubt(analyst.list_object_versions(Bucket=BUCKET)) == "hidden"
 
 
 def duckdb_and_pandas_query_across_gateways():
