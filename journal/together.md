@@ -54,6 +54,9 @@ These were mended:
 - Python dropped some warnings that `get` gave, and gave some that `get` did not.
 - An object that had rotted was "on the way" for ever.
 - A gateway that was removed while it saved a long file again left that file unreadable, though all of it was replicated.
+- After a loss in a log that had forked, every read warned for good, even of names that were saved long afterwards.
+- An archive fetched the other side of a fork at one batch from each source in ten seconds. It took a batch that waited for the disk
+  for one that it had declined.
 
 [KNOWN-LIMITS.md](../docs/KNOWN-LIMITS.md#tests) has those that are open, and how many of 2,000 histories fail on them.
 
