@@ -17,6 +17,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [The first three copies](first-three-copies.md) | Who sends what to whom, before the receipts |
 | [Failover](failover.md) | Leaving an archive that is slow or silent |
 | [Overload](overload.md) | Staying with an archive when all are busy |
+| [Two at once](two-at-once.md) | Why a gateway uploads to one archive at a time |
 | [The newest first](newest-first.md) | Overtaking a backlog without splitting the log |
 | [Witnesses](witnesses.md) | Why neither a thief nor its archives can keep a removal from a gateway |
 | [Long uploads](long-uploads.md) | Resuming a large object after an outage, or at another archive |
