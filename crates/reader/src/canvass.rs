@@ -4,25 +4,25 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindmesh_seal::MachineId;
+use blindmesh_sync::{Penalties, UsualWait};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-/// Another archive is asked once an answer has taken this many times as long as is usual.
-const PATIENCE_FACTOR: u32 = 4;
-const MIN_PATIENCE: Duration = Duration::from_millis(100);
-const MAX_PATIENCE: Duration = Duration::from_secs(20);
+/// Bounds on how long an archive has before another is asked as well.
+const MIN_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_TIMEOUT: Duration = Duration::from_secs(20);
 /// The least that an archive is given when there is no other to ask.
-const SOLE_PATIENCE: Duration = Duration::from_secs(2);
+const SOLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A query is given a second more for each of these that its answer will bring. Asking twice for a few bytes
 /// costs nothing, but a read has megabytes on their way, and a moment's stall would fetch them all again.
-const BYTES_PER_SECOND_OF_PATIENCE: f64 = (256 << 10) as f64;
+const BYTES_PER_EXTRA_SECOND: f64 = (256 << 10) as f64;
 
 /// How long an archive goes to the back of the queue.
-const SHUN_SLOW: Duration = Duration::from_secs(30);
-const SHUN_LIAR: Duration = Duration::from_secs(600);
+const SLOW_PENALTY: Duration = Duration::from_secs(30);
+const LIAR_PENALTY: Duration = Duration::from_secs(600);
 
 /// What an archive's answer was worth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,11 +36,17 @@ pub(crate) enum Verdict {
 }
 
 /// Asks one archive after another, and remembers which to ask last next time.
-#[derive(Default)]
 pub(crate) struct Canvasser {
-    shunned_until: Mutex<BTreeMap<MachineId, Instant>>,
-    /// A moving average of how long a good answer takes, so that a slow link is not made slower.
-    usual: Mutex<Duration>,
+    started: Instant,
+    penalties: Mutex<Penalties>,
+    /// So that a slow link is not made slower.
+    usual: Mutex<UsualWait>,
+}
+
+impl Default for Canvasser {
+    fn default() -> Self {
+        Self { started: Instant::now(), penalties: Mutex::default(), usual: Mutex::default() }
+    }
 }
 
 impl Canvasser {
@@ -63,8 +69,8 @@ impl Canvasser {
         mut ask: impl FnMut(MachineId) -> F,
         mut judge: impl FnMut(A) -> Verdict,
     ) -> bool {
-        let for_bytes = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_OF_PATIENCE);
-        self.put_shunned_last(&mut archives);
+        let for_bytes = Duration::from_secs_f64(bytes as f64 / BYTES_PER_EXTRA_SECOND);
+        archives.sort_by_cached_key(|&archive| self.penalty_left(archive));
         let mut archives = archives.into_iter();
         let mut answers = FuturesUnordered::new();
         let (mut silent, mut unanswered) = (BTreeMap::new(), 0);
@@ -75,25 +81,24 @@ impl Canvasser {
                 silent.insert(archive, Instant::now());
                 unanswered += 1;
             }
-            let patience = self.patience(unanswered) + for_bytes;
-            let Ok(next) = timeout(patience, answers.next()).await else { continue };
+            let wait = self.timeout(unanswered) + for_bytes;
+            let Ok(next) = timeout(wait, answers.next()).await else { continue };
             let Some((archive, answer)) = next else { return false };
             let asked = silent.remove(&archive).unwrap_or_else(Instant::now);
             let Some(answer) = answer else {
-                self.shun(archive, SHUN_SLOW);
+                self.penalise(archive, SLOW_PENALTY);
                 continue;
             };
             unanswered = 0;
             let overtaken = silent.iter().filter(|(_, since)| **since <= asked);
-            overtaken.for_each(|(archive, _)| self.shun(*archive, SHUN_SLOW));
+            overtaken.for_each(|(archive, _)| self.penalise(*archive, SLOW_PENALTY));
             match judge(answer) {
                 Verdict::Enough => {
-                    let mut usual = self.usual.lock();
-                    *usual = (*usual * 3 + asked.elapsed()) / 4;
+                    self.usual.lock().note(asked.elapsed());
                     return true;
                 }
                 Verdict::Lacking => {}
-                Verdict::False => self.shun(archive, SHUN_LIAR),
+                Verdict::False => self.penalise(archive, LIAR_PENALTY),
             }
         }
     }
@@ -104,36 +109,32 @@ impl Canvasser {
         archive: MachineId,
         answer: impl Future<Output = Option<A>>,
     ) -> Option<A> {
-        if self.shunned_until.lock().get(&archive).is_some_and(|until| *until > Instant::now() + SHUN_SLOW) {
+        if self.penalty_left(archive) > SLOW_PENALTY {
             return None;
         }
-        timeout(self.patience(1).max(SOLE_PATIENCE), answer).await.ok()?
+        timeout(self.timeout(1).max(SOLE_TIMEOUT), answer).await.ok()?
     }
 
-    fn put_shunned_last(&self, archives: &mut [MachineId]) {
-        let mut shunned = self.shunned_until.lock();
-        let now = Instant::now();
-        shunned.retain(|_, until| *until > now);
-        archives.sort_by_key(|archive| shunned.get(archive).copied());
+    fn penalty_left(&self, archive: MachineId) -> Duration {
+        self.penalties.lock().left(archive, self.started.elapsed())
     }
 
     /// Grows with each query since the last answer, since the fault is then more likely our own link's.
-    pub fn patience(&self, unanswered: u32) -> Duration {
-        let patience = (*self.usual.lock() * PATIENCE_FACTOR).max(MIN_PATIENCE);
-        patience.saturating_mul(unanswered.max(1)).min(MAX_PATIENCE)
+    pub fn timeout(&self, unanswered: u32) -> Duration {
+        let wait = self.usual.lock().timeout(MIN_TIMEOUT);
+        wait.saturating_mul(unanswered.max(1)).min(MAX_TIMEOUT)
     }
 
-    pub fn is_shunned(&self, archive: MachineId) -> bool {
-        self.shunned_until.lock().get(&archive).is_some_and(|until| *until > Instant::now())
+    pub fn is_penalised(&self, archive: MachineId) -> bool {
+        !self.penalty_left(archive).is_zero()
     }
 
-    pub fn shun_as_slow(&self, archive: MachineId) {
-        self.shun(archive, SHUN_SLOW);
+    pub fn penalise_as_slow(&self, archive: MachineId) {
+        self.penalise(archive, SLOW_PENALTY);
     }
 
-    fn shun(&self, archive: MachineId, period: Duration) {
-        let until = Instant::now() + period;
-        self.shunned_until.lock().entry(archive).and_modify(|old| *old = until.max(*old)).or_insert(until);
+    fn penalise(&self, archive: MachineId, period: Duration) {
+        self.penalties.lock().add(archive, self.started.elapsed(), period);
     }
 }
 

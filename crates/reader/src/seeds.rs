@@ -183,7 +183,7 @@ impl Reader {
             _ => Verdict::Lacking,
         };
         let patience = match effort {
-            Effort::Hurried => self.0.canvasser.patience(HURRIED_QUERIES),
+            Effort::Hurried => self.0.canvasser.timeout(HURRIED_QUERIES),
             Effort::Thorough | Effort::Recovering(_) => Duration::MAX,
         };
         // Whatever has been opened by then is kept either way.

@@ -87,10 +87,12 @@ pub const QUEUE_STEP: Duration = millis(100);
 pub const QUEUE_WAIT: Duration = millis(120_000);
 /// Batches that one publisher may have on their way to three archives.
 pub const FLIGHTS: usize = 256;
-/// The least that an archive waits for a partner before it asks another.
+/// The least that an archive waits, on top of two round trips, for one that has said nothing since it was asked.
+pub const FIRST_WORD: Duration = millis(150);
+/// The least that it waits for a partner that has spoken, before it asks another.
 pub const HEDGE: Duration = millis(1_000);
 /// How long an archive that let us down is the last choice.
-pub const SHUN: Duration = millis(10_000);
+pub const PENALTY: Duration = millis(10_000);
 /// Once gateways' connections hold this much between them, no further upload is read until one ends.
 /// The process then takes about 100 MiB more, most of it holes in the heap.
 pub const INTAKE_BYTES: usize = 128 * MIB;

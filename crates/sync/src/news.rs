@@ -20,10 +20,9 @@ pub(crate) enum News {
         conn: ConnId,
         flush: bool,
     },
-    Shun {
-        conn: ConnId,
-        until: Now,
-    },
+    Penalise(ConnId),
+    /// An archive is late, and any that has been silent since this time may have failed with it.
+    CheckArchives(Now),
     /// The connection's frames are to wait for a check.
     Hold(ConnId),
     // From membership.

@@ -113,19 +113,19 @@ impl Reader {
         while let Some(positions) = self.last_unlisted(producer, run) {
             let is_optional = !roll.may_be_replicated(producer, positions.end - 1);
             if is_optional {
-                sources.retain(|archive| !self.0.canvasser.is_shunned(*archive));
+                sources.retain(|archive| !self.0.canvasser.is_penalised(*archive));
             }
             let asking = self.ask_for_batches(
                 &sources,
                 Query::Batches { producer, run: *run, positions: positions.clone() },
             );
             let patience = if is_optional {
-                self.0.canvasser.patience(OPTIONAL_QUERIES)
+                self.0.canvasser.timeout(OPTIONAL_QUERIES)
             } else {
                 std::time::Duration::MAX
             };
             let Ok(Some((source, batches))) = timeout(patience, asking).await else {
-                sources.iter().for_each(|archive| self.0.canvasser.shun_as_slow(*archive));
+                sources.iter().for_each(|archive| self.0.canvasser.penalise_as_slow(*archive));
                 return Ok(self.last_unlisted(producer, run).is_none());
             };
             let reader = self.clone();

@@ -8,6 +8,7 @@ use blindmesh_store::Run;
 
 use super::HaveList;
 use crate::Now;
+use crate::cx::Cx;
 use crate::limits::{LIVE_AFTER_CLOSE, LIVE_FOR, STRANDED_RUNS};
 use crate::peers::Conn;
 
@@ -146,8 +147,8 @@ impl Claims {
     }
 
     /// Whether an archive has let us down lately, is dark, or has failed our audits.
-    pub fn is_last_choice(&self, conn: &Conn, now: Now) -> bool {
-        now < conn.shunned_until || !self.counts(conn.peer)
+    pub fn is_last_choice(&self, cx: &Cx, conn: &Conn) -> bool {
+        cx.conns.is_suspect(conn, cx.now) || !self.counts(conn.peer)
     }
 
     pub fn live(&self) -> usize {

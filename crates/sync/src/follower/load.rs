@@ -83,7 +83,7 @@ impl Load {
     /// likely a wait or a lost packet, and starting again would only add to the load.
     pub fn patience(&self, conn: ConnId, open: &Conn, now: Now) -> Duration {
         let is_crowded = self.is_full(conn, now) || self.is_ours_full(now);
-        if is_crowded { open.patience().max(LIVE_FOR) } else { open.patience() }
+        if is_crowded { open.silence_timeout().max(LIVE_FOR) } else { open.silence_timeout() }
     }
 
     pub fn on_full(&mut self, conn: ConnId, now: Now) {

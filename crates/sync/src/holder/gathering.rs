@@ -68,8 +68,13 @@ impl Gathering {
     pub fn advance(&mut self, cx: &mut Cx) -> bool {
         // Our own welcome counts as one.
         let missing = quorum_of(cx.roster).saturating_sub(self.answered.len() + 1);
-        if self.asked_at.is_none_or(|at| missing > 0 && cx.now > at + ASK_MORE_AFTER) {
-            self.ask(cx, missing);
+        match self.asked_at {
+            None => self.ask(cx, missing),
+            Some(at) if missing > 0 && cx.now > at + ASK_MORE_AFTER => {
+                cx.tell(News::CheckArchives(at));
+                self.ask(cx, missing);
+            }
+            Some(_) => {}
         }
         if missing > 0 {
             return cx.now < self.since + QUEUE_WAIT;
@@ -104,12 +109,16 @@ impl Gathering {
         let fresh = cx.conns.archives().filter(|(_, open)| !self.asked.contains(&open.peer));
         let mut ranked: Vec<_> = fresh.collect();
         ranked.sort_by_cached_key(|(_, open)| {
-            (!self.is_witness(open.peer), cx.now < open.shunned_until, affinity(visitor.peer, open.peer))
+            (
+                !self.is_witness(open.peer),
+                cx.conns.is_suspect(open, cx.now),
+                affinity(visitor.peer, open.peer),
+            )
         });
         let witnesses = ranked.iter().filter(|(_, open)| self.is_witness(open.peer)).count();
-        // If the first ones were not enough, there is now a spare for each.
-        let wanted = if self.asked_at.replace(cx.now).is_none() { missing } else { 2 * missing };
-        for (to, open) in ranked.into_iter().take(wanted.max(witnesses)) {
+        self.asked_at = Some(cx.now);
+        // There is a spare for each, since any may have failed unnoticed.
+        for (to, open) in ranked.into_iter().take(witnesses.max(2 * missing)) {
             self.asked.insert(open.peer);
             cx.tell(News::Challenge { asker: self.visitor, to, nonce: self.nonce() });
         }

@@ -25,7 +25,7 @@ pub(crate) use gathering::Challenge;
 pub(crate) use partners::{PartnerReceipt, VerifyReceipt};
 use receipts::Unsigned;
 pub(crate) use receipts::{SignReceipts, Signed};
-use relay::Relay;
+use relay::{Partner, Relay};
 use reread::Rereads;
 pub(crate) use reread::{Reread, RereadOutcome};
 use visits::Visits;
@@ -34,13 +34,14 @@ use crate::ConnId;
 use crate::cx::Cx;
 use crate::follower::{Claims, Load};
 use crate::line::Uplink;
+use crate::peers::UsualWait;
 use crate::transfer::{Stored, Transfer};
 
 #[derive(Default)]
 pub(crate) struct Holder {
     relays: BTreeMap<BatchId, Relay>,
     /// How long the quicker partner usually takes. Under load everyone is slow, and nobody is late.
-    usual_wait: Duration,
+    usual_wait: UsualWait,
     visits: Visits,
     unsigned: Unsigned,
     rereads: Rereads,
@@ -66,7 +67,7 @@ enum Asker {
 
 impl Holder {
     pub fn usual_wait(&self) -> Duration {
-        self.usual_wait
+        self.usual_wait.get()
     }
 
     /// A first copy has been written: a publisher's is relayed, and a partner's is signed for.
@@ -81,8 +82,12 @@ impl Holder {
     pub fn on_closed(&mut self, cx: &mut Cx, view: View, conn: ConnId) {
         self.visits.forget(conn);
         self.relays.retain(|_, relay| relay.publisher != Some(conn));
-        let waiting = self.relays.iter_mut().filter_map(|(&id, it)| it.awaited.remove(&conn).map(|_| id));
-        waiting.collect::<Vec<_>>().into_iter().for_each(|id| self.advance(cx, view, id));
+        for id in self.relays.keys().copied().collect::<Vec<_>>() {
+            let partner = self.relays.get_mut(&id).and_then(|relay| relay.partners.remove(&conn));
+            if partner.is_some_and(Partner::is_pending) {
+                self.advance(cx, view, id);
+            }
+        }
     }
 
     pub fn housekeeping(&mut self, cx: &mut Cx, view: View) {

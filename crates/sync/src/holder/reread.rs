@@ -8,6 +8,7 @@ use blindmesh_seal::range::GROUP_BYTES;
 use blindmesh_seal::{BatchId, BatchRef};
 use blindmesh_store::{Error, LargeRead, Shelf};
 
+use super::relay::OurCopy;
 use super::{Asker, Holder, View};
 use crate::Now;
 use crate::cx::Cx;
@@ -100,13 +101,14 @@ impl Holder {
     fn answer_askers(&mut self, cx: &mut Cx, batch: BatchRef, is_intact: bool) {
         let is_held = cx.store.contains(Shelf::Held, &batch);
         for asker in self.rereads.askers.remove(&batch).unwrap_or_default() {
-            let relay = self.relays.get_mut(&batch.id).filter(|relay| !relay.held && relay.batch == batch);
+            let relay =
+                self.relays.get_mut(&batch.id).filter(|relay| !relay.is_held() && relay.batch == batch);
             match (asker, relay, is_held && is_intact) {
                 (Asker::Partner(_), _, true) => self.sign_when_durable(cx, batch, asker),
                 (Asker::Partner(conn), _, false) => cx.send(conn, &Message::Lack(batch.id)),
                 (Asker::OurRelay, Some(_), true) => self.hold_for_relay(cx, batch),
-                (Asker::OurRelay, Some(relay), false) => relay.is_unreadable = is_held,
-                (Asker::OurRelay, None, _) => {}
+                (Asker::OurRelay, Some(relay), false) if is_held => relay.our_copy = OurCopy::Unreadable,
+                (Asker::OurRelay, ..) => {}
             }
         }
     }

@@ -129,6 +129,44 @@ fn a_partner_that_is_late_or_gone_is_replaced() {
 }
 
 #[test]
+fn a_silent_partner_is_replaced_sooner_than_one_that_talks_and_the_others_are_checked() {
+    for is_talking in [false, true] {
+        let mut scene = Scene::new();
+        scene.kit.advance(HEDGE);
+        scene.store_from(scene.gateway);
+        let first = scene.pushed();
+        scene.kit.advance(HEDGE / 2);
+        for conn in first {
+            let open = scene.kit.conns.get_mut(conn).unwrap();
+            open.rtt = Duration::from_millis(30);
+            if is_talking {
+                open.heard_at = scene.kit.now;
+            }
+        }
+        scene.call(|holder, cx, view| holder.housekeeping(cx, view));
+        let news = scene.kit.news();
+        assert_eq!(news.iter().any(|news| matches!(news, News::Push { .. })), !is_talking);
+        assert_eq!(news.iter().any(|news| matches!(news, News::CheckArchives(_))), !is_talking);
+    }
+}
+
+#[test]
+fn a_silent_archive_is_pinged_once_and_is_suspect_until_it_is_heard() {
+    let Scene { mut kit, partners, .. } = Scene::new();
+    let (talking, silent) = (partners[0].0.conn, partners[1].0.conn);
+    kit.advance(HEDGE);
+    kit.conns.get_mut(talking).unwrap().heard_at = kit.now;
+    let pinged = kit.conns.begin_checks(kit.now, kit.now);
+    assert!(pinged.contains(&silent) && !pinged.contains(&talking));
+    assert_eq!(kit.conns.begin_checks(kit.now, kit.now), []);
+
+    let is_suspect = |kit: &Kit, conn| kit.conns.is_suspect(kit.conns.get(conn).unwrap(), kit.now);
+    assert!(is_suspect(&kit, silent) && !is_suspect(&kit, talking));
+    kit.conns.get_mut(silent).unwrap().heard_at = kit.now;
+    assert!(!is_suspect(&kit, silent));
+}
+
+#[test]
 fn a_batch_that_has_rotted_is_not_signed_for() {
     let mut scene = Scene::new();
     scene.commit();

@@ -6,8 +6,9 @@ use std::time::Duration;
 use blindmesh_roster::Role;
 use blindmesh_seal::{Heads, MachineId};
 
+use super::Penalties;
 use super::turnstile::Turnstile;
-use crate::limits::SILENCE;
+use crate::limits::{FIRST_WORD, PENALTY, SILENCE};
 use crate::wire::FIRST_VERSION;
 use crate::{ConnId, Now};
 
@@ -45,8 +46,8 @@ pub(crate) struct Conn {
     pub rtt: Duration,
     /// The quickest heartbeat so far, which says how far away the peer is.
     pub least_rtt: Duration,
-    /// Until then, this peer is the last choice for anything.
-    pub shunned_until: Now,
+    /// When we last pinged it to find out whether it had failed along with another.
+    pub checked_at: Now,
 
     /// Whether its `Hello` was of the first version.
     pub has_first_version: bool,
@@ -78,7 +79,7 @@ impl Conn {
             // A dial takes one round trip for TCP, and one for TLS.
             rtt: dial_time.map_or(Duration::from_millis(500), |time| time / 2),
             least_rtt: UNMEASURED,
-            shunned_until: Now::ZERO,
+            checked_at: Now::ZERO,
             has_first_version: false,
             their_heads: None,
             our_heads: heads,
@@ -90,8 +91,18 @@ impl Conn {
         self.role == Some(Role::Archive)
     }
 
-    /// How long the peer may be silent while it owes us something.
-    pub fn patience(&self) -> Duration {
+    /// Whether it has been silent since we checked on it.
+    pub fn is_being_checked(&self) -> bool {
+        self.heard_at < self.checked_at
+    }
+
+    /// How soon a healthy peer says something, once it has been sent a request.
+    pub fn first_word_time(&self) -> Duration {
+        FIRST_WORD + 2 * self.rtt
+    }
+
+    /// How long the peer may be silent, while we wait for it, before we give up.
+    pub fn silence_timeout(&self) -> Duration {
         SILENCE + 3 * self.rtt
     }
 }
@@ -103,6 +114,7 @@ pub(crate) struct Conns {
     by_peer: BTreeSet<(MachineId, ConnId)>,
     /// The one connection to each archive, while both ends are members.
     archives: BTreeMap<MachineId, ConnId>,
+    penalties: Penalties,
 }
 
 impl Conns {
@@ -183,10 +195,25 @@ impl Conns {
         conn.least_rtt = conn.least_rtt.min(sample);
     }
 
-    pub fn shun(&mut self, id: ConnId, until: Now) {
-        if let Some(conn) = self.get_mut(id) {
-            conn.shunned_until = until;
+    pub fn penalise(&mut self, id: ConnId, now: Now) {
+        if let Some(conn) = self.open.get(&id) {
+            self.penalties.add(conn.peer, now, PENALTY);
         }
+    }
+
+    /// Whether a peer is the last choice for anything: it has a penalty, or may have failed.
+    pub fn is_suspect(&self, conn: &Conn, now: Now) -> bool {
+        self.penalties.has(conn.peer, now) || conn.is_being_checked()
+    }
+
+    /// Begins to check on the archives that have been silent since that time, and says which are to be pinged.
+    pub fn begin_checks(&mut self, silent_since: Now, now: Now) -> Vec<ConnId> {
+        let is_due = |(_, conn): &(ConnId, &Conn)| conn.heard_at < silent_since && !conn.is_being_checked();
+        let due: Vec<_> = self.archives().filter(is_due).map(|(id, _)| id).collect();
+        for id in &due {
+            self.open.entry(*id).and_modify(|conn| conn.checked_at = now);
+        }
+        due
     }
 
     pub fn hold(&mut self, id: ConnId) {

@@ -2,6 +2,7 @@
 
 mod conn;
 mod dial;
+mod hedge;
 mod lifecycle;
 mod sightings;
 mod turnstile;
@@ -10,6 +11,7 @@ use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
 pub(crate) use conn::{Conn, Conns, Peer};
 pub(crate) use dial::Dialler;
+pub use hedge::{Penalties, UsualWait};
 pub(crate) use lifecycle::{expire, replaced_by, role_of};
 pub(crate) use sightings::Sightings;
 

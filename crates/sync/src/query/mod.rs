@@ -72,7 +72,7 @@ impl Queries {
             .map(|(id, conn)| {
                 let shuffled = prefix(conn.peer.as_bytes()) ^ turn;
                 let rank = (
-                    follower.claims().is_last_choice(conn, cx.now),
+                    follower.claims().is_last_choice(cx, conn),
                     self.wait_on(id),
                     conn.rtt.as_millis() / 50,
                     shuffled,
@@ -105,7 +105,7 @@ impl Queries {
     pub fn go_between(&self, cx: &Cx, follower: &Follower, archive: MachineId) -> Option<ConnId> {
         let hearers = follower.hearers_of(cx, archive).into_iter().filter(|_| cx.role == Role::Analyst);
         let is_last_choice =
-            |conn| cx.conns.get(conn).is_none_or(|it| follower.claims().is_last_choice(it, cx.now));
+            |conn| cx.conns.get(conn).is_none_or(|it| follower.claims().is_last_choice(cx, it));
         hearers.min_by_key(|&conn| (is_last_choice(conn), self.on(conn)))
     }
 
@@ -165,7 +165,7 @@ impl Queries {
         let late: Vec<_> =
             self.open.iter().filter(|(_, open)| is_late(open)).map(|(&n, open)| (n, open.conn)).collect();
         for (number, conn) in late {
-            cx.shun(conn);
+            cx.penalise(conn);
             self.end(cx, number, None);
         }
     }

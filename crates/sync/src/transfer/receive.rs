@@ -164,7 +164,8 @@ impl Transfer {
     /// A spool has one writer. Its producer can take it from anyone; an archive, from one that has stalled.
     fn claim_spool(&mut self, cx: &Cx, sender: Peer, producer: MachineId, id: ObjectId) -> bool {
         for (rival, open) in cx.conns.archives().chain(cx.conns.of_peer(producer)) {
-            let has_stalled = cx.now < open.shunned_until || cx.now > open.heard_at + open.patience();
+            let has_stalled =
+                cx.conns.is_suspect(open, cx.now) || cx.now > open.heard_at + open.silence_timeout();
             let staged = self.inbound.get_mut(&rival).and_then(|inbound| inbound.spooling(id));
             match staged.filter(|staged| staged.producer == producer) {
                 Some(staged) if sender.id == producer || has_stalled => staged.place = Place::Nowhere,

@@ -63,7 +63,7 @@ pub(super) struct View<'a> {
 
 impl View<'_> {
     fn is_last_choice(&self, cx: &Cx, conn: ConnId) -> bool {
-        cx.conns.get(conn).is_none_or(|open| self.claims.is_last_choice(open, cx.now))
+        cx.conns.get(conn).is_none_or(|open| self.claims.is_last_choice(cx, open))
     }
 }
 

@@ -13,7 +13,7 @@ use blindmesh_store::Run;
 use super::{Fetcher, Unserved, View};
 use crate::cx::Cx;
 use crate::follower::need::{Need, Ours};
-use crate::limits::{BOOKED_AHEAD, COPIES, RELAY_GRACE, SHUN, WANT_BYTES, WANT_TIMEOUT, WANTS};
+use crate::limits::{BOOKED_AHEAD, COPIES, PENALTY, RELAY_GRACE, WANT_BYTES, WANT_TIMEOUT, WANTS};
 use crate::line::Piece;
 use crate::wire::{Lane, Message, Want};
 use crate::{ConnId, Keep, Now};
@@ -121,7 +121,7 @@ impl Fetcher {
             self.note_gain(cx.now, producer, (is_cut_short && !is_radio).then_some(gained));
         } else if declined == Some(producer) {
             self.line.forget(piece);
-            self.pending(producer, cx.now).fruitless.insert(open.peer, cx.now + SHUN);
+            self.pending(producer, cx.now).fruitless.insert(open.peer, cx.now + PENALTY);
         } else {
             self.line.forget(piece);
             self.note_unserved(cx.now, open.peer, producer, positions.start);
@@ -168,7 +168,7 @@ impl Fetcher {
                 continue;
             };
             cx.send(conn, &Message::Withdraw(number));
-            cx.shun(conn);
+            cx.penalise(conn);
             self.line.abandon(cx, piece);
             self.pending(producer, cx.now).withdrawals += 1;
             // Silence must not be a safer way to claim what one has not got than an empty answer.

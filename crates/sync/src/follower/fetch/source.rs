@@ -62,7 +62,7 @@ impl Fetcher {
             let (rests_until, served_at) =
                 self.sources.get(&conn).map(|it| (it.rests_until, it.served_at)).unwrap_or_default();
             let is_one_more = has_enough && load == 0;
-            let rank = (view.claims.is_last_choice(open, cx.now), is_full, is_one_more, load, served_at);
+            let rank = (view.claims.is_last_choice(cx, open), is_full, is_one_more, load, served_at);
             let most = if is_full { 2 } else { WANTS_PER_CONN };
             (load < most && cx.now >= rests_until).then_some((rank, (n + turn) % sources.len(), conn, run))
         });
