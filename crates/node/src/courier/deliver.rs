@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindmesh_sync::courier::{Cargo, Underway};
+use blindmesh_sync::courier::{CheckedParcel, Underway};
 use tokio::sync::{OwnedMutexGuard, oneshot};
 use tokio::time::{Instant, timeout};
 
@@ -50,8 +50,8 @@ impl Deliverer {
         self.wait_until(|underway| underway.has_room).await
     }
 
-    pub fn deliver(&mut self, cargo: Cargo) {
-        self.node.with_engine(|engine, now| engine.deliver(now, cargo));
+    pub fn deliver(&mut self, parcel: CheckedParcel) {
+        self.node.with_engine(|engine, now| engine.deliver(now, parcel));
     }
 
     pub async fn finish(&mut self) -> Result<()> {

@@ -121,8 +121,8 @@ impl Import {
         }
         let producer = self.node.name_of(batch.producer()).to_string();
         match parcel.check(batch, self.finish_large().await?, &roster) {
-            Ok(cargo) => {
-                self.deliverer.deliver(cargo);
+            Ok(parcel) => {
+                self.deliverer.deliver(parcel);
                 self.tally.for_archives += objects;
             }
             Err(fault) => self.tally.refuse(&producer, objects, fault),

@@ -14,6 +14,7 @@ use blindmesh_seal::MachineId;
 use bytes::BytesMut;
 use tokio::io::AsyncWriteExt;
 
+use super::holes::Holes;
 use super::intake::Share;
 use super::meter::Metered;
 use super::records::Records;
@@ -37,6 +38,8 @@ pub struct Link {
     /// What has arrived, and has not yet been taken.
     pub inbox: BytesMut,
     records: Records,
+    /// Only on a radio.
+    holes: Option<Holes>,
     /// Its part of a budget, if it has to keep to one.
     pub share: Option<Share>,
 }
@@ -46,7 +49,14 @@ impl Link {
     pub async fn handshake(socket: Metered, mut tls: rustls::Connection) -> io::Result<(Self, MachineId)> {
         // The caller queues one lot at a time, which is bound enough.
         tls.set_buffer_limit(None);
-        let mut link = Self { socket, tls, inbox: BytesMut::new(), records: Records::default(), share: None };
+        let mut link = Self {
+            socket,
+            tls,
+            inbox: BytesMut::new(),
+            records: Records::default(),
+            holes: None,
+            share: None,
+        };
         let mut received_bytes = 0;
         while link.tls.is_handshaking() {
             if received_bytes > HANDSHAKE_BYTES {
@@ -61,7 +71,7 @@ impl Link {
 
     /// If the handshake, which `took` this long, shows a radio, sends only what that can carry from now on.
     pub fn look_for_radio(&mut self, took: Duration) {
-        self.socket.look_for_radio(took);
+        self.holes = self.socket.look_for_radio(took).map(Holes::new);
     }
 
     /// Encrypts `plaintext`, in records as full as it allows, to be sent.
@@ -87,12 +97,20 @@ impl Link {
     }
 
     /// Waits until the socket has taken the last of what was queued or, if `reading`, until something
-    /// arrives. Returns how many bytes did. Cancelling it loses nothing.
+    /// arrives. Returns how many bytes did, where a packet behind a hole counts as one. Cancelling it loses nothing.
     pub async fn progress(&mut self, reading: bool) -> io::Result<usize> {
         if let Some(share) = self.share.as_mut().filter(|_| !reading) {
             share.stop_waiting();
         }
+        if let Some(holes) = &mut self.holes {
+            holes.on_activity();
+        }
         poll_fn(|cx| {
+            if let Some(holes) = &mut self.holes
+                && holes.poll_packet(cx, self.socket.stream()).is_ready()
+            {
+                return Poll::Ready(Ok(1));
+            }
             let drained = self.is_sending() && self.poll_send(cx)?.is_ready();
             match if reading { self.poll_receive(cx) } else { Poll::Pending } {
                 Poll::Pending if drained => Poll::Ready(Ok(0)),

@@ -107,8 +107,10 @@ impl Metered {
         Self { stream, meter, radio: None, send_pause: None, receive_pause: None }
     }
 
-    pub fn look_for_radio(&mut self, hellos: Duration) {
+    /// Gives the radio's round trip, if there is one.
+    pub fn look_for_radio(&mut self, hellos: Duration) -> Option<Duration> {
         self.radio = Radio::detect(&self.stream, hellos).map(Box::new);
+        self.radio.as_ref().map(|radio| radio.round_trip())
     }
 
     pub fn stream(&mut self) -> &mut TcpStream {

@@ -1,6 +1,7 @@
 //! The network: accepting and dialling, up to the point where a peer has proved its key.
 
 mod connection;
+mod holes;
 mod intake;
 mod link;
 mod meter;

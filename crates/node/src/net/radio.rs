@@ -39,6 +39,10 @@ impl Radio {
         })
     }
 
+    pub fn round_trip(&self) -> Duration {
+        self.window.round_trip()
+    }
+
     /// How much may be written now, in whole packets. `None` once the kernel had better be left to it.
     pub fn poll_allowance(&mut self, cx: &mut Context<'_>, stream: &TcpStream) -> Poll<Option<usize>> {
         loop {

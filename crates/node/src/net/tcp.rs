@@ -58,6 +58,8 @@ pub struct Progress {
     pub arrived: u64,
     pub packet_bytes: usize,
     pub least_round_trip: Duration,
+    /// How many of the peer's packets have arrived behind a hole. Linux before 5.4 says none.
+    pub packets_out_of_order: u32,
 }
 
 #[cfg(target_os = "linux")]
@@ -78,6 +80,7 @@ pub fn progress(stream: &TcpStream) -> Option<Progress> {
         arrived: info.tcpi_bytes_acked + u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss),
         packet_bytes: info.tcpi_snd_mss as usize,
         least_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+        packets_out_of_order: info.tcpi_rcv_ooopack,
     })
 }
 

@@ -62,6 +62,10 @@ impl Window {
         }
     }
 
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
     /// How often a sender that is kept waiting should look for arrivals.
     pub fn look_every(&self) -> Duration {
         self.round_trip / 16

@@ -18,7 +18,7 @@ pub(crate) use delivery::Deliveries;
 pub use delivery::Underway;
 pub use file::{Entry, Found, Scanner};
 pub use letter::Letter;
-pub use parcel::{Cargo, Parcel};
+pub use parcel::{CheckedParcel, Parcel};
 pub use proof::Proof;
 pub(crate) use proof::check_receipts;
 

@@ -23,7 +23,7 @@ pub struct Parcel {
 }
 
 /// A parcel that has been checked.
-pub struct Cargo {
+pub struct CheckedParcel {
     pub(crate) batch: Batch,
     pub(crate) capsule: Capsule,
     pub(crate) cover: Option<Capsule>,
@@ -47,7 +47,12 @@ impl Parcel {
     }
 
     /// Checks the rest against that batch. `large` is what the pieces before it came to.
-    pub fn check(self, batch: Batch, large: Option<LargeFile>, roster: &Roster) -> Result<Cargo, Fault> {
+    pub fn check(
+        self,
+        batch: Batch,
+        large: Option<LargeFile>,
+        roster: &Roster,
+    ) -> Result<CheckedParcel, Fault> {
         if roster.machine(batch.producer()).is_none_or(|producer| producer.role == Role::Archive) {
             return Err(Fault::UnknownProducer);
         }
@@ -60,7 +65,7 @@ impl Parcel {
         } else {
             batch.check_bodies(self.bodies).ok().map(|bodies| CutBodies::Small(bodies.bytes().clone()))
         };
-        Ok(Cargo { batch, capsule, cover, bodies: bodies.ok_or(Fault::BadBodies)? })
+        Ok(CheckedParcel { batch, capsule, cover, bodies: bodies.ok_or(Fault::BadBodies)? })
     }
 
     fn capsule(&self, id: CapsuleId, batch: &Batch, roster: &Roster) -> Result<Capsule, Fault> {

@@ -4,7 +4,7 @@ use blindmesh_seal::{Batch, BatchId};
 use blindmesh_store::{Bodies, Cut, CutBodies, OutboxCursor};
 
 use super::{Engine, Side};
-use crate::courier::{Cargo, Fault, Letter, Parcel, Underway, check_receipts};
+use crate::courier::{CheckedParcel, Fault, Letter, Parcel, Underway, check_receipts};
 use crate::{Now, Receipt};
 
 impl Engine {
@@ -55,15 +55,15 @@ impl Engine {
     }
 
     /// Begins a delivery. Wait for [`Underway::has_room`] first. One that is refused just yields no proof.
-    pub fn deliver(&mut self, now: Now, cargo: Cargo) {
+    pub fn deliver(&mut self, now: Now, parcel: CheckedParcel) {
         self.now = now;
-        let (batch, size) = (cargo.batch.reference(), cargo.batch.body_bytes());
-        if !self.deliveries.begin(&cargo.batch) {
+        let (batch, size) = (parcel.batch.reference(), parcel.batch.body_bytes());
+        if !self.deliveries.begin(&parcel.batch) {
             return;
         }
         if let Side::Gateway { publisher } | Side::Analyst { publisher, .. } = &mut self.side {
-            publisher.take_cargo(cx!(self), cargo);
-        } else if self.store_cargo(cargo).is_some() {
+            publisher.take_carried(cx!(self), parcel);
+        } else if self.store_carried(parcel).is_some() {
             self.side.with_holder(|it| it.start_relay(cx!(self), holder_view!(self), None, batch, size));
         } else {
             self.deliveries.on_ended(cx!(self), batch.id, &[]);
@@ -74,7 +74,7 @@ impl Engine {
     pub fn underway(&mut self) -> Underway {
         match self.side.publisher() {
             Some(publisher) => {
-                self.deliveries.underway(publisher.has_room_for_cargo(), publisher.cargo_sent())
+                self.deliveries.underway(publisher.has_room_to_carry(), publisher.carried_bytes_sent())
             }
             None => self.deliveries.underway(self.membership.has_quorum(), 0),
         }
@@ -86,11 +86,14 @@ impl Engine {
         let open = self.deliveries.abandon();
         if !open.is_empty() {
             self.side.with_holder(|it| open.into_iter().for_each(|id| it.end_relay(cx!(self), id, None)));
-            self.side.with_publisher(|it| it.drop_cargo(cx!(self)));
+            self.side.with_publisher(|it| it.drop_carried(cx!(self)));
         }
     }
 
-    fn store_cargo(&mut self, Cargo { batch, capsule, cover, bodies }: Cargo) -> Option<()> {
+    fn store_carried(
+        &mut self,
+        CheckedParcel { batch, capsule, cover, bodies }: CheckedParcel,
+    ) -> Option<()> {
         let cost = self.admit(&batch)?;
         for capsule in std::iter::once(&capsule).chain(&cover) {
             self.take_capsule(capsule, Vec::new()).ok()?;

@@ -52,7 +52,7 @@ impl Adoption {
         Self { inherited, search: Search::Open, retries: 0 }
     }
 
-    /// For a leg that begins beyond all that was found.
+    /// For a range that begins beyond all that was found.
     pub fn concluded(&self) -> Self {
         Self { inherited: self.inherited.clone(), ..Self::default() }
     }

@@ -2,6 +2,7 @@
 //!
 //! A dial that is called off before its handshake has cost two or three small packets, and a handshake costs
 //! a kilobyte. So once a host answers, the other dials are called off, and it gets a round trip to itself.
+//! In a failover that takes two hosts, since others may have failed too, and a frozen archive's host still answers.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -19,6 +20,8 @@ const FIRST_STAGGER: Duration = Duration::from_secs(1);
 const SLACK: Duration = Duration::from_millis(100);
 /// An archive is not dialled again while a dial to it is younger than this, which no round trip is.
 const REDIAL_AFTER: Duration = Duration::from_secs(5);
+/// How many handshakes may be under way at once after trouble.
+const RACING_HANDSHAKES: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Dials {
@@ -27,6 +30,8 @@ pub(super) struct Dials {
     round_began: Now,
     pending: BTreeMap<MachineId, Dial>,
     next_at: Now,
+    /// Whether an archive has just failed us, so that others may have failed too.
+    is_after_trouble: bool,
     /// The round trip of the last session.
     rtt: Option<Duration>,
 }
@@ -34,7 +39,8 @@ pub(super) struct Dials {
 #[derive(Clone, Copy)]
 struct Dial {
     began: Now,
-    is_answered: bool,
+    /// If its host has answered, when its handshake should be over.
+    handshake_due: Option<Now>,
 }
 
 impl Dials {
@@ -71,6 +77,7 @@ impl Dials {
 
     /// Dials the next archive. After trouble, others may have failed too, so several go in one round trip.
     pub fn dial_next(&mut self, cx: &mut Cx, is_after_trouble: bool) {
+        self.is_after_trouble = is_after_trouble;
         let is_hurried = is_after_trouble || !self.pending.is_empty();
         let stagger =
             self.rtt.map_or(FIRST_STAGGER, |rtt| SLACK + if is_hurried { rtt / 3 } else { rtt * 5 / 4 });
@@ -79,7 +86,8 @@ impl Dials {
         cx.wake_by(self.next_at);
         while let Some(archive) = self.round.pop_front() {
             if self.pending.get(&archive).is_none_or(|dial| cx.now >= dial.began + REDIAL_AFTER) {
-                self.pending.insert(archive, Dial { began: cx.now, is_answered: false });
+                self.pending.insert(archive, Dial { began: cx.now, handshake_due: None });
+                tracing::debug!(archive = cx.name_of(archive), "dialling");
                 return cx.tell(News::Dial(archive));
             }
         }
@@ -88,9 +96,18 @@ impl Dials {
     /// A host has answered. Its process may be frozen all the same, so later dials keep their turns.
     pub fn on_answered(&mut self, cx: &mut Cx, archive: MachineId) {
         let Some(dial) = self.pending.get_mut(&archive) else { return };
-        dial.is_answered = true;
+        tracing::debug!(archive = cx.name_of(archive), "a host has answered");
         let began = dial.began;
-        let mut unanswered: Vec<_> = self.pending.extract_if(.., |_, dial| !dial.is_answered).collect();
+        let handshake_due = cx.now + (cx.now - began) * 5 / 4 + SLACK;
+        dial.handshake_due = Some(handshake_due);
+        let handshakes = self.pending.values().filter(|dial| dial.handshake_due > Some(cx.now)).count();
+        if self.is_after_trouble && handshakes < RACING_HANDSHAKES {
+            return;
+        }
+        self.next_at = handshake_due;
+        cx.wake_by(self.next_at);
+        let mut unanswered: Vec<_> =
+            self.pending.extract_if(.., |_, dial| dial.handshake_due.is_none()).collect();
         unanswered.sort_by_key(|(_, dial)| dial.began);
         for (other, dial) in unanswered.into_iter().rev() {
             cx.tell(News::CancelDial(other));
@@ -98,8 +115,6 @@ impl Dials {
                 self.round.push_front(other);
             }
         }
-        self.next_at = cx.now + (cx.now - began) * 5 / 4 + SLACK;
-        cx.wake_by(self.next_at);
     }
 
     /// Says whether that was the end of the round.

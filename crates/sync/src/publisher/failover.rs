@@ -5,7 +5,7 @@ use blindmesh_seal::planted;
 
 use super::Publisher;
 use super::route::Wanted;
-use super::watch::{Debt, Doubt, Verdict};
+use super::watch::{Hedge, Pending, Verdict};
 use crate::cx::Cx;
 
 impl Publisher {
@@ -13,53 +13,57 @@ impl Publisher {
         let is_publishing = self.wants_to_publish(cx);
         let Some(session) = &mut self.session else { return };
         if !is_publishing {
-            session.watch().forgive();
+            session.watch().forget_lateness();
             self.route.on_idle();
         } else if session.is_full() {
             return self.leave(cx, "it is full");
         }
-        let debt = session.debt(self.flights.debt(session.received()).filter(|_| is_publishing));
-        match session.judge(cx, debt, self.route.patience()) {
+        let pending = session.pending(self.flights.pending(session.received()).filter(|_| is_publishing));
+        match session.judge(cx, pending, self.route.backoff()) {
             Verdict::Unchanged => {}
-            Verdict::Spoke => self.route.call_off_dials(cx),
-            Verdict::Doubted(doubt) => self.doubt_archive(cx, doubt),
+            Verdict::Recovered => {
+                tracing::debug!("the archive has spoken");
+                self.route.call_off_dials(cx);
+                cx.wake_by(cx.now);
+            }
+            Verdict::Hedge(hedge) => self.dial_rival(cx, hedge),
             // No rival has answered either, so it is the link that is down, and home stays home.
-            Verdict::Hopeless => cx.close(session.conn(), false),
-            Verdict::Overdue { debt, has_outworn_excuse } => {
-                if has_outworn_excuse {
+            Verdict::Dead => cx.close(session.conn(), false),
+            Verdict::TimedOut { pending, has_queued_too_long } => {
+                if has_queued_too_long {
                     self.route.on_slow_archive();
                 }
-                self.on_overdue(cx, debt);
+                self.on_timeout(cx, pending);
             }
         }
     }
 
-    fn on_overdue(&mut self, cx: &mut Cx, debt: Debt) {
+    fn on_timeout(&mut self, cx: &mut Cx, pending: Pending) {
         let Some(session) = &mut self.session else { return };
-        match debt {
+        match pending {
             // One copy is better than none. An archive that we left went to the back of the line, so if
             // we are with it again, no other did better.
-            Debt::Roster if self.route.is_last_resort(session.archive()) && session.settle(cx) => {
+            Pending::Roster if self.route.is_last_resort(session.archive()) && session.settle(cx) => {
                 self.recount(cx);
             }
-            Debt::Roster => self.leave(cx, "it has not shown a fresh roster"),
+            Pending::Roster => self.leave(cx, "it has not shown a fresh roster"),
             // It could not get the batch from those that claim it, and nor could a further archive.
-            Debt::Receipts { .. } if self.flights.upload_unsigned(session.archive()) => self.stir(cx),
-            Debt::Receipts { .. } => self.leave(cx, "its receipts are overdue"),
-            Debt::Reply(_) => self.leave(cx, "it does not answer"),
+            Pending::Receipts { .. } if self.flights.upload_unsigned(session.archive()) => self.stir(cx),
+            Pending::Receipts { .. } => self.leave(cx, "its receipts are overdue"),
+            Pending::Reply(_) => self.leave(cx, "it does not answer"),
             // A slow archive cannot be told from a slow link, except by trying another now and then.
-            Debt::Bytes(_) => {
+            Pending::Bytes(_) => {
                 self.route.on_slow_archive();
-                self.doubt_archive(cx, Doubt::Slow);
+                self.dial_rival(cx, Hedge::Slow);
             }
         }
     }
 
-    pub(super) fn doubt_archive(&mut self, cx: &mut Cx, doubt: Doubt) {
+    pub(super) fn dial_rival(&mut self, cx: &mut Cx, hedge: Hedge) {
         let Some(session) = &mut self.session else { return };
         if cx.role == Role::Gateway {
-            tracing::debug!(?doubt, "dialling a rival");
-            session.watch().doubt(doubt);
+            tracing::debug!(?hedge, "dialling a rival");
+            session.watch().begin_hedge(hedge);
             self.route.call_off_dials(cx);
             cx.wake_by(cx.now);
         } else if cx.conns.archives().nth(1).is_some() {
@@ -71,15 +75,14 @@ impl Publisher {
     /// The archive let us down. It goes to the back of the line.
     pub(super) fn leave(&mut self, cx: &mut Cx, why: &'static str) {
         let Some(session) = &self.session else { return };
-        let archive = cx.roster.machine(session.archive()).map(|machine| machine.name.as_str());
-        tracing::info!(archive, why, "leaving an archive for another");
-        self.route.shun(session.archive());
+        tracing::info!(archive = cx.name_of(session.archive()), why, "leaving an archive for another");
+        self.route.penalise(cx, session.archive());
         self.setbacks.note(why);
         cx.counters.archives_left += 1;
         session.give_up(cx);
     }
 
-    /// A gateway checks in now and then, and dials when it has no archive, or doubts the one that it has.
+    /// A gateway checks in now and then, and dials when it has no archive, or the one that it has is silent or slow.
     pub(super) fn keep_in_touch(&mut self, cx: &mut Cx) {
         let has_work = self.wants_to_publish(cx) && cx.roster.member(cx.me()).is_some();
         if self.session.is_some() || !planted::active("ask-only-in-session") {
@@ -97,10 +100,10 @@ impl Publisher {
         };
         // The connection may be all that has died, and home has whatever was cut short.
         let is_home_better = session.is_probing() || self.flights.has_half_sent_object();
-        match session.doubt(cx) {
+        match session.hedge(cx) {
             None => {}
-            Some(Doubt::Slow) => self.route.dial(cx, Wanted::Another),
-            Some(Doubt::Silent(_)) => self.route.dial(cx, Wanted::Any { is_home_better }),
+            Some(Hedge::Slow) => self.route.dial(cx, Wanted::Another),
+            Some(Hedge::Silent(_)) => self.route.dial(cx, Wanted::Any { is_home_better }),
         }
     }
 }

@@ -1,11 +1,12 @@
 //! The replicated front of the log. The store gets a copy of it, and then the outbox lets it go.
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{BatchId, Capsule, CapsuleId};
+use blindmesh_seal::{BatchId, Capsule, CapsuleId, MachineId};
 use blindmesh_store::{Bodies, CutBodies, Mark, OutboxCursor, Result, Store};
 
 use super::flight::Flight;
 use crate::cx::Cx;
+use crate::statement::VerifiedReceipt;
 
 #[derive(Default)]
 pub(super) struct Landed {
@@ -18,8 +19,9 @@ pub(super) struct Landed {
     /// The outbox has let go of all before this position.
     released: u64,
     is_releasing: bool,
-    /// The capsules of the last batch.
+    /// The capsules of the last batch, and the archives that signed for it.
     capsules: Vec<CapsuleId>,
+    holders: Vec<MachineId>,
 }
 
 impl Landed {
@@ -31,9 +33,10 @@ impl Landed {
         self.cursor
     }
 
-    /// The capsules that every archive can be taken to have.
-    pub fn capsules(&self) -> &[CapsuleId] {
-        &self.capsules
+    /// The capsules that an archive is known to have. In a storm the others get them late, and would find
+    /// that out only at the end of a batch.
+    pub fn capsules_at(&self, archive: MachineId) -> &[CapsuleId] {
+        if self.holders.contains(&archive) { &self.capsules } else { &[] }
     }
 
     /// If all before `position` is out of the outbox, when the last batch landed. If not, hurries that.
@@ -47,6 +50,7 @@ impl Landed {
     /// Copies a flight that is replicated to the store.
     pub fn keep(&mut self, cx: &mut Cx, flight: Flight) {
         self.capsules = flight.batch().into_iter().flat_map(|batch| batch.capsules()).collect();
+        self.holders = flight.receipts().iter().map(VerifiedReceipt::signer).collect();
         // With a stolen laptop, a seal would open this gateway's past, so only the latest are kept, in memory.
         // They can still mend an archive while those batches have yet to spread.
         let is_kept = |capsule: &&Capsule| cx.role == Role::Gateway && cx.roster.is_usable(capsule);

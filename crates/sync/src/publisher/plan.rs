@@ -18,7 +18,7 @@ const NEWEST_BYTES: u64 = 8 << 10;
 /// How much one task reads, so that an upload need not wait long for the disk.
 const STEP_BYTES: u64 = 4 << 20;
 
-/// If a leg is cut in batches of `batch_bytes`, one of them will end at `cursor`.
+/// If a range is cut in batches of `batch_bytes`, one of them will end at `cursor`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Plan {
     pub cursor: OutboxCursor,

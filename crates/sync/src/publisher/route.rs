@@ -10,10 +10,10 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
 use super::dials::Dials;
-use super::watch::Patience;
+use super::watch::Backoff;
 use crate::cx::Cx;
 use crate::limits::{COPIES, DIAL_STAGGER, GATEWAY_BACKOFF, JUNIORS_PER_SYNC, SENIOR_ADDRESSES};
-use crate::peers::{affinity, role_of, succession};
+use crate::peers::{Penalties, affinity, role_of, succession};
 use crate::{ConnId, Now};
 
 /// This many failures in a row are retried at once. They are what a storm looks like.
@@ -21,6 +21,8 @@ const FREE_FAILURES: u32 = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 /// How many archives in a row may send us elsewhere. They might all be behind.
 const MOVES: u32 = 2;
+/// A gateway hears nothing of an archive that it has left, so it has no reason to go back soon.
+const PENALTY: Duration = Duration::from_secs(365 * 24 * 3600);
 const HOME_FILE: &str = "home";
 
 /// Whom a round of dials is for.
@@ -42,8 +44,7 @@ pub(super) struct Route {
     saved_home: Option<MachineId>,
     /// We reached another archive while home had half an object, and have gone back to try home.
     has_retried_home: bool,
-    /// Archives that let us down, the latest last.
-    shunned: Vec<MachineId>,
+    penalties: Penalties,
     /// Archives that we left for want of a fresh roster, since we last had one.
     unconvincing: BTreeSet<MachineId>,
 
@@ -86,12 +87,12 @@ impl Route {
 
     /// Lower is better.
     fn rank(&self, cx: &Cx, archive: MachineId) -> impl Ord + use<> {
-        let place = match self.home.or(self.shunned.last().copied()) {
+        let place = match self.home.or(self.penalties.worst()) {
             Some(last) => succession(cx.roster, cx.me(), last, archive),
             None => (false, affinity(cx.me(), archive)),
         };
         let is_out = !is_archive(cx, archive);
-        (is_out, self.home != Some(archive), self.shunned.iter().position(|&id| id == archive), place)
+        (is_out, self.home != Some(archive), self.penalties.left(archive, cx.now), place)
     }
 
     /// Whether an archive is home, or the standby to which home forwards a large object as it arrives.
@@ -118,14 +119,15 @@ impl Route {
         Some((conn, open.peer))
     }
 
-    fn is_shunned(&self, archive: MachineId) -> bool {
-        self.home != Some(archive) && self.shunned.contains(&archive)
+    fn is_penalised(&self, cx: &Cx, archive: MachineId) -> bool {
+        self.home != Some(archive) && self.penalties.has(archive, cx.now)
     }
 
-    pub fn shun(&mut self, archive: MachineId) {
-        self.home.take_if(|home| *home == archive);
-        self.shunned.retain(|&id| id != archive);
-        self.shunned.push(archive);
+    pub fn penalise(&mut self, cx: &Cx, archive: MachineId) {
+        if self.home == Some(archive) {
+            self.home = None;
+        }
+        self.penalties.add(archive, cx.now, PENALTY);
     }
 
     /// Notes that an archive has not shown a fresh roster, and says whether that has happened before.
@@ -140,8 +142,8 @@ impl Route {
 
 /// Learning from how sessions go.
 impl Route {
-    pub fn patience(&self) -> Patience {
-        Patience { answers: 1 << (self.failures / 2).min(4), slowness: 1 << self.crawls.min(10) }
+    pub fn backoff(&self) -> Backoff {
+        Backoff { answers: 1 << (self.failures / 2).min(4), slowness: 1 << self.crawls.min(10) }
     }
 
     pub fn on_success(&mut self) {
@@ -163,19 +165,19 @@ impl Route {
         self.moves = 0;
     }
 
-    pub fn on_session_ended(&mut self, cx: &mut Cx, was_owed: bool, next_visit: Now) {
-        self.next_visit = if was_owed { cx.now } else { next_visit };
-        if was_owed {
+    pub fn on_session_ended(&mut self, cx: &mut Cx, was_waiting: bool, next_visit: Now) {
+        self.next_visit = if was_waiting { cx.now } else { next_visit };
+        if was_waiting {
             self.back_off(cx, cx.now);
             self.hangups = self.hangups.saturating_add(1);
             if let Some(home) = self.home.filter(|_| self.hangups >= FREE_FAILURES) {
-                self.shun(home);
+                self.penalise(cx, home);
             }
         }
     }
 
     pub fn on_outside_visit(&mut self, cx: &mut Cx, archive: MachineId) {
-        self.shun(archive);
+        self.penalise(cx, archive);
         if cx.roster.member(cx.me()).is_none() {
             self.call_off_dials(cx);
             self.next_visit = cx.now + cx.config.sync_interval;
@@ -251,8 +253,8 @@ impl Route {
         }
         // The one that last let us down may be much the nearest, and would then win every race. A nudge
         // forgives it, or frequent ones would keep it waiting for ever.
-        let suspect = self.shunned.last().filter(|&&last| self.failures > 0 && self.is_shunned(last));
-        if suspect.is_some_and(|&last| self.dials.would_race(cx, last)) {
+        let suspect = self.penalties.worst().filter(|&last| self.failures > 0 && self.is_penalised(cx, last));
+        if suspect.is_some_and(|last| self.dials.would_race(cx, last)) {
             return;
         }
         let is_after_trouble = match wanted {
@@ -270,7 +272,8 @@ impl Route {
         let mut archives = Vec::from_iter(BTreeSet::from_iter(dialable));
         archives.sort_by_cached_key(|&id| self.rank(cx, id));
         // Only the first few have our latest batches. The rest go by chance, which no thief can grind keys for.
-        let untried = archives.iter().take_while(|&&id| is_archive(cx, id) && !self.is_shunned(id)).count();
+        let untried =
+            archives.iter().take_while(|&&id| is_archive(cx, id) && !self.is_penalised(cx, id)).count();
         for place in COPIES..untried {
             archives.swap(place, place + cx.random_below((untried - place) as u64) as usize);
         }
@@ -286,8 +289,11 @@ impl Route {
                 // nothing after it, must not keep us for ever.
                 let is_home_first =
                     (is_home_better || cx.now < self.next_nudge) && self.hangups < FREE_FAILURES;
-                if !is_home_first && archives.get(1).is_some_and(|&id| is_archive(cx, id)) {
-                    archives.swap(0, 1);
+                // A frozen home's host would answer, and take the place of one that can help.
+                if !is_home_first {
+                    let first_few =
+                        archives.iter().take(COPIES).take_while(|&&id| is_archive(cx, id)).count();
+                    archives[..first_few].rotate_left(first_few.min(1));
                 }
             }
         }

@@ -8,7 +8,7 @@ use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId, Point};
 use blindmesh_store::Shelf;
 
 use super::pace::Pace;
-use super::watch::{Debt, Doubt, Patience, Verdict, Watch, progress_interval};
+use super::watch::{Backoff, Hedge, Pending, Verdict, Watch, progress_interval};
 use crate::cx::Cx;
 use crate::limits::{PROGRESS, REMEMBERED_CAPSULES, RESUME_HINTS, RUNS_PER_PRODUCER, WITNESSES};
 use crate::membership::Quorum;
@@ -21,8 +21,6 @@ const NEAR: Duration = Duration::from_millis(100);
 /// Allowed on top of the round trip for an answer that needs no disk: to a knock, and to a probe.
 const KNOCK_SLACK: Duration = Duration::from_millis(25);
 const PROBE_SLACK: Duration = Duration::from_millis(100);
-/// A connection that takes more than this is being acknowledged, for its own buffers are full.
-const BUFFERED_BYTES: u64 = 32 << 10;
 /// An archive may ask for a batch again for want of a capsule, or after a spoilt resume, but not for ever.
 const RESENDS: u8 = 2;
 
@@ -46,7 +44,7 @@ pub(super) struct Session {
     /// Bytes of bodies and batches: those that we sent, and those that the archive admits to.
     sent: u64,
     received: u64,
-    /// How many more bytes newer legs have sent than the oldest, since they were last behind.
+    /// How many more bytes newer ranges have sent than the oldest, since they were last behind.
     lead: u64,
     /// Capsules that the archive is taken to have. If it does not, it says `Lack`.
     capsules: BTreeSet<CapsuleId>,
@@ -188,10 +186,7 @@ impl Session {
 /// Uploading.
 impl Session {
     /// Counts bytes of bodies or of a batch, and says how many there have been.
-    pub fn on_sent(&mut self, now: Now, bytes: usize) -> u64 {
-        if self.sent - self.received > BUFFERED_BYTES {
-            self.watch.on_flow(now);
-        }
+    pub fn on_sent(&mut self, bytes: usize) -> u64 {
         self.sent += bytes as u64;
         self.sent
     }
@@ -204,7 +199,7 @@ impl Session {
         self.lead
     }
 
-    /// Counts a step of the oldest leg, or of a newer one.
+    /// Counts a step of the oldest range, or of a newer one.
     pub fn count_share(&mut self, is_oldest: bool, bytes: usize) {
         self.lead = if is_oldest { self.lead.saturating_sub(bytes as u64) } else { self.lead + bytes as u64 };
     }
@@ -264,22 +259,22 @@ impl Session {
         &mut self.watch
     }
 
-    pub fn is_owed(&self) -> bool {
-        self.watch.is_owed()
+    pub fn is_waiting(&self) -> bool {
+        self.watch.is_waiting()
     }
 
-    /// What the archive owes us first, if it owes this for our flights.
-    pub fn debt(&self, for_flights: Option<Debt>) -> Option<Debt> {
-        let roster = (!self.quorum.is_reached() || self.is_withholding()).then_some(Debt::Roster);
-        roster.or(for_flights).or(self.visits.front().copied().map(Debt::Reply))
+    /// What we wait for first, if our flights wait for this.
+    pub fn pending(&self, for_flights: Option<Pending>) -> Option<Pending> {
+        let roster = (!self.quorum.is_reached() || self.is_withholding()).then_some(Pending::Roster);
+        roster.or(for_flights).or(self.visits.front().copied().map(Pending::Reply))
     }
 
-    pub fn judge(&mut self, cx: &mut Cx, debt: Option<Debt>, patience: Patience) -> Verdict {
+    pub fn judge(&mut self, cx: &mut Cx, pending: Option<Pending>, backoff: Backoff) -> Verdict {
         let Some(open) = cx.conns.get(self.conn) else { return Verdict::Unchanged };
-        self.watch.judge(cx, open, debt, patience)
+        self.watch.judge(cx, open, pending, backoff)
     }
 
-    /// Hangs up on an archive that still owes us something.
+    /// Hangs up on an archive for which we are still waiting.
     pub fn give_up(&self, cx: &mut Cx) {
         if self.is_withholding() {
             cx.count_refusal(self.archive, Refusal::Withholding);
@@ -287,9 +282,9 @@ impl Session {
         cx.close(self.conn, false);
     }
 
-    /// The doubt that stands at this instant, if any.
-    pub fn doubt(&self, cx: &Cx) -> Option<Doubt> {
-        self.watch.standing_doubt(cx.conns.get(self.conn)?)
+    /// The hedge that stands at this instant, if any.
+    pub fn hedge(&self, cx: &Cx) -> Option<Hedge> {
+        self.watch.hedge(cx.conns.get(self.conn)?)
     }
 
     /// A visit is made, and on a connection that was idle its welcome should be prompt.

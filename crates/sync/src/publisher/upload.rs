@@ -1,10 +1,10 @@
 //! What a publisher writes to its archive's connection: `Offer`, `Data`..., `Capsule`, `Batch`.
 //!
-//! It goes in short steps, each for the newest leg that has anything to send. But the oldest leg gets half of
+//! It goes in short steps, each for the newest range that has anything to send. But the oldest range gets half of
 //! the bytes whenever it wants them, so that no stream of new objects starves the backlog.
 
 use super::cutter::Cutter;
-use super::flight::Stage;
+use super::flight::{Flight, Stage};
 use super::flights::Flights;
 use super::route::Route;
 use super::session::Session;
@@ -15,7 +15,7 @@ use crate::wire::{self, Keyed, Lane, Message};
 const RADIO_FRAME_BYTES: usize = 8 << 10;
 /// What a new connection carries in its first round trip, less room for a page and its capsule.
 const FIRST_FLIGHT_BYTES: u64 = 12 << 10;
-/// How far newer legs may be ahead of their half.
+/// How far newer ranges may be ahead of their half.
 const LEAD_BYTES: u64 = 256 << 10;
 
 /// One turn at the connection.
@@ -34,34 +34,52 @@ impl Upload<'_> {
             wire::put_message(self.out, &Message::Attest(batch.reference()));
         }
         self.cutter.look_ahead(cx, self.flights);
-        let oldest_first = (self.session.lead() >= LEAD_BYTES).then_some(0);
-        for leg in oldest_first.into_iter().chain((0..self.flights.legs().all().len()).rev()) {
-            if self.is_held_for_newest(leg) {
+        for range in self.urgent_range().into_iter().chain((0..self.flights.ranges().all().len()).rev()) {
+            if self.is_held_for_newest(range) {
                 return;
             }
+            let next = self.flights.next_of(range);
+            if next.is_none() || self.flights.may_overtake(range) {
+                self.cutter.cut(cx, self.flights, range);
+                // The disk is quick, and what went meanwhile would keep the lane until its end.
+                if self.cutter.is_cutting(&self.flights.ranges().all()[range]) {
+                    return;
+                }
+            }
             let start = self.out.len();
-            match self.flights.next_of(leg) {
-                Some(index) => self.advance(cx, index, self.small_lane(leg)),
-                None => self.cutter.cut(cx, self.flights, leg),
+            if let Some(index) = next {
+                self.advance(cx, index, self.small_lane(range));
             }
             if self.out.len() > start {
-                return self.session.count_share(leg == 0, self.out.len() - start);
+                return self.session.count_share(range == 0, self.out.len() - start);
             }
         }
-        if let Some(index) = self.flights.next_cargo() {
+        if let Some(index) = self.flights.next_carried() {
             self.advance(cx, index, Lane::Urgent);
         }
     }
 
-    /// Until the session is cleared, the newest batch cannot follow its bodies. Older bodies fill that round
-    /// trip, but only as many as the link takes meanwhile: the batch would have to wait behind the rest.
-    fn is_held_for_newest(&self, leg: usize) -> bool {
-        let room = FIRST_FLIGHT_BYTES.max(self.flights.pace().moved_in(self.session.rtt()));
-        leg + 1 < self.flights.legs().all().len() && !self.session.is_cleared() && self.session.sent() >= room
+    /// The range that goes before newer ones: one with a small batch to resume, which the archive keeps only
+    /// in memory, or else the oldest, if it is owed its share.
+    fn urgent_range(&self) -> Option<usize> {
+        let can_resume = |it: &Flight| it.awaits_resume() && !it.is_large() && self.session.is_welcomed();
+        let resuming =
+            self.flights.ranges().all().iter().position(|range| self.flights.of(range).any(can_resume));
+        resuming.or((self.session.lead() >= LEAD_BYTES).then_some(0))
     }
 
-    fn small_lane(&self, leg: usize) -> Lane {
-        if leg > 0 && leg + 1 == self.flights.legs().all().len() { Lane::Newest } else { Lane::Urgent }
+    /// Until the session is cleared, the newest batch cannot follow its bodies. Older bodies fill that round
+    /// trip, but only as many as the link takes meanwhile: the batch would have to wait behind the rest.
+    fn is_held_for_newest(&self, range: usize) -> bool {
+        let room = FIRST_FLIGHT_BYTES.max(self.flights.pace().moved_in(self.session.rtt()));
+        let (ranges, newest) = (self.flights.ranges().all().len(), self.flights.ranges().newest());
+        let has_newest =
+            self.flights.of(newest).next().is_some() || newest.uncut(self.flights.saved_end()) > 0;
+        range + 1 < ranges && has_newest && !self.session.is_cleared() && self.session.sent() >= room
+    }
+
+    fn small_lane(&self, range: usize) -> Lane {
+        if range > 0 && range + 1 == self.flights.ranges().all().len() { Lane::Newest } else { Lane::Urgent }
     }
 
     fn advance(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) {
@@ -74,7 +92,7 @@ impl Upload<'_> {
         let bytes = flight.take_bytes(step_bytes);
         if let Some(bytes) = &bytes {
             bytes.chunks(RADIO_FRAME_BYTES).for_each(|chunk| wire::put_data(self.out, flight.lane, chunk));
-            self.session.on_sent(cx.now, bytes.len());
+            self.session.on_sent(bytes.len());
         }
         if flight.stage != Stage::Sending(flight.contents().size()) {
             if !flight.has_bytes_at_hand() {
@@ -89,12 +107,17 @@ impl Upload<'_> {
     fn offer(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) -> bool {
         let lane = if self.flights.get_mut(index).is_large() { Lane::UrgentLarge } else { small_lane };
         let is_taken = self.flights.iter().any(|it| matches!(it.stage, Stage::Sending(_)) && it.lane == lane);
+        // One large object at a time, or the loss of an archive could cost the start of several.
+        let is_another_begun = lane == Lane::UrgentLarge
+            && !self.flights.get_mut(index).is_half_sent()
+            && self.flights.iter().any(|it| it.stage == Stage::Queued && it.is_half_sent());
         let (departure, flight) = (self.flights.pace().depart(cx.now), self.flights.get_mut(index));
         // Bodies give nothing away, so new ones fill the round trip that the roster check takes.
-        if is_taken || !flight.is_new && !self.session.is_welcomed() {
+        if is_taken || is_another_begun || !flight.is_new && !self.session.is_welcomed() {
             return false;
         }
         let (contents, offset) = (flight.contents(), self.session.resume_at(flight.contents()));
+        tracing::debug!(first = flight.positions().start, size = contents.size(), offset, "offering a batch");
         wire::put_message(self.out, &Message::Offer { lane, contents, offset, producer: None });
         (flight.lane, flight.departure) = (lane, (offset == 0).then_some(departure));
         if flight.begin_stint(offset) {
@@ -126,6 +149,7 @@ impl Upload<'_> {
             wire::put_batch_without_ids(self.out, flight.lane, &bytes);
             bytes.len()
         };
-        flight.stage = Stage::Sent(self.session.on_sent(cx.now, sent));
+        tracing::debug!(first = flight.positions().start, "a batch has left");
+        flight.stage = Stage::Sent(self.session.on_sent(sent));
     }
 }

@@ -39,3 +39,40 @@ fn the_first_flight_fits_a_thin_links_queue_and_the_rest_follows() {
     };
     near.enter(|| runtime.block_on(async { drop(tokio::join!(send, receive)) })).unwrap();
 }
+
+#[test]
+fn a_word_that_waits_behind_a_lost_one_is_heard_before_it_can_be_read() {
+    let links = match blindmesh_links::Network::start(Kind::Packet, 1) {
+        Ok(links) => links,
+        Err(error) => return skip_test(error),
+    };
+    let [near, far] = [(); 2].map(|()| links.add_node().unwrap());
+    let radio = blindmesh_links::Link::new(ROUND_TRIP, None);
+    near.set_link(radio);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let listener = far.enter(|| runtime.block_on(async { listen(far.address()) })).unwrap().unwrap();
+    let [ours, theirs] = [1, 2].map(|seed| MachineKey::from_seed([seed; 32]));
+    let gateway = Network::new(&ours, Role::Gateway, &NetOptions::default()).unwrap();
+    let archive = Network::new(&theirs, Role::Archive, &NetOptions::default()).unwrap();
+
+    let dial = async {
+        let (mut link, _) = gateway.connect(theirs.id(), &far.address().to_string(), || {}).await.unwrap();
+        link.flush().await.unwrap();
+        link
+    };
+    let answer = async { archive.answer(listener.accept().await.unwrap().0).await.unwrap().0 };
+    let play = async {
+        let (mut hearer, mut speaker) = tokio::join!(dial, answer);
+        for (word, loss) in [(b"lost", 1.0), (b"next", 0.0)] {
+            near.set_link(blindmesh_links::Link { loss, ..radio });
+            speaker.queue(word).unwrap();
+            speaker.flush().await.unwrap();
+            sleep(ROUND_TRIP / 10).await;
+        }
+        assert!(hearer.progress(true).await.unwrap() > 0 && hearer.inbox.is_empty());
+        while hearer.inbox != b"lostnext"[..] {
+            hearer.progress(true).await.unwrap();
+        }
+    };
+    near.enter(|| runtime.block_on(play)).unwrap();
+}

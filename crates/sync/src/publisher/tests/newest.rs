@@ -156,7 +156,7 @@ fn a_backlog_that_needs_a_cover_costs_one_run_however_often_the_link_drops() {
 }
 
 #[test]
-fn legs_that_were_saved_for_another_outbox_are_not_believed() {
+fn ranges_that_were_saved_for_another_outbox_are_not_believed() {
     let mut gateway = Gateway::new();
     gateway.save_backlog(10);
     let image = MemDisk::new();
@@ -193,4 +193,83 @@ fn little_of_the_backlog_goes_before_the_newest_page_may() {
     gateway.save(READING);
     let (conn, _) = gateway.connect(ARCHIVES[0]);
     assert!((1..FILE).contains(&gateway.upload(conn).body_bytes));
+}
+
+impl Gateway {
+    /// Saves a backlog that begins with one object of this size, and plans it, as a gateway does at link-up.
+    fn save_backlog_behind(&mut self, size: usize, objects: usize) -> ObjectId {
+        let first = self.save(size);
+        self.save_backlog(objects);
+        self.publisher.on_nudge(&mut self.kit.cx());
+        while self.do_tasks() {
+            self.publisher.tick(&mut self.kit.cx());
+        }
+        first
+    }
+
+    /// Opens a session, and lets the newest objects jump the backlog.
+    fn check_in_and_jump(&mut self) -> ConnId {
+        let conn = self.check_in(ARCHIVES[0]);
+        self.publisher.tick(&mut self.kit.cx());
+        self.do_tasks();
+        conn
+    }
+}
+
+#[test]
+fn the_small_objects_of_a_backlog_overtake_a_bulky_one_and_leave_one_run() {
+    for size in [200_000, 1 << 20] {
+        let mut gateway = Gateway::new();
+        let bulky = gateway.save_backlog_behind(size, 10);
+        let conn = gateway.check_in_and_jump();
+        let order = gateway.drain(conn);
+        assert_eq!((order.len(), order.last()), (11, Some(&bulky)));
+        assert_eq!((gateway.runs(), gateway.outbox.pending()), (1, 0));
+    }
+}
+
+#[test]
+fn a_bulky_object_is_not_starved_by_those_that_overtake_it() {
+    for size in [200_000, 1 << 20] {
+        let mut gateway = Gateway::new();
+        let bulky = gateway.save_backlog_behind(size, 150);
+        let conn = gateway.check_in_and_jump();
+        let ahead = gateway.drain(conn).iter().position(|&id| id == bulky).unwrap();
+        assert!(ahead * FILE < size + (400 << 10), "{ahead} went first");
+    }
+}
+
+#[test]
+fn what_has_overtaken_a_bulky_object_is_not_sent_again_after_a_restart() {
+    let mut gateway = Gateway::new();
+    let bulky = gateway.save_backlog_behind(1 << 20, 10);
+    let conn = gateway.check_in_and_jump();
+    let early: Vec<_> = (0..3).flat_map(|_| gateway.replicate_one(conn).unwrap()).collect();
+    assert!(!early.contains(&bulky));
+    while gateway.do_tasks() {}
+    gateway.publisher.flush(&mut gateway.kit.cx());
+    gateway.restart();
+
+    let conn = gateway.check_in(ARCHIVES[0]);
+    assert_eq!(early.len() + gateway.drain(conn).len(), 11);
+    assert_eq!((gateway.runs(), gateway.outbox.pending()), (1, 0));
+}
+
+#[test]
+fn the_next_batch_fills_the_wait_to_hear_where_one_that_was_cut_short_resumes() {
+    let mut gateway = Gateway::new();
+    gateway.save_backlog_behind(FILE, 30);
+    let (conn, mut upload) = (gateway.check_in_and_jump(), Upload::default());
+    while upload.body_bytes < 2 * FILE {
+        gateway.turn(conn, &mut upload);
+    }
+    gateway.receipts(conn, &upload.batches[0], &ARCHIVES[..3]);
+    gateway.hang_up(conn);
+
+    let (conn, nonce) = gateway.connect(ARCHIVES[0]);
+    assert!(gateway.upload(conn).body_bytes > 0);
+    gateway.answer(conn, nonce, &ARCHIVES);
+    gateway.welcome(conn);
+    assert_eq!(gateway.drain(conn).len(), 30);
+    assert_eq!((gateway.runs(), gateway.outbox.pending()), (1, 0));
 }

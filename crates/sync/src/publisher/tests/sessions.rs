@@ -138,7 +138,7 @@ fn an_archive_that_talks_is_left_over_whatever_it_fails_to_give() {
 }
 
 #[test]
-fn an_idle_gateway_has_no_doubts() {
+fn an_idle_gateway_dials_no_rival() {
     let mut gateway = Gateway::new();
     gateway.check_in(ARCHIVES[0]);
     let news = gateway.wait(600 * SECOND, None);
@@ -189,17 +189,63 @@ fn witnesses_that_were_named_on_a_dead_connection_are_named_again_on_the_next() 
 }
 
 #[test]
-fn an_upload_that_moves_excuses_silence_but_not_for_long() {
+fn bytes_that_a_frozen_archives_host_takes_neither_put_off_a_hedge_nor_end_it() {
     let mut gateway = Gateway::new();
     gateway.save(2 << 20);
     let (conn, mut rivals) = (gateway.check_in(ARCHIVES[0]), Vec::new());
     for _ in 0..6 {
         (0..5).for_each(|_| _ = gateway.turn(conn, &mut Upload::default()));
         gateway.publisher.tick(&mut gateway.kit.cx());
-        rivals.push(dials(&gateway.kit.news()).len());
+        let news = gateway.kit.news();
+        assert!(!closes(&news) && !calls_off(&news));
+        rivals.push(dials(&news).len());
         gateway.kit.advance(SECOND);
     }
-    assert!(rivals[..4] == [0; 4] && rivals[5] > 0, "{rivals:?}");
+    assert!(rivals[..2] == [0; 2] && rivals[2] > 0, "{rivals:?}");
+    assert!(gateway.publisher.accepts(&mut gateway.kit.cx(), kit::id(ARCHIVES[1])));
+}
+
+#[test]
+fn an_upload_dials_no_rival_while_its_archive_is_heard_though_nothing_can_be_read() {
+    let mut gateway = Gateway::new();
+    gateway.save(2 << 20);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    (0..5).for_each(|_| _ = gateway.turn(conn, &mut Upload::default()));
+    assert_eq!(dials(&gateway.wait(20 * SECOND, Some(conn))), []);
+}
+
+fn calls_off(news: &[News]) -> bool {
+    news.iter().any(|news| matches!(news, News::CancelDial(_)))
+}
+
+#[test]
+fn in_a_failover_it_takes_two_hosts_that_answer_to_call_off_the_other_dials() {
+    let mut gateway = Gateway::new();
+    gateway.save(100);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    gateway.upload(conn);
+    let rivals = dials(&gateway.wait(4 * SECOND, None));
+    gateway.publisher.on_dial_answered(&mut gateway.kit.cx(), rivals[0]);
+    assert!(!calls_off(&gateway.kit.news()), "the first may be frozen");
+    gateway.publisher.on_dial_answered(&mut gateway.kit.cx(), rivals[1]);
+    assert!(calls_off(&gateway.kit.news()));
+}
+
+#[test]
+fn a_capsule_is_sent_again_only_to_an_archive_that_did_not_sign_for_the_last_batch() {
+    for (archive, expected) in [(ARCHIVES[1], 0), (ARCHIVES[3], 1)] {
+        let mut gateway = Gateway::new();
+        gateway.save(100);
+        let conn = gateway.check_in(ARCHIVES[0]);
+        let batch = gateway.upload(conn).batches.remove(0);
+        gateway.receipts(conn, &batch, &ARCHIVES[..3]);
+        gateway.hang_up(conn);
+
+        gateway.save(100);
+        let conn = gateway.check_in(archive);
+        let messages = gateway.upload(conn).messages;
+        assert_eq!(messages.iter().filter(|it| matches!(it, Message::Capsule(_))).count(), expected);
+    }
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! The outbox, divided so that its newest objects need not wait for the rest.
 //!
-//! A *leg* is a stretch of positions that is sent in order. Mostly there is one. When a backlog stands before
-//! the newest objects, the publisher *jumps*: the backlog becomes a closed leg, and a new leg begins after it.
-//! A closed leg is dropped once all of it is replicated.
+//! A *range* is a stretch of positions that is sent in order. Mostly there is one. When a backlog stands before
+//! the newest objects, the publisher *jumps*: the backlog becomes a closed range, and a new range begins after it.
+//! A closed range is *split* in the same way, where a bulky object would keep many small ones waiting.
+//! It is dropped once all of it is replicated.
 
 use std::time::Duration;
 
@@ -15,13 +16,15 @@ use super::source::Source;
 use crate::Now;
 use crate::cx::Cx;
 
-const FILE: &str = "legs";
+const FILE: &str = "ranges";
 /// A restart that finds an older file asks again about what has landed since, which costs a few radio bytes.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
-/// The least time between two jumps. It doubles with each leg, so a link that never catches up has few.
+/// The least time between two jumps. It doubles with each range, so a link that never catches up has few.
 const FIRST_JUMP_PAUSE: Duration = Duration::from_millis(250);
+/// With this many ranges, small objects wait their turn behind a bulky one.
+const MOST_RANGES_TO_SPLIT: usize = 5;
 
-pub(super) struct Leg {
+pub(super) struct SendRange {
     /// From its start to here, it is replicated.
     pub landed: OutboxCursor,
     /// Its first object that is in no flight.
@@ -30,7 +33,7 @@ pub(super) struct Leg {
     pub adoption: Adoption,
 }
 
-/// Where a leg ends. The batch after it names its last, so it has to be cut just as was planned.
+/// Where a range ends. The batch after it names its last, so it has to be cut just as was planned.
 #[derive(Clone, Encode, Decode)]
 pub(super) struct Closure {
     #[n(0)]
@@ -43,7 +46,7 @@ pub(super) struct Closure {
     pub batch_bytes: usize,
 }
 
-impl Leg {
+impl SendRange {
     fn new(landed: OutboxCursor, closed: Option<Closure>) -> Self {
         Self { landed, next_cut: landed.position, closed, adoption: Adoption::default() }
     }
@@ -70,8 +73,8 @@ impl Leg {
 }
 
 /// Oldest first. All but the last are closed, and all that lies between two of them is replicated.
-pub(super) struct Legs {
-    legs: Vec<Leg>,
+pub(super) struct SendRanges {
+    ranges: Vec<SendRange>,
     jumped_at: Option<Now>,
     /// The last object that has landed, by position.
     highest: Option<(u64, ObjectId)>,
@@ -81,49 +84,53 @@ pub(super) struct Legs {
 
 #[derive(Default, Encode, Decode)]
 struct Saved {
-    /// Each leg's landed position, the batch that ends there, and its closure.
+    /// Each range's landed position, the batch that ends there, and its closure.
     #[n(0)]
-    legs: Vec<(u64, Option<BatchId>, Option<Closure>)>,
+    ranges: Vec<(u64, Option<BatchId>, Option<Closure>)>,
     #[n(1)]
     highest: Option<(u64, ObjectId)>,
 }
 
-impl Default for Legs {
+impl Default for SendRanges {
     fn default() -> Self {
         Self::at(OutboxCursor::default())
     }
 }
 
-impl Legs {
+impl SendRanges {
     pub fn at(released: OutboxCursor) -> Self {
-        Self { legs: vec![Leg::new(released, None)], jumped_at: None, highest: None, save_at: None }
+        Self { ranges: vec![SendRange::new(released, None)], jumped_at: None, highest: None, save_at: None }
     }
 
-    /// Takes up the legs from before the restart. They say that objects need not be sent, so they are
+    /// Takes up the ranges from before the restart. They say that objects need not be sent, so they are
     /// believed only of the very outbox that they were written for.
     pub fn load(&mut self, cx: &Cx, outbox: &Source) {
-        let (Saved { legs, highest }, released) = (cx.load_state(FILE), outbox.cursor());
-        let leg = |(position, prev, closed)| {
-            Leg::new(
+        let (Saved { ranges, highest }, released) = (cx.load_state(FILE), outbox.cursor());
+        let range = |(position, prev, closed)| {
+            SendRange::new(
                 if position > released.position { OutboxCursor { position, prev } } else { released },
                 closed,
             )
         };
-        let legs: Vec<_> = legs.into_iter().map(leg).filter(|leg| leg.landed.position < leg.end()).collect();
+        let ranges: Vec<_> =
+            ranges.into_iter().map(range).filter(|range| range.landed.position < range.end()).collect();
         let fits =
-            legs.last().is_some_and(|last| last.closed.is_none() && last.landed.position <= outbox.end())
-                && legs.windows(2).all(|pair| pair[0].end() <= pair[1].landed.position);
+            ranges.last().is_some_and(|last| last.closed.is_none() && last.landed.position <= outbox.end())
+                && ranges.windows(2).all(|pair| pair[0].end() <= pair[1].landed.position);
         let is_ours = |(position, id)| position < released.position || outbox.has(position, id);
         if fits && highest.is_none_or(is_ours) {
-            (self.legs, self.highest) = (legs, highest);
+            (self.ranges, self.highest) = (ranges, highest);
         }
     }
 
     pub fn save(&mut self, cx: &mut Cx) {
         if self.save_at.take().is_some() {
-            let legs = self.legs.iter().map(|leg| (leg.landed.position, leg.landed.prev, leg.closed.clone()));
-            let saved = Saved { legs: legs.collect(), highest: self.highest };
-            cx.save_state(FILE, &if self.legs.len() > 1 { saved } else { Saved::default() });
+            let ranges = self
+                .ranges
+                .iter()
+                .map(|range| (range.landed.position, range.landed.prev, range.closed.clone()));
+            let saved = Saved { ranges: ranges.collect(), highest: self.highest };
+            cx.save_state(FILE, &if self.ranges.len() > 1 { saved } else { Saved::default() });
         }
     }
 
@@ -133,30 +140,30 @@ impl Legs {
         }
     }
 
-    pub fn all(&self) -> &[Leg] {
-        &self.legs
+    pub fn all(&self) -> &[SendRange] {
+        &self.ranges
     }
 
-    pub fn all_mut(&mut self) -> &mut [Leg] {
-        &mut self.legs
+    pub fn all_mut(&mut self) -> &mut [SendRange] {
+        &mut self.ranges
     }
 
-    /// The leg that new objects join.
-    pub fn newest(&self) -> &Leg {
-        self.legs.last().expect("the open leg is never dropped")
+    /// The range that new objects join.
+    pub fn newest(&self) -> &SendRange {
+        self.ranges.last().expect("the open range is never dropped")
     }
 
     /// All before this is replicated.
     pub fn front(&self) -> OutboxCursor {
-        self.legs[0].landed
+        self.ranges[0].landed
     }
 
     /// Whether nothing has landed beyond the front.
     pub fn is_all_unlanded(&self) -> bool {
-        self.legs.windows(2).all(|pair| pair[0].end() == pair[1].landed.position)
+        self.ranges.windows(2).all(|pair| pair[0].end() == pair[1].landed.position)
     }
 
-    /// Makes one leg of all that is unlanded, which now begins at `start`.
+    /// Makes one range of all that is unlanded, which now begins at `start`.
     pub fn start_over(&mut self, cx: &mut Cx, start: OutboxCursor) {
         *self = Self { save_at: Some(cx.now), ..Self::at(start) };
         self.save(cx);
@@ -164,25 +171,42 @@ impl Legs {
 
     /// When another jump may be made.
     pub fn next_jump(&self) -> Now {
-        let pause = FIRST_JUMP_PAUSE * (1 << (self.legs.len() - 1).min(30));
+        let pause = FIRST_JUMP_PAUSE * (1 << (self.ranges.len() - 1).min(30));
         self.jumped_at.map_or(Now::ZERO, |at| at + pause)
     }
 
-    /// Closes the newest leg, and begins another after it. `last` is the batch that will end there.
+    /// Closes the newest range, and begins another after it. `last` is the batch that will end there.
     pub fn jump(&mut self, cx: &mut Cx, closure: Closure, last: Option<BatchId>) {
         let start = OutboxCursor { position: closure.end, prev: last };
         let adoption = self.newest().adoption.concluded();
-        if let Some(leg) = self.legs.last_mut() {
-            leg.closed = Some(closure);
+        if let Some(range) = self.ranges.last_mut() {
+            range.closed = Some(closure);
         }
-        self.legs.push(Leg { adoption, ..Leg::new(start, None) });
+        self.ranges.push(SendRange { adoption, ..SendRange::new(start, None) });
         (self.jumped_at, self.save_at) = (Some(cx.now), Some(cx.now));
         self.save(cx);
     }
 
-    /// A leg has landed as far as `cursor`. `last` is the object before that, unless it has rotted.
+    /// Whether what is left of this range may be made a range of its own.
+    pub fn may_split(&self, index: usize) -> bool {
+        self.ranges[index].closed.is_some() && self.ranges.len() < MOST_RANGES_TO_SPLIT
+    }
+
+    /// Ends a closed range at `start`, and makes the rest of it a range of its own, which is cut as was planned.
+    pub fn split(&mut self, cx: &mut Cx, index: usize, start: OutboxCursor) {
+        let front = &mut self.ranges[index];
+        let Some(closure) = &mut front.closed else { return };
+        let (adoption, next_cut) = (front.adoption.concluded(), front.next_cut);
+        let rest = SendRange { landed: start, next_cut, closed: Some(closure.clone()), adoption };
+        (closure.end, front.next_cut) = (start.position, start.position);
+        self.ranges.insert(index + 1, rest);
+        self.save_at = Some(cx.now);
+        self.save(cx);
+    }
+
+    /// A range has landed as far as `cursor`. `last` is the object before that, unless it has rotted.
     pub fn land(&mut self, cx: &Cx, index: usize, cursor: OutboxCursor, last: Option<ObjectId>) {
-        self.legs[index].landed = cursor;
+        self.ranges[index].landed = cursor;
         self.highest = self.highest.max(last.map(|id| (cursor.position - 1, id)));
         if index > 0 {
             self.save_at.get_or_insert(cx.now + SAVE_EVERY);
@@ -190,7 +214,7 @@ impl Legs {
     }
 
     pub fn drop_finished(&mut self, cx: &Cx) {
-        if self.legs.extract_if(.., |leg| leg.landed.position >= leg.end()).count() > 0 {
+        if self.ranges.extract_if(.., |range| range.landed.position >= range.end()).count() > 0 {
             self.save_at.get_or_insert(cx.now + SAVE_EVERY);
         }
     }
