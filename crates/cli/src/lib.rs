@@ -1,13 +1,19 @@
 //! `blindmesh`: the command line of docs/INTERFACE.md.
 
+// A size need not fit in 32 bits: see `saturating_usize`.
+#![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
+
 mod byte_range;
 mod commands;
+#[cfg(feature = "full")]
 mod demo;
 mod destination;
 mod folder;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub mod fuzz;
+#[cfg(not(feature = "full"))]
+mod left_out;
 mod local;
 mod logging;
 mod output;
@@ -31,6 +37,12 @@ use crate::local::Failure;
 use crate::output::{BAD, paint};
 use crate::settings::Settings;
 
+const HINT: &str = if cfg!(feature = "full") {
+    "New here? Try `blindmesh demo`."
+} else {
+    "This is the gateway build. It leaves out S3, the dashboard, messages, the cold store and the demo."
+};
+
 const EXIT_FAILED: u8 = 1;
 const EXIT_UNHEALTHY: u8 = 3;
 
@@ -40,7 +52,7 @@ const EXIT_UNHEALTHY: u8 = 3;
     name = "blindmesh",
     version,
     max_term_width = 110,
-    after_help = "New here? Try `blindmesh demo`.\nExit codes: 0 done, 1 failed, 2 bad usage, 3 unhealthy, or the answer is not whole."
+    after_help = format!("{HINT}\nExit codes: 0 done, 1 failed, 2 bad usage, 3 unhealthy, or the answer is not whole.")
 )]
 struct Cli {
     /// The node's folder [default: blindmesh, in the platform's data folder]

@@ -8,9 +8,12 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail};
+#[cfg(feature = "full")]
 use blindmesh_frontends::monitor::{Notify, Target};
 use blindmesh_frontends::watch;
-use blindmesh_node::{BucketLocation, ColdStore, Folder, Keep, NetOptions, Options};
+#[cfg(feature = "full")]
+use blindmesh_node::{BucketLocation, ColdStore};
+use blindmesh_node::{Folder, Keep, NetOptions, Options};
 use clap::Parser;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use humantime::parse_duration;
@@ -38,16 +41,20 @@ pub struct Settings {
 
     /// Serve the dashboard, /metrics and /healthz here. A bare port is on loopback
     #[arg(long, value_name = "ADDR", value_parser = local_address, help_heading = "Front ends")]
+    #[cfg(feature = "full")]
     pub http: Option<SocketAddr>,
     /// Serve the dataset as an S3 bucket here; see `s3-credentials`. A bare port is on loopback
     #[arg(long, value_name = "ADDR", value_parser = local_address, help_heading = "Front ends")]
+    #[cfg(feature = "full")]
     pub s3: Option<SocketAddr>,
 
     /// Send alerts and their ends to URL (as JSON), slack:URL, ntfy:URL or command:LINE
     #[arg(long, value_name = "TARGET", help_heading = "Messages")]
+    #[cfg(feature = "full")]
     notify: Option<Target>,
     /// Tell of an alert once it has not changed for this long, so that a storm is one message
     #[arg(long, value_name = "TIME", value_parser = duration, default_value = "5m", help_heading = "Messages")]
+    #[cfg(feature = "full")]
     notify_after: Duration,
 
     /// The longest that a gateway goes without syncing [default: at most 1h]
@@ -75,10 +82,16 @@ pub struct Settings {
 
     /// On an archive, move finished files to this bucket. The AWS_* variables say how to reach it
     #[arg(long, value_name = "s3://BUCKET/PREFIX", help_heading = "Object storage")]
+    #[cfg(feature = "full")]
     cold_store: Option<BucketLocation>,
     /// How much of the newest finished files to keep on this disk
     #[arg(long, value_name = "SIZE", value_parser = bytes, default_value = "10GiB", help_heading = "Object storage")]
+    #[cfg(feature = "full")]
     hot_bytes: u64,
+
+    #[cfg(not(feature = "full"))]
+    #[command(flatten)]
+    left_out: crate::left_out::Flags,
 
     #[command(flatten)]
     pub watch: Watch,
@@ -140,6 +153,7 @@ impl Settings {
             retire_after: self.retire_after,
             no_compress: self.no_compress,
             disk_budget_bytes: self.disk_budget,
+            #[cfg(feature = "full")]
             cold_store: self
                 .cold_store
                 .clone()
@@ -148,6 +162,7 @@ impl Settings {
         }
     }
 
+    #[cfg(feature = "full")]
     pub fn notify(&self) -> Option<Notify> {
         Some(Notify { target: self.notify.clone()?, after: self.notify_after, proxy: self.proxy.clone() })
     }
@@ -202,6 +217,7 @@ fn address(text: &str) -> Result<SocketAddr> {
 }
 
 /// An address for this machine's own users, so a bare port is on loopback.
+#[cfg(feature = "full")]
 fn local_address(text: &str) -> Result<SocketAddr> {
     address_or_port(text, Ipv4Addr::LOCALHOST)
 }

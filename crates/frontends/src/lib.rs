@@ -19,9 +19,14 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+#[cfg(feature = "full")]
 mod accept;
+#[cfg(feature = "full")]
 pub mod dashboard;
+#[cfg(feature = "full")]
 pub mod monitor;
+#[cfg(feature = "full")]
 pub mod s3;
 pub mod watch;
+#[cfg_attr(not(feature = "full"), allow(dead_code, reason = "some words are only for pages and messages"))]
 pub mod words;

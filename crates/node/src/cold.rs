@@ -6,7 +6,8 @@ use std::time::Duration;
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use blindmesh_store::{Disk, FsDisk};
-use blindmesh_tier::{self as tier, Location, TieredDisk};
+pub(crate) use blindmesh_tier::TieredDisk;
+use blindmesh_tier::{self as tier, Location};
 
 use crate::{Alert, Error, Fault, Folder, Node, Result};
 

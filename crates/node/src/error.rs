@@ -42,6 +42,10 @@ pub enum Error {
     BudgetWhileKeeping,
     #[error("only an archive can have a cold store")]
     ColdStoreOffArchive,
+    #[error(
+        "part of this folder's data is in a bucket, which the gateway build cannot read: install the full build"
+    )]
+    ColdStoreLeftOut,
 
     #[error("an archive saves no objects of its own: run this on a gateway or an analyst")]
     CannotWrite,
@@ -98,6 +102,7 @@ pub enum Error {
     Roster(#[from] blindmesh_roster::Error),
     #[error(transparent)]
     Store(#[from] blindmesh_store::Error),
+    #[cfg(feature = "full")]
     #[error(transparent)]
     Tier(#[from] blindmesh_tier::Error),
 }

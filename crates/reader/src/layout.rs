@@ -168,6 +168,7 @@ pub(crate) fn stretch<T>(row: &Object, object: T, is_hidden: bool) -> Option<Str
     row.details.part.map(|part| Stretch { object, part, size, time_ns, is_hidden })
 }
 
+#[expect(clippy::cast_possible_truncation, reason = "an index in one batch")]
 fn locate(object: &Object) -> Located {
     let places = object.all_batches().map(|batch| (*batch, (object.position() - batch.first) as u32));
     Located { id: object.key.id, time_ns: object.details.time_ns, places: places.collect() }

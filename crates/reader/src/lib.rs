@@ -23,6 +23,9 @@
 //! }
 //! ```
 
+// A size need not fit in 32 bits: see `saturating_usize`.
+#![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
+
 mod answer;
 mod canvass;
 mod catalog;

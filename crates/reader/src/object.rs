@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_seal::object::CHUNK_BYTES;
-use blindmesh_seal::{Batch, BatchRef, Item, Label, MachineId, ObjectId, ObjectKey};
+use blindmesh_seal::{Batch, BatchRef, Item, Label, MachineId, ObjectId, ObjectKey, saturating_usize};
 use blindmesh_store::LargeFile;
 use blindmesh_unseal::{RangeDecryptor, object_key, open_label};
 use bytes::Bytes;
@@ -169,9 +169,12 @@ impl Reader {
             return self.fetch_payload(object, range).await;
         };
         let before = self.fetch_payload(object, range.start.min(at)..at).await?;
-        Ok([&before, &tail[range.start.saturating_sub(at) as usize..(range.end - at) as usize]]
-            .concat()
-            .into())
+        Ok([
+            &before,
+            &tail[saturating_usize(range.start.saturating_sub(at))..saturating_usize(range.end - at)],
+        ]
+        .concat()
+        .into())
     }
 
     async fn fetch_payload(&self, object: &Opened, range: Range<u64>) -> Result<Bytes> {
@@ -184,7 +187,7 @@ impl Reader {
             (self.decryptor(object).await?, Bytes::new())
         } else if needed.start == start_len {
             let mut chunks = self.fetch(object, 0..needed.end).await?;
-            let start = chunks.split_to(start_len as usize);
+            let start = chunks.split_to(saturating_usize(start_len));
             (object.decryptor.get_or_try_init(|| async { self.check_start(object, &start) }).await?, chunks)
         } else {
             try_join(self.decryptor(object), self.fetch(object, needed)).await?
@@ -206,10 +209,12 @@ impl Reader {
 
     /// Returns a range of ciphertext, checked against the object's id.
     async fn fetch(&self, object: &Opened, range: Range<u64>) -> Result<Bytes> {
-        let (start, len) = (range.start, (range.end - range.start) as usize);
+        let (start, len) = (range.start, saturating_usize(range.end - range.start));
         let places = match &object.body {
             Body::Published(places) => places,
-            Body::Small(bytes) => return Ok(bytes.slice(start as usize..start as usize + len)),
+            Body::Small(bytes) => {
+                return Ok(bytes.slice(saturating_usize(start)..saturating_usize(start) + len));
+            }
             Body::Large(file) => return Ok(file.read(start, len)?),
         };
         self.patiently(|| async {

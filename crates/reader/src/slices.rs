@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use blindmesh_pack::{BadPacking, Block, Layout};
 use blindmesh_seal::object::CHUNK_BYTES;
+use blindmesh_seal::saturating_usize;
 use bytes::{Bytes, BytesMut};
 
 /// The most whole chunks that fit in one query, with their tags and the header.
@@ -60,7 +61,9 @@ impl Shape {
 /// Cuts `range` every `step` bytes, counting from a multiple of `unit`.
 fn cut(range: Range<u64>, unit: u64, step: u64) -> impl Iterator<Item = Range<u64>> {
     let first = if range.is_empty() { range.end } else { range.start - range.start % unit };
-    (first..range.end).step_by(step as usize).map(move |at| at.max(range.start)..range.end.min(at + step))
+    (first..range.end)
+        .step_by(saturating_usize(step))
+        .map(move |at| at.max(range.start)..range.end.min(at + step))
 }
 
 /// Takes slices in order, and holds the start of a block until its end has come.
@@ -79,7 +82,7 @@ impl Joiner {
         let Some((blocks, wanted)) = slice.packed else { return vec![Portion::Plain(bytes)] };
         self.0.extend_from_slice(&bytes);
         let portion = |block: Block| {
-            let bytes = self.0.split_to((block.payload.end - block.payload.start) as usize).freeze();
+            let bytes = self.0.split_to(saturating_usize(block.payload.end - block.payload.start)).freeze();
             Portion::Packed { block, bytes, wanted: wanted.clone() }
         };
         blocks.into_iter().map(portion).collect()
@@ -93,7 +96,7 @@ impl Portion {
             Self::Plain(bytes) => Ok(bytes),
             Self::Packed { block, bytes, wanted } => {
                 let Range { start, end } = block.plaintext;
-                let within = |at: u64| (at.clamp(start, end) - start) as usize;
+                let within = |at: u64| saturating_usize(at.clamp(start, end) - start);
                 Ok(Bytes::from(block.unpack(&bytes)?).slice(within(wanted.start)..within(wanted.end)))
             }
         }

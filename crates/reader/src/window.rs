@@ -81,6 +81,7 @@ impl Window {
 }
 
 impl Share {
+    #[expect(clippy::cast_possible_truncation, reason = "only a fraction of a byte is lost")]
     pub fn bytes(&self) -> u64 {
         let link = self.0.0.lock();
         let all = (link.bytes_per_s * link.trip.max(SHORTEST_TRIP).as_secs_f64() * GAIN) as u64;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crate::{
     AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Dot, Era, Error, Label, LabelVersion, MAX_LINKS,
     MachineId, MeshId, ObjectId, OwnedItem, Point, SUITE, Signature, era::HAS_HEARD, layout::Fields, object,
-    planted, small,
+    planted, saturating_usize, small,
 };
 
 /// An object with more ciphertext than this is alone in its batch. Any other batch's objects total no more.
@@ -293,7 +293,7 @@ impl Batch {
         }
         let mut fields = Fields(&bodies);
         for item in self.items() {
-            if ObjectId::of(fields.take(item.size as usize)?) != item.id {
+            if ObjectId::of(fields.take(saturating_usize(item.size))?) != item.id {
                 return Err(Error::BadHash);
             }
         }
@@ -385,7 +385,7 @@ fn read_after_id<'a>(
     if label_len > label_version.max_sealed_bytes() as u64 {
         return Err(Error::OutOfBounds("label length"));
     }
-    Ok((record, size, fields.take(label_len as usize)?))
+    Ok((record, size, fields.take(saturating_usize(label_len))?))
 }
 
 /// Two signatures of the same bytes make the same batch.

@@ -87,6 +87,7 @@ impl<'a> Fields<'a> {
     }
 }
 
+#[expect(clippy::cast_possible_truncation, reason = "each byte takes the lowest bits")]
 pub(crate) fn put_varint(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         out.push(value as u8 | 0x80);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use blindmesh_seal::saturating_usize;
 use blindmesh_store::{Disk, File};
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
@@ -274,11 +275,11 @@ impl File for MovedFile {
         if offset >= end {
             return Ok(Bytes::new());
         }
-        let mut bytes = Vec::with_capacity((end - offset) as usize);
+        let mut bytes = Vec::with_capacity(saturating_usize(end - offset));
         for block in self.wait_for_blocks(offset / BLOCK_BYTES..=(end - 1) / BLOCK_BYTES)? {
             let at = offset + bytes.len() as u64;
             let rest = block.get((at % BLOCK_BYTES) as usize..).unwrap_or_default();
-            bytes.extend_from_slice(&rest[..rest.len().min((end - at) as usize)]);
+            bytes.extend_from_slice(&rest[..rest.len().min(saturating_usize(end - at))]);
             if (block.len() as u64) < BLOCK_BYTES {
                 break;
             }

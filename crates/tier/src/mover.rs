@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindmesh_seal::saturating_usize;
 use blindmesh_store::File;
 use bytes::Bytes;
 use object_store::MultipartUpload;
@@ -192,7 +193,7 @@ async fn send_parts(
     parts: &mut dyn MultipartUpload,
 ) -> Result<(), Failure> {
     let part_bytes = PART_BYTES.max(size.div_ceil(MAX_PARTS));
-    for offset in (0..size).step_by(part_bytes as usize) {
+    for offset in (0..size).step_by(saturating_usize(part_bytes)) {
         parts.put_part(read(tier, file, offset, part_bytes).await?.into()).await?;
     }
     parts.complete().await?;
@@ -201,7 +202,7 @@ async fn send_parts(
 
 async fn read(tier: &Arc<Tier>, file: &Arc<dyn File>, offset: u64, len: u64) -> io::Result<Bytes> {
     let file = file.clone();
-    on_disk(tier, move |_| file.read_at(offset, len as usize)).await
+    on_disk(tier, move |_| file.read_at(offset, saturating_usize(len))).await
 }
 
 /// Waits for the local disk without holding up fetches.

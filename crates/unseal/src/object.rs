@@ -11,6 +11,7 @@ use blindmesh_seal::{
         CHUNK_BYTES, HEADER_BYTES, SEALED_CHUNK_BYTES, chunk_count, chunk_nonce, chunked_payload_len,
         label_nonce,
     },
+    saturating_usize,
     small::{self, SmallCipher},
 };
 use ring::aead::{Aad, LessSafeKey};
@@ -97,7 +98,8 @@ impl RangeDecryptor {
         size: u64,
         start: &[u8],
     ) -> Result<Self, Error> {
-        let start = start.get(..Self::start_range(size).end as usize).ok_or(FormatError::Truncated)?;
+        let start =
+            start.get(..saturating_usize(Self::start_range(size).end)).ok_or(FormatError::Truncated)?;
         let header = start.first_chunk().ok_or(FormatError::Truncated)?;
         let is_short = size <= small::MAX_SIZE;
         if header.starts_with(&small::PREAMBLE) {
@@ -140,14 +142,16 @@ impl RangeDecryptor {
             return Err(FormatError::OutOfBounds("range").into());
         }
         let chunks = match &self.0 {
-            Body::Opened(payload) => return Ok(payload[range.start as usize..range.end as usize].to_vec()),
+            Body::Opened(payload) => {
+                return Ok(payload[saturating_usize(range.start)..saturating_usize(range.end)].to_vec());
+            }
             Body::Chunks(chunks) => chunks,
         };
         let needed = Self::ciphertext_range(chunks.size, &range);
         check_len(ciphertext.len() as u64, needed.end - needed.start)?;
         let mut payload = chunks.open_all(range.start / CHUNK_BYTES as u64, ciphertext)?;
-        payload.drain(..payload.len().min((range.start % CHUNK_BYTES as u64) as usize));
-        payload.truncate((range.end - range.start) as usize);
+        payload.drain(..payload.len().min(saturating_usize(range.start % CHUNK_BYTES as u64)));
+        payload.truncate(saturating_usize(range.end - range.start));
         Ok(payload)
     }
 }
@@ -224,7 +228,7 @@ impl Decryptor {
         } else {
             RangeDecryptor::start_range(self.size).end
         };
-        Some((self.size - self.opened).min(most) as usize).filter(|&len| len > 0)
+        Some(saturating_usize((self.size - self.opened).min(most))).filter(|&len| len > 0)
     }
 
     fn open_pending(&mut self, out: &mut Vec<u8>) -> Result<(), Error> {

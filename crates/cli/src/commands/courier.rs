@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use blindmesh_node::{Exported, Imported, Node};
+use blindmesh_seal::saturating_usize;
 use indicatif::ProgressBar;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -167,7 +168,7 @@ fn read_past_bad_sectors(file: &mut (impl Read + Seek), buffer: &mut [u8]) -> io
     let Ok(at) = file.stream_position() else { return Err(error) };
     let next = (at + 1).next_multiple_of(SECTOR_BYTES).min(file.seek(SeekFrom::End(0))?).max(at);
     file.seek(SeekFrom::Start(next))?;
-    let lost = &mut buffer[..(next - at) as usize];
+    let lost = &mut buffer[..saturating_usize(next - at)];
     lost.fill(0);
     Ok(lost.len())
 }

@@ -8,11 +8,13 @@ mod get;
 mod ls;
 mod manual;
 mod members;
+#[cfg(feature = "full")]
 mod monitor;
 mod passphrase;
 mod pin;
 mod put;
 mod run;
+#[cfg(feature = "full")]
 mod s3_credentials;
 mod status;
 mod sync;
@@ -22,12 +24,14 @@ mod write_off;
 use anyhow::{Result, bail};
 use blindmesh_node::{Folder, Node};
 
+#[cfg(feature = "full")]
 use crate::demo;
 use crate::local::{Call, Caller, Client};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a small mesh of real processes, and show it working
+    #[cfg(feature = "full")]
     Demo(demo::Args),
     /// Found a mesh, with this machine as its first admin analyst
     Init(enrol::Init),
@@ -58,10 +62,13 @@ pub enum Command {
     /// List the roster
     Members,
     /// List the stations, and when each last sent data
+    #[cfg(feature = "full")]
     Stations,
     /// Say how long a station may go without sending data, or let it rest for the winter
+    #[cfg(feature = "full")]
     Expect(monitor::Expect),
     /// Have the running node send a test message to its --notify target
+    #[cfg(feature = "full")]
     TestNotify,
     /// Remove a stolen or retired machine, offline if need be
     Remove(admin::remove::Remove),
@@ -86,6 +93,7 @@ pub enum Command {
     /// Stop raising the alarm, on this machine, for objects of which no archive has a copy
     WriteOff,
     /// Print the keys for the bucket that `run --s3` serves
+    #[cfg(feature = "full")]
     S3Credentials,
     /// Protect this machine's keys with a passphrase, or change it
     Passphrase(passphrase::Args),
@@ -94,6 +102,9 @@ pub enum Command {
     /// Write the man pages
     #[command(hide = true)]
     ManPages(manual::ManPages),
+    #[cfg(not(feature = "full"))]
+    #[command(hide = true, name = "demo", aliases = ["stations", "expect", "test-notify", "s3-credentials"])]
+    LeftOut(crate::left_out::Command),
 }
 
 /// What every command is given.
@@ -110,6 +121,7 @@ pub struct Unhealthy;
 impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
+            #[cfg(feature = "full")]
             Self::Demo(args) => demo::run(args),
             Self::Init(args) => args.run(context),
             Self::Request(args) => args.run(context),
@@ -125,8 +137,11 @@ impl Command {
             Self::Status(args) => args.run(context),
             Self::Events => events::run(context),
             Self::Members => members::run(context),
+            #[cfg(feature = "full")]
             Self::Stations => monitor::stations(context),
+            #[cfg(feature = "full")]
             Self::Expect(args) => args.run(context),
+            #[cfg(feature = "full")]
             Self::TestNotify => monitor::test_notify(context),
             Self::Remove(args) => args.run(context),
             Self::Keep(args) => args.run(context),
@@ -139,10 +154,13 @@ impl Command {
             Self::Import(args) => args.run(context),
             Self::Verify => verify::run(context),
             Self::WriteOff => write_off::run(context),
+            #[cfg(feature = "full")]
             Self::S3Credentials => s3_credentials::run(context),
             Self::Passphrase(args) => args.run(context),
             Self::Completions(args) => args.run(),
             Self::ManPages(args) => args.run(),
+            #[cfg(not(feature = "full"))]
+            Self::LeftOut(args) => args.run(),
         }
     }
 }
@@ -167,11 +185,14 @@ macro_rules! with_every_call {
             get::Mirror,
             ls::List,
             members::Members,
+            #[cfg(feature = "full")]
             monitor::Stations,
+            #[cfg(feature = "full")]
             monitor::TestNotify,
             pin::Pin,
             pin::Unpin,
             put::Save,
+            #[cfg(feature = "full")]
             s3_credentials::S3Credentials,
             status::Report,
             sync::Args,
@@ -184,9 +205,9 @@ macro_rules! with_every_call {
 /// Serves the call of this name, beside the node.
 pub async fn dispatch(name: &str, node: &Node, caller: &mut Caller) -> Result<()> {
     macro_rules! one_of {
-        ($($call:ty,)*) => {
+        ($($(#[$only:meta])? $call:ty,)*) => {
             match name {
-                $(<$call>::NAME => caller.serve::<$call>(node).await,)*
+                $($(#[$only])? <$call>::NAME => caller.serve::<$call>(node).await,)*
                 _ => bail!("the running node is too old to know `{name}`: restart it"),
             }
         };
@@ -198,7 +219,9 @@ pub async fn dispatch(name: &str, node: &Node, caller: &mut Caller) -> Result<()
 #[cfg(feature = "testing")]
 pub fn decoders() -> Vec<(&'static str, crate::fuzz::Decode)> {
     macro_rules! each_of {
-        ($($call:ty,)*) => { vec![$((<$call>::NAME, crate::fuzz::decode::<$call> as _),)*] };
+        ($($(#[$only:meta])? $call:ty,)*) => {
+            vec![$($(#[$only])? (<$call>::NAME, crate::fuzz::decode::<$call> as _),)*]
+        };
     }
     with_every_call!(each_of)
 }

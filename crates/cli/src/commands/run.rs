@@ -5,10 +5,13 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 use std::{future, io};
 
-use anyhow::{Context as _, Result, ensure};
-use blindmesh_frontends::monitor::Monitor;
-use blindmesh_frontends::{dashboard, s3, watch};
-use blindmesh_node::{Folder, NetOptions, Node, Options, Role};
+use anyhow::{Context as _, Result};
+use blindmesh_frontends::watch;
+#[cfg(feature = "full")]
+use blindmesh_frontends::{dashboard, monitor::Monitor, s3};
+#[cfg(feature = "full")]
+use blindmesh_node::Role;
+use blindmesh_node::{Folder, NetOptions, Node, Options};
 use sd_notify::NotifyState;
 use tokio::net::UnixListener;
 use tokio::net::unix::pipe;
@@ -36,7 +39,8 @@ impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         logging::start(context.json)?;
         let role = context.folder.role()?;
-        ensure!(
+        #[cfg(feature = "full")]
+        anyhow::ensure!(
             role != Role::Gateway || self.settings.notify().is_none(),
             "a gateway sends no messages, for they would cost radio bytes: its alerts reach the archives, so set `notify` on one of those"
         );
@@ -70,7 +74,11 @@ impl Args {
         }
         let listen = self.settings.listen.or(advertised_port(node.folder())?);
         let listening = node.start(NetOptions { listen, ..self.settings.network() }).await?;
+        #[cfg(not(feature = "full"))]
+        let monitor = None;
+        #[cfg(feature = "full")]
         let monitor = self.start_monitor(node).await;
+        #[cfg(feature = "full")]
         self.start_front_ends(node).await?;
         let socket = UnixListener::from_std(claim.listen().context("cannot make the local socket")?)?;
 
@@ -87,6 +95,7 @@ impl Args {
     }
 
     /// Stations are watched where a person will see it. Else each `expect` would be needed on every archive.
+    #[cfg(feature = "full")]
     async fn start_monitor(&self, node: &Node) -> Option<Monitor> {
         let notify = self.settings.notify();
         let is_seen = match node.role() {
@@ -102,6 +111,7 @@ impl Args {
         Some(monitor)
     }
 
+    #[cfg(feature = "full")]
     async fn start_front_ends(&self, node: &Node) -> Result<()> {
         if let Some(address) = self.settings.http {
             let bound = dashboard::start(node, address).await;

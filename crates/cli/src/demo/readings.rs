@@ -30,6 +30,7 @@ pub fn values(file: &str) -> impl Iterator<Item = f64> {
 }
 
 /// One line of blocks, each as tall as the greatest of `per_block` values.
+#[expect(clippy::cast_possible_truncation, reason = "a height is from 0 to 7")]
 pub fn sparkline(values: &[f64], per_block: usize) -> String {
     const BLOCKS: [char; 8] = ['▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
     let greatest = |values: &[f64]| values.iter().copied().fold(f64::MIN, f64::max);

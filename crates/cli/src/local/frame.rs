@@ -28,7 +28,7 @@ pub enum Kind {
 }
 
 pub fn header(kind: Kind, len: usize) -> io::Result<[u8; HEADER_BYTES]> {
-    let [a, b, c, d] = (bounded(len)? as u32).to_le_bytes();
+    let [a, b, c, d] = u32::try_from(bounded(len)?).map_err(io::Error::other)?.to_le_bytes();
     Ok([kind as u8, a, b, c, d])
 }
 

@@ -7,6 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::Result;
+#[cfg(feature = "full")]
 use blindmesh_frontends::monitor::Monitor;
 use blindmesh_node::{Doubts, Warn};
 use blindmesh_node::{Fault, Node};
@@ -18,6 +19,8 @@ use tokio::net::{UnixListener, UnixStream};
 
 use super::Call;
 use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, Kind};
+#[cfg(not(feature = "full"))]
+use crate::left_out::Never as Monitor;
 
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -29,6 +32,7 @@ pub struct Caller {
     pub input: Input,
     pub output: Output,
     /// The one that `run` has started, if any.
+    #[cfg_attr(not(feature = "full"), expect(dead_code, reason = "its commands are left out"))]
     pub monitor: Option<Monitor>,
 }
 

@@ -8,7 +8,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use blindmesh_seal::{Label, escape_name, unescape_name};
+use blindmesh_seal::{Label, escape_name, saturating_usize, unescape_name};
 use minicbor::{Decode, Encode};
 use rustix::fs::{Mode, OFlags};
 
@@ -128,7 +128,7 @@ pub fn has_lines(name: &str) -> bool {
 /// The end of the last whole line between `start` and `end`, if there is one. Some loggers end lines with CR alone.
 pub fn end_of_lines(file: &File, start: u64, end: u64) -> io::Result<Option<u64>> {
     let start = start.max(end.saturating_sub(MAX_LINE_BYTES));
-    let mut tail = vec![0; end.saturating_sub(start) as usize];
+    let mut tail = vec![0; saturating_usize(end.saturating_sub(start))];
     let len = file.read_at(&mut tail, start)?;
     Ok(tail[..len].iter().rposition(|byte| b"\n\r".contains(byte)).map(|at| start + at as u64 + 1))
 }

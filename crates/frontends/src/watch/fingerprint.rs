@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use blindmesh_seal::leaving_no_plaintext;
+use blindmesh_seal::{leaving_no_plaintext, saturating_usize};
 use minicbor::{Decode, Encode};
 
 const BLOCK_BYTES: u64 = 64 << 10;
@@ -87,7 +87,7 @@ impl Walk {
 
     /// What the next block has that is new, or `None` if the file is too short or has been rewritten.
     pub fn next(&mut self, file: &File) -> io::Result<Option<Vec<u8>>> {
-        let mut block = vec![0; BLOCK_BYTES.min(self.reached.len - self.offset) as usize];
+        let mut block = vec![0; saturating_usize(BLOCK_BYTES.min(self.reached.len - self.offset))];
         match file.read_exact_at(&mut block, self.offset) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
             read => read?,
@@ -95,7 +95,9 @@ impl Walk {
         let chain = self.reached.at_end;
         let link = |bytes: &[u8]| leaving_no_plaintext(|| *blake3::keyed_hash(&chain, bytes).as_bytes());
         let known = self.from.len.saturating_sub(self.offset);
-        if (1..=block.len() as u64).contains(&known) && link(&block[..known as usize]) != self.from.at_end {
+        if (1..=block.len() as u64).contains(&known)
+            && link(&block[..saturating_usize(known)]) != self.from.at_end
+        {
             return Ok(None);
         }
         if self.offset == self.reached.anchor() {
@@ -103,7 +105,7 @@ impl Walk {
         }
         self.reached.at_end = link(&block);
         self.offset += block.len() as u64;
-        block.drain(..block.len().min(known as usize));
+        block.drain(..block.len().min(saturating_usize(known)));
         Ok(Some(block))
     }
 }

@@ -46,7 +46,7 @@ impl Pouch {
     pub fn read(&self, name: &str) -> Option<Entry> {
         let file = self.0.open(&format!("{DIR}/{name}")).ok()?;
         let mut scanner = Scanner::default();
-        scanner.push(&file.read_at(0, COURIER_ENTRY_BYTES.min(file.size().ok()? as usize)).ok()?);
+        scanner.push(&file.read_at(0, file.size().ok()?.min(COURIER_ENTRY_BYTES as u64) as usize).ok()?);
         if let Found::Entry(entry) = scanner.scan()? { Some(entry) } else { None }
     }
 

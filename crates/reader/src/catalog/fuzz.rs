@@ -1,5 +1,7 @@
 //! The fuzzer's way in to the catalog's rows. The program never calls it.
 
+#![expect(clippy::cast_possible_truncation, reason = "any number will do")]
+
 use std::cell::RefCell;
 
 use blindmesh_seal::{BatchId, BatchRef, MachineId, ObjectId};

@@ -28,6 +28,7 @@ pub(super) struct Entry {
 
 impl Entry {
     /// Short, because there is one for each object.
+    #[expect(clippy::cast_possible_truncation, reason = "half of the CRC is enough")]
     fn crc(&self) -> i16 {
         crc32fast::hash([self.prefix, self.batch, self.item.into()].map(i64::to_le_bytes).as_flattened())
             as i16
@@ -110,7 +111,7 @@ impl Merge {
             WHERE run IN (SELECT number FROM runs WHERE level = ?1 AND number <= ?2) AND prefix <= ?3";
         self.done += 1;
         let covered = u128::from(u64::MAX) * u128::from(self.done) / u128::from(self.slices);
-        let through = i64::MIN.wrapping_add_unsigned(covered as u64);
+        let through = i64::MIN.wrapping_add_unsigned(u64::try_from(covered).unwrap_or(u64::MAX));
         db.execute(
             &format!("INSERT INTO hashes SELECT ?4, prefix, batch, item, crc {SLICE} ORDER BY prefix"),
             params![self.level, self.last, through, self.target],

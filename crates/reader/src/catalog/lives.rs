@@ -108,6 +108,7 @@ pub(super) fn history(db: &Connection, last: &LastHistory, producer: MachineId) 
 }
 
 /// The dot of the object at this index of a batch, given that batch's life and first link.
+#[expect(clippy::cast_possible_truncation, reason = "an index in one batch")]
 pub(super) fn dot_at(link: Option<(Life, u32)>, index: u64) -> Option<Dot> {
     link.map(|(life, link)| Dot {
         life,

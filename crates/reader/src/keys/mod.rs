@@ -60,6 +60,7 @@ impl Reader {
     }
 
     /// How long a need must have lasted before this analyst meets it.
+    #[expect(clippy::cast_possible_truncation, reason = "a count of analysts")]
     fn wait(&self, roster: &Roster) -> Duration {
         TURN * roster.analysts().take_while(|analyst| analyst.id != self.0.signer.id()).count() as u32
     }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindmesh_seal::{Batch, BatchRef, CapsuleId};
+use blindmesh_seal::{Batch, BatchRef, CapsuleId, saturating_usize};
 use blindmesh_sync::{Fault, Keyed};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
@@ -190,7 +190,7 @@ impl Reader {
     /// Returns the numbers of the batches of which some block could not be fetched.
     async fn keep_blocks(&self, objects: Vec<(i64, Ciphertext)>) -> Result<BTreeSet<i64>> {
         let blocks = objects.into_iter().flat_map(|(number, object)| {
-            (0..object.size).step_by(BLOCK_BYTES as usize).map(move |start| (number, object, start))
+            (0..object.size).step_by(saturating_usize(BLOCK_BYTES)).map(move |start| (number, object, start))
         });
         let kept = stream::iter(blocks).map(|(number, object, start)| async move {
             Ok::<_, Error>((!self.keep_block(object, start).await?).then_some(number))

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{fs, io};
 
-use blindmesh_seal::{Batch, BatchRef, CapsuleId, ObjectId};
+use blindmesh_seal::{Batch, BatchRef, CapsuleId, ObjectId, saturating_usize};
 use blindmesh_store::Cursor;
 use blindmesh_sync::Keyed;
 use blindmesh_sync::limits::QUERY_RANGE_BYTES;
@@ -178,11 +178,13 @@ impl Shelves<'_> {
         let mut select =
             self.0.prepare_cached("SELECT bytes, crc, rowid FROM blocks WHERE id = ? AND start = ?")?;
         let mut bytes = Vec::new();
-        for start in (range.start - range.start % BLOCK_BYTES..range.end).step_by(BLOCK_BYTES as usize) {
+        for start in
+            (range.start - range.start % BLOCK_BYTES..range.end).step_by(saturating_usize(BLOCK_BYTES))
+        {
             let row = select.query_row(params![id.as_bytes(), start], |row| row.try_into()).optional()?;
             let block = self.if_intact("blocks", id.as_bytes(), start, row)?;
-            let wanted =
-                range.start.saturating_sub(start) as usize..(range.end - start).min(BLOCK_BYTES) as usize;
+            let wanted = saturating_usize(range.start.saturating_sub(start))
+                ..(range.end - start).min(BLOCK_BYTES) as usize;
             let Some(part) = block.as_ref().and_then(|block| block.get(wanted)) else { return Ok(None) };
             bytes.extend_from_slice(part);
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId, MeshId, ObjectId};
+use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId, MeshId, ObjectId, saturating_usize};
 use blindmesh_store::scan::{Found, FoundBodies};
 use blindmesh_store::{Disk, LargeFile};
 use bytes::Bytes;
@@ -84,8 +84,10 @@ impl Shelf {
             LargeFile::open(&*self.disk, &path, item.id, item.size).ok().map(Ciphertext::Large)
         } else {
             let before: u64 = batch.items().take(index as usize).map(|earlier| earlier.size).sum();
-            let bytes =
-                self.disk.open(&path).and_then(|file| file.read_at(offset + before, item.size as usize));
+            let bytes = self
+                .disk
+                .open(&path)
+                .and_then(|file| file.read_at(offset + before, saturating_usize(item.size)));
             bytes.ok().filter(|bytes| ObjectId::of(bytes) == item.id).map(Ciphertext::Small)
         };
         Ok(ciphertext.map(|ciphertext| (batch.clone(), index, ciphertext)))
@@ -111,8 +113,8 @@ impl Ciphertext {
     pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
         match self {
             _ if range.is_empty() => Ok(Bytes::new()),
-            Self::Small(bytes) => Ok(bytes.slice(range.start as usize..range.end as usize)),
-            Self::Large(file) => Ok(file.read(range.start, (range.end - range.start) as usize)?),
+            Self::Small(bytes) => Ok(bytes.slice(saturating_usize(range.start)..saturating_usize(range.end))),
+            Self::Large(file) => Ok(file.read(range.start, saturating_usize(range.end - range.start))?),
         }
     }
 }

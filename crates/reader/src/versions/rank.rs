@@ -37,6 +37,7 @@ impl Rank {
     }
 
     /// The era, unless the batch is of the first format.
+    #[expect(clippy::cast_possible_truncation, reason = "both were made from 32 bits")]
     pub fn era(self) -> Option<EraId> {
         (self.tier % 2 == 1).then_some(EraId { number: self.major as u32, tag: self.minor as u32 })
     }

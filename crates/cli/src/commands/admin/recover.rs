@@ -8,6 +8,7 @@ use anyhow::{Context as _, Result};
 use blindmesh_node::admin::{self, Recovered, RecoveryKey, Restated, Restatement, RestatementOutline};
 use blindmesh_node::{Folder, Node};
 use blindmesh_roster::{Roster, Ticket};
+use blindmesh_seal::saturating_usize;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use zeroize::Zeroizing;
@@ -112,7 +113,7 @@ fn read_phrase(file: Option<&Path>) -> Result<Zeroizing<String>> {
         }
         None => Box::new(io::stdin()),
     };
-    let mut phrase = Zeroizing::new(String::with_capacity(MAX_PHRASE_BYTES as usize));
+    let mut phrase = Zeroizing::new(String::with_capacity(saturating_usize(MAX_PHRASE_BYTES)));
     source.take(MAX_PHRASE_BYTES).read_to_string(&mut phrase).context("cannot read the recovery phrase")?;
     Ok(phrase)
 }

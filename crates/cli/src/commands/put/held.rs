@@ -7,7 +7,7 @@ use std::io::{Read, Seek, Write};
 use std::path::PathBuf;
 
 use anyhow::Result;
-use blindmesh_seal::{Encryptor, Label, MachineId, MeshId, ObjectKey, OsEntropy};
+use blindmesh_seal::{Encryptor, Label, MachineId, MeshId, ObjectKey, OsEntropy, saturating_usize};
 use blindmesh_unseal::Decryptor;
 
 use super::Line;
@@ -72,7 +72,7 @@ impl Held {
 }
 
 fn read_block(file: &mut File, key: ObjectKey, size: u64) -> Result<Vec<u8>> {
-    let (mut ciphertext, mut json) = (vec![0; size as usize], Vec::new());
+    let (mut ciphertext, mut json) = (vec![0; saturating_usize(size)], Vec::new());
     file.read_exact(&mut ciphertext)?;
     let mut decryptor = Decryptor::new(MESH, MACHINE, key, size);
     decryptor.update(&ciphertext, &mut json)?;

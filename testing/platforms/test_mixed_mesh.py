@@ -1,0 +1,82 @@
+"""One mesh of every kind of Linux machine, through a save, a drain, a read and a removal."""
+
+import random
+
+from .machines import MeshTest, wait_until
+
+LEFT_OUT = [
+    ["demo"],
+    ["stations"],
+    ["expect", "weir", "--within", "1h"],
+    ["test-notify"],
+    ["s3-credentials"],
+    ["run", "--http", "8080"],
+    ["run", "--s3", "9000"],
+    ["run", "--notify", "command:true"],
+    ["run", "--notify-after", "1m"],
+    ["run", "--cold-store", "s3://rivers"],
+    ["run", "--hot-bytes", "1GB"],
+]
+
+
+def samples():
+    dice = random.Random(1)
+    rows = "".join(f"{1800000000 + 60 * n},{dice.gauss(1.4, 0.1):.3f},{dice.randrange(90)}\n" for n in range(20000))
+    return {"empty": b"", "row.csv": b"1.42\n", "rows.csv": rows.encode(), "photo.jpg": dice.randbytes(3_000_000)}
+
+
+class MixedMesh(MeshTest):
+    def test_what_any_gateway_saves_reads_back_on_any_analyst_until_it_is_removed(self):
+        self.found("x86_64", ["x86_64", "aarch64", "armv7"], ["gateway-armv7", "gateway-aarch64", "x86_64"])
+        analysts = [self.analyst, *self.enrol("analyst", ["armv7", "aarch64"])]
+        self.analyst.start()
+        self.analyst.run("sync")
+        for gateway in self.gateways:
+            for name, contents in samples().items():
+                gateway.run("put", "--name", name, "-", input=contents)
+        for gateway in self.gateways:
+            gateway.start()
+        for gateway in self.gateways:
+            gateway.run("sync")
+
+        for analyst in analysts:
+            analyst.run("sync")
+            for gateway in self.gateways:
+                for name, contents in samples().items():
+                    self.assertEqual(analyst.run("get", f"{gateway.name}/{name}"), contents)
+        for archive in self.archives:
+            archive.run("verify")
+
+        stolen, kept, _ = self.gateways
+        self.analyst.run("remove", "--yes", stolen.name)
+        for archive in self.archives:
+            wait_until(lambda: self.has_removed(archive, stolen))
+        stolen.attempt("put", "--name", "forged", "-", input=b"9.99")
+        self.assertNotEqual(stolen.attempt("sync", "--timeout=10s").returncode, 0)
+        kept.run("put", "--wait", "--name", "later", "-", input=b"1.43")
+        for analyst in analysts:
+            analyst.run("sync")
+            self.assertEqual(analyst.run("get", f"{kept.name}/later"), b"1.43")
+            self.assertEqual(analyst.run("get", f"{stolen.name}/row.csv"), b"1.42\n")
+            self.assertNotEqual(analyst.attempt("get", f"{stolen.name}/forged").returncode, 0)
+
+    def has_removed(self, archive, machine):
+        return any(it["name"] == machine.name and it["removed"] for it in archive.json("members"))
+
+    def test_the_gateway_build_says_what_it_leaves_out(self):
+        self.found("x86_64", ["x86_64"], ["gateway-armv7"])
+        for arguments in LEFT_OUT:
+            with self.subTest(arguments):
+                done = self.gateways[0].attempt(*arguments)
+                self.assertEqual(done.returncode, 2)
+                self.assertIn(b"install the full build", done.stderr)
+
+    def test_the_gateway_build_never_takes_what_is_in_a_bucket_for_lost(self):
+        self.found("x86_64", ["x86_64"], ["x86_64"])
+        [archive] = self.archives
+        archive.stop()
+        archive.start("--cold-store", "s3://rivers")
+        archive.stop()
+        done = self.machine("gateway-armv7", archive.name).attempt("verify")
+        self.assertEqual(done.returncode, 1)
+        self.assertIn(b"install the full build", done.stderr)
