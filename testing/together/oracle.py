@@ -9,6 +9,9 @@ from typing import NamedTuple
 from .model import Known
 from .story import Failure
 
+# A watched file is saved in parts of up to this much, which end at a line's end.
+PART_BYTES, LONGEST_LINE = 16 << 20, 4096
+
 
 class Cause(NamedTuple):
     """A reason for which a read may warn."""
@@ -92,6 +95,11 @@ class Name:
             self._require(self.may_be_absent, "replicated name not found", answer)
         else:
             self._judge_bytes(answer)
+
+    def is_start_of_long_file(self, data):
+        """Whether these bytes are a whole part or more of a write, and not all of it."""
+        is_long = len(data or b"") > PART_BYTES - LONGEST_LINE
+        return is_long and any(write.data != data and write.data.startswith(data) for write in self.writes)
 
     def judge_word(self, answer):
         self._require(self.causes or not answer.word, "warning with no cause", answer)

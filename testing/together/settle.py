@@ -90,6 +90,9 @@ def _require_agreement(expected, answers, listed_size):
     for answer in answers[1:]:
         if plain.is_refused:
             agrees = answer.data is None or bool(answer.word)
+        elif answer.way == "S3" and answer.is_refused:
+            # S3.md: its clients show no warning, so it refuses the start of a long file.
+            agrees = bool(plain.word) and expected.is_start_of_long_file(plain.data)
         else:
             agrees = answer.data == plain.data and (plain.data is None or bool(answer.word) >= bool(plain.word))
         if not agrees:

@@ -19,6 +19,10 @@ class Histories(unittest.TestCase):
         arguments += ["--old-program", FIRST_RELEASE] if FIRST_RELEASE else []
         self.assertEqual(run(parse_options(arguments)), {})
 
+    def test_an_archive_fetches_a_long_fork_without_pausing_at_each_batch(self):
+        arguments = ["--program", str(PROGRAM), "--seed", "1932", "--features", "watch,s3,restores,busy,clones"]
+        self.assertEqual(run(parse_options(arguments)), {})
+
     def test_a_seed_always_draws_the_same_steps(self):
         self.assertEqual(draw(7), draw(7, draw(7).features))
 
