@@ -51,6 +51,8 @@ positions, shifts, jumps and clocks are in no step, so a bug in any of them cost
 - **No life joins two machines,** so a replaced gateway's late write, once vouched for, lost in silence. To warn of all that was vouched for after the replacement
   came would never end, and the handbook advises just that order. So the roster proves what was trusted before, and for the rest the clocks can add a warning.
   A laptop's unsent write is compared by its clock too.
+- **The guess could overrule the proof.** A clone sent a shared backlog in a greater era, and an older write of one life was read, with a warning.
+  A version that is proved later now wins, whatever its rank.
 - **A life is only 64 bits.** Widening it would cost every capsule 8 bytes a dot. Instead, a life that two capsules share proves nothing.
 
 ## What it costs on the radio

@@ -3,6 +3,7 @@
 //! The count is of TCP payload, both ways. A carrier also counts packet headers, which add about 5%.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use blindmesh_sync::LinkCosts;
@@ -13,8 +14,8 @@ use tokio::time::{Instant, timeout};
 use crate::folder::replace_file;
 use crate::{Fault, Folder, Node};
 
-/// How often the calendar is looked at.
-const CHECK_EVERY: Duration = Duration::from_secs(60);
+/// How often the calendar is looked at, and a save that failed is tried again.
+const CHECK_EVERY: Duration = Duration::from_secs(20);
 /// The count is saved this often. Each save costs the card two fsyncs.
 const SAVE_EVERY: Duration = Duration::from_secs(3600);
 /// It is also saved this many times in the course of a budget, so a crash forgets 1% of it at most.
@@ -57,6 +58,7 @@ pub(crate) struct Budget {
     account: Mutex<Account>,
     /// What the file says. Held while that is written.
     saved: Mutex<Spending>,
+    has_save_failed: AtomicBool,
 }
 
 struct Account {
@@ -71,7 +73,7 @@ impl Budget {
         let saved = std::fs::read(&path).ok().and_then(|json| serde_json::from_slice(&json).ok());
         let spending: Spending = saved.unwrap_or_default();
         let account = Mutex::new(Account { spending: spending.clone(), counted_bytes: 0 });
-        Self { path, account, saved: Mutex::new(spending) }
+        Self { path, account, saved: Mutex::new(spending), has_save_failed: false.into() }
     }
 }
 
@@ -108,6 +110,9 @@ impl Node {
                 && timeout(CHECK_EVERY, meter.reaches(total.saturating_add(step))).await.is_err()
             {
                 self.enforce_budget();
+                if self.0.budget.has_save_failed.swap(false, Relaxed) {
+                    break;
+                }
             }
         }
     }
@@ -126,6 +131,7 @@ impl Node {
         }
         let json = serde_json::to_vec(&spending).map_err(std::io::Error::from);
         let written = json.and_then(|json| replace_file(&self.0.budget.path, &json));
+        self.0.budget.has_save_failed.store(written.is_err(), Relaxed);
         if self.alerts().track_about(Fault::DiskErrors, FILE, written).is_some() {
             *saved = spending;
         }

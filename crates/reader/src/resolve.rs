@@ -77,10 +77,16 @@ fn latest_shown<'a>(
         }
         Ok(true)
     })?;
-    let Some(last) = shown else {
+    let Some(mut last) = shown else {
         let is_hidden = has_suspect || !retracted_files.is_empty();
         return Ok(if is_hidden { Resolved::Hidden } else { Resolved::Absent });
     };
+    let is_alone = objects_seen == 1;
+    while let Some(later) =
+        (Rivals { latest: &last, file: None, is_alone, snapshot, visibility }).proved_later()?
+    {
+        last = later;
+    }
     let mut flaws = Vec::new();
     if has_suspect {
         flaws.push(Flaw::LaterSuspect);
@@ -89,7 +95,7 @@ fn latest_shown<'a>(
         flaws.push(Flaw::RetractedParts);
     }
     let parts = Parts::new(last, snapshot, visibility);
-    Ok(Resolved::Found(Choice { parts, which: Which::Latest, flaws, is_alone: objects_seen == 1 }))
+    Ok(Resolved::Found(Choice { parts, which: Which::Latest, flaws, is_alone }))
 }
 
 fn version<'a>(

@@ -53,6 +53,11 @@ class History:
         is_later = old and is_dated_later(old, latest)
         return list(filter(conflicts, others)) + ([old] if is_later and not self._is_before_upgrade(old) else [])
 
+    def is_proved_later(self, one, other):
+        if not (one.dot and other.dot):
+            return False
+        return self._is_in(self._past([one], True), other) and not self._is_in(self._past([other], True), one)
+
     def _is_before_upgrade(self, version):
         starts = [start for start in self._starts if abs(start - version.position) < 2**32]
         return version.position not in self._overlapped and starts and version.position < min(starts)

@@ -100,6 +100,9 @@ class Dataset:
         latest, doubts = shown[0], []
         if any(o.suspect for o in latest_first[: latest_first.index(latest)]):
             doubts.append("has a later version that is suspect, and was left out")
+        history, own = self._histories[latest.producer], [o for o in shown if o.producer == latest.producer]
+        while later := next((o for o in own if history.is_proved_later(o, latest)), None):
+            latest = later
         is_out = self.roster.machines[latest.producer].standing != "member"
         gap_end = self._gap_end(latest) if is_out else 0
         if gap_end or _is_unfinished(latest):

@@ -99,7 +99,10 @@ impl Read {
             remark(format!("Left out {}: see --versions.", count(earlier, "earlier version")))?;
         }
         if hidden > 0 {
-            remark(format!("Left out {}: see --suspect.", count(hidden, "suspect or retracted version")))?;
+            remark(format!(
+                "Left out {}. --suspect writes those that are only suspect.",
+                count(hidden, "suspect or retracted version")
+            ))?;
         }
         doubts.iter().try_for_each(remark)?;
         let message = match failed {
