@@ -17,6 +17,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [The first three copies](first-three-copies.md) | Who sends what to whom, before the receipts |
 | [Failover](failover.md) | Leaving an archive that is slow or silent |
 | [Overload](overload.md) | Staying with an archive when all are busy |
+| [Two at once](two-at-once.md) | Why a gateway uploads to one archive at a time |
 | [The newest first](newest-first.md) | Overtaking a backlog without splitting the log |
 | [Witnesses](witnesses.md) | Why neither a thief nor its archives can keep a removal from a gateway |
 | [Long uploads](long-uploads.md) | Resuming a large object after an outage, or at another archive |
@@ -84,5 +85,6 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |
 | [The simulator](simulation.md) | A seed replays a run; what 100,000 of them found |
 | [Histories of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
+| [Every feature together](together.md) | One test of real nodes against one model, and how many known bugs it finds by itself |
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |
 | [S3's other calls](s3-calls.md) | Metadata, copies and versions with no coordinator, and what is refused |
