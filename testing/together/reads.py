@@ -143,6 +143,9 @@ class Reads:
         causes |= {ABANDONED} if station.abandoned else set()
         causes -= {ABANDONED} if station.is_written_off else set()
         causes |= {LEFT_OUT} if any(expected.may_be_hidden for expected in names) else set()
+        # The model has no ticks, so it cannot say which of those a removal has left suspect.
+        has_suspect = any(write.suspect != Known.NO for write in station.all_writes())
+        causes |= {LEFT_OUT} if has_suspect and f"{station.name}/{TICKS}/" in reply.error else set()
         causes |= {SENDING} if station.is_sending else set()
         if reply.code and not any(cause.may_refuse for cause in causes):
             raise Failure("refusal with no cause", f"{way} {station.name}/: {reply.error}")
