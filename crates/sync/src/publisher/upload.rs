@@ -59,10 +59,10 @@ impl Upload<'_> {
         }
     }
 
-    /// The range that goes before newer ones: one with a small batch to resume, which the archive keeps only
-    /// in memory, or else the oldest, if it is owed its share.
+    /// The range that goes before newer ones: one with an upload to resume, so that it gets its lane back and few
+    /// are ever half sent; or else the oldest, if it is behind its share.
     fn urgent_range(&self) -> Option<usize> {
-        let can_resume = |it: &Flight| it.awaits_resume() && !it.is_large() && self.session.is_welcomed();
+        let can_resume = |it: &Flight| it.awaits_resume() && self.session.is_welcomed();
         let resuming =
             self.flights.ranges().all().iter().position(|range| self.flights.of(range).any(can_resume));
         resuming.or((self.session.lead() >= LEAD_BYTES).then_some(0))
@@ -107,13 +107,9 @@ impl Upload<'_> {
     fn offer(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) -> bool {
         let lane = if self.flights.get_mut(index).is_large() { Lane::UrgentLarge } else { small_lane };
         let is_taken = self.flights.iter().any(|it| matches!(it.stage, Stage::Sending(_)) && it.lane == lane);
-        // One large object at a time, or the loss of an archive could cost the start of several.
-        let is_another_begun = lane == Lane::UrgentLarge
-            && !self.flights.get_mut(index).is_half_sent()
-            && self.flights.iter().any(|it| it.stage == Stage::Queued && it.is_half_sent());
         let (departure, flight) = (self.flights.pace().depart(cx.now), self.flights.get_mut(index));
         // Bodies give nothing away, so new ones fill the round trip that the roster check takes.
-        if is_taken || is_another_begun || !flight.is_new && !self.session.is_welcomed() {
+        if is_taken || !flight.is_new && !self.session.is_welcomed() {
             return false;
         }
         let (contents, offset) = (flight.contents(), self.session.resume_at(flight.contents()));
