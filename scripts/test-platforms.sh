@@ -19,6 +19,7 @@ trap 'rm -rf "$work"' EXIT
 python3 -m unittest --verbose testing.platforms.test_{packages,mixed_mesh}
 old=$(scripts/build-deb.sh "$work" "${BLINDMESH_OLD:-$(scripts/build-first-release.sh)}")
 testing/platforms/under-systemd.sh "$old" "$release"/blindmesh_*_"$(dpkg --print-architecture)".deb
+scripts/check-macos.sh
 testing/platforms/vectors.sh aarch64-unknown-linux-musl
 testing/platforms/vectors.sh armv7-unknown-linux-musleabihf
 python3 -m unittest --verbose testing.platforms.test_over_4_gib

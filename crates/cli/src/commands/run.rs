@@ -69,6 +69,9 @@ impl Args {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         match self.settings.watch.options() {
+            Some(options) if options.delete && !cfg!(target_os = "linux") => anyhow::bail!(
+                "--watch-delete works only on Linux: here blindmesh cannot tell whether a logger still has a file open"
+            ),
             Some(options) => watch::start(node, options)?,
             None => watch::stand_in(node),
         }

@@ -5,7 +5,7 @@
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt, symlink};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -73,14 +73,23 @@ impl Socket {
         self.folder.join("socket")
     }
 
-    /// A path too long for an address is reached through a descriptor of its folder.
+    /// A path too long for an address is reached by a shorter way to its folder.
     fn with_address<T>(&self, open: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
         let path = self.path();
         if path.as_os_str().len() <= MAX_ADDRESS_BYTES {
             return open(&path);
         }
+        if !cfg!(target_os = "linux") {
+            return self.through_link(open);
+        }
         let folder = File::open(&self.folder)?;
         open(format!("/proc/self/fd/{}/socket", folder.as_raw_fd()).as_ref())
+    }
+
+    fn through_link<T>(&self, open: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        let short = tempfile::tempdir()?;
+        symlink(std::path::absolute(&self.folder)?, short.path().join("run"))?;
+        open(&short.path().join("run/socket"))
     }
 }
 
@@ -97,5 +106,21 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         let _ = fs::remove_file(self.socket.path());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_socket_with_a_long_path_is_reached_without_proc() {
+        let temp = tempfile::tempdir().unwrap();
+        let socket = Socket::of(&temp.path().join("x".repeat(200)));
+        let _claim = socket.claim().unwrap();
+        assert!(socket.through_link(|it| UnixStream::connect(it)).is_err());
+        let _listener = socket.through_link(|it| UnixListener::bind(it)).unwrap();
+        socket.through_link(|it| UnixStream::connect(it)).unwrap();
+        assert!(socket.path().exists());
     }
 }

@@ -174,7 +174,9 @@ impl Handshakes {
 /// The usual default, 1,024, is less than a fleet.
 fn raise_file_limit() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+    // macOS has no hard limit, and yet refuses a soft one above this.
+    let current = maximum.or(Some(10_240));
+    setrlimit(Resource::Nofile, Rlimit { current, maximum }).ok();
 }
 
 fn file_limit() -> u64 {

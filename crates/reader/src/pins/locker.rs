@@ -78,7 +78,7 @@ impl Locker {
                 include_str!("schema.sql")
             ))?;
         }
-        db.execute_batch("PRAGMA synchronous = NORMAL; PRAGMA secure_delete = ON")?;
+        db.execute_batch("PRAGMA synchronous = NORMAL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON")?;
         Ok(db)
     }
 }

@@ -28,6 +28,7 @@ pub(crate) struct Page {
 const SETUP: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
+    PRAGMA fullfsync = ON;
     PRAGMA cache_size = -2048;
     PRAGMA journal_size_limit = 4194304;
     PRAGMA cell_size_check = ON;
