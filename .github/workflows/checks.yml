@@ -23,3 +23,10 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - run: scripts/check-dependencies.sh
+
+  macos:
+    runs-on: macos-latest
+    steps:
+      - uses: actions/checkout@v4
+      - run: cargo build --locked -p blindmesh
+      - run: cargo test --locked -p blindmesh-vectors

@@ -30,6 +30,6 @@ StandardOutput=file:/trial.log
 END
 
 timeout 600 systemd-nspawn --quiet --directory "$root" --register=no --keep-unit --private-network --console=passive \
-    --boot systemd.unit=trial.service
+    --boot systemd.unit=trial.service systemd.show_status=no
 cat "$root/trial.log"
 [ "$(tail -1 "$root/trial.log")" = passed ]
