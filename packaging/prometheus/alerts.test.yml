@@ -8,7 +8,8 @@ tests:
       - {series: 'blindmesh_archives_live{instance="a"}', values: 5x200}
       - {series: 'blindmesh_archive_live{instance="a", archive="b"}', values: 1x200}
       - {series: 'blindmesh_archive_behind_objects{instance="a", archive="b"}', values: 0x200}
-      - {series: 'blindmesh_gateway_silent_seconds{instance="a", gateway="g"}', values: 3000x200}
+      - {series: 'blindmesh_station_overdue{instance="a", station="g"}', values: 0x200}
+      - {series: 'blindmesh_archive_full_in_seconds{instance="a", archive="b"}', values: 9000000x200}
       - {series: 'blindmesh_members_unaware_of_removal{instance="a"}', values: 0x200}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 30h, exp_samples: []}
@@ -45,3 +46,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No scraped node is up and caught up, so the other rules are blind."}
+
+  - name: a station is overdue unless some observer lets it rest
+    interval: 1m
+    input_series:
+      - {series: 'blindmesh_station_overdue{instance="a", station="weir"}', values: 1x10}
+      - {series: 'blindmesh_station_overdue{instance="a", station="ford"}', values: 1x10}
+      - {series: 'blindmesh_station_overdue{instance="b", station="ford"}', values: 0x10}
+    alert_rule_test:
+      - alertname: BlindmeshStationOverdue
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, station: weir}
+            exp_annotations: {summary: weir has sent no data for longer than is expected of it.}

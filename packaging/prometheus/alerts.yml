@@ -39,13 +39,20 @@ groups:
         annotations:
           summary: "{{ $labels.archive }} has not held everything for six hours."
 
-      - alert: BlindmeshGatewaySilent
-        expr: min by (gateway) (blindmesh_gateway_silent_seconds) > 3 * 86400
-        # One that has not been heard since the archives restarted counts as silent for ever.
-        for: 3h
+      - alert: BlindmeshStationOverdue
+        # So a station that `expect` has put to rest on any of the scraped nodes is left alone.
+        expr: min by (station) (blindmesh_station_overdue) > 0
+        for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.gateway }} has been silent for over three days."
+          summary: "{{ $labels.station }} has sent no data for longer than is expected of it."
+
+      - alert: BlindmeshArchiveFilling
+        expr: min by (archive) (blindmesh_archive_full_in_seconds) < 30 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.archive }} will be full within 30 days."
 
       - alert: BlindmeshRemovalUnseen
         expr: min(blindmesh_members_unaware_of_removal) > 0
@@ -55,7 +62,7 @@ groups:
           summary: A day after a removal, some members have not seen it. The dashboard names them.
 
       - alert: BlindmeshNodeAlert
-        expr: blindmesh_alert{code!~"below_three|holders_dark"} > 0
+        expr: blindmesh_alert{code!~"below_three|holders_dark|no_data"} > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -15,9 +15,21 @@ pub fn count(n: u64, noun: &str) -> String {
     format!("{} {noun}{}", number(n), if n == 1 { "" } else { "s" })
 }
 
+/// `12.3 MB`: decimal, as a radio is billed.
+pub(crate) fn size(bytes: u64) -> String {
+    match bytes as f64 {
+        n @ 1e12.. => format!("{:.1} TB", n / 1e12),
+        n @ 1e9.. => format!("{:.1} GB", n / 1e9),
+        n @ 1e6.. => format!("{:.1} MB", n / 1e6),
+        n => format!("{:.0} kB", n / 1e3),
+    }
+}
+
 /// `250k`, for an axis.
 pub(crate) fn compact(n: f64) -> String {
     match n {
+        1e12.. => format!("{}T", n / 1e12),
+        1e9.. => format!("{}G", n / 1e9),
         1e6.. => format!("{}M", n / 1e6),
         1e3.. => format!("{}k", n / 1e3),
         _ => n.to_string(),
@@ -25,7 +37,7 @@ pub(crate) fn compact(n: f64) -> String {
 }
 
 /// In the one unit that suits it.
-pub fn span(duration: Duration) -> String {
+pub(crate) fn span(duration: Duration) -> String {
     match duration.as_secs() {
         seconds @ ..120 => format!("{seconds} s"),
         seconds @ ..7_200 => format!("{} min", seconds / 60),
@@ -34,8 +46,17 @@ pub fn span(duration: Duration) -> String {
     }
 }
 
+/// The same, of seconds.
+pub fn span_s(seconds: u64) -> String {
+    span(Duration::from_secs(seconds))
+}
+
 /// `3 h ago`, or `not heard`.
-pub fn ago(duration: Option<Duration>) -> String {
+pub fn ago_s(seconds: Option<u64>) -> String {
+    ago(seconds.map(Duration::from_secs))
+}
+
+pub(crate) fn ago(duration: Option<Duration>) -> String {
     match duration {
         None => "not heard".to_owned(),
         Some(duration) if duration.as_secs() < 10 => "just now".to_owned(),

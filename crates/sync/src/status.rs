@@ -87,6 +87,8 @@ pub struct ArchiveStatus {
     pub heard_ago_s: Option<u64>,
     /// How many objects it claims.
     pub held: u64,
+    /// The room on its disk, as it last told this node.
+    pub free_bytes: Option<u64>,
 }
 
 /// When a member was last heard from, by this node or by an archive that told it.

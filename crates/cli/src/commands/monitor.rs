@@ -1,10 +1,10 @@
 //! `stations`, `expect` and `test-notify`: whose data has stopped, and who is told.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context as _, Result, ensure};
 use blindmesh_frontends::monitor::{self, Expectation, Flow, Monitor, StationView, unix_now};
-use blindmesh_frontends::words::{ago, date, in_order, span};
+use blindmesh_frontends::words::{ago_s, in_order, span_s};
 use blindmesh_node::{Node, Role};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -95,17 +95,16 @@ fn row(view: &StationView) -> [String; 5] {
     let style = match view.state {
         Flow::Overdue => BAD,
         Flow::NoDataYet => WARN,
-        Flow::Resting => DIM,
+        Flow::NotKnown | Flow::Resting => DIM,
         Flow::Sending => GOOD,
     };
-    let until = view.resting_until.map(|time| format!(" until {}", date(time))).unwrap_or_default();
     let set = if view.limit_is_set { " (set)" } else { "" };
     [
         printable(&view.station),
-        paint(style, format!("{}{until}", view.state.word())).to_string(),
-        view.data_ago_s.map_or("none seen".to_owned(), |it| ago(Some(Duration::from_secs(it)))),
-        format!("{}{set}", span(Duration::from_secs(view.limit_s))),
-        ago(view.contact_ago_s.map(Duration::from_secs)),
+        paint(style, view.state_in_words()).to_string(),
+        view.last_data(),
+        format!("{}{set}", span_s(view.limit_s)),
+        ago_s(view.contact_ago_s),
     ]
 }
 

@@ -71,7 +71,7 @@ impl Args {
         let listen = self.settings.listen.or(advertised_port(node.folder())?);
         let listening = node.start(NetOptions { listen, ..self.settings.network() }).await?;
         let monitor = self.start_monitor(node).await;
-        self.start_front_ends(node).await?;
+        self.start_front_ends(node, monitor.clone()).await?;
         let socket = UnixListener::from_std(claim.listen().context("cannot make the local socket")?)?;
 
         let listening = listening.map(tracing::field::display);
@@ -102,9 +102,9 @@ impl Args {
         Some(monitor)
     }
 
-    async fn start_front_ends(&self, node: &Node) -> Result<()> {
+    async fn start_front_ends(&self, node: &Node, monitor: Option<Monitor>) -> Result<()> {
         if let Some(address) = self.settings.http {
-            let bound = dashboard::start(node, address).await;
+            let bound = dashboard::start(node, monitor, address).await;
             let address = bound.with_context(|| format!("cannot serve the dashboard on {address}"))?;
             tracing::info!(url = %format_args!("http://{address}/"), "serving the dashboard");
         }

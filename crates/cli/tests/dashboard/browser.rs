@@ -1,8 +1,10 @@
 //! Headless Chromium, driven through its DevTools pipe.
 
 use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
 use std::process::{Child, ChildStdout, Stdio};
 
+use base64::prelude::*;
 use blindmesh_lab::harness::{Launcher, wait_until};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -57,6 +59,37 @@ impl Browser {
     pub fn wait_for(&mut self, selector: &str, text: &str) {
         if wait_until(text, || Ok(self.text(selector).contains(text))).is_err() {
             panic!("{selector} never showed {text:?}. The page says: {}", self.text("body"));
+        }
+    }
+
+    /// Sets the width of the window, in CSS pixels.
+    pub fn resize(&mut self, width: u32) {
+        let screen = json!({"width": width, "height": 900, "deviceScaleFactor": 1, "mobile": false});
+        self.call("Emulation.setDeviceMetricsOverride", screen);
+    }
+
+    /// Types into the search box, and presses Enter.
+    pub fn search(&mut self, text: &str) {
+        self.eval("document.querySelector('input').select(); document.querySelector('input').focus()");
+        self.call("Input.insertText", json!({"text": text}));
+        self.call("Input.dispatchKeyEvent", json!({"type": "keyDown", "key": "Enter", "text": "\r"}));
+    }
+
+    /// Requires that nothing need be scrolled sideways, on a desk or on a phone. With `$SCREENSHOTS` set to a
+    /// folder, it leaves pictures of both there.
+    pub fn assert_fits(&mut self, name: &str) {
+        for width in [360, 1280] {
+            self.resize(width);
+            if let Some(folder) = std::env::var_os("SCREENSHOTS") {
+                let height = self.eval("Math.min(document.body.scrollHeight, 5000)");
+                let clip = json!({"x": 0, "y": 0, "width": width, "height": height, "scale": 1});
+                let shot =
+                    self.call("Page.captureScreenshot", json!({"captureBeyondViewport": true, "clip": clip}));
+                let png = BASE64_STANDARD.decode(shot["data"].as_str().unwrap()).unwrap();
+                std::fs::write(Path::new(&folder).join(format!("{name}-{width}.png")), png).unwrap();
+            }
+            let fits = "[...document.querySelectorAll('html, section')].every(it => it.scrollWidth <= it.clientWidth)";
+            assert_eq!(self.eval(fits), true, "{name} is wider than {width}");
         }
     }
 

@@ -1,6 +1,10 @@
 //! `run --http`, as Chromium and Prometheus's own checker see it.
 
 mod browser;
+#[allow(dead_code, unused_imports, reason = "the tests of answers use the rest")]
+#[path = "../answers/field.rs"]
+mod field;
+mod morning;
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
@@ -52,7 +56,10 @@ fn an_open_page_follows_the_mesh_into_trouble() {
     fleet["gateway-0"].put_replicated("level.csv", b"1.42").unwrap();
     page.wait_for("#verdict", "The data is safe Every object has at least three live copies");
     page.wait_for("#copies", "Three 1");
-    page.wait_for("#gateways", "gateway-2 0 not heard gateway-0 1");
+    page.wait_for(
+        "#stations",
+        "gateway-2 no data yet none seen not heard not told not told not told gateway-0 sending",
+    );
 
     fleet["analyst-0"].remove("gateway-2", &[]).unwrap();
     page.wait_for("#removals", "Removed: gateway-2");
@@ -60,7 +67,7 @@ fn an_open_page_follows_the_mesh_into_trouble() {
 
     fleet["archive-1"].kill();
     page.wait_for("#verdict", "1 object at risk");
-    page.wait_for("#archives tr:nth-child(2)", "archive-1 dark");
+    page.wait_for("#archives tr:nth-child(2)", "archive-1 not answering");
     assert_eq!(get(&address, "/healthz").0, 503);
     assert!(get(&address, "/metrics").1.contains("blindmesh_alert{code=\"below_three\"} 1"));
 
@@ -87,11 +94,11 @@ fn a_thousand_machines_fit_on_two_screens() {
     let mut page = Browser::open(&format!("http://{}/", serve(admin)));
     page.wait_for("#verdict", "Cannot tell yet");
     page.wait_for("#removals", "998 members have not seen a removal");
-    assert_eq!(page.eval("document.querySelectorAll('.cells span').length"), 968);
+    assert_eq!(page.eval("document.querySelectorAll('.cells a').length"), 968);
     let fits = "document.documentElement.scrollWidth <= innerWidth && document.body.scrollHeight < 1800";
     assert_eq!(page.eval(fits), true);
-    page.eval("document.querySelector('#more-gateways summary').click()");
-    page.wait_for("#gateways", "gateway-968");
+    page.eval("document.querySelector('#stations nav a').click()");
+    page.wait_for("#found", "gateway-968");
 }
 
 #[test]

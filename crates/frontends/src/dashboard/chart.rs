@@ -1,12 +1,14 @@
-//! The drain, drawn as two small charts over one stretch of time.
+//! Small charts: of what is arriving now, and of the last 30 days.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::time::Duration;
 
 use maud::{Markup, html};
 
 use super::history::Sample;
-use crate::words::{compact, span};
+use crate::monitor::{DAY_S, DAYS_KEPT, unix_now};
+use crate::words::{compact, date, number, span};
 
 /// The drawing's own units. It is stretched to fit, so all text is laid out around it.
 const SIDE: f64 = 1000.0;
@@ -42,12 +44,38 @@ pub fn drain(samples: &[Sample]) -> Markup {
     }
 }
 
+/// A bar for each day, up to today. The days are counted from 1970, in UTC.
+pub fn month(title: &str, by_day: &BTreeMap<u64, u64>) -> Markup {
+    let today = unix_now() / DAY_S;
+    let days = (today + 1).saturating_sub(DAYS_KEPT as u64)..=today;
+    let value = |day| by_day.get(&day).copied().unwrap_or(0);
+    let top = round_up(days.clone().map(value).max().unwrap_or(0) as f64);
+    html! {
+        p.legend { span.key.flow {} (title) }
+        div.plot {
+            (axis(top))
+            div.days {
+                @for day in days.clone() {
+                    div title={ (date(day * DAY_S)) ": " (number(value(day))) } {
+                        @if value(day) > 0 { span style=(format!("height: {:.1}%", 100.0 * value(day) as f64 / top)) {} }
+                    }
+                }
+            }
+        }
+        div.times { span { (date(days.start() * DAY_S)) } span { "today" } }
+    }
+}
+
+fn axis(top: f64) -> Markup {
+    html! { div.axis { span { (compact(top)) } span { (compact(top / 2.0)) } span { "0" } } }
+}
+
 fn plot(series: &[(&str, Vec<Step>)]) -> Markup {
     let values = series.iter().flat_map(|(_, steps)| steps).map(|step| step.value);
     let top = round_up(values.fold(0.0, f64::max));
     html! {
         div.plot {
-            div.axis { span { (compact(top)) } span { (compact(top / 2.0)) } span { "0" } }
+            (axis(top))
             svg viewBox={ "0 0 " (SIDE) " " (SIDE) } preserveAspectRatio="none" aria-hidden="true" {
                 @for (class, steps) in series { path class=(class) d=(outline(steps, top)) {} }
             }

@@ -33,12 +33,6 @@ pub struct History {
     day: VecDeque<Sample>,
 }
 
-impl Span {
-    pub fn asked(query: Option<&str>) -> Self {
-        if query == Some("span=day") { Self::Day } else { Self::Recent }
-    }
-}
-
 impl Sample {
     pub fn of(status: &Status) -> Self {
         Self {

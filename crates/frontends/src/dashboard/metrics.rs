@@ -2,9 +2,10 @@
 
 use std::fmt::{Display, Write};
 
-use blindmesh_node::{State, Status};
+use blindmesh_node::{GatewayReport, State, Status};
 
 use super::overview::{Archive, Overview};
+use crate::monitor::{DAY_S, Flow, StationView};
 
 pub const MEDIA_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -15,6 +16,7 @@ pub fn render(overview: &Overview) -> String {
     let mut metrics = Metrics::default();
     metrics.objects(&overview.status);
     metrics.machines(overview);
+    metrics.stations(&overview.stations);
     metrics.this_node(&overview.status);
     metrics.0
 }
@@ -44,7 +46,7 @@ impl Metrics {
         self.one("access_to_erase", "Old seals that are yet to be erased.", status.access.to_erase);
     }
 
-    fn machines(&mut self, Overview { status, archives, gateways, .. }: &Overview) {
+    fn machines(&mut self, Overview { status, archives, stations, .. }: &Overview) {
         self.one("members", "Machines in the roster.", status.roster.members);
         self.one("members_removed", "Machines that were removed.", status.roster.removed);
         let unaware = status.unaware_of_removal.len();
@@ -61,10 +63,51 @@ impl Metrics {
         let lacks = |archive: &Archive| status.objects.known.saturating_sub(archive.held);
         let behind = archives.iter().map(|archive| (&archive.name, lacks(archive)));
         self.each("archive_behind_objects", "Objects that an archive lacks.", "archive", behind);
-        let silent = gateways.iter().map(|gateway| {
-            (&gateway.name, gateway.silent_for.map_or("+Inf".to_owned(), |time| time.as_secs().to_string()))
-        });
+        let free = archives.iter().filter_map(|it| Some((&it.name, it.free_bytes?)));
+        self.each("archive_free_bytes", "Room on an archive's disk.", "archive", free);
+        let left = archives.iter().filter_map(|it| Some((&it.name, it.days_left()?.saturating_mul(DAY_S))));
+        self.each("archive_full_in_seconds", "Time until a disk that is filling is full.", "archive", left);
+        let seconds = |ago_s: Option<u64>| ago_s.map_or("+Inf".to_owned(), |ago_s| ago_s.to_string());
+        let silent = stations.iter().map(|it| (&it.gateway, seconds(it.contact_ago_s)));
         self.each("gateway_silent_seconds", "Time since an archive heard from a gateway.", "gateway", silent);
+    }
+
+    /// A figure that is not known is left out.
+    fn stations(&mut self, stations: &[StationView]) {
+        let mut each = |name, help, value: &dyn Fn(&StationView) -> Option<u64>| {
+            self.each(
+                name,
+                help,
+                "station",
+                stations.iter().filter_map(|it| Some((&it.station, value(it)?))),
+            );
+        };
+        let is = |flow| move |it: &StationView| Some(u64::from(it.state == flow));
+        let told = |figure: fn(&GatewayReport) -> Option<u64>| move |it: &StationView| figure(it.figures()?);
+        each("station_overdue", "Whether a station has sent no data for too long.", &is(Flow::Overdue));
+        each("station_resting", "Whether nothing is expected of a station.", &is(Flow::Resting));
+        each("station_data_age_seconds", "Time since a station's last data.", &|it| it.data_ago_s);
+        each("station_limit_seconds", "The silence after which it is overdue.", &|it| Some(it.limit_s));
+        each(
+            "station_waiting_objects",
+            "Objects that it has yet to send.",
+            &told(|it| Some(it.waiting_objects)),
+        );
+        each("station_waiting_bytes", "Bytes that it has yet to send.", &told(|it| Some(it.waiting_bytes)));
+        each("station_spent_bytes", "What its link has cost this month.", &told(|it| Some(it.spent)));
+        each("station_budget_bytes", "Its monthly budget.", &told(|it| it.budget));
+        each("station_spared_bytes", "What compression has saved this month.", &told(|it| Some(it.spared)));
+
+        self.describe("station_alert", "The alerts that a station's gateway has reported.");
+        for view in stations {
+            for code in view.alerts() {
+                let _ = writeln!(
+                    self.0,
+                    "blindmesh_station_alert{{station=\"{}\",code=\"{code}\"}} 1",
+                    view.station
+                );
+            }
+        }
     }
 
     fn this_node(&mut self, status: &Status) {

@@ -4,9 +4,11 @@
 
 mod chart;
 mod history;
+mod machine;
 mod metrics;
 mod overview;
 mod page;
+mod stations;
 
 use std::convert::Infallible;
 use std::net::{IpAddr, SocketAddr};
@@ -27,7 +29,9 @@ use tokio::time::timeout;
 
 use self::history::{History, Sample, Span};
 use self::overview::Overview;
+use self::page::View;
 use crate::accept;
+use crate::monitor::Monitor;
 
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
@@ -42,16 +46,19 @@ const POLICY: &str = "default-src 'self'; style-src 'self' 'unsafe-inline'; fram
 
 struct Dashboard {
     node: Node,
+    /// A gateway has none.
+    monitor: Option<Monitor>,
     history: Mutex<History>,
     on_loopback: bool,
 }
 
 /// Serves on `address` until the node shuts down. Returns the address that was bound.
-pub async fn start(node: &Node, address: SocketAddr) -> io::Result<SocketAddr> {
+pub async fn start(node: &Node, monitor: Option<Monitor>, address: SocketAddr) -> io::Result<SocketAddr> {
     let listener = TcpListener::bind(address).await?;
     let address = listener.local_addr()?;
     let on_loopback = address.ip().is_loopback();
-    let dashboard = Arc::new(Dashboard { node: node.clone(), history: Mutex::default(), on_loopback });
+    let dashboard =
+        Arc::new(Dashboard { node: node.clone(), monitor, history: Mutex::default(), on_loopback });
     node.spawn(dashboard.clone().keep_history());
     let serve = move |socket, _| timeout(CONNECTION_PATIENCE, dashboard.clone().serve(socket));
     accept::spawn(node, listener, MAX_CONNECTIONS, serve);
@@ -88,8 +95,8 @@ impl Dashboard {
         }
         let found = |media_type, body: &str| respond(StatusCode::OK, media_type, body);
         match request.uri().path() {
-            "/" => found(HTML, &self.page(Span::asked(request.uri().query()))),
-            "/metrics" => found(metrics::MEDIA_TYPE, &metrics::render(&Overview::of(&self.node))),
+            "/" => found(HTML, &self.page(request.uri().query().unwrap_or_default())),
+            "/metrics" => found(metrics::MEDIA_TYPE, &metrics::render(&self.overview())),
             "/healthz" => self.health(),
             "/style.css" => found("text/css", include_str!("assets/style.css")),
             "/refresh.js" => found("text/javascript", include_str!("assets/refresh.js")),
@@ -98,10 +105,19 @@ impl Dashboard {
         }
     }
 
-    fn page(&self, span: Span) -> String {
-        let overview = Overview::of(&self.node);
-        let samples = self.history.lock().over(span);
-        page::render(&overview, &samples, span).into_string()
+    fn overview(&self) -> Overview {
+        Overview::of(&self.node, self.monitor.as_ref())
+    }
+
+    fn page(&self, query: &str) -> String {
+        let front = |span| View::Front(span, self.history.lock().over(span));
+        let view = match form_urlencoded::parse(query.as_bytes()).next() {
+            Some((key, text)) if key == "q" => View::Search(text.into_owned()),
+            Some((key, name)) if key == "machine" => View::Machine(name.into_owned()),
+            Some((key, span)) if key == "span" && span == "day" => front(Span::Day),
+            _ => front(Span::Recent),
+        };
+        page::render(&self.overview(), &view).into_string()
     }
 
     /// As `status --check` does, this fails on any alert.

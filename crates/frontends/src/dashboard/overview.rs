@@ -1,25 +1,25 @@
 //! What the node knows of the whole mesh, judged and put in order of concern.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindmesh_node::{ArchiveStatus, Node, Role, State, Status};
+use blindmesh_node::{ArchiveStatus, Machine, Node, Role, State, Status};
 
-use crate::words::{count, in_order, number};
+use crate::monitor::{Disks, Flow, Forecast, Monitor, StationView};
+use crate::words::{count, in_order, number, size};
 
-/// A gateway with a link checks in every hour.
-const QUIET_AFTER: Duration = Duration::from_secs(3 * 3600);
-/// Days without a link are normal, so only this is cause for a visit.
-const SILENT_AFTER: Duration = Duration::from_secs(3 * 86_400);
+/// A disk that will be full within this many days is cause to order another.
+const SOON_DAYS: u64 = 60;
 
 pub struct Overview {
     pub status: Status,
     /// Trouble first.
     pub archives: Vec<Archive>,
-    /// The longest silent first.
-    pub gateways: Vec<Gateway>,
-    pub removed: Vec<String>,
+    /// Trouble first, and then the longest silent.
+    pub stations: Vec<StationView>,
+    /// By name.
+    pub machines: Vec<Machine>,
 }
 
 pub struct Archive {
@@ -28,6 +28,9 @@ pub struct Archive {
     pub state: ArchiveState,
     pub held: u64,
     pub silent_for: Option<Duration>,
+    pub free_bytes: Option<u64>,
+    pub forecast: Forecast,
+    pub free_bytes_by_day: BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,13 +39,6 @@ pub enum ArchiveState {
     Dark,
     Behind,
     Complete,
-}
-
-pub struct Gateway {
-    pub name: String,
-    pub objects: u64,
-    /// `None` if no archive has heard from it since that archive started.
-    pub silent_for: Option<Duration>,
 }
 
 /// How worried to be. It renders as a class of the style sheet.
@@ -62,33 +58,43 @@ pub struct Verdict {
 }
 
 impl Overview {
-    pub fn of(node: &Node) -> Self {
+    pub fn of(node: &Node, monitor: Option<&Monitor>) -> Self {
         let (mut status, mut machines) = (node.status(), node.members());
         status.engine.unaware_of_removal.sort_by(|a, b| in_order(a, b));
         machines.sort_by(|a, b| in_order(a.name.as_str(), b.name.as_str()));
-        let contacts: HashMap<_, _> =
-            node.contacts().into_iter().map(|contact| (contact.id, contact)).collect();
 
+        let disks = monitor.map(Monitor::disks).unwrap_or_default();
         let site = |id| machines.iter().find(|machine| machine.id == id)?.site.clone();
-        let archives = status.archives.iter().map(|archive| Archive::of(archive, site(archive.id), &status));
+        let archives = status.archives.iter().map(|it| Archive::of(it, site(it.id), &disks, &status));
         let mut archives: Vec<_> = archives.collect();
-        archives.sort_by_key(|archive| (archive.state, archive.held));
+        archives
+            .sort_by_key(|it| (it.is_live(), it.days_left().unwrap_or(u64::MAX).min(SOON_DAYS), it.state));
 
-        let gateways =
-            machines.iter().filter(|machine| machine.role == Role::Gateway).filter_map(|machine| {
-                let contact = contacts.get(&machine.id)?;
-                let silent_for = contact.ago_s.map(Duration::from_secs);
-                Some(Gateway { name: machine.name.to_string(), objects: contact.objects, silent_for })
-            });
-        let mut gateways: Vec<_> = gateways.collect();
-        gateways.sort_by_key(|gateway| Reverse(gateway.silent_for.unwrap_or(Duration::MAX)));
+        let mut stations = monitor.map(Monitor::stations).unwrap_or_default();
+        // Silences count in whole hours, so that rows do not change places as one reads them.
+        let concern = |it: &StationView| {
+            let silent_h = it.data_ago_s.map(|ago_s| ago_s / 3_600);
+            (it.state != Flow::Overdue, it.alerts().is_empty(), it.state, Reverse(silent_h))
+        };
+        stations.sort_by(|a, b| concern(a).cmp(&concern(b)).then_with(|| in_order(&a.station, &b.station)));
+        Self { status, archives, stations, machines }
+    }
 
-        let removed = machines
-            .into_iter()
-            .filter(|machine| machine.removed)
-            .map(|machine| machine.name.to_string())
-            .collect();
-        Self { status, archives, gateways, removed }
+    pub fn machine(&self, name: &str) -> Option<&Machine> {
+        self.machines.iter().find(|machine| machine.name == name)
+    }
+
+    /// The one at which this gateway stands.
+    pub fn station(&self, gateway: &str) -> Option<&StationView> {
+        self.stations.iter().find(|station| station.gateway == gateway)
+    }
+
+    pub fn archive(&self, name: &str) -> Option<&Archive> {
+        self.archives.iter().find(|archive| archive.name == name)
+    }
+
+    pub fn stations_that_are(&self, flow: Flow) -> usize {
+        self.stations.iter().filter(|station| station.state == flow).count()
     }
 
     /// Never "safe" on old news: a node that has not caught up says that it cannot tell.
@@ -117,7 +123,7 @@ impl Overview {
             return verdict(
                 Tone::Unknown,
                 "Cannot tell yet",
-                "This node has not caught up with the archives.",
+                "This machine has not caught up with the archives.",
             );
         }
         let reason = match (objects.known, objects.below_three) {
@@ -125,6 +131,11 @@ impl Overview {
             (_, 0) => "Every object has at least three live copies.".to_owned(),
             (_, new) => format!("All has three live copies, but for {} still arriving.", number(new)),
         };
+        let overdue = self.stations_that_are(Flow::Overdue);
+        if overdue > 0 {
+            let headline = format!("No data lately from {}", count(overdue as u64, "station"));
+            return verdict(Tone::Warn, &headline, &format!("What has arrived is safe. {reason}"));
+        }
         match status.alerts.len() {
             0 => verdict(Tone::Good, "The data is safe", &reason),
             _ => verdict(Tone::Warn, "Safe, but it needs attention", &reason),
@@ -133,7 +144,7 @@ impl Overview {
 }
 
 impl Archive {
-    fn of(archive: &ArchiveStatus, site: Option<String>, status: &Status) -> Self {
+    fn of(archive: &ArchiveStatus, site: Option<String>, disks: &Disks, status: &Status) -> Self {
         let state = match archive {
             ArchiveStatus { discounted: true, .. } => ArchiveState::FailedAudit,
             ArchiveStatus { live: false, .. } => ArchiveState::Dark,
@@ -141,7 +152,22 @@ impl Archive {
             _ => ArchiveState::Complete,
         };
         let silent_for = archive.heard_ago_s.map(Duration::from_secs);
-        Self { name: archive.name.clone(), site, state, held: archive.held, silent_for }
+        let (name, free_bytes) = (archive.name.clone(), archive.free_bytes);
+        let forecast = free_bytes.map_or(Forecast::Unknown, |free| disks.forecast(&name, free));
+        let free_bytes_by_day = disks.free_bytes_by_day(&name);
+        Self { name, site, state, held: archive.held, silent_for, free_bytes, forecast, free_bytes_by_day }
+    }
+
+    pub fn room(&self) -> String {
+        self.free_bytes.map_or("not told".to_owned(), size)
+    }
+
+    /// Unless it is not filling, or that is not known.
+    pub fn days_left(&self) -> Option<u64> {
+        match self.forecast {
+            Forecast::FullIn(days) => Some(days),
+            Forecast::Unknown | Forecast::NotFilling => None,
+        }
     }
 
     /// Whether its copies count.
@@ -154,8 +180,8 @@ impl ArchiveState {
     pub fn word(self) -> &'static str {
         match self {
             Self::FailedAudit => "failed audit",
-            Self::Dark => "dark",
-            Self::Behind => "filling",
+            Self::Dark => "not answering",
+            Self::Behind => "catching up",
             Self::Complete => "complete",
         }
     }
@@ -169,13 +195,28 @@ impl ArchiveState {
     }
 }
 
-impl Gateway {
-    pub fn tone(&self) -> Tone {
-        match self.silent_for {
-            None => Tone::Unknown,
-            Some(time) if time > SILENT_AFTER => Tone::Bad,
-            Some(time) if time > QUIET_AFTER => Tone::Warn,
-            Some(_) => Tone::Good,
+impl Tone {
+    pub fn of(flow: Flow) -> Self {
+        match flow {
+            Flow::Overdue => Self::Bad,
+            Flow::NoDataYet => Self::Warn,
+            Flow::NotKnown | Flow::Resting => Self::Unknown,
+            Flow::Sending => Self::Good,
+        }
+    }
+}
+
+impl maud::Render for Forecast {
+    fn render(&self) -> maud::Markup {
+        maud::html! {
+            @match *self {
+                Self::Unknown => span.faint { "not known yet" },
+                Self::NotFilling => span.faint { "not filling" },
+                Self::FullIn(0) => span.tag.bad { "within a day" },
+                Self::FullIn(days @ ..SOON_DAYS) => span.tag.warn { "in " (count(days, "day")) },
+                Self::FullIn(days @ ..730) => { "in " (days / 30) " months" },
+                Self::FullIn(_) => "in over 2 years",
+            }
         }
     }
 }

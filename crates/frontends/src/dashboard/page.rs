@@ -3,19 +3,26 @@
 use blindmesh_node::Role;
 use maud::{DOCTYPE, Markup, html};
 
-use super::chart;
 use super::history::{Sample, Span};
-use super::overview::{Archive, Gateway, Overview, Tone};
-use crate::words::{ago, count, number, some_of};
+use super::overview::{Archive, Overview, Tone};
+use super::{chart, machine, stations};
+use crate::monitor::Flow;
+use crate::words::{ago, count, number, size, some_of};
 
 /// Rows beyond these are folded away, so that a thousand machines fit on a screen or two.
-const ARCHIVE_ROWS: usize = 10;
-const GATEWAY_ROWS: usize = 6;
+const ARCHIVE_ROWS: usize = 6;
 const NAMES_SHOWN: usize = 24;
-const FEW_GATEWAYS: usize = 120;
 
-pub fn render(overview: &Overview, samples: &[Sample], span: Span) -> Markup {
+/// What a URL asks for.
+pub enum View {
+    Front(Span, Vec<Sample>),
+    Search(String),
+    Machine(String),
+}
+
+pub fn render(overview: &Overview, view: &View) -> Markup {
     let status = &overview.status;
+    let searched = if let View::Search(text) = view { text } else { "" };
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -30,27 +37,48 @@ pub fn render(overview: &Overview, samples: &[Sample], span: Span) -> Markup {
             body {
                 header {
                     img src="icon.svg" alt="" width="22" height="22";
-                    b { "blindmesh" }
+                    a href="." { b { "blindmesh" } }
                     span.faint { "as the " (status.role) " " (status.name) " sees it" }
+                    form role="search" {
+                        input type="search" name="q" value=(searched) aria-label="Search"
+                            placeholder="Find a station, site or alert";
+                    }
                     nav { a href="metrics" { "Metrics" } a href="healthz" { "Health" } }
                 }
                 section #stale .bad role="alert" { (status.name) " has stopped answering. What you see is old." }
-                main {
-                    (verdict(overview))
-                    section #removals data-live { (removals(overview)) }
-                    section #copies data-live { (copies(overview)) }
-                    section #drain data-live { (drain(samples, span)) }
-                    section #archives data-live { (archives(overview)) }
-                    section #gateways data-live { (gateways(&overview.gateways)) }
-                }
+                main { (sections(overview, view)) }
+                footer.faint { "An object is one file, or the rows that a logger has added to one. Days are in UTC." }
             }
         }
     }
 }
 
+fn sections(overview: &Overview, view: &View) -> Markup {
+    html! {
+        @match view {
+            View::Search(text) => section #found data-live { (machine::search(overview, text)) },
+            View::Machine(name) => section #machine data-live { (machine::page(overview, name)) },
+            View::Front(span, samples) => {
+                (verdict(overview))
+                section #stations data-live { (stations::summary(overview)) }
+                section #removals data-live { (removals(overview)) }
+                section #month data-live { (stations::month(&overview.stations)) }
+                section #drain data-live { (drain(samples, *span)) }
+                section #archives data-live { (archives(overview)) }
+                section #copies data-live { (copies(overview)) }
+            }
+        }
+    }
+}
+
+pub fn link_to(machine: &str) -> String {
+    form_urlencoded::Serializer::for_suffix("?".to_owned(), 1).append_pair("machine", machine).finish()
+}
+
 fn verdict(overview: &Overview) -> Markup {
     let (status, verdict) = (&overview.status, overview.verdict());
-    let heard = overview.gateways.iter().filter(|gateway| gateway.tone() == Tone::Good).count();
+    let reports = overview.stations.iter().filter_map(|station| station.figures());
+    let waiting_bytes = reports.map(|report| report.waiting_bytes).sum();
     let as_of = if status.role == Role::Gateway { ", at the last sync" } else { "" };
     let share =
         |part: usize, whole: usize| html! { (number(part as u64)) small { " / " (number(whole as u64)) } };
@@ -61,13 +89,16 @@ fn verdict(overview: &Overview) -> Markup {
             }
             div { h1 { (verdict.headline) } p.faint { (verdict.reason) } }
             dl.figures {
+                @if status.role != Role::Gateway {
+                    div { dt { "Stations sending" } dd { (share(overview.stations_that_are(Flow::Sending), overview.stations.len())) } }
+                    div { dt { "Known to be waiting" } dd { (size(waiting_bytes)) } }
+                }
+                div { dt { "Archives answering" (as_of) } dd { (share(status.holders.live, status.holders.total)) } }
                 div { dt { "Objects" (as_of) } dd { (number(status.objects.known)) } }
-                div { dt { "Archives live" (as_of) } dd { (share(status.holders.live, status.holders.total)) } }
-                div { dt { "Gateways in touch" } dd { (share(heard, overview.gateways.len())) } }
             }
             @if !status.alerts.is_empty() {
                 dl.alerts {
-                    @for alert in &status.alerts { dt { span.tag { (alert.code) } } dd { (alert.message) } }
+                    @for alert in &status.alerts { dt { span.tag { (alert.code) } } dd { (alert.message) p.faint { (alert.cure) } } }
                 }
             }
         }
@@ -75,7 +106,9 @@ fn verdict(overview: &Overview) -> Markup {
 }
 
 fn removals(overview: &Overview) -> Markup {
-    if overview.removed.is_empty() {
+    let removed = overview.machines.iter().filter(|machine| machine.removed);
+    let removed: Vec<_> = removed.map(|machine| machine.name.to_string()).collect();
+    if removed.is_empty() {
         return html! {};
     }
     let (unaware, access) = (&overview.status.unaware_of_removal, &overview.status.access);
@@ -89,9 +122,9 @@ fn removals(overview: &Overview) -> Markup {
                 n => { (count(n as u64, "member")) " have not seen a removal" }
             }
             small {
-                "Removed: " (some_of(&overview.removed, 5)) "."
-                @if access.to_rewrap > 0 { " " (number(access.to_rewrap)) " still to rewrap." }
-                @if access.to_erase > 0 { " " (count(access.to_erase, "old seal")) " still to erase." }
+                "Removed: " (some_of(&removed, 5)) "."
+                @if access.to_rewrap > 0 { " " (number(access.to_rewrap)) " keys are still to be changed: leave a laptop running." }
+                @if access.to_erase > 0 { " " (count(access.to_erase, "old key")) " still to erase." }
             }
         }
         (tags(first))
@@ -114,7 +147,7 @@ fn copies(overview: &Overview) -> Markup {
     let live = status.holders.live;
     let is_possible = [true, true, true, true, live > 4, live > 3];
     html! {
-        h2 { "Objects by live copies" }
+        h2 { "Copies of each object" }
         table {
             @for ((label, tone, objects), _) in rows.iter().zip(is_possible).filter(|(_, is)| *is) {
                 tr {
@@ -125,7 +158,7 @@ fn copies(overview: &Overview) -> Markup {
             }
         }
         p.faint {
-            "A copy is live while its archive's heartbeat is fresh."
+            "A copy is live while its archive answers. Three survive the loss of any two machines."
             @if status.objects.suspect > 0 {
                 " Suspect: " (count(status.objects.suspect, "object")) " from removed machines."
             }
@@ -137,7 +170,7 @@ fn drain(samples: &[Sample], span: Span) -> Markup {
     let current = |choice| (span == choice).then_some("page");
     html! {
         h2 {
-            "The drain"
+            "Arriving now"
             nav {
                 a href="." aria-current=[current(Span::Recent)] { "10 minutes" }
                 a href="?span=day" aria-current=[current(Span::Day)] { "24 hours" }
@@ -148,74 +181,37 @@ fn drain(samples: &[Sample], span: Span) -> Markup {
 }
 
 fn archives(overview: &Overview) -> Markup {
-    let known = overview.status.objects.known;
-    let table = |archives: &[Archive]| {
-        html! {
-            table {
-                tr { th { "Archive" } th { "State" } th.wide.holds { "Holds" } th.right { "Behind by" } th.right { "Heard" } }
-                @for archive in archives { (archive_row(archive, known)) }
-            }
-        }
-    };
     let (first, rest) = overview.archives.split_at(overview.archives.len().min(ARCHIVE_ROWS));
     html! {
         h2 { "Archives" small { "trouble first" } }
-        (table(first))
-        @if !rest.is_empty() { details #more-archives { summary { (rest.len()) " more" } (table(rest)) } }
-    }
-}
-
-fn archive_row(archive: &Archive, known: u64) -> Markup {
-    let tone = if archive.is_live() { archive.state.tone() } else { Tone::Unknown };
-    html! {
-        tr {
-            td.name { (archive.name) @if let Some(site) = &archive.site { " " small { (site) } } }
-            td { span.tag .(archive.state.tone()) { (archive.state.word()) } }
-            td.holds { (bar(tone, archive.held, known)) }
-            td.right .faint[archive.held >= known] { (number(known.saturating_sub(archive.held))) }
-            td.right.faint { (ago(archive.silent_for)) }
-        }
-    }
-}
-
-fn gateways(gateways: &[Gateway]) -> Markup {
-    let with = |tone| gateways.iter().filter(|gateway| gateway.tone() == tone).count();
-    let kinds = [
-        (Tone::Unknown, "not heard"),
-        (Tone::Bad, "over 3 days"),
-        (Tone::Warn, "over 3 hours"),
-        (Tone::Good, "in touch"),
-    ];
-    let (first, rest) = gateways.split_at(gateways.len().min(GATEWAY_ROWS));
-    html! {
-        h2 { "Gateways" small { "silent first" } }
-        div.cells .many[gateways.len() > FEW_GATEWAYS] {
-            @for gateway in gateways {
-                span .(gateway.tone()) title={ (gateway.name) ": " (ago(gateway.silent_for)) } {}
-            }
-        }
-        p.legend {
-            @for (tone, label) in kinds { @if with(tone) > 0 { span.key .(tone) {} (with(tone)) " " (label) } }
-        }
-        table {
-            tr { th.wide { "Gateway" } th.right { "Objects" } th.right { "Last contact" } }
-            @for gateway in first { (gateway_row(gateway)) }
-        }
+        (archive_table(first.iter(), overview))
         @if !rest.is_empty() {
-            details #more-gateways {
-                summary { (rest.len()) " more" }
-                ul.roll { @for gateway in rest { li { (gateway.name) small { (ago(gateway.silent_for)) } } } }
-            }
+            details #more-archives { summary { (rest.len()) " more" } (archive_table(rest.iter(), overview)) }
         }
     }
 }
 
-fn gateway_row(gateway: &Gateway) -> Markup {
+pub fn archive_table<'a>(archives: impl Iterator<Item = &'a Archive>, overview: &Overview) -> Markup {
+    let known = overview.status.objects.known;
     html! {
-        tr {
-            td.name { span.key .(gateway.tone()) {} (gateway.name) }
-            td.right.faint { (number(gateway.objects)) }
-            td.right { (ago(gateway.silent_for)) }
+        table.stacks {
+            tr {
+                th { "Archive" } th.wide { "State" } th.right { "Behind by" } th.right { "Last heard" }
+                th.right { "Room left" } th.right { "Disk full" }
+            }
+            @for archive in archives {
+                tr {
+                    td.name {
+                        a href=(link_to(&archive.name)) { (archive.name) }
+                        @if let Some(site) = &archive.site { " " small { (site) } }
+                    }
+                    td.state { span.tag .(archive.state.tone()) { (archive.state.word()) } }
+                    td.right .faint[archive.held >= known] data-label="Behind by" { (number(known.saturating_sub(archive.held))) }
+                    td.right.faint data-label="Last heard" { (ago(archive.silent_for)) }
+                    td.right data-label="Room left" { (archive.room()) }
+                    td.right data-label="Disk full" { (archive.forecast) }
+                }
+            }
         }
     }
 }

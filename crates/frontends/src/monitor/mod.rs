@@ -1,9 +1,11 @@
 //! Noticing that a station's data has stopped, and telling a person of that and of every other alert.
 //!
 //! The monitor only reads what its node knows anyway, so it costs gateways nothing. `stations` judges
-//! silences, `news` works out what a person has yet to be told, and `target` delivers it. What they
-//! remember is in the folder `monitor/`, beside `data/`, so that it outlives a wiped disk.
+//! silences, and `disks` forecasts when archives will be full. `news` works out what a person has yet to
+//! be told, and `target` delivers it. What they remember is in the folder `monitor/`, beside `data/`, so
+//! that it outlives a wiped disk.
 
+mod disks;
 mod message;
 mod news;
 mod notifier;
@@ -18,6 +20,8 @@ use blindmesh_node::{Fault, Node, State, Status};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::disks::Disks;
+pub use self::disks::Forecast;
 use self::message::Message;
 use self::news::{Certainty, Standing};
 use self::notifier::Notifier;
@@ -26,6 +30,10 @@ use self::stations::Stations;
 pub use self::stations::{Expectation, Flow, StationView};
 pub use self::target::{DeliveryError, Target};
 use crate::words::some_of;
+
+pub(crate) const DAY_S: u64 = 86_400;
+/// How many days of history are kept.
+pub(crate) const DAYS_KEPT: usize = 30;
 
 const LOOK_EVERY: Duration = Duration::from_secs(3);
 /// Arrivals are saved no more often than this. Those that a crash loses are seen again at the next start.
@@ -36,6 +44,7 @@ const SYNC_PATIENCE: Duration = Duration::from_secs(120);
 /// call an archive dark, and 30 s more to raise `below_three`.
 const ALERTS_RETURN_WITHIN: Duration = Duration::from_secs(60);
 const STATIONS_FILE: &str = "stations.json";
+const DISKS_FILE: &str = "disks.json";
 
 /// Why the monitor could not do as it was asked.
 #[derive(Debug, thiserror::Error)]
@@ -61,6 +70,7 @@ pub struct Monitor(Arc<Shared>);
 struct Shared {
     node: Node,
     notify: Option<Notify>,
+    disks: Mutex<Disks>,
     stations: Mutex<Stations>,
     /// What the file holds. Whoever changes the stations holds this, so that saves keep their order.
     saved: tokio::sync::Mutex<Stations>,
@@ -71,13 +81,14 @@ impl Monitor {
     pub async fn open(node: &Node, notify: Option<Notify>) -> Self {
         let stations: Stations = saved::load(node, STATIONS_FILE).await;
         let saved = stations.clone().into();
-        Self(Arc::new(Shared { node: node.clone(), notify, stations: stations.into(), saved }))
+        let disks = Mutex::new(saved::load(node, DISKS_FILE).await);
+        Self(Arc::new(Shared { node: node.clone(), notify, disks, stations: stations.into(), saved }))
     }
 
     /// Watches the stations, and sends messages if it has a target, until the node shuts down.
     pub fn start(&self) {
         self.raise_alert();
-        self.0.node.spawn(self.clone().watch_stations());
+        self.0.node.spawn(self.clone().watch());
         if let Some(notify) = &self.0.notify {
             self.0.node.spawn(self.clone().tell(notify.clone()));
         }
@@ -87,6 +98,11 @@ impl Monitor {
     pub fn stations(&self) -> Vec<StationView> {
         let sightings = stations::sight(&self.0.node);
         self.0.stations.lock().views(&sightings, unix_now())
+    }
+
+    /// The history of the archives' disks.
+    pub(crate) fn disks(&self) -> Disks {
+        self.0.disks.lock().clone()
     }
 
     /// Says what to expect of these stations from now on: of all of them, or on an error of none.
@@ -111,7 +127,7 @@ impl Monitor {
         Ok(notify.deliver(&Message::test(self.0.node.name(), unix_now())).await?)
     }
 
-    async fn watch_stations(self) {
+    async fn watch(self) {
         let (node, mut saved_at) = (&self.0.node, None::<Instant>);
         loop {
             // A laptop that was shut has heard nothing. Before it blames a station, it asks the archives.
@@ -121,15 +137,17 @@ impl Monitor {
                 // However that ends, the next line asks whether this node can still judge.
                 let _ = timeout(SYNC_PATIENCE, node.sync()).await;
             }
-            if is_in_touch(&node.status()) {
-                self.look(is_any_falling_due, &mut saved_at).await;
+            let status = node.status();
+            if is_in_touch(&status) {
+                self.look_at_stations(is_any_falling_due, &mut saved_at).await;
+                self.look_at_disks(&status).await;
             }
             sleep(LOOK_EVERY).await;
         }
     }
 
     /// A change of verdict is saved before anyone is told of it, so that a crash cannot take it back.
-    async fn look(&self, has_synced: bool, saved_at: &mut Option<Instant>) {
+    async fn look_at_stations(&self, has_synced: bool, saved_at: &mut Option<Instant>) {
         let mut saved = self.0.saved.lock().await;
         let mut stations = self.0.stations.lock().clone();
         let sightings = stations::sight(&self.0.node);
@@ -143,6 +161,14 @@ impl Monitor {
             (*saved, *saved_at) = (stations.clone(), Some(Instant::now()));
         }
         self.publish(stations);
+    }
+
+    async fn look_at_disks(&self, status: &Status) {
+        let mut disks = self.disks();
+        disks.observe(&status.archives, unix_now());
+        if disks != self.disks() && saved::save_or_alert(&self.0.node, DISKS_FILE, &disks).await {
+            *self.0.disks.lock() = disks;
+        }
     }
 
     fn publish(&self, stations: Stations) {

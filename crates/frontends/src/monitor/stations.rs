@@ -5,18 +5,19 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use blindmesh_node::{Contact, MachineId, Node, Role};
+use blindmesh_node::{Contact, GatewayReport, MachineId, Node, Role};
 use serde::{Deserialize, Serialize};
 
+use super::{DAY_S, DAYS_KEPT};
+use crate::words::{ago_s, date};
+
 const HOUR_S: u64 = 3_600;
-pub const DAY_S: u64 = 24 * HOUR_S;
 
 /// The limit of a station whose habits are not known yet. Days without a link are normal.
 const FIRST_LIMIT_S: u64 = 3 * DAY_S;
 /// A gateway may sync only once an hour, so a shorter limit has to be asked for.
 const LEAST_LIMIT_S: u64 = 3 * HOUR_S;
-/// Habits are learned from this many days with data, and from no fewer than the second.
-const DAYS_KEPT: usize = 30;
+/// Habits are learned from no fewer days with data than this.
 const DAYS_TO_LEARN: usize = 3;
 
 /// What the node knows now of each station's gateway, by the station's name.
@@ -46,6 +47,8 @@ pub enum Flow {
     Overdue,
     /// It has never sent anything, and its limit has not passed.
     NoDataYet,
+    /// This node has not watched it for long enough, or is not watching now.
+    NotKnown,
     /// An operator expects nothing of it for now.
     Resting,
     /// Its last data came within its limit.
@@ -71,6 +74,8 @@ pub struct StationView {
     pub limit_is_set: bool,
     /// The Unix time at which its rest ends, while it rests.
     pub resting_until: Option<u64>,
+    /// What its gateway last said of itself.
+    pub report: Option<GatewayReport>,
     /// How many objects arrived on each of the last 30 days with any, by days since 1970 in UTC.
     #[serde(skip)]
     pub objects_by_day: BTreeMap<u64, u64>,
@@ -168,6 +173,7 @@ impl Stations {
                 limit_s: station.limit_s(),
                 limit_is_set: station.set_limit_s.is_some(),
                 resting_until: Some(station.rest_ends).filter(|&end| end > now),
+                report: sighting.contact.report.clone(),
                 objects_by_day: station.days.iter().map(|(&number, day)| (number, day.objects)).collect(),
             }
         };
@@ -241,18 +247,47 @@ impl Station {
             Flow::Resting
         } else if objects == 0 && self.last_data.is_none() {
             Flow::NoDataYet
+        } else if self.last_data.is_none() || self.is_past_limit(now) {
+            Flow::NotKnown
         } else {
             Flow::Sending
         }
     }
 }
 
+impl StationView {
+    /// Such as `resting until 2027-04-01`.
+    pub fn state_in_words(&self) -> String {
+        let until = self.resting_until.map(|time| format!(" until {}", date(time)));
+        format!("{}{}", self.state.word(), until.unwrap_or_default())
+    }
+
+    /// Such as `3 h ago`.
+    pub fn last_data(&self) -> String {
+        if self.data_ago_s.is_some() { ago_s(self.data_ago_s) } else { "none seen".to_owned() }
+    }
+
+    /// The codes of its gateway's own alerts.
+    pub fn alerts(&self) -> &[String] {
+        self.report.as_ref().map_or(&[], |report| &report.alerts)
+    }
+
+    /// The report, if it has figures. One that outlived a restart has only alerts, and a visit with nothing to say has none.
+    pub fn figures(&self) -> Option<&GatewayReport> {
+        self.report.as_ref().filter(|it| it.spent > 0 || it.spared > 0 || it.waiting_objects > 0)
+    }
+}
+
 impl Flow {
+    /// The worst first.
+    pub const ALL: [Self; 5] = [Self::Overdue, Self::NoDataYet, Self::NotKnown, Self::Resting, Self::Sending];
+
     /// What a person is shown.
     pub fn word(self) -> &'static str {
         match self {
             Self::Overdue => "overdue",
             Self::NoDataYet => "no data yet",
+            Self::NotKnown => "not known",
             Self::Resting => "resting",
             Self::Sending => "sending",
         }
@@ -261,8 +296,6 @@ impl Flow {
 
 #[cfg(test)]
 mod tests {
-    use blindmesh_node::GatewayReport;
-
     use super::*;
 
     /// One station, whose gateway checks in all the time.
