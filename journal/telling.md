@@ -45,3 +45,14 @@ not hold up `below_three`.
 
 A node that has just started has no `holders_dark` for 20 s, which looks just like its end. So ends wait for a minute in touch.
 No sender can rule out a repeat if it crashes between a delivery and its note of it. The repeat has the same id.
+
+## The page
+
+Its 30 days are the days that the monitor keeps anyway, so there is no second store. Search and the page of one machine are plain
+links and a form, rendered by the node, so they need no script and can be bookmarked. `prometheus-client` was not taken: all our
+figures are read at the scrape, for which it wants a collector and an encoder for each, and our own three helpers are 25 lines.
+
+A disk's pace is the median of its daily losses. A mean would take a new archive's first fill for its habit.
+
+**Wrong guesses.** A station with old objects, and no arrival seen, was first shown as `sending`. It is now `not known`. And the test
+at 420 stations found no savings on a gateway that had saved 2 MB: the account's first change of month, from none, wiped them out.

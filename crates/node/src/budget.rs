@@ -115,6 +115,8 @@ impl Node {
     /// Counts what compression has spared the link on one object.
     pub(crate) fn note_spared(&self, bytes: u64) {
         let spending = &mut self.0.budget.account.lock().spending;
+        // A new month begins first, or it would wipe this out.
+        spending.add(month_of(SystemTime::now()), 0);
         spending.spared = spending.spared.saturating_add(bytes);
     }
 

@@ -6,7 +6,7 @@ use blindmesh_node::Fault;
 use serde::{Deserialize, Serialize};
 
 use super::news::{Names, News};
-use crate::words::{count, some_of};
+use crate::words::{count, in_order, some_of};
 
 /// The text spells out this many names for each alert. The JSON has them all.
 const NAMED: usize = 20;
@@ -75,7 +75,9 @@ impl Change {
             // Another version of the program told of it.
             (None, None) => (code.clone(), String::new()),
         };
-        Self { code, names: names.into_iter().collect(), message, cure }
+        let mut names = Vec::from_iter(names);
+        names.sort_by(|a, b| in_order(a, b));
+        Self { code, names, message, cure }
     }
 
     fn headline_of_beginning(&self) -> String {

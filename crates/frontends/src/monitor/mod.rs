@@ -29,7 +29,7 @@ pub use self::notifier::Notify;
 use self::stations::Stations;
 pub use self::stations::{Expectation, Flow, StationView};
 pub use self::target::{DeliveryError, Target};
-use crate::words::some_of;
+use crate::words::{in_order, some_of};
 
 pub(crate) const DAY_S: u64 = 86_400;
 /// How many days of history are kept.
@@ -184,7 +184,9 @@ impl Monitor {
     }
 
     fn overdue(&self) -> Vec<String> {
-        self.0.stations.lock().overdue().cloned().collect()
+        let mut names: Vec<_> = self.0.stations.lock().overdue().cloned().collect();
+        names.sort_by(|a, b| in_order(a, b));
+        names
     }
 
     async fn tell(self, notify: Notify) {
