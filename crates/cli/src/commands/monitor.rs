@@ -137,7 +137,7 @@ impl Call for Stations {
         );
         let monitor = match &caller.monitor {
             Some(running) => running.clone(),
-            None => Monitor::open(node, None).await,
+            None => Monitor::open(node).await,
         };
         if let Some((names, expectation)) = &self.0 {
             monitor.expect(names, *expectation).await?;

@@ -94,12 +94,7 @@ impl Args {
             Role::Archive => notify.is_some() || self.settings.http.is_some(),
             Role::Gateway => false,
         };
-        if !is_seen {
-            return None;
-        }
-        let monitor = Monitor::open(node, notify).await;
-        monitor.start();
-        Some(monitor)
+        if is_seen { Some(Monitor::start(node, notify).await) } else { None }
     }
 
     async fn start_front_ends(&self, node: &Node, monitor: Option<Monitor>) -> Result<()> {

@@ -85,6 +85,35 @@ fn a_laptop_that_was_shut_blames_only_the_station_that_sent_nothing_meanwhile() 
 }
 
 #[test]
+fn a_laptop_that_wakes_asks_the_archives_before_it_blames_a_station() -> Result<()> {
+    let (mut mesh, webhook) = (mesh()?, Webhook::http());
+    mesh.enrol(Role::Gateway, 1)?;
+    let laptop = &mesh["analyst-0"];
+    expect(laptop, &["gateway-0", "gateway-1", "--within", "40s"])?;
+    notify(laptop, &webhook.url, "10s")?;
+    laptop.sync()?;
+    laptop.pause();
+    // For longer than the limit, and than the archives keep its connections.
+    std::thread::sleep(Duration::from_secs(45));
+    mesh["gateway-1"].put_replicated("level.csv", b"1.42")?;
+    laptop.resume();
+    let mut blamed = String::new();
+    wait_until("an alert", || {
+        blamed = laptop
+            .status()?
+            .alerts
+            .into_iter()
+            .filter(|it| it.code == "no_data")
+            .map(|it| it.message)
+            .collect();
+        Ok(!blamed.is_empty())
+    })?;
+    assert!(blamed.ends_with(": gateway-0"), "{blamed}");
+    webhook.expect(&["no data from gateway-0"]);
+    Ok(())
+}
+
+#[test]
 fn a_replacements_first_data_ends_its_stations_alert() -> Result<()> {
     let mut mesh = mesh()?;
     let successor = mesh.add(Role::Gateway);

@@ -69,6 +69,7 @@ pub struct Monitor(Arc<Shared>);
 
 struct Shared {
     node: Node,
+    is_watching: bool,
     notify: Option<Notify>,
     disks: Mutex<Disks>,
     stations: Mutex<Stations>,
@@ -76,22 +77,35 @@ struct Shared {
     saved: tokio::sync::Mutex<Stations>,
 }
 
-impl Monitor {
-    /// Reads what was known at the last stop. Nothing is judged or sent until [`start`](Self::start).
-    pub async fn open(node: &Node, notify: Option<Notify>) -> Self {
+impl Shared {
+    async fn load(node: &Node) -> Self {
         let stations: Stations = saved::load(node, STATIONS_FILE).await;
-        let saved = stations.clone().into();
-        let disks = Mutex::new(saved::load(node, DISKS_FILE).await);
-        Self(Arc::new(Shared { node: node.clone(), notify, disks, stations: stations.into(), saved }))
+        Self {
+            node: node.clone(),
+            is_watching: false,
+            notify: None,
+            disks: Mutex::new(saved::load(node, DISKS_FILE).await),
+            saved: stations.clone().into(),
+            stations: stations.into(),
+        }
+    }
+}
+
+impl Monitor {
+    /// Watches the stations, and sends messages if told where, until the node shuts down.
+    pub async fn start(node: &Node, notify: Option<Notify>) -> Self {
+        let monitor = Self(Arc::new(Shared { notify, is_watching: true, ..Shared::load(node).await }));
+        monitor.raise_alert();
+        node.spawn(monitor.clone().watch());
+        if let Some(notify) = &monitor.0.notify {
+            node.spawn(monitor.clone().tell(notify.clone()));
+        }
+        monitor
     }
 
-    /// Watches the stations, and sends messages if it has a target, until the node shuts down.
-    pub fn start(&self) {
-        self.raise_alert();
-        self.0.node.spawn(self.clone().watch());
-        if let Some(notify) = &self.0.notify {
-            self.0.node.spawn(self.clone().tell(notify.clone()));
-        }
+    /// For a node that has not started one: knows what the last one did, and judges and raises nothing.
+    pub async fn open(node: &Node) -> Self {
+        Self(Arc::new(Shared::load(node).await))
     }
 
     /// Every station that has a gateway.
@@ -173,7 +187,9 @@ impl Monitor {
 
     fn publish(&self, stations: Stations) {
         *self.0.stations.lock() = stations;
-        self.raise_alert();
+        if self.0.is_watching {
+            self.raise_alert();
+        }
     }
 
     fn raise_alert(&self) {
