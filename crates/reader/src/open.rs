@@ -137,11 +137,26 @@ impl Reader {
         Ok(if self.next_name(&folder, None).await?.is_some() { Hint::Folder } else { Hint::List })
     }
 
-    /// Nothing under this machine's name is later than what it has yet to send, so no archive need be asked.
+    /// What this machine has yet to send can be read with no archive in reach.
+    ///
+    /// If this process saved it, nothing under our name is later, and no archive is asked. But an older outbox may have
+    /// come back from an image, and only the archives can show what this machine went on to save.
     async fn open_unsent(&self, name: &str, which: Which) -> Result<Option<Answer<File>>> {
-        let has_unsent =
-            self.may_be_own(name) && self.0.host.outbox().is_some_and(|outbox| outbox.pending() > 0);
-        if !has_unsent || self.update_catalog(name).await?.is_some() {
+        let outbox = self.0.host.outbox().filter(|outbox| outbox.pending() > 0 && self.may_be_own(name));
+        let Some(outbox) = outbox else { return Ok(None) };
+        let is_from_before_start = outbox.end().saturating_sub(outbox.pending()) < self.0.outbox_end_at_start;
+        let answer = self.open_if_unsent(name, which).await?;
+        if answer.is_none() || !is_from_before_start {
+            return Ok(answer);
+        }
+        let doubts = self.check(name).await?;
+        let Some(mut answer) = self.open_if_unsent(name, which).await? else { return Ok(None) };
+        answer.doubts.extend(doubts.into_iter().filter(Doubt::is_cut_off));
+        Ok(Some(answer))
+    }
+
+    async fn open_if_unsent(&self, name: &str, which: Which) -> Result<Option<Answer<File>>> {
+        if self.update_catalog(name).await?.is_some() {
             return Ok(None);
         }
         // After a failure the name is opened in the usual way, which tells of it.

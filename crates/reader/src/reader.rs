@@ -44,12 +44,15 @@ pub(crate) struct Shared {
     pub intake: Intake,
     pub roll_calls: RollCalls,
     pub fetching: Fetching,
+    /// What lies before this position in the outbox was saved by an earlier process.
+    pub outbox_end_at_start: u64,
 }
 
 impl Reader {
     /// Makes a reader that keeps its catalog and its pins in `folder`. It answers only while [`run`](Self::run) runs.
     pub fn new(host: impl Host, signer: Signer, key: OpeningKey, folder: &Path) -> Self {
         let shared = Shared {
+            outbox_end_at_start: host.outbox().map_or(0, |outbox| outbox.end()),
             host: Box::new(host),
             mesh: signer.mesh(),
             keyring: Keyring::new(signer.id(), key),
