@@ -89,13 +89,19 @@ fn a_laptop_that_wakes_asks_the_archives_before_it_blames_a_station() -> Result<
     let (mut mesh, webhook) = (mesh()?, Webhook::http());
     mesh.enrol(Role::Gateway, 1)?;
     let laptop = &mesh["analyst-0"];
-    expect(laptop, &["gateway-0", "gateway-1", "--within", "40s"])?;
+    let clock = mesh.root().join("clock");
+    fs::write(&clock, "+0d")?;
+    set_clock(laptop, "");
+    laptop.unset_env("FAKETIME");
+    laptop.set_env("FAKETIME_TIMESTAMP_FILE", clock.to_str().unwrap());
+    laptop.set_env("FAKETIME_NO_CACHE", "1");
     notify(laptop, &webhook.url, "10s")?;
-    laptop.sync()?;
+    wait_until_watching(laptop)?;
     laptop.pause();
-    // For longer than the limit, and than the archives keep its connections.
-    std::thread::sleep(Duration::from_secs(45));
     mesh["gateway-1"].put_replicated("level.csv", b"1.42")?;
+    // As under a shut lid, days pass and no heartbeat expires. The monitor's next look is due as it wakes.
+    std::thread::sleep(Duration::from_secs(4));
+    fs::write(&clock, "+4d")?;
     laptop.resume();
     let mut blamed = String::new();
     wait_until("an alert", || {
