@@ -1,10 +1,9 @@
 //! A have-list: all that one archive claims to hold.
 
-use std::collections::BTreeMap;
-
 use blindmesh_roster::limits::MAX_MEMBERS;
 use blindmesh_seal::{MAX_POSITION, MachineId};
 use blindmesh_store::Run;
+use foldhash::HashMap;
 
 use crate::limits::{RUNS_ASSURED, RUNS_PER_LIST, RUNS_PER_PRODUCER};
 use crate::wire::ProducerRuns;
@@ -12,7 +11,8 @@ use crate::wire::ProducerRuns;
 /// Runs by producer. Its size follows the number of producers, forks and holes, never of objects.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct HaveList {
-    runs: BTreeMap<MachineId, Vec<Run>>,
+    /// Hashed, since every count of copies looks its producer up in every archive's list.
+    runs: HashMap<MachineId, Vec<Run>>,
     total_runs: usize,
     objects: u128,
 }
@@ -23,11 +23,14 @@ impl HaveList {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (MachineId, &[Run])> {
-        self.runs.iter().map(|(&producer, runs)| (producer, runs.as_slice()))
+        self.producers().map(|producer| (producer, self.runs(producer)))
     }
 
+    /// In order, which the digest needs, and so does a simulation that is to be replayed.
     pub fn producers(&self) -> impl Iterator<Item = MachineId> {
-        self.runs.keys().copied()
+        let mut producers = Vec::from_iter(self.runs.keys().copied());
+        producers.sort_unstable();
+        producers.into_iter()
     }
 
     pub fn total_runs(&self) -> usize {
