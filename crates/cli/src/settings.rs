@@ -8,6 +8,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail};
+use blindmesh_frontends::monitor::{Notify, Target};
 use blindmesh_frontends::watch;
 use blindmesh_node::{BucketLocation, ColdStore, Folder, Keep, NetOptions, Options};
 use clap::Parser;
@@ -41,6 +42,13 @@ pub struct Settings {
     /// Serve the dataset as an S3 bucket here; see `s3-credentials`. A bare port is on loopback
     #[arg(long, value_name = "ADDR", value_parser = local_address, help_heading = "Front ends")]
     pub s3: Option<SocketAddr>,
+
+    /// Send alerts and their ends to URL (as JSON), slack:URL, ntfy:URL or command:LINE
+    #[arg(long, value_name = "TARGET", help_heading = "Messages")]
+    notify: Option<Target>,
+    /// Tell of an alert once it has not changed for this long, so that a storm is one message
+    #[arg(long, value_name = "TIME", value_parser = duration, default_value = "5m", help_heading = "Messages")]
+    notify_after: Duration,
 
     /// The longest that a gateway goes without syncing [default: at most 1h]
     #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
@@ -85,6 +93,9 @@ pub struct Watch {
     /// The pause between scans
     #[arg(long, value_name = "TIME", value_parser = duration, default_value = "5s")]
     watch_interval: Duration,
+    /// The longest that a row waits to be sent with others. One that follows a quiet spell is sent at once
+    #[arg(long, value_name = "TIME", value_parser = duration, default_value = "1m")]
+    watch_gather_for: Duration,
     /// A file that has not changed for this long is finished, and even an unended line is saved
     #[arg(long, value_name = "TIME", value_parser = duration, default_value = "1h")]
     watch_finished_after: Duration,
@@ -101,6 +112,7 @@ impl Watch {
         Some(watch::Options {
             folder: self.watch.clone()?,
             interval: self.watch_interval,
+            gather_for: self.watch_gather_for,
             finished_after: self.watch_finished_after,
             delete: self.watch_delete,
         })
@@ -134,6 +146,10 @@ impl Settings {
                 .map(|location| ColdStore { location, local_bytes: self.hot_bytes }),
             ..Options::default()
         }
+    }
+
+    pub fn notify(&self) -> Option<Notify> {
+        Some(Notify { target: self.notify.clone()?, after: self.notify_after, proxy: self.proxy.clone() })
     }
 
     pub fn network(&self) -> NetOptions {
