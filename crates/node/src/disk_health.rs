@@ -169,6 +169,11 @@ impl File for AlertingFile {
         self.watch.note("writing", &self.path, self.file.write_at(offset, parts))
     }
 
+    /// A failure is no alert, since the caller then writes the blocks instead.
+    fn allocate(&self, len: u64) -> io::Result<()> {
+        self.file.allocate(len)
+    }
+
     fn truncate(&self, len: u64) -> io::Result<()> {
         self.watch.note("truncating", &self.path, self.file.truncate(len))
     }

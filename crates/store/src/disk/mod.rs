@@ -68,6 +68,10 @@ pub trait File: Send + Sync {
     }
     /// Writes all the parts, one after another. After an error, any prefix may have been written.
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
+    /// Gives an empty file this length, and the blocks for it, without writing them. Not every disk can.
+    fn allocate(&self, _len: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// Cuts the file short.
     fn truncate(&self, len: u64) -> io::Result<()>;
     /// Makes its bytes and length durable.

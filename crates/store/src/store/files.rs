@@ -88,11 +88,13 @@ fn total_len(parts: &[&[u8]]) -> usize {
     parts.iter().map(|part| part.len()).sum()
 }
 
-/// Ones, since some file systems give zeros no block.
 fn set_aside(disk: &dyn Disk, path: &str, bytes: usize) -> Result<()> {
+    // Ones, since some file systems give zeros no block.
     const PAGE: [u8; 4096] = [0xff; 4096];
     let file = disk.create(path)?;
-    (0..bytes).step_by(PAGE.len()).try_for_each(|offset| file.write_at(offset as u64, &[&PAGE]))?;
+    if file.allocate(bytes as u64).is_err() {
+        (0..bytes).step_by(PAGE.len()).try_for_each(|offset| file.write_at(offset as u64, &[&PAGE]))?;
+    }
     Ok(file.sync()?)
 }
 
