@@ -15,7 +15,7 @@ from .verdict import Figure
 LISTED_NAMES = 50_000
 FETCHED_FILES = 2_000
 LARGE_MIB = 64
-LOOPED_PUTS = 200
+LOOP_S = 3
 # A read is over so soon that it is timed several times.
 READS = 3
 
@@ -57,9 +57,9 @@ def play(build, folder, _settings):
 
 def put_in_a_loop(mesh, dice):
     reading, times = mesh.root / "reading", []
-    for number in range(LOOPED_PUTS):
+    while sum(times) < LOOP_S:
         reading.write_bytes(dice.randbytes(200))
-        times.append(seconds(mesh.gateway, "put", "--wait", "--name", f"loop/{number}", reading))
+        times.append(seconds(mesh.gateway, "put", "--wait", "--name", f"loop/{len(times)}", reading))
     return {Figure("put --wait in a loop, mean ms"): 1e3 * mean(times)}
 
 
