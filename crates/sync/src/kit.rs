@@ -13,6 +13,7 @@ use bytes::{Bytes, BytesMut};
 
 use crate::cx::Cx;
 use crate::job::Outcome;
+use crate::lateness::Lateness;
 use crate::news::News;
 use crate::outputs::Outputs;
 use crate::peers::{Conn, Conns, Peer};
@@ -60,6 +61,7 @@ static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
 /// One machine's surroundings. A test may change any of the public fields between calls.
 pub struct Kit {
     pub now: Now,
+    pub lateness: Lateness,
     pub has_quorum: bool,
     pub embargo: Option<Embargo>,
     pub frugal: bool,
@@ -87,6 +89,7 @@ impl Kit {
         out.sleep_until(Now::MAX);
         Self {
             now: Now::ZERO,
+            lateness: Lateness::default(),
             has_quorum: true,
             embargo: None,
             frugal: false,
@@ -108,6 +111,7 @@ impl Kit {
         Cx {
             now: self.now,
             started_at: Now::ZERO,
+            lateness: self.lateness,
             role: self.role,
             has_quorum: self.has_quorum,
             embargo: self.embargo,

@@ -23,6 +23,8 @@ use crate::{ConnId, Now, Refusal};
 const STEP_NOTES: usize = 12;
 /// From when they have been checked, so that a machine that is short of CPU slows down.
 const STEP_PAUSE: Duration = Duration::from_millis(3);
+/// On a machine that is short of processors. It still takes 750 rewraps a second.
+const LONGEST_STEP_PAUSE: Duration = Duration::from_millis(15);
 
 #[derive(Default)]
 pub(super) struct Inbox {
@@ -121,8 +123,8 @@ impl Keys {
     }
 
     pub(super) fn end_inbox_step(&mut self, cx: &mut Cx, conn: ConnId, notes: Result<Vec<Note>, Refusal>) {
-        self.inbox.step_at = cx.now + STEP_PAUSE;
-        cx.wake_by(cx.now + STEP_PAUSE);
+        self.inbox.step_at = cx.now + cx.lateness.rest().clamp(STEP_PAUSE, LONGEST_STEP_PAUSE);
+        cx.wake_by(self.inbox.step_at);
         let had_news = match notes {
             Ok(notes) => !self.store_live_notes(cx, notes).is_empty(),
             Err(reason) => return cx.refuse(conn, reason),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use blindmesh_seal::MachineId;
 
 use super::{Choice, Fetcher, View};
+use crate::Keep;
 use crate::cx::Cx;
 use crate::follower::{Load, follows, producers};
 use crate::limits::{COPIES, RELAY_GRACE, UNSYNCED_BYTES, WANTS};
@@ -52,12 +53,13 @@ impl Fetcher {
         }
     }
 
-    /// Whether the producer whose turn it is has to wait. What is short of copies never does.
+    /// Whether the producer whose turn it is has to wait. What is short of copies never does, if we would be one.
     fn must_rest(&mut self, cx: &mut Cx, view: &View) -> bool {
         let (rest, next) = (self.throttle.rest(cx.now), self.ranked.last().copied());
         let Some((until, producer)) = rest.zip(next) else { return false };
         cx.wake_by(until);
-        self.choose(cx, view, producer).is_some_and(|choice| choice.copies >= COPIES)
+        let keeps_copies = cx.config.keep == Keep::All;
+        !keeps_copies || self.choose(cx, view, producer).is_some_and(|choice| choice.copies >= COPIES)
     }
 
     fn can_fetch(&self, cx: &mut Cx) -> bool {
@@ -96,6 +98,9 @@ impl Fetcher {
         };
         self.ask(cx, view, producer, source, need, copies);
         self.note_fetching(cx, view.load, view.is_caught_up);
+        if view.is_caught_up {
+            self.throttle.rest_for(cx.now, cx.lateness.rest());
+        }
         Some(())
     }
 }

@@ -3,6 +3,7 @@
 //! After a partition, an archive lacks thousands of tiny batches. They are nothing to its line, so the
 //! window lets them all in at once, and receipts then queue behind their signatures. So while live writes
 //! are coming in, what is safe already is asked for at a pace that leaves most of a core free.
+//! And on a machine that is short of processors, each request is followed by a rest.
 
 use std::time::Duration;
 
@@ -30,6 +31,13 @@ impl Throttle {
         }
     }
 
+    /// Asks for a rest of at least this length. Such rests do not add up.
+    pub fn rest_for(&mut self, now: Now, rest: Duration) {
+        if now < self.idle_at + LONGEST {
+            self.done_at = self.done_at.max(now + rest);
+        }
+    }
+
     pub fn note_idle(&mut self, now: Now) {
         if now >= self.done_at {
             self.idle_at = now;
@@ -53,6 +61,13 @@ mod tests {
         assert_eq!(throttle.rest(Now::ZERO), None);
         throttle.charge(Now::ZERO);
         assert_eq!(throttle.rest(Now::ZERO), Some(9 * COST));
+    }
+
+    #[test]
+    fn many_rests_at_once_take_as_long_as_the_longest() {
+        let mut throttle = Throttle::default();
+        [20, 300, 50].into_iter().for_each(|costs| throttle.rest_for(Now::ZERO, costs * COST));
+        assert_eq!(throttle.rest(Now::ZERO), Some(300 * COST));
     }
 
     #[test]
