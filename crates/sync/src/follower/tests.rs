@@ -151,6 +151,23 @@ fn an_archive_cannot_hide_a_made_up_claim_by_putting_us_off() {
 }
 
 #[test]
+fn an_archive_that_is_short_of_processors_rests_between_requests_unless_copies_are_lacking() {
+    let requests_at_once = |late_by_ms, copies| {
+        let mut scene = Scene::new();
+        scene.follower.on_caught_up();
+        scene.kit.lateness.note_tick(Duration::from_millis(late_by_ms));
+        for &conn in &scene.peers[..copies] {
+            let changes = GATEWAYS.map(|name| ProducerRuns { producer: id(name), runs: runs(10) });
+            scene.follower.on_have(&mut scene.kit.cx(), conn, changes.to_vec(), false, None).unwrap();
+        }
+        scene.run_for(STEP).iter().filter(|(_, message)| matches!(message, Message::Want(_))).count()
+    };
+    assert_eq!(requests_at_once(0, 3), 2);
+    assert_eq!(requests_at_once(100, 3), 1);
+    assert_eq!(requests_at_once(100, 2), 2);
+}
+
+#[test]
 fn only_what_no_live_archive_claims_is_told_as_stranded_and_only_once() {
     let mut scene = Scene::new();
     scene.follower.on_follow(&mut scene.kit.cx(), scene.peers[3], None).unwrap();
