@@ -25,6 +25,10 @@ pub struct Settings {
     /// Dial everything through this proxy
     #[arg(long, value_name = "socks5://ADDR", value_parser = proxy)]
     proxy: Option<String>,
+    /// What an archive's line carries upwards, such as 10mbit. Gateways avoid archives that are far slower
+    /// than others [default: the archive measures it]
+    #[arg(long, value_name = "RATE", value_parser = rate)]
+    uplink: Option<u64>,
     /// What to keep of the mesh's objects [default: own on a gateway, catalog on an analyst]. An archive keeps all
     #[arg(long, value_parser = PossibleValuesParser::new(["own", "catalog", "all"]).map(keep))]
     keep: Option<Keep>,
@@ -126,6 +130,7 @@ impl Settings {
             scrub_interval: self.scrub_interval,
             audit_interval: self.audit_interval,
             retire_after: self.retire_after,
+            uplink_bytes_per_s: self.uplink,
             no_compress: self.no_compress,
             disk_budget_bytes: self.disk_budget,
             cold_store: self
@@ -178,6 +183,13 @@ pub fn duration(text: &str) -> Result<Duration> {
 
 pub fn bytes(text: &str) -> Result<u64> {
     parse_size::parse_size(text).ok().context("expected a size such as 500MB or 2GiB")
+}
+
+/// Lines are sold in bits a second. This gives bytes.
+fn rate(text: &str) -> Result<u64> {
+    let count = text.to_lowercase().strip_suffix("bit").map(|count| bytes(&format!("{count}b")));
+    let bytes_per_s = count.and_then(Result::ok).map(|bits_per_s| bits_per_s / 8).filter(|&it| it > 0);
+    bytes_per_s.context("expected a rate such as 800kbit, 10mbit or 1gbit")
 }
 
 /// An address that other machines reach, so a bare port is on every interface.

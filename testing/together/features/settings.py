@@ -12,7 +12,12 @@ OF_GATEWAYS = {
     "sync-interval": ["1s", "1h"],
 }
 OF_ANALYSTS = {"keep": ["catalog", "all"], "rate-limit": ["50MB", "1GB"]}
-OF_ARCHIVES = {"scrub-interval": ["1s"], "audit-interval": ["1s"], "retire-after": ["0s"]}
+OF_ARCHIVES = {
+    "scrub-interval": ["1s"],
+    "audit-interval": ["1s"],
+    "retire-after": ["0s"],
+    "uplink": ["1mbit", "1gbit"],
+}
 
 
 class Settings(Feature):

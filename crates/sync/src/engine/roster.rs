@@ -75,6 +75,7 @@ impl Engine {
     pub(super) fn on_greeted(&mut self, conn: ConnId) {
         self.side.with_keys(|it| it.on_greeted(cx!(self), conn));
         if self.conns.get(conn).is_some_and(|open| open.is_archive()) {
+            self.speeds.on_greeted(cx!(self), conn);
             // Last, so that its answer shows that all that went before has arrived.
             self.follower.ping(cx!(self), conn);
         }

@@ -34,6 +34,7 @@ use crate::ConnId;
 use crate::cx::Cx;
 use crate::follower::{Claims, Load};
 use crate::line::Uplink;
+use crate::speeds::Speeds;
 use crate::transfer::{Stored, Transfer};
 
 #[derive(Default)]
@@ -55,6 +56,7 @@ pub(crate) struct View<'a> {
     pub committing_for: Duration,
     pub uplink: &'a Uplink,
     pub load: &'a Load,
+    pub speeds: &'a Speeds,
 }
 
 /// Who wants our receipt for a batch.

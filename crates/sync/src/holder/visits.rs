@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use blindmesh_roster::Role;
+
 use super::frontier::{Frontier, Known};
 use super::gathering::{Challenge, Gathering};
 use super::{Holder, View};
@@ -62,6 +64,8 @@ pub(super) struct Visitor {
     frontier: Frontier,
     /// We have told it that it would do better elsewhere.
     is_warned: bool,
+    /// We have told it that our line is thin, and whose is not.
+    is_referred: bool,
     /// How long we last told it that our queue is.
     told_queue: usize,
     told_at: Now,
@@ -103,6 +107,7 @@ impl Holder {
             && let Some((conn, visits)) = self.visits.ungreeted.pop_first()
         {
             *self.visits.unshown.entry(conn).or_default() += visits;
+            self.refer(cx, view, conn);
             self.gather_answers(cx, conn);
             view.transfer.hint_publisher(cx, conn);
         }
@@ -117,6 +122,18 @@ impl Holder {
             let is_over = cx.conns.get(conn).is_some_and(|open| over_allowance.contains(&open.peer));
             let welcome = Message::Welcome { summary, has_room: cx.has_room() && !is_over };
             (0..visits).for_each(|_| cx.send(conn, &welcome));
+        }
+    }
+
+    /// If our line is thin, tells a gateway where it would do better, once on each connection.
+    fn refer(&mut self, cx: &mut Cx, view: View, conn: ConnId) {
+        let gateway = cx.conns.peer(conn).filter(|peer| peer.role == Role::Gateway);
+        if let Some((gateway, visitor)) = gateway.zip(self.visits.visitors.get_mut(&conn))
+            && !visitor.is_referred
+            && let Some(referral) = view.speeds.referral(cx, gateway.id)
+        {
+            visitor.is_referred = true;
+            cx.send(conn, &referral);
         }
     }
 

@@ -90,6 +90,11 @@ impl Conn {
         self.role == Some(Role::Archive)
     }
 
+    /// Whether the peer has answered a heartbeat, so that `least_rtt` is known.
+    pub fn is_timed(&self) -> bool {
+        self.least_rtt != UNMEASURED
+    }
+
     /// How long the peer may be silent while it owes us something.
     pub fn patience(&self) -> Duration {
         SILENCE + 3 * self.rtt

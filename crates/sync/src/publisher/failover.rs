@@ -73,7 +73,7 @@ impl Publisher {
         let Some(session) = &self.session else { return };
         let archive = cx.roster.machine(session.archive()).map(|machine| machine.name.as_str());
         tracing::info!(archive, why, "leaving an archive for another");
-        self.route.shun(session.archive());
+        self.route.shun(cx, session.archive());
         self.setbacks.note(why);
         cx.counters.archives_left += 1;
         session.give_up(cx);
@@ -89,18 +89,19 @@ impl Publisher {
         {
             self.probe(cx);
         }
+        let has_half_sent_object = self.flights.has_half_sent_object();
         let Some(session) = &self.session else {
             if self.route.is_visit_due(cx) || has_work || self.witnesses.awaits_link() {
-                self.route.dial(cx, Wanted::Home);
+                self.route.dial(cx, Wanted::Home, has_half_sent_object);
             }
             return;
         };
         // The connection may be all that has died, and home has whatever was cut short.
-        let is_home_better = session.is_probing() || self.flights.has_half_sent_object();
+        let is_home_better = session.is_probing() || has_half_sent_object;
         match session.doubt(cx) {
             None => {}
-            Some(Doubt::Slow) => self.route.dial(cx, Wanted::Another),
-            Some(Doubt::Silent(_)) => self.route.dial(cx, Wanted::Any { is_home_better }),
+            Some(Doubt::Slow) => self.route.dial(cx, Wanted::Another, has_half_sent_object),
+            Some(Doubt::Silent(_)) => self.route.dial(cx, Wanted::Any { is_home_better }, has_half_sent_object),
         }
     }
 }

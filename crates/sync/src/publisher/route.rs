@@ -1,7 +1,8 @@
 //! Which archive a publisher uses, and when a gateway dials.
 //!
-//! The archives stand in a line: *home*, which is that of the last session, then the rest by affinity, and
-//! last those that let us down. Among the rest, those at another site than home come first.
+//! The archives stand in a line: *home*, which is that of the last session, then those that a thin
+//! archive has referred us to, then the rest by affinity, and last those that let us down. Among the rest,
+//! those at another site than home come first. A thin archive is home only while it has half an object.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
 use super::dials::Dials;
+use super::referral::Referral;
 use super::watch::Patience;
 use crate::cx::Cx;
 use crate::limits::{COPIES, DIAL_STAGGER, GATEWAY_BACKOFF, JUNIORS_PER_SYNC, SENIOR_ADDRESSES};
@@ -47,6 +49,8 @@ pub(super) struct Route {
     /// Archives that we left for want of a fresh roster, since we last had one.
     unconvincing: BTreeSet<MachineId>,
 
+    referral: Referral,
+
     dials: Dials,
     next_visit: Now,
     next_nudge: Now,
@@ -63,7 +67,8 @@ pub(super) struct Route {
 /// The line.
 impl Route {
     /// With nothing to resume, a start goes by affinity alone, which spreads the load afresh.
-    pub fn start(&mut self, cx: &Cx, has_work: bool) {
+    pub fn start(&mut self, cx: &mut Cx, has_work: bool) {
+        self.referral = Referral::load(cx);
         // A file that cannot be read costs only part of an object sent again.
         let saved = cx.store.load_file(HOME_FILE).ok().flatten();
         self.saved_home = saved.and_then(|bytes| bytes[..].try_into().ok()).map(MachineId::from_bytes);
@@ -85,13 +90,17 @@ impl Route {
     }
 
     /// Lower is better.
-    fn rank(&self, cx: &Cx, archive: MachineId) -> impl Ord + use<> {
+    fn rank(&self, cx: &Cx, archive: MachineId, has_half_sent_object: bool) -> impl Ord + use<> {
         let place = match self.home.or(self.shunned.last().copied()) {
             Some(last) => succession(cx.roster, cx.me(), last, archive),
             None => (false, affinity(cx.me(), archive)),
         };
         let is_out = !is_archive(cx, archive);
-        (is_out, self.home != Some(archive), self.shunned.iter().position(|&id| id == archive), place)
+        // Half an object is at home and at its standby, whatever their lines.
+        let is_thin = self.referral.is_from(archive) && !has_half_sent_object;
+        let is_referred = self.referral.names(archive) && !has_half_sent_object;
+        let is_home = self.home == Some(archive) && !is_thin;
+        (is_out, !is_home, self.shunned.iter().position(|&id| id == archive), !is_referred, place)
     }
 
     /// Whether an archive is home, or the standby to which home forwards a large object as it arrives.
@@ -103,7 +112,7 @@ impl Route {
 
     /// The best connected archive, which becomes home.
     pub fn choose(&mut self, cx: &mut Cx, has_half_sent_object: bool) -> Option<(ConnId, MachineId)> {
-        let (conn, open) = cx.conns.archives().min_by_key(|(_, open)| self.rank(cx, open.peer))?;
+        let (conn, open) = cx.conns.archives().min_by_key(|(_, open)| self.rank(cx, open.peer, has_half_sent_object))?;
         // If the link came back in the middle of a round, whoever answered first is not the right one.
         let is_astray = has_half_sent_object && !self.may_have_start_of_upload(cx, open.peer);
         self.has_retried_home = cx.role == Role::Gateway && is_astray && !self.has_retried_home;
@@ -122,7 +131,8 @@ impl Route {
         self.home != Some(archive) && self.shunned.contains(&archive)
     }
 
-    pub fn shun(&mut self, archive: MachineId) {
+    pub fn shun(&mut self, cx: &mut Cx, archive: MachineId) {
+        self.referral.strike_out(cx, archive);
         self.home.take_if(|home| *home == archive);
         self.shunned.retain(|&id| id != archive);
         self.shunned.push(archive);
@@ -152,6 +162,10 @@ impl Route {
         self.crawls = self.crawls.saturating_add(1);
     }
 
+    pub fn on_refer(&mut self, cx: &mut Cx, thin: MachineId, fast: &[u32]) {
+        self.referral.take(cx, thin, fast);
+    }
+
     /// Whether to heed an archive that sends us elsewhere.
     pub fn may_move(&mut self) -> bool {
         self.moves = self.moves.saturating_add(1);
@@ -169,13 +183,13 @@ impl Route {
             self.back_off(cx, cx.now);
             self.hangups = self.hangups.saturating_add(1);
             if let Some(home) = self.home.filter(|_| self.hangups >= FREE_FAILURES) {
-                self.shun(home);
+                self.shun(cx, home);
             }
         }
     }
 
     pub fn on_outside_visit(&mut self, cx: &mut Cx, archive: MachineId) {
-        self.shun(archive);
+        self.shun(cx, archive);
         if cx.roster.member(cx.me()).is_none() {
             self.call_off_dials(cx);
             self.next_visit = cx.now + cx.config.sync_interval;
@@ -241,12 +255,12 @@ impl Route {
     }
 
     /// Dials the next archive of the round, if it is time.
-    pub fn dial(&mut self, cx: &mut Cx, wanted: Wanted) {
+    pub fn dial(&mut self, cx: &mut Cx, wanted: Wanted, has_half_sent_object: bool) {
         if !self.dials.is_due(cx) {
             return;
         }
         if self.dials.needs_round() {
-            let round = self.plan_round(cx, wanted);
+            let round = self.plan_round(cx, wanted, has_half_sent_object);
             self.dials.begin_round(cx, round);
         }
         // The one that last let us down may be much the nearest, and would then win every race. A nudge
@@ -264,11 +278,11 @@ impl Route {
     }
 
     /// Archives that are out come last. They are there for their records, so that no split is permanent.
-    fn plan_round(&self, cx: &mut Cx, wanted: Wanted) -> Vec<MachineId> {
+    fn plan_round(&self, cx: &mut Cx, wanted: Wanted, has_half_sent_object: bool) -> Vec<MachineId> {
         let dialable = cx.roster.addresses().iter().map(|address| address.archive);
         let seniors: BTreeSet<_> = dialable.clone().take(SENIOR_ADDRESSES).collect();
         let mut archives = Vec::from_iter(BTreeSet::from_iter(dialable));
-        archives.sort_by_cached_key(|&id| self.rank(cx, id));
+        archives.sort_by_cached_key(|&id| self.rank(cx, id, has_half_sent_object));
         // Only the first few have our latest batches. The rest go by chance, which no thief can grind keys for.
         let untried = archives.iter().take_while(|&&id| is_archive(cx, id) && !self.is_shunned(id)).count();
         for place in COPIES..untried {

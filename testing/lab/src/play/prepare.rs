@@ -12,6 +12,8 @@ use crate::harness::{self, Role, Saved, Status, side_by_side};
 use crate::workload::Name;
 
 const POLL: Duration = Duration::from_millis(100);
+/// How long the archives have been running when gateways sync before their backlog.
+const ARCHIVES_HEAD_START: Duration = Duration::from_secs(15);
 
 impl Stage {
     /// Leaves the archives and analysts running and agreed, and the gateways running offline.
@@ -29,6 +31,10 @@ impl Stage {
         self.machines().for_each(|machine| machine.link.set_link(self.workload.link_of(machine.name)));
         each(&core, |machine| self.start(machine))?;
         self.await_core(&core)?;
+        if self.workload.backlog.as_ref().is_some_and(|backlog| backlog.after_sync) {
+            self.say("letting each gateway sync once");
+            self.sync_once(&gateways)?;
+        }
 
         self.say(format_args!("saving a backlog of {} objects", self.dataset.of(Phase::Backlog).len()));
         each(&gateways, |gateway| {
@@ -70,6 +76,19 @@ impl Stage {
         self.await_core(core)?;
         side_by_side(core, |machine| machine.retire());
         Ok(())
+    }
+
+    /// Each gateway syncs on its own link, in a process that then ends.
+    fn sync_once(&self, gateways: &[&Machine]) -> Result<()> {
+        self.rest(ARCHIVES_HEAD_START)?;
+        each(gateways, |gateway| {
+            gateway.link.connect();
+            gateway.launch(true)?;
+            gateway.change(|it| it.life = Life::Up);
+            ensure!(self.sync(gateway), "{} could not sync before its backlog", gateway.name);
+            gateway.retire();
+            Ok(())
+        })
     }
 
     fn save(&self, gateway: &Machine, objects: Range<usize>, flags: &[&str]) -> Result<()> {

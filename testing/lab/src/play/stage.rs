@@ -196,6 +196,9 @@ fn machine(
     if done_to_it().any(|action| matches!(action, Action::Corrupt { .. })) {
         node.add_flags(SCRUB_SOON);
     }
+    if let Some(rate) = workload.declared_uplink(name) {
+        node.add_flags(["--uplink", &format!("{}bit", rate.bits_per_s)]);
+    }
     let loses_power = done_to_it().any(|action| matches!(action, Action::Kill { lose_unsynced: true, .. }));
     let mount = || Disk::check_available().and_then(|()| Disk::create(node.dir(), POWER_CUT_DISK_BYTES));
     let disk = match loses_power.then(mount) {

@@ -125,6 +125,8 @@ pub struct Backlog {
     pub objects: usize,
     pub gateways: Option<usize>,
     pub size: Option<Size>,
+    #[serde(default)]
+    pub after_sync: bool,
 }
 
 /// The link of each of some nodes.
@@ -140,6 +142,7 @@ pub struct Link {
     pub loss: Option<Share>,
     pub burst: Option<f64>,
     pub dial_only: Option<bool>,
+    pub declared: Option<Rate>,
 }
 
 /// Open-loop load from the clock's start.
@@ -204,6 +207,11 @@ impl Workload {
             loss: entries().find_map(|link| link.loss).map_or(0.0, |loss| loss.0),
             burst: entries().find_map(|link| link.burst),
         }
+    }
+
+    /// What an archive's operator says that its line carries upwards.
+    pub fn declared_uplink(&self, name: Name) -> Option<Rate> {
+        self.entries_of(name).find_map(|link| link.declared).filter(|_| name.role == Role::Archive)
     }
 
     /// Whether others can dial a node.
