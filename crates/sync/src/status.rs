@@ -31,6 +31,17 @@ pub struct Status {
     /// Members that are not known to have seen every removal.
     pub unaware_of_removal: Vec<String>,
     pub counters: Counters,
+    /// Only an archive has one, once it has been measured or declared.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uplink: Option<UplinkStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UplinkStatus {
+    /// It carries at least this much.
+    pub bytes_per_s: u64,
+    /// Enough other archives are so much faster that this one refers its gateways to them.
+    pub thin: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,8 @@ mod machine;
 mod network;
 #[cfg(test)]
 mod scenes;
+#[cfg(test)]
+mod speeds;
 mod theft;
 #[cfg(test)]
 mod thin_lines;

@@ -22,9 +22,9 @@ impl Engine {
         let start = out.len();
         match self.conns.peer(conn) {
             Some(peer) if self.role == Role::Archive => {
- self.transmit_in_turn(peer, out);
- self.speeds.transmit(conn, out);
-}
+                self.transmit_in_turn(peer, out);
+                self.speeds.transmit(conn, out);
+            }
             peer => {
                 self.take_control(conn, out, usize::MAX);
                 // On a slow radio, a TLS record takes seconds, and none of it can be read before its end.

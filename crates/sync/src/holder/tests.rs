@@ -31,7 +31,14 @@ impl Scene {
     fn call(&mut self, call: impl FnOnce(&mut Holder, &mut Cx, View)) {
         let Self { kit, holder, claims, transfer, .. } = self;
         let (uplink, load) = (&Default::default(), &Default::default());
-        let view = View { claims, transfer, committing_for: Duration::ZERO, uplink, load, speeds: &Default::default() };
+        let view = View {
+            claims,
+            transfer,
+            committing_for: Duration::ZERO,
+            uplink,
+            load,
+            speeds: &Default::default(),
+        };
         call(holder, &mut kit.cx(), view);
         for outcome in kit.run_jobs() {
             match outcome {

@@ -64,7 +64,7 @@ pub(super) struct Visitor {
     frontier: Frontier,
     /// We have told it that it would do better elsewhere.
     is_warned: bool,
-    /// We have told it that our line is thin, and whose is not.
+    /// We have told it which archives are fast.
     is_referred: bool,
     /// How long we last told it that our queue is.
     told_queue: usize,
@@ -107,7 +107,9 @@ impl Holder {
             && let Some((conn, visits)) = self.visits.ungreeted.pop_first()
         {
             *self.visits.unshown.entry(conn).or_default() += visits;
-            self.refer(cx, view, conn);
+            if let Some(visitor) = self.visits.visitors.get_mut(&conn) {
+                visitor.refer(cx, view, conn);
+            }
             self.gather_answers(cx, conn);
             view.transfer.hint_publisher(cx, conn);
         }
@@ -122,18 +124,6 @@ impl Holder {
             let is_over = cx.conns.get(conn).is_some_and(|open| over_allowance.contains(&open.peer));
             let welcome = Message::Welcome { summary, has_room: cx.has_room() && !is_over };
             (0..visits).for_each(|_| cx.send(conn, &welcome));
-        }
-    }
-
-    /// If our line is thin, tells a gateway where it would do better, once on each connection.
-    fn refer(&mut self, cx: &mut Cx, view: View, conn: ConnId) {
-        let gateway = cx.conns.peer(conn).filter(|peer| peer.role == Role::Gateway);
-        if let Some((gateway, visitor)) = gateway.zip(self.visits.visitors.get_mut(&conn))
-            && !visitor.is_referred
-            && let Some(referral) = view.speeds.referral(cx, gateway.id)
-        {
-            visitor.is_referred = true;
-            cx.send(conn, &referral);
         }
     }
 
@@ -165,6 +155,7 @@ impl Holder {
         challengers.into_iter().for_each(|conn| self.gather_answers(cx, conn));
         for (conn, open) in cx.conns.iter().filter(|(_, open)| open.role.is_some() && !open.is_archive()) {
             let visitor = self.visits.visitors.entry(conn).or_default();
+            visitor.refer(cx, view, conn);
             if let Some(word) = visitor.word(cx.now, view, (conn, open), queue) {
                 visitor.told_at = cx.now;
                 cx.send(conn, &word);
@@ -176,6 +167,21 @@ impl Holder {
 impl Visitor {
     fn lacks_quorum(&self) -> bool {
         self.challenge.as_ref().is_some_and(Gathering::lacks_quorum)
+    }
+
+    /// Tells a gateway which archives are fast, once on each connection. Unless our own line is thin, that
+    /// matters only if an upload fails over, so an empty sync is spared it.
+    fn refer(&mut self, cx: &mut Cx, view: View, conn: ConnId) {
+        let is_wanted = view.speeds.ours_if_thin().is_some() || view.transfer.received_bytes(conn) > 0;
+        if self.has_visited
+            && !self.is_referred
+            && is_wanted
+            && let Some(gateway) = cx.conns.peer(conn).filter(|peer| peer.role == Role::Gateway)
+            && let Some(referral) = view.speeds.referral(cx, gateway.id)
+        {
+            self.is_referred = true;
+            cx.send(conn, &referral);
+        }
     }
 
     /// What it is due to hear, if it is waiting for us or sending to us.

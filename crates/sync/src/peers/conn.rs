@@ -45,6 +45,8 @@ pub(crate) struct Conn {
     pub rtt: Duration,
     /// The quickest heartbeat so far, which says how far away the peer is.
     pub least_rtt: Duration,
+    /// It is an archive whose uplink is thin, so it is the last choice to take a first copy.
+    pub is_thin: bool,
     /// Until then, this peer is the last choice for anything.
     pub shunned_until: Now,
 
@@ -78,6 +80,7 @@ impl Conn {
             // A dial takes one round trip for TCP, and one for TLS.
             rtt: dial_time.map_or(Duration::from_millis(500), |time| time / 2),
             least_rtt: UNMEASURED,
+            is_thin: false,
             shunned_until: Now::ZERO,
             has_first_version: false,
             their_heads: None,
@@ -88,11 +91,6 @@ impl Conn {
 
     pub fn is_archive(&self) -> bool {
         self.role == Some(Role::Archive)
-    }
-
-    /// Whether the peer has answered a heartbeat, so that `least_rtt` is known.
-    pub fn is_timed(&self) -> bool {
-        self.least_rtt != UNMEASURED
     }
 
     /// How long the peer may be silent while it owes us something.
@@ -191,6 +189,12 @@ impl Conns {
     pub fn shun(&mut self, id: ConnId, until: Now) {
         if let Some(conn) = self.get_mut(id) {
             conn.shunned_until = until;
+        }
+    }
+
+    pub fn set_thin(&mut self, is_thin: impl Fn(ConnId) -> bool) {
+        for (&id, conn) in &mut self.open {
+            conn.is_thin = is_thin(id);
         }
     }
 

@@ -89,19 +89,18 @@ impl Publisher {
         {
             self.probe(cx);
         }
-        let has_half_sent_object = self.flights.has_half_sent_object();
         let Some(session) = &self.session else {
             if self.route.is_visit_due(cx) || has_work || self.witnesses.awaits_link() {
-                self.route.dial(cx, Wanted::Home, has_half_sent_object);
+                self.route.dial(cx, Wanted::Home);
             }
             return;
         };
         // The connection may be all that has died, and home has whatever was cut short.
-        let is_home_better = session.is_probing() || has_half_sent_object;
+        let is_home_better = session.is_probing() || self.flights.has_half_sent_object();
         match session.doubt(cx) {
             None => {}
-            Some(Doubt::Slow) => self.route.dial(cx, Wanted::Another, has_half_sent_object),
-            Some(Doubt::Silent(_)) => self.route.dial(cx, Wanted::Any { is_home_better }, has_half_sent_object),
+            Some(Doubt::Slow) => self.route.dial(cx, Wanted::Another),
+            Some(Doubt::Silent(_)) => self.route.dial(cx, Wanted::Any { is_home_better }),
         }
     }
 }

@@ -1,6 +1,6 @@
-//! Where an archive with a thin line has said that this gateway would do better.
+//! The fast archives that this gateway has been referred to, in a mesh where some lines are thin.
 //!
-//! It is kept on the disk, so a gateway that has synced once dials a fast archive first in the next storm.
+//! They are kept on the disk, so a gateway that has synced once dials a fast archive first in the next storm.
 //! It is one archive's word, so it only ever changes the order of dialling, and it lapses.
 
 use blindmesh_seal::MachineId;
@@ -10,39 +10,44 @@ use crate::cx::Cx;
 use crate::statement::key_prefix;
 
 const FILE: &str = "referral";
-/// After this many starts a gateway goes by affinity again, and so hears of a line that has got faster.
+/// After this many starts a gateway goes by affinity again, and hears afresh from an archive that no other
+/// has chosen for it.
 pub(super) const STARTS: u32 = 24;
 
 #[derive(Default, Encode, Decode)]
 pub(super) struct Referral {
-    /// The archive that gave it.
+    /// Those that were last named, less any that have let us down since.
     #[n(0)]
-    thin: Option<MachineId>,
-    /// Those that it named, less any that have let us down since.
-    #[n(1)]
     fast: Vec<MachineId>,
+    /// `None` until there is a referral. A later one does not renew it, or a liar could go on for ever.
+    #[n(1)]
+    starts_left: Option<u32>,
+    /// The last of them to let us down. It is not taken back on anyone's word.
     #[n(2)]
-    starts_left: u32,
+    struck_out: Option<MachineId>,
 }
 
 impl Referral {
     /// The one from before this start, unless it has lapsed.
     pub fn load(cx: &mut Cx) -> Self {
-        let mut referral: Self = cx.load_state(FILE);
-        if referral.starts_left == 0 {
-            return Self::default();
-        }
-        referral.starts_left -= 1;
+        let saved: Self = cx.load_state(FILE);
+        let referral = match saved.starts_left {
+            None => return Self::default(),
+            Some(0) => Self::default(),
+            Some(starts_left) => Self { starts_left: Some(starts_left - 1), ..saved },
+        };
         cx.save_state(FILE, &referral);
         referral
     }
 
-    /// `named` are the first bytes of keys. An archive cannot name itself, so to refer is to give a gateway up.
-    pub fn take(&mut self, cx: &mut Cx, thin: MachineId, named: &[u32]) {
-        let others = cx.roster.archives().filter(|it| it.id != thin && it.address.is_some()).map(|it| it.id);
-        let fast: Vec<_> = others.filter(|&id| named.contains(&key_prefix(id))).take(named.len()).collect();
-        if self.thin != Some(thin) || self.fast != fast {
-            *self = Self { thin: Some(thin), fast, starts_left: STARTS };
+    /// `named` are the first bytes of keys.
+    pub fn take(&mut self, cx: &mut Cx, named: &[u32]) {
+        let archives =
+            cx.roster.archives().map(|archive| archive.id).filter(|&id| Some(id) != self.struck_out);
+        let fast: Vec<_> = archives.filter(|&id| named.contains(&key_prefix(id))).take(named.len()).collect();
+        if self.fast != fast {
+            self.fast = fast;
+            self.starts_left.get_or_insert(STARTS);
             cx.save_state(FILE, self);
         }
     }
@@ -51,12 +56,9 @@ impl Referral {
     pub fn strike_out(&mut self, cx: &mut Cx, archive: MachineId) {
         if self.names(archive) {
             self.fast.retain(|&id| id != archive);
+            self.struck_out = Some(archive);
             cx.save_state(FILE, self);
         }
-    }
-
-    pub fn is_from(&self, archive: MachineId) -> bool {
-        self.thin == Some(archive)
     }
 
     pub fn names(&self, archive: MachineId) -> bool {

@@ -1,8 +1,8 @@
 //! Which archive a publisher uses, and when a gateway dials.
 //!
-//! The archives stand in a line: *home*, which is that of the last session, then those that a thin
-//! archive has referred us to, then the rest by affinity, and last those that let us down. Among the rest,
-//! those at another site than home come first. A thin archive is home only while it has half an object.
+//! The archives stand in a line: *home*, which is that of the last session, then the fast ones that we
+//! have been referred to, then the rest by affinity, and last those that let us down. Among those that are
+//! otherwise alike, those at another site than home come first.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -50,6 +50,8 @@ pub(super) struct Route {
     unconvincing: BTreeSet<MachineId>,
 
     referral: Referral,
+    /// The last archive to have said that its own line is thin.
+    thin: Option<MachineId>,
 
     dials: Dials,
     next_visit: Now,
@@ -90,29 +92,27 @@ impl Route {
     }
 
     /// Lower is better.
-    fn rank(&self, cx: &Cx, archive: MachineId, has_half_sent_object: bool) -> impl Ord + use<> {
+    fn rank(&self, cx: &Cx, archive: MachineId) -> impl Ord + use<> {
         let place = match self.home.or(self.shunned.last().copied()) {
             Some(last) => succession(cx.roster, cx.me(), last, archive),
             None => (false, affinity(cx.me(), archive)),
         };
         let is_out = !is_archive(cx, archive);
-        // Half an object is at home and at its standby, whatever their lines.
-        let is_thin = self.referral.is_from(archive) && !has_half_sent_object;
-        let is_referred = self.referral.names(archive) && !has_half_sent_object;
-        let is_home = self.home == Some(archive) && !is_thin;
-        (is_out, !is_home, self.shunned.iter().position(|&id| id == archive), !is_referred, place)
+        let shunned = self.shunned.iter().position(|&id| id == archive);
+        (is_out, self.home != Some(archive), shunned, !self.referral.names(archive), place)
     }
 
     /// Whether an archive is home, or the standby to which home forwards a large object as it arrives.
     fn may_have_start_of_upload(&self, cx: &Cx, archive: MachineId) -> bool {
         let Some(home) = self.home.filter(|&home| home != archive) else { return true };
         let others = cx.roster.archives().filter(|it| it.id != home && it.address.is_some());
-        others.map(|it| it.id).min_by_key(|&id| succession(cx.roster, cx.me(), home, id)) == Some(archive)
+        let rank = |&id: &MachineId| (!self.referral.names(id), succession(cx.roster, cx.me(), home, id));
+        others.map(|it| it.id).min_by_key(rank) == Some(archive)
     }
 
     /// The best connected archive, which becomes home.
     pub fn choose(&mut self, cx: &mut Cx, has_half_sent_object: bool) -> Option<(ConnId, MachineId)> {
-        let (conn, open) = cx.conns.archives().min_by_key(|(_, open)| self.rank(cx, open.peer, has_half_sent_object))?;
+        let (conn, open) = cx.conns.archives().min_by_key(|(_, open)| self.rank(cx, open.peer))?;
         // If the link came back in the middle of a round, whoever answered first is not the right one.
         let is_astray = has_half_sent_object && !self.may_have_start_of_upload(cx, open.peer);
         self.has_retried_home = cx.role == Role::Gateway && is_astray && !self.has_retried_home;
@@ -162,8 +162,16 @@ impl Route {
         self.crawls = self.crawls.saturating_add(1);
     }
 
-    pub fn on_refer(&mut self, cx: &mut Cx, thin: MachineId, fast: &[u32]) {
-        self.referral.take(cx, thin, fast);
+    pub fn on_refer(&mut self, cx: &mut Cx, fast: &[u32], is_home_thin: bool) {
+        self.referral.take(cx, fast);
+        self.thin = self.home.filter(|_| is_home_thin);
+    }
+
+    /// Home has nothing that was cut short, so if its line is thin, the next session begins elsewhere.
+    pub fn give_up_thin_home(&mut self) {
+        if self.home == self.thin {
+            self.home = None;
+        }
     }
 
     /// Whether to heed an archive that sends us elsewhere.
@@ -255,12 +263,12 @@ impl Route {
     }
 
     /// Dials the next archive of the round, if it is time.
-    pub fn dial(&mut self, cx: &mut Cx, wanted: Wanted, has_half_sent_object: bool) {
+    pub fn dial(&mut self, cx: &mut Cx, wanted: Wanted) {
         if !self.dials.is_due(cx) {
             return;
         }
         if self.dials.needs_round() {
-            let round = self.plan_round(cx, wanted, has_half_sent_object);
+            let round = self.plan_round(cx, wanted);
             self.dials.begin_round(cx, round);
         }
         // The one that last let us down may be much the nearest, and would then win every race. A nudge
@@ -278,11 +286,11 @@ impl Route {
     }
 
     /// Archives that are out come last. They are there for their records, so that no split is permanent.
-    fn plan_round(&self, cx: &mut Cx, wanted: Wanted, has_half_sent_object: bool) -> Vec<MachineId> {
+    fn plan_round(&self, cx: &mut Cx, wanted: Wanted) -> Vec<MachineId> {
         let dialable = cx.roster.addresses().iter().map(|address| address.archive);
         let seniors: BTreeSet<_> = dialable.clone().take(SENIOR_ADDRESSES).collect();
         let mut archives = Vec::from_iter(BTreeSet::from_iter(dialable));
-        archives.sort_by_cached_key(|&id| self.rank(cx, id, has_half_sent_object));
+        archives.sort_by_cached_key(|&id| self.rank(cx, id));
         // Only the first few have our latest batches. The rest go by chance, which no thief can grind keys for.
         let untried = archives.iter().take_while(|&&id| is_archive(cx, id) && !self.is_shunned(id)).count();
         for place in COPIES..untried {

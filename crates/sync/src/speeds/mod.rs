@@ -1,9 +1,9 @@
 //! How fast each archive's uplink is, and which are too thin to take first copies while others can.
 //!
 //! A first archive sends on twice what it is sent, so it is the upward speed that counts. Each archive
-//! measures its own in a `trial`, unless its operator has declared it, and tells the others. None speaks of
-//! another's, so none can make another look thin. A thin archive is the last choice as a partner, and *refers*
-//! its gateways to fast ones.
+//! measures its own in a `trial`, unless its operator has declared it, and tells the others. None passes on
+//! another's, so none can slander another to the rest. A thin archive is the last choice as a partner or a
+//! standby, and gateways are *referred* to fast ones.
 
 #[cfg(test)]
 mod tests;
@@ -15,13 +15,13 @@ use std::time::Duration;
 use blindmesh_seal::MachineId;
 
 use self::trial::Trial;
-use crate::ConnId;
 use crate::cx::Cx;
 use crate::limits::COPIES;
-use crate::peers::{affinity, succession};
+use crate::peers::succession;
 use crate::refusal::Handled;
 use crate::statement::key_prefix;
 use crate::wire::Message;
+use crate::{ConnId, UplinkStatus};
 
 /// No line needs to be faster than this, so nothing more is measured, or believed.
 const AMPLE_BYTES_PER_S: u64 = 8_000_000;
@@ -41,8 +41,8 @@ pub(crate) struct Speeds {
     thin_up_to: Option<u64>,
     /// `None` if the speed is declared, or this is no archive.
     trial: Option<Trial>,
-    /// What the last trial found, if that was since the start.
-    last_result: Option<u64>,
+    /// What the last trial found, or zero if there has been none since the start.
+    last_result: u64,
 }
 
 impl Speeds {
@@ -53,6 +53,10 @@ impl Speeds {
         self.trial = declared.is_none().then(|| Trial::starting_at(cx.now));
     }
 
+    pub fn status(&self) -> Option<UplinkStatus> {
+        self.ours.map(|bytes_per_s| UplinkStatus { bytes_per_s, thin: self.is_thin_speed(bytes_per_s) })
+    }
+
     pub fn is_thin(&self, archive: ConnId) -> bool {
         self.theirs.get(&archive).is_some_and(|&speed| self.is_thin_speed(speed))
     }
@@ -61,14 +65,23 @@ impl Speeds {
         self.thin_up_to.is_some_and(|limit| speed <= limit)
     }
 
-    /// If our line is thin, the message that names the fast archives that a gateway would rank first.
+    /// The speed of our own line, if that is thin.
+    pub fn ours_if_thin(&self) -> Option<u64> {
+        self.ours.filter(|&ours| self.is_thin_speed(ours))
+    }
+
+    /// If any line is thin, the message that names the fast archives that a gateway should turn to. The first
+    /// that is not this one is its standby.
     pub fn referral(&self, cx: &Cx, gateway: MachineId) -> Option<Message> {
-        let bytes_per_s = self.ours.filter(|&ours| self.is_thin_speed(ours))?;
-        let fast = self.dialable(cx).filter(|&(_, speed)| !self.is_thin_speed(speed));
-        let mut fast: Vec<_> = fast.map(|(archive, _)| archive).collect();
-        let first = fast.iter().copied().min_by_key(|&archive| affinity(gateway, archive))?;
-        fast.sort_by_key(|&archive| (archive != first, succession(cx.roster, gateway, first, archive)));
-        Some(Message::Refer { bytes_per_s, archives: fast.into_iter().take(COPIES).map(key_prefix).collect() })
+        let thin_bytes_per_s = self.ours_if_thin();
+        let (thin, mut fast): (Vec<_>, Vec<_>) = self.dialable(cx).partition(|it| self.is_thin_speed(it.1));
+        if thin.is_empty() && thin_bytes_per_s.is_none() {
+            return None;
+        }
+        fast.sort_by_key(|&(archive, _)| succession(cx.roster, gateway, cx.me(), archive));
+        let ourselves = thin_bytes_per_s.is_none().then(|| cx.me());
+        let named = ourselves.into_iter().chain(fast.into_iter().map(|(archive, _)| archive));
+        Some(Message::Refer { archives: named.take(COPIES).map(key_prefix).collect(), thin_bytes_per_s })
     }
 
     pub fn on_greeted(&self, cx: &mut Cx, archive: ConnId) {
@@ -82,10 +95,11 @@ impl Speeds {
         Ok(())
     }
 
-    pub fn on_padding_received(&mut self, cx: &Cx, archive: ConnId, burst: u64) -> Handled {
+    pub fn on_padding_received(&mut self, cx: &mut Cx, archive: ConnId, burst: u64) -> Handled {
         if let Some(trial) = &mut self.trial {
-            trial.on_acknowledged(cx, archive, burst);
+            trial.on_acknowledged(cx.now, archive, burst);
         }
+        self.advance_trial(cx);
         Ok(())
     }
 
@@ -112,31 +126,27 @@ impl Speeds {
 
     /// The archives that a gateway could turn to, with their speeds.
     fn dialable(&self, cx: &Cx) -> impl Iterator<Item = (MachineId, u64)> {
-        let known = cx.conns.archives().filter_map(|(conn, open)| Some((open.peer, *self.theirs.get(&conn)?)));
+        let known =
+            cx.conns.archives().filter_map(|(conn, open)| Some((open.peer, *self.theirs.get(&conn)?)));
         known.filter(|&(archive, _)| listens(cx, archive))
     }
 
     fn advance_trial(&mut self, cx: &mut Cx) {
         let Some(mut trial) = self.trial.take() else { return };
-        if trial.advance(cx) {
-            let timed = cx.conns.archives().filter(|(_, open)| open.is_timed());
-            let peers: Vec<_> = timed.map(|(conn, _)| conn).filter(|&conn| !self.is_thin(conn)).collect();
-            // With no more archives than copies, there is no choice to be made.
-            if peers.len() >= COPIES - 1 && cx.conns.archives().count() >= COPIES {
-                trial.begin_burst(cx, &peers);
-            }
-        }
+        trial.advance(cx);
         if let Some(result) = trial.result() {
-            self.on_result(cx, result);
+            // One trial may have met a storm, so it takes two in a row to lower what this process has measured.
+            self.set_ours(cx, result.max(self.last_result));
+            self.last_result = result;
             trial = Trial::starting_at(cx.now + TRIAL_EVERY);
+        } else if let Some(estimate) = trial.estimate().filter(|&estimate| Some(estimate) > self.ours) {
+            self.set_ours(cx, estimate);
         }
         self.trial = Some(trial);
     }
 
-    /// One trial may have met a storm, so it takes two in a row to lower what this process has measured.
-    fn on_result(&mut self, cx: &mut Cx, result: u64) {
-        let speed = believed(result.max(self.last_result.unwrap_or(0)));
-        self.last_result = Some(result);
+    fn set_ours(&mut self, cx: &mut Cx, speed: u64) {
+        let speed = believed(speed);
         if self.ours != Some(speed) {
             tracing::info!(bytes_per_s = speed, "the uplink carries at least this much");
             self.ours = Some(speed);

@@ -26,8 +26,11 @@ impl Transfer {
         let earned = (after / TURN_BYTES - before / TURN_BYTES) as usize;
         let listens = |archive| cx.roster.member(archive).is_some_and(|it| it.address.is_some());
         let dialable = cx.conns.archives().filter(|(_, conn)| listens(conn.peer));
-        let standby =
-            || dialable.min_by_key(|(_, conn)| succession(cx.roster, publisher.id, cx.me(), conn.peer));
+        let standby = || {
+            dialable.min_by_key(|(_, conn)| {
+                (conn.is_thin, succession(cx.roster, publisher.id, cx.me(), conn.peer))
+            })
+        };
         if earned > 0
             && let Some((standby, _)) = standby()
         {
