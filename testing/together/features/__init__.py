@@ -14,6 +14,7 @@ from .laptops import Laptops
 from .large import Large
 from .links import Links
 from .lost_cards import LostCards
+from .messages import Messages
 from .partitions import Partitions
 from .pins import Pins
 from .put import Put
@@ -45,6 +46,7 @@ OPTIONAL = {
     "large": Large,
     "links": Links,
     "lost_cards": LostCards,
+    "messages": Messages,
     "partitions": Partitions,
     "pins": Pins,
     "restores": Restores,

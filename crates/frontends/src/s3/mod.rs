@@ -1,11 +1,15 @@
 //! `run --s3`: the dataset as one bucket, for boto3, rclone, DuckDB and the like.
 //!
 //! Whoever can save takes uploads, under its own name. Only an analyst lists and reads. Nothing can be
-//! deleted or copied. `docs/S3.md` is the user's guide.
+//! deleted. `docs/S3.md` is the user's guide.
 
 mod body;
 mod bucket;
+mod checksum;
+mod conditions;
+mod copy;
 mod credentials;
+mod details;
 mod doubt;
 mod error;
 #[cfg(feature = "testing")]
@@ -15,6 +19,7 @@ mod guard;
 mod list;
 mod multipart;
 mod read;
+mod versions;
 mod write;
 
 use std::net::SocketAddr;
@@ -100,10 +105,11 @@ async fn converse(socket: TcpStream, service: S3Service, signed: &guard::Signed)
     let _ = socket.set_nodelay(true);
     let answer = |mut request: hyper::Request<hyper::body::Incoming>| async {
         request.extensions_mut().insert(signed.clone());
-        match guard::screen(request.method(), request.uri(), request.headers()) {
+        let response = match guard::screen(request.method(), request.uri(), request.headers()) {
             Ok(()) => service.call(request.map(Into::into)).await,
             Err(refusal) => refusal.to_http_response().map_err(|error| s3s::HttpError::new(error.into())),
-        }
+        };
+        response.map(error::with_request_id)
     };
     http1::Builder::new()
         .timer(TokioTimer::new())
