@@ -100,6 +100,24 @@ fn an_upload_goes_on_at_another_site_when_a_whole_one_is_lost() {
 }
 
 #[test]
+fn an_upload_goes_on_at_a_fast_archive_though_a_thin_one_is_next_by_affinity() {
+    let mut favourites = ARCHIVES;
+    favourites.sort_by_key(|&archive| affinity(CAST.signers[GATEWAY].id(), CAST.signers[archive].id()));
+    let [home, thin, standby, other] = favourites;
+    let mut ring = Ring::of([home, standby, other, GATEWAY], |_| {});
+    ring.start(thin, |config| config.uplink_bytes_per_s = Some(100_000));
+    ring.run_for(10 * SECOND);
+    let object = ring.save_sized(GATEWAY, SIZE);
+    carry_only(&mut ring, SIZE * 3 / 4);
+    ring.run_for(SECOND);
+    let left = carry_only(&mut ring, SIZE / 2);
+    ring.stop(home);
+    ring.run_for(5 * SECOND);
+    assert!(ring.replicated.contains(&object) && left.get() > 0);
+    assert_eq!(ring.far_end(line_of_gateway(&ring)).unwrap().0, standby);
+}
+
+#[test]
 fn what_was_forwarded_is_not_relayed_again() {
     let (mut ring, moved) = (gateway_and_archives(), Rc::new(Cell::new(0)));
     let object = ring.save_sized(GATEWAY, SIZE);

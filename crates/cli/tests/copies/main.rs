@@ -7,5 +7,6 @@ mod repair;
 mod returning;
 mod rot;
 mod signers;
+mod uplinks;
 
 type Result<T = ()> = anyhow::Result<T>;

@@ -107,6 +107,20 @@ fn nothing_is_signed_without_a_quorum_or_after_a_failed_commit() {
 }
 
 #[test]
+fn archives_with_thin_lines_are_the_last_choice_as_partners() {
+    let pushed_to = |thin: &[ConnId]| {
+        let mut scene = Scene::new();
+        scene.kit.conns.set_thin(|conn| thin.contains(&conn));
+        scene.store_from(scene.gateway);
+        scene.pushed()
+    };
+    let favourites = pushed_to(&[]);
+    let others = pushed_to(&favourites);
+    assert!(others.len() == 2 && others.iter().all(|conn| !favourites.contains(conn)));
+    assert_eq!(pushed_to(&[&favourites[..], &others[..1]].concat()), [others[1], favourites[0]]);
+}
+
+#[test]
 fn a_publisher_is_sent_its_three_receipts_together() {
     let mut scene = Scene::new();
     scene.store_from(scene.gateway);

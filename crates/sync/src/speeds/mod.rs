@@ -147,7 +147,8 @@ impl Speeds {
 
     fn set_ours(&mut self, cx: &mut Cx, speed: u64) {
         let speed = believed(speed);
-        if self.ours != Some(speed) {
+        // If nothing at all was acknowledged, that is more likely the peers' doing.
+        if speed > 0 && self.ours != Some(speed) {
             tracing::info!(bytes_per_s = speed, "the uplink carries at least this much");
             self.ours = Some(speed);
             cx.save_state(FILE, &self.ours);
@@ -157,7 +158,7 @@ impl Speeds {
 }
 
 fn believed(speed: u64) -> u64 {
-    speed.clamp(1, AMPLE_BYTES_PER_S)
+    speed.min(AMPLE_BYTES_PER_S)
 }
 
 fn listens(cx: &Cx, archive: MachineId) -> bool {

@@ -109,7 +109,7 @@ impl Trial {
         self.peers_rtts = rtts.collect();
         self.rtt = self.rtt.into_iter().chain(burst.rtt()).min();
         let bytes_per_s = self.rtt.map_or(0, |rtt| burst.bytes_per_s(rtt));
-        if 2 * bytes_per_s <= 3 * self.best_bytes_per_s {
+        if 2 * bytes_per_s < 3 * self.best_bytes_per_s {
             self.has_seemed_full = true;
             self.next_burst_at = cx.now + Duration::from_millis(cx.random_below(PAUSE_MS));
         }

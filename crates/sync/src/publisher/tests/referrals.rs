@@ -40,7 +40,7 @@ impl Gateway {
 
 #[test]
 fn a_large_backlog_leaves_a_thin_archive_at_once_and_a_small_one_at_the_next_dial() {
-    for (size, is_moved) in [(100_000, true), (1_000, false)] {
+    for (size, is_moved) in [(120_000, true), (1_000, false)] {
         let (mut gateway, [thin, .., fast]) = cast();
         gateway.save(size);
         let conn = gateway.check_in(thin);
