@@ -20,10 +20,9 @@ pub(crate) enum News {
         conn: ConnId,
         flush: bool,
     },
-    Shun {
-        conn: ConnId,
-        until: Now,
-    },
+    Penalise(ConnId),
+    /// An archive is late, and any that has been silent since this time may have failed with it.
+    CheckArchives(Now),
     /// The connection's frames are to wait for a check.
     Hold(ConnId),
     // From membership.
@@ -50,8 +49,8 @@ pub(crate) enum News {
 
     // From transfer and the holder.
     Stored(Stored),
-    /// A large object's hash has been checked, whatever came of it.
-    Hashed(BatchId),
+    /// A parcel that had all arrived no longer waits to be hashed, or for the disk. It may not have been stored.
+    Finished(BatchId),
     /// A partner is to be sent a batch.
     Push {
         conn: ConnId,

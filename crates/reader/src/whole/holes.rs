@@ -159,8 +159,10 @@ impl Reader {
         let (mut known, mut objects) = (written_off(host), 0);
         for producer in producers {
             // If the end of a backlog rots after newer objects have overtaken it, no batch is left to show that.
+            let done_before = host.done_before(producer);
             let is_for_good = |hole: &Hole| {
-                hole.is_loss || hole.is_abandoned || host.is_done_with(producer, &hole.positions)
+                let past_it = done_before.and_then(|done| done.checked_sub(hole.positions.end));
+                hole.is_loss || hole.is_abandoned || past_it.is_some_and(|distance| distance < ONE_OUTBOX)
             };
             let losses = holes_of(host, producer).into_iter().filter(is_for_good);
             let fresh = losses.filter(|hole| known.insert((producer, hole.positions.start)));
@@ -185,7 +187,7 @@ pub(crate) fn doubts_about(
     let mut absent = BTreeMap::new();
     for hole in holes {
         let entry = absent.entry(why(hole)).or_insert_with(|| Absent::new(roster, producer, why(hole)));
-        entry.add_before(hole.positions.clone(), hole.next_outbox);
+        entry.add_hole(hole.positions.clone(), hole.next_outbox);
     }
     absent.into_values().filter_map(|absent| absent.located_in(runs).into_doubt()).collect()
 }
