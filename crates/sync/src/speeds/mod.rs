@@ -21,7 +21,7 @@ use crate::peers::succession;
 use crate::refusal::Handled;
 use crate::statement::key_prefix;
 use crate::wire::Message;
-use crate::{ConnId, UplinkStatus};
+use crate::{ConnId, Now, UplinkStatus};
 
 /// No line needs to be faster than this, so nothing more is measured, or believed.
 const AMPLE_BYTES_PER_S: u64 = 8_000_000;
@@ -29,6 +29,10 @@ const AMPLE_BYTES_PER_S: u64 = 8_000_000;
 /// never have more load for their speed than it would have had.
 const THIN_FACTOR: usize = 4;
 const TRIAL_EVERY: Duration = Duration::from_secs(3600);
+/// An archive is refilling if it lacks a tenth of another's objects, and at least this many.
+const REFILL_OBJECTS: u64 = 100;
+/// How long after that it is still spared padding, since the last of its objects may be the largest.
+const AFTER_REFILL: Duration = Duration::from_secs(60);
 const FILE: &str = "uplink";
 
 /// All speeds are in bytes a second.
@@ -41,6 +45,8 @@ pub(crate) struct Speeds {
     thin_up_to: Option<u64>,
     /// `None` if the speed is declared, or this is no archive.
     trial: Option<Trial>,
+    /// The archives with which it may be made, each from this time on.
+    peers: BTreeMap<ConnId, Now>,
     /// What the last trial found, or zero if there has been none since the start.
     last_result: u64,
 }
@@ -105,6 +111,7 @@ impl Speeds {
 
     pub fn on_closed(&mut self, conn: ConnId) {
         self.theirs.remove(&conn);
+        self.peers.remove(&conn);
     }
 
     /// Appends any padding for a connection. It has to be outside the line's budget, or it would measure that.
@@ -114,7 +121,9 @@ impl Speeds {
         }
     }
 
-    pub fn keep_house(&mut self, cx: &mut Cx) {
+    /// `objects_of` gives how many objects an archive claims, if it is live.
+    pub fn keep_house(&mut self, cx: &mut Cx, objects_of: impl Fn(MachineId) -> Option<u64>) {
+        self.note_peers(cx, objects_of);
         self.advance_trial(cx);
         let mut speeds: Vec<_> = self.dialable(cx).map(|(_, speed)| speed).collect();
         speeds.extend(self.ours.filter(|_| listens(cx, cx.me())));
@@ -131,9 +140,24 @@ impl Speeds {
         known.filter(|&(archive, _)| listens(cx, archive))
     }
 
+    /// Padding would only delay a refill, at either end, and the refill would spoil the measurement.
+    fn note_peers(&mut self, cx: &Cx, objects_of: impl Fn(MachineId) -> Option<u64>) {
+        for (conn, open) in cx.conns.archives() {
+            let Some((ours, theirs)) = objects_of(cx.me()).zip(objects_of(open.peer)) else { continue };
+            let usable_at = self.peers.entry(conn).or_insert(cx.now);
+            if ours.abs_diff(theirs) >= REFILL_OBJECTS.max(ours.max(theirs) / 10) {
+                *usable_at = cx.now + AFTER_REFILL;
+            }
+        }
+    }
+
     fn advance_trial(&mut self, cx: &mut Cx) {
         let Some(mut trial) = self.trial.take() else { return };
-        trial.advance(cx);
+        let now = cx.now;
+        trial.advance(
+            cx,
+            self.peers.iter().filter(|&(_, &usable_at)| usable_at <= now).map(|(&conn, _)| conn),
+        );
         if let Some(result) = trial.result() {
             // One trial may have met a storm, so it takes two in a row to lower what this process has measured.
             self.set_ours(cx, result.max(self.last_result));

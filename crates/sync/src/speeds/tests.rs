@@ -10,6 +10,8 @@ struct Archive {
     kit: Kit,
     speeds: Speeds,
     peers: Vec<ConnId>,
+    /// Those that hold no objects. The rest hold a thousand.
+    empty: Vec<MachineId>,
 }
 
 impl Archive {
@@ -18,14 +20,19 @@ impl Archive {
         kit.config.uplink_bytes_per_s = declared;
         let peers: Vec<_> = ARCHIVES[1..].iter().map(|name| kit.connect(name)).collect();
         speeds.start(&kit.cx());
-        Self { kit, speeds, peers }
+        Self { kit, speeds, peers, empty: Vec::new() }
+    }
+
+    fn keep_house(&mut self) {
+        self.speeds
+            .keep_house(&mut self.kit.cx(), |id| Some(if self.empty.contains(&id) { 0 } else { 1_000 }));
     }
 
     fn hear(&mut self, theirs: [u64; 4]) {
         for (&conn, speed) in self.peers.iter().zip(theirs) {
             self.speeds.on_speed(conn, speed).unwrap();
         }
-        self.speeds.keep_house(&mut self.kit.cx());
+        self.keep_house();
     }
 
     fn referred(&mut self) -> Vec<&'static str> {
@@ -40,7 +47,7 @@ impl Archive {
     fn play(&mut self, bytes_per_s: u64, first_peers_replies: usize) -> u64 {
         let (end, mut sent_bytes) = (self.kit.now + Duration::from_secs(30), 0);
         while self.kit.now < end {
-            self.speeds.keep_house(&mut self.kit.cx());
+            self.keep_house();
             let pieces = self.take_pieces();
             self.kit.advance(ROUND_TRIP);
             for (conn, burst, bytes) in pieces {
@@ -102,6 +109,19 @@ fn one_bad_trial_does_not_lower_the_speed_and_two_do() {
 }
 
 #[test]
+fn no_padding_goes_to_or_from_an_archive_that_is_refilling() {
+    for empty in [&ARCHIVES[..1], &ARCHIVES[3..]] {
+        let mut archive = Archive::new(None);
+        archive.empty = empty.iter().map(|name| kit::id(name)).collect();
+        assert_eq!(archive.play(10 * MBIT, 1), 0);
+        archive.empty.clear();
+        assert_eq!(archive.play(10 * MBIT, 1), 0);
+        archive.kit.advance(AFTER_REFILL);
+        assert!(archive.play(10 * MBIT, 1) > 0);
+    }
+}
+
+#[test]
 fn a_declared_speed_is_not_measured() {
     let mut archive = Archive::new(Some(3 * MBIT));
     assert_eq!((archive.play(1000 * MBIT, 1), archive.mbit()), (0, 3));
@@ -115,7 +135,7 @@ fn a_thin_archive_refers_only_to_fast_ones_that_it_can_reach() {
     assert_eq!(archive.peers.iter().filter(|&&conn| archive.speeds.is_thin(conn)).count(), 1);
 
     archive.kit.disconnect(archive.peers[0]);
-    archive.speeds.keep_house(&mut archive.kit.cx());
+    archive.keep_house();
     assert_eq!(archive.referred(), [""; 0]);
 }
 

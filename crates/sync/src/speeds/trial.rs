@@ -76,23 +76,24 @@ impl Trial {
     }
 
     /// Ends the burst that is under way, if it is over, and begins the next, if it is due.
-    pub fn advance(&mut self, cx: &mut Cx) {
+    pub fn advance(&mut self, cx: &mut Cx, peers: impl Iterator<Item = ConnId>) {
         if let Some(burst) = self.burst.take_if(|burst| burst.is_over(cx.now)) {
             self.end_burst(cx, &burst);
         }
-        // With no more archives than copies, there is no choice to be made.
-        let has_choice = cx.conns.archives().count() >= COPIES;
-        if self.burst.is_none() && self.result().is_none() && cx.now >= self.next_burst_at && has_choice {
-            self.begin_burst(cx);
+        if self.burst.is_none() && self.result().is_none() && cx.now >= self.next_burst_at {
+            self.begin_burst(cx, peers.collect());
         }
     }
 
-    fn begin_burst(&mut self, cx: &mut Cx) {
+    fn begin_burst(&mut self, cx: &mut Cx, mut peers: Vec<ConnId>) {
+        // With no more archives than copies, there is no choice to be made.
+        if peers.len() < COPIES {
+            return;
+        }
         let bytes = match self.bursts_done {
             0 => FIRST_BURST_BYTES,
             _ => bytes_in(BURST, self.best_bytes_per_s).min(bytes_in(RESOLUTION, AMPLE_BYTES_PER_S)),
         };
-        let mut peers = cx.conns.archive_ids();
         peers.sort_by_key(|conn| self.peers_rtts.get(conn).unwrap_or(&Duration::MAX));
         let mut shares: BTreeMap<_, _> = peers.iter().map(|&conn| (conn, Share::default())).collect();
         // Enough of them that together they can take more than any one line, and few enough to be near.
