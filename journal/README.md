@@ -31,6 +31,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 |---|---|
 | [Reconciliation](reconciliation.md) | Finding what a peer has and we lack |
 | [Spreading](spreading.md) | Getting each batch to the other archives |
+| [Choosing archives](choosing-archives.md) | Measuring a line with padding, and referring gateways to fast ones |
 | [Thin lines](thin-lines.md) | Why home servers collapsed, and one budget for all connections |
 | [The census](census.md) | Counting runs, on heartbeats that answer our own question |
 | [Audits](audits.md) | Checking claims, scrubbing, and salvaging what rotted everywhere |
