@@ -56,3 +56,15 @@ a rule: where only former admins removed a machine, what they all trusted stays 
 
 The default is to end deeds, and not to stop and ask, because a removal is urgent. The price is that an honest retraction ends too, unless
 `--keep-deeds` is given.
+
+### Telling those who read
+
+At first only the plan said so, and every other analyst read the bad value with no word.
+
+| Option | |
+|---|---|
+| An alert | It does not reach the script that reads the file. |
+| Warn where heeding every admin there ever was would give another answer | Short, but silent if the owner retracted a value and the thief brought it back. |
+| **Warn of each lapsed record that says the opposite of what holds, until a record in force on that object has seen it** | Chosen. It needs no new kind of record: `retract`, `--undo`, `--dismiss` and `--keep-deeds` all sign the two that there are. |
+
+Records that the removal had not seen count too, since an owner can retract offline. A thief gains a warning by that, and one command ends it.

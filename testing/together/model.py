@@ -76,6 +76,8 @@ class Write:
     is_replicated: bool = False
     suspect: Known = Known.NO
     retracted: Known = Known.NO
+    # Whether a removed admin had retracted it, and no admin has decided since.
+    is_undecided: bool = False
     # Earlier writes of its own disk; and those as well as all that its disk had surely heard of.
     own_past: frozenset = frozenset()
     known_past: frozenset = frozenset()

@@ -35,6 +35,7 @@ COPIED = Cause("the same, and one was restored or cloned, so the guess may be wr
 OTHER_ROWS = Cause("another disk's file had rows that this one lacks")
 # DESIGN.md, "The roster", rule 6
 SUSPECT = Cause("a later version is suspect")
+LAPSED = Cause("a removed admin had retracted it")
 LEFT_OUT = Cause("a listing leaves out names whose versions are all suspect or retracted")
 
 
@@ -120,6 +121,8 @@ class Name:
         if latest:
             is_hiding = all(self._is_followed_by_suspect(write) for write in latest)
             self._require(answer.word or not is_hiding, "suspect version left out without a word", answer)
+            is_undecided = all(write.is_undecided for write in latest)
+            self._require(answer.word or not is_undecided, "lapsed retraction without a word", answer)
         elif shown and not self._is_a_beginning(answer):
             self._require(answer.word, "older version without a word", answer)
             self._require(self.may_be_older, "older version", answer)
@@ -167,6 +170,8 @@ class Name:
 
     def _causes_if_read(self, write):
         producer = write.disk.producer
+        if write.is_undecided:
+            yield LAPSED
         if write.file and not write.must_show:
             yield GAP
         if any(

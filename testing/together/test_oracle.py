@@ -84,6 +84,14 @@ class Oracle(unittest.TestCase):
         self.assertEqual(self.verdict(b"honest"), "suspect version left out without a word")
         self.assertEqual(self.verdict(b"honest", "beware"), "right")
 
+    def test_a_lapsed_retraction_warns_until_it_is_decided(self):
+        write = self.put(b"doubted")
+        write.is_undecided = True
+        self.assertEqual(self.verdict(b"doubted"), "lapsed retraction without a word")
+        self.assertEqual(self.verdict(b"doubted", "beware"), "right")
+        write.is_undecided = False
+        self.assertEqual(self.verdict(b"doubted", "beware"), "warning with no cause")
+
     def test_a_wiped_gateways_write_wins_and_the_warning_ends_once_it_has_heard(self):
         old = self.put(b"old")
         self.disk = Disk(self.disk.producer)

@@ -14,6 +14,10 @@ pub enum Flaw {
     SuspectParts,
     /// Parts of it are retracted, and were left out.
     RetractedParts,
+    /// It, or a part of it, was retracted under this id by an admin who is out, and is read again.
+    LapsedRetraction(ObjectId),
+    /// A later version, or a part, was brought back under this id by an admin who is out, and is hidden again.
+    LapsedRestoration(ObjectId),
     /// Its producer had more of it, which has not arrived.
     Unfinished,
     /// This later version has not all arrived, so the one before it was read.
@@ -37,6 +41,7 @@ impl Flaw {
             Self::SuspectParts | Self::LaterSuspect | Self::Suspect => "suspect",
             Self::RetractedParts | Self::Retracted => "retracted",
             Self::Unfinished | Self::LaterUnfinished(_) => "unfinished",
+            Self::LapsedRetraction(_) | Self::LapsedRestoration(_) => "lapsed",
             Self::Hidden => "hidden",
             Self::OnePart(_) => "part",
         }
@@ -52,6 +57,16 @@ impl Flaw {
             ),
             Self::SuspectParts => write!(f, "{name} has suspect parts, which count as missing. {VOUCH}"),
             Self::RetractedParts => write!(f, "{name} has retracted parts, which were left out."),
+            Self::LapsedRetraction(id) => write!(
+                f,
+                "{name} has data that was retracted by an admin who has since been removed, so it may be wrong. \
+                 An admin can hide it again with `blindmesh retract {id}`, or accept it with `blindmesh retract --undo {id}`."
+            ),
+            Self::LapsedRestoration(id) => write!(
+                f,
+                "{name} has retracted data that was brought back by an admin who has since been removed, so it is hidden again. \
+                 An admin can show it with `blindmesh retract --undo {id}`, or keep it hidden with `blindmesh retract {id}`."
+            ),
             Self::Unfinished => {
                 write!(f, "{name} is only the start of a longer file, whose rest has not arrived.")
             }

@@ -31,6 +31,8 @@ struct Found {
     file: Stitched<Located>,
     /// The least offset of a part that was passed over as suspect.
     first_suspect: Option<u64>,
+    /// The first that was found among the parts. The next is told of once that is decided.
+    lapse: Option<Flaw>,
 }
 
 impl Layout {
@@ -94,19 +96,22 @@ impl<'a> Parts<'a> {
     fn find(&self, end: &Stretch<Located>) -> Result<Found> {
         let Self { last, snapshot, visibility, .. } = self;
         let (takes_suspect, takes_retracted) = (visibility.is_suspect(last), visibility.is_retracted(last));
-        let (mut parts, mut first_suspect) = (Vec::new(), None::<u64>);
+        let (mut parts, mut first_suspect, mut lapse) = (Vec::new(), None::<u64>, None);
         snapshot.parts_beside(last, |row| {
             let is_cut = !takes_retracted && visibility.is_retracted(&row);
             let Some(part) = stretch(&row, locate(&row), is_cut).filter(|_| visibility.counts(&row)) else {
                 return;
             };
             if takes_suspect || !visibility.is_suspect(&row) {
+                if lapse.is_none() && part.part.offset < end.part.offset {
+                    lapse = visibility.lapse(&row);
+                }
                 parts.push(part);
             } else if first_suspect.is_none_or(|first| part.part.offset < first) {
                 first_suspect = Some(part.part.offset);
             }
         })?;
-        Ok(Found { file: stitch(parts, end), first_suspect })
+        Ok(Found { file: stitch(parts, end), first_suspect, lapse })
     }
 
     pub fn layout(&self) -> Result<Layout> {
@@ -130,10 +135,14 @@ impl<'a> Parts<'a> {
         self.last.part_end().is_some_and(|end| file.size() < end)
     }
 
-    /// What is wrong with the parts, if they have been looked up.
+    /// What is wrong with the last object, and with the parts if they have been looked up.
     pub fn flaws(&self) -> Vec<Flaw> {
-        let Some(Found { file, first_suspect }) = self.found.get() else { return Vec::new() };
+        let own_lapse = self.visibility.lapse(&self.last);
+        let Some(Found { file, first_suspect, lapse }) = self.found.get() else {
+            return Vec::from_iter(own_lapse);
+        };
         let mut flaws = Vec::from_iter(gaps(&file.pieces).map(Flaw::Gap));
+        flaws.extend(own_lapse.or_else(|| lapse.clone()));
         if gaps(&file.pieces).any(|gap| first_suspect.is_some_and(|first| first < gap.end)) {
             flaws.push(Flaw::SuspectParts);
         }

@@ -177,6 +177,7 @@ impl Reader {
         if visibility.is_id_retracted(object.id, object.producer, part) {
             flaws.push(Flaw::Retracted);
         }
+        flaws.extend(visibility.lapse_of_id(object.id, object.producer, part));
         if part.is_some_and(|part| part.offset > 0 || part.more_follows) {
             flaws.push(Flaw::OnePart(object.id));
         }

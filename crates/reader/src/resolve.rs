@@ -59,7 +59,7 @@ fn latest_shown<'a>(
     visibility: &'a Visibility<'a>,
 ) -> Result<Resolved<Choice<'a>>> {
     let (mut shown, mut has_suspect, mut retracted_files) = (None, false, BTreeSet::new());
-    let mut objects_seen = 0;
+    let (mut objects_seen, mut later_lapse) = (0, None);
     snapshot.versions(name, |object| {
         objects_seen += 1;
         if shown.is_some() || !object.key.is_named() {
@@ -70,6 +70,7 @@ fn latest_shown<'a>(
         }
         if visibility.is_retracted(&object) {
             retracted_files.insert(object.file_id());
+            later_lapse = later_lapse.take().or_else(|| visibility.lapse(&object));
         } else if visibility.is_suspect(&object) {
             has_suspect = true;
         } else {
@@ -87,7 +88,7 @@ fn latest_shown<'a>(
     {
         last = later;
     }
-    let mut flaws = Vec::new();
+    let mut flaws = Vec::from_iter(later_lapse);
     if has_suspect {
         flaws.push(Flaw::LaterSuspect);
     }

@@ -65,10 +65,28 @@ impl<'a> Visibility<'a> {
         [id].iter().chain(&file).any(|id| self.roster.is_retracted(id))
     }
 
-    /// Whether any object of the same producer could be hidden.
+    /// The doubt about an object, or its file, of which only a former admin has said otherwise.
+    pub fn lapse(&self, object: &Object) -> Option<Flaw> {
+        self.lapse_of_id(object.key.id, object.producer(), object.details.part)
+    }
+
+    pub fn lapse_of_id(&self, id: ObjectId, producer: MachineId, part: Option<Part>) -> Option<Flaw> {
+        if self.roster.undecided().is_empty() {
+            return None;
+        }
+        let file = part.map(|part| ObjectId::of_file(producer, part.file));
+        let is_hidden = self.is_id_retracted(id, producer, part);
+        // A lapsed retraction of what is hidden anyway, under its other id, changes no read.
+        let bears = |id: &ObjectId| self.roster.is_undecided(id) && self.roster.is_retracted(id) == is_hidden;
+        let undecided = file.into_iter().chain([id]).find(bears)?;
+        Some(if is_hidden { Flaw::LapsedRestoration(undecided) } else { Flaw::LapsedRetraction(undecided) })
+    }
+
+    /// Whether any object of the same producer could be hidden, or have been.
     pub fn may_hide_beside(&self, object: &Object) -> bool {
         self.roster.standing(object.producer()) != Standing::Member
             || self.roster.retracted().next().is_some()
+            || !self.roster.undecided().is_empty()
     }
 
     pub fn is_suspect(&self, object: &Object) -> bool {

@@ -12,10 +12,12 @@ use crate::{Deed, Error, Roster, Standing, Tip, Trust};
 /// The difference that some admins' records make. New machines are left to [`Roster::plan_removal`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Deeds {
-    /// The objects that only they hide. This ends with them, as do the next four.
+    /// The objects that only they hide. This ends with them, as do the next five.
     pub retracted: Vec<ObjectId>,
     /// The objects that others hid, and only they show.
     pub restored: Vec<ObjectId>,
+    /// The objects that they retracted or brought back, and that are the same without them.
+    pub unchanged: Vec<ObjectId>,
     /// The machines of which they trust more or less than the others do.
     pub trust: BTreeMap<MachineId, TrustChange>,
     /// The allowances that they set, in bytes a month. `None` stands for all producers that have none of their own.
@@ -73,7 +75,7 @@ impl Roster {
             match (hidden_with.binary_search(&object), hidden_without.binary_search(&object)) {
                 (Ok(_), Err(_)) => deeds.retracted.push(object),
                 (Err(_), Ok(_)) => deeds.restored.push(object),
-                _ => {}
+                _ => deeds.unchanged.push(object),
             }
         }
         for machine in &producers - &admins {
@@ -97,6 +99,7 @@ impl Roster {
         let Deeds {
             retracted,
             restored,
+            unchanged,
             trust,
             allowances,
             settled,
@@ -107,6 +110,8 @@ impl Roster {
         let mut next = self.clone();
         next.retract(signer, retracted)?;
         next.restore(signer, restored)?;
+        let undecided = Vec::from_iter(unchanged.iter().copied().filter(|object| next.is_undecided(object)));
+        next.confirm(signer, &undecided)?;
         for (&machine, TrustChange { with, .. }) in trust {
             let wanted = vec![Trust { machine, tips: with.clone() }];
             // Only a removal can take trust away.

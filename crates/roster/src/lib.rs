@@ -46,6 +46,7 @@ mod error;
 mod flood;
 mod generations;
 mod graph;
+mod lapsed;
 pub mod limits;
 mod member;
 mod membership;

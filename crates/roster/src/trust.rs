@@ -24,6 +24,8 @@ pub(crate) struct Verdicts {
     tips: BTreeMap<MachineId, Vec<(Index, Tip)>>,
     /// In order. There may be hundreds of thousands, and only a reader asks, so they are found then.
     retracted: OnceLock<Vec<ObjectId>>,
+    /// Likewise, the objects that are [undecided](Roster::undecided).
+    pub undecided: OnceLock<Vec<ObjectId>>,
     /// Each producer's own allowance, and under `None` that of the rest, with the record that sets it.
     allowances: BTreeMap<Option<MachineId>, (Index, u64)>,
 }

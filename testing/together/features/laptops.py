@@ -11,6 +11,7 @@ class Laptops(Feature):
         "recover restate --without --keep-deeds --yes --phrase-file",
         "recover keys --phrase-file",
         "remove --keep-deeds",
+        "retract --dismiss",
     ]
 
     @step(1.5)
@@ -30,8 +31,14 @@ class Laptops(Feature):
         else:
             mesh.administer("remove", thief.name, *keep, "--yes")
         for write in hidden:
-            write.retracted = Known.YES if keep else Known.NO
+            write.retracted, write.is_undecided = (Known.YES, False) if keep else (Known.NO, True)
         self._enrol_another(dice)
+        for write in hidden:
+            self.reads.every_way(dice.choice(mesh.analysts), write.name)
+        if dice.random() < 0.5:
+            mesh.administer("retract", "--dismiss", thief.name)
+            for write in hidden:
+                write.is_undecided = False
 
     def _enrol_another(self, dice):
         mesh = self.mesh

@@ -24,7 +24,7 @@ class Retractions(Feature):
         only_if(puts and self.mesh.has_three_archives)
         write = dice.choice(puts[-3:])
         self.mesh.administer("retract", write.id)
-        write.retracted = Known.YES
+        write.retracted, write.is_undecided = Known.YES, False
         self._objects.append(write)
 
     @step(1)

@@ -72,6 +72,7 @@ class Dataset:
         self._producers = {id for id, machine in self.roster.machines.items() if only in (None, machine.station)}
         if only and not self._producers:
             raise Unreadable(f"no machine is called {only}")
+        self._undecided = self.roster.undecided()
         batches, places = self._read_batches()
         chains = self._open_capsules()
         self._opened = defaultdict(int)
@@ -98,7 +99,8 @@ class Dataset:
     def _choose(self, latest_first):
         shown = [o for o in latest_first if not o.hidden]
         latest, doubts = shown[0], []
-        if any(o.suspect for o in latest_first[: latest_first.index(latest)]):
+        passed_over = latest_first[: latest_first.index(latest)]
+        if any(o.suspect for o in passed_over):
             doubts.append("has a later version that is suspect, and was left out")
         history, own = self._histories[latest.producer], [o for o in shown if o.producer == latest.producer]
         while later := next((o for o in own if history.is_proved_later(o, latest)), None):
@@ -112,6 +114,9 @@ class Dataset:
                 latest = earlier
         if latest.label.part and any(o.hidden for o in self._parts[latest.producer, latest.label.part.file]):
             doubts.append("has retracted parts, which were left out")
+        parts = self._parts[latest.producer, latest.label.part.file] if latest.label.part else []
+        if any(o.ids() & self._undecided for o in [*passed_over, latest, *parts]):
+            doubts.append("has data that a removed admin had retracted or brought back, which no longer counts")
         return latest, doubts
 
     def _gap_end(self, last):

@@ -239,3 +239,14 @@ class State:
             found |= waiting
             waiting = {other.replaces for id in waiting for other in self.profiles(id)} - found - {None}
         return found
+
+    def undecided(self):
+        retracted, lapsed = self.retracted(), {}
+        for record in self.records:
+            for target in record.objects:
+                earlier = lapsed.get(target, [])
+                if self._is_in_force(record):
+                    lapsed[target] = [other for other in earlier if not self.seen(record, other)]
+                elif (record.deed == Deed.RETRACT) != (target in retracted):
+                    lapsed[target] = earlier + [record]
+        return {target for target, records in lapsed.items() if records}

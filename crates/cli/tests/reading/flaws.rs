@@ -158,3 +158,59 @@ fn a_file_that_is_saved_again_reads_as_before_until_it_has_caught_up() -> Result
     save(&fleet, &[(2, 6, "g")])?;
     assert_reads(&fleet, Some("abcdefg"), None)
 }
+
+/// For when other ways of reading have something else to say: that a copy was replaced, or a version left out.
+fn assert_gets_in_silence(fleet: &Fleet, text: &str) -> Result {
+    let output = run(fleet, &["get", NAME])?;
+    assert!(output.stdout == text.as_bytes() && output.stderr.is_empty(), "{output:?}");
+    Ok(())
+}
+
+/// Has `analyst-1` run these commands, and then removes it.
+fn lapse(fleet: &Fleet, deeds: &[&[&str]]) -> Result {
+    let laptop = &fleet["analyst-1"];
+    laptop.sync()?;
+    for &deed in deeds {
+        laptop.output(laptop.command(deed))?;
+    }
+    fleet["analyst-0"].sync()?;
+    admin(fleet, &["remove", "analyst-1", "--yes"])
+}
+
+#[test]
+fn a_part_whose_retraction_has_lapsed_is_read_with_a_warning_until_an_admin_decides() -> Result {
+    let fleet = mesh(1, 3, 2)?;
+    let ids = save(&fleet, &[(1, 0, "1\n"), (1, 2, "2\n"), (1, 4, "3\n")])?;
+    lapse(&fleet, &[&["retract", &ids[0], &ids[1]]])?;
+    assert_reads(&fleet, Some("1\n2\n3\n"), Some("since been removed"))?;
+    assert!(String::from_utf8_lossy(&run(&fleet, &["get", &ids[0]])?.stderr).contains("since been removed"));
+    admin(&fleet, &["retract", "--undo", &ids[0]])?;
+    assert_reads(&fleet, Some("1\n2\n3\n"), Some(&format!("retract {}", ids[1])))?;
+    admin(&fleet, &["retract", &ids[1]])?;
+    assert_reads(&fleet, Some("1\n3\n"), Some("retracted parts"))?;
+    admin(&fleet, &["retract", "--undo", &ids[1]])?;
+    assert_gets_in_silence(&fleet, "1\n2\n3\n")
+}
+
+#[test]
+fn a_version_whose_restoration_has_lapsed_is_passed_over_with_a_warning_until_that_is_dismissed() -> Result {
+    let fleet = mesh(1, 3, 2)?;
+    let ids = save(&fleet, &[(1, 0, "old\n"), (2, 0, "new\n")])?;
+    admin(&fleet, &["retract", &ids[1]])?;
+    lapse(&fleet, &[&["retract", "--undo", &ids[1]], &["retract", &ids[0]]])?;
+    assert_reads(&fleet, Some("old\n"), Some("hidden again"))?;
+    assert_reads(&fleet, Some("old\n"), Some("may be wrong"))?;
+    admin(&fleet, &["retract", "--dismiss", "analyst-1"])?;
+    assert_gets_in_silence(&fleet, "old\n")
+}
+
+/// The owner may have retracted it, and the thief brought it back.
+#[test]
+fn a_retraction_that_its_laptop_undid_warns_once_both_have_lapsed_unless_they_are_kept() -> Result {
+    let fleet = mesh(1, 3, 2)?;
+    save(&fleet, &[(1, 0, "1\n")])?;
+    lapse(&fleet, &[&["retract", NAME], &["retract", "--undo", NAME]])?;
+    assert_reads(&fleet, Some("1\n"), Some("may be wrong"))?;
+    admin(&fleet, &["remove", "analyst-1", "--yes", "--keep-deeds"])?;
+    assert_reads(&fleet, Some("1\n"), None)
+}

@@ -58,7 +58,17 @@ impl Node {
         deeds: &Deeds,
         are_kept: bool,
     ) -> Result<DeedsOutline> {
-        let Deeds { retracted, restored, trust, allowances, settled, removed, altered, replacements } = deeds;
+        let Deeds {
+            retracted,
+            restored,
+            unchanged: _,
+            trust,
+            allowances,
+            settled,
+            removed,
+            altered,
+            replacements,
+        } = deeds;
         let name = |machine| roster.name_of(machine).to_string();
         let mut outline = DeedsOutline {
             are_kept,

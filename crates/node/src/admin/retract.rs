@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use blindmesh_seal::ObjectId;
 
-use super::AdminError;
+use super::{AdminError, find_all};
 use crate::threads::blocking;
 use crate::{Node, Result, Target, Warn};
 
@@ -16,6 +16,11 @@ impl Node {
         let mut roster = self.roster_as_admin()?;
         let mut objects = Vec::new();
         for target in targets {
+            // A warning gives the id, which may be that of a whole file, and so opens nothing.
+            if let Some(id) = target.parse().ok().filter(|id| roster.is_undecided(id)) {
+                objects.push(id);
+                continue;
+            }
             let file =
                 self.reader()?.at_hand_if(true).open(&Target::from(target.as_str())).await?.tell(admin);
             objects.push(file.stat().file.unwrap_or(file.stat().id));
@@ -28,7 +33,7 @@ impl Node {
         .await
     }
 
-    /// Undoes retractions: of an id, or of every version of a name.
+    /// Undoes retractions: of an id, or of every version of a name. Those that have lapsed count too.
     pub async fn restore(&self, targets: &[String]) -> Result<Vec<ObjectId>> {
         let mut roster = self.roster_as_admin()?;
         let mut objects = Vec::new();
@@ -37,7 +42,7 @@ impl Node {
                 Ok(id) => vec![id],
                 Err(_) => self.ids_under(target).await?,
             };
-            found.retain(|object| roster.is_retracted(object));
+            found.retain(|object| roster.is_retracted(object) || roster.is_undecided(object));
             if found.is_empty() {
                 return Err(AdminError::NotRetracted(target.clone()).into());
             }
@@ -46,6 +51,19 @@ impl Node {
         let node = self.clone();
         blocking(move || {
             roster.restore(&node.0.signer, &objects)?;
+            node.enact(&roster).map(|()| objects)
+        })
+        .await
+    }
+
+    /// Decides against all the lapsed retractions and restorations of a former admin. No read changes, but for its warning.
+    pub async fn dismiss(&self, former_admin: &str) -> Result<Vec<ObjectId>> {
+        let mut roster = self.roster_as_admin()?;
+        let machine = find_all(&roster, &[former_admin.to_owned()])?[0];
+        let node = self.clone();
+        blocking(move || {
+            let objects = roster.undecided_by(|author| author == machine);
+            roster.confirm(&node.0.signer, &objects)?;
             node.enact(&roster).map(|()| objects)
         })
         .await

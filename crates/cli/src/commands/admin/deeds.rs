@@ -20,8 +20,8 @@ pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
         replacements,
     } = deeds;
     let mut ending = Vec::new();
-    show_objects(&mut ending, "retracted", "read by name again", retracted, *are_kept)?;
-    show_objects(&mut ending, "brought back", "hidden again", restored, *are_kept)?;
+    show_objects(&mut ending, "retracted", "read by name again, with a warning", retracted, *are_kept)?;
+    show_objects(&mut ending, "brought back", "hidden again, with a warning", restored, *are_kept)?;
     for Retrusted { with, without } in trust {
         let (theirs, others) = (count(with.trusted, "object"), number(without.trusted));
         writeln!(ending, "  They trusted {theirs} of {}. Without their word, it is {others}.", with.name)?;

@@ -7,17 +7,20 @@ use serde::{Deserialize, Serialize};
 use super::{Patience, Report};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
-use crate::output::{COMMAND, GOOD, paint, say};
+use crate::output::{COMMAND, GOOD, count, paint, say};
 
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Retract {
     /// The objects. A name means its latest version, and the one before then takes its place. Of a watched
     /// file that grew, it means all of that file, even rows still to come
-    #[arg(value_name = "ID|NAME", required = true)]
+    #[arg(value_name = "ID|NAME", required_unless_present = "dismiss")]
     objects: Vec<String>,
-    /// Bring retracted objects back
+    /// Bring retracted objects back, or accept those that a removed admin had retracted
     #[arg(long)]
     undo: bool,
+    /// Decide that all which this removed admin retracted or brought back was a thief's doing, so that reads stop warning of it
+    #[arg(long, value_name = "ADMIN", conflicts_with_all = ["objects", "undo"])]
+    dismiss: Option<String>,
     #[command(flatten)]
     patience: Patience,
 }
@@ -31,6 +34,13 @@ pub struct Changed {
 impl Retract {
     pub fn run(self, context: &Context) -> Result<()> {
         self.patience.client(context)?.ask(&self)?.print(context, |Changed { ids, retracted }| {
+            if let Some(admin) = &self.dismiss {
+                let objects = count(ids.len() as u64, "object");
+                return say!(
+                    "{} what {admin} said of {objects}. Reads no longer warn of it.",
+                    paint(GOOD, "Dismissed")
+                );
+            }
             for id in ids {
                 say!("{} {id}", paint(GOOD, if *retracted { "Retracted" } else { "Restored" }))?;
             }
@@ -50,12 +60,14 @@ impl Call for Retract {
     type Reply = Report<Changed>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        let ids = if self.undo {
-            node.restore(&self.objects).await?
+        let (ids, retracted) = if let Some(admin) = &self.dismiss {
+            (node.dismiss(admin).await?, false)
+        } else if self.undo {
+            (node.restore(&self.objects).await?, false)
         } else {
-            node.retract(&self.objects, &mut caller.output).await?
+            (node.retract(&self.objects, &mut caller.output).await?, true)
         };
-        let report = self.patience.deliver(node, true, Changed { ids, retracted: !self.undo }).await;
+        let report = self.patience.deliver(node, true, Changed { ids, retracted }).await;
         caller.output.message(&report).await
     }
 }
