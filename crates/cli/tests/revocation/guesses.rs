@@ -14,13 +14,15 @@ fn confirmed_guesses(planted_bug: &str) -> Result<usize> {
     let (gateway, laptop, logger) = (&mesh["gateway-0"], &mesh["analyst-0"], tempfile::tempdir()?);
     gateway.add_flags([format!("--watch={}", logger.path().display()), "--watch-interval=20ms".to_owned()]);
     gateway.set_env("BLINDMESH_PLANT", planted_bug);
-    mesh.start_all()?;
-    gateway.sync()?;
     let (mut file, mut rows, mut guesses) =
         (File::create(logger.path().join("level.csv"))?, String::new(), Vec::new());
     for saved in 1..=5 {
         let row = format!("{saved},1.42\n");
         file.write_all(row.as_bytes())?;
+        // A scan that found the file still empty would save that as a part, which would then be counted as a row.
+        if saved == 1 {
+            mesh.start_all()?;
+        }
         gateway.wait_for("the row", |status| status.objects.held >= saved)?;
         gateway.sync()?;
         rows += &row;
