@@ -31,6 +31,17 @@ pub struct Status {
     /// Members that are not known to have seen every removal.
     pub unaware_of_removal: Vec<String>,
     pub counters: Counters,
+    /// Only an archive has one, once it has been measured or declared.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uplink: Option<UplinkStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UplinkStatus {
+    /// It carries at least this much.
+    pub bytes_per_s: u64,
+    /// Enough other archives are so much faster that this one refers its gateways to them.
+    pub thin: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +98,8 @@ pub struct ArchiveStatus {
     pub heard_ago_s: Option<u64>,
     /// How many objects it claims.
     pub held: u64,
+    /// The room on its disk, as it last told this node.
+    pub free_bytes: Option<u64>,
 }
 
 /// When a member was last heard from, by this node or by an archive that told it.

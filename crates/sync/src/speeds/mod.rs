@@ -1,0 +1,190 @@
+//! How fast each archive's uplink is, and which are too thin to take first copies while others can.
+//!
+//! A first archive sends on twice what it is sent, so it is the upward speed that counts. Each archive
+//! measures its own in a `trial`, unless its operator has declared it, and tells the others. None passes on
+//! another's, so none can slander another to the rest. A thin archive is the last choice as a partner or a
+//! standby, and gateways are *referred* to fast ones.
+
+#[cfg(test)]
+mod tests;
+mod trial;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+
+use self::trial::Trial;
+use crate::cx::Cx;
+use crate::limits::COPIES;
+use crate::peers::succession;
+use crate::refusal::Handled;
+use crate::statement::key_prefix;
+use crate::wire::Message;
+use crate::{ConnId, Now, UplinkStatus};
+
+/// No line needs to be faster than this, so nothing more is measured, or believed.
+const AMPLE_BYTES_PER_S: u64 = 8_000_000;
+/// A line is thin if one archive in this many is this many times as fast. So those that take its gateways
+/// never have more load for their speed than it would have had.
+const THIN_FACTOR: usize = 4;
+const TRIAL_EVERY: Duration = Duration::from_secs(3600);
+/// An archive is refilling if it lacks a tenth of another's objects, and at least this many.
+const REFILL_OBJECTS: u64 = 100;
+/// How long after that it is still spared padding, since the last of its objects may be the largest.
+const AFTER_REFILL: Duration = Duration::from_secs(60);
+const FILE: &str = "uplink";
+
+/// All speeds are in bytes a second.
+#[derive(Default)]
+pub(crate) struct Speeds {
+    ours: Option<u64>,
+    /// What the connected archives have said of themselves.
+    theirs: BTreeMap<ConnId, u64>,
+    /// A line that is no faster than this is thin.
+    thin_up_to: Option<u64>,
+    /// `None` if the speed is declared, or this is no archive.
+    trial: Option<Trial>,
+    /// The archives with which it may be made, each from this time on.
+    peers: BTreeMap<ConnId, Now>,
+    /// What the last trial found, or zero if there has been none since the start.
+    last_result: u64,
+}
+
+impl Speeds {
+    /// An archive goes by what it remembers until its first trial is over.
+    pub fn start(&mut self, cx: &Cx) {
+        let declared = cx.config.uplink_bytes_per_s.map(believed);
+        self.ours = declared.or(cx.load_state(FILE));
+        self.trial = declared.is_none().then(|| Trial::starting_at(cx.now));
+    }
+
+    pub fn status(&self) -> Option<UplinkStatus> {
+        self.ours.map(|bytes_per_s| UplinkStatus { bytes_per_s, thin: self.is_thin_speed(bytes_per_s) })
+    }
+
+    pub fn is_thin(&self, archive: ConnId) -> bool {
+        self.theirs.get(&archive).is_some_and(|&speed| self.is_thin_speed(speed))
+    }
+
+    fn is_thin_speed(&self, speed: u64) -> bool {
+        self.thin_up_to.is_some_and(|limit| speed <= limit)
+    }
+
+    /// The speed of our own line, if that is thin.
+    pub fn ours_if_thin(&self) -> Option<u64> {
+        self.ours.filter(|&ours| self.is_thin_speed(ours))
+    }
+
+    /// If any line is thin, the message that names the fast archives that a gateway should turn to. The first
+    /// that is not this one is its standby.
+    pub fn referral(&self, cx: &Cx, gateway: MachineId) -> Option<Message> {
+        let thin_bytes_per_s = self.ours_if_thin();
+        let (thin, mut fast): (Vec<_>, Vec<_>) = self.dialable(cx).partition(|it| self.is_thin_speed(it.1));
+        if thin.is_empty() && thin_bytes_per_s.is_none() {
+            return None;
+        }
+        fast.sort_by_key(|&(archive, _)| succession(cx.roster, gateway, cx.me(), archive));
+        let ourselves = thin_bytes_per_s.is_none().then(|| cx.me());
+        let named = ourselves.into_iter().chain(fast.into_iter().map(|(archive, _)| archive));
+        Some(Message::Refer { archives: named.take(COPIES).map(key_prefix).collect(), thin_bytes_per_s })
+    }
+
+    pub fn on_greeted(&self, cx: &mut Cx, archive: ConnId) {
+        if let Some(ours) = self.ours {
+            cx.send(archive, &Message::Speed(ours));
+        }
+    }
+
+    pub fn on_speed(&mut self, archive: ConnId, speed: u64) -> Handled {
+        self.theirs.insert(archive, believed(speed));
+        Ok(())
+    }
+
+    pub fn on_padding_received(&mut self, cx: &mut Cx, archive: ConnId, burst: u64) -> Handled {
+        if let Some(trial) = &mut self.trial {
+            trial.on_acknowledged(cx.now, archive, burst);
+        }
+        self.advance_trial(cx);
+        Ok(())
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.theirs.remove(&conn);
+        self.peers.remove(&conn);
+    }
+
+    /// Appends any padding for a connection. It has to be outside the line's budget, or it would measure that.
+    pub fn transmit(&mut self, conn: ConnId, out: &mut Vec<u8>) {
+        if let Some(trial) = &mut self.trial {
+            trial.transmit(conn, out);
+        }
+    }
+
+    /// `objects_of` gives how many objects an archive claims, if it is live.
+    pub fn keep_house(&mut self, cx: &mut Cx, objects_of: impl Fn(MachineId) -> Option<u64>) {
+        self.note_peers(cx, objects_of);
+        self.advance_trial(cx);
+        let mut speeds: Vec<_> = self.dialable(cx).map(|(_, speed)| speed).collect();
+        speeds.extend(self.ours.filter(|_| listens(cx, cx.me())));
+        speeds.sort_unstable_by(|a, b| b.cmp(a));
+        // Fewer liars than this cannot make an honest line look thin.
+        let enough = COPIES.max(speeds.len().div_ceil(THIN_FACTOR));
+        self.thin_up_to = speeds.get(enough - 1).map(|speed| speed / THIN_FACTOR as u64);
+    }
+
+    /// The archives that a gateway could turn to, with their speeds.
+    fn dialable(&self, cx: &Cx) -> impl Iterator<Item = (MachineId, u64)> {
+        let known =
+            cx.conns.archives().filter_map(|(conn, open)| Some((open.peer, *self.theirs.get(&conn)?)));
+        known.filter(|&(archive, _)| listens(cx, archive))
+    }
+
+    /// Padding would only delay a refill, at either end, and the refill would spoil the measurement.
+    fn note_peers(&mut self, cx: &Cx, objects_of: impl Fn(MachineId) -> Option<u64>) {
+        for (conn, open) in cx.conns.archives() {
+            let Some((ours, theirs)) = objects_of(cx.me()).zip(objects_of(open.peer)) else { continue };
+            let usable_at = self.peers.entry(conn).or_insert(cx.now);
+            if ours.abs_diff(theirs) >= REFILL_OBJECTS.max(ours.max(theirs) / 10) {
+                *usable_at = cx.now + AFTER_REFILL;
+            }
+        }
+    }
+
+    fn advance_trial(&mut self, cx: &mut Cx) {
+        let Some(mut trial) = self.trial.take() else { return };
+        let now = cx.now;
+        trial.advance(
+            cx,
+            self.peers.iter().filter(|&(_, &usable_at)| usable_at <= now).map(|(&conn, _)| conn),
+        );
+        if let Some(result) = trial.result() {
+            // One trial may have met a storm, so it takes two in a row to lower what this process has measured.
+            self.set_ours(cx, result.max(self.last_result));
+            self.last_result = result;
+            trial = Trial::starting_at(cx.now + TRIAL_EVERY);
+        } else if let Some(estimate) = trial.estimate().filter(|&estimate| Some(estimate) > self.ours) {
+            self.set_ours(cx, estimate);
+        }
+        self.trial = Some(trial);
+    }
+
+    fn set_ours(&mut self, cx: &mut Cx, speed: u64) {
+        let speed = believed(speed);
+        // If nothing at all was acknowledged, that is more likely the peers' doing.
+        if speed > 0 && self.ours != Some(speed) {
+            tracing::info!(bytes_per_s = speed, "the uplink carries at least this much");
+            self.ours = Some(speed);
+            cx.save_state(FILE, &self.ours);
+            cx.send_all(&cx.conns.archive_ids(), &Message::Speed(speed));
+        }
+    }
+}
+
+fn believed(speed: u64) -> u64 {
+    speed.min(AMPLE_BYTES_PER_S)
+}
+
+fn listens(cx: &Cx, archive: MachineId) -> bool {
+    cx.roster.member(archive).is_some_and(|member| member.address.is_some())
+}
