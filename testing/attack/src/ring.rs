@@ -294,6 +294,7 @@ impl Ring {
     fn transmit(&mut self, (who, conn): Line) -> bool {
         let (now, mut out) = (self.now, Vec::new());
         self.engine(who).transmit(now, conn, &mut out);
+        self.engine(who).unacknowledged(now, conn, 0);
         match self.ends.get_mut(&(who, conn)) {
             Some(FarEnd::Engine(far)) => {
                 let tapped = frames(&out).flat_map(|frame| (self.tap)(who, frame));

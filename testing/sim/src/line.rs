@@ -125,7 +125,7 @@ pub struct Flow {
     /// Timeouts in a row.
     backoffs: u32,
     /// When all that it has sent will have been acknowledged.
-    acknowledged_at: Now,
+    pub acknowledged_at: Now,
     /// When it sends next.
     pub free_at: Now,
 }

@@ -15,6 +15,9 @@ use crate::world::{Happening, World};
 /// How often an engine is told that a frame is still arriving, as its real driver would.
 const HEARD_EVERY: Duration = Duration::from_secs(1);
 
+/// How often an engine that wants to know is told what has been acknowledged, as its real driver would.
+const LOOK_EVERY: Duration = Duration::from_millis(25);
+
 /// A process: a machine, in one of its lives.
 pub type Process = (usize, u32);
 
@@ -32,6 +35,9 @@ pub struct End {
     /// Frames that have yet to leave, and how much is left of each. A liar may have dropped one.
     unsent: VecDeque<(usize, Option<Bytes>)>,
     unsent_bytes: usize,
+    /// What has left, in order, and when each lot will be acknowledged.
+    in_flight: VecDeque<(Now, usize)>,
+    is_look_scheduled: bool,
     /// When its peer's engine last hears of it.
     heard_at: Now,
     is_scheduled: bool,
@@ -39,8 +45,26 @@ pub struct End {
 
 impl End {
     fn new(peer: (Process, ConnId), now: Now) -> Self {
-        let (flow, unsent) = (Flow::new(now), VecDeque::new());
-        Self { peer, is_cut: false, flow, unsent, unsent_bytes: 0, heard_at: now, is_scheduled: false }
+        Self {
+            peer,
+            is_cut: false,
+            flow: Flow::new(now),
+            unsent: VecDeque::new(),
+            unsent_bytes: 0,
+            in_flight: VecDeque::new(),
+            is_look_scheduled: false,
+            heard_at: now,
+            is_scheduled: false,
+        }
+    }
+
+    /// A paused process's host goes on acknowledging, and a cut one does not.
+    fn take_acknowledgements(&mut self, now: Now) {
+        while self.in_flight.pop_front_if(|(at, _)| *at <= now).is_some() {}
+    }
+
+    fn unacknowledged_bytes(&self) -> usize {
+        self.unsent_bytes + self.in_flight.iter().map(|&(_, bytes)| bytes).sum::<usize>()
     }
 }
 
@@ -99,10 +123,36 @@ impl World {
         let mut path = path(&mut self.machines, process.0, end.peer.0.0);
         let bytes = end.unsent_bytes.min(path.burst_bytes());
         if let Some(arrives_at) = end.flow.send(&mut path, bytes, self.now) {
+            let acknowledged_at = if end.is_cut { Now::MAX } else { end.flow.acknowledged_at };
+            end.take_acknowledgements(self.now);
+            end.in_flight.push_back((acknowledged_at, bytes));
             self.depart(process, conn, bytes, arrives_at);
         }
         self.wake(process, conn);
+        self.look_later(process, conn);
         Ok(())
+    }
+
+    fn look_later(&mut self, process: Process, conn: ConnId) {
+        let is_awaited = self.call(process, |engine, _| engine.awaits_acknowledgement(conn));
+        let Some(end) = self.network.ends.get_mut(&(process, conn)) else { return };
+        // The looks that would find nothing new are left out.
+        let next_at = end.in_flight.front().map_or(Now::MAX, |&(at, _)| at);
+        if is_awaited && !end.is_look_scheduled && next_at < Now::MAX {
+            end.is_look_scheduled = true;
+            self.schedule(next_at.saturating_sub(self.now).max(LOOK_EVERY), process, Happening::Look(conn));
+        }
+    }
+
+    /// Tells an engine how much of what it sent has yet to be acknowledged.
+    pub fn look(&mut self, process: Process, conn: ConnId) -> Result<(), Violation> {
+        let Some(end) = self.network.ends.get_mut(&(process, conn)) else { return Ok(()) };
+        end.is_look_scheduled = false;
+        end.take_acknowledgements(self.now);
+        let bytes = end.unacknowledged_bytes() as u64;
+        self.call(process, |engine, now| engine.unacknowledged(now, conn, bytes));
+        self.look_later(process, conn);
+        self.carry_out(process)
     }
 
     /// Takes the engine's next frames for a connection. Says whether it had any.

@@ -43,6 +43,7 @@ pub enum Happening {
     Tick,
     Answer(DialId, usize),
     Transmit(ConnId),
+    Look(ConnId),
     Frame(ConnId, Bytes),
     Heard(ConnId),
     Closed(ConnId),
@@ -170,6 +171,7 @@ impl World {
             }
             Happening::Answer(dial, to) => self.answer_dial(process, dial, to),
             Happening::Transmit(conn) => self.transmit(process, conn).and_then(|()| self.carry_out(process)),
+            Happening::Look(conn) => self.look(process, conn),
             Happening::Frame(conn, frame) => self.deliver(process, conn, frame),
             Happening::Heard(conn) => {
                 self.trickle(process, conn);

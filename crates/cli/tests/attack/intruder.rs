@@ -103,7 +103,6 @@ impl Intruder {
         loop {
             match self.next_frame()? {
                 Frame::Message(Message::Ping(number)) => self.say(Message::Pong(number))?,
-                Frame::Message(Message::Mark) => self.say(Message::Echo)?,
                 Frame::Message(message) => {
                     if let Some(picked) = pick(message) {
                         return Ok(picked);
@@ -114,12 +113,12 @@ impl Intruder {
         }
     }
 
-    /// Returns once the victim has dealt with all that it was sent. Every role answers an `Insist`.
+    /// Returns once the victim has dealt with all that it was sent. Every role answers a `Want`.
     pub fn settle(&mut self) -> io::Result<()> {
         let (producer, run) = (self.victim, made_up(0, 1, 0));
         let (newest_first, bodies, max_bytes) = Default::default();
         let want = Want { number: 0, producer, run, positions: 0..1, newest_first, bodies, max_bytes };
-        self.say(Message::Insist(want))?;
+        self.say(Message::Want(want))?;
         self.hear(|heard| matches!(heard, Message::Served(0)).then_some(()))
     }
 }

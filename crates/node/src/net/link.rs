@@ -37,6 +37,8 @@ pub struct Link {
     /// What has arrived, and has not yet been taken.
     pub inbox: BytesMut,
     records: Records,
+    /// What has been queued, and the socket has yet to take.
+    unsent_bytes: usize,
     /// Its part of a budget, if it has to keep to one.
     pub share: Option<Share>,
 }
@@ -46,7 +48,14 @@ impl Link {
     pub async fn handshake(socket: Metered, mut tls: rustls::Connection) -> io::Result<(Self, MachineId)> {
         // The caller queues one lot at a time, which is bound enough.
         tls.set_buffer_limit(None);
-        let mut link = Self { socket, tls, inbox: BytesMut::new(), records: Records::default(), share: None };
+        let mut link = Self {
+            socket,
+            tls,
+            inbox: BytesMut::new(),
+            records: Records::default(),
+            unsent_bytes: 0,
+            share: None,
+        };
         let mut received_bytes = 0;
         while link.tls.is_handshaking() {
             if received_bytes > HANDSHAKE_BYTES {
@@ -66,7 +75,14 @@ impl Link {
 
     /// Encrypts `plaintext`, in records as full as it allows, to be sent.
     pub fn queue(&mut self, plaintext: &[u8]) -> io::Result<()> {
+        self.unsent_bytes += plaintext.len();
         self.tls.writer().write_all(plaintext)
+    }
+
+    /// About how much of what was queued the other host has yet to acknowledge.
+    pub fn unacknowledged_bytes(&mut self) -> u64 {
+        // Where the kernel cannot say, what it has taken counts as gone, and TCP alone shares out the line.
+        self.unsent_bytes as u64 + tcp::unacknowledged_bytes(self.socket.stream()).unwrap_or(0)
     }
 
     /// Whether the socket has yet to take some of what was queued.
@@ -127,8 +143,9 @@ impl Link {
             match self.tls.write_tls(&mut Writer { socket: &mut self.socket, cx }) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Poll::Pending,
                 Ok(0) => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
-                written => written?,
-            };
+                // The records' headers were not counted in.
+                written => self.unsent_bytes = self.unsent_bytes.saturating_sub(written?),
+            }
         }
         Poll::Ready(Ok(()))
     }

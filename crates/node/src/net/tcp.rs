@@ -66,15 +66,15 @@ pub fn progress(stream: &TcpStream) -> Option<Progress> {
     let fd = std::os::fd::AsRawFd::as_raw_fd(stream);
     // SAFETY: `tcp_info` holds only integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-    let (mut len, mut unacked) = (size_of_val(&info) as libc::socklen_t, 0u32);
-    // SAFETY: the descriptor is open. The first call writes at most `len` bytes, and the second one `int`.
+    let mut len = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the descriptor is open. The call writes at most `len` bytes.
     let failed = unsafe {
         libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut len) < 0
-            || libc::ioctl(fd, libc::TIOCOUTQ, &raw mut unacked) < 0
     };
+    let unacknowledged = unacknowledged_bytes(stream)?;
     let is_known = !failed && info.tcpi_snd_mss > 0 && (1..u32::MAX).contains(&info.tcpi_min_rtt);
     is_known.then(|| Progress {
-        written: info.tcpi_bytes_acked + u64::from(unacked),
+        written: info.tcpi_bytes_acked + unacknowledged,
         arrived: info.tcpi_bytes_acked + u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss),
         packet_bytes: info.tcpi_snd_mss as usize,
         least_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
@@ -83,6 +83,21 @@ pub fn progress(stream: &TcpStream) -> Option<Progress> {
 
 #[cfg(not(target_os = "linux"))]
 pub fn progress(_: &TcpStream) -> Option<Progress> {
+    None
+}
+
+/// What the kernel has taken, and the other host has yet to acknowledge.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no crate of ours asks the kernel this")]
+pub fn unacknowledged_bytes(stream: &TcpStream) -> Option<u64> {
+    let (fd, mut bytes) = (std::os::fd::AsRawFd::as_raw_fd(stream), 0u32);
+    // SAFETY: the descriptor is open, and the call writes one `int`.
+    let failed = unsafe { libc::ioctl(fd, libc::TIOCOUTQ, &raw mut bytes) < 0 };
+    (!failed).then_some(bytes.into())
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn unacknowledged_bytes(_: &TcpStream) -> Option<u64> {
     None
 }
 

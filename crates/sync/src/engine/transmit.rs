@@ -38,22 +38,33 @@ impl Engine {
         }
     }
 
+    /// Whether the engine is waiting to hear from [`unacknowledged`](Self::unacknowledged) of a connection.
+    pub fn awaits_acknowledgement(&self, conn: ConnId) -> bool {
+        self.uplink.has_in_flight(conn)
+    }
+
+    /// Says how much of what [`transmit`](Self::transmit) gave the peer's host has yet to acknowledge.
+    pub fn unacknowledged(&mut self, now: Now, conn: ConnId, bytes: u64) {
+        self.now = now;
+        self.uplink.on_unacknowledged(cx!(self), conn, bytes);
+    }
+
     fn transmit_in_turn(&mut self, peer: Peer, out: &mut Vec<u8>) {
         let conn = peer.conn;
-        // We stop reading from a gateway or an analyst that has much waiting, and would miss its echoes.
+        // Somebody is waiting for what a gateway or an analyst is told, and their own links bound it.
         if self.out.queued_bytes(conn) <= SMALL_TALK_BYTES || !peer.is_archive() {
             self.take_control(conn, out, usize::MAX);
         }
         let has_control = self.out.queued_bytes(conn) > 0;
         let Some(priority) = has_control.then_some(Priority::Control).or(self.transfer.priority(conn)) else {
-            return self.uplink.pass(cx!(self), conn);
+            return self.uplink.leave(cx!(self), conn);
         };
         let (start, turn_bytes) = (out.len(), self.uplink.begin_turn(cx!(self), conn, priority));
         if turn_bytes > 0 {
             self.take_control(conn, out, turn_bytes);
             self.transfer.transmit(cx!(self), peer, priority, out, start + turn_bytes);
+            self.uplink.end_turn(cx!(self), conn, out.len() - start);
         }
-        self.uplink.end_turn(cx!(self), conn, priority, out.len() - start, out);
     }
 
     /// A connection that was closed with a flush still has its last messages here.

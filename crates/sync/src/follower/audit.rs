@@ -11,7 +11,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{BatchRef, MachineId, ObjectId, range};
 use blindmesh_store::{Error, Run, Shelf};
 
-use super::{Claims, Fetcher, HaveList};
+use super::{Claims, Fetcher, HaveList, fetch};
 use crate::Now;
 use crate::cx::Cx;
 use crate::news::News;
@@ -28,6 +28,8 @@ const SILENCES_PER_STRIKE: u32 = 10;
 const RECHECK: Duration = Duration::from_secs(1);
 /// Empty answers to requests for one claim, which we cannot audit because we do not have it.
 const EMPTY_ANSWERS: u32 = 10;
+/// Leaving such a request unanswered counts as one more empty answer for each time that it lasts this long.
+const SILENCE_PER_EMPTY_ANSWER: Duration = Duration::from_secs(5);
 /// If we have not asked for that claim again in this long, we have had it from someone.
 const UNSERVED_FOR: Duration = Duration::from_secs(30);
 
@@ -238,14 +240,16 @@ impl Audits {
         cx: &mut Cx,
         claims: &mut Claims,
         fetcher: &Fetcher,
-        archive: MachineId,
-        producer: MachineId,
-        position: u64,
+        fetch::Unserved { archive, producer, position, silence }: fetch::Unserved,
     ) {
         let is_our_doing = !cx.has_room();
         // A gateway makes no audits, so it could never restore an archive that it had discounted.
         if is_our_doing || cx.role == Role::Gateway || claims.get(archive).is_none() {
             return;
+        }
+        if let Some(it) = self.records.get_mut(&archive).and_then(|record| record.unserved.as_mut()) {
+            // We were asking all through the silence.
+            it.last_asked = cx.now.min(it.last_asked + silence);
         }
         // One claim is followed at a time.
         let (is_followed, now) = (self.unserved(cx, claims, fetcher, archive).is_some(), cx.now);
@@ -253,7 +257,8 @@ impl Audits {
         record.unserved.take_if(|_| !is_followed);
         let it = record.unserved.get_or_insert(Unserved { producer, position, times: 0, last_asked: now });
         if (it.producer, it.position) == (producer, position) {
-            (it.times, it.last_asked) = (it.times.saturating_add(1), now);
+            let times = 1 + silence.div_duration_f64(SILENCE_PER_EMPTY_ANSWER) as u32;
+            (it.times, it.last_asked) = (it.times.saturating_add(times), now);
         }
         let has_failed = it.times >= EMPTY_ANSWERS;
         record.recheck_at.get_or_insert(cx.now + RECHECK);

@@ -68,7 +68,7 @@ impl Heartbeats {
     pub fn drop_the_silent(&self, cx: &mut Cx, load: &Load) {
         for (conn, open) in cx.conns.archives() {
             let asked = self.0.get(&conn).and_then(|pulse| pulse.unanswered.front());
-            let patience = load.patience(conn, open, cx.now);
+            let patience = load.patience(conn, open);
             if asked.is_some_and(|&(_, at)| cx.now > at.max(open.heard_at) + patience) {
                 cx.close(conn, false);
             }

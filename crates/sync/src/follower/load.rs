@@ -11,25 +11,19 @@ use blindmesh_roster::Role;
 
 use super::Claims;
 use crate::cx::Cx;
-use crate::limits::{COPIES, HOUSEKEEPING, LIVE_FOR};
-use crate::line::Uplink;
+use crate::limits::{COPIES, HOUSEKEEPING, LIVE_FOR, QUEUE_STEP};
+use crate::line::Downlink;
 use crate::peers::Conn;
 use crate::wire::Message;
 use crate::{ConnId, Now};
 
 /// First copies at this rate make an archive busy. A fleet of radios comes nowhere near it.
 const BUSY_BYTES_PER_S: f64 = 13e6;
-/// At this rate, they are worth leaving room for on the line.
-const DRAINING_BYTES_PER_S: f64 = 200e3;
-/// The time over which that rate is averaged.
-const RATE_MEMORY: Duration = Duration::from_millis(250);
 /// How long one `Busy` holds good.
 const BUSY_FOR: Duration = Duration::from_millis(750);
 /// The longest that spreading is held back at a stretch. That time is earned back at a fifth of the
 /// speed, so neither endless load nor a liar can starve it.
 const YIELD_FOR: Duration = Duration::from_secs(10);
-/// How long one `Full` holds good.
-const FULL_FOR: Duration = Duration::from_secs(20);
 /// An archive lags when it has less than most others had this long ago.
 const LAG: Duration = Duration::from_secs(2);
 /// A partner's receipt that usually takes this long points at our own line.
@@ -37,18 +31,17 @@ const SLOW_RELAY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Load {
-    /// The rate at which first copies have been arriving, as of a time.
-    rate: (f64, Now),
+    pub downlink: Downlink,
+    first_copy_at: Option<Now>,
     next_notice: Now,
     busy_until: Now,
-    draining_until: Now,
     yielded: Duration,
     /// How many objects most other archives claimed, at recent times.
     others: VecDeque<(Now, u64)>,
     is_lagging: bool,
-    /// When archives last said that their lines are full, and when we did.
-    full_at: BTreeMap<ConnId, Now>,
-    told_full_at: Option<Now>,
+    /// How long archives have said that their queues are, and what we have said of ours. Zero is left out.
+    heard_waits: BTreeMap<ConnId, Duration>,
+    told_waits: BTreeMap<ConnId, Duration>,
 }
 
 impl Load {
@@ -56,61 +49,62 @@ impl Load {
         now < self.busy_until && self.yielded < YIELD_FOR
     }
 
-    pub fn is_draining(&self, now: Now) -> bool {
-        now < self.draining_until
-    }
-
     /// Whether first copies are coming in, but too few to make a drain.
     pub fn is_trickling(&self, now: Now) -> bool {
-        let (rate, at) = self.rate;
-        rate > 0.0 && now < at + 2 * BUSY_FOR && !self.is_draining(now)
+        self.first_copy_at.is_some_and(|at| now < at + 2 * BUSY_FOR) && !self.downlink.is_draining(now)
     }
 
     pub fn is_lagging(&self) -> bool {
         self.is_lagging
     }
 
-    /// Whether an archive has lately had more to send than its line carries.
-    pub fn is_full(&self, conn: ConnId, now: Now) -> bool {
-        self.full_at.get(&conn).is_some_and(|&at| now < at + FULL_FOR)
+    /// How long an archive has said that a request waits there.
+    pub fn wait_at(&self, conn: ConnId) -> Duration {
+        self.heard_waits.get(&conn).copied().unwrap_or_default()
     }
 
-    pub fn is_ours_full(&self, now: Now) -> bool {
-        self.told_full_at.is_some_and(|at| now < at + FULL_FOR)
+    pub fn is_queuing(&self, conn: ConnId) -> bool {
+        self.heard_waits.contains_key(&conn)
     }
 
-    /// How long an archive may be silent while it owes us something. Where a line is full, silence is most
+    /// How long an archive may be silent while it owes us something. Where there is a queue, silence is most
     /// likely a wait or a lost packet, and starting again would only add to the load.
-    pub fn patience(&self, conn: ConnId, open: &Conn, now: Now) -> Duration {
-        let is_crowded = self.is_full(conn, now) || self.is_ours_full(now);
-        if is_crowded { open.patience().max(LIVE_FOR) } else { open.patience() }
+    pub fn patience(&self, conn: ConnId, open: &Conn) -> Duration {
+        let has_queue = self.is_queuing(conn) || self.told_waits.contains_key(&conn);
+        if has_queue { open.patience().max(LIVE_FOR) } else { open.patience() }
     }
 
-    pub fn on_full(&mut self, conn: ConnId, now: Now) {
-        self.full_at.insert(conn, now);
+    pub fn on_queue(&mut self, conn: ConnId, tenths: u32) {
+        match tenths {
+            0 => self.heard_waits.remove(&conn),
+            _ => self.heard_waits.insert(conn, QUEUE_STEP * tenths),
+        };
+    }
+
+    /// Tells a peer when its wait has doubled, or is over. It began when the queue was longest, so a
+    /// shorter one is no news.
+    pub fn tell_wait(&mut self, cx: &mut Cx, conn: ConnId, wait: Duration) {
+        let told = self.told_waits.get(&conn).copied().unwrap_or_default();
+        if wait > 2 * told {
+            self.told_waits.insert(conn, wait);
+        } else if wait.is_zero() && !told.is_zero() {
+            self.told_waits.remove(&conn);
+        } else {
+            return;
+        }
+        cx.send(conn, &Message::Queue(wait.div_duration_f64(QUEUE_STEP) as u32));
     }
 
     pub fn on_closed(&mut self, conn: ConnId) {
-        self.full_at.remove(&conn);
-    }
-
-    /// Tells our followers if our own line is full, and reminds them before they forget.
-    pub fn tell_if_full(&mut self, cx: &mut Cx, uplink: &Uplink, followers: &[ConnId]) {
-        let next = self.told_full_at.map_or(Now::ZERO, |at| at + FULL_FOR / 2);
-        if uplink.capacity().was_full_since(next) {
-            self.told_full_at = Some(cx.now);
-            cx.send_all(followers, &Message::Full);
-        }
+        self.heard_waits.remove(&conn);
+        self.told_waits.remove(&conn);
     }
 
     pub fn note_first_copy(&mut self, cx: &mut Cx, bytes: u64) {
-        let ((rate, at), now) = (self.rate, cx.now);
-        let rate = rate * (-(now - at).div_duration_f64(RATE_MEMORY)).exp();
-        self.rate = (rate + bytes.min(1 << 19) as f64 / RATE_MEMORY.as_secs_f64(), now);
-        if self.rate.0 > DRAINING_BYTES_PER_S {
-            self.draining_until = now + 2 * BUSY_FOR;
-        }
-        if self.rate.0 > BUSY_BYTES_PER_S && now >= self.next_notice {
+        let now = cx.now;
+        self.first_copy_at = Some(now);
+        self.downlink.note_first_copy(now, bytes.min(1 << 19));
+        if self.downlink.first_copy_bytes_per_s(now) > BUSY_BYTES_PER_S && now >= self.next_notice {
             (self.next_notice, self.busy_until) = (now + BUSY_FOR / 3, now + BUSY_FOR);
             cx.send_all(&cx.conns.archive_ids(), &Message::Busy);
         }

@@ -18,12 +18,16 @@ const STEP: Duration = Duration::from_millis(250);
 struct NothingArrives;
 
 impl Arrivals for NothingArrives {
-    fn bulk_at(&self, _: ConnId) -> Now {
+    fn moved_at(&self, _: ConnId) -> Now {
         Now::ZERO
     }
 
     fn bulk_bytes(&self, _: ConnId) -> u64 {
         0
+    }
+
+    fn is_receiving(&self, _: ConnId, _: Lane) -> bool {
+        false
     }
 
     fn is_receiving_large(&self, _: ConnId, _: Lane) -> bool {
@@ -74,7 +78,7 @@ impl Scene {
         let (end, uplink, mut sent) = (self.kit.now + time, Uplink::default(), Vec::new());
         while self.kit.now < end {
             self.kit.advance(STEP);
-            self.follower.keep_house(&mut self.kit.cx(), Duration::ZERO, &uplink);
+            self.follower.keep_house(&mut self.kit.cx(), Duration::ZERO);
             self.follower.tick(&mut self.kit.cx(), &NothingArrives, &uplink);
             for (peer, &conn) in self.peers.iter().enumerate() {
                 for message in self.kit.sent(conn) {
@@ -88,11 +92,10 @@ impl Scene {
         sent
     }
 
-    /// The next request: to whom, its number, and whether it insists.
-    fn request(&mut self) -> (usize, u64, bool) {
+    /// The next request: to whom, and its number.
+    fn request(&mut self) -> (usize, u64) {
         let request = |(peer, message)| match message {
-            Message::Want(want) => Some((peer, want.number, false)),
-            Message::Insist(want) => Some((peer, want.number, true)),
+            Message::Want(want) => Some((peer, want.number)),
             _ => None,
         };
         (0..100).find_map(|_| self.run_for(STEP).into_iter().find_map(request)).expect("a request")
@@ -100,14 +103,37 @@ impl Scene {
 }
 
 #[test]
-fn archives_whose_lines_are_full_are_asked_only_once_the_others_have_put_us_off() {
+fn archives_that_have_queues_are_asked_only_once_the_others_have_failed_us() {
     let mut scene = Scene::new();
     (0..4).for_each(|peer| scene.claim(peer, 10));
-    (0..3).for_each(|peer| scene.follower.on_full(&scene.kit.cx(), scene.peers[peer]).unwrap());
-    let (peer, number, _) = scene.request();
+    (0..3).for_each(|peer| scene.follower.on_queue(scene.peers[peer], 10));
+    let (peer, number) = scene.request();
     assert_eq!(peer, 3);
-    scene.follower.on_later(&mut scene.kit.cx(), scene.peers[peer], number).unwrap();
-    assert_ne!(scene.request().0, 3);
+    scene.follower.on_served(&mut scene.kit.cx(), &NothingArrives, scene.peers[peer], number).unwrap();
+    let (peer, _) = scene.request();
+    assert_ne!(peer, 3);
+    assert!(!scene.run_for(4 * STEP).iter().any(|(_, message)| matches!(message, Message::Withdraw(_))));
+}
+
+#[test]
+fn a_request_waits_in_a_queue_until_a_prompt_archive_has_the_batches() {
+    let mut scene = Scene::new();
+    for peer in 0..3 {
+        scene.claim(peer, 10);
+        scene.follower.on_queue(scene.peers[peer], 300);
+    }
+    let (queuing, number) = scene.request();
+    let requests = |scene: &mut Scene, time| {
+        let mut sent = scene.run_for(time);
+        sent.retain(|(_, message)| matches!(message, Message::Want(_) | Message::Withdraw(_)));
+        sent
+    };
+    assert!(requests(&mut scene, Duration::from_secs(30)).is_empty());
+
+    scene.claim(3, 10);
+    let sent = requests(&mut scene, STEP);
+    let [(from, Message::Withdraw(withdrawn)), (3, Message::Want(_))] = sent[..] else { panic!("{sent:?}") };
+    assert_eq!((from, withdrawn), (queuing, number));
 }
 
 #[test]
@@ -126,7 +152,7 @@ fn an_archive_that_has_just_met_the_others_asks_first_for_what_has_the_fewest_co
 fn a_request_that_is_given_up_is_withdrawn_before_another_archive_is_asked() {
     let mut scene = Scene::new();
     (0..3).for_each(|peer| scene.claim(peer, 10));
-    let (silent, number, _) = scene.request();
+    let (silent, number) = scene.request();
     let mut sent = scene.run_for(Duration::from_secs(7));
     sent.retain(|(_, message)| matches!(message, Message::Want(_) | Message::Withdraw(_)));
     assert_eq!(sent.len(), 2, "{sent:?}");
@@ -137,17 +163,21 @@ fn a_request_that_is_given_up_is_withdrawn_before_another_archive_is_asked() {
 }
 
 #[test]
-fn an_archive_cannot_hide_a_made_up_claim_by_putting_us_off() {
-    let mut scene = Scene::new();
-    scene.claim(0, 10);
-    let mut insisted = 0;
-    while !scene.follower.claims().is_discounted(id(ARCHIVES[1])) {
-        let (peer, number, insists) = scene.request();
-        scene.follower.on_later(&mut scene.kit.cx(), scene.peers[peer], number).unwrap();
-        insisted += u32::from(insists);
-        assert!(scene.kit.now < Duration::from_secs(120));
+fn an_archive_cannot_hide_a_made_up_claim_behind_a_queue() {
+    for tenths in [50, 130, 200, 300, 420, u32::MAX] {
+        let mut scene = Scene::new();
+        scene.claim(0, 10);
+        scene.follower.on_queue(scene.peers[0], tenths);
+        while !scene.follower.claims().is_discounted(id(ARCHIVES[1])) {
+            scene.run_for(STEP);
+            assert!(scene.kit.now < Duration::from_secs(120), "{tenths}");
+        }
+        assert!(scene.kit.now > Duration::from_secs(30), "an honest one may be busy for a while");
+        for _ in 0..300 {
+            scene.run_for(4 * STEP);
+            assert!(scene.follower.claims().is_discounted(id(ARCHIVES[1])), "{tenths}");
+        }
     }
-    assert!(insisted > 1 && scene.kit.now > Duration::from_secs(30), "an honest one may be busy for a while");
 }
 
 #[test]

@@ -7,15 +7,15 @@ use super::frontier::{Frontier, Known};
 use super::gathering::{Challenge, Gathering};
 use super::{Holder, View};
 use crate::cx::Cx;
-use crate::limits::{COPIES, PROGRESS};
+use crate::limits::{COPIES, PROGRESS, QUEUE_STEP};
 use crate::peers::Conn;
 use crate::wire::{Message, Summary};
 use crate::{Answer, ConnId, Now};
 
 /// The least time between two summaries, for each machine of the roster.
 const WELCOME_PER_MACHINE: Duration = Duration::from_micros(15);
-/// A shorter queue is not worth radio bytes to speak of: the usual deadlines leave room for it.
-const SHORT_QUEUE: usize = 32;
+/// A shorter wait is not worth radio bytes to speak of: the usual deadlines leave room for it.
+const SHORT_WAIT: Duration = Duration::from_millis(3_200);
 
 #[derive(Default)]
 pub(super) struct Visits {
@@ -61,8 +61,6 @@ pub(super) struct Visitor {
     frontier: Frontier,
     /// We have told it that it would do better elsewhere.
     is_warned: bool,
-    /// How long we last told it that our queue is.
-    told_queue: usize,
     told_at: Now,
     progress_every: Duration,
 }
@@ -128,20 +126,34 @@ impl Holder {
         }
     }
 
+    /// How long each active visitor may have to wait for our partners.
+    pub fn visitors_waits(&self, cx: &Cx, view: View) -> BTreeMap<ConnId, Duration> {
+        let visitors = &self.visits.visitors;
+        let uncleared = visitors.values().filter(|visitor| visitor.lacks_quorum()).count();
+        let wait = QUEUE_STEP * (self.relays.len() + uncleared) as u32;
+        // A queue is an excuse only if it can move, and would be as long elsewhere.
+        let is_excuse = cx.has_quorum && cx.conns.archives().count() >= COPIES - 1 && !view.load.is_lagging();
+        let wait = if is_excuse && wait > SHORT_WAIT { wait } else { Duration::ZERO };
+        let is_active = |conn, visitor: &Visitor| {
+            cx.conns.get(conn).is_some_and(|open| visitor.is_active(view, conn, open))
+        };
+        visitors
+            .iter()
+            .filter(|&(&conn, visitor)| is_active(conn, visitor))
+            .map(|(&conn, _)| (conn, wait))
+            .collect()
+    }
+
     pub(super) fn tend_visitors(&mut self, cx: &mut Cx, view: View) {
         if !cx.has_quorum {
             return;
         }
         let challengers = self.visits.visitors.iter().filter(|(_, visitor)| visitor.challenge.is_some());
         let challengers: Vec<_> = challengers.map(|(&conn, _)| conn).collect();
-        // A queue is an excuse only if it can move, and would be as long elsewhere.
-        let is_excuse = cx.conns.archives().count() >= COPIES - 1 && !view.load.is_lagging();
-        let uncleared = self.visits.visitors.values().filter(|visitor| visitor.lacks_quorum()).count();
-        let queue = if is_excuse { self.relays.len() + uncleared } else { 0 };
         challengers.into_iter().for_each(|conn| self.gather_answers(cx, conn));
         for (conn, open) in cx.conns.iter().filter(|(_, open)| open.role.is_some() && !open.is_archive()) {
             let visitor = self.visits.visitors.entry(conn).or_default();
-            if let Some(word) = visitor.word(cx.now, view, (conn, open), queue) {
+            if let Some(word) = visitor.word(cx.now, view, (conn, open)) {
                 visitor.told_at = cx.now;
                 cx.send(conn, &word);
             }
@@ -154,22 +166,21 @@ impl Visitor {
         self.challenge.as_ref().is_some_and(Gathering::lacks_quorum)
     }
 
-    /// What it is due to hear, if it is waiting for us or sending to us.
-    fn word(&mut self, now: Now, view: View, (conn, open): (ConnId, &Conn), queue: usize) -> Option<Message> {
-        let told_at = self.told_at.max(open.sent_at);
-        let is_queued = self.relays > 0 || self.lacks_quorum();
-        // Even if nothing has come lately: a lost packet holds up all behind it, and is no reason to doubt us.
+    /// Whether it is waiting for us, or sending to us. That holds even if nothing has come lately: a lost
+    /// packet holds up all behind it, and is no reason to doubt us.
+    fn is_active(&self, view: View, conn: ConnId, open: &Conn) -> bool {
         let is_arriving = || open.heard_at > open.framed_at || view.transfer.is_receiving(conn);
-        if !(is_queued || is_arriving()) {
+        self.relays > 0 || self.lacks_quorum() || is_arriving()
+    }
+
+    /// What it is due to hear.
+    fn word(&mut self, now: Now, view: View, (conn, open): (ConnId, &Conn)) -> Option<Message> {
+        let told_at = self.told_at.max(open.sent_at);
+        if !self.is_active(view, conn, open) {
             return None;
         }
         if view.load.is_lagging() && !std::mem::replace(&mut self.is_warned, true) {
             return Some(Message::Crowded);
-        }
-        // Its wait began when the queue was longest, so a shorter one is no news.
-        if queue > SHORT_QUEUE.max(2 * self.told_queue) || queue == 0 && self.told_queue > 0 {
-            self.told_queue = queue;
-            return Some(Message::Queue(queue.try_into().unwrap_or(u32::MAX)));
         }
         let is_due = now >= told_at + self.progress_every.max(PROGRESS);
         is_due.then(|| Message::Progress(view.transfer.received_bytes(conn)))

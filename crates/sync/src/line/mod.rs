@@ -1,14 +1,16 @@
-//! What this machine's line can carry, and keeping within it.
+//! Sharing this machine's line among all its connections.
 //!
-//! All connections share one line, and TCP knows only its own. Forty of them at once on a home server's
-//! line lose a third of their packets, and heartbeats with them. So bulky bytes have one budget each way,
-//! over all connections. [`Capacity`] learns that budget, the fetcher spends it on what it asks for, and
-//! the [`Uplink`] on what an archive sends.
+//! TCP knows only its own connection. Forty of them at once on a home server's line lose a third of their
+//! packets, and heartbeats with them. So a `gauge` counts what crosses the line each way, and no more is
+//! begun than that carries in a moment: by the [`Uplink`] for what an archive sends, and by the
+//! [`Downlink`] for what is fetched. Nothing here looks at how late bytes are, so a busy processor, ours
+//! or a peer's, is not taken for a thin line.
 
-mod capacity;
+mod downlink;
+mod gauge;
 #[cfg(test)]
 mod tests;
 mod uplink;
 
-pub(crate) use capacity::{Capacity, Piece};
+pub(crate) use downlink::{ASKED_AHEAD, Downlink};
 pub(crate) use uplink::{Priority, Uplink};

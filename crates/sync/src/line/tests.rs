@@ -18,7 +18,8 @@ struct Bench {
     round_trip: Duration,
     peers: Vec<Peer>,
     busy_until: Now,
-    echoes: VecDeque<(Now, ConnId)>,
+    /// When each turn will be acknowledged, whose it is, and its size.
+    acks: VecDeque<(Now, usize, u64)>,
 }
 
 struct Peer {
@@ -26,6 +27,7 @@ struct Peer {
     priority: Priority,
     is_frozen: bool,
     sent_bytes: u64,
+    unacknowledged_bytes: u64,
 }
 
 impl Bench {
@@ -34,11 +36,11 @@ impl Bench {
         let peer = |(name, priority): (&&str, _)| {
             let conn = kit.connect(name);
             kit.conns.note_rtt(conn, round_trip);
-            Peer { conn, priority, is_frozen: false, sent_bytes: 0 }
+            Peer { conn, priority, is_frozen: false, sent_bytes: 0, unacknowledged_bytes: 0 }
         };
         let peers = ARCHIVES[1..].iter().zip(priorities).map(peer).collect();
-        let (uplink, busy_until, echoes) = Default::default();
-        Self { kit, uplink, bytes_per_s, round_trip, peers, busy_until, echoes }
+        let (uplink, busy_until, acks) = Default::default();
+        Self { kit, uplink, bytes_per_s, round_trip, peers, busy_until, acks }
     }
 
     /// Returns the share of the line that each peer was sent meanwhile, and the longest queue.
@@ -46,8 +48,10 @@ impl Bench {
         let (end, mut queue) = (self.kit.now + time, Duration::ZERO);
         while self.kit.now < end {
             self.kit.advance(STEP);
-            while let Some((_, conn)) = self.echoes.pop_front_if(|(at, _)| *at <= self.kit.now) {
-                self.uplink.on_echo(&mut self.kit.cx(), conn).unwrap();
+            while let Some((_, peer, bytes)) = self.acks.pop_front_if(|(at, ..)| *at <= self.kit.now) {
+                let peer = &mut self.peers[peer];
+                peer.unacknowledged_bytes -= bytes;
+                self.uplink.on_unacknowledged(&mut self.kit.cx(), peer.conn, peer.unacknowledged_bytes);
             }
             if self.kit.now.as_millis().is_multiple_of(250) {
                 self.uplink.housekeeping(&mut self.kit.cx());
@@ -59,17 +63,26 @@ impl Bench {
         (self.peers.iter_mut().map(|peer| std::mem::take(&mut peer.sent_bytes) as f64 / all).collect(), queue)
     }
 
-    fn take_turn(&mut self, peer: usize) -> bool {
-        let (peer, now) = (&mut self.peers[peer], self.kit.now);
+    fn take_turn(&mut self, index: usize) -> bool {
+        let (peer, now) = (&mut self.peers[index], self.kit.now);
+        // Its socket takes what BBR would have in flight if it were alone, and what the kernel holds unsent.
+        let window_bytes = 2.0 * self.round_trip.as_secs_f64() * self.bytes_per_s as f64;
+        if peer.unacknowledged_bytes > window_bytes as u64 + (16 << 10) {
+            return false;
+        }
         let bytes = self.uplink.begin_turn(&mut self.kit.cx(), peer.conn, peer.priority);
-        self.uplink.end_turn(&mut self.kit.cx(), peer.conn, peer.priority, bytes, &mut Vec::new());
+        if bytes == 0 {
+            return false;
+        }
+        self.uplink.end_turn(&mut self.kit.cx(), peer.conn, bytes);
         peer.sent_bytes += bytes as u64;
-        if bytes > 0 && !peer.is_frozen {
+        peer.unacknowledged_bytes += bytes as u64;
+        if !peer.is_frozen {
             self.busy_until =
                 self.busy_until.max(now) + SECOND.mul_f64(bytes as f64 / self.bytes_per_s as f64);
-            self.echoes.push_back((self.busy_until + self.round_trip, peer.conn));
+            self.acks.push_back((self.busy_until + self.round_trip, index, bytes as u64));
         }
-        bytes > 0
+        true
     }
 }
 

@@ -30,15 +30,16 @@ pub(super) struct Inbound {
     /// Large objects that are being hashed.
     pub finishing: usize,
     received: u64,
-    bulk_at: Now,
+    moved_at: Now,
     bulk_bytes: u64,
 }
 
 impl Inbound {
     pub fn count(&mut self, lane: Lane, bytes: usize, now: Now) {
         self.received += bytes as u64;
+        self.moved_at = now;
         if lane == Lane::Bulk {
-            (self.bulk_at, self.bulk_bytes) = (now, self.bulk_bytes + bytes as u64);
+            self.bulk_bytes += bytes as u64;
         }
     }
 
@@ -79,9 +80,9 @@ impl Transfer {
         self.inbound.get(&conn).map_or(0, |inbound| inbound.received)
     }
 
-    /// When a connection's bulk lane last moved.
-    pub fn bulk_at(&self, conn: ConnId) -> Now {
-        self.inbound.get(&conn).map_or(Now::ZERO, |inbound| inbound.bulk_at)
+    /// When any of a connection's lanes last moved.
+    pub fn moved_at(&self, conn: ConnId) -> Now {
+        self.inbound.get(&conn).map_or(Now::ZERO, |inbound| inbound.moved_at)
     }
 
     /// How much the bulk lane has ever brought.
@@ -214,12 +215,16 @@ impl Transfer {
 }
 
 impl crate::follower::Arrivals for Transfer {
-    fn bulk_at(&self, conn: ConnId) -> Now {
-        self.bulk_at(conn)
+    fn moved_at(&self, conn: ConnId) -> Now {
+        self.moved_at(conn)
     }
 
     fn bulk_bytes(&self, conn: ConnId) -> u64 {
         self.bulk_bytes(conn)
+    }
+
+    fn is_receiving(&self, conn: ConnId, lane: Lane) -> bool {
+        self.inbound.get(&conn).is_some_and(|inbound| inbound.lanes[lane as usize].is_some())
     }
 
     fn is_receiving_large(&self, conn: ConnId, lane: Lane) -> bool {

@@ -3,8 +3,6 @@
 //! Gateways are in the field, and are upgraded last. So an archive takes their uploads in version 1, for as
 //! long as they can read the roster. All other pairs of machines must have the same version.
 
-use std::borrow::Cow;
-
 use blindmesh_seal::{Heads, MeshId};
 
 use super::Message;
@@ -27,17 +25,17 @@ impl Message {
         }
     }
 
-    /// What a gateway of the first version is sent in place of this. It hangs up on anything else.
-    pub(crate) fn in_first_version(&self) -> Option<Cow<'_, Self>> {
+    /// Whether a gateway of the first version may be sent this. It hangs up on anything else.
+    #[rustfmt::skip]
+    pub(crate) fn is_in_first_version(&self) -> bool {
         use Message::*;
-        match self {
-            Hello { .. } | Records { .. } | KnownRecords(_) => Some(Cow::Borrowed(self)),
-            Welcome { .. } | Answer(_) | Progress(_) | Crowded | Queue(_) => Some(Cow::Borrowed(self)),
-            Resume { .. } | Receipts { .. } | Lack(_) | Decline { .. } => Some(Cow::Borrowed(self)),
-            Want(_) | Reply { .. } | Pong(_) => Some(Cow::Borrowed(self)),
-            Insist(want) => Some(Cow::Owned(Want(want.clone()))),
-            _ => None,
-        }
+        matches!(
+            self,
+            Hello { .. } | Records { .. } | KnownRecords(_)
+                | Welcome { .. } | Answer(_) | Progress(_) | Crowded | Queue(_)
+                | Resume { .. } | Receipts { .. } | Lack(_) | Decline { .. }
+                | Want(_) | Reply { .. } | Pong(_)
+        )
     }
 }
 

@@ -14,6 +14,7 @@ mod source;
 mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
@@ -25,8 +26,10 @@ use super::need::{Need, Ours};
 use super::{Arrivals, Claims, Load, SuspectBytes};
 use crate::cx::Cx;
 use crate::limits::{STRIPES, WANTS};
-use crate::line::Capacity;
 use crate::{ConnId, Now};
+
+/// One answer is cut to one part in this many of the downlink's budget, and one source counts for no more.
+const SHARES: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Fetcher {
@@ -42,8 +45,6 @@ pub(crate) struct Fetcher {
     met_at: Now,
     /// By producer and number.
     open: BTreeMap<(MachineId, u64), Request>,
-    /// Our line, inwards.
-    line: Capacity,
     object_size: ObjectSize,
     throttle: Throttle,
     sources: BTreeMap<ConnId, Source>,
@@ -62,6 +63,11 @@ pub(super) struct View<'a> {
 }
 
 impl View<'_> {
+    /// Whether an archive can be expected to answer at once.
+    fn is_prompt(&self, cx: &Cx, conn: ConnId) -> bool {
+        !self.load.is_queuing(conn) && !self.is_last_choice(cx, conn)
+    }
+
     fn is_last_choice(&self, cx: &Cx, conn: ConnId) -> bool {
         cx.conns.get(conn).is_none_or(|open| self.claims.is_last_choice(open, cx.now))
     }
@@ -72,6 +78,8 @@ pub(super) struct Unserved {
     pub archive: MachineId,
     pub producer: MachineId,
     pub position: u64,
+    /// For how long it kept us waiting, and sent nothing at all.
+    pub silence: Duration,
 }
 
 struct Pending {
@@ -84,8 +92,6 @@ struct Pending {
     fruitless: BTreeMap<MachineId, Now>,
     /// How many objects the last answer brought, if it had no room for all that were asked for.
     stride: Option<u64>,
-    /// Since when our requests have been put off, and brought nothing.
-    put_off_since: Option<Now>,
     /// How many requests took too long.
     withdrawals: u32,
 }
@@ -136,7 +142,6 @@ impl Fetcher {
             scarce: None,
             fruitless,
             stride: None,
-            put_off_since: None,
             withdrawals: 0,
         })
     }

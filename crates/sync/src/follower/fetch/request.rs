@@ -1,7 +1,7 @@
 //! One request for batches, from asking to its end.
 //!
-//! A source answers it, or puts it off because its line is full. We give up only on one that does neither,
-//! and then withdraw the request, so that it does not go on sending what we have asked another for.
+//! It waits in its source's queue, for as long as the source says that is. It is withdrawn if a prompt archive
+//! gets the batches meanwhile, or if the source sends next to nothing, so that no byte comes twice.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -10,24 +10,18 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 
-use super::{Fetcher, Unserved, View};
+use super::{Fetcher, SHARES, Unserved, View};
 use crate::cx::Cx;
 use crate::follower::need::{Need, Ours};
-use crate::limits::{BOOKED_AHEAD, COPIES, RELAY_GRACE, SHUN, WANT_BYTES, WANT_TIMEOUT, WANTS};
-use crate::line::Piece;
+use crate::limits::{COPIES, RELAY_GRACE, SHUN, WANT_BYTES, WANT_TIMEOUT, WANTS};
 use crate::wire::{Lane, Message, Want};
 use crate::{ConnId, Keep, Now};
 
-/// The queue that answers may make on our line.
-const SLACK: Duration = Duration::from_millis(100);
-/// While first copies are coming in, further ones are to make none.
-const SLACK_IN_A_DRAIN: Duration = Duration::from_millis(5);
 const LEAST_ANSWER_BYTES: u64 = 32 << 10;
 /// What asking and answering take, whatever they bring.
 const LEAST_REQUEST_BYTES: u64 = 1 << 10;
-/// Once a producer's batches have been put off for this long, we insist. An archive could otherwise claim
-/// what it has not got, and never be found out.
-const INSIST_AFTER: Duration = Duration::from_secs(30);
+/// The longest that a source's queue excuses its silence.
+const LONGEST_WAIT: Duration = Duration::from_secs(90);
 /// How often the time allowed for a producer's answers can be doubled.
 const DOUBLINGS: u32 = 5;
 
@@ -37,8 +31,11 @@ pub(super) struct Request {
     pub copies: usize,
     /// How much the shelf had there when we asked.
     before: u64,
-    insists: bool,
-    piece: Piece,
+    asked_at: Now,
+    pub expected_bytes: u64,
+    /// It was put in a queue although a prompt archive claims its positions, since that one has the other side
+    /// of a fork, or has just failed us.
+    must_queue: bool,
 }
 
 /// What an object has lately taken on the line. It tells how much a request will bring.
@@ -75,18 +72,20 @@ impl Fetcher {
         let newest_first = matches!(need, Need::Fork(_));
         let (Need::Gap(positions) | Need::Fork(positions)) = need;
         let positions = positions.start..positions.end.min(run.end);
-        let slack = if copies >= COPIES && view.load.is_draining(cx.now) { SLACK_IN_A_DRAIN } else { SLACK };
-        let max_bytes = (self.line.window_bytes(cx, conn, slack) / 4).clamp(LEAST_ANSWER_BYTES, WANT_BYTES);
-        // A wait for the source's line is no queue on ours.
-        let slack =
-            if slack == SLACK && view.load.is_full(conn, cx.now) { slack + BOOKED_AHEAD } else { slack };
-        let piece = self.line.take(cx, conn, self.object_size.expect(&positions, max_bytes), slack);
-
-        let put_off_since = self.pending.get(&producer).and_then(|pending| pending.put_off_since);
-        let insists = put_off_since.is_some_and(|since| cx.now >= since + INSIST_AFTER)
-            && !self.open.values().any(|request| request.conn == conn && request.insists);
-        let (number, before) = (cx.next_number(), Ours::of(cx, producer).count_within(&positions));
-        let request = Request { conn, positions: positions.clone(), copies, before, insists, piece };
+        let downlink = &view.load.downlink;
+        let drain_budget_bytes = downlink.drain_budget_bytes(cx.now).filter(|_| copies >= COPIES);
+        let budget_bytes = drain_budget_bytes.unwrap_or(downlink.budget_bytes());
+        let max_bytes = (budget_bytes / SHARES).clamp(LEAST_ANSWER_BYTES, WANT_BYTES);
+        let number = cx.next_number();
+        let request = Request {
+            conn,
+            positions: positions.clone(),
+            copies,
+            before: Ours::of(cx, producer).count_within(&positions),
+            asked_at: cx.now,
+            expected_bytes: self.object_size.expect(&positions, max_bytes),
+            must_queue: view.load.is_queuing(conn) && has_prompt_source(cx, view, producer, positions.start),
+        };
         self.open.insert((producer, number), request);
 
         let bodies = cx.config.keep == Keep::All;
@@ -94,7 +93,7 @@ impl Fetcher {
             view.arrivals.hint_resumption(cx, conn, producer);
         }
         let want = Want { number, producer, run, positions, newest_first, bodies, max_bytes };
-        cx.send(conn, &if insists { Message::Insist(want) } else { Message::Want(want) });
+        cx.send(conn, &Message::Want(want));
     }
 
     fn take_request(&mut self, conn: ConnId, number: u64) -> Option<(MachineId, Request)> {
@@ -104,27 +103,29 @@ impl Fetcher {
 
     pub fn on_served(&mut self, cx: &mut Cx, view: &View, conn: ConnId, number: u64) {
         let Some(open) = cx.conns.get(conn) else { return };
+        let request = self.take_request(conn, number);
         let (source, received) = (self.sources.entry(conn).or_default(), view.arrivals.bulk_bytes(conn));
         let bytes = received - std::mem::replace(&mut source.served_bytes, received);
-        source.note_served(cx.now, view.load.is_full(conn, cx.now));
+        if let Some((_, request)) = &request {
+            source.note_answer(cx.now, request.asked_at);
+        }
+        source.served_at = cx.now;
         let declined = source.declined.take();
-        let Some((producer, request)) = self.take_request(conn, number) else { return };
-        let Request { positions, before, piece, .. } = request;
+        let Some((producer, request)) = request else { return };
+        let Request { positions, before, .. } = request;
         let gained = Ours::of(cx, producer).count_within(&positions).saturating_sub(before);
         let is_hashing = view.arrivals.is_finishing_for(producer);
         self.pending(producer, cx.now).since = cx.now;
         if gained > 0 || is_hashing {
-            self.line.finish(cx, piece);
             self.object_size.observe(bytes, gained + u64::from(is_hashing));
             let is_radio = cx.role == Role::Gateway || !open.is_archive();
             let is_cut_short = gained > 0 && before + gained < positions.end - positions.start;
             self.note_gain(cx.now, producer, (is_cut_short && !is_radio).then_some(gained));
         } else if declined == Some(producer) {
-            self.line.forget(piece);
             self.pending(producer, cx.now).fruitless.insert(open.peer, cx.now + SHUN);
         } else {
-            self.line.forget(piece);
-            self.note_unserved(cx.now, open.peer, producer, positions.start);
+            let (archive, position) = (open.peer, positions.start);
+            self.note_unserved(cx.now, Unserved { archive, producer, position, silence: Duration::ZERO });
         }
         // With many producers the next ranking is seconds away, and the source is free now.
         self.ranked.extend(self.passed_over.pop_front());
@@ -132,68 +133,73 @@ impl Fetcher {
     }
 
     fn note_gain(&mut self, now: Now, producer: MachineId, stride: Option<u64>) {
-        let pending = self.pending(producer, now);
-        (pending.stride, pending.put_off_since) = (stride, None);
+        self.pending(producer, now).stride = stride;
         // With few producers to share the link, there is no need to wait for the next ranking.
         if self.ranked.is_empty() && self.pending.len() <= WANTS {
             self.ranked.push(producer);
         }
     }
 
-    fn note_unserved(&mut self, now: Now, archive: MachineId, producer: MachineId, position: u64) {
-        self.pending(producer, now).fruitless.insert(archive, now + RELAY_GRACE);
-        self.unserved.push(Unserved { archive, producer, position });
+    fn note_unserved(&mut self, now: Now, unserved: Unserved) {
+        self.pending(unserved.producer, now).fruitless.insert(unserved.archive, now + RELAY_GRACE);
+        self.unserved.push(unserved);
     }
 
-    /// A source has no room on its line for a request. The producer keeps its turn.
-    pub fn on_later(&mut self, cx: &mut Cx, conn: ConnId, number: u64) {
-        let Some((open, (producer, request))) = cx.conns.get(conn).zip(self.take_request(conn, number))
-        else {
-            return;
-        };
-        self.line.forget(request.piece);
-        self.sources.entry(conn).or_default().put_off(cx);
-        self.pending(producer, cx.now).put_off_since.get_or_insert(cx.now);
-        if request.insists {
-            self.note_unserved(cx.now, open.peer, producer, request.positions.start);
+    /// Takes requests out of a queue once a prompt archive could answer them, unless the answer has begun.
+    pub(super) fn withdraw_stale_requests(&mut self, cx: &mut Cx, view: &View) {
+        let stale = self.open.extract_if(.., |&(producer, _), request| {
+            view.load.is_queuing(request.conn)
+                && !request.must_queue
+                && !view.arrivals.is_receiving(request.conn, Lane::Bulk)
+                && has_prompt_source(cx, view, producer, request.positions.start)
+        });
+        for ((producer, number), request) in stale.collect::<Vec<_>>() {
+            cx.send(request.conn, &Message::Withdraw(number));
+            self.ranked.push(producer);
         }
-        self.ranked.push(producer);
-        self.fetch_soon(cx);
     }
 
     pub(super) fn withdraw_late_requests(&mut self, cx: &mut Cx, view: &View) {
         let late = self.open.iter().filter(|&(&(producer, _), it)| self.is_late(cx, view, producer, it));
         for key @ (producer, number) in late.map(|(&key, _)| key).collect::<Vec<_>>() {
-            let Some(Request { conn, positions, before, piece, .. }) = self.open.remove(&key) else {
+            let Some(Request { conn, positions, before, asked_at, .. }) = self.open.remove(&key) else {
                 continue;
             };
             cx.send(conn, &Message::Withdraw(number));
             cx.shun(conn);
-            self.line.abandon(cx, piece);
             self.pending(producer, cx.now).withdrawals += 1;
             // Silence must not be a safer way to claim what one has not got than an empty answer.
             if let Some(open) = cx.conns.get(conn).filter(|open| open.is_archive())
                 && Ours::of(cx, producer).count_within(&positions) <= before
             {
-                self.note_unserved(cx.now, open.peer, producer, positions.start);
+                let (archive, position) = (open.peer, positions.start);
+                let silence = cx.now - asked_at.max(view.arrivals.moved_at(conn));
+                self.note_unserved(cx.now, Unserved { archive, producer, position, silence });
             }
         }
     }
 
     fn is_late(&self, cx: &Cx, view: &View, producer: MachineId, request: &Request) -> bool {
         let Some(open) = cx.conns.get(request.conn) else { return true };
-        let asked_at = request.piece.since();
+        let asked_at = request.asked_at;
         // A radio is slow and has no rival, so there only silence counts.
         if cx.role == Role::Gateway || !open.is_archive() {
             return cx.now > asked_at.max(open.heard_at) + WANT_TIMEOUT;
         }
         let served_at = self.sources.get(&request.conn).map_or(Now::ZERO, |source| source.served_at);
-        let is_stuck = cx.now
-            > asked_at.max(served_at).max(view.arrivals.bulk_at(request.conn))
-                + view.load.patience(request.conn, open, cx.now);
+        // An archive speaks of its queue again only once that has doubled. One that has failed its audits is
+        // not believed.
+        let said = if view.claims.is_discounted(open.peer) {
+            Duration::ZERO
+        } else {
+            view.load.wait_at(request.conn)
+        };
+        let wait = LONGEST_WAIT.min(2 * said);
+        let moved_at = asked_at.max(served_at).max(view.arrivals.moved_at(request.conn));
+        let is_stuck = cx.now > moved_at + wait + open.patience();
         // It may be that nobody could be quicker, and then the next try must be allowed to end.
         let withdrawals = self.pending.get(&producer).map_or(0, |pending| pending.withdrawals);
-        let is_slow = cx.now > asked_at + WANT_TIMEOUT * (1 << withdrawals.min(DOUBLINGS))
+        let is_slow = cx.now > asked_at + wait + WANT_TIMEOUT * (1 << withdrawals.min(DOUBLINGS))
             && !view.arrivals.is_receiving_large(request.conn, Lane::Bulk);
         is_stuck || is_slow
     }
@@ -201,8 +207,13 @@ impl Fetcher {
     pub fn on_closed(&mut self, conn: ConnId) {
         self.sources.remove(&conn);
         self.offers.remove(&conn);
-        let lost = self.open.extract_if(.., |_, request| request.conn == conn);
-        lost.for_each(|(_, request)| self.line.forget(request.piece));
-        self.line.on_closed(conn);
+        self.open.retain(|_, request| request.conn != conn);
     }
+}
+
+fn has_prompt_source(cx: &Cx, view: &View, producer: MachineId, position: u64) -> bool {
+    view.claims.live_runs(producer).any(|(archive, runs)| {
+        runs.iter().any(|run| run.positions().contains(&position))
+            && cx.conns.to_archive(archive).is_some_and(|conn| view.is_prompt(cx, conn))
+    })
 }

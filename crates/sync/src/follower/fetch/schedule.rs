@@ -1,19 +1,23 @@
 //! Whose turn it is.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindmesh_seal::MachineId;
 
-use super::{Choice, Fetcher, View};
+use super::{Choice, Fetcher, SHARES, View};
+use crate::ConnId;
 use crate::cx::Cx;
 use crate::follower::{Load, follows, producers};
 use crate::limits::{COPIES, RELAY_GRACE, UNSYNCED_BYTES, WANTS};
-use crate::peers::affinity;
 
 /// The least time between two rankings of the producers.
 const RANK_EVERY: Duration = Duration::from_millis(40);
 /// Claims are looked at afresh this often, in case something has rotted or been refused since.
 const RECONSIDER_EVERY: Duration = Duration::from_secs(10);
+
+/// Producers whose waits differ by less than this may go in either order.
+const SHUFFLE: Duration = Duration::from_secs(30);
 
 /// Ranking takes time in proportion to the producers, so with many it is done less often.
 const RANK_PAUSE_PER_PRODUCER: Duration = Duration::from_micros(500);
@@ -23,6 +27,7 @@ impl Fetcher {
         if !follows(cx) {
             return;
         }
+        self.withdraw_stale_requests(cx, view);
         self.withdraw_late_requests(cx, view);
         if cx.now >= self.next_reconsidering {
             self.next_reconsidering = cx.now + RECONSIDER_EVERY;
@@ -31,14 +36,14 @@ impl Fetcher {
             }
         }
         let is_stale = cx.now > self.next_ranking + RELAY_GRACE / 2;
-        if (self.ranked.is_empty() || is_stale) && self.can_fetch(cx) && cx.is_due(self.next_ranking) {
+        if (self.ranked.is_empty() || is_stale) && self.can_fetch(cx, view) && cx.is_due(self.next_ranking) {
             self.rank_producers(cx, view);
         }
-        while self.can_fetch(cx)
+        while self.can_fetch(cx, view)
             && !self.must_rest(cx, view)
             && let Some(producer) = self.ranked.pop()
         {
-            while self.can_fetch(cx) && self.fetch(cx, view, producer).is_some() {}
+            while self.can_fetch(cx, view) && self.fetch(cx, view, producer).is_some() {}
         }
         if self.ranked.is_empty() && self.open.is_empty() {
             self.throttle.note_idle(cx.now);
@@ -54,22 +59,44 @@ impl Fetcher {
 
     /// Whether the producer whose turn it is has to wait. What is short of copies never does.
     fn must_rest(&mut self, cx: &mut Cx, view: &View) -> bool {
-        let (rest, next) = (self.throttle.rest(cx.now), self.ranked.last().copied());
-        let Some((until, producer)) = rest.zip(next) else { return false };
-        cx.wake_by(until);
+        let Some(&producer) = self.ranked.last() else { return false };
+        if let Some(until) = self.throttle.rest(cx.now) {
+            cx.wake_by(until);
+        } else if !self.yields_to_drain(cx, view) {
+            return false;
+        }
         self.choose(cx, view, producer).is_some_and(|choice| choice.copies >= COPIES)
     }
 
-    fn can_fetch(&self, cx: &mut Cx) -> bool {
-        let has_capacity =
-            self.open.len() < WANTS && self.line.has_room() && cx.store.unsynced_bytes() < UNSYNCED_BYTES;
-        has_capacity && self.pending.keys().any(|&id| self.spare_requests(id) > 0) && cx.has_room()
-// We may have it all already.
- && !cx.store.is_indexing()
+    /// Whether further copies have all that first copies leave them. One request is always allowed.
+    fn yields_to_drain(&self, cx: &Cx, view: &View) -> bool {
+        let Some(budget_bytes) = view.load.downlink.drain_budget_bytes(cx.now) else { return false };
+        let coming = self.open.values().filter(|request| !view.load.is_queuing(request.conn));
+        coming.map(|request| request.expected_bytes).sum::<u64>() > budget_bytes
     }
 
-    /// Fewest copies first, and among equals whoever has waited longest. Beyond that each node has an order
-    /// of its own, so that they do not all ask a lone holder for the same, and can then serve each other.
+    /// Whether the open requests take up a budget. No source counts for more than a share of it, so that a
+    /// slow one cannot take it all.
+    pub fn has_spent(&self, budget_bytes: u64) -> bool {
+        let mut by_source = BTreeMap::<ConnId, u64>::new();
+        for request in self.open.values() {
+            *by_source.entry(request.conn).or_default() += request.expected_bytes;
+        }
+        let share_bytes = budget_bytes.div_ceil(SHARES);
+        by_source.values().map(|&bytes| bytes.min(share_bytes)).sum::<u64>() >= budget_bytes
+    }
+
+    fn can_fetch(&self, cx: &mut Cx, view: &View) -> bool {
+        let has_capacity = self.open.len() < WANTS
+            && !self.has_spent(view.load.downlink.budget_bytes())
+            && cx.store.unsynced_bytes() < UNSYNCED_BYTES;
+        // While the index is being rebuilt, we may have it all already.
+        let can_store = cx.has_room() && !cx.store.is_indexing();
+        has_capacity && can_store && self.pending.keys().any(|&id| self.spare_requests(id) > 0)
+    }
+
+    /// Fewest copies first, and among equals whoever has waited longest. Each node shuffles that order a
+    /// little, so that they do not all ask a lone holder for the same, and can then serve each other.
     fn rank_producers(&mut self, cx: &mut Cx, view: &View) {
         let is_yielding = view.load.is_yielding(cx.now);
         let idle = self.pending.iter().filter(|&(&producer, _)| self.spare_requests(producer) > 0);
@@ -78,7 +105,8 @@ impl Fetcher {
         for &(producer, since) in &idle {
             let Some(Choice { copies, .. }) = self.choose(cx, view, producer) else { continue };
             if copies < COPIES || !is_yielding {
-                ranked.push((copies.min(COPIES), since.as_secs(), affinity(producer, cx.me()), producer));
+                let place = since + Duration::from_millis(cx.random_below(SHUFFLE.as_millis() as u64));
+                ranked.push((copies.min(COPIES), place, producer));
             }
         }
         ranked.sort_unstable_by(|a, b| b.cmp(a));
@@ -90,6 +118,9 @@ impl Fetcher {
     /// `None` if there is nothing to ask for, or nobody to ask.
     fn fetch(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Option<()> {
         let Choice { need, sources, copies } = self.choose(cx, view, producer)?;
+        if copies >= COPIES && self.yields_to_drain(cx, view) {
+            return None;
+        }
         let Some(source) = self.pick_source(cx, view, sources) else {
             self.passed_over.push_back(producer);
             return None;
