@@ -7,12 +7,16 @@ from .feature import Feature, step
 
 class Laptops(Feature):
     draws = ["recover join --name --from --phrase-file"]
-    draws += ["recover restate --without --keep-deeds --yes --phrase-file", "recover keys --phrase-file", "remove --keep-deeds"]
+    draws += [
+        "recover restate --without --keep-deeds --yes --phrase-file",
+        "recover keys --phrase-file",
+        "remove --keep-deeds",
+    ]
 
     @step(1.5)
     def steal_and_remove(self, dice):
         mesh, thief = self.mesh, self.mesh.analysts[1]
-        only_if(all(archive.is_running for archive in mesh.archives) and thief.troubles.keys() <= {"stopped"})
+        only_if(mesh.has_all_archives and thief.troubles.keys() <= {"stopped"})
         mesh.tell(f"{thief.name} is stolen", depth=2)
         mesh.alerts |= {"unaccounted_members", "removed"}
         hidden = [write for write in mesh.stations[0].all_writes() if write.id and write.must_show][-1:]
@@ -33,17 +37,9 @@ class Laptops(Feature):
         mesh = self.mesh
         laptop = mesh.new_machine(mesh.scratch("laptop").name)
         if dice.random() < 0.3:
-            laptop.must(
-                "recover",
-                "join",
-                "--name",
-                laptop.name,
-                "--from",
-                mesh.archives[-1].folder,
-                "--phrase-file",
-                mesh.phrase,
-            )
-            laptop.must("recover", "keys", "--phrase-file", mesh.phrase)
+            phrase = ["--phrase-file", mesh.phrase]
+            laptop.must("recover", "join", "--name", laptop.name, "--from", mesh.archives[-1].folder, *phrase)
+            laptop.must("recover", "keys", *phrase)
         else:
             mesh.admit("analyst", [laptop], "--admin")
         laptop.use_proxy_and_serve_s3()
