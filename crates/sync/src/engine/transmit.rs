@@ -57,7 +57,7 @@ impl Engine {
         }
         let has_control = self.out.queued_bytes(conn) > 0;
         let Some(priority) = has_control.then_some(Priority::Control).or(self.transfer.priority(conn)) else {
-            return self.uplink.leave(cx!(self), conn);
+            return self.uplink.end_turn(cx!(self), conn, 0);
         };
         let (start, turn_bytes) = (out.len(), self.uplink.begin_turn(cx!(self), conn, priority));
         if turn_bytes > 0 {

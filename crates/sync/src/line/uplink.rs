@@ -1,12 +1,10 @@
 //! Sharing out what an archive sends among its connections.
 //!
-//! Whatever is bulky leaves in turns, and a turn is given only while little is unacknowledged over all
-//! connections together. So the queue is here, where it has an order, and not in the modem. The driver says
-//! what the kernel has had acknowledged, which does not wait for the peer's program.
-//!
-//! It is only a crowd that has to be held back. One or two connections go as fast as TCP lets them.
+//! Whatever is bulky leaves in turns. The connection that is first in the queue goes as fast as TCP lets it.
+//! The others get turns only while what is unacknowledged, over all of them, is within a budget. So the queue
+//! is here, where it has an order, and not in the modem. The driver says what the kernel has had
+//! acknowledged, which does not wait for the peer's program.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::gauge::Gauge;
@@ -19,13 +17,13 @@ const IN_FLIGHT: Duration = Duration::from_millis(250);
 /// A turn is this small a part of the budget, so that little of that is spent on what waits in sockets.
 const TURNS_PER_BUDGET: u64 = 32;
 const LEAST_TURN_BYTES: usize = 4 << 10;
-/// A connection keeps its place until it has got this much through, since a parcel is of no use until it is whole.
-const PLACE_BYTES: u64 = TRANSMIT_BYTES as u64;
-/// A queue is taken to be over once nobody has had to wait for this long.
-const CALM: Duration = Duration::from_secs(5);
 /// A connection that has had nothing acknowledged for this much longer than our own bytes explain holds up
 /// nobody else, and gets no turn.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
+/// On the thinnest lines, a connection keeps its place only for what they carry in this long.
+const LONGEST_PLACE: Duration = Duration::from_secs(2);
+/// A queue is taken to be over once nobody has had to wait for this long.
+const CALM: Duration = Duration::from_secs(5);
 
 /// Who goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,39 +43,60 @@ impl Priority {
 #[derive(Default)]
 pub(crate) struct Uplink {
     gauge: Gauge,
-    /// The connections that have something to send, in the order in which they came.
-    queue: Vec<Place>,
-    /// Those that have bytes in flight.
-    flows: BTreeMap<ConnId, Flow>,
+    /// The connections that have something to send or in flight, in the order in which they came.
+    queue: Vec<Flow>,
     /// The longest wait since the queue was last calm, and when anybody last had to wait.
     wait: Duration,
     waited_at: Now,
 }
 
-struct Place {
+/// A connection in the queue.
+struct Flow {
     conn: ConnId,
     priority: Priority,
-    since: Now,
-    /// How much it has got through from this place.
-    arrived_bytes: u64,
-    /// Its socket has room, and it has no turn.
-    wants_turn: bool,
-}
-
-struct Flow {
-    /// That of its latest turn.
-    priority: Priority,
-    /// A turn that it has been given, and has yet to take.
-    turn_bytes: usize,
+    state: State,
     unacknowledged_bytes: u64,
     /// What each byte takes of the budget. A far peer's are mostly on their way, and not in our line's queue.
     weight: f64,
     stalls_at: Now,
+    /// When it took its place, and how much it has got through since.
+    since: Now,
+    arrived_bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// Its socket has room, and it wants a turn.
+    Waiting,
+    /// It has been given a turn of this many bytes, and has yet to take it.
+    Called(usize),
+    /// Its socket is taking its last turn.
+    Sending,
+    /// It has nothing more to send.
+    Done,
 }
 
 impl Flow {
+    fn new(cx: &Cx, conn: ConnId, priority: Priority) -> Self {
+        let round_trip = cx.conns.get(conn).map_or(Duration::ZERO, |open| open.rtt.min(open.least_rtt));
+        Self {
+            conn,
+            priority,
+            state: State::Waiting,
+            unacknowledged_bytes: 0,
+            weight: IN_FLIGHT.div_duration_f64(IN_FLIGHT.max(2 * round_trip)),
+            stalls_at: cx.now,
+            since: cx.now,
+            arrived_bytes: 0,
+        }
+    }
+
+    fn turn_bytes(&self) -> usize {
+        if let State::Called(bytes) = self.state { bytes } else { 0 }
+    }
+
     fn bytes(&self) -> u64 {
-        self.unacknowledged_bytes + self.turn_bytes as u64
+        self.unacknowledged_bytes + self.turn_bytes() as u64
     }
 
     fn cost_bytes(&self) -> u64 {
@@ -85,7 +104,7 @@ impl Flow {
     }
 
     fn is_stalled(&self, now: Now) -> bool {
-        now > self.stalls_at
+        self.bytes() > 0 && now > self.stalls_at
     }
 }
 
@@ -104,81 +123,68 @@ impl Uplink {
     }
 
     pub fn has_in_flight(&self, conn: ConnId) -> bool {
-        self.flows.get(&conn).is_some_and(|flow| flow.unacknowledged_bytes > 0)
+        self.index_of(conn).is_some_and(|index| self.queue[index].unacknowledged_bytes > 0)
     }
 
     /// Whether a peer has stopped taking what it is sent.
     pub fn is_stalled(&self, conn: ConnId, now: Now) -> bool {
-        self.flows.get(&conn).is_some_and(|flow| flow.is_stalled(now))
+        self.index_of(conn).is_some_and(|index| self.queue[index].is_stalled(now))
     }
 
     /// How much a connection may send now. If that is nothing, it is woken when its turn comes.
     pub fn begin_turn(&mut self, cx: &mut Cx, conn: ConnId, priority: Priority) -> usize {
-        if self.turn_bytes(conn) == 0 {
-            match self.queue.iter_mut().find(|place| place.conn == conn) {
-                Some(place) => (place.priority, place.wants_turn) = (priority, true),
-                None => self.queue.push(Place {
-                    conn,
-                    priority,
-                    since: cx.now,
-                    arrived_bytes: 0,
-                    wants_turn: true,
-                }),
-            }
-            // The caller needs no waking.
-            self.give_turns(cx).into_iter().filter(|&it| it != conn).for_each(|it| cx.wake(it));
+        let index = self.index_of(conn).unwrap_or(self.queue.len());
+        if index == self.queue.len() {
+            self.queue.push(Flow::new(cx, conn, priority));
         }
-        self.turn_bytes(conn)
+        let flow = &mut self.queue[index];
+        if flow.state == State::Done {
+            flow.since = cx.now;
+        }
+        if flow.turn_bytes() == 0 {
+            (flow.priority, flow.state) = (priority, State::Waiting);
+            // The caller needs no waking.
+            self.give_turns(cx.now).into_iter().filter(|&it| it != conn).for_each(|it| cx.wake(it));
+        }
+        self.queue[index].turn_bytes()
     }
 
     /// The connection has sent this much of its turn, and gives back the rest.
     pub fn end_turn(&mut self, cx: &mut Cx, conn: ConnId, bytes: usize) {
-        if let Some(flow) = self.flows.get_mut(&conn) {
-            flow.turn_bytes = 0;
-            flow.unacknowledged_bytes += bytes as u64;
-        }
-        self.wake_next(cx);
-    }
-
-    /// The connection has nothing more to send.
-    pub fn leave(&mut self, cx: &mut Cx, conn: ConnId) {
-        if let Some(index) = self.queue.iter().position(|place| place.conn == conn) {
-            self.queue.remove(index);
-            self.end_turn(cx, conn, 0);
-        }
+        let Some(index) = self.index_of(conn) else { return };
+        let flow = &mut self.queue[index];
+        // If it sent nothing, it has nothing more, or is waiting for the disk.
+        flow.state = if bytes > 0 { State::Sending } else { State::Done };
+        flow.unacknowledged_bytes += bytes as u64;
+        self.advance(cx);
     }
 
     /// Of all that a connection has been given to send, only the last `bytes` are unacknowledged.
     pub fn on_unacknowledged(&mut self, cx: &mut Cx, conn: ConnId, bytes: u64) {
-        let stalls_at = self.stalls_at(cx.now);
-        let Some(flow) = self.flows.get_mut(&conn).filter(|flow| bytes < flow.unacknowledged_bytes) else {
+        let Some(index) = self.index_of(conn) else { return };
+        let arrived_bytes = self.queue[index].unacknowledged_bytes.saturating_sub(bytes);
+        if arrived_bytes == 0 {
             return;
-        };
-        let arrived_bytes = flow.unacknowledged_bytes - bytes;
-        (flow.unacknowledged_bytes, flow.stalls_at) = (bytes, stalls_at);
-        self.gauge.count(cx.now, arrived_bytes);
-        if let Some(index) = self.queue.iter().position(|place| place.conn == conn) {
-            self.queue[index].arrived_bytes += arrived_bytes;
-            if self.queue[index].arrived_bytes >= PLACE_BYTES {
-                let place = self.queue.remove(index);
-                self.queue.push(Place { since: cx.now, arrived_bytes: 0, ..place });
-            }
         }
-        self.wake_next(cx);
+        self.gauge.count(cx.now, arrived_bytes);
+        let stalls_at = self.stalls_at(cx.now);
+        let flow = &mut self.queue[index];
+        (flow.unacknowledged_bytes, flow.stalls_at) = (bytes, stalls_at);
+        flow.arrived_bytes += arrived_bytes;
+        // It keeps its place for about a parcel, which is of no use to anybody until it is whole.
+        if flow.arrived_bytes >= self.gauge.bytes_in(LONGEST_PLACE).min(TRANSMIT_BYTES as u64) {
+            (flow.since, flow.arrived_bytes) = (cx.now, 0);
+            self.queue[index..].rotate_left(1);
+        }
+        self.advance(cx);
     }
 
     pub fn housekeeping(&mut self, cx: &mut Cx) {
-        self.wake_next(cx);
+        self.advance(cx);
         let now = cx.now;
-        let longest = self
-            .queue
-            .iter()
-            .filter(|place| self.is_waiting(place, now))
-            .map(|place| now - place.since)
-            .max();
-        let cost_bytes: u64 =
-            self.flows.values().filter(|it| !it.is_stalled(now)).map(Flow::cost_bytes).sum();
-        if longest.is_some() || cost_bytes > self.budget_bytes() {
+        let waiting = self.moving(now).filter(|flow| flow.state == State::Waiting);
+        let longest = waiting.map(|flow| now - flow.since).max();
+        if longest.is_some() || self.moving(now).map(Flow::cost_bytes).sum::<u64>() > self.budget_bytes() {
             self.gauge.note_spent(now);
         }
         if let Some(longest) = longest {
@@ -189,72 +195,61 @@ impl Uplink {
     }
 
     pub fn on_closed(&mut self, cx: &mut Cx, conn: ConnId) {
-        self.flows.remove(&conn);
-        self.queue.retain(|place| place.conn != conn);
-        self.wake_next(cx);
+        self.queue.retain(|flow| flow.conn != conn);
+        self.advance(cx);
     }
 
-    fn turn_bytes(&self, conn: ConnId) -> usize {
-        self.flows.get(&conn).map_or(0, |flow| flow.turn_bytes)
+    fn index_of(&self, conn: ConnId) -> Option<usize> {
+        self.queue.iter().position(|flow| flow.conn == conn)
+    }
+
+    fn moving(&self, now: Now) -> impl Iterator<Item = &Flow> {
+        self.queue.iter().filter(move |flow| !flow.is_stalled(now))
     }
 
     fn stalls_at(&self, now: Now) -> Now {
-        let bytes: u64 = self.flows.values().filter(|flow| !flow.is_stalled(now)).map(Flow::bytes).sum();
+        let bytes: u64 = self.moving(now).map(Flow::bytes).sum();
         now + Duration::from_millis(1000 * bytes / self.bytes_per_s()) + STALLED_AFTER
     }
 
-    /// Whether it is waiting for our line, and not for its own peer.
-    fn is_waiting(&self, place: &Place, now: Now) -> bool {
-        place.wants_turn && !self.is_stalled(place.conn, now)
-    }
-
-    fn wake_next(&mut self, cx: &mut Cx) {
-        self.give_turns(cx).into_iter().for_each(|conn| cx.wake(conn));
+    fn advance(&mut self, cx: &mut Cx) {
+        self.queue.retain(|flow| flow.state != State::Done || flow.unacknowledged_bytes > 0);
+        self.give_turns(cx.now).into_iter().for_each(|conn| cx.wake(conn));
     }
 
     /// Gives turns while there is room, in order within each priority, and says to whom.
-    fn give_turns(&mut self, cx: &Cx) -> Vec<ConnId> {
-        let now = cx.now;
-        self.flows.retain(|_, flow| flow.bytes() > 0);
+    fn give_turns(&mut self, now: Now) -> Vec<ConnId> {
         let turn_bytes =
             ((self.budget_bytes() / TURNS_PER_BUDGET) as usize).clamp(LEAST_TURN_BYTES, TRANSMIT_BYTES);
-        let mut given = Vec::new();
+        let mut called = Vec::new();
         for priority in Priority::ALL {
             while let Some(index) = self.next_in_turn(now, priority) {
                 let stalls_at = self.stalls_at(now);
-                let place = &mut self.queue[index];
-                place.wants_turn = false;
-                let weight = weight(cx, place.conn);
-                let idle = Flow { priority, turn_bytes, unacknowledged_bytes: 0, weight, stalls_at };
-                let flow = self.flows.entry(place.conn).or_insert(idle);
-                (flow.priority, flow.turn_bytes) = (priority, turn_bytes);
-                given.push(place.conn);
+                let flow = &mut self.queue[index];
+                if flow.unacknowledged_bytes == 0 {
+                    flow.stalls_at = stalls_at;
+                }
+                flow.state = State::Called(turn_bytes);
+                called.push(flow.conn);
             }
         }
-        given
+        called
     }
 
+    /// Nobody waits for a lower priority. While a higher one has more to send, it leaves an eighth of the budget.
     fn next_in_turn(&self, now: Now, priority: Priority) -> Option<usize> {
-        let first = self.queue.iter().position(|it| it.priority == priority && self.is_waiting(it, now));
-        first.filter(|&index| self.has_room(now, &self.queue[index]))
-    }
-
-    /// Nobody waits for a lower priority. While a higher one has more to send, it leaves an eighth.
-    fn has_room(&self, now: Now, place: &Place) -> bool {
+        let equals = || self.moving(now).filter(|flow| flow.priority == priority);
+        let next = equals().find(|flow| flow.state == State::Waiting)?;
         let budget_bytes = self.budget_bytes();
-        let flows = || self.flows.iter().filter(|(_, flow)| !flow.is_stalled(now));
-        if self.queue.iter().any(|it| it.priority < place.priority && !self.is_stalled(it.conn, now)) {
-            let equals = flows().filter(|(_, flow)| flow.priority == place.priority);
-            return equals.map(|(_, flow)| flow.cost_bytes()).sum::<u64>() < budget_bytes / 8;
-        }
-        // No connection counts for more than half, so that a slow peer cannot take it all.
-        let rivals = flows().filter(|&(&conn, flow)| conn != place.conn && flow.priority <= place.priority);
-        rivals.map(|(_, flow)| flow.cost_bytes().min(budget_bytes.div_ceil(2))).sum::<u64>() < budget_bytes
+        let has_room = if self.moving(now).any(|flow| flow.priority < priority && flow.state != State::Done) {
+            equals().map(Flow::cost_bytes).sum::<u64>() < budget_bytes / 8
+        } else {
+            let is_first = equals().next().is_some_and(|first| first.conn == next.conn);
+            // No connection counts for more than half, so that a slow peer cannot take it all.
+            let rivals = self.moving(now).filter(|flow| flow.priority <= priority);
+            let spent_bytes: u64 = rivals.map(|flow| flow.cost_bytes().min(budget_bytes.div_ceil(2))).sum();
+            is_first || spent_bytes < budget_bytes
+        };
+        if has_room { self.index_of(next.conn) } else { None }
     }
-}
-
-/// Bytes may be in flight for two round trips, where that is longer than [`IN_FLIGHT`].
-fn weight(cx: &Cx, conn: ConnId) -> f64 {
-    let round_trip = cx.conns.get(conn).map_or(Duration::ZERO, |open| open.rtt.min(open.least_rtt));
-    IN_FLIGHT.div_duration_f64(IN_FLIGHT.max(2 * round_trip))
 }
