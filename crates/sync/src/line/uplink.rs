@@ -10,6 +10,7 @@ use std::time::Duration;
 use super::gauge::Gauge;
 use crate::cx::Cx;
 use crate::limits::TRANSMIT_BYTES;
+use crate::peers::Conn;
 use crate::{ConnId, Now};
 
 /// The budget is what the line carries in this long.
@@ -78,13 +79,13 @@ enum State {
 
 impl Flow {
     fn new(cx: &Cx, conn: ConnId, priority: Priority) -> Self {
-        let round_trip = cx.conns.get(conn).map_or(Duration::ZERO, |open| open.rtt.min(open.least_rtt));
+        let round_trip = cx.conns.get(conn).and_then(Conn::measured_least_rtt).unwrap_or_default();
         Self {
             conn,
             priority,
             state: State::Waiting,
             unacknowledged_bytes: 0,
-            weight: IN_FLIGHT.div_duration_f64(IN_FLIGHT.max(2 * round_trip)),
+            weight: IN_FLIGHT.div_duration_f64(IN_FLIGHT.max(round_trip * 5 / 4)),
             stalls_at: cx.now,
             since: cx.now,
             arrived_bytes: 0,

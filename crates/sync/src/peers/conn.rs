@@ -90,6 +90,10 @@ impl Conn {
         self.role == Some(Role::Archive)
     }
 
+    pub fn measured_least_rtt(&self) -> Option<Duration> {
+        (self.least_rtt != UNMEASURED).then_some(self.least_rtt)
+    }
+
     /// How long the peer may be silent while it owes us something.
     pub fn patience(&self) -> Duration {
         SILENCE + 3 * self.rtt
