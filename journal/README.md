@@ -61,6 +61,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [The engine's parts](engine-parts.md) | Each owns its state, and none waits for the disk |
 | [The command line](command-line.md) | How a command reaches its node; the dashboard |
 | [Alerts](alerts.md) | Raised where faults come from, and carried in a bit each |
+| [Telling a person](telling.md) | What counts as data, what is usual, and why a storm is one message |
 | [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |
 | [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
 | [One answer](one-answer.md) | One function decides what a name reads as, and its doubts cannot be left behind |
@@ -84,3 +85,4 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [The simulator](simulation.md) | A seed replays a run; what 100,000 of them found |
 | [Histories of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |
+| [S3's other calls](s3-calls.md) | Metadata, copies and versions with no coordinator, and what is refused |

@@ -77,6 +77,11 @@ tests! {
     strangers_cannot_hold_every_connection: 1,
     a_slow_upload_is_not_turned_out_with_the_strangers: 1,
     rclone_copies_a_folder_in_and_out: 1,
+    a_second_rclone_copy_or_aws_sync_moves_nothing: 1,
+    metadata_and_checksums_come_back_and_no_disk_shows_them: 1,
+    a_copy_has_the_bytes_and_the_metadata_and_hides_no_thief: 1,
+    an_upload_is_listed_until_it_is_completed_and_is_saved_once: 1,
+    versions_are_listed_newest_first_on_pages_of_any_size: 1,
     duckdb_and_pandas_query_across_gateways: 6,
 }
 
