@@ -49,6 +49,8 @@ pub(crate) struct Uplink {
     /// The longest wait since the queue was last calm, and when anybody last had to wait.
     wait: Duration,
     waited_at: Now,
+    /// Since the last housekeeping, there has been a moment when little was in flight.
+    has_run_low: bool,
 }
 
 /// A connection in the queue.
@@ -185,7 +187,8 @@ impl Uplink {
         let now = cx.now;
         let waiting = self.moving(now).filter(|flow| flow.state == State::Waiting);
         let longest = waiting.map(|flow| now - flow.since).max();
-        if longest.is_some() || self.moving(now).map(Flow::cost_bytes).sum::<u64>() > self.budget_bytes() {
+        // If connections wait only for our processor, all is acknowledged by the time that we look.
+        if !std::mem::take(&mut self.has_run_low) {
             self.gauge.note_spent(now);
         }
         if let Some(longest) = longest {
@@ -215,6 +218,9 @@ impl Uplink {
 
     fn advance(&mut self, cx: &mut Cx) {
         self.queue.retain(|flow| flow.state != State::Done || flow.unacknowledged_bytes > 0);
+        let in_flight_bytes: f64 =
+            self.moving(cx.now).map(|flow| flow.unacknowledged_bytes as f64 * flow.weight).sum();
+        self.has_run_low |= in_flight_bytes < (self.budget_bytes() / 2) as f64;
         self.give_turns(cx.now).into_iter().for_each(|conn| cx.wake(conn));
     }
 
