@@ -69,9 +69,9 @@ impl Load {
 
     /// How long an archive may be silent while it owes us something. Where there is a queue, silence is most
     /// likely a wait or a lost packet, and starting again would only add to the load.
-    pub fn patience(&self, conn: ConnId, open: &Conn) -> Duration {
+    pub fn silence_timeout(&self, conn: ConnId, open: &Conn) -> Duration {
         let has_queue = self.is_queuing(conn) || self.told_waits.contains_key(&conn);
-        if has_queue { open.patience().max(LIVE_FOR) } else { open.patience() }
+        if has_queue { open.silence_timeout().max(LIVE_FOR) } else { open.silence_timeout() }
     }
 
     pub fn on_queue(&mut self, conn: ConnId, tenths: u32) {

@@ -13,7 +13,7 @@ use blindmesh_store::Run;
 use super::{Fetcher, SHARES, Unserved, View};
 use crate::cx::Cx;
 use crate::follower::need::{Need, Ours};
-use crate::limits::{COPIES, RELAY_GRACE, SHUN, WANT_BYTES, WANT_TIMEOUT, WANTS};
+use crate::limits::{COPIES, PENALTY, RELAY_GRACE, WANT_BYTES, WANT_TIMEOUT, WANTS};
 use crate::wire::{Lane, Message, Want};
 use crate::{ConnId, Keep, Now};
 
@@ -122,7 +122,7 @@ impl Fetcher {
             let is_cut_short = gained > 0 && before + gained < positions.end - positions.start;
             self.note_gain(cx.now, producer, (is_cut_short && !is_radio).then_some(gained));
         } else if declined == Some(producer) {
-            self.pending(producer, cx.now).fruitless.insert(open.peer, cx.now + SHUN);
+            self.pending(producer, cx.now).fruitless.insert(open.peer, cx.now + PENALTY);
         } else {
             let (archive, position) = (open.peer, positions.start);
             self.note_unserved(cx.now, Unserved { archive, producer, position, silence: Duration::ZERO });
@@ -166,7 +166,7 @@ impl Fetcher {
                 continue;
             };
             cx.send(conn, &Message::Withdraw(number));
-            cx.shun(conn);
+            cx.penalise(conn);
             self.pending(producer, cx.now).withdrawals += 1;
             // Silence must not be a safer way to claim what one has not got than an empty answer.
             if let Some(open) = cx.conns.get(conn).filter(|open| open.is_archive())
@@ -196,7 +196,7 @@ impl Fetcher {
         };
         let wait = LONGEST_WAIT.min(2 * said);
         let moved_at = asked_at.max(served_at).max(view.arrivals.moved_at(request.conn));
-        let is_stuck = cx.now > moved_at + wait + open.patience();
+        let is_stuck = cx.now > moved_at + wait + open.silence_timeout();
         // It may be that nobody could be quicker, and then the next try must be allowed to end.
         let withdrawals = self.pending.get(&producer).map_or(0, |pending| pending.withdrawals);
         let is_slow = cx.now > asked_at + wait + WANT_TIMEOUT * (1 << withdrawals.min(DOUBLINGS))
