@@ -37,7 +37,7 @@ impl Source {
 
 impl Fetcher {
     /// The one that should answer soonest. Equals take turns. A source is asked for no more than it answers in
-    /// a moment, and one with a queue only for what no prompt one has.
+    /// a moment, one with a queue only for what no prompt one has, and a thin one only for what no fast one has.
     pub(super) fn pick_source(
         &self,
         cx: &mut Cx,
@@ -46,6 +46,10 @@ impl Fetcher {
     ) -> Option<(ConnId, Run)> {
         if sources.iter().any(|&(conn, _)| view.is_prompt(cx, conn)) {
             sources.retain(|&(conn, _)| !view.load.is_queuing(conn));
+        }
+        let is_thin = |conn| cx.conns.get(conn).is_some_and(|open| open.is_thin);
+        if sources.iter().any(|&(conn, _)| view.is_prompt(cx, conn) && !is_thin(conn)) {
+            sources.retain(|&(conn, _)| !is_thin(conn));
         }
         let turn = cx.random_below(sources.len() as u64) as usize;
         let ranked = sources.iter().enumerate().filter_map(|(n, &(conn, run))| {
