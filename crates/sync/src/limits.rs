@@ -79,6 +79,10 @@ pub const JUNIORS_PER_SYNC: usize = 4;
 pub const WITNESSES: usize = 64;
 /// The least time between an archive's reports to a busy publisher.
 pub const PROGRESS: Duration = millis(1_000);
+/// The same for a publisher that has been told of a queue. Over a long wait they would add up on its radio.
+pub fn progress_in_queue(wait: Duration) -> Duration {
+    (wait / 4).min(4 * PROGRESS)
+}
 /// How long three receipts may take once an archive has the whole batch.
 pub const RECEIPTS_DUE: Duration = millis(6_000);
 /// What an archive is allowed on top of that, for each batch or visit in its queue.

@@ -63,6 +63,11 @@ impl Load {
         self.heard_waits.get(&conn).copied().unwrap_or_default()
     }
 
+    /// How long we have told a peer that it waits here.
+    pub fn wait_told(&self, conn: ConnId) -> Duration {
+        self.told_waits.get(&conn).copied().unwrap_or_default()
+    }
+
     pub fn is_queuing(&self, conn: ConnId) -> bool {
         self.heard_waits.contains_key(&conn)
     }
@@ -84,7 +89,7 @@ impl Load {
     /// Tells a peer when its wait has doubled, or is over. It began when the queue was longest, so a
     /// shorter one is no news.
     pub fn tell_wait(&mut self, cx: &mut Cx, conn: ConnId, wait: Duration) {
-        let told = self.told_waits.get(&conn).copied().unwrap_or_default();
+        let told = self.wait_told(conn);
         if wait > 2 * told {
             self.told_waits.insert(conn, wait);
         } else if wait.is_zero() && !told.is_zero() {

@@ -9,7 +9,7 @@ use super::frontier::{Frontier, Known};
 use super::gathering::{Challenge, Gathering};
 use super::{Holder, View};
 use crate::cx::Cx;
-use crate::limits::{COPIES, PROGRESS, QUEUE_STEP};
+use crate::limits::{COPIES, PROGRESS, QUEUE_STEP, progress_in_queue};
 use crate::peers::Conn;
 use crate::wire::{Message, Summary};
 use crate::{Answer, ConnId, Now};
@@ -212,7 +212,9 @@ impl Visitor {
         if view.load.is_lagging() && !std::mem::replace(&mut self.is_warned, true) {
             return Some(Message::Crowded);
         }
-        let is_due = now >= told_at + self.progress_every.max(PROGRESS);
+        // The first release expects word as often in a queue as out of one.
+        let wait = if open.has_first_version { Duration::ZERO } else { view.load.wait_told(conn) };
+        let is_due = now >= told_at + self.progress_every.max(PROGRESS).max(progress_in_queue(wait));
         is_due.then(|| Message::Progress(view.transfer.received_bytes(conn)))
     }
 }

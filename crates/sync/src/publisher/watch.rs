@@ -14,7 +14,7 @@ use blindmesh_seal::BatchId;
 
 use crate::Now;
 use crate::cx::Cx;
-use crate::limits::{PARCEL_SILENCE, PROGRESS, QUEUE_STEP, QUEUE_WAIT, RECEIPTS_DUE};
+use crate::limits::{PARCEL_SILENCE, PROGRESS, QUEUE_STEP, QUEUE_WAIT, RECEIPTS_DUE, progress_in_queue};
 use crate::peers::Conn;
 
 /// Allowed for hashing, relaying and syncing a large object, on top of [`RECEIPTS_DUE`].
@@ -137,8 +137,8 @@ impl Watch {
 
     /// Leaving costs a handshake and all that is in flight, and when every archive is busy it only makes
     /// them busier. So we wait our turn. A liar gains [`QUEUE_WAIT`], and then goes to the back of the line.
-    pub fn on_queue(&mut self, length: u32) {
-        self.queue_wait = QUEUE_WAIT.min(QUEUE_STEP * length);
+    pub fn on_queue(&mut self, tenths: u32) {
+        self.queue_wait = QUEUE_WAIT.min(QUEUE_STEP * tenths);
     }
 
     pub fn forget_lateness(&mut self) {
@@ -209,7 +209,8 @@ impl Watch {
             Some((_, allowed)) => allowed,
             // An archive that has been quiet for an interval speaks as soon as it has our first bytes.
             None => {
-                let until_next_word = (open.heard_at + progress_interval(open.rtt)).saturating_sub(since);
+                let interval = progress_interval(open.rtt).max(progress_in_queue(self.queue_wait));
+                let until_next_word = (open.heard_at + interval).saturating_sub(since);
                 until_next_word.max(open.rtt) + open.rtt / 3 + WORD_SLACK
             }
         };
