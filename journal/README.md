@@ -32,6 +32,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Reconciliation](reconciliation.md) | Finding what a peer has and we lack |
 | [Spreading](spreading.md) | Getting each batch to the other archives |
 | [Thin lines](thin-lines.md) | Why home servers collapsed, and one budget for all connections |
+| [One budget](one-budget.md) | Counting what the kernel has had acknowledged, and what each rule for load buys |
 | [The census](census.md) | Counting runs, on heartbeats that answer our own question |
 | [Audits](audits.md) | Checking claims, scrubbing, and salvaging what rotted everywhere |
 | [Storage](storage.md) | Segments are the truth, and the index is a hint |

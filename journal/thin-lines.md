@@ -1,5 +1,7 @@
 # Thin lines: one budget for all connections, and the archive that serves decides
 
+The design below has since given way to [a plainer one](one-budget.md).
+
 **The problem.** On packet links, `sick-archives.toml` never ended. Two archives on 8 Mbit/s held a tenth of the data,
 had each sent 255 MB of a 106 MB dataset after five minutes, and took most of their peers for dark. Stream links and the
 simulator had hidden it: neither lost a packet, and the simulator gave every connection a rate of its own.
