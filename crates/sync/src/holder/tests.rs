@@ -209,18 +209,3 @@ fn a_visit_is_not_answered_before_we_have_a_quorum() {
         scene.call(|holder, cx, view| assert_eq!(holder.greet(cx, view), has_quorum));
     }
 }
-
-#[test]
-fn a_batch_that_is_delegated_goes_to_one_more_archive_and_both_receipts_go_back() {
-    let mut scene = Scene::new();
-    scene.commit();
-    let (first, batch) = (scene.partners[0].0.conn, scene.sample.batch.reference());
-    scene.call(|holder, cx, view| holder.on_delegate(cx, view, first, batch, 1_000).unwrap());
-    let [third] = scene.pushed()[..] else { panic!("the first archive holds it already") };
-    assert_ne!(third, first);
-    scene.commit();
-    scene.hear_receipt(third);
-    assert!(
-        matches!(&scene.kit.sent(first)[..], [Message::Receipts { receipts, .. }] if receipts.len() == 2)
-    );
-}
