@@ -63,13 +63,16 @@ impl Bench {
         (self.peers.iter_mut().map(|peer| std::mem::take(&mut peer.sent_bytes) as f64 / all).collect(), queue)
     }
 
+    /// What BBR would have in flight on a connection that had the line to itself, and what the kernel holds unsent.
+    fn socket_bytes(&self) -> u64 {
+        (2.0 * self.round_trip.as_secs_f64() * self.bytes_per_s as f64) as u64 + (16 << 10)
+    }
+
     fn take_turn(&mut self, index: usize) -> bool {
-        let (peer, now) = (&mut self.peers[index], self.kit.now);
-        // Its socket takes what BBR would have in flight if it were alone, and what the kernel holds unsent.
-        let window_bytes = 2.0 * self.round_trip.as_secs_f64() * self.bytes_per_s as f64;
-        if peer.unacknowledged_bytes > window_bytes as u64 + (16 << 10) {
+        if self.peers[index].unacknowledged_bytes > self.socket_bytes() {
             return false;
         }
+        let (peer, now) = (&mut self.peers[index], self.kit.now);
         let bytes = self.uplink.begin_turn(&mut self.kit.cx(), peer.conn, peer.priority);
         if bytes == 0 {
             return false;
@@ -126,4 +129,28 @@ fn a_delay_that_is_not_our_queue_does_not_starve_us() {
     bench.run_for(90 * SECOND);
     let (shares, _) = bench.run_for(10 * SECOND);
     assert!(shares.iter().sum::<f64>() > 0.9, "{shares:?}");
+}
+
+#[test]
+fn four_connections_queue_less_than_their_sockets_would_let_them() {
+    for bytes_per_s in [30_000, 125_000, 600_000] {
+        let mut bench = Bench::new(bytes_per_s, [Priority::Bulk; 4]);
+        bench.run_for(10 * SECOND);
+        let (_, queue) = bench.run_for(20 * SECOND);
+        let in_flight_bytes = (queue + bench.round_trip).as_secs_f64() * bytes_per_s as f64;
+        let sockets = in_flight_bytes / bench.socket_bytes() as f64;
+        assert!(sockets < 3.5, "{bytes_per_s}: {sockets}");
+    }
+}
+
+#[test]
+fn a_processor_that_is_late_to_look_is_not_taken_for_a_thin_line() {
+    let mut bench = Bench::new(600_000, [Priority::Bulk; 4]);
+    bench.run_for(5 * SECOND);
+    for _ in 0..40 {
+        bench.kit.advance(SECOND / 2);
+        bench.run_for(STEP);
+        bench.uplink.housekeeping(&mut bench.kit.cx());
+    }
+    assert!(bench.uplink.bytes_per_s() > 550_000, "{}", bench.uplink.bytes_per_s());
 }

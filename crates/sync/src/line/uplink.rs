@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::gauge::Gauge;
 use crate::cx::Cx;
-use crate::limits::TRANSMIT_BYTES;
+use crate::limits::{SILENCE, TRANSMIT_BYTES};
 use crate::peers::Conn;
 use crate::{ConnId, Now};
 
@@ -188,10 +188,12 @@ impl Uplink {
         let waiting = self.moving(now).filter(|flow| flow.state == State::Waiting);
         let longest = waiting.map(|flow| now - flow.since).max();
         // If connections wait only for our processor, all is acknowledged by the time that we look.
-        if !std::mem::take(&mut self.has_run_low) {
+        let was_full = !std::mem::take(&mut self.has_run_low);
+        if was_full {
             self.gauge.note_spent(now);
         }
-        if let Some(longest) = longest {
+        // Whatever its cause, a peer has to be told of a wait before it takes that for silence.
+        if let Some(longest) = longest.filter(|&longest| was_full || longest > SILENCE / 2) {
             (self.wait, self.waited_at) = (self.wait.max(longest), now);
         } else if now > self.waited_at + CALM {
             self.wait = Duration::ZERO;
