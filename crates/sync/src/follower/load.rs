@@ -1,8 +1,9 @@
-//! Keeping the fourth copy out of the way of the first three.
+//! What archives tell each other, and their gateways, of their load.
 //!
-//! Spreading writes ten times what the drain does, and nobody is waiting for it. So while any archive is
-//! taking first copies fast, all hold back. And an archive that is falling behind the others, because
-//! its line is thin or it is refilling, sends its gateways elsewhere.
+//! `Queue` says how long a peer has to wait here. An archive that is falling behind the others claims no
+//! queue to its gateways, so they go elsewhere when it is late. `Busy` keeps the fourth copy out of the way
+//! of the first three: spreading writes ten times what the drain does, and nobody is waiting for it, so while
+//! any archive is taking first copies fast, all hold back.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

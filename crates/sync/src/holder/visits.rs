@@ -62,8 +62,6 @@ pub(super) struct Visitor {
     has_visited: bool,
     challenge: Option<Gathering>,
     frontier: Frontier,
-    /// We have told it that it would do better elsewhere.
-    is_warned: bool,
     /// We have told it which archives are fast.
     is_referred: bool,
     told_at: Now,
@@ -145,9 +143,10 @@ impl Holder {
         let visitors = &self.visits.visitors;
         let uncleared = visitors.values().filter(|visitor| visitor.lacks_quorum()).count();
         let wait = QUEUE_STEP * (self.relays.len() + uncleared) as u32;
-        // A queue is an excuse only if it can move, and would be as long elsewhere.
-        let is_excuse = cx.has_quorum && cx.conns.archives().count() >= COPIES - 1 && !view.load.is_lagging();
-        let wait = if is_excuse && wait > SHORT_WAIT { wait } else { Duration::ZERO };
+        // A queue is worth waiting in only if it can move, and would be as long elsewhere.
+        let is_worth_waiting =
+            cx.has_quorum && cx.conns.archives().count() >= COPIES - 1 && !view.load.is_lagging();
+        let wait = if is_worth_waiting && wait > SHORT_WAIT { wait } else { Duration::ZERO };
         let is_active = |conn, visitor: &Visitor| {
             cx.conns.get(conn).is_some_and(|open| visitor.is_active(view, conn, open))
         };
@@ -208,9 +207,6 @@ impl Visitor {
         let told_at = self.told_at.max(open.sent_at);
         if !self.is_active(view, conn, open) {
             return None;
-        }
-        if view.load.is_lagging() && !std::mem::replace(&mut self.is_warned, true) {
-            return Some(Message::Crowded);
         }
         // The first release expects word as often in a queue as out of one.
         let wait = if open.has_first_version { Duration::ZERO } else { view.load.wait_told(conn) };

@@ -32,7 +32,7 @@ impl Message {
         matches!(
             self,
             Hello { .. } | Records { .. } | KnownRecords(_)
-                | Welcome { .. } | Answer(_) | Progress(_) | Crowded | Queue(_)
+                | Welcome { .. } | Answer(_) | Progress(_) | Queue(_)
                 | Resume { .. } | Receipts { .. } | Lack(_) | Decline { .. }
                 | Want(_) | Reply { .. } | Pong(_)
         )

@@ -86,7 +86,6 @@ fn rare_messages() -> Vec<Message> {
         Message::Frontier(Bytes::from_static(b"no batch")),
         Message::Progress(1),
         Message::Queue(1),
-        Message::Crowded,
         Message::Padding { burst: 1, bytes: vec![0; 40].into() },
         Message::PaddingReceived(1),
         Message::Speed(1),
