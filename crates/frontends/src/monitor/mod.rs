@@ -1,9 +1,11 @@
 //! Noticing that a station's data has stopped, and telling a person of that and of every other alert.
 //!
 //! The monitor only reads what its node knows anyway, so it costs gateways nothing. `stations` judges
-//! silences, `news` works out what a person has yet to be told, and `target` delivers it. What they
-//! remember is in the folder `monitor/`, beside `data/`, so that it outlives a wiped disk.
+//! silences, and `disks` forecasts when archives will be full. `news` works out what a person has yet to
+//! be told, and `target` delivers it. What they remember is in the folder `monitor/`, beside `data/`, so
+//! that it outlives a wiped disk.
 
+mod disks;
 mod message;
 mod news;
 mod notifier;
@@ -18,6 +20,8 @@ use blindmesh_node::{Fault, Node, State, Status};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::disks::Disks;
+pub use self::disks::Forecast;
 use self::message::Message;
 use self::news::{Certainty, Standing};
 use self::notifier::Notifier;
@@ -25,7 +29,11 @@ pub use self::notifier::Notify;
 use self::stations::Stations;
 pub use self::stations::{Expectation, Flow, StationView};
 pub use self::target::{DeliveryError, Target};
-use crate::words::some_of;
+use crate::words::{in_order, some_of};
+
+pub(crate) const DAY_S: u64 = 86_400;
+/// How many days of history are kept.
+pub(crate) const DAYS_KEPT: usize = 30;
 
 const LOOK_EVERY: Duration = Duration::from_secs(3);
 /// Arrivals are saved no more often than this. Those that a crash loses are seen again at the next start.
@@ -36,6 +44,7 @@ const SYNC_PATIENCE: Duration = Duration::from_secs(120);
 /// call an archive dark, and 30 s more to raise `below_three`.
 const ALERTS_RETURN_WITHIN: Duration = Duration::from_secs(60);
 const STATIONS_FILE: &str = "stations.json";
+const DISKS_FILE: &str = "disks.json";
 
 /// Why the monitor could not do as it was asked.
 #[derive(Debug, thiserror::Error)]
@@ -60,33 +69,54 @@ pub struct Monitor(Arc<Shared>);
 
 struct Shared {
     node: Node,
+    is_watching: bool,
     notify: Option<Notify>,
+    disks: Mutex<Disks>,
     stations: Mutex<Stations>,
     /// What the file holds. Whoever changes the stations holds this, so that saves keep their order.
     saved: tokio::sync::Mutex<Stations>,
 }
 
-impl Monitor {
-    /// Reads what was known at the last stop. Nothing is judged or sent until [`start`](Self::start).
-    pub async fn open(node: &Node, notify: Option<Notify>) -> Self {
+impl Shared {
+    async fn load(node: &Node) -> Self {
         let stations: Stations = saved::load(node, STATIONS_FILE).await;
-        let saved = stations.clone().into();
-        Self(Arc::new(Shared { node: node.clone(), notify, stations: stations.into(), saved }))
+        Self {
+            node: node.clone(),
+            is_watching: false,
+            notify: None,
+            disks: Mutex::new(saved::load(node, DISKS_FILE).await),
+            saved: stations.clone().into(),
+            stations: stations.into(),
+        }
+    }
+}
+
+impl Monitor {
+    /// Watches the stations, and sends messages if told where, until the node shuts down.
+    pub async fn start(node: &Node, notify: Option<Notify>) -> Self {
+        let monitor = Self(Arc::new(Shared { notify, is_watching: true, ..Shared::load(node).await }));
+        monitor.raise_alert();
+        node.spawn(monitor.clone().watch());
+        if let Some(notify) = &monitor.0.notify {
+            node.spawn(monitor.clone().tell(notify.clone()));
+        }
+        monitor
     }
 
-    /// Watches the stations, and sends messages if it has a target, until the node shuts down.
-    pub fn start(&self) {
-        self.raise_alert();
-        self.0.node.spawn(self.clone().watch_stations());
-        if let Some(notify) = &self.0.notify {
-            self.0.node.spawn(self.clone().tell(notify.clone()));
-        }
+    /// For a node that has not started one: knows what the last one did, and judges and raises nothing.
+    pub async fn open(node: &Node) -> Self {
+        Self(Arc::new(Shared::load(node).await))
     }
 
     /// Every station that has a gateway.
     pub fn stations(&self) -> Vec<StationView> {
         let sightings = stations::sight(&self.0.node);
         self.0.stations.lock().views(&sightings, unix_now())
+    }
+
+    /// The history of the archives' disks.
+    pub(crate) fn disks(&self) -> Disks {
+        self.0.disks.lock().clone()
     }
 
     /// Says what to expect of these stations from now on: of all of them, or on an error of none.
@@ -111,7 +141,7 @@ impl Monitor {
         Ok(notify.deliver(&Message::test(self.0.node.name(), unix_now())).await?)
     }
 
-    async fn watch_stations(self) {
+    async fn watch(self) {
         let (node, mut saved_at) = (&self.0.node, None::<Instant>);
         loop {
             // A laptop that was shut has heard nothing. Before it blames a station, it asks the archives.
@@ -121,15 +151,17 @@ impl Monitor {
                 // However that ends, the next line asks whether this node can still judge.
                 let _ = timeout(SYNC_PATIENCE, node.sync()).await;
             }
-            if is_in_touch(&node.status()) {
-                self.look(is_any_falling_due, &mut saved_at).await;
+            let status = node.status();
+            if is_in_touch(&status) {
+                self.look_at_stations(is_any_falling_due, &mut saved_at).await;
+                self.look_at_disks(&status).await;
             }
             sleep(LOOK_EVERY).await;
         }
     }
 
     /// A change of verdict is saved before anyone is told of it, so that a crash cannot take it back.
-    async fn look(&self, has_synced: bool, saved_at: &mut Option<Instant>) {
+    async fn look_at_stations(&self, has_synced: bool, saved_at: &mut Option<Instant>) {
         let mut saved = self.0.saved.lock().await;
         let mut stations = self.0.stations.lock().clone();
         let sightings = stations::sight(&self.0.node);
@@ -145,9 +177,19 @@ impl Monitor {
         self.publish(stations);
     }
 
+    async fn look_at_disks(&self, status: &Status) {
+        let mut disks = self.disks();
+        disks.observe(&status.archives, unix_now());
+        if disks != self.disks() && saved::save_or_alert(&self.0.node, DISKS_FILE, &disks).await {
+            *self.0.disks.lock() = disks;
+        }
+    }
+
     fn publish(&self, stations: Stations) {
         *self.0.stations.lock() = stations;
-        self.raise_alert();
+        if self.0.is_watching {
+            self.raise_alert();
+        }
     }
 
     fn raise_alert(&self) {
@@ -158,7 +200,9 @@ impl Monitor {
     }
 
     fn overdue(&self) -> Vec<String> {
-        self.0.stations.lock().overdue().cloned().collect()
+        let mut names: Vec<_> = self.0.stations.lock().overdue().cloned().collect();
+        names.sort_by(|a, b| in_order(a, b));
+        names
     }
 
     async fn tell(self, notify: Notify) {
