@@ -6,10 +6,10 @@ use std::time::Duration;
 use blindmesh_seal::MachineId;
 
 use super::{Choice, Fetcher, SHARES, View};
-use crate::ConnId;
 use crate::cx::Cx;
 use crate::follower::{Load, follows, producers};
 use crate::limits::{COPIES, RELAY_GRACE, UNSYNCED_BYTES, WANTS};
+use crate::{ConnId, Keep};
 
 /// The least time between two rankings of the producers.
 const RANK_EVERY: Duration = Duration::from_millis(40);
@@ -57,7 +57,7 @@ impl Fetcher {
         }
     }
 
-    /// Whether the producer whose turn it is has to wait. What is short of copies never does.
+    /// Whether the producer whose turn it is has to wait. What is short of copies never does, if we would be one.
     fn must_rest(&mut self, cx: &mut Cx, view: &View) -> bool {
         let Some(&producer) = self.ranked.last() else { return false };
         if let Some(until) = self.throttle.rest(cx.now) {
@@ -65,7 +65,8 @@ impl Fetcher {
         } else if !self.yields_to_drain(cx, view) {
             return false;
         }
-        self.choose(cx, view, producer).is_some_and(|choice| choice.copies >= COPIES)
+        let keeps_copies = cx.config.keep == Keep::All;
+        !keeps_copies || self.choose(cx, view, producer).is_some_and(|choice| choice.copies >= COPIES)
     }
 
     /// Whether further copies have all that first copies leave them. One request is always allowed.
@@ -127,6 +128,9 @@ impl Fetcher {
         };
         self.ask(cx, view, producer, source, need, copies);
         self.note_fetching(cx, view.load, view.is_caught_up);
+        if view.is_caught_up {
+            self.throttle.rest_for(cx.now, cx.lateness.rest());
+        }
         Some(())
     }
 }
