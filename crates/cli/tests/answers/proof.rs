@@ -201,3 +201,22 @@ fn a_kept_folder_is_told_of_a_written_off_loss_until_its_files_are_saved_again()
     assert!(!update()?.contains("written off"));
     Ok(())
 }
+
+#[test]
+fn a_second_loss_at_the_end_of_a_log_stops_reads_as_the_first_would() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    lose_one_between(&mesh, "before", "level")?;
+    assert_eq!(warning(analyst, &["get", "gateway-0/level"])?, "");
+
+    gateway.put("level", &noise_bytes(1, 8000))?;
+    let log = outbox_log(gateway);
+    spoil(&log, log.metadata()?.len() - 1500, 16)?;
+    analyst.start()?;
+    gateway.start()?;
+    wait_for_alert(analyst, "gateway_saved_lost")?;
+    assert_eq!(exit_code(analyst, &["get", "gateway-0/level"])?, UNHEALTHY);
+    warning(analyst, &["write-off"])?;
+    assert!(warning(analyst, &["get", "gateway-0/level"])?.contains("written off"));
+    Ok(())
+}

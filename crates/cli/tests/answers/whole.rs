@@ -326,3 +326,41 @@ fn recover_read_finds_any_batch_that_has_rotted_and_writes_the_rest() -> Result<
     assert_eq!((code, files), (0, latest_without(3)), "{said}");
     Ok(())
 }
+
+#[test]
+fn objects_that_three_archives_lost_before_they_were_listed_stop_reads() -> Result<()> {
+    let mut mesh = mesh()?;
+    let laptop = mesh.add(Role::Analyst);
+    fs::create_dir_all(laptop.dir())?;
+    let Some(_disk) = own_disk(laptop.dir(), 64 * MIB) else { return Ok(()) };
+    mesh.admit(&mesh["analyst-0"], std::slice::from_ref(&laptop), false)?;
+    mesh["analyst-0"].sync()?;
+    mesh["gateway-0"].put_replicated("level", b"old")?;
+    laptop.start()?;
+    laptop.sync()?;
+
+    // With its disk full, the laptop counts the archives' claims, and can list no batch.
+    let film = laptop.dir().join("holiday.mov");
+    fill(&film)?;
+    wait_until("the disk to be full", || {
+        mesh["gateway-0"].put_replicated("level", b"new")?;
+        Ok(laptop.status()?.has_alert("disk_full"))
+    })?;
+    mesh["gateway-0"].put_replicated("level", b"newest")?;
+    assert_not_whole(&laptop, &["ls", "--names"], "gateway-0")?;
+    laptop.status()?;
+
+    mesh.of(Role::Archive).iter().for_each(|archive| _ = archive.stop());
+    for archive in mesh.of(Role::Archive) {
+        archive.wipe()?;
+        archive.start()?;
+    }
+    fs::remove_file(film)?;
+    wait_until("the loss to be known", || {
+        let said = attempt(&laptop, &["ls", "--names"])?.stderr;
+        Ok(String::from_utf8_lossy(&said).contains("three archives had them"))
+    })?;
+    assert_not_whole(&laptop, &["get", "gateway-0/level"], "three archives had them")?;
+    answer(&laptop, &["write-off"])?;
+    answer(&laptop, &["ls", "--names"]).map(drop)
+}

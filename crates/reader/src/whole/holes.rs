@@ -56,8 +56,8 @@ fn holes_in(runs: &[Run]) -> impl Iterator<Item = Hole> {
     })
 }
 
-/// The holes in a producer's log, as this node lists it.
-fn holes_of(host: &dyn Host, producer: MachineId) -> Vec<Hole> {
+/// The holes in a producer's log, as this node lists it. It has reported that it has nothing left to send before `done_before`.
+fn holes_of(host: &dyn Host, producer: MachineId, done_before: Option<u64>) -> Vec<Hole> {
     let has_reported = host.has_reported(producer, Fault::SavedLost);
     let runs = host.trusted_runs(producer);
     let is_out = host.roster().member(producer).is_none();
@@ -68,8 +68,11 @@ fn holes_of(host: &dyn Host, producer: MachineId) -> Vec<Hole> {
     });
     // Until it sends something later, only its report tells of a loss at the end of its log. The report of a machine
     // that is out may be a thief's, so it only warns.
-    if has_reported && !holes.iter().any(|hole| hole.is_loss) {
-        let end = runs.iter().map(|run| run.end).max().unwrap_or(0);
+    let is_explained = holes.iter().any(|hole| hole.is_loss);
+    let last_end = runs.iter().map(|run| run.end).max().unwrap_or(0);
+    let lost_from =
+        done_before.and_then(|done| end_short_of(&runs, done)).or((!is_explained).then_some(last_end));
+    if has_reported && let Some(end) = lost_from {
         holes.push(Hole {
             positions: end..end + 1,
             is_loss: !is_out,
@@ -78,6 +81,12 @@ fn holes_of(host: &dyn Host, producer: MachineId) -> Vec<Hole> {
         });
     }
     holes
+}
+
+/// Where the runs of the outbox that has this position end, if that is before it.
+fn end_short_of(runs: &[Run], position: u64) -> Option<u64> {
+    let ends = runs.iter().map(|run| run.end).filter(|end| end.abs_diff(position) < ONE_OUTBOX);
+    ends.max().filter(|&end| end < position)
 }
 
 /// The holes of a log, and which are backlog that will never come: that of a machine that is out, or of a disk that
@@ -109,10 +118,21 @@ fn present_outbox(runs: &[Run], last_era: impl Fn(&Run) -> Option<EraId>) -> Opt
 }
 
 impl Reader {
-    pub(super) fn holes(&self, producers: &BTreeSet<MachineId>) -> Vec<Doubt> {
+    /// How far each producer has said that it is done. Take this before the archives are asked: a later report may
+    /// count objects that came after their answers, which would then pass for lost.
+    pub(super) fn done_before(&self, prefix: &str) -> BTreeMap<MachineId, u64> {
+        let producers = producers_under(&self.0.host.roster(), prefix).into_iter();
+        producers.filter_map(|producer| Some((producer, self.0.host.done_before(producer)?))).collect()
+    }
+
+    pub(super) fn holes(
+        &self,
+        producers: &BTreeSet<MachineId>,
+        done_before: &BTreeMap<MachineId, u64>,
+    ) -> Vec<Doubt> {
         let host = &*self.0.host;
-        let mut holed: Vec<_> =
-            producers.iter().map(|&producer| (producer, holes_of(host, producer))).collect();
+        let holes = |producer| holes_of(host, producer, done_before.get(&producer).copied());
+        let mut holed: Vec<_> = producers.iter().map(|&producer| (producer, holes(producer))).collect();
         holed.retain(|(_, holes)| !holes.is_empty());
         let written_off = if holed.is_empty() { WrittenOff::new() } else { written_off(host) };
         let (roster, mut doubts) = (self.0.host.roster(), Vec::new());
@@ -164,7 +184,7 @@ impl Reader {
                 let past_it = done_before.and_then(|done| done.checked_sub(hole.positions.end));
                 hole.is_loss || hole.is_abandoned || past_it.is_some_and(|distance| distance < ONE_OUTBOX)
             };
-            let losses = holes_of(host, producer).into_iter().filter(is_for_good);
+            let losses = holes_of(host, producer, done_before).into_iter().filter(is_for_good);
             let fresh = losses.filter(|hole| known.insert((producer, hole.positions.start)));
             objects += fresh.map(|hole| hole.positions.end - hole.positions.start).sum::<u64>();
         }

@@ -61,6 +61,7 @@ impl Reader {
     }
 
     async fn check_once(&self, prefix: &str) -> Result<Doubts> {
+        let done_before = self.done_before(prefix);
         let mut doubts = self.get_news(prefix).await?;
         doubts.extend(self.update_catalog(prefix).await?);
         let producers = producers_under(&self.0.host.roster(), prefix);
@@ -70,7 +71,7 @@ impl Reader {
             sealed = self.sealed(&producers).await?;
         }
         doubts.extend(sealed);
-        doubts.extend(self.holes(&producers));
+        doubts.extend(self.holes(&producers, &done_before));
         doubts.extend(producers.iter().flat_map(|&producer| self.vanished(producer)));
         doubts.extend(contest_over(&self.0.host.roster(), prefix));
         doubts.extend(self.rotten_under(prefix));
