@@ -1,6 +1,6 @@
 """A stick is carried to a gateway and back, as docs/OPERATIONS.md says."""
 
-from ..story import Failure, only_if
+from ..story import only_if
 from .acts import write_something
 from .feature import Feature, step
 
@@ -36,8 +36,4 @@ class Courier(Feature):
     def _bring(self, carrier, stick, gateway):
         self.mesh.sync(carrier)
         carrier.must("export", stick)
-        reply = gateway.ask("import", stick)
-        # A gateway lets go of objects in order, and after a kill or a restore may want receipts that are no longer carried.
-        problems = {problem["code"] for line in reply.lines() for problem in line["problems"]}
-        if reply.code and problems != {"receipts_refused"}:
-            raise Failure("import failed", f"{reply.error} {reply.lines()}")
+        gateway.must("import", stick)

@@ -173,7 +173,7 @@ fn read_past_bad_sectors(file: &mut (impl Read + Seek), buffer: &mut [u8]) -> io
 }
 
 fn describe(imported: &Imported, path: &Path) -> io::Result<()> {
-    let Imported { from, records, delivered, replicated, unreplicated, problems } = imported;
+    let Imported { from, records, delivered, replicated, unreplicated, out_of_turn, problems } = imported;
     let from = from.as_deref().map_or(String::new(), |name| format!(", from {}", printable(name)));
     let outcome = if problems.is_empty() { paint(GOOD, "Imported") } else { paint(BAD, "Imported part of") };
     say!("{outcome} {}{from}: {}.", path.display(), count(*records, "new roster record"))?;
@@ -184,6 +184,12 @@ fn describe(imported: &Imported, path: &Path) -> io::Result<()> {
     if *replicated > 0 {
         let (objects, rest) = (count(*replicated, "object"), output::number(*unreplicated));
         say!("  Receipts show {objects} from here to be replicated, which leaves {rest}.")?;
+    }
+    if *out_of_turn > 0 {
+        let (objects, next) = (count(*out_of_turn, "object"), paint(COMMAND, "blindmesh export FILE"));
+        say!(
+            "  Three archives have {objects} that will be kept here too, until earlier ones have receipts. Carry those with: {next}"
+        )?;
     }
     problems.iter().try_for_each(|problem| say!("  {} {}.", paint(BAD, "Not taken:"), problem.message))
 }

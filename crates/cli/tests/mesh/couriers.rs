@@ -196,7 +196,8 @@ fn a_damaged_file_gives_up_what_is_intact_and_the_next_trip_brings_the_rest() ->
     let back = import(gateway, &export(&fleet, "analyst-0", &[])?)?;
     let replicated = back["replicated"].as_u64().unwrap();
     assert!(replicated > 0);
-    assert_eq!(problems(&back), [("receipts_refused", delivered - replicated)]);
+    assert_eq!(problems(&back), []);
+    assert!(delivered > replicated && back["out_of_turn"] == delivered - replicated, "{back}");
     assert_eq!(gateway.status()?.objects.unreplicated, OBJECTS - replicated);
 
     assert_eq!(round_trip(&fleet, "analyst-0")?.1["unreplicated"], 0);

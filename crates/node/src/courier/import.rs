@@ -149,6 +149,7 @@ impl Import {
         }
         match self.node.with_engine(|engine, now| engine.take_receipts(now, &batch, receipts)) {
             Ok(objects) => self.tally.replicated += objects,
+            Err(Fault::OutOfTurn) => self.tally.out_of_turn += u64::from(batch.count()),
             Err(fault) => self.tally.doubt(batch.count().into(), fault),
         }
     }

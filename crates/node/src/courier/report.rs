@@ -24,6 +24,8 @@ pub struct Imported {
     pub replicated: u64,
     /// This machine's objects that still are not.
     pub unreplicated: u64,
+    /// Those of them whose receipts are good, but come after an object that has none yet. The next trip mends that.
+    pub out_of_turn: u64,
     /// Empty if all of it was taken.
     pub problems: Vec<Problem>,
 }
@@ -44,6 +46,7 @@ pub(super) struct Tally {
     /// Objects that were handed over for delivery, or would have been had there been a link.
     pub for_archives: u64,
     pub replicated: u64,
+    pub out_of_turn: u64,
     has_entries: bool,
     from: Option<String>,
     records: u64,
@@ -97,8 +100,9 @@ impl Tally {
         }
         let mut problems = self.problems_of_the_file();
         problems.extend(self.problems_of_objects(delivered));
-        let (from, records, replicated) = (self.from.clone(), self.records, self.replicated);
-        Ok(Imported { from, records, delivered, replicated, unreplicated, problems })
+        let Self { records, replicated, out_of_turn, .. } = *self;
+        let from = self.from.clone();
+        Ok(Imported { from, records, delivered, replicated, unreplicated, out_of_turn, problems })
     }
 
     fn problems_of_the_file(&self) -> Vec<Problem> {
