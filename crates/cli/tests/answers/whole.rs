@@ -350,7 +350,7 @@ fn objects_that_three_archives_lost_before_they_were_listed_stop_reads() -> Resu
     assert_not_whole(&laptop, &["ls", "--names"], "gateway-0")?;
     laptop.status()?;
 
-    mesh.of(Role::Archive).iter().for_each(|archive| _ = archive.stop());
+    mesh.of(Role::Archive).for_each(|archive| _ = archive.stop());
     for archive in mesh.of(Role::Archive) {
         archive.wipe()?;
         archive.start()?;
