@@ -348,6 +348,7 @@ fn objects_that_three_archives_lost_before_they_were_listed_stop_reads() -> Resu
     })?;
     mesh["gateway-0"].put_replicated("level", b"newest")?;
     assert_not_whole(&laptop, &["ls", "--names"], "gateway-0")?;
+    // This takes a census.
     laptop.status()?;
 
     mesh.of(Role::Archive).for_each(|archive| _ = archive.stop());
