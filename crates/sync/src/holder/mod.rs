@@ -35,6 +35,7 @@ use crate::cx::Cx;
 use crate::follower::{Claims, Load};
 use crate::line::Uplink;
 use crate::peers::UsualWait;
+use crate::speeds::Speeds;
 use crate::transfer::{Stored, Transfer};
 
 #[derive(Default)]
@@ -56,6 +57,7 @@ pub(crate) struct View<'a> {
     pub committing_for: Duration,
     pub uplink: &'a Uplink,
     pub load: &'a Load,
+    pub speeds: &'a Speeds,
 }
 
 /// Who wants our receipt for a batch.

@@ -31,7 +31,14 @@ impl Scene {
     fn call(&mut self, call: impl FnOnce(&mut Holder, &mut Cx, View)) {
         let Self { kit, holder, claims, transfer, .. } = self;
         let (uplink, load) = (&Default::default(), &Default::default());
-        let view = View { claims, transfer, committing_for: Duration::ZERO, uplink, load };
+        let view = View {
+            claims,
+            transfer,
+            committing_for: Duration::ZERO,
+            uplink,
+            load,
+            speeds: &Default::default(),
+        };
         call(holder, &mut kit.cx(), view);
         for outcome in kit.run_jobs() {
             match outcome {
@@ -97,6 +104,20 @@ fn nothing_is_signed_without_a_quorum_or_after_a_failed_commit() {
         }
         assert!(matches!(scene.kit.sent(partner.conn)[..], [Message::Decline { takes_others: false, .. }]));
     }
+}
+
+#[test]
+fn archives_with_thin_lines_are_the_last_choice_as_partners() {
+    let pushed_to = |thin: &[ConnId]| {
+        let mut scene = Scene::new();
+        scene.kit.conns.set_thin(|conn| thin.contains(&conn));
+        scene.store_from(scene.gateway);
+        scene.pushed()
+    };
+    let favourites = pushed_to(&[]);
+    let others = pushed_to(&favourites);
+    assert!(others.len() == 2 && others.iter().all(|conn| !favourites.contains(conn)));
+    assert_eq!(pushed_to(&[&favourites[..], &others[..1]].concat()), [others[1], favourites[0]]);
 }
 
 #[test]
