@@ -37,6 +37,8 @@ pub struct Link {
     /// What has arrived, and has not yet been taken.
     pub inbox: BytesMut,
     records: Records,
+    /// How much more the socket may be given, if the rest is being kept to fill a packet with the next lot.
+    sendable_bytes: Option<usize>,
     /// Its part of a budget, if it has to keep to one.
     pub share: Option<Share>,
 }
@@ -46,7 +48,14 @@ impl Link {
     pub async fn handshake(socket: Metered, mut tls: rustls::Connection) -> io::Result<(Self, MachineId)> {
         // The caller queues one lot at a time, which is bound enough.
         tls.set_buffer_limit(None);
-        let mut link = Self { socket, tls, inbox: BytesMut::new(), records: Records::default(), share: None };
+        let mut link = Self {
+            socket,
+            tls,
+            inbox: BytesMut::new(),
+            records: Records::default(),
+            sendable_bytes: None,
+            share: None,
+        };
         let mut received_bytes = 0;
         while link.tls.is_handshaking() {
             if received_bytes > HANDSHAKE_BYTES {
@@ -64,14 +73,26 @@ impl Link {
         self.socket.look_for_radio(took);
     }
 
-    /// Encrypts `plaintext`, in records as full as it allows, to be sent.
-    pub fn queue(&mut self, plaintext: &[u8]) -> io::Result<()> {
-        self.tls.writer().write_all(plaintext)
+    /// Encrypts a lot, in records as full as it allows, to be sent.
+    ///
+    /// A radio pays for each packet's headers. So there the end of a long lot waits for the next call, which
+    /// is due as soon as the rest has gone, and may bring an empty lot.
+    pub fn queue(&mut self, lot: &[u8]) -> io::Result<()> {
+        self.tls.writer().write_all(lot)?;
+        self.sendable_bytes = match self.socket.radio_packet_bytes() {
+            Some(packet_bytes) if lot.len() > packet_bytes => {
+                let queued_bytes =
+                    self.tls.process_new_packets().map_err(io::Error::other)?.tls_bytes_to_write();
+                Some(queued_bytes - queued_bytes % packet_bytes)
+            }
+            _ => None,
+        };
+        Ok(())
     }
 
-    /// Whether the socket has yet to take some of what was queued.
+    /// Whether the socket has yet to take some of what is ready to go.
     pub fn is_sending(&self) -> bool {
-        self.tls.wants_write()
+        self.tls.wants_write() && self.sendable_bytes != Some(0)
     }
 
     /// Whether it is kept from reading, for want of memory.
@@ -86,7 +107,7 @@ impl Link {
         }
     }
 
-    /// Waits until the socket has taken the last of what was queued or, if `reading`, until something
+    /// Waits until the socket has taken the last of what is ready to go or, if `reading`, until something
     /// arrives. Returns how many bytes did. Cancelling it loses nothing.
     pub async fn progress(&mut self, reading: bool) -> io::Result<usize> {
         if let Some(share) = self.share.as_mut().filter(|_| !reading) {
@@ -104,6 +125,7 @@ impl Link {
 
     /// Waits until the socket has taken all that was queued.
     pub async fn flush(&mut self) -> io::Result<()> {
+        self.sendable_bytes = None;
         poll_fn(|cx| self.poll_send(cx)).await
     }
 
@@ -123,12 +145,14 @@ impl Link {
     }
 
     fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while self.tls.wants_write() {
-            match self.tls.write_tls(&mut Writer { socket: &mut self.socket, cx }) {
+        while self.is_sending() {
+            let max_bytes = self.sendable_bytes.unwrap_or(usize::MAX);
+            let written = match self.tls.write_tls(&mut Writer { socket: &mut self.socket, cx, max_bytes }) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Poll::Pending,
                 Ok(0) => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
                 written => written?,
             };
+            self.sendable_bytes = self.sendable_bytes.map(|bytes| bytes - written);
         }
         Poll::Ready(Ok(()))
     }
@@ -186,6 +210,7 @@ impl Read for Silence {
 struct Writer<'a, 'b> {
     socket: &'a mut Metered,
     cx: &'a mut Context<'b>,
+    max_bytes: usize,
 }
 
 impl Write for Writer<'_, '_> {
@@ -194,7 +219,7 @@ impl Write for Writer<'_, '_> {
     }
 
     fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
-        match self.socket.poll_write(self.cx, parts) {
+        match self.socket.poll_write(self.cx, parts, self.max_bytes) {
             Poll::Ready(written) => written,
             Poll::Pending => Err(ErrorKind::WouldBlock.into()),
         }

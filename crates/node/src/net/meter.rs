@@ -111,6 +111,11 @@ impl Metered {
         self.radio = Radio::detect(&self.stream, hellos).map(Box::new);
     }
 
+    /// What fills a packet, if this is a radio.
+    pub fn radio_packet_bytes(&self) -> Option<usize> {
+        self.radio.as_ref().map(|radio| radio.packet_bytes())
+    }
+
     pub fn stream(&mut self) -> &mut TcpStream {
         &mut self.stream
     }
@@ -125,9 +130,14 @@ impl Metered {
         Poll::Ready(Ok(buffer.filled().len()))
     }
 
-    pub fn poll_write(&mut self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+    pub fn poll_write(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &[IoSlice<'_>],
+        max_bytes: usize,
+    ) -> Poll<io::Result<usize>> {
         let allowed = ready!(self.meter.sent.poll_allowance(cx, &mut self.send_pause));
-        let allowed = allowed.min(ready!(self.poll_radio(cx)));
+        let allowed = allowed.min(ready!(self.poll_radio(cx))).min(max_bytes);
         let written =
             ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, &first_bytes(parts, allowed)))?;
         self.send_pause = None;

@@ -22,6 +22,7 @@ const RESTART_EVERY: Duration = Duration::from_secs(7);
 /// The sending side of a connection on a radio.
 pub struct Radio {
     window: Window,
+    packet_bytes: usize,
     restarted_at: Instant,
     next_look: Pin<Box<Sleep>>,
 }
@@ -29,14 +30,19 @@ pub struct Radio {
 impl Radio {
     /// `None` if the link is no radio, or the kernel cannot say. `hellos` is how long the TLS handshake took.
     pub fn detect(stream: &TcpStream, hellos: Duration) -> Option<Self> {
-        let round_trip = tcp::progress(stream)?.least_round_trip;
+        let progress = tcp::progress(stream)?;
+        let (round_trip, packet_bytes) = (progress.least_round_trip, packet_bytes(&progress));
         (round_trip >= LEAST_ROUND_TRIP).then(|| {
             // Both handshakes took one round trip, so the difference is the time to send the longer packets.
             let guess = HELLO_BYTES / hellos.saturating_sub(round_trip).as_secs_f64();
             let now = Instant::now();
             let next_look = Box::pin(sleep(Duration::ZERO));
-            Self { window: Window::new(now, round_trip, guess), restarted_at: now, next_look }
+            Self { window: Window::new(now, round_trip, guess), packet_bytes, restarted_at: now, next_look }
         })
+    }
+
+    pub fn packet_bytes(&self) -> usize {
+        self.packet_bytes
     }
 
     /// How much may be written now, in whole packets. `None` once the kernel had better be left to it.
@@ -51,14 +57,18 @@ impl Radio {
                 tcp::restart_bbr(stream);
             }
             let room = self.window.room(now, progress.written, progress.arrived) as usize;
-            // Where packets are huge, the window may be smaller than one.
-            let packet_bytes = progress.packet_bytes.min(LARGEST_PACKET_BYTES);
-            if room >= packet_bytes {
-                return Poll::Ready(Some(room - room % packet_bytes));
+            self.packet_bytes = packet_bytes(&progress);
+            if room >= self.packet_bytes {
+                return Poll::Ready(Some(room - room % self.packet_bytes));
             }
             // No event tells a process of an ACK.
             self.next_look.as_mut().reset(now + self.window.look_every());
             ready!(self.next_look.as_mut().poll(cx));
         }
     }
+}
+
+/// Where packets are huge, the window may be smaller than one.
+fn packet_bytes(progress: &tcp::Progress) -> usize {
+    progress.packet_bytes.min(LARGEST_PACKET_BYTES)
 }

@@ -1,7 +1,7 @@
 //! Gathering other archives' answers to a visitor's challenge.
 //!
 //! The visitor needs enough for a quorum before it can publish, and then those of the witnesses that it named.
-//! Every packet costs it radio bytes, so they go in two lots at most.
+//! Every packet costs it radio bytes, so they go in one lot if that holds it up little, and otherwise in two.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,12 +21,18 @@ use crate::{Answer, ConnId, Nonce, Now};
 const ASK_MORE_AFTER: Duration = Duration::from_millis(500);
 /// How long witnesses are waited for, beyond three times what the quorum took.
 const WITNESS_WAIT: Duration = Duration::from_secs(1);
+/// How long a quorum's answers wait for the witnesses', so as to go with them.
+const JOINING_WAIT: Duration = Duration::from_millis(20);
+/// The same for a visitor that has nothing to publish. It expects word within [`PROGRESS`](crate::limits::PROGRESS).
+const IDLE_JOINING_WAIT: Duration = Duration::from_millis(500);
 
 /// A visitor's request for other archives' signed answers.
 pub(crate) struct Challenge {
     pub nonce: Nonce,
     /// The first bytes of the keys of those whose answers it wants in any case.
     pub witnesses: Vec<u32>,
+    /// Whether it has objects that wait for the answers.
+    pub has_backlog: bool,
 }
 
 pub(super) struct Gathering {
@@ -39,13 +45,24 @@ pub(super) struct Gathering {
     unsent: Vec<Answer>,
     /// When there were enough answers for a quorum.
     quorum_at: Option<Now>,
+    is_quorum_sent: bool,
 }
 
 impl Gathering {
     pub fn new(cx: &Cx, visitor: ConnId, mut challenge: Challenge) -> Self {
         challenge.witnesses.truncate(WITNESSES);
         let (asked_at, asked, answered, unsent, quorum_at) = Default::default();
-        Self { visitor, challenge, since: cx.now, asked_at, asked, answered, unsent, quorum_at }
+        Self {
+            visitor,
+            challenge,
+            since: cx.now,
+            asked_at,
+            asked,
+            answered,
+            unsent,
+            quorum_at,
+            is_quorum_sent: false,
+        }
     }
 
     pub fn nonce(&self) -> Nonce {
@@ -54,6 +71,11 @@ impl Gathering {
 
     pub fn lacks_quorum(&self) -> bool {
         self.quorum_at.is_none()
+    }
+
+    /// Whether a quorum's answers are waiting for the witnesses'.
+    pub fn is_joining(&self) -> bool {
+        self.quorum_at.is_some() && !self.is_quorum_sent
     }
 
     pub fn on_answer(&mut self, cx: &Cx, answer: Answer) {
@@ -74,11 +96,12 @@ impl Gathering {
         if missing > 0 {
             return cx.now < self.since + QUEUE_WAIT;
         }
-        let is_first = self.lacks_quorum();
         let quorum_at = *self.quorum_at.get_or_insert(cx.now);
         let is_last = self.asked.difference(&self.answered).all(|&archive| !self.is_witness(archive))
             || cx.now > quorum_at + 3 * (quorum_at - self.since) + WITNESS_WAIT;
-        if is_first || is_last {
+        let wait = if self.challenge.has_backlog { JOINING_WAIT } else { IDLE_JOINING_WAIT };
+        if is_last || !self.is_quorum_sent && cx.is_due(quorum_at + wait) {
+            self.is_quorum_sent = true;
             self.send_answers(cx, is_last);
         }
         !is_last

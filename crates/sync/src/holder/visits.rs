@@ -1,6 +1,6 @@
 //! An archive as host to a publisher: answering its visits, and letting it know that we are still here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::frontier::{Frontier, Known};
@@ -25,6 +25,8 @@ pub(super) struct Visits {
     unshown: BTreeMap<ConnId, usize>,
     unwelcomed: BTreeMap<ConnId, usize>,
     next_welcome: Now,
+    /// Visitors whose answers are due too soon to be left to housekeeping.
+    joining: BTreeSet<ConnId>,
 }
 
 impl Visits {
@@ -106,6 +108,9 @@ impl Holder {
             self.gather_answers(cx, conn);
             view.transfer.hint_publisher(cx, conn);
         }
+        for conn in std::mem::take(&mut self.visits.joining) {
+            self.gather_answers(cx, conn);
+        }
         self.visits.show_frontiers(cx, view);
         !self.visits.unwelcomed.is_empty() && cx.is_due(self.visits.next_welcome)
     }
@@ -123,6 +128,9 @@ impl Holder {
     fn gather_answers(&mut self, cx: &mut Cx, conn: ConnId) {
         if let Some(visitor) = self.visits.visitors.get_mut(&conn) {
             visitor.challenge.take_if(|gathering| !gathering.advance(cx));
+            if visitor.challenge.as_ref().is_some_and(Gathering::is_joining) {
+                self.visits.joining.insert(conn);
+            }
         }
     }
 

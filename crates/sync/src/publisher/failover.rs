@@ -85,9 +85,13 @@ impl Publisher {
         if self.session.is_some() || !planted::active("ask-only-in-session") {
             self.witnesses.tick(cx, has_work);
         }
-        if self.session.as_ref().is_some_and(|it| cx.is_due(it.next_visit()) || self.witnesses.has_unasked())
+        if let Some(session) = &mut self.session
+            && (cx.is_due(session.next_visit()) || self.witnesses.has_unasked())
         {
-            self.probe(cx);
+            if session.is_quiet(cx) {
+                session.probe(cx);
+            }
+            self.visit_if_alive(cx, 0);
         }
         let Some(session) = &self.session else {
             if self.route.is_visit_due(cx) || has_work || self.witnesses.awaits_link() {

@@ -18,7 +18,7 @@ use crate::{ConnId, Nonce, Now, Refusal};
 
 /// Beyond this round trip we take the link for a radio, which is slow to wake and charges for a knock.
 const NEAR: Duration = Duration::from_millis(100);
-/// Allowed on top of the round trip for an answer that needs no disk: to a knock, and to a probe.
+/// Allowed on top of the round trip for the answer to a knock: before a live write, and otherwise.
 const KNOCK_SLACK: Duration = Duration::from_millis(25);
 const PROBE_SLACK: Duration = Duration::from_millis(100);
 /// A connection that takes more than this is being acknowledged, for its own buffers are full.
@@ -292,27 +292,37 @@ impl Session {
         self.watch.standing_doubt(cx.conns.get(self.conn)?)
     }
 
-    /// A visit is made, and on a connection that was idle its welcome should be prompt.
-    pub fn expect_welcome(&mut self, cx: &Cx) {
-        self.watch.expect_word_if_idle(cx.now, self.rtt * 3 / 2 + PROBE_SLACK);
-        self.next_visit = cx.now + cx.config.sync_interval;
+    /// Whether the archive has said nothing lately.
+    pub fn is_quiet(&self, cx: &Cx) -> bool {
+        cx.conns.get(self.conn).is_some_and(|open| cx.now > open.heard_at + PROGRESS)
     }
 
-    /// Whether a probe or a knock is unanswered, so that the connection is more suspect than the archive.
+    /// Finds out whether a connection that was idle is still alive.
+    pub fn probe(&mut self, cx: &mut Cx) {
+        self.knock(cx, self.rtt * 3 / 2 + PROBE_SLACK);
+    }
+
+    /// Whether a knock is unanswered, so that the connection is more suspect than the archive.
     pub fn is_probing(&self) -> bool {
         self.watch.expects_word()
     }
 
-    /// The same before a live write. Receipts wait for three disks, so their being late says little, and
+    /// Probes before a live write. Receipts wait for three disks, so their being late says little, and
     /// the write would sit out the whole allowance for silence.
     pub fn knock_if_idle(&mut self, cx: &mut Cx, pace: &Pace) {
         // The dial may have been timed in a crowd.
         let rtt = pace.least_wait().map_or(self.rtt, |wait| wait.min(self.rtt));
-        let is_quiet = cx.conns.get(self.conn).is_some_and(|open| cx.now > open.heard_at + PROGRESS);
         // In a mesh that is slow all over, a dial for every write would only add to the load.
         let allowed = rtt * 3 / 2 + KNOCK_SLACK + pace.last_wait().min(PROGRESS);
-        if rtt <= NEAR && is_quiet && self.watch.expect_word_if_idle(cx.now, allowed) {
+        if rtt <= NEAR && self.is_quiet(cx) {
+            self.knock(cx, allowed);
+        }
+    }
+
+    fn knock(&mut self, cx: &mut Cx, allowed: Duration) {
+        if self.watch.expect_word_if_idle(cx.now, allowed) {
             cx.send(self.conn, &Message::Knock);
+            cx.wake_by(cx.now);
         }
     }
 }

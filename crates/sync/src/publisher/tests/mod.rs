@@ -92,7 +92,7 @@ impl Gateway {
         self.publisher.begin_session(&mut self.kit.cx());
         let challenge = |sent| match sent {
             Message::Visit { challenge: Some(nonce), witnesses, .. } => {
-                Some(Challenge { nonce, witnesses: witnesses.unwrap_or_default() })
+                Some(Challenge { nonce, witnesses: witnesses.unwrap_or_default(), has_backlog: false })
             }
             _ => None,
         };

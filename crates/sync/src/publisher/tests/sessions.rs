@@ -131,7 +131,7 @@ fn an_archive_that_talks_is_left_over_whatever_it_fails_to_give() {
         gateway.save(100);
         let conn = stall(&mut gateway);
         gateway.upload(conn);
-        gateway.publisher.on_progress(conn, u64::MAX).unwrap();
+        gateway.publisher.on_progress(&mut gateway.kit.cx(), conn, u64::MAX).unwrap();
         assert!(!closes(&gateway.wait(RECEIPTS_DUE, Some(conn))));
         assert!(closes(&gateway.wait(RECEIPTS_DUE, Some(conn))));
     }
