@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_store::disk::{Disk, File, Gone};
+use blindmesh_sync::Engine;
 use bytes::Bytes;
 
 use crate::threads::blocking;
@@ -39,6 +40,11 @@ struct AlertingFile {
 }
 
 impl Node {
+    /// Has a gateway tell at once of alerts that began or ended. An idle one would not look for minutes.
+    pub fn look_at_alerts(&self) {
+        self.with_engine(Engine::look_at_alerts);
+    }
+
     /// An archive whose folder has gone hangs up, so that the others stop counting its copies. A gateway
     /// stays in touch, to tell of it.
     pub(crate) async fn watch_folder(self) {
@@ -47,6 +53,7 @@ impl Node {
             tokio::time::sleep(pause).await;
             let disk = self.0.disk.clone();
             blocking(move || disk.check_in_place().ok()).await;
+            self.look_at_alerts();
         }
         if self.role() == Role::Archive {
             self.hang_up_for_good();

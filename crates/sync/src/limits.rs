@@ -38,6 +38,8 @@ pub const OUTSIDER_SILENCE: Duration = millis(3_000);
 pub const CONNS_PER_PEER: usize = 4;
 /// How often slow deadlines are looked at.
 pub const HOUSEKEEPING: Duration = millis(250);
+/// The same on a gateway to which nothing has happened for minutes.
+pub const IDLE_HOUSEKEEPING: Duration = millis(120_000);
 
 // Dialling.
 

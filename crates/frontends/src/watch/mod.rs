@@ -172,6 +172,7 @@ async fn watch(node: Node, mut tracker: Tracker, gatherer: Gatherer) {
         // A row that is saved and not yet in its cursor would keep all held rows from being gathered.
         tracker = node.unbroken(round(&node, tracker)).await;
         std::mem::take(tracker.trouble()).report(node.alerts());
+        node.look_at_alerts();
         let next_round = Instant::now() + tracker.pause();
         while timeout_at(next_round, gatherer.wanted()).await.is_ok() {
             tracker = gather(&node, tracker).await;

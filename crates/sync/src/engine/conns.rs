@@ -20,7 +20,7 @@ impl Engine {
 
     /// A dial came to nothing.
     pub fn dial_failed(&mut self, now: Now, dial: DialId) {
-        self.now = now;
+        self.begin_activity(now);
         let archive = self.dialler.on_failed(cx!(self), dial);
         if let Side::Gateway { publisher } = &mut self.side {
             match archive {
@@ -32,7 +32,7 @@ impl Engine {
 
     /// A TLS handshake with `peer` is complete. It may be anyone: membership is decided here.
     pub fn opened(&mut self, now: Now, peer: MachineId, dial: Option<DialId>) -> ConnId {
-        self.now = now;
+        self.begin_activity(now);
         let id = ConnId(self.out.next_number());
         let conn = self.new_conn(id, peer, dial);
         let (role, mesh, heads) = (conn.role, self.roster.mesh(), conn.our_heads.clone());
@@ -86,7 +86,7 @@ impl Engine {
 
     /// Bytes arrived, though perhaps not a whole frame.
     pub fn heard(&mut self, now: Now, conn: ConnId) {
-        self.now = now;
+        self.begin_activity(now);
         if let Some(open) = self.conns.get_mut(conn) {
             open.heard_at = now;
         }
@@ -109,7 +109,7 @@ impl Engine {
 
     /// A connection has ended.
     pub fn closed(&mut self, now: Now, conn: ConnId) {
-        self.now = now;
+        self.begin_activity(now);
         self.forget(conn, false);
     }
 

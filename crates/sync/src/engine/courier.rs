@@ -17,7 +17,7 @@ impl Engine {
 
     /// Takes a letter's roster, or as much of it as an admin who is still a member stands behind.
     pub fn take_letter(&mut self, now: Now, letter: &Letter) -> Result<(), Fault> {
-        self.now = now;
+        self.begin_activity(now);
         self.change_roster(|roster| letter.merge_into(roster))?;
         if let Some(time) = letter.time {
             self.side.with_publisher(|it| it.take_time(cx!(self), time));
@@ -33,7 +33,7 @@ impl Engine {
 
     /// Says where an export starts. What leaves in it is asked about before it is ever sent by radio.
     pub fn begin_export(&mut self, now: Now) -> OutboxCursor {
-        self.now = now;
+        self.begin_activity(now);
         self.side.with_publisher(|it| it.begin_export(cx!(self)))
     }
 
@@ -44,7 +44,7 @@ impl Engine {
 
     /// Lets go of the objects that three receipts show to be replicated, and says how many they were.
     pub fn take_receipts(&mut self, now: Now, batch: &Batch, receipts: Vec<Receipt>) -> Result<u64, Fault> {
-        self.now = now;
+        self.begin_activity(now);
         let waiting = self.side.with_publisher(|it| it.unlanded());
         if batch.producer() != self.me() || batch.end() <= waiting.start || waiting.end <= batch.first() {
             return Ok(0);
@@ -56,7 +56,7 @@ impl Engine {
 
     /// Begins a delivery. Wait for [`Underway::has_room`] first. One that is refused just yields no proof.
     pub fn deliver(&mut self, now: Now, cargo: Cargo) {
-        self.now = now;
+        self.begin_activity(now);
         let (batch, size) = (cargo.batch.reference(), cargo.batch.body_bytes());
         if !self.deliveries.begin(&cargo.batch) {
             return;

@@ -50,7 +50,7 @@ impl Engine {
 
     /// Asks an archive, through another if need be. [`Action::Reply`](crate::Action::Reply) always follows.
     pub fn ask(&mut self, now: Now, archive: MachineId, query: Query) -> QueryId {
-        self.now = now;
+        self.begin_activity(now);
         self.queries.ask(cx!(self), &self.follower, archive, query)
     }
 

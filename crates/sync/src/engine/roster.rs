@@ -13,13 +13,13 @@ use crate::{Answer, ConnId, Engine, Event, Nonce, Now, Refusal};
 impl Engine {
     /// Adds records that this machine was handed by its operator. Returns how many were new.
     pub fn add_records(&mut self, now: Now, records: &[Bytes]) -> Result<usize, Error> {
-        self.now = now;
+        self.begin_activity(now);
         self.change_roster(|roster| roster.merge(records, true))
     }
 
     /// Adds all that this machine has signed on a copy of its roster.
     pub fn add_roster(&mut self, now: Now, signed: &Roster) -> Result<(), Error> {
-        self.now = now;
+        self.begin_activity(now);
         self.change_roster(|roster| roster.absorb(signed))
     }
 
