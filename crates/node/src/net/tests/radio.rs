@@ -39,3 +39,39 @@ fn the_first_flight_fits_a_thin_links_queue_and_the_rest_follows() {
     };
     near.enter(|| runtime.block_on(async { drop(tokio::join!(send, receive)) })).unwrap();
 }
+
+#[test]
+fn the_end_of_a_long_lot_waits_for_the_next_and_leaves_even_if_that_is_empty() {
+    let links = match blindmesh_links::Network::start(Kind::Packet, 1) {
+        Ok(links) => links,
+        Err(error) => return skip_test(error),
+    };
+    let [near, far] = [(); 2].map(|()| links.add_node().unwrap());
+    near.set_link(blindmesh_links::Link::new(ROUND_TRIP, None));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let listener = far.enter(|| runtime.block_on(async { listen(far.address()) })).unwrap().unwrap();
+    let [ours, theirs] = [1, 2].map(|seed| MachineKey::from_seed([seed; 32]));
+    let gateway = Network::new(&ours, Role::Gateway, &NetOptions::default()).unwrap();
+    let archive = Network::new(&theirs, Role::Archive, &NetOptions::default()).unwrap();
+    let (lot, packet_bytes) = ([7; 2_000], 1_448);
+
+    let send = async {
+        let (mut link, _) = gateway.connect(theirs.id(), &far.address().to_string(), || {}).await.unwrap();
+        let before = gateway.meter.sent();
+        for _ in 0..2 {
+            link.queue(&lot).unwrap();
+            link.progress(false).await.unwrap();
+            assert_eq!((gateway.meter.sent() - before) % packet_bytes, 0);
+        }
+        link.queue(&[]).unwrap();
+        link.progress(false).await.unwrap();
+        link
+    };
+    let receive = async {
+        let (mut link, _) = archive.answer(listener.accept().await.unwrap().0).await.unwrap();
+        while link.inbox.len() < 2 * lot.len() {
+            link.progress(true).await.unwrap();
+        }
+    };
+    near.enter(|| runtime.block_on(async { drop(tokio::join!(send, receive)) })).unwrap();
+}
