@@ -23,6 +23,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Long uploads](long-uploads.md) | Resuming a large object after an outage, or at another archive |
 | [The last resort](last-resort.md) | When a gateway publishes on one archive's roster |
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |
+| [Radio bytes](radio-bytes.md) | Every byte of an empty sync, and the packets that an upload can do without |
 | [Couriers](couriers.md) | A stick in place of the first hop |
 
 ## Keeping every copy
@@ -69,7 +70,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Reading fast](reading-speed.md) | Shared queries, and a window that follows the link |
 | [Folders](folders.md) | Knowing that a copy is current, with no record beside it |
 | [Pins](pins.md) | Reading with no link, and what a thief gains by it |
-| [Gathering rows](gathering.md) | Hold them at the end of the outbox, and replace them with one rename |
+| [Gathering rows](gathering.md) | Hold them at the end of the outbox, and replace them with one rename; for a minute if the link is up |
 | [The watched folder](watched-folder.md) | A file is known by its bytes |
 | [Random marks](random-marks.md) | A catalog keeps nothing against which a guess can be checked |
 | [Limits](limits.md) | Bound what is outstanding and not how often; every limit against its busiest honest user |

@@ -24,3 +24,40 @@ for. That row's capsule, from an earlier process, would have cost 2.5 kB: a thir
 
 **Since mended,** by a note for which room is set aside. If the card is too full even to record that rows were let go, a restart holds them again. Gathering them after
 they were sent then forks the log. Nothing is lost, but a read may warn of a conflict.
+
+## Live rows
+
+With the link up, each scan sent its rows at once: a batch, three receipts and a label for 40 bytes.
+
+| | |
+|---|---|
+| Scan less often | Rows are not durable until the scan, and a lone row waits too. |
+| Hold every row for a minute | An alarm that comes once a month waits for nothing. |
+| Hold until the rows are worth sending | A slow logger's rows wait without bound. |
+| **Hold for a minute after rows have left** | Chosen, and the only one built. It is Nagle's rule with a clock. |
+
+The watcher tells the publisher not to ask for held rows for a while, and the rest is the holding above. The wait is the flag less one
+scan's pause, since a row may have waited that long to be seen. A sync ends it for as long as it lacks its objects' positions. Ending it
+once, when the sync begins, would not do: the next row could be held before the sync has looked again.
+
+| A row of 40 B a second for ten minutes: 24,000 B | TCP payload | Packets | With their headers | Written to the card |
+|---|--:|--:|--:|--:|
+| Each scan's rows at once | 92,543 | 732 | 130,607 | 1.90 MB |
+| Gathered | 9,908 | 74 | **13,756** | 1.87 MB |
+
+That is one run each, in a network namespace with an MTU of 1,500, counting the gateway's packets both ways. A sending costs about a
+kilobyte besides its rows, so a logger that writes less than that in a minute still pays more than its bytes. A row every 15 minutes
+gains nothing unless the flag is longer than that.
+
+## The card and the battery
+
+One row that leaves at once takes 12 kB of writes (`write_bytes`) and three fsyncs: the outbox's log, its note of how far saves reach,
+and the store's copy. The cursors of [the watcher](watched-folder.md) had already lost theirs.
+
+An idle gateway woke five times a second. It looked at its slow deadlines each second, which asked for a lazy commit, and the runtime
+wakes two or three times on its way to each timer. We could have listed the states in which nothing is pending, but one that was
+forgotten would hang silently. Instead the pause is a quarter of the time since anything happened, between a second and two minutes. So
+no deadline needs to be known, and none is late by more than a quarter. Our first version counted a finished job as something happening,
+and looking starts a job, so it never slept.
+
+IDLE

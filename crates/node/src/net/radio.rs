@@ -63,6 +63,8 @@ impl Radio {
             let room = self.window.room(now, progress.written, progress.arrived) as usize;
             self.packet_bytes = packet_bytes(&progress);
             if room >= self.packet_bytes {
+                // While we are sending, an ACK can ride on the next packet.
+                tcp::delay_acks(stream);
                 return Poll::Ready(Some(room - room % self.packet_bytes));
             }
             // No event tells a process of an ACK.

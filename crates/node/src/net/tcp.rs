@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use socket2::SockRef;
@@ -20,7 +21,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     let listener = socket.listen(BACKLOG)?;
-    delay_acks(SockRef::from(&listener));
+    delay_acks(&listener);
     Ok(listener)
 }
 
@@ -38,17 +39,17 @@ pub async fn connect(host_and_port: &str) -> io::Result<TcpStream> {
 
 async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = socket_for(address)?;
-    delay_acks(SockRef::from(&socket));
+    delay_acks(&socket);
     let stream = socket.connect(address).await?;
-    delay_acks(SockRef::from(&stream));
+    delay_acks(&stream);
     Ok(stream)
 }
 
-/// Each step of a handshake is answered at once, and its ACK can ride on the answer. The kernel would
-/// begin by sending each in a packet of its own.
-fn delay_acks(_socket: SockRef<'_>) {
+/// Lets the next ACK wait a moment for a packet to ride on, such as the next step of a handshake. The kernel
+/// would often send it in a packet of its own.
+pub fn delay_acks(_socket: &impl AsFd) {
     #[cfg(target_os = "linux")]
-    _socket.set_tcp_quickack(false).ok();
+    SockRef::from(_socket).set_tcp_quickack(false).ok();
 }
 
 /// How far a connection's sending has got, in bytes of payload.
