@@ -9,6 +9,7 @@ use blindmesh_store::{FsDisk, scan};
 use blindmesh_sync::ROSTER_FILE;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
 use crate::threads::blocking;
 use crate::{Alerts, Error, Event, Fault, Folder, IdentityFile, Node, Result};
@@ -17,6 +18,7 @@ const RETRY_EVERY: Duration = Duration::from_secs(5);
 
 pub(crate) struct RosterCopy {
     snapshot: RwLock<Arc<Roster>>,
+    save_failed: Notify,
     /// How many records the copy in `identity/` has. Held while that is written.
     saved: Mutex<usize>,
 }
@@ -53,18 +55,13 @@ impl RosterCopy {
         let saved = Mutex::new(intact.as_ref().map_or(0, Roster::record_count));
         let roster = intact.or_else(|| folder.stored_roster(mesh));
         let roster = roster.ok_or_else(|| folder.damaged(IdentityFile::Roster))?;
-        let copy = Self { saved, snapshot: RwLock::new(Arc::new(roster)) };
+        let copy = Self { saved, snapshot: RwLock::new(Arc::new(roster)), save_failed: Notify::new() };
         copy.save(folder, alerts);
         Ok(copy)
     }
 
     pub fn get(&self) -> Arc<Roster> {
         self.snapshot.read().clone()
-    }
-
-    /// False while a save is under way.
-    fn is_behind(&self) -> bool {
-        self.saved.try_lock().is_some_and(|saved| *saved < self.get().record_count())
     }
 
     /// The store keeps the roster. This copy is for the day when the store is gone.
@@ -78,6 +75,8 @@ impl RosterCopy {
         let written = Roster::with_file_parts(&records, |parts| folder.write_roster(parts));
         if alerts.track_about(Fault::DiskErrors, "saving the roster's copy", written).is_some() {
             *saved = records.len();
+        } else {
+            self.save_failed.notify_one();
         }
     }
 }
@@ -139,14 +138,13 @@ impl Node {
         }
     }
 
-    /// Saves the copy again for as long as it is behind, as it is after a change that found the disk full.
+    /// Saves the copy again after each failure, as when a change found the disk full.
     pub(crate) async fn keep_roster_copy(self) {
         loop {
+            self.0.roster.save_failed.notified().await;
             tokio::time::sleep(RETRY_EVERY).await;
-            if self.0.roster.is_behind() {
-                let node = self.clone();
-                blocking(move || node.0.roster.save(node.folder(), node.alerts())).await;
-            }
+            let node = self.clone();
+            blocking(move || node.0.roster.save(node.folder(), node.alerts())).await;
         }
     }
 
