@@ -48,6 +48,8 @@ pub(crate) struct Conn {
     pub least_rtt: Duration,
     /// When we last pinged it to find out whether it had failed along with another.
     pub checked_at: Now,
+    /// It is an archive whose uplink is thin, so it is the last choice to take a first copy.
+    pub is_thin: bool,
 
     /// Whether its `Hello` was of the first version.
     pub has_first_version: bool,
@@ -80,6 +82,7 @@ impl Conn {
             rtt: dial_time.map_or(Duration::from_millis(500), |time| time / 2),
             least_rtt: UNMEASURED,
             checked_at: Now::ZERO,
+            is_thin: false,
             has_first_version: false,
             their_heads: None,
             our_heads: heads,
@@ -198,6 +201,12 @@ impl Conns {
     pub fn penalise(&mut self, id: ConnId, now: Now) {
         if let Some(conn) = self.open.get(&id) {
             self.penalties.add(conn.peer, now, PENALTY);
+        }
+    }
+
+    pub fn set_thin(&mut self, is_thin: impl Fn(ConnId) -> bool) {
+        for (&id, conn) in &mut self.open {
+            conn.is_thin = is_thin(id);
         }
     }
 
