@@ -60,4 +60,11 @@ forgotten would hang silently. Instead the pause is a quarter of the time since 
 no deadline needs to be known, and none is late by more than a quarter. Our first version counted a finished job as something happening,
 and looking starts a job, so it never slept.
 
-IDLE
+Two more timers went: alerts are looked at after each scan, and the roster's spare copy is retried only after a failure.
+
+| The main thread's wakes, in the third and fourth minutes after a save | Before | After |
+|---|--:|--:|
+| Watching no folder | 4.5 a second | 0.3 a second |
+| Scanning every five seconds | 5 a second | 1.1 a second |
+
+With a folder, those come in one burst for each scan: the runtime's steps towards the timer, and two turns on another thread.

@@ -32,9 +32,30 @@ the same things, so the [witnesses' bound](witnesses.md) is as it was.
 |---|---|--:|
 | Each 16 kB handed to the socket ended in a packet of 430 B: one packet in eight was short | The end of a lot waits for the next lot, if the engine has one at once | 43 short packets in 467 kB, then 19 |
 | Each receipt was acknowledged in a packet of its own, a moment before data left | ACKs are delayed while a radio is sending | 69 such packets, then 44 |
-| At 120 ms and 4 Mbit/s, BBR's start overran the queue by 190 kB, and then every packet got a longer ACK | WINDOWCURE | 1,236 ACKs, then 890 |
+| At 120 ms and 4 Mbit/s, BBR's start overran the queue by 190 kB, and then every packet got a longer ACK | The [window](transport.md) applies from a round trip of 100 ms, and not 250 | 1,236 ACKs, then 890 |
 
-FIGURES
+On packet links and eight cores, `storm` and `storm-sensor` with a quarter of their history, since all of it did not fit the disk. The two windows
+were played in turn on each machine. Each cell has every run.
+
+| | | Before | Window from 250 ms | From 100 ms |
+|---|---|---|---|---|
+| `storm` | Link bytes | 1.089 | 1.087, 1.087, 1.088 | **1.083, 1.084, 1.086** |
+| | p99 wait, s; over floor | | 29.9, 30.1, 30.1; 1.07 | 29.8, 29.8, 29.9; 1.06 |
+| | Empty sync | 2,888 | 2,361 each time | 2,361 each time |
+| `rough-storm` | p99 wait, s | | 52.9, 52.2, 54.1, 51.0 | 55.5, 50.4, 54.7, 50.9 |
+| | Over floor | | 1.36, 1.34, 1.34, 1.30 | 1.50, 1.37, 1.39, 1.35 |
+| | Link bytes | | 1.201, 1.196, 1.200, 1.188 | 1.199, 1.188, 1.195, 1.187 |
+| `field` | p99 wait, s | | 29.8, 30.5, 32.4, 42.3 | 30.3, 31.1, 31.8, 32.5 |
+| | Worst gateway | | 4.4, 4.4, 5.7, 7.4 | 4.4, 4.6, 4.9, 15.5 |
+| `trickle` | Link bytes | 1.809 | 1.798, 1.802, 1.810 | 1.800 |
+| | p99 wait, s; over floor | 3.8; 1.30 | 3.8, 4.2, 4.5; 1.28 to 1.55 | 4.0; 1.38 |
+| `storm-sensor` | Link bytes; empty sync | 0.174 | 0.174; 2,539 | 0.173; 2,643 |
+| `readings` | Link bytes | 1.776 | 1.767 | |
+| `bad-links` | Link bytes; over floor | 1.22; 1.13 | | 1.221; 1.12 |
+
+For `trickle`, `storm-sensor` and `readings`, the middle column lacks the delayed ACKs too. We first took the wider window for a loss on `rough-storm`, from one pair
+of runs. Over four pairs the waits are alike, though its floor is lower each time, and so its ratio higher. We kept it for the bytes.
+The lab gives the dearest of all empty syncs. Under loss that is 5 to 8 kB, and we have not traced those.
 
 ## What did not work, or was not tried
 

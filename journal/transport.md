@@ -19,7 +19,7 @@ out to be 1.1 to 2.8 times its floor.
 
 ## TCP at its best
 
-Only what an unprivileged process can do to its own socket counts. A gateway whose round trip is 250 ms or more
+Only what an unprivileged process can do to its own socket counts. A gateway whose round trip is 250 ms or more ([since, 100](radio-bytes.md))
 writes no more than a **window** (`crates/node/src/net/window.rs`): 3 KiB, plus 1.25 times what the link has been
 seen to carry in its least round trip. The kernel still recovers losses, which play no part in the window.
 

@@ -11,7 +11,7 @@ use super::tcp;
 use super::window::Window;
 
 /// With a shorter round trip the kernel's mistakes are soon mended, and looking would cost more CPU.
-const LEAST_ROUND_TRIP: Duration = Duration::from_millis(250);
+const LEAST_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// By how much the two hellos of TLS are longer than the two of TCP.
 const HELLO_BYTES: f64 = 520.0;
 const LARGEST_PACKET_BYTES: usize = 1460;
