@@ -40,6 +40,8 @@ pub struct Link {
     records: Records,
     /// What has been queued, and the socket has yet to take.
     unsent_bytes: usize,
+    /// How much more the socket may be given, if the rest is being kept to fill a packet with the next lot.
+    sendable_bytes: Option<usize>,
     /// Only on a radio.
     holes: Option<Holes>,
     /// Its part of a budget, if it has to keep to one.
@@ -57,6 +59,7 @@ impl Link {
             inbox: BytesMut::new(),
             records: Records::default(),
             unsent_bytes: 0,
+            sendable_bytes: None,
             holes: None,
             share: None,
         };
@@ -77,21 +80,33 @@ impl Link {
         self.holes = self.socket.look_for_radio(took).map(Holes::new);
     }
 
-    /// Encrypts `plaintext`, in records as full as it allows, to be sent.
-    pub fn queue(&mut self, plaintext: &[u8]) -> io::Result<()> {
-        self.unsent_bytes += plaintext.len();
-        self.tls.writer().write_all(plaintext)
-    }
-
     /// About how much of what was queued the other host has yet to acknowledge.
     pub fn unacknowledged_bytes(&mut self) -> u64 {
         // Where the kernel cannot say, what it has taken counts as gone, and TCP alone shares out the line.
         self.unsent_bytes as u64 + tcp::unacknowledged_bytes(self.socket.stream()).unwrap_or(0)
     }
 
-    /// Whether the socket has yet to take some of what was queued.
+    /// Encrypts a lot, in records as full as it allows, to be sent.
+    ///
+    /// A radio pays for each packet's headers. So there the end of a long lot waits for the next call, which
+    /// is due as soon as the rest has gone, and may bring an empty lot.
+    pub fn queue(&mut self, lot: &[u8]) -> io::Result<()> {
+        self.unsent_bytes += lot.len();
+        self.tls.writer().write_all(lot)?;
+        self.sendable_bytes = match self.socket.radio_packet_bytes() {
+            Some(packet_bytes) if lot.len() > packet_bytes => {
+                let queued_bytes =
+                    self.tls.process_new_packets().map_err(io::Error::other)?.tls_bytes_to_write();
+                Some(queued_bytes - queued_bytes % packet_bytes)
+            }
+            _ => None,
+        };
+        Ok(())
+    }
+
+    /// Whether the socket has yet to take some of what is ready to go.
     pub fn is_sending(&self) -> bool {
-        self.tls.wants_write()
+        self.tls.wants_write() && self.sendable_bytes != Some(0)
     }
 
     /// Whether it is kept from reading, for want of memory.
@@ -106,7 +121,7 @@ impl Link {
         }
     }
 
-    /// Waits until the socket has taken the last of what was queued or, if `reading`, until something
+    /// Waits until the socket has taken the last of what is ready to go or, if `reading`, until something
     /// arrives. Returns how many bytes did, where a packet behind a hole counts as one. Cancelling it loses nothing.
     pub async fn progress(&mut self, reading: bool) -> io::Result<usize> {
         if let Some(share) = self.share.as_mut().filter(|_| !reading) {
@@ -132,6 +147,7 @@ impl Link {
 
     /// Waits until the socket has taken all that was queued.
     pub async fn flush(&mut self) -> io::Result<()> {
+        self.sendable_bytes = None;
         poll_fn(|cx| self.poll_send(cx)).await
     }
 
@@ -151,13 +167,16 @@ impl Link {
     }
 
     fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while self.tls.wants_write() {
-            match self.tls.write_tls(&mut Writer { socket: &mut self.socket, cx }) {
+        while self.is_sending() {
+            let max_bytes = self.sendable_bytes.unwrap_or(usize::MAX);
+            let written = match self.tls.write_tls(&mut Writer { socket: &mut self.socket, cx, max_bytes }) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Poll::Pending,
                 Ok(0) => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
-                // The records' headers were not counted in.
-                written => self.unsent_bytes = self.unsent_bytes.saturating_sub(written?),
-            }
+                written => written?,
+            };
+            self.sendable_bytes = self.sendable_bytes.map(|bytes| bytes - written);
+            // The records' headers were not counted in.
+            self.unsent_bytes = self.unsent_bytes.saturating_sub(written);
         }
         Poll::Ready(Ok(()))
     }
@@ -215,6 +234,7 @@ impl Read for Silence {
 struct Writer<'a, 'b> {
     socket: &'a mut Metered,
     cx: &'a mut Context<'b>,
+    max_bytes: usize,
 }
 
 impl Write for Writer<'_, '_> {
@@ -223,7 +243,7 @@ impl Write for Writer<'_, '_> {
     }
 
     fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
-        match self.socket.poll_write(self.cx, parts) {
+        match self.socket.poll_write(self.cx, parts, self.max_bytes) {
             Poll::Ready(written) => written,
             Poll::Pending => Err(ErrorKind::WouldBlock.into()),
         }
