@@ -56,4 +56,33 @@ would need more than *k* round trips for its backlog. Each cell is p99 over floo
 
 We took 1.5. Between 1 and 4 the differences are hardly beyond the noise.
 
+## The figures
+
+Packet links, 8 cores, medians of three, with the worst run in brackets. These are from before the line's one budget replaced the rules for load.
+*Declared* gives every archive its true `--uplink`, by the workload's `declared`. *Synced once* is `after_sync`, with nothing declared: it is the
+usual state of a fleet, whereas the workloads as they stand have only gateways that have never dialled.
+
+| | p99 over floor | p99 wait, s | Worst gateway | Link bytes |
+|---|---|---|---|---|
+| `home-servers`: before | 1.23 (1.26) | 18.7 | 3.8 (6.2) | 1.113 |
+| Measured | 1.17 (1.17) | 17.9 | 2.2 (2.4) | 1.125 |
+| Declared | 1.13 (1.19) | 17.3 | 2.2 (2.5) | 1.123 |
+| Synced once | 1.09 (1.09) | 16.6 | 1.6 (2.0) | 1.103 |
+| The target | 1.08 | | 1.7 | 1.10 |
+| `field`: before | 1.46 (1.79) | 31.3 | 5.9 (6.4) | 1.195 |
+| Measured | 1.43 (1.44) | 29.5 | 3.6 (3.8) | 1.179 |
+| Declared | 1.43 (1.43) | 29.5 | 3.8 (4.2) | 1.185 |
+| Synced once | 1.34 (1.35) | 27.7 | 3.8 (4.1) | 1.143 |
+| The target | 1.35 | | 3 | 1.15 |
+
+Declaring gains nothing over measuring. A gateway that has synced once gets about all that choosing can give. **A new gateway misses every target,** and
+in `home-servers` it pays 1% more bytes to move. Convergence there did not change: 120 s before, and 125 after. Nor did the dearest empty sync, at 3,508 and 3,443
+bytes. One run each of `rough-storm`, which has no thin line by this rule, gave 1.40 before and 1.36 after. Apart from the first two rows, runs were ended
+at the last receipt, so they did not check the promises.
+
+With an early form of the one budget, and no delegating of the third copy, `home-servers` converged in 92 s but gave 1.31 (1.34) for new gateways, and 1.05 and 1.07
+for those that had synced once. `field` gave 1.43 and 1.44, and 1.34 and 1.37.
+
+A new gateway could hear a round trip sooner, inside the handshake and before it has sent anything. That was not tried.
+
 It adds four messages and sixteen constants, and removes none.
