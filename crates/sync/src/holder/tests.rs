@@ -167,6 +167,28 @@ fn a_silent_archive_is_pinged_once_and_is_suspect_until_it_is_heard() {
 }
 
 #[test]
+fn small_objects_that_too_few_hold_are_soon_asked_for_again_and_a_large_one_is_not() {
+    for count in [1, 2] {
+        let mut scene = Scene::new();
+        scene.sample = Sample::new(GATEWAYS[0], 7, 1_000);
+        let batch = blindmesh_seal::BatchRef { count, ..scene.sample.batch.reference() };
+        let (gateway, partner) = (scene.gateway.conn, scene.partners[0].0);
+        let run = blindmesh_store::Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
+        scene.claims.set_archives(&scene.kit.roster, crate::kit::id(ARCHIVES[0]), scene.kit.now);
+        scene.claims.list_mut(partner.id).unwrap().set(batch.producer, vec![run]);
+        scene.call(|holder, cx, view| holder.on_publisher_attest(cx, view, gateway, batch).unwrap());
+        scene.hear_receipt(partner.conn);
+        assert!(scene.kit.sent(gateway).is_empty(), "it may yet spread");
+
+        scene.kit.advance(3 * HEDGE);
+        scene.call(|holder, cx, view| holder.housekeeping(cx, view));
+        let sent = scene.kit.sent(gateway);
+        assert!(matches!(sent[0], Message::Receipts { .. }));
+        assert_eq!(sent.iter().any(|it| matches!(it, Message::Lack(_))), count > 1);
+    }
+}
+
+#[test]
 fn a_batch_that_has_rotted_is_not_signed_for() {
     let mut scene = Scene::new();
     scene.commit();
