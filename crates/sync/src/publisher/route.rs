@@ -1,7 +1,8 @@
 //! Which archive a publisher uses, and when a gateway dials.
 //!
-//! The archives stand in a line: *home*, which is that of the last session, then the rest by affinity, and
-//! last those that let us down. Among the rest, those at another site than home come first.
+//! The archives stand in a line: *home*, which is that of the last session, then the fast ones that we
+//! have been referred to, then the rest by affinity, and last those that let us down. Among those that are
+//! otherwise alike, those at another site than home come first.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
 use super::dials::Dials;
+use super::referral::Referral;
 use super::watch::Backoff;
 use crate::cx::Cx;
 use crate::limits::{COPIES, DIAL_STAGGER, GATEWAY_BACKOFF, JUNIORS_PER_SYNC, SENIOR_ADDRESSES};
@@ -48,6 +50,10 @@ pub(super) struct Route {
     /// Archives that we left for want of a fresh roster, since we last had one.
     unconvincing: BTreeSet<MachineId>,
 
+    referral: Referral,
+    /// The last archive to have said that its own line is thin.
+    thin: Option<MachineId>,
+
     dials: Dials,
     next_visit: Now,
     next_nudge: Now,
@@ -64,7 +70,8 @@ pub(super) struct Route {
 /// The line.
 impl Route {
     /// With nothing to resume, a start goes by affinity alone, which spreads the load afresh.
-    pub fn start(&mut self, cx: &Cx, has_work: bool) {
+    pub fn start(&mut self, cx: &mut Cx, has_work: bool) {
+        self.referral = Referral::load(cx);
         // A file that cannot be read costs only part of an object sent again.
         let saved = cx.store.load_file(HOME_FILE).ok().flatten();
         self.saved_home = saved.and_then(|bytes| bytes[..].try_into().ok()).map(MachineId::from_bytes);
@@ -92,14 +99,16 @@ impl Route {
             None => (false, affinity(cx.me(), archive)),
         };
         let is_out = !is_archive(cx, archive);
-        (is_out, self.home != Some(archive), self.penalties.left(archive, cx.now), place)
+        let penalty = self.penalties.left(archive, cx.now);
+        (is_out, self.home != Some(archive), penalty, !self.referral.names(archive), place)
     }
 
     /// Whether an archive is home, or the standby to which home forwards a large object as it arrives.
     fn may_have_start_of_upload(&self, cx: &Cx, archive: MachineId) -> bool {
         let Some(home) = self.home.filter(|&home| home != archive) else { return true };
         let others = cx.roster.archives().filter(|it| it.id != home && it.address.is_some());
-        others.map(|it| it.id).min_by_key(|&id| succession(cx.roster, cx.me(), home, id)) == Some(archive)
+        let rank = |&id: &MachineId| (!self.referral.names(id), succession(cx.roster, cx.me(), home, id));
+        others.map(|it| it.id).min_by_key(rank) == Some(archive)
     }
 
     /// The best connected archive, which becomes home.
@@ -123,7 +132,8 @@ impl Route {
         self.home != Some(archive) && self.penalties.has(archive, cx.now)
     }
 
-    pub fn penalise(&mut self, cx: &Cx, archive: MachineId) {
+    pub fn penalise(&mut self, cx: &mut Cx, archive: MachineId) {
+        self.referral.strike_out(cx, archive);
         if self.home == Some(archive) {
             self.home = None;
         }
@@ -152,6 +162,18 @@ impl Route {
 
     pub fn on_slow_archive(&mut self) {
         self.crawls = self.crawls.saturating_add(1);
+    }
+
+    pub fn on_refer(&mut self, cx: &mut Cx, fast: &[u32], is_home_thin: bool) {
+        self.referral.take(cx, fast);
+        self.thin = self.home.filter(|_| is_home_thin);
+    }
+
+    /// Home has nothing that was cut short, so if its line is thin, the next session begins elsewhere.
+    pub fn give_up_thin_home(&mut self) {
+        if self.home == self.thin {
+            self.home = None;
+        }
     }
 
     /// Whether to heed an archive that sends us elsewhere.
