@@ -38,6 +38,8 @@ pub const OUTSIDER_SILENCE: Duration = millis(3_000);
 pub const CONNS_PER_PEER: usize = 4;
 /// How often slow deadlines are looked at.
 pub const HOUSEKEEPING: Duration = millis(250);
+/// The same on a gateway to which nothing has happened for minutes.
+pub const IDLE_HOUSEKEEPING: Duration = millis(120_000);
 
 // Dialling.
 
@@ -79,6 +81,10 @@ pub const JUNIORS_PER_SYNC: usize = 4;
 pub const WITNESSES: usize = 64;
 /// The least time between an archive's reports to a busy publisher.
 pub const PROGRESS: Duration = millis(1_000);
+/// The same for a publisher that has been told of a queue. Over a long wait they would add up on its radio.
+pub fn progress_in_queue(wait: Duration) -> Duration {
+    (wait / 4).min(4 * PROGRESS)
+}
 /// How long three receipts may take once an archive has the whole batch.
 pub const RECEIPTS_DUE: Duration = millis(6_000);
 /// What an archive is allowed on top of that, for each batch or visit in its queue.
@@ -154,8 +160,6 @@ pub const WANTS_PER_CONN: usize = 8;
 pub const WANT_BYTES: u64 = 4 << 20;
 /// One request for batches is answered with at most this many.
 pub const WANT_BATCHES: usize = 256;
-/// An archive takes on no more requests for batches than its line carries in this long.
-pub const BOOKED_AHEAD: Duration = millis(400);
 /// After this long, a request for small batches is taken to another archive.
 pub const WANT_TIMEOUT: Duration = millis(15_000);
 /// With this much unsynced, nothing more is fetched.

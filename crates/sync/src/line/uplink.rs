@@ -1,23 +1,30 @@
 //! Sharing out what an archive sends among its connections.
 //!
-//! Whatever is bulky waits here for its turn, and not in the line's queue. Each turn ends with a `Mark`,
-//! which the peer echoes, so we know what is in flight. Small control messages never wait.
+//! Whatever is bulky leaves in turns. The connection that is first in the queue goes as fast as TCP lets it.
+//! The others get turns only while what is unacknowledged, over all of them, is within a budget. So the queue
+//! is here, where it has an order, and not in the modem. The driver says what the kernel has had
+//! acknowledged, which does not wait for the peer's program.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::{Capacity, Piece};
-use crate::ConnId;
+use super::gauge::Gauge;
 use crate::cx::Cx;
-use crate::limits::TRANSMIT_BYTES;
-use crate::refusal::Handled;
-use crate::wire::{self, Message};
+use crate::limits::{SILENCE, TRANSMIT_BYTES};
+use crate::peers::Conn;
+use crate::{ConnId, Now};
 
-/// The queue that we may make. It is longer than a fetcher's, so that its line is not taken for ours.
-const SLACK: Duration = Duration::from_millis(200);
-const LEAST_TURN_BYTES: usize = 8 << 10;
-/// Further copies get a turn after this many others, so they are never starved.
-const TURNS_BEFORE_BULK: u32 = 4;
+/// The budget is what the line carries in this long.
+const IN_FLIGHT: Duration = Duration::from_millis(250);
+/// A turn is this small a part of the budget, so that little of that is spent on what waits in sockets.
+const TURNS_PER_BUDGET: u64 = 32;
+const LEAST_TURN_BYTES: usize = 4 << 10;
+/// A connection that has had nothing acknowledged for this much longer than our own bytes explain holds up
+/// nobody else, and gets no turn.
+const STALLED_AFTER: Duration = Duration::from_secs(1);
+/// On the thinnest lines, a connection keeps its place only for what they carry in this long.
+const LONGEST_PLACE: Duration = Duration::from_secs(2);
+/// A queue is taken to be over once nobody has had to wait for this long.
+const CALM: Duration = Duration::from_secs(5);
 
 /// Who goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,137 +37,228 @@ pub(crate) enum Priority {
     Bulk,
 }
 
-#[derive(Default)]
-pub(crate) struct Uplink {
-    capacity: Capacity,
-    flows: BTreeMap<ConnId, Flow>,
-    /// The connections that were refused a turn, longest waiting first.
-    waiting: VecDeque<(ConnId, Priority)>,
-    /// The connection that has been woken for the next turn.
-    called: Option<(ConnId, Priority)>,
-    turns_since_bulk: u32,
+impl Priority {
+    const ALL: [Self; 3] = [Self::Control, Self::Urgent, Self::Bulk];
 }
 
 #[derive(Default)]
+pub(crate) struct Uplink {
+    gauge: Gauge,
+    /// The connections that have something to send or in flight, in the order in which they came.
+    queue: Vec<Flow>,
+    /// The longest wait since the queue was last calm, and when anybody last had to wait.
+    wait: Duration,
+    waited_at: Now,
+    /// Since the last housekeeping, there has been a moment when little was in flight.
+    has_run_low: bool,
+}
+
+/// A connection in the queue.
 struct Flow {
-    in_flight: VecDeque<(Piece, Priority)>,
-    /// Marks that are overdue. Their bytes hold up nobody else, and it gets no turn until they are echoed.
-    overdue: usize,
+    conn: ConnId,
+    priority: Priority,
+    state: State,
+    unacknowledged_bytes: u64,
+    /// What each byte takes of the budget. A far peer's are mostly on their way, and not in our line's queue.
+    weight: f64,
+    stalls_at: Now,
+    /// When it took its place, and how much it has got through since.
+    since: Now,
+    arrived_bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// Its socket has room, and it wants a turn.
+    Waiting,
+    /// It has been given a turn of this many bytes, and has yet to take it.
+    Called(usize),
+    /// Its socket is taking its last turn.
+    Sending,
+    /// It has nothing more to send.
+    Done,
+}
+
+impl Flow {
+    fn new(cx: &Cx, conn: ConnId, priority: Priority) -> Self {
+        let round_trip = cx.conns.get(conn).and_then(Conn::measured_least_rtt).unwrap_or_default();
+        Self {
+            conn,
+            priority,
+            state: State::Waiting,
+            unacknowledged_bytes: 0,
+            weight: IN_FLIGHT.div_duration_f64(IN_FLIGHT.max(round_trip * 5 / 4)),
+            stalls_at: cx.now,
+            since: cx.now,
+            arrived_bytes: 0,
+        }
+    }
+
+    fn turn_bytes(&self) -> usize {
+        if let State::Called(bytes) = self.state { bytes } else { 0 }
+    }
+
+    fn bytes(&self) -> u64 {
+        self.unacknowledged_bytes + self.turn_bytes() as u64
+    }
+
+    fn cost_bytes(&self) -> u64 {
+        (self.bytes() as f64 * self.weight) as u64
+    }
+
+    fn is_stalled(&self, now: Now) -> bool {
+        self.bytes() > 0 && now > self.stalls_at
+    }
 }
 
 impl Uplink {
-    pub fn capacity(&self) -> &Capacity {
-        &self.capacity
+    pub fn bytes_per_s(&self) -> u64 {
+        self.gauge.bytes_per_s()
+    }
+
+    pub fn budget_bytes(&self) -> u64 {
+        self.gauge.bytes_in(IN_FLIGHT)
+    }
+
+    /// How long connections have lately had to wait for the line. Zero, unless that was long.
+    pub fn wait(&self) -> Duration {
+        if self.wait > 2 * IN_FLIGHT { self.wait } else { Duration::ZERO }
+    }
+
+    pub fn has_in_flight(&self, conn: ConnId) -> bool {
+        self.index_of(conn).is_some_and(|index| self.queue[index].unacknowledged_bytes > 0)
     }
 
     /// Whether a peer has stopped taking what it is sent.
-    pub fn is_stalled(&self, conn: ConnId) -> bool {
-        self.flows.get(&conn).is_some_and(|flow| flow.overdue > 0)
+    pub fn is_stalled(&self, conn: ConnId, now: Now) -> bool {
+        self.index_of(conn).is_some_and(|index| self.queue[index].is_stalled(now))
     }
 
     /// How much a connection may send now. If that is nothing, it is woken when its turn comes.
     pub fn begin_turn(&mut self, cx: &mut Cx, conn: ConnId, priority: Priority) -> usize {
-        let called = self.called.take_if(|(called, _)| *called == conn);
-        let is_ahead =
-            |&(other, its): &(ConnId, Priority)| other != conn && self.rank(its) <= self.rank(priority);
-        let is_next =
-            || !self.waiting.iter().any(is_ahead) && self.called.is_none_or(|(_, it)| it > priority);
-        if self.is_stalled(conn) {
-            return 0;
+        let index = self.index_of(conn).unwrap_or(self.queue.len());
+        if index == self.queue.len() {
+            self.queue.push(Flow::new(cx, conn, priority));
         }
-        if called.is_some() || self.has_room(priority) && is_next() {
-            self.waiting.retain(|&(other, _)| other != conn);
-            self.turns_since_bulk =
-                if priority == Priority::Bulk { 0 } else { self.turns_since_bulk.saturating_add(1) };
-            let window = self.capacity.window_bytes(cx, conn, SLACK);
-            return (window as usize / 4).clamp(LEAST_TURN_BYTES, TRANSMIT_BYTES);
+        let flow = &mut self.queue[index];
+        if flow.state == State::Done {
+            flow.since = cx.now;
         }
-        match self.waiting.iter_mut().find(|(other, _)| *other == conn) {
-            Some((_, its)) => *its = priority,
-            None => self.waiting.push_back((conn, priority)),
+        if flow.turn_bytes() == 0 {
+            (flow.priority, flow.state) = (priority, State::Waiting);
+            // The caller needs no waking.
+            self.give_turns(cx.now).into_iter().filter(|&it| it != conn).for_each(|it| cx.wake(it));
         }
-        0
+        self.queue[index].turn_bytes()
     }
 
-    /// The connection has appended this many bytes to `out`.
-    pub fn end_turn(
-        &mut self,
-        cx: &mut Cx,
-        conn: ConnId,
-        priority: Priority,
-        bytes: usize,
-        out: &mut Vec<u8>,
-    ) {
-        if bytes > 0 {
-            wire::put_message(out, &Message::Mark);
-            let piece = self.capacity.take(cx, conn, bytes as u64, SLACK);
-            self.flows.entry(conn).or_default().in_flight.push_back((piece, priority));
-        }
-        self.call_next(cx);
+    /// The connection has sent this much of its turn, and gives back the rest.
+    pub fn end_turn(&mut self, cx: &mut Cx, conn: ConnId, bytes: usize) {
+        let Some(index) = self.index_of(conn) else { return };
+        let flow = &mut self.queue[index];
+        // If it sent nothing, it has nothing more, or is waiting for the disk.
+        flow.state = if bytes > 0 { State::Sending } else { State::Done };
+        flow.unacknowledged_bytes += bytes as u64;
+        self.advance(cx);
     }
 
-    /// The connection has nothing that needs a turn.
-    pub fn pass(&mut self, cx: &mut Cx, conn: ConnId) {
-        if self.called.take_if(|(called, _)| *called == conn).is_some() {
-            self.call_next(cx);
+    /// Of all that a connection has been given to send, only the last `bytes` are unacknowledged.
+    pub fn on_unacknowledged(&mut self, cx: &mut Cx, conn: ConnId, bytes: u64) {
+        let Some(index) = self.index_of(conn) else { return };
+        let arrived_bytes = self.queue[index].unacknowledged_bytes.saturating_sub(bytes);
+        if arrived_bytes == 0 {
+            return;
         }
-    }
-
-    pub fn on_echo(&mut self, cx: &mut Cx, conn: ConnId) -> Handled {
-        let Some(flow) = self.flows.get_mut(&conn) else { return Ok(()) };
-        if flow.overdue > 0 {
-            flow.overdue -= 1;
-            cx.wake(conn);
-        } else if let Some((piece, _)) = flow.in_flight.pop_front() {
-            self.capacity.finish(cx, piece);
+        self.gauge.count(cx.now, arrived_bytes);
+        let stalls_at = self.stalls_at(cx.now);
+        let flow = &mut self.queue[index];
+        (flow.unacknowledged_bytes, flow.stalls_at) = (bytes, stalls_at);
+        flow.arrived_bytes += arrived_bytes;
+        // It keeps its place for about a parcel, which is of no use to anybody until it is whole.
+        if flow.arrived_bytes >= self.gauge.bytes_in(LONGEST_PLACE).min(TRANSMIT_BYTES as u64) {
+            (flow.since, flow.arrived_bytes) = (cx.now, 0);
+            self.queue[index..].rotate_left(1);
         }
-        self.call_next(cx);
-        Ok(())
+        self.advance(cx);
     }
 
     pub fn housekeeping(&mut self, cx: &mut Cx) {
-        for flow in self.flows.values_mut() {
-            if flow.in_flight.front().is_some_and(|(piece, _)| self.capacity.is_overdue(piece, cx.now)) {
-                flow.overdue += flow.in_flight.len();
-                flow.in_flight.drain(..).for_each(|(piece, _)| self.capacity.abandon(cx, piece));
-            }
+        self.advance(cx);
+        let now = cx.now;
+        let waiting = self.moving(now).filter(|flow| flow.state == State::Waiting);
+        let longest = waiting.map(|flow| now - flow.since).max();
+        // If connections wait only for our processor, all is acknowledged by the time that we look.
+        let was_full = !std::mem::take(&mut self.has_run_low);
+        if was_full {
+            self.gauge.note_spent(now);
         }
-        // One that was called and has not come is held up by its socket, and comes when that is free.
-        self.called = None;
-        self.call_next(cx);
+        // Whatever its cause, a peer has to be told of a wait before it takes that for silence.
+        if let Some(longest) = longest.filter(|&longest| was_full || longest > SILENCE / 2) {
+            (self.wait, self.waited_at) = (self.wait.max(longest), now);
+        } else if now > self.waited_at + CALM {
+            self.wait = Duration::ZERO;
+        }
     }
 
     pub fn on_closed(&mut self, cx: &mut Cx, conn: ConnId) {
-        let in_flight = self.flows.remove(&conn).into_iter().flat_map(|flow| flow.in_flight);
-        in_flight.for_each(|(piece, _)| self.capacity.forget(piece));
-        self.capacity.on_closed(conn);
-        self.waiting.retain(|&(other, _)| other != conn);
-        self.called.take_if(|(called, _)| *called == conn);
-        self.call_next(cx);
+        self.queue.retain(|flow| flow.conn != conn);
+        self.advance(cx);
     }
 
-    /// First copies do not wait for further ones that are in flight. Those then wait the longer.
-    fn has_room(&self, priority: Priority) -> bool {
-        let in_flight = self.flows.values().flat_map(|flow| &flow.in_flight);
-        let urgent = in_flight.filter(|(_, of)| *of < Priority::Bulk).map(|(piece, _)| piece);
-        self.capacity.has_room() || priority < Priority::Bulk && self.capacity.has_room_beside(urgent)
+    fn index_of(&self, conn: ConnId) -> Option<usize> {
+        self.queue.iter().position(|flow| flow.conn == conn)
     }
 
-    /// The priority with which a connection queues just now.
-    fn rank(&self, priority: Priority) -> Priority {
-        if self.turns_since_bulk >= TURNS_BEFORE_BULK { priority.min(Priority::Urgent) } else { priority }
+    fn moving(&self, now: Now) -> impl Iterator<Item = &Flow> {
+        self.queue.iter().filter(move |flow| !flow.is_stalled(now))
     }
 
-    fn call_next(&mut self, cx: &mut Cx) {
-        self.waiting.retain(|(conn, _)| self.flows.get(conn).is_none_or(|flow| flow.overdue == 0));
-        let places = self.waiting.iter().enumerate().map(|(place, &(_, its))| (self.rank(its), place));
-        if let Some((rank, place)) = places.min()
-            && self.called.is_none()
-            && self.has_room(rank)
-            && let Some((conn, _)) = self.waiting.remove(place)
-        {
-            self.called = Some((conn, rank));
-            cx.wake(conn);
+    fn stalls_at(&self, now: Now) -> Now {
+        let bytes: u64 = self.moving(now).map(Flow::bytes).sum();
+        now + Duration::from_millis(1000 * bytes / self.bytes_per_s()) + STALLED_AFTER
+    }
+
+    fn advance(&mut self, cx: &mut Cx) {
+        self.queue.retain(|flow| flow.state != State::Done || flow.unacknowledged_bytes > 0);
+        let in_flight_bytes: f64 =
+            self.moving(cx.now).map(|flow| flow.unacknowledged_bytes as f64 * flow.weight).sum();
+        self.has_run_low |= in_flight_bytes < (self.budget_bytes() / 2) as f64;
+        self.give_turns(cx.now).into_iter().for_each(|conn| cx.wake(conn));
+    }
+
+    /// Gives turns while there is room, in order within each priority, and says to whom.
+    fn give_turns(&mut self, now: Now) -> Vec<ConnId> {
+        let turn_bytes =
+            ((self.budget_bytes() / TURNS_PER_BUDGET) as usize).clamp(LEAST_TURN_BYTES, TRANSMIT_BYTES);
+        let mut called = Vec::new();
+        for priority in Priority::ALL {
+            while let Some(index) = self.next_in_turn(now, priority) {
+                let stalls_at = self.stalls_at(now);
+                let flow = &mut self.queue[index];
+                if flow.unacknowledged_bytes == 0 {
+                    flow.stalls_at = stalls_at;
+                }
+                flow.state = State::Called(turn_bytes);
+                called.push(flow.conn);
+            }
         }
+        called
+    }
+
+    /// Nobody waits for a lower priority. While a higher one has more to send, it leaves an eighth of the budget.
+    fn next_in_turn(&self, now: Now, priority: Priority) -> Option<usize> {
+        let equals = || self.moving(now).filter(|flow| flow.priority == priority);
+        let next = equals().find(|flow| flow.state == State::Waiting)?;
+        let budget_bytes = self.budget_bytes();
+        let has_room = if self.moving(now).any(|flow| flow.priority < priority && flow.state != State::Done) {
+            equals().map(Flow::cost_bytes).sum::<u64>() < budget_bytes / 8
+        } else {
+            let is_first = equals().next().is_some_and(|first| first.conn == next.conn);
+            // No connection counts for more than half, so that a slow peer cannot take it all.
+            let rivals = self.moving(now).filter(|flow| flow.priority <= priority);
+            let spent_bytes: u64 = rivals.map(|flow| flow.cost_bytes().min(budget_bytes.div_ceil(2))).sum();
+            is_first || spent_bytes < budget_bytes
+        };
+        if has_room { self.index_of(next.conn) } else { None }
     }
 }

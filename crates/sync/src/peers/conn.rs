@@ -94,6 +94,10 @@ impl Conn {
         self.role == Some(Role::Archive)
     }
 
+    pub fn measured_least_rtt(&self) -> Option<Duration> {
+        (self.least_rtt != UNMEASURED).then_some(self.least_rtt)
+    }
+
     /// Whether it has been silent since we checked on it.
     pub fn is_being_checked(&self) -> bool {
         self.heard_at < self.checked_at
