@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Makes a release and tries it: ARM programs under qemu, the Debian package under systemd, the wheel and the image.
-# It installs what it needs on Debian, as root. It takes about an hour and 22 GB of TMPDIR, so test.sh leaves it out.
+# It installs what it needs on Debian, as root. It takes about an hour and 26 GB of TMPDIR, so test.sh leaves it out.
 # usage: scripts/test-platforms.sh [RELEASE_DIR]    (by default: a fresh one, in target/dist)
 set -euo pipefail
 repo=$(realpath "$(dirname "$0")/..")

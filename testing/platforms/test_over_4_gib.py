@@ -1,4 +1,4 @@
-"""A 32-bit gateway, archive and analyst, and files whose sizes do not fit in 32 bits. It needs 22 GB of TMPDIR."""
+"""A 32-bit gateway, archive and analyst, and files whose sizes do not fit in 32 bits. It needs 26 GB of TMPDIR."""
 
 import subprocess
 
@@ -49,7 +49,7 @@ class Over4GiB(MeshTest):
 
     def is_listed_whole(self):
         self.assertIsNone(self.gateway.node.poll())
-        return b'"size":%d' % self.file.stat().st_size in self.analyst.attempt("--json", "ls").stdout
+        return sum(piece["size"] for piece in self.analyst.json("ls")) == self.file.stat().st_size
 
     def assert_reads_back(self):
         name = f"{self.gateway.name}/sonar.bin"
