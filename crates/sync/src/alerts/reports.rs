@@ -71,6 +71,12 @@ impl Heard {
         Some(self.age_then?.saturating_add(now.saturating_sub(self.learned_at)))
     }
 
+    /// Whether the gateway has told us itself of other faults than this older report has. We may have taken that for
+    /// no news, and so not passed it on.
+    fn corrects(&self, older: &Report) -> bool {
+        self.relayed_at.is_some() && self.report.faults != older.faults
+    }
+
     fn saved_ago_s(&self, now: Now) -> Option<u64> {
         Some(self.age(now)?.as_secs().saturating_add(self.report.saved_ago_s?.into()))
     }
@@ -119,6 +125,8 @@ impl Reports {
                 |old: &Heard| age_then.unwrap_or(Duration::MAX) < old.age(cx.now).unwrap_or(Duration::MAX);
             if is_gateway(cx.roster, gateway) && self.latest.get(&gateway).is_none_or(is_younger) {
                 self.keep(gateway, Heard { report, learned_at: cx.now, age_then, relayed_at: None });
+            } else if self.latest.get(&gateway).is_some_and(|ours| ours.corrects(&report)) {
+                self.unrelayed.insert(gateway);
             }
         }
         Ok(())
@@ -234,6 +242,25 @@ mod tests {
             kit.advance(Duration::from_secs(10));
         }
         assert_eq!(reports.of(id(GATEWAYS[0]), &kit.store, kit.now).unwrap().saved_ago_s, Some(90));
+    }
+
+    #[test]
+    fn an_alert_that_was_cured_before_we_heard_of_it_is_corrected_at_once() {
+        let (mut kit, mut reports) = (Kit::new(ARCHIVES[0]), Reports::default());
+        let (gateway, follower) = (kit.connect(GATEWAYS[0]), kit.connect(ARCHIVES[1]));
+        reports.on_visit(&kit.cx(), gateway, None);
+        reports.tick(&mut kit.cx(), &[follower]);
+        assert_eq!(kit.sent(follower).len(), 1);
+
+        // Meanwhile it told an archive beyond a partition of a fault.
+        kit.advance(Duration::from_secs(10));
+        reports.on_visit(&kit.cx(), gateway, None);
+        for (report, corrections) in [(Report::default(), 0), (ailing(), 1)] {
+            let late = RelayedReport { gateway: id(GATEWAYS[0]), report, age_ms: Some(5_000) };
+            reports.on_relayed(&kit.cx(), vec![late]).unwrap();
+            reports.tick(&mut kit.cx(), &[follower]);
+            assert_eq!((is_ailing(&reports), kit.sent(follower).len()), (false, corrections));
+        }
     }
 
     #[test]
