@@ -70,3 +70,13 @@ These were mended:
   `write-off` did not end. An excuse that is too wide fails nothing, so only a known bug shows it.
 - **That the archive which lagged on a fork was stuck, or throttled.** Logging each request showed that it takes one batch from each
   source every ten seconds.
+
+## Two of the last races
+
+**Seed 950, where `pin` exited 3 after an archive was emptied, was the test's fault.** The first guess was that `pin` asked only the
+empty archive. Playing it ten times with the old draw failed four, and each time `ls --objects` showed an object with no copy: a gateway over its
+allowance had got it onto one archive, which was the one then wiped. So `pin` was right. The test now takes exit 3 only if the laptop
+lists an object with no copy that the model knows was never replicated.
+
+**Seed 306, an alert that outlasted its cure, did not fail again.** By reading: an archive that never heard of a fault takes the cured
+gateway's visit for no news, and passes it on only after five minutes. It now passes its own report on as soon as an older one contradicts it.
