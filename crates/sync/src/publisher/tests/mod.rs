@@ -90,13 +90,17 @@ impl Gateway {
     fn challenge(&mut self, archive: &str) -> (ConnId, Challenge) {
         let conn = self.kit.connect(archive);
         self.publisher.begin_session(&mut self.kit.cx());
+        (conn, self.challenge_on(conn))
+    }
+
+    fn challenge_on(&mut self, conn: ConnId) -> Challenge {
         let challenge = |sent| match sent {
             Message::Visit { challenge: Some(nonce), witnesses, .. } => {
                 Some(Challenge { nonce, witnesses: witnesses.unwrap_or_default() })
             }
             _ => None,
         };
-        (conn, self.kit.sent(conn).into_iter().find_map(challenge).unwrap())
+        self.kit.sent(conn).into_iter().find_map(challenge).unwrap()
     }
 
     fn answer(&mut self, conn: ConnId, nonce: Nonce, archives: &[&str]) {

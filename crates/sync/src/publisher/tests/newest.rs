@@ -59,6 +59,26 @@ fn at_link_up_the_newest_goes_first_and_the_rest_in_order() {
 }
 
 #[test]
+fn on_a_near_link_the_newest_waits_a_second_for_the_rate_to_be_found() {
+    let comes_soon = |after: Duration| {
+        let mut gateway = Gateway::new();
+        let backlog = gateway.save_backlog(60);
+        let conn = gateway.kit.connect(ARCHIVES[0]);
+        gateway.kit.conns.note_rtt(conn, Duration::from_millis(5));
+        gateway.publisher.begin_session(&mut gateway.kit.cx());
+        let nonce = gateway.challenge_on(conn).nonce;
+        gateway.answer(conn, nonce, &ARCHIVES);
+        gateway.welcome(conn);
+        gateway.kit.advance(after);
+        let order = gateway.drain(conn);
+        assert_eq!((order.len(), gateway.runs()), (60, 1));
+        order[..5].contains(&backlog[59])
+    };
+    assert!(!comes_soon(Duration::ZERO), "a link that carries it all at once needs no jump");
+    assert!(comes_soon(SECOND));
+}
+
+#[test]
 fn a_few_readings_go_in_one_batch() {
     let mut gateway = Gateway::new();
     let readings: Vec<_> = (0..50).map(|_| gateway.save(READING)).collect();
