@@ -85,6 +85,41 @@ fn a_laptop_that_was_shut_blames_only_the_station_that_sent_nothing_meanwhile() 
 }
 
 #[test]
+fn a_laptop_that_wakes_asks_the_archives_before_it_blames_a_station() -> Result<()> {
+    let (mut mesh, webhook) = (mesh()?, Webhook::http());
+    mesh.enrol(Role::Gateway, 1)?;
+    let laptop = &mesh["analyst-0"];
+    let clock = mesh.root().join("clock");
+    fs::write(&clock, "+0d")?;
+    set_clock(laptop, "");
+    laptop.unset_env("FAKETIME");
+    laptop.set_env("FAKETIME_TIMESTAMP_FILE", clock.to_str().unwrap());
+    laptop.set_env("FAKETIME_NO_CACHE", "1");
+    notify(laptop, &webhook.url, "10s")?;
+    wait_until_watching(laptop)?;
+    laptop.pause();
+    mesh["gateway-1"].put_replicated("level.csv", b"1.42")?;
+    // As under a shut lid, days pass and no heartbeat expires. The monitor's next look is due as it wakes.
+    std::thread::sleep(Duration::from_secs(4));
+    fs::write(&clock, "+4d")?;
+    laptop.resume();
+    let mut blamed = String::new();
+    wait_until("an alert", || {
+        blamed = laptop
+            .status()?
+            .alerts
+            .into_iter()
+            .filter(|it| it.code == "no_data")
+            .map(|it| it.message)
+            .collect();
+        Ok(!blamed.is_empty())
+    })?;
+    assert!(blamed.ends_with(": gateway-0"), "{blamed}");
+    webhook.expect(&["no data from gateway-0"]);
+    Ok(())
+}
+
+#[test]
 fn a_replacements_first_data_ends_its_stations_alert() -> Result<()> {
     let mut mesh = mesh()?;
     let successor = mesh.add(Role::Gateway);

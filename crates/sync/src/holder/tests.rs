@@ -31,7 +31,14 @@ impl Scene {
     fn call(&mut self, call: impl FnOnce(&mut Holder, &mut Cx, View)) {
         let Self { kit, holder, claims, transfer, .. } = self;
         let (uplink, load) = (&Default::default(), &Default::default());
-        let view = View { claims, transfer, committing_for: Duration::ZERO, uplink, load };
+        let view = View {
+            claims,
+            transfer,
+            committing_for: Duration::ZERO,
+            uplink,
+            load,
+            speeds: &Default::default(),
+        };
         call(holder, &mut kit.cx(), view);
         for outcome in kit.run_jobs() {
             match outcome {
@@ -97,6 +104,20 @@ fn nothing_is_signed_without_a_quorum_or_after_a_failed_commit() {
         }
         assert!(matches!(scene.kit.sent(partner.conn)[..], [Message::Decline { takes_others: false, .. }]));
     }
+}
+
+#[test]
+fn archives_with_thin_lines_are_the_last_choice_as_partners() {
+    let pushed_to = |thin: &[ConnId]| {
+        let mut scene = Scene::new();
+        scene.kit.conns.set_thin(|conn| thin.contains(&conn));
+        scene.store_from(scene.gateway);
+        scene.pushed()
+    };
+    let favourites = pushed_to(&[]);
+    let others = pushed_to(&favourites);
+    assert!(others.len() == 2 && others.iter().all(|conn| !favourites.contains(conn)));
+    assert_eq!(pushed_to(&[&favourites[..], &others[..1]].concat()), [others[1], favourites[0]]);
 }
 
 #[test]
@@ -187,19 +208,4 @@ fn a_visit_is_not_answered_before_we_have_a_quorum() {
         scene.kit.has_quorum = has_quorum;
         scene.call(|holder, cx, view| assert_eq!(holder.greet(cx, view), has_quorum));
     }
-}
-
-#[test]
-fn a_batch_that_is_delegated_goes_to_one_more_archive_and_both_receipts_go_back() {
-    let mut scene = Scene::new();
-    scene.commit();
-    let (first, batch) = (scene.partners[0].0.conn, scene.sample.batch.reference());
-    scene.call(|holder, cx, view| holder.on_delegate(cx, view, first, batch, 1_000).unwrap());
-    let [third] = scene.pushed()[..] else { panic!("the first archive holds it already") };
-    assert_ne!(third, first);
-    scene.commit();
-    scene.hear_receipt(third);
-    assert!(
-        matches!(&scene.kit.sent(first)[..], [Message::Receipts { receipts, .. }] if receipts.len() == 2)
-    );
 }

@@ -18,7 +18,8 @@ struct Bench {
     round_trip: Duration,
     peers: Vec<Peer>,
     busy_until: Now,
-    echoes: VecDeque<(Now, ConnId)>,
+    /// When each turn will be acknowledged, whose it is, and its size.
+    acks: VecDeque<(Now, usize, u64)>,
 }
 
 struct Peer {
@@ -26,6 +27,7 @@ struct Peer {
     priority: Priority,
     is_frozen: bool,
     sent_bytes: u64,
+    unacknowledged_bytes: u64,
 }
 
 impl Bench {
@@ -34,11 +36,11 @@ impl Bench {
         let peer = |(name, priority): (&&str, _)| {
             let conn = kit.connect(name);
             kit.conns.note_rtt(conn, round_trip);
-            Peer { conn, priority, is_frozen: false, sent_bytes: 0 }
+            Peer { conn, priority, is_frozen: false, sent_bytes: 0, unacknowledged_bytes: 0 }
         };
         let peers = ARCHIVES[1..].iter().zip(priorities).map(peer).collect();
-        let (uplink, busy_until, echoes) = Default::default();
-        Self { kit, uplink, bytes_per_s, round_trip, peers, busy_until, echoes }
+        let (uplink, busy_until, acks) = Default::default();
+        Self { kit, uplink, bytes_per_s, round_trip, peers, busy_until, acks }
     }
 
     /// Returns the share of the line that each peer was sent meanwhile, and the longest queue.
@@ -46,8 +48,10 @@ impl Bench {
         let (end, mut queue) = (self.kit.now + time, Duration::ZERO);
         while self.kit.now < end {
             self.kit.advance(STEP);
-            while let Some((_, conn)) = self.echoes.pop_front_if(|(at, _)| *at <= self.kit.now) {
-                self.uplink.on_echo(&mut self.kit.cx(), conn).unwrap();
+            while let Some((_, peer, bytes)) = self.acks.pop_front_if(|(at, ..)| *at <= self.kit.now) {
+                let peer = &mut self.peers[peer];
+                peer.unacknowledged_bytes -= bytes;
+                self.uplink.on_unacknowledged(&mut self.kit.cx(), peer.conn, peer.unacknowledged_bytes);
             }
             if self.kit.now.as_millis().is_multiple_of(250) {
                 self.uplink.housekeeping(&mut self.kit.cx());
@@ -59,17 +63,29 @@ impl Bench {
         (self.peers.iter_mut().map(|peer| std::mem::take(&mut peer.sent_bytes) as f64 / all).collect(), queue)
     }
 
-    fn take_turn(&mut self, peer: usize) -> bool {
-        let (peer, now) = (&mut self.peers[peer], self.kit.now);
+    /// What BBR would have in flight on a connection that had the line to itself, and what the kernel holds unsent.
+    fn socket_bytes(&self) -> u64 {
+        (2.0 * self.round_trip.as_secs_f64() * self.bytes_per_s as f64) as u64 + (16 << 10)
+    }
+
+    fn take_turn(&mut self, index: usize) -> bool {
+        if self.peers[index].unacknowledged_bytes > self.socket_bytes() {
+            return false;
+        }
+        let (peer, now) = (&mut self.peers[index], self.kit.now);
         let bytes = self.uplink.begin_turn(&mut self.kit.cx(), peer.conn, peer.priority);
-        self.uplink.end_turn(&mut self.kit.cx(), peer.conn, peer.priority, bytes, &mut Vec::new());
+        if bytes == 0 {
+            return false;
+        }
+        self.uplink.end_turn(&mut self.kit.cx(), peer.conn, bytes);
         peer.sent_bytes += bytes as u64;
-        if bytes > 0 && !peer.is_frozen {
+        peer.unacknowledged_bytes += bytes as u64;
+        if !peer.is_frozen {
             self.busy_until =
                 self.busy_until.max(now) + SECOND.mul_f64(bytes as f64 / self.bytes_per_s as f64);
-            self.echoes.push_back((self.busy_until + self.round_trip, peer.conn));
+            self.acks.push_back((self.busy_until + self.round_trip, index, bytes as u64));
         }
-        bytes > 0
+        true
     }
 }
 
@@ -113,4 +129,28 @@ fn a_delay_that_is_not_our_queue_does_not_starve_us() {
     bench.run_for(90 * SECOND);
     let (shares, _) = bench.run_for(10 * SECOND);
     assert!(shares.iter().sum::<f64>() > 0.9, "{shares:?}");
+}
+
+#[test]
+fn four_connections_queue_less_than_their_sockets_would_let_them() {
+    for bytes_per_s in [30_000, 125_000, 600_000] {
+        let mut bench = Bench::new(bytes_per_s, [Priority::Bulk; 4]);
+        bench.run_for(10 * SECOND);
+        let (_, queue) = bench.run_for(20 * SECOND);
+        let in_flight_bytes = (queue + bench.round_trip).as_secs_f64() * bytes_per_s as f64;
+        let sockets = in_flight_bytes / bench.socket_bytes() as f64;
+        assert!(sockets < 3.5, "{bytes_per_s}: {sockets}");
+    }
+}
+
+#[test]
+fn a_processor_that_is_late_to_look_is_not_taken_for_a_thin_line() {
+    let mut bench = Bench::new(600_000, [Priority::Bulk; 4]);
+    bench.run_for(5 * SECOND);
+    for _ in 0..40 {
+        bench.kit.advance(SECOND / 2);
+        bench.run_for(STEP);
+        bench.uplink.housekeeping(&mut bench.kit.cx());
+    }
+    assert!(bench.uplink.bytes_per_s() > 550_000, "{}", bench.uplink.bytes_per_s());
 }
