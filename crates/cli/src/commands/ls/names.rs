@@ -3,7 +3,8 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use blindmesh_node::{Browse, ObjectId, ReadError, Reader, Stat, Target, is_time_doubtful};
+use blindmesh_node::{Browse, ObjectId, Page, ReadError, Reader, Stat, Target, is_time_doubtful};
+use futures_util::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 
 use super::Flaws;
@@ -44,24 +45,40 @@ pub async fn list(
 ) -> Result<()> {
     for prefix in selection.prefixes(reader) {
         let delimiter = delimiter.map(str::to_owned);
-        let mut request = Some(Browse { prefix, delimiter, after: None, limit: PAGE_FILES });
-        while let Some(asked) = request {
-            let page = reader.browse(asked.clone()).await?.tell(flaws);
-            for folder in page.folders {
-                output.message(&Entry::Folder { folder }).await?;
-            }
-            for entry in page.files {
-                if !selection.has_name(&entry.name) {
-                    continue;
-                }
-                // Its doubts are told whatever its date, since they may be about which version's date counts.
-                if let Some(file) = entry.answer.tell(flaws)
-                    && selection.has(&file.name, file.time_ns)
-                {
-                    output.message(&Line::of(file)).await?;
-                }
-            }
-            request = page.next.map(|last| Browse { after: Some(last), ..asked });
+        let request = Browse { prefix, delimiter, after: None, limit: PAGE_FILES };
+        let mut found = Some(reader.browse(request.clone()).await);
+        while let Some(answer) = found {
+            let mut page = answer?.tell(flaws);
+            let next =
+                page.next.take().map(|last| reader.browse(Browse { after: Some(last), ..request.clone() }));
+            // The next page is looked up while this one is printed.
+            let (next, sent) =
+                tokio::join!(OptionFuture::from(next), send_page(page, selection, flaws, output));
+            sent?;
+            found = next;
+        }
+    }
+    Ok(())
+}
+
+async fn send_page(
+    page: Page,
+    selection: &mut Selection,
+    flaws: &mut Flaws,
+    output: &mut Output,
+) -> Result<()> {
+    for folder in page.folders {
+        output.message(&Entry::Folder { folder }).await?;
+    }
+    for entry in page.files {
+        if !selection.has_name(&entry.name) {
+            continue;
+        }
+        // Its doubts are told whatever its date, since they may be about which version's date counts.
+        if let Some(file) = entry.answer.tell(flaws)
+            && selection.has(&file.name, file.time_ns)
+        {
+            output.message(&Line::of(file)).await?;
         }
     }
     Ok(())
