@@ -61,6 +61,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 |---|---|
 | [Threads and memory](threads-and-memory.md) | Four threads on a gateway, and where the bytes go |
 | [The engine's lock](engine-lock.md) | Signatures are checked outside it, and a catch-up is paced |
+| [Short of processors](short-of-processors.md) | Resting while ticks come late; what the newest first cost; what live writes wait for |
 | [The engine's parts](engine-parts.md) | Each owns its state, and none waits for the disk |
 | [The command line](command-line.md) | How a command reaches its node; the dashboard |
 | [Alerts](alerts.md) | Raised where faults come from, and carried in a bit each |
@@ -82,6 +83,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | | |
 |---|---|
 | [The checker](checker.md) | How the lab knows that a promise held |
+| [Noticing what got slower](regressions.md) | Two commits in turn, with more rounds only where something looks worse |
 | [A flaky fault test](flaky-convergence.md) | Asking for a status kept it from being refreshed |
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |
