@@ -69,6 +69,7 @@ in one run each. The target of 100 ms needs a roster that is appended to. Puttin
 
 - Searching ordered maps was 12% of the samples under live writes, most of it for producers in each archive's have-list. Those are hashed now.
 - `ls` searched every name for rivals three times over. A name with one object has none. And the next page is looked up while the last is printed.
+  On a busy machine 50,000 names took 0.55 s before, and now take 0.32 and 0.25, in turn with 0.26 and 0.27 for `bdbcb7d`.
 - [One fsync cannot do the work of the outbox's two](damaged-outbox-end.md), but an upload need not wait for the second. `put --wait` in a loop takes 8.1 ms,
   against the first release's 7.1, which is within the noise. A refill takes 0.21 s, against 0.33.
 - Lookups in the index were a tenth of the samples during a rewrap, and 2 to 3% otherwise. They were left as they are. These runs had it all in the
