@@ -97,7 +97,7 @@ impl Gateway {
     fn challenge_on(&mut self, conn: ConnId) -> Challenge {
         let challenge = |sent| match sent {
             Message::Visit { challenge: Some(nonce), witnesses, .. } => {
-                Some(Challenge { nonce, witnesses: witnesses.unwrap_or_default() })
+                Some(Challenge { nonce, witnesses: witnesses.unwrap_or_default(), has_backlog: false })
             }
             _ => None,
         };
