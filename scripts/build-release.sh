@@ -5,7 +5,6 @@ set -euo pipefail
 repo=$(realpath "$(dirname "$0")/..")
 out=$(realpath -m "${1:-$repo/target/dist}")
 cd "$repo"
-MAX_GATEWAY_BYTES=8000000
 
 scripts/install-debian-packages.sh readelf:binutils qemu-arm-static:qemu-user-static buildah:buildah
 scripts/install-cross-tools.sh
@@ -21,10 +20,6 @@ make() {
 for build in x86_64 aarch64 armv7 gateway-aarch64 gateway-armv7; do
     make scripts/build-static.sh "$out" $build
 done
-if [ "$(stat -c %s "$out/blindmesh-gateway-armv7")" -ge $MAX_GATEWAY_BYTES ]; then
-    echo "the gateway's program has outgrown $MAX_GATEWAY_BYTES bytes" >&2
-    exit 1
-fi
 for build in x86_64 aarch64 armv7; do
     make scripts/build-deb.sh "$out" "$out/blindmesh-$build"
     # A static program needs neither kind of C library, so one wheel serves both.

@@ -23,3 +23,9 @@ scripts/check-macos.sh
 testing/platforms/vectors.sh aarch64-unknown-linux-musl
 testing/platforms/vectors.sh armv7-unknown-linux-musleabihf
 python3 -m unittest --verbose testing.platforms.test_over_4_gib
+
+size=$(stat -c %s "$release/blindmesh-gateway-armv7")
+if [ "$size" -ge 8000000 ]; then
+    echo "the gateway's program has $size bytes, and should be under 8 MB" >&2
+    exit 1
+fi
