@@ -21,6 +21,10 @@ if [[ $build == gateway-* ]]; then
     profile=gateway
     flags=(--no-default-features)
 fi
+if [ "$build" = gateway-armv7 ]; then
+    # Every armv7 has these shorter instructions. rustc warns that the option may change.
+    export RUSTFLAGS="${RUSTFLAGS:-} -Ctarget-feature=+thumb-mode"
+fi
 
 # A folder each, so that several can be built at once.
 export CARGO_TARGET_DIR=$tools/$build CARGO_PROFILE_RELEASE_STRIP=true

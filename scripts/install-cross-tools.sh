@@ -26,7 +26,7 @@ if [ "${1:-}" = --debian-rust ]; then
     rm ./*.deb
     cat >>env.new <<END
 export RUSTC="$tools/rust/usr/bin/rustc" LD_LIBRARY_PATH="$tools/rust/usr/lib/$(uname -m)-linux-gnu"
-export RUSTC_BOOTSTRAP=1 RUSTFLAGS=-Clink-self-contained=no CARGO_UNSTABLE_BUILD_STD=std,panic_unwind
+export RUSTC_BOOTSTRAP=1 RUSTFLAGS=-Clink-self-contained=no CARGO_UNSTABLE_BUILD_STD=std,panic_abort,panic_unwind
 END
 else
     rustup target add {x86_64,aarch64}-unknown-linux-musl armv7-unknown-linux-musleabihf aarch64-apple-darwin

@@ -1,0 +1,41 @@
+# Other machines
+
+Gateways are small ARM boards, and blindmesh had only ever been run on x86-64.
+
+## 32 bits
+
+An object of 4 GiB had once panicked on armv7. That was said to be mended, but no 32-bit program had been run since.
+`testing/platforms/test_over_4_gib.py` runs one under qemu as gateway, archive and analyst. The bytes came back right: compressed (13 minutes on a
+busy host), uncompressed (27 minutes), and as a watched file that grows, which was compared by hand. I had expected a truncated size, and found none.
+
+What it did find has nothing to do with 32 bits. Nothing else had had an object that takes minutes to copy between archives. Such an object
+travelled twice or more, and a healthy archive was accused. See [Speed](../docs/KNOWN-LIMITS.md#speed).
+
+Clippy's `cast_possible_truncation` gave 222 warnings, 101 of them for casts to `usize`. Checked casts would each need an error that cannot happen,
+and an `allow` on each would teach people to add more. So there is one function, `saturating_usize`: what does not fit stays larger than any buffer.
+The lint is denied in most of the crates that do arithmetic on an object's size. `pack` has 66 warnings, nearly all from bit-twiddling inside one block, and is held to
+the frozen vectors on armv7 instead.
+
+## A small gateway
+
+One feature, `full`, and not one for each of the five parts. Five would make 32 builds, of which we would test two. What is left out is
+still parsed, so as to say so. A folder that has a bucket is refused, or what had moved there would be taken for lost.
+
+| Static armv7, stripped | MB |
+|---|---|
+| Everything, release profile | 26.2 |
+| Without `full`, fat LTO, `opt-level = "s"` | 12.0 |
+| `"z"` | 10.6 |
+| `"z"`, `panic = "abort"` | 9.3 |
+| `"z"`, Thumb instructions | 8.05 |
+| **`"z"`, Thumb and abort** | **7.0** |
+
+I guessed that leaving parts out would be enough, since it had given 6.2 MB at the first release. The program has grown since.
+Abort is bearable because nothing catches a panic in order to go on, and a folder survives `kill -9`. Saving 4 MB of rows under qemu took 0.54 to 0.63 s of CPU, against
+0.52 to 0.56 s for the full build. That says little about a real board.
+
+## Packages
+
+`build-deb.sh` needed only qemu to run a foreign program for its man pages, so `cargo-deb` would have been more change and not less.
+Zig compiles the C and links for every target, and comes from PyPI. The first wheels installed a program called `blindmesh-x86_64`;
+`test_packages.py` caught that.
