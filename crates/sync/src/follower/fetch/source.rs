@@ -36,8 +36,9 @@ impl Source {
 }
 
 impl Fetcher {
-    /// The one that should answer soonest. Equals take turns. A source is asked for no more than it answers in
-    /// a moment, one with a queue only for what no prompt one has, and a thin one only for what no fast one has.
+    /// The one with the shortest queue, and of those the least busy, so that a slow one is asked less. Equals
+    /// take turns. A source is asked for no more than it answers in a moment, one with a queue only for what no
+    /// prompt one has, and a thin one only for what no fast one has.
     pub(super) fn pick_source(
         &self,
         cx: &mut Cx,
@@ -57,7 +58,8 @@ impl Fetcher {
             let each = self.sources.get(&conn).and_then(|it| it.answer_time).unwrap_or(FIRST_ANSWER_TIME);
             let booked = each * open as u32;
             let most = if view.load.is_queuing(conn) { 1 } else { WANTS_PER_CONN };
-            let rank = (view.is_last_choice(cx, conn), booked + each.max(view.load.wait_at(conn)));
+            let served_at = self.sources.get(&conn).map_or(Now::ZERO, |it| it.served_at);
+            let rank = (view.is_last_choice(cx, conn), view.load.wait_at(conn), open, served_at);
             (open < most && booked < ASKED_AHEAD).then_some((rank, (n + turn) % sources.len(), conn, run))
         });
         ranked.min().map(|(.., conn, run)| (conn, run))

@@ -1,0 +1,80 @@
+# One budget: count what has arrived, and let requests wait
+
+**The problem.** [The cure for thin lines](thin-lines.md) judged a line by how late the peer's *program* echoed a mark. A busy
+processor, or a line that gateways had filled, read as a thin line; the budget shrank, and the line stood idle. Nine messages spoke
+of load. `overload.toml` took 4.9 to 5.6 times its floor, where its archives' lines need 3.3 before any header.
+
+[DESIGN.md](../docs/DESIGN.md#lines) has what replaced it. Nothing there looks at lateness. The kernel says what has been
+acknowledged (`TIOCOUTQ`, read every 25 ms while bytes are in flight), and the simulator models that.
+
+| `scripts/count-load-rules.sh` | `294150e` | Now |
+|---|---|---|
+| Messages about load | 9 | 2: `Queue` and `Busy` |
+| Constants | 56 | 57 |
+| Lines, without `Delegate`'s | 1,765 | 1,870 |
+
+**So there are fewer messages and no fewer numbers.** The two estimators that archives ran on lateness are one counter, used each
+way. Those in `net/window`, `publisher/pace` and `reader/window` are as they were: they run on gateways and analysts, and none of them
+feeds an archive's. The count leaves out the four messages of [choosing archives](choosing-archives.md).
+
+## What we got wrong on the way
+
+The simulator's scene of three thin archives that alone have the data took 59 s before, and its test allows 105.
+
+- **Equal turns for all who ask** took 97 to 200 s. Seventeen answers crawled along together, most were for the same batches, and none
+  could be passed on until all were nearly done. `Later` had been hiding that. Now answers leave in the order of asking, and an asker
+  withdraws its request once another archive has the batches.
+- **Asking only one queuing archive at a time** did not help, and we dropped it.
+- **Leaving a connection's own bytes out of the budget,** so that a few could always send, favoured those that had most in flight: one
+  peer of four got 7% of the line. Now only the first in the queue is free of the budget.
+- **Allowing two round trips for a far peer** brought back false alarms, for up to 74 s. A new connection's quickest heartbeat has
+  waited in our own queue, so every peer looked far. It is a round trip and a quarter now.
+- **Lowering the rate whenever somebody waited** took our own busy processor for a thin line. It now falls only if half the budget stayed unacknowledged throughout.
+- **Preferring the source that had answered soonest** left one idle for good, if it had been timed while our own line was slow. A test of
+  refills found that. Sources take turns again, and their times only limit how much they are asked. The workloads below were played before this was mended.
+- **In `overload` the budget was not the main thing.** The archives' counters showed gateways filling the lines downwards for 25 s, while
+  only a quarter of each uplink was used. Each gateway kept 256 KiB on its way, which together is half the storm. Now it keeps one batch.
+- **By itself this design made `home-servers` worse,** 1.37 and 1.55 against 1.19. The first connection can fill a thin line, and thin archives
+  are asked again as soon as their queue is gone. It needs gateways and fetchers to know which lines are thin.
+
+## Each rule switched off
+
+[The switches](../experiments/load-rules/README.md) are kept. *Scenes* are the simulator's four, in the order of the older entry: seconds
+for two seeds, with any seconds of false alarms in brackets. Workloads ran on 8 cores, once unless more are shown, and give p99 over floor,
+and then the worst gateway. One build's runs differ by about 0.15 on `overload`, 0.1 on `home-servers`, and 1 on `flood`, so small differences mean nothing.
+
+| Off | Scenes | Workloads, against the same with it on | |
+|---|---|---|---|
+| Nothing | 73, 71; 69, 59; 64, 59; 48, 53 | | |
+| The uplink's budget | 57, 57; 98 (47), 67 (23); 101 (33), 101 (34); 123 (8), 125 (7) | `field` 1.96 against 1.62. `overload` the same | Kept |
+| Withdrawing from a queue | 78, 77; 82, 66; 100, 88 (6); 72, 71 | | Kept |
+| Shuffling producers | 70, 72; 67, 56; 90, 82; 67, 70 | | Kept |
+| Timing each source's answers, which then also ranked them | 83, 83; 68, 66; 65, 65; 58, 53 | | Kept |
+| Not blaming a partner for our own queue | 64, 67; 99, 77; 70, 58; 52, 51 | | Kept |
+| The downlink's budget | 53, 52; 57, 61 (8); 67, 62; 51, 53 | | Kept, though it costs time |
+| An eighth for lower priorities | 63, 64 (2); 74, 54; 65, 65; 52, 51 | | Kept |
+| A gateway's smaller window | | `overload` 4.41 against 3.93 to 4.10. `flood` 5.4 against 3.5 | Kept |
+| Word less often in a queue | | `overload`'s link bytes 1.131 against 1.123 to 1.125 | Kept |
+| Longer for a heartbeat in a queue | The same | `overload` 4.22 against 3.82 to 3.97 | Kept, weakly |
+| Sparing thin sources | The same | `field` converged in 78 s against 58 to 62 | Kept, weakly |
+| Further copies yield in a drain | 65, 61; 72, 54; 64, 59; 48, 53 | DRAINROW | DRAINVERDICT |
+| `Busy` | | `flood` 4.7 against 3.7 and 5.0. On 32 cores, in other runs, twice as slow | Kept |
+| `Crowded` | 68, 73; 68, 56; 64, 59; 48, 53 | With `Delegate` off too: `home-servers` 1.16, 1.28 against 1.21, 1.28. `field` 1.43, 1.45, 1.49 against 1.44, 1.44, 1.48. `sick-archives` 1.23; 3.7 against 1.29; 2.5 | **Deleted** |
+| `Delegate` | 72, 65; 81, 57; 67, 54; 50, 50 | The same runs | **Deleted** |
+
+Not switched off: the throttle, which is for live writes; stalling, without which a frozen peer holds the budget; and the allowance for far
+peers, which no workload here needs. Repair has no class of its own in the server's queue. The asker puts it first, and asks only a second ahead.
+
+## On real processes
+
+Packet links but for `flood`, on 8 cores. Each cell is p99 over floor (p99 wait, s); worst gateway; link bytes; seconds to converge. "After" also has
+referrals and, where marked ¹, the new failover, which sends bulky objects last and so lowers the floor. Only `overload` is this design's doing alone.
+
+FINALTABLE
+
+## What is left
+
+- `overload` is a little over its target of 3.8. With headers and acknowledgements the lines need about 3.6, and the archive that
+  drew the most gateways ends last.
+- Behind a proxy it is the proxy that acknowledges, and off Linux nothing is known, so there TCP alone shares out the line.
+- On a fast line, connections that each have more than 192 KiB to send all take their turn at the front, so the budget does not bound them.
