@@ -1,6 +1,6 @@
 //! How much may be asked for at once.
 //!
-//! First copies come unasked, from gateways and from first archives. Further copies get what they leave.
+//! All that arrives is counted, first copies too, which come unasked from gateways and from first archives.
 
 use std::time::Duration;
 
@@ -9,8 +9,6 @@ use crate::Now;
 
 /// Open requests may bring what the line carries in this long.
 pub const ASKED_AHEAD: Duration = Duration::from_secs(1);
-/// In a drain, further copies are asked for only about a round trip ahead, so that they make no queue.
-const ASKED_AHEAD_IN_A_DRAIN: Duration = Duration::from_millis(100);
 /// First copies at this rate are a drain.
 const DRAIN_BYTES_PER_S: f64 = 100e3;
 
@@ -45,11 +43,5 @@ impl Downlink {
     /// How much open requests may bring in all.
     pub fn budget_bytes(&self) -> u64 {
         self.all.bytes_in(ASKED_AHEAD)
-    }
-
-    /// In a drain, the smaller budget for what has three copies already.
-    pub fn drain_budget_bytes(&self, now: Now) -> Option<u64> {
-        let left_bytes_per_s = (self.all.bytes_per_s() as f64 - self.first_copy_bytes_per_s(now)).max(0.0);
-        self.is_draining(now).then_some((left_bytes_per_s * ASKED_AHEAD_IN_A_DRAIN.as_secs_f64()) as u64)
     }
 }

@@ -72,10 +72,7 @@ impl Fetcher {
         let newest_first = matches!(need, Need::Fork(_));
         let (Need::Gap(positions) | Need::Fork(positions)) = need;
         let positions = positions.start..positions.end.min(run.end);
-        let downlink = &view.load.downlink;
-        let drain_budget_bytes = downlink.drain_budget_bytes(cx.now).filter(|_| copies >= COPIES);
-        let budget_bytes = drain_budget_bytes.unwrap_or(downlink.budget_bytes());
-        let max_bytes = (budget_bytes / SHARES).clamp(LEAST_ANSWER_BYTES, WANT_BYTES);
+        let max_bytes = (view.load.downlink.budget_bytes() / SHARES).clamp(LEAST_ANSWER_BYTES, WANT_BYTES);
         let number = cx.next_number();
         let request = Request {
             conn,

@@ -59,21 +59,11 @@ impl Fetcher {
 
     /// Whether the producer whose turn it is has to wait. What is short of copies never does, if we would be one.
     fn must_rest(&mut self, cx: &mut Cx, view: &View) -> bool {
-        let Some(&producer) = self.ranked.last() else { return false };
-        if let Some(until) = self.throttle.rest(cx.now) {
-            cx.wake_by(until);
-        } else if !self.yields_to_drain(cx, view) {
-            return false;
-        }
+        let (rest, next) = (self.throttle.rest(cx.now), self.ranked.last().copied());
+        let Some((until, producer)) = rest.zip(next) else { return false };
+        cx.wake_by(until);
         let keeps_copies = cx.config.keep == Keep::All;
         !keeps_copies || self.choose(cx, view, producer).is_some_and(|choice| choice.copies >= COPIES)
-    }
-
-    /// Whether further copies have all that first copies leave them. One request is always allowed.
-    fn yields_to_drain(&self, cx: &Cx, view: &View) -> bool {
-        let Some(budget_bytes) = view.load.downlink.drain_budget_bytes(cx.now) else { return false };
-        let coming = self.open.values().filter(|request| !view.load.is_queuing(request.conn));
-        coming.map(|request| request.expected_bytes).sum::<u64>() > budget_bytes
     }
 
     /// Whether the open requests take up a budget. No source counts for more than a share of it, so that a
@@ -119,9 +109,6 @@ impl Fetcher {
     /// `None` if there is nothing to ask for, or nobody to ask.
     fn fetch(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Option<()> {
         let Choice { need, sources, copies } = self.choose(cx, view, producer)?;
-        if copies >= COPIES && self.yields_to_drain(cx, view) {
-            return None;
-        }
         let Some(source) = self.pick_source(cx, view, sources) else {
             self.passed_over.push_back(producer);
             return None;
