@@ -10,8 +10,8 @@ acknowledged (`TIOCOUTQ`, read every 25 ms while bytes are in flight), and the s
 | `scripts/count-load-rules.sh` | `294150e` | Now |
 |---|---|---|
 | Messages about load | 9 | 2: `Queue` and `Busy` |
-| Constants | 56 | 57 |
-| Lines, without `Delegate`'s | 1,765 | 1,870 |
+| Constants | 56 | 56 |
+| Lines, without `Delegate`'s | 1,765 | 1,851 |
 
 **So there are fewer messages and no fewer numbers.** The two estimators that archives ran on lateness are one counter, used each
 way. Those in `net/window`, `publisher/pace` and `reader/window` are as they were: they run on gateways and analysts, and none of them

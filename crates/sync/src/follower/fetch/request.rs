@@ -13,7 +13,7 @@ use blindmesh_store::Run;
 use super::{Fetcher, SHARES, Unserved, View};
 use crate::cx::Cx;
 use crate::follower::need::{Need, Ours};
-use crate::limits::{COPIES, PENALTY, RELAY_GRACE, WANT_BYTES, WANT_TIMEOUT, WANTS};
+use crate::limits::{PENALTY, RELAY_GRACE, WANT_BYTES, WANT_TIMEOUT, WANTS};
 use crate::wire::{Lane, Message, Want};
 use crate::{ConnId, Keep, Now};
 
