@@ -57,7 +57,7 @@ and then the worst gateway. One build's runs differ by about 0.15 on `overload`,
 | Word less often in a queue | | `overload`'s link bytes 1.131 against 1.123 to 1.125 | Kept |
 | Longer for a heartbeat in a queue | The same | `overload` 4.22 against 3.82 to 3.97 | Kept, weakly |
 | Sparing thin sources | The same | `field` converged in 78 s against 58 to 62 | Kept, weakly |
-| Asking only 100 ms ahead in a drain | 65, 61; 72, 54; 64, 59; 48, 53 | `dark-third-calm` 1.35; 5.9 against 1.51; 2.8. `storm` 1.06, 1.12; 1.4, 2.2 against 1.07, 1.14; 1.3, 1.9. `field` 1.39 against 1.44. `home-servers` 1.26 against 1.30 | **Deleted.** It did help the worst gateway, but its small answers cost processor time, and the p99 |
+| Asking only 100 ms ahead in a drain | 65, 61; 72, 54; 64, 59; 48, 53 | `dark-third-calm` 1.24, 1.35; 4.3, 5.9 against 1.33, 1.51; 4.1, 2.8. `storm` 1.06, 1.07, 1.12; 1.4, 1.3, 2.2 against 1.07, 1.12, 1.14; 1.3, 1.8, 1.9. `flood` the same. `field` 1.39 against 1.44. `home-servers` 1.26 against 1.30 | **Deleted.** It helped the worst gateway of `dark-third-calm`, and cost the p99 nearly everywhere |
 | `Busy` | | `flood` 4.7 against 3.7 and 5.0. On 32 cores, in other runs, twice as slow | Kept |
 | `Crowded` | 68, 73; 68, 56; 64, 59; 48, 53 | With `Delegate` off too: `home-servers` 1.16, 1.28 against 1.21, 1.28. `field` 1.43, 1.45, 1.49 against 1.44, 1.44, 1.48. `sick-archives` 1.23; 3.7 against 1.29; 2.5 | **Deleted** |
 | `Delegate` | 72, 65; 81, 57; 67, 54; 50, 50 | The same runs | **Deleted** |
@@ -72,21 +72,21 @@ referrals and, where marked ¹, the new failover, which sends bulky objects last
 
 | | Before | After |
 |---|---|---|
-| `overload`¹ | 4.94 (108); 56; 1.143; 120 | 3.82, 3.87, 3.97, 4.13 (82 to 89); 36 to 45; 1.123 to 1.125; 88 to 94 |
-| `home-servers`¹ | 1.19 (19.3); 3.5; 1.111; 119 | 1.26, 1.26, 1.30 (19.3 to 19.9); 3.5 to 4.2; 1.126 to 1.131; 88 to 90 |
+| `overload`¹ | 4.94 (108); 56; 1.143; 120 | 3.82, 3.87, 3.96, 3.97, 4.13 (82 to 89); 36 to 45; 1.123 to 1.125; 88 to 94 |
+| `home-servers`¹ | 1.19 (19.3); 3.5; 1.111; 119 | 1.22, 1.26, 1.26, 1.30 (18.6 to 19.9); 3.4 to 4.2; 1.126 to 1.131; 88 to 90 |
 | `field`¹ | 1.58 (35.5); 8.5; 1.170; 68 | 1.39, 1.44, 1.49 (28.6 to 30.7); 3.8 to 4.6; 1.157 to 1.160; 58 to 62 |
-| `storm`¹, without its history | 1.08, 1.08 (30.2, 30.4); 1.7, 1.8; 1.088; 43 | 1.06, 1.07, 1.12 (29.3 to 30.9); 1.3 to 1.8; 1.089; 43 |
-| `flood`¹, at two fifths | 2.8, 3.3, 3.5, 4.3 (4.2 to 6.5); converged in 19 to 33 | 2.9, 2.9, 3.5 (4.4 to 5.2); converged in 18 to 20 |
+| `storm`¹, without its history | 1.08, 1.08 (30.2, 30.4); 1.7, 1.8; 1.088; 43 | 1.06, 1.07, 1.07, 1.12 (29.3 to 30.9); 1.3 to 1.8; 1.089; 43 |
+| `flood`¹, at two fifths | 2.8, 3.3, 3.5, 4.3 (4.2 to 6.5); converged in 19 to 33 | 2.9, 2.9, 2.9, 3.5 (4.4 to 5.2); converged in 18 to 21 |
 | `dark-third-calm`¹ | 1.69 (49.7); 7.7; 1.166; 123 | 1.24, 1.35 (36.3, 39.6); 4.3, 5.9; 1.160; 88, 100 |
 | `sick-archives` | 1.32 (37.5); 5.5; 1.149; 247 | 1.23 (34.9); 3.7; 1.144; 232 |
 
-The "after" runs are of the last three builds, most of them with rules that were then deleted. `home-servers` waits as long as it did, costs more
+The "after" runs are of three successive builds, most of them with rules that were then deleted. `home-servers` waits as long as it did, costs more
 link bytes, and converges sooner. Its thin archives now fetch at their full rate all through the drain, on processors that the lab shares with it; we
 have not shown that this is why it gained nothing from referrals.
 
 ## What is left
 
-- `overload` is a little over its target of 3.8. With headers and acknowledgements the lines need about 3.6, and the archive that
-  drew the most gateways ends last.
+- `overload` is a little over its target of 3.8. We reckon that with headers and acknowledgements the lines need 3.6, and that the rest is
+  the wait for the archive that drew the most gateways.
 - Behind a proxy it is the proxy that acknowledges, and off Linux nothing is known, so there TCP alone shares out the line.
 - On a fast line, connections that each have more than 192 KiB to send all take their turn at the front, so the budget does not bound them.
