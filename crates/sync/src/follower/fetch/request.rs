@@ -13,7 +13,7 @@ use blindmesh_store::Run;
 use super::{Fetcher, SHARES, Unserved, View};
 use crate::cx::Cx;
 use crate::follower::need::{Need, Ours};
-use crate::limits::{COPIES, PENALTY, RELAY_GRACE, WANT_BYTES, WANT_TIMEOUT, WANTS};
+use crate::limits::{PENALTY, RELAY_GRACE, WANT_BYTES, WANT_TIMEOUT, WANTS};
 use crate::wire::{Lane, Message, Want};
 use crate::{ConnId, Keep, Now};
 
@@ -72,10 +72,7 @@ impl Fetcher {
         let newest_first = matches!(need, Need::Fork(_));
         let (Need::Gap(positions) | Need::Fork(positions)) = need;
         let positions = positions.start..positions.end.min(run.end);
-        let downlink = &view.load.downlink;
-        let drain_budget_bytes = downlink.drain_budget_bytes(cx.now).filter(|_| copies >= COPIES);
-        let budget_bytes = drain_budget_bytes.unwrap_or(downlink.budget_bytes());
-        let max_bytes = (budget_bytes / SHARES).clamp(LEAST_ANSWER_BYTES, WANT_BYTES);
+        let max_bytes = (view.load.downlink.budget_bytes() / SHARES).clamp(LEAST_ANSWER_BYTES, WANT_BYTES);
         let number = cx.next_number();
         let request = Request {
             conn,
