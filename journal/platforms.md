@@ -6,7 +6,7 @@ Gateways are small ARM boards, and blindmesh had only ever been run on x86-64.
 
 An object of 4 GiB had once panicked on armv7. That was said to be mended, but no 32-bit program had been run since.
 `testing/platforms/test_over_4_gib.py` runs one under qemu as gateway, archive and analyst. The bytes came back right: compressed (13 minutes on a
-busy host), uncompressed (27 minutes), and as a watched file that grows, which was compared by hand. I had expected a truncated size, and found none.
+busy host), uncompressed (27 minutes), and as a watched file that grows (11 minutes). I had expected a truncated size, and found none.
 
 What it did find has nothing to do with 32 bits. Nothing else had had an object that takes minutes to copy between archives. Such an object
 travelled twice or more, and a healthy archive was accused. See [Speed](../docs/KNOWN-LIMITS.md#speed).
