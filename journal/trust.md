@@ -68,3 +68,18 @@ At first only the plan said so, and every other analyst read the bad value with 
 | **Warn of each lapsed record that says the opposite of what holds, until a record in force on that object has seen it** | Chosen. It needs no new kind of record: `retract`, `--undo`, `--dismiss` and `--keep-deeds` all sign the two that there are. |
 
 Records that the removal had not seen count too, since an owner can retract offline. A thief gains a warning by that, and one command ends it.
+
+### A backdated removal of a former admin
+
+A thief could remove again an admin that had retired, on a past from before its work. That voided its removals, and with them all that they trusted, for good.
+It was worse than hiding: with the honest removal void, the thief's own removal of the same gateway was the only word left, and its forgeries were trusted.
+
+| Option | |
+|---|---|
+| Ignore removals by former admins where one in office has spoken | The stolen laptop is often the one that retired the other, and then none in office has. |
+| Count every standing removal, void or not | A thief could go on shrinking trust after its own removal. |
+| Have `remove` vouch for what the thief's removals took away | It misses records that arrive later, and brings back forgeries if the laptop's owner was the one who had cut them off. |
+| **Believe a record that any believed removal of its author had seen** | Chosen, for trust only. Who may read still needs every removal to have seen it. |
+
+One case cannot be decided. A trusts much and B little, and both are now out. Either B was a thief who hid history, or A was a thief whose forgeries B cut off,
+and the records are the same. So the lesser trust stands, and the plan says so.

@@ -31,9 +31,22 @@ given nothing to refuse: the version moved to a last field, which it ignores, an
 The same change lets an old gateway accept a new archive's `Hello`. What remained was small: answers go whole and not in brief, and
 a list of the messages that version 1 knows filters the rest, so a new message is withheld unless someone adds it there.
 
-It ends at the first roster record of a later version. Admins could go on signing version 1 while a record fits it, and old
-gateways would then last for ever. But a roster that is all of version 1 settles a contested name by rank, which a thief can
-grind for, and a removal is just when that matters. So the old gateway stops, which is safe, and an alert names it.
+At first that ended with the first roster record of a later version, which made one `allow` stop the whole fleet.
+
+| Option | |
+|---|---|
+| Sign version 1 while a record fits it | A roster that is all of version 1 settles a contested name by rank, which a thief can grind for. An allowance never fits. |
+| Show old gateways only the records that they can read | No new format. But a removal's past has the rest, so the first removal ends it, and every answer's heads need a second form. |
+| Sign a second roster in the old format | Two histories to keep in step, and a thief's records in only one. |
+| **Keep the old layout, and put what is new in a field that the old decoder skips** | Chosen. One history, one id for each record, and nothing to translate. |
+
+The record's version moved into that field, so every rule that asks for it is as it was. A settlement or an allowance travels there whole, behind a
+restoration of nothing. A removal may not, since the old program must see it. The warning before each change is gone.
+
+The old program can now read everything, so it matters where its *rules* differ. We compared them line by line, and found three places.
+It bars any key that was ever removed, so it would refuse the record that confirms the restating laptop: such an admission is hidden too, where it adds no power.
+It knows no suspension, and would seal to the suspended analyst. And it lets a key be admitted again in another role. For those two, and for floods, archives turn it away.
+The rule that version 1 may not follow version 2 had to go, because an old laptop can now hear of new records through a gateway, and its removal must count.
 
 An archive that has turned a gateway away may never see it again. Its alert ends when any archive reports having seen that
 gateway since, which only a `Hello` that was accepted leads to.

@@ -6,5 +6,5 @@ cd "$(dirname "$0")/.."
 BLINDMESH_OLD="${BLINDMESH_OLD:-$(scripts/build-first-release.sh)}"
 if [ -n "$BLINDMESH_OLD" ]; then
     export BLINDMESH_OLD
-    cargo test --workspace --locked --test upgrade -- --ignored
+    cargo test --workspace --locked --test upgrade --test revocation first_release -- --ignored
 fi

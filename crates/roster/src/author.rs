@@ -9,8 +9,11 @@ use blindmesh_seal::{Heads, MAX_HEADS, MachineId, ObjectId, SealingKey, Signer};
 
 use crate::graph::Graph;
 use crate::limits::{MAX_ANALYSTS, MAX_EXTRA_TIPS, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
+use crate::record::NOTHING;
 use crate::trust::Verdicts;
-use crate::{Deed, Error, Member, Profile, Record, Request, Roster, Seat, Standing, Trust, merge};
+use crate::{
+    Deed, Error, Member, Profile, Record, Request, Roster, Seat, Standing, Trust, first_release, merge,
+};
 
 /// Even the longest profiles of gateways or archives fit one record, and analysts are few.
 const MACHINES_PER_ADMISSION: usize = 750;
@@ -176,7 +179,7 @@ impl Roster {
         let stay: BTreeSet<_> = stay.iter().copied().collect();
         let seats = stay.iter().map(seat).collect::<Result<_, _>>()?;
         let left_out = self.machines().map(|machine| machine.id).filter(|id| !stay.contains(id));
-        let view = self.view();
+        let view = self.view().reinstating(stay.clone());
         let verdicts = Verdicts::heeding(&view, |admin| stay.contains(&admin) || admin == self.recovery_id());
         let carried =
             left_out.map(|machine| Trust { machine, tips: verdicts.carried(&view, machine, &stay) });
@@ -212,13 +215,15 @@ impl Roster {
         let is_urgent = is_recovery || matches!(deed, Deed::Remove { .. } | Deed::Generation { .. });
         let mut graph = self.graph().clone();
         while graph.heads.len() > MAX_HEADS {
-            // Restoring nothing does nothing but join its parents.
-            let join = Deed::Restore { objects: Vec::new() };
-            let join = Record::sign(signer, graph.parents_to_join(signer.id()), join)?;
+            let join = Record::sign(signer, graph.parents_to_join(signer.id()), NOTHING)?;
             graph = merge::with(self.mesh(), graph, &[join])?;
         }
         let parents = Heads::new(graph.heads.iter().map(|&head| graph.record(head).id()));
-        let record = Record::sign(signer, parents, deed)?;
+        let record = if first_release::must_not_see(&self.view(), &deed) {
+            Record::sign_hidden(signer, parents, deed)?
+        } else {
+            Record::sign(signer, parents, deed)?
+        };
         let graph = merge::with(self.mesh(), graph, std::slice::from_ref(&record))?;
         if graph.is_nearly_full() && !is_urgent {
             return Err(Error::Full("records"));

@@ -7,7 +7,7 @@ use blindmesh_seal::{MachineId, RecordId, SealingKey, planted};
 
 use crate::limits::{MACHINE_OVERHEAD_BYTES, PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES};
 use crate::past::{Index, Past};
-use crate::{Deed, Error, Profile, Record, Role};
+use crate::{Deed, Error, Profile, Record, Role, first_release};
 
 /// One record's giving of a place to one machine, by admission or by restatement.
 #[derive(Debug, Clone, Copy)]
@@ -60,6 +60,10 @@ pub(crate) struct Graph {
     pub restatements: Vec<Index>,
     /// The records that make an admin, parents first.
     pub appointments: Vec<Index>,
+    /// Whether any record is of version 2.
+    pub has_version_2: bool,
+    /// Whether the first release [misreads](crate::first_release::misreads) any.
+    pub has_misread_record: bool,
 }
 
 impl Graph {
@@ -181,6 +185,8 @@ impl Graph {
 
     /// Adds a record that [`crate::rights::check`] has passed on this past.
     pub(crate) fn push(&mut self, record: Record, past: Past) {
+        self.has_version_2 |= !record.is_version_1();
+        self.has_misread_record |= first_release::misreads(self, &record, &past);
         let (index, past) = (self.vertices.len(), Arc::new(past));
         // First, since grants are ordered by what their records say.
         self.vertices.push(Vertex { record: record.clone(), past: past.clone() });

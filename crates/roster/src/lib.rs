@@ -43,6 +43,7 @@ mod author;
 mod cbor;
 mod deeds;
 mod error;
+mod first_release;
 mod flood;
 mod generations;
 mod graph;

@@ -210,9 +210,8 @@ impl Court<'_> {
     /// A roster that has only records of version 1 reads as it did: a member wins, and then the lower rank.
     fn as_in_version_1(&self, namesakes: &[usize]) -> Option<usize> {
         let graph = self.view.graph;
-        let is_old = graph.heads.iter().all(|&head| graph.record(head).is_version_1());
         let order = |entry: &Entry| (entry.standing != Standing::Member, graph.rank(entry.grant.profile.0));
-        namesakes.iter().copied().min_by_key(|&at| order(&self.entries[at])).filter(|_| is_old)
+        namesakes.iter().copied().min_by_key(|&at| order(&self.entries[at])).filter(|_| !graph.has_version_2)
     }
 
     fn are_one_station(&self, one: usize, other: usize) -> bool {

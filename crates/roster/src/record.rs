@@ -1,4 +1,4 @@
-//! The signed record: `version ‖ suite ‖ CBOR [author, parents, deed] ‖ signature`.
+//! The signed record: `version ‖ suite ‖ CBOR [author, parents, deed, sequel] ‖ signature`.
 
 use std::fmt;
 use std::sync::Arc;
@@ -12,9 +12,10 @@ use minicbor::{Decode, Encode};
 use crate::limits::MAX_RECORD_BYTES;
 use crate::{Error, Role};
 
-/// The version that is written. A first version still holds for what was signed under it.
-const VERSION: u8 = 2;
-const FIRST_VERSION: u8 = 1;
+/// The layout's version, which every release can read. A [`Sequel`] makes a record one of version 2.
+const LAYOUT: u8 = 1;
+/// The same layout, under a number that the first release refuses. No release writes it.
+const LATER_LAYOUT: u8 = 2;
 
 /// What a record does.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
@@ -99,6 +100,12 @@ pub enum Deed {
         #[n(1)]
         monthly_bytes: u64,
     },
+}
+
+impl Deed {
+    fn is_unknown_to_first_release(&self) -> bool {
+        matches!(self, Self::Settle { .. } | Self::Allow { .. })
+    }
 }
 
 /// What a machine asked to be.
@@ -189,6 +196,36 @@ struct Body {
     parents: Heads,
     #[n(2)]
     deed: Deed,
+    #[n(3)]
+    sequel: Option<Sequel>,
+}
+
+/// What the first release does not write, and ignores.
+#[derive(Encode, Decode)]
+struct Sequel {
+    /// The true deed, where that release must see [`NOTHING`] in its place.
+    #[n(0)]
+    deed: Option<Box<Deed>>,
+}
+
+/// A deed that does nothing but join its parents.
+pub(crate) const NOTHING: Deed = Deed::Restore { objects: Vec::new() };
+
+impl Body {
+    fn hidden_deed(&self) -> Option<&Deed> {
+        self.sequel.as_ref()?.deed.as_deref()
+    }
+
+    /// Whether each deed is in a place where all releases take it alike.
+    fn is_in_order(&self) -> bool {
+        match self.hidden_deed() {
+            None => !self.deed.is_unknown_to_first_release(),
+            Some(deed) => {
+                self.deed == NOTHING
+                    && (deed.is_unknown_to_first_release() || matches!(deed, Deed::Admit { .. }))
+            }
+        }
+    }
 }
 
 struct Parsed {
@@ -205,17 +242,25 @@ impl Record {
     /// Signs `deed` on any past. Honest code uses the [`crate::Roster`]'s builders, which sign on all
     /// that is known; tests use this to act as a thief.
     pub fn sign(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
-        Self::sign_as(VERSION, signer, parents, deed)
+        if deed.is_unknown_to_first_release() {
+            return Self::sign_hidden(signer, parents, deed);
+        }
+        Self::of(signer, Body { author: signer.id(), parents, deed, sequel: Some(Sequel { deed: None }) })
     }
 
-    /// Signs as the first release did, which a thief in a mesh of that time still can. For tests.
+    /// Signs a record in which the first release sees no deed.
+    pub fn sign_hidden(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
+        let sequel = Some(Sequel { deed: Some(deed.into()) });
+        Self::of(signer, Body { author: signer.id(), parents, deed: NOTHING, sequel })
+    }
+
+    /// Signs as the first release did, which a thief still can. For tests.
     pub fn sign_version_1(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
-        Self::sign_as(FIRST_VERSION, signer, parents, deed)
+        Self::of(signer, Body { author: signer.id(), parents, deed, sequel: None })
     }
 
-    fn sign_as(version: u8, signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
-        let body = Body { author: signer.id(), parents, deed };
-        let mut bytes = vec![version, SUITE];
+    fn of(signer: &Signer, body: Body) -> Result<Self, Error> {
+        let mut bytes = vec![LAYOUT, SUITE];
         bytes.extend(encode(&body));
         if bytes.len() + Signature::BYTES > MAX_RECORD_BYTES {
             return Err(Error::Full("in one record"));
@@ -259,9 +304,17 @@ impl Record {
         &self.0.bytes
     }
 
-    /// Whether the first release can read it.
+    /// Whether it is as the first release wrote them, and so has that release's meaning.
     pub fn is_version_1(&self) -> bool {
-        self.bytes()[0] == FIRST_VERSION
+        self.has_first_layout() && self.0.body.sequel.is_none()
+    }
+
+    pub(crate) fn has_first_layout(&self) -> bool {
+        self.bytes()[0] == LAYOUT
+    }
+
+    pub(crate) fn is_seen_by_first_release(&self) -> bool {
+        self.0.body.hidden_deed().is_none()
     }
 
     /// Who signed it.
@@ -276,7 +329,7 @@ impl Record {
 
     /// What it does.
     pub fn deed(&self) -> &Deed {
-        &self.0.body.deed
+        self.0.body.hidden_deed().unwrap_or(&self.0.body.deed)
     }
 }
 
@@ -296,9 +349,9 @@ fn split(bytes: &[u8]) -> Result<(&[u8], Signature), Error> {
 
 fn parse(signed: &[u8]) -> Result<Body, Error> {
     match signed {
-        [FIRST_VERSION | VERSION, SUITE, cbor @ ..] => {
-            decode(cbor).filter(|_| crate::cbor::is_well_formed(cbor)).ok_or(Error::Malformed("bad encoding"))
-        }
+        [LAYOUT | LATER_LAYOUT, SUITE, cbor @ ..] => decode(cbor)
+            .filter(|body| Body::is_in_order(body) && crate::cbor::is_well_formed(cbor))
+            .ok_or(Error::Malformed("bad encoding")),
         [_, _, ..] => Err(Error::UnknownVersion),
         _ => Err(Error::Malformed("too short")),
     }

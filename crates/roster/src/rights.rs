@@ -17,12 +17,14 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
     match record.deed() {
         Deed::Found { recovery } => check_founding(mesh, author, recovery, past),
         _ if past.len() == 0 => Err(Error::Malformed("it has no past")),
-        _ if record.is_version_1() && !fits_version_1(graph, record) => {
-            Err(Error::Malformed("it is of version 1, and has or follows what that lacks"))
-        }
         Deed::Restate { .. } if !graph.is_recovery_key(author) => Err(Error::NotRecoveryKey),
         _ if !view.has_authority(author) => Err(Error::NotAdmin(author)),
         Deed::Restate { seats, trusted } => check_seats(graph, seats, past).and(check_trust(&view, trusted)),
+        Deed::Admit { machines, .. }
+            if record.is_version_1() && machines.iter().any(|it| it.replaces.is_some()) =>
+        {
+            Err(Error::Malformed("it is of version 1, and replaces a gateway"))
+        }
         Deed::Admit { admin, machines } if record.is_version_1() => check_admission(&view, machines, *admin),
         Deed::Admit { admin, machines } => {
             check_admission(&view, machines, *admin).and_then(|()| check_names(&view, machines, past))
@@ -36,15 +38,6 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
         }
         Deed::Generation { .. } | Deed::Retract { .. } | Deed::Restore { .. } => Ok(()),
     }
-}
-
-fn fits_version_1(graph: &Graph, record: &Record) -> bool {
-    let is_old_deed = match record.deed() {
-        Deed::Admit { machines, .. } => machines.iter().all(|machine| machine.replaces.is_none()),
-        deed => !matches!(deed, Deed::Settle { .. } | Deed::Allow { .. }),
-    };
-    let mut parents = record.parents().iter().filter_map(|parent| graph.index(&parent));
-    is_old_deed && parents.all(|parent| graph.record(parent).is_version_1())
 }
 
 fn check_founding(mesh: MeshId, author: MachineId, recovery: &SealingKey, past: &Past) -> Result<(), Error> {

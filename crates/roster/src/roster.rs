@@ -10,7 +10,7 @@ use crate::graph::Graph;
 use crate::membership::Membership;
 use crate::trust::Verdicts;
 use crate::view::View;
-use crate::{Error, Member, Profile, Record, Standing};
+use crate::{Error, Member, Profile, Record, Standing, first_release};
 
 /// A mesh's membership and generations. Clones are cheap, and so is every getter.
 #[derive(Clone)]
@@ -25,6 +25,7 @@ pub(crate) struct State {
     pub membership: Membership,
     pub generations: Generations,
     pub verdicts: Verdicts,
+    pub suits_first_release: bool,
 }
 
 impl Roster {
@@ -33,8 +34,19 @@ impl Roster {
         let view = View::new(&graph, &graph.all);
         let (membership, generations, verdicts) =
             (Membership::of(&view), Generations::of(&view), Verdicts::of(&view));
+        let suits_first_release = first_release::is_suited_by(&view);
         let (heads, digest) = (graph.named_heads(&generations.barriers), digest(&graph));
-        Ok(Self(Arc::new(State { mesh, recovery, graph, heads, digest, membership, generations, verdicts })))
+        Ok(Self(Arc::new(State {
+            mesh,
+            recovery,
+            graph,
+            heads,
+            digest,
+            membership,
+            generations,
+            verdicts,
+            suits_first_release,
+        })))
     }
 
     pub(crate) fn state(&self) -> &State {

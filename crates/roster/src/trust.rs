@@ -58,8 +58,9 @@ impl Verdicts {
             }
         }
         verdicts.heeded = heeded;
+        let believing = view.believing_removers();
         for &machine in view.graph.removals.keys() {
-            verdicts.keep_what_former_admins_agree_on(view, machine);
+            verdicts.keep_what_former_admins_agree_on(&believing, machine);
         }
         verdicts
     }

@@ -2,8 +2,11 @@
 //!
 //! `experiments/model/roster_model.py` states the same rules, and a test holds the two to each other.
 
+use std::collections::BTreeSet;
+
 use blindmesh_seal::{MachineId, planted};
 
+use crate::account::Machines;
 use crate::graph::{Grant, Graph};
 use crate::past::{Index, Past};
 use crate::{Role, Standing};
@@ -22,10 +25,15 @@ pub(crate) enum Effect {
 
 /// The rules, applied to a causally closed part of the graph. Making one costs a step for each
 /// appointment of an admin, and none for each member, so every record is judged on its own past.
+#[derive(Clone)]
 pub(crate) struct View<'a> {
     pub graph: &'a Graph,
     seen: &'a Past,
     ignored_removals: Past,
+    /// The machines that are taken never to have been removed.
+    reinstated: Machines,
+    /// The removals, each with a target, that answer for what they had seen of its records, even if another had missed it.
+    believed_removals: BTreeSet<(Index, MachineId)>,
     restatements: Vec<Index>,
     authorised_appointments: Past,
 }
@@ -38,15 +46,55 @@ impl<'a> View<'a> {
     /// The view as it would be had some removals never been signed.
     pub(crate) fn ignoring(graph: &'a Graph, seen: &'a Past, ignored_removals: Past) -> Self {
         let restatements = graph.restatements.iter().copied().filter(|&index| seen.contains(index)).collect();
-        let mut view =
-            Self { graph, seen, ignored_removals, restatements, authorised_appointments: Past::default() };
-        // Authority rests only on earlier appointments, so one pass settles chains of any depth.
-        for &appointment in &graph.appointments {
-            if seen.contains(appointment) && view.is_authorised(appointment) {
-                view.authorised_appointments.insert(appointment);
+        let (reinstated, believed_removals, authorised_appointments) = Default::default();
+        Self {
+            graph,
+            seen,
+            ignored_removals,
+            reinstated,
+            believed_removals,
+            restatements,
+            authorised_appointments,
+        }
+        .with_appointments()
+    }
+
+    /// The view as it would be had these machines never been removed.
+    pub(crate) fn reinstating(self, reinstated: Machines) -> Self {
+        Self { reinstated, ..self }.with_appointments()
+    }
+
+    /// The view in which an admin's record is authorised if *any* authorised removal of that admin had seen it.
+    ///
+    /// Rule 2 asks that *every* one had, which is safe for saying who may read. But a thief can then void all that a
+    /// former admin did, by removing it again on an early past. What a thief signs after its own removal gains nothing
+    /// here: its second key is not authorised, and a removal that knew of an earlier one does not count.
+    pub(crate) fn believing_removers(&self) -> Self {
+        let mut first_removals = Vec::new();
+        for &target in self.graph.removals.keys() {
+            let removals = Vec::from_iter(self.standing_removals(target));
+            let is_first = |&&removal: &&Index| !removals.iter().any(|&it| self.graph.saw(removal, it));
+            first_removals.extend(removals.iter().filter(is_first).map(|&removal| (removal, target)));
+        }
+        let mut view = self.clone();
+        loop {
+            let believed_removals: BTreeSet<_> =
+                first_removals.iter().copied().filter(|&(removal, _)| view.is_authorised(removal)).collect();
+            if believed_removals == view.believed_removals {
+                return view;
+            }
+            view = Self { believed_removals, ..view }.with_appointments();
+        }
+    }
+
+    /// Authority rests only on earlier appointments, so one pass settles chains of any depth.
+    fn with_appointments(mut self) -> Self {
+        for &appointment in &self.graph.appointments {
+            if self.seen.contains(appointment) && self.is_authorised(appointment) {
+                self.authorised_appointments.insert(appointment);
             }
         }
-        view
+        self
     }
 
     /// Rule 3: each restatement was seen by the record, or lists the machine.
@@ -64,6 +112,7 @@ impl<'a> View<'a> {
             |&restatement: &Index| graph.saw(restatement, removal) && graph.lists(restatement, target);
         if !self.seen.contains(removal)
             || self.ignored_removals.contains(removal)
+            || self.reinstated.contains(&target)
             || self.restatements.iter().any(undoes)
         {
             return Effect::Nothing;
@@ -106,9 +155,11 @@ impl<'a> View<'a> {
     /// is not void either.
     pub(crate) fn is_authorised(&self, record: Index) -> bool {
         let author = self.graph.record(record).author();
-        self.graph.is_recovery_key(author)
-            || self.standing_removals(author).all(|removal| self.graph.saw(removal, record))
-                && self.was_appointed(author, self.graph.past(record))
+        let saw_it = |removal| self.graph.saw(removal, record);
+        let is_believed = |removal| self.believed_removals.contains(&(removal, author)) && saw_it(removal);
+        let was_seen =
+            self.standing_removals(author).all(saw_it) || self.standing_removals(author).any(is_believed);
+        self.graph.is_recovery_key(author) || was_seen && self.was_appointed(author, self.graph.past(record))
     }
 
     fn was_appointed(&self, machine: MachineId, past: &Past) -> bool {
@@ -147,12 +198,20 @@ impl<'a> View<'a> {
     /// Rule 1: no admission may name a key that was removed, or left out by a restatement, unless a
     /// restatement has brought it back.
     pub(crate) fn is_barred(&self, machine: MachineId) -> bool {
-        let mut removals = self.graph.removals_of(machine).filter(|&removal| self.seen.contains(removal));
+        let mut removals = self.removals_of(machine);
         if self.valid_grants_to(machine).next().is_some() {
             return removals.any(|removal| self.effect(removal, machine) == Effect::Removes);
         }
-        let is_left_out = |grant: &Grant| grant.is_admission() && !self.survives(grant.record, machine);
-        removals.next().is_some() || self.grants_to(machine).any(is_left_out)
+        removals.next().is_some() || self.was_left_out(machine)
+    }
+
+    /// Every removal of the machine that this view has seen, standing or not.
+    pub(crate) fn removals_of(&self, machine: MachineId) -> impl Iterator<Item = Index> {
+        self.graph.removals_of(machine).filter(|&removal| self.seen.contains(removal))
+    }
+
+    pub(crate) fn was_left_out(&self, machine: MachineId) -> bool {
+        self.grants_to(machine).any(|grant| grant.is_admission() && !self.survives(grant.record, machine))
     }
 
     pub(crate) fn standing(&self, machine: MachineId) -> Standing {

@@ -42,16 +42,23 @@ class Record:
     def __init__(self, mesh, data):
         require(len(data) <= 524288, "out-of-bounds")
         fields = Fields(data)
-        self.version = fields.uint(8)
-        require(self.version in (1, 2), "unknown-version")
+        layout = fields.uint(8)
+        require(layout in (1, 2), "unknown-version")
         require(fields.uint(8) == 1, "unknown-suite")
         require(len(data) >= 2 + 64, "truncated")
-        author, parents, deed = array(one_cbor_item(data[2:-64]), 3)
+        author, parents, deed, sequel = array(one_cbor_item(data[2:-64]), 4)
+        self.version = layout if sequel is None else 2
+        [hidden] = [None] if sequel is None else array(sequel, 1)
         self.author = byte_string(author, 32)
         self.parents = _ids(parents, 1024)
         require(ascending(self.parents), "malformed")
         self.sealing_key, self.grants, self.trusts, self.objects, self.machines = None, {}, {}, [], []
         self._read_deed(*array(deed, 3))
+        require(self.deed not in (Deed.SETTLE, Deed.ALLOW), "malformed")
+        if hidden is not None:
+            require(self.deed == Deed.RESTORE and not self.objects, "malformed")
+            self._read_deed(*array(hidden, 3))
+            require(self.deed in (Deed.ADMIT, Deed.SETTLE, Deed.ALLOW), "malformed")
         self.id = signed_id("record", mesh, self.author, data[:-64], data[-64:])
 
     def _read_deed(self, kind, first, second):
@@ -69,7 +76,7 @@ class Record:
                 self.objects = _ids(first, 8192)
             case Deed.SETTLE | Deed.ALLOW:
                 self.machines = [byte_string(item, 32) for item in typed(first, list)]
-                require(self.version == 2 and ascending(self.machines), "malformed")
+                require(ascending(self.machines), "malformed")
                 require(self.deed == Deed.SETTLE or typed(second, int) >= 0, "malformed")
 
 

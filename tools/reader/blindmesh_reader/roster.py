@@ -33,7 +33,6 @@ class Roster:
             self.recovery = record.author
         else:
             require(record.parents, "malformed")
-            require(record.version == 2 or all(self.records[id].version == 1 for id in record.parents), "malformed")
             before = self.state(past)
             before.check(record)
             record.grants = before.completed_grants(record)
@@ -134,10 +133,26 @@ class State:
 
     def _agreed_by_former_admins(self, machine):
         removals = self._standing_removals(machine)
-        if not self.valid_grants(machine) or any(self._is_heeded(removal.author) for removal in removals):
+        if not self._grants_among(self._believed, machine) or any(self._is_heeded(it.author) for it in removals):
             return set()
-        said = [set(removal.trusts[machine]) for removal in removals if removal.id in self.authorised]
+        said = [set(removal.trusts[machine]) for removal in removals if removal.id in self._believed]
         return set.intersection(*said) if said else set()
+
+    @cached_property
+    def _believed(self):
+        believed = set(self.authorised)
+
+        def is_believed(record):
+            author, removals = record.author, self._standing_removals(record.author)
+            removers = [removal for removal in removals if self.seen(removal, record)]
+            first = [removal for removal in removers if not any(self.seen(removal, other) for other in removals)]
+            return (removers == removals or any(removal.id in believed for removal in first)) and any(
+                self.seen(record, it) and it.grants[author].admin for it in self._grants_among(believed, author)
+            )
+
+        while more := {record.id for record in self.records if record.id not in believed and is_believed(record)}:
+            believed |= more
+        return believed
 
     def _is_in_force(self, record):
         return record.id in self.authorised and self._is_heeded(record.author)
@@ -196,7 +211,10 @@ class State:
         return [removal for removal in self.removals if machine in removal.trusts and self._stands(removal, machine)]
 
     def valid_grants(self, machine):
-        return [r for r in self.grants.get(machine, []) if r.id in self.authorised and self._survives(r, machine)]
+        return self._grants_among(self.authorised, machine)
+
+    def _grants_among(self, ids, machine):
+        return [record for record in self.grants.get(machine, []) if record.id in ids and self._survives(record, machine)]
 
     def _appointments(self, machine):
         return [record for record in self.valid_grants(machine) if record.grants[machine].admin]

@@ -10,6 +10,7 @@ mod eclipse;
 #[allow(dead_code, unused_imports, reason = "it is shared with other tests")]
 #[path = "../answers/field.rs"]
 mod field;
+mod first_release;
 mod floods;
 mod forger;
 mod full_disks;

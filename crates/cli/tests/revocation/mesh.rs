@@ -32,7 +32,11 @@ impl Deref for Mesh {
 impl Mesh {
     /// Joined, and not yet running. `analyst-0` has admitted everyone, and every analyst is an admin.
     pub fn enrolled(gateways: usize, archives: usize, analysts: usize) -> Result<Self> {
-        let fleet = Fleet::empty(Launcher::new(env!("CARGO_BIN_EXE_blindmesh"))?, &std::env::temp_dir())?;
+        Self::enrolled_by(env!("CARGO_BIN_EXE_blindmesh"), gateways, archives, analysts)
+    }
+
+    pub fn enrolled_by(program: &str, gateways: usize, archives: usize, analysts: usize) -> Result<Self> {
+        let fleet = Fleet::empty(Launcher::new(program)?, &std::env::temp_dir())?;
         let mut mesh =
             Self { fleet, network: Network::start(Kind::Stream, 0).unwrap(), links: BTreeMap::new() };
         let founder = mesh.add(Role::Analyst);

@@ -15,7 +15,7 @@ use crate::forger::{Forger, made_up};
 use crate::mesh::*;
 
 /// Has a new gateway ask for `name`, and an admin admit it with these flags.
-fn enrol_as(mesh: &mut Mesh, admin: &str, name: &str, flags: &[&str]) -> Result<Arc<Node>> {
+pub fn enrol_as(mesh: &mut Mesh, admin: &str, name: &str, flags: &[&str]) -> Result<Arc<Node>> {
     let gateway = mesh.add(Role::Gateway);
     let [request, ticket] = ["request", "ticket"].map(|file| mesh.root().join(file).display().to_string());
     std::fs::write(

@@ -2,8 +2,7 @@
 
 use std::fs;
 
-use blindmesh_lab::harness::{Fleet, Node, Result, Role, noise_bytes, wait_until};
-use serde_json::Value;
+use blindmesh_lab::harness::{Fleet, Node, Result, Role, noise_bytes};
 
 use crate::{BINARY, assert_refuses_its_folder};
 
@@ -55,29 +54,6 @@ fn a_gateway_that_is_not_upgraded_goes_on_publishing() -> Result<()> {
     assert_eq!(archives_with_alert(&fleet)?, 0);
     assert!(!gateway.log().contains("refused"), "{}", gateway.log());
     Ok(())
-}
-
-#[test]
-#[ignore = "needs the first release: scripts/test-first-release.sh"]
-fn a_gateway_that_cannot_read_the_roster_is_named_until_it_is_upgraded_and_loses_nothing() -> Result<()> {
-    let fleet = old_mesh()?;
-    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
-    upgrade_all_but_gateways(&fleet)?;
-    analyst.json::<Value>(&["allow", "200GB"])?;
-    let digest = analyst.sync()?.roster.digest;
-    for archive in fleet.of(Role::Archive) {
-        archive.wait_for("the new record", |status| status.roster.digest == digest)?;
-    }
-    gateway.put("waiting", b"waiting")?;
-    wait_until("every archive to name it", || {
-        assert!(!gateway.command(["sync", "--timeout", "3s"]).output()?.status.success());
-        Ok(archives_with_alert(&fleet)? == 4)
-    })?;
-
-    upgrade(gateway)?;
-    gateway.sync()?;
-    assert_eq!(analyst.get("gateway-0/waiting")?, b"waiting");
-    wait_until("the alert to end everywhere", || Ok(archives_with_alert(&fleet)? == 0))
 }
 
 #[test]

@@ -126,15 +126,3 @@ fn a_folder_that_has_been_opened_has_no_profile_that_the_first_release_can_parse
     }
     Ok(())
 }
-
-#[test]
-fn an_admin_is_warned_before_the_first_record_that_the_first_releases_gateways_cannot_read() -> Result<()> {
-    let warns = |fleet: &Fleet| -> Result<bool> {
-        let mut remove = fleet["analyst-0"].plain_command(["remove", "gateway-0", "--dry-run"]);
-        let said = remove.arg("--sync-timeout=0s").output()?.stderr;
-        Ok(String::from_utf8_lossy(&said).contains("first release"))
-    };
-    assert!(warns(&unpack("first-release.tar.gz")?)?);
-    assert!(!warns(&upgraded()?)?);
-    Ok(())
-}

@@ -140,3 +140,57 @@ fn what_the_first_release_left_standing_stands_but_a_thief_cannot_imitate_that()
         assert_eq!(Vec::from_iter(ended.retracted()), [object("wrong")]);
     }
 }
+
+/// `b` is stolen. It has what `a` signed up to `founded()`, and pretends to have seen nothing since.
+#[test]
+fn a_thiefs_backdated_removals_of_former_admins_hide_nothing_that_those_trusted() {
+    let trusting = |roster: &Roster, admin| {
+        removes_trusting(&roster.enrols(admin, Role::Gateway, "cut"), admin, "cut", 5)
+    };
+    let by_heir = trusting(&founded().admits("a", "heir"), "heir").removes("a", "heir");
+    for (how, honest, victims) in [
+        ("retired by an admin in office", trusting(&founded(), "a").removes("c", "a"), "a"),
+        ("retired by the laptop that was stolen", trusting(&founded(), "a").removes("b", "a"), "a"),
+        (
+            "retired by one that retired too",
+            trusting(&founded(), "a").removes("d", "a").removes("c", "d"),
+            "a d",
+        ),
+        ("appointed by one that retired", by_heir.removes("c", "a"), "a"),
+    ] {
+        let backdated = victims.split(' ').fold(founded(), |roster, victim| roster.removes("b", victim));
+        let stolen = honest.and(&backdated);
+        for (when, ended) in [
+            ("before its removal", stolen.expels("c", "b")),
+            ("after its removal", honest.expels("c", "b").and(&backdated)),
+            ("before a restatement", stolen.restates_on("c", "b")),
+            ("after a restatement", honest.restates_on("c", "b").and(&backdated)),
+        ] {
+            assert_eq!(ended.trusted(id("cut")), Some(vec![tip(5)]), "{how}, {when}");
+        }
+    }
+
+    let stolen = by_heir.and(&founded().removes("b", "a"));
+    assert_eq!(
+        stolen.restates_on("c", "b").trusted(id("cut")),
+        Some(vec![tip(5)]),
+        "appointed by one in office"
+    );
+}
+
+#[test]
+fn a_thief_cannot_void_a_former_admins_removal_to_have_its_own_trusted() {
+    let retired = honest().removes("c", "a");
+    let unaware = founded().enrols("a", Role::Gateway, "cut widened vouched weir").removes("b", "a");
+    let stolen = retired.and(&removes_trusting(&unaware, "b", "cut", 9));
+    assert!(!stolen.expels("c", "b").trusted(id("cut")).unwrap().contains(&tip(9)));
+}
+
+#[test]
+fn what_a_thief_signs_after_its_removal_is_not_believed_for_being_seen_by_a_later_one() {
+    let late = removes_trusting(&founded().enrols("b", Role::Gateway, "fake"), "b", "fake", 9);
+    let late = late.admits("b", "x").removes("x", "b");
+    let ended = founded().expels("a", "b").and(&late);
+    assert_eq!(ended.trusted(id("fake")), Some(Vec::new()));
+    assert_eq!(ended.removes("a", "b").trusted(id("fake")), Some(Vec::new()));
+}

@@ -2,6 +2,7 @@
 
 mod cast;
 mod deeds;
+mod first_release;
 mod input;
 mod model;
 mod names;

@@ -166,7 +166,8 @@ impl Membership {
         let has_room_again = std::mem::replace(&mut self.was_full, cx.roster.is_full()) && !self.was_full;
         for (conn, open) in cx.conns.iter() {
             self.exchanges.share(cx, conn);
-            let has_changed = role_of(cx, open.peer) != open.role || has_room_again;
+            let is_misled = open.has_first_version && !cx.roster.suits_first_release();
+            let has_changed = role_of(cx, open.peer) != open.role || has_room_again || is_misled;
             // A witness is heard out, or a thief could cut it short by sending us any record.
             if has_changed && !open.is_witness {
                 // If both are members now, the dialler comes straight back, and starts afresh as one.

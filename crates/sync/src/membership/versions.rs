@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use blindmesh_roster::{Record, Role, Roster};
+use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
 use crate::Now;
@@ -41,12 +41,8 @@ impl OtherVersions {
     }
 }
 
-/// A gateway that cannot read every record could miss a removal, so it must not publish.
+/// A gateway that would read the roster otherwise could miss a removal, so it must not publish.
 fn serves_first_version(cx: &Cx, peer: MachineId) -> bool {
     let is_gateway = cx.roster.machine(peer).is_some_and(|machine| machine.role == Role::Gateway);
-    cx.role == Role::Archive && is_gateway && first_version_reads(cx.roster)
-}
-
-fn first_version_reads(roster: &Roster) -> bool {
-    roster.records().all(Record::is_version_1)
+    cx.role == Role::Archive && is_gateway && cx.roster.suits_first_release()
 }

@@ -1,7 +1,7 @@
 //! Versions of the protocol, and what an archive does for a gateway that still has the first.
 //!
 //! Gateways are in the field, and are upgraded last. So an archive takes their uploads in version 1, for as
-//! long as they can read the roster. All other pairs of machines must have the same version.
+//! long as the roster suits them. All other pairs of machines must have the same version.
 
 use blindmesh_seal::{Heads, MeshId};
 

@@ -33,8 +33,8 @@ fn another_version_raises_an_alert_only_if_a_member_speaks_it_and_until_it_is_up
         let now = ring.now;
         ring.engine(ARCHIVES[0]).status(now).alerts.iter().any(|alert| alert.code == "other_version")
     };
-    assert!(!is_raised_after(1, STRANGER));
-    assert!(is_raised_after(1, GATEWAY));
+    assert!(!is_raised_after(VERSION - 1, STRANGER));
+    assert!(is_raised_after(VERSION - 1, GATEWAY));
     assert!(!is_raised_after(VERSION, GATEWAY));
 }
 

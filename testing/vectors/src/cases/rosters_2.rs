@@ -87,6 +87,13 @@ fn add_ended_deeds(founded: &Founded, cases: &mut Cases) {
         let bob_out = sign(ada, &[&vouched], remove(bob));
         cases.accept(name, founded.with(&[&hidden, &removed, &again, &vouched, &bob_out]));
     }
+
+    let removed = sign(bob, &[&hidden], Deed::Remove { targets: trust(&[1, 2]) });
+    let [bob_out, backdated] = [&removed, &hidden].map(|seen| sign(ada, &[seen], remove(bob)));
+    cases.accept(
+        "a backdated removal of a former admin voids no trust",
+        founded.with(&[&hidden, &removed, &bob_out, &backdated]),
+    );
 }
 
 fn add_backdated_names(founded: &Founded, decoy: &Signer, cases: &mut Cases) {
@@ -100,7 +107,9 @@ fn add_backdated_names(founded: &Founded, decoy: &Signer, cases: &mut Cases) {
 
     let newer = sign(bob, &[last], Deed::Restore { objects: Vec::new() });
     let older = sign_version_1(bob, &newer, remove(bob));
-    cases.refuse("malformed", "version 1 after version 2", founded.with(&[&newer, &older]));
+    cases.accept("version 1 after version 2", founded.with(&[&newer, &older]));
+    let hidden = Record::sign_hidden(bob, Heads::new([last.id()]), remove(bob)).expect("a small record");
+    cases.refuse("malformed", "a removal that the first release would not see", founded.with(&[&hidden]));
     let settled = sign_version_1(bob, last, Deed::Settle { machines: vec![bob.id()] });
     cases.refuse("malformed", "a settlement of version 1", founded.with(&[&settled]));
 }
@@ -138,7 +147,9 @@ fn add_doubts(founded: &Founded, cases: &mut Cases) {
     let restated = sign(&recovery, &[last], Deed::Restate { seats, trusted: Vec::new() });
     let minted = sign(ada, &[&restated], Deed::Generation { key: SealingKey::from_seed(&[9; 32]) });
     let [ada_out, gateway_out] = [ada, &mesh.gateway].map(|machine| sign(bob, &[last], remove(machine)));
-    let kept = sign(&recovery, &[&minted, &ada_out], admit(ada, Role::Analyst, "ada"));
+    let parents = Heads::new([minted.id(), ada_out.id()]);
+    let kept =
+        Record::sign_hidden(&recovery, parents, admit(ada, Role::Analyst, "ada")).expect("a small record");
     cases.accept(
         "a gateway's removal that a restatement had not seen",
         founded.with(&[&restated, &minted, &gateway_out]),

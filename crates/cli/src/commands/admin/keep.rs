@@ -72,7 +72,7 @@ impl Call for Keep {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         // No sync first: the operator keeps what they could look at, and not what arrives now.
         let plan = node.plan_keeping(&Keeping { machines: self.machines, admitted_by: self.admitted_by })?;
-        await_consent(node, caller, Outline { machines: plan.outline.clone() }, true).await?;
+        await_consent(caller, Outline { machines: plan.outline.clone() }, true).await?;
         let report = self.patience.deliver(node, true, Kept { kept: node.keep(plan).await? }).await;
         caller.output.message(&Self::Reply::Done(report)).await
     }

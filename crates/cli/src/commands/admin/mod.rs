@@ -138,31 +138,13 @@ impl Consent {
 }
 
 /// Beside the node: sends the plan, and returns only if the operator agrees to it.
-async fn await_consent<Plan: Serialize + Sync>(
-    node: &Node,
-    caller: &mut Caller,
-    what: Plan,
-    synced: bool,
-) -> Result<()> {
-    warn_of_first_release(node, caller).await?;
+async fn await_consent<Plan: Serialize + Sync>(caller: &mut Caller, what: Plan, synced: bool) -> Result<()> {
     caller.output.message(&Step::<Plan, ()>::Planned(Report { what, synced, is_out: false })).await?;
     caller.output.flush().await?;
     match caller.input.message().await? {
         Some(true) => Ok(()),
         _ => bail!("nothing was changed"),
     }
-}
-
-/// Call it before a change to the roster. Only the first such change after an upgrade says anything.
-pub(super) async fn warn_of_first_release(node: &Node, caller: &mut Caller) -> Result<()> {
-    let roster = node.roster();
-    let has_gateways = roster.members().any(|member| member.role == Role::Gateway);
-    if has_gateways && roster.records().all(|record| record.is_version_1()) {
-        let warning = "Gateways that still run the first release cannot read this change. Once the archives have it, \
-            those keep what they save, and send nothing until they are upgraded. `blindmesh status` on an archive names them.";
-        caller.output.warn(warning).await?;
-    }
-    Ok(())
 }
 
 fn confirm() -> io::Result<bool> {

@@ -184,7 +184,7 @@ impl Call for Restate {
         let asked = Restatement { without, keep, undo_removals, keep_deeds };
         let synced = patience.sync(node).await;
         let plan = node.plan_restatement(RecoveryKey::from_phrase(&self.phrase)?, &asked).await?;
-        await_consent(node, caller, &plan.outline, synced).await?;
+        await_consent(caller, &plan.outline, synced).await?;
         // A laptop that was out could not sync before, and can now.
         let report = patience.deliver(node, true, node.restate(plan).await?).await;
         caller.output.message(&Self::Reply::Done(report)).await

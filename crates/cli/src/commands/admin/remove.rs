@@ -92,7 +92,7 @@ impl Call for Remove {
         };
         let synced = self.patience.sync(node).await;
         let plan = node.plan_removal(&removal).await?;
-        await_consent(node, caller, &plan.outline, synced).await?;
+        await_consent(caller, &plan.outline, synced).await?;
         let report = self.patience.deliver(node, synced, node.remove(plan).await?).await;
         caller.output.message(&Self::Reply::Done(report)).await
     }

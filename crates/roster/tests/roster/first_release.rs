@@ -1,0 +1,43 @@
+//! When a gateway of the first release may be served. `crates/cli/tests/revocation/first_release.rs` has that program try.
+
+use blindmesh_roster::{Deed, Record, Role, Roster};
+
+use crate::cast::*;
+
+fn with(roster: &Roster, record: Record) -> Roster {
+    roster.then(|roster| roster.merge(&bytes(&[record]), true))
+}
+
+#[test]
+fn ordinary_changes_suit_it_and_so_does_the_answer_to_a_theft() {
+    let roster = founded().enrols("a", Role::Gateway, "weir").removes("a", "weir").then(|roster| {
+        roster.replace(&signer("a"), &request("spare", Role::Gateway), id("weir"))?;
+        roster.settle(&signer("a"), &[id("spare")])?;
+        roster.allow(&signer("a"), &[], 1000)
+    });
+    let restated = roster.removes("b", "a").removes("b", "spare").restates_on("a", "b");
+    assert!(restated.keeps("a", "spare").suits_first_release());
+}
+
+#[test]
+fn a_suspension_does_not_until_it_is_decided() {
+    let suspended = founded().restates("a c d").and(&founded().removes("b", "c"));
+    assert!(!suspended.suits_first_release());
+    assert!(suspended.keeps("a", "c").suits_first_release());
+    assert!(suspended.removes("a", "c").suits_first_release());
+}
+
+#[test]
+fn nor_does_an_admission_that_it_would_refuse_or_miss_or_take_for_a_reader() {
+    let roster = founded().enrols("a", Role::Gateway, "weir").removes("b", "c").restates("a b c weir");
+    let admission =
+        |name| Deed::Admit { admin: false, machines: vec![request(name, Role::Analyst).profile()] };
+    let (thief, heads) = (signer("b"), roster.heads().clone());
+    for record in [
+        Record::sign(&thief, heads.clone(), admission("c")),
+        Record::sign_hidden(&thief, heads.clone(), admission("new")),
+        Record::sign_version_1(&thief, heads, admission("weir")),
+    ] {
+        assert!(!with(&roster, record.unwrap()).suits_first_release());
+    }
+}
