@@ -25,15 +25,33 @@ class Disk:
         root = os.open(self._path, os.O_RDONLY)
         fcntl.ioctl(root, _SHUTDOWN, struct.pack("I", _WITHOUT_FLUSHING))
         os.close(root)
-        # A child that another thread is starting can hold `root` for a moment.
-        deadline = time.monotonic() + 30
-        while subprocess.run(["umount", self._path], capture_output=True, check=time.monotonic() > deadline).returncode:
-            time.sleep(0.05)
+        self._unmount()
         self._mount()
+        try:
+            os.utime(self._path)
+        except OSError:
+            self._move_to_new_image()
 
     def discard(self):
         subprocess.run(["umount", "--lazy", self._path], capture_output=True)
         self._image.unlink()
+
+    def _move_to_new_image(self):
+        """Any program that makes a mount namespace holds on to every file system that was mounted at the time.
+
+        Mounting the same image then gives the halted file system again, which takes no write. A copy is a new disk.
+        """
+        self._unmount()
+        copy = self._image.with_suffix(".copy.ext4")
+        _run("cp", "--sparse=always", self._image, copy)
+        copy.replace(self._image)
+        self._mount()
+
+    def _unmount(self):
+        # A child that another thread is starting can hold a file open for a moment.
+        deadline = time.monotonic() + 30
+        while subprocess.run(["umount", self._path], capture_output=True, check=time.monotonic() > deadline).returncode:
+            time.sleep(0.05)
 
     def _mount(self):
         # The journal commits on fsync and hardly ever by itself, so a cut loses all that it may.

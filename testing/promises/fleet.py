@@ -2,10 +2,13 @@
 
 import json
 import os
+import random
+import socket
 import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from ..nodes import proxy
@@ -26,7 +29,8 @@ class Fleet:
         self.root, self.record, self.removed = root, record, set()
         counts = {"analyst": options.analysts, "archive": options.archives, "gateway": options.gateways}
         names = [f"{role}-{n}" for role, count in counts.items() for n in range(count)]
-        self.machines = [Machine(options.program, root, name, _address(n), record) for n, name in enumerate(names)]
+        self._claim, addresses = _claim_addresses(len(names))
+        self.machines = [Machine(options.program, root, name, at, record) for name, at in zip(names, addresses)]
         self.analysts, self.archives, self.gateways = ([m for m in self.machines if m.role == r] for r in counts)
         self.admins, self.slow = self.analysts[:2], self.gateways[:-1:20]
         self.logging = [*self.gateways[:-1:8], *self.gateways[2:-1:40], self.gateways[-1]]
@@ -79,6 +83,7 @@ class Fleet:
         each(Machine.switch_off, self.machines)
         self._proxy.close()
         each(Disk.discard, [machine.disk for machine in self.machines if machine.disk])
+        self._claim.close()
 
     def _admit(self, machines, *flags):
         ticket, requests = self.root / "ticket", self.root / "requests"
@@ -99,9 +104,17 @@ class Fleet:
         self._proxy.arrange(sides, slow=[gateway.address for gateway in self.slow])
 
 
-def _address(number):
-    """A loopback address of its own keeps each machine's ports free across restarts."""
-    return f"127.{1 + os.getpid() % 250}.{number // 250}.{1 + number % 250}"
+def _claim_addresses(count):
+    """A loopback address of its own keeps each machine's ports free across restarts.
+
+    Gives a socket, which keeps other runs out of this block of addresses while it is open, and the addresses.
+    """
+    claim = socket.socket()
+    while True:
+        second, third = random.randrange(1, 240), 16 * random.randrange(16)
+        with suppress(OSError):
+            claim.bind((f"127.{second}.{third}.254", ARCHIVE_PORT))
+            return claim, [f"127.{second}.{third + number // 250}.{1 + number % 250}" for number in range(count)]
 
 
 def _give_disk(machine):

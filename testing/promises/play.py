@@ -2,33 +2,50 @@
 
 import random
 import resource
+import shutil
 import sys
 import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from .clients import LATEST, Clients
 from .faults import Faults
 from .fleet import Fleet, each
-from .judge import NOTICE_S, disagreements
+from .judge import NOTICE_S, disagreements, judge
 from .loggers import Logger
 from .machine import Machine
 from .record import Record
 
 
 def play(options):
-    """Gives the record's entries."""
+    """Gives the record's entries. If the run fails, or breaks a promise, its files are kept."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with (
         tempfile.TemporaryDirectory(prefix="promises-") as root,
         closing(Record(options.record or Path(root, "record"))) as record,
         closing(Fleet(options, Path(root), record)) as fleet,
     ):
-        Run(options, fleet).play()
+        try:
+            Run(options, fleet).play()
+        except Exception:
+            _keep_evidence(fleet)
+            raise
+        if any(judge(record.entries).values()):
+            _keep_evidence(fleet)
     return record.entries
+
+
+def _keep_evidence(fleet):
+    """Copies the record, the logs and the machines' folders to where they outlast the run."""
+    each(Machine.switch_off, fleet.machines)
+    kept = Path(tempfile.mkdtemp(prefix="promises-failed-"))
+    # What a broken disk will not give up is left out.
+    with suppress(shutil.Error):
+        shutil.copytree(fleet.root, kept, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.ext4", "run"))
+    print(f"The record, the logs and the machines' folders are kept in {kept}", file=sys.stderr)
 
 
 class Run:

@@ -2,11 +2,14 @@
 
 import copy
 import os
+import subprocess
+import tempfile
 import unittest
 from pathlib import Path
 
 from blake3 import blake3
 
+from .disk import Disk, can_mount
 from .history import History
 from .judge import CHECKS, NO_MATCH, NOT_FOUND, judge
 from .loggers import STEADY
@@ -148,3 +151,22 @@ class SmallRun(unittest.TestCase):
                 forgery = Forgery(self.entries)
                 getattr(forgery, check.__name__)()
                 self.assertTrue(list(check(History(forgery.entries))))
+
+
+class PowerCuts(unittest.TestCase):
+    def test_a_disk_comes_back_although_another_program_has_copied_the_machines_mounts(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()), "disk")
+        if not can_mount(folder):
+            self.skipTest("nothing can be mounted here")
+        disk = Disk(folder, 16 << 20)
+        self.addCleanup(disk.discard)
+        (folder / "synced").write_text("kept")
+        subprocess.run(["sync", "--file-system", folder], check=True)
+        (folder / "unsynced").write_text("lost")
+
+        other = ["unshare", "--mount", "sh", "-c", "echo copied; cat"]
+        with subprocess.Popen(other, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program:
+            program.stdout.readline()
+            disk.cut_power()
+        (folder / "new").write_text("taken")
+        self.assertEqual({path.name for path in folder.iterdir()}, {"lost+found", "synced", "new"})
