@@ -81,15 +81,31 @@ impl Attacker {
 
     /// Takes every byte that a node has sent since [`tap`], as if TLS hid nothing.
     pub fn overhear(&mut self, node: &Node) {
+        self.listen(node, true);
+    }
+
+    /// The same, less the batches that it published before it had seen any removal.
+    pub fn overhear_since_removal(&mut self, node: &Node) {
+        self.listen(node, false);
+    }
+
+    fn listen(&mut self, node: &Node, keeps_earlier_batches: bool) {
         let mesh = self.roster.mesh();
-        let mut sent = BytesMut::from(&fs::read(node.dir().join("wiretap")).unwrap()[..]);
         let mut listener = wire::Listener::default();
-        while let Some(frame) = wire::split_frame(&mut sent).unwrap() {
-            let frame = Frame::decode(frame).unwrap();
-            self.batches.extend(listener.hear(mesh, &frame).map(Result::unwrap));
-            if let Frame::Message(Message::Capsule(keyed)) = frame {
-                self.capsules.push(Capsule::parse(mesh, keyed.capsule).unwrap());
-                self.notes.extend(keyed.rewraps.into_iter().map(|note| Note::verify(mesh, note).unwrap()));
+        for (file, keeps_batches) in [("wiretap", keeps_earlier_batches), ("wiretap-after-removal", true)] {
+            // A node that has sent nothing since a removal has no second file.
+            let mut sent = BytesMut::from(&fs::read(node.dir().join(file)).unwrap_or_default()[..]);
+            while let Some(frame) = wire::split_frame(&mut sent).unwrap() {
+                let frame = Frame::decode(frame).unwrap();
+                let batch = listener.hear(mesh, &frame).map(Result::unwrap);
+                if keeps_batches {
+                    self.batches.extend(batch);
+                }
+                if let Frame::Message(Message::Capsule(keyed)) = frame {
+                    self.capsules.push(Capsule::parse(mesh, keyed.capsule).unwrap());
+                    self.notes
+                        .extend(keyed.rewraps.into_iter().map(|note| Note::verify(mesh, note).unwrap()));
+                }
             }
         }
     }

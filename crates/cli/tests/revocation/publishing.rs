@@ -37,11 +37,49 @@ fn a_backlog_and_a_half_sent_object_are_closed_to_an_analyst_removed_meanwhile()
     let mut thief = Attacker::stealing(&[&mesh["analyst-1"]]);
     thief.overhear(gateway);
     assert!(thief.opens(&before, archive), "the attack must work on what was published earlier");
-    thief.read_disk(archive);
-    for object in &backlog {
-        assert!(thief.has_seen(object) && !thief.opens(object, archive), "{}", object.saved.name);
-    }
+    assert_closed_since_the_removal(&mesh, &backlog);
     await_reads(&mesh["analyst-0"], &backlog)
+}
+
+/// The gateway cannot know at once that its link is dead, so it publishes into it, before there is any removal.
+#[test]
+fn an_object_whose_batch_was_lost_with_its_link_is_sealed_again_after_a_removal() -> Result<()> {
+    let mesh = Mesh::enrolled(1, 3, 2)?;
+    let (gateway, radio, archive) = (&mesh["gateway-0"], mesh.link("gateway-0"), &mesh["archive-0"]);
+    tap(gateway);
+    mesh.start_all()?;
+    mesh.converge()?;
+    publish(gateway, "before")?;
+
+    radio.disconnect();
+    let lost = write(gateway, "lost-on-its-way", 1000)?;
+    mesh["analyst-1"].stop();
+    let mut listener = Attacker::stealing(&[&mesh["analyst-1"]]);
+    wait_until("its batch to leave", || {
+        listener.overhear(gateway);
+        Ok(listener.has_seen(&lost))
+    })?;
+    mesh["analyst-0"].remove("analyst-1", &[])?;
+    mesh.await_roster_of("analyst-0", "archive-0 archive-1 archive-2")?;
+    radio.connect();
+    mesh.converge()?;
+
+    assert!(listener.opens(&lost, archive), "the batch that was lost must be one that the thief could open");
+    assert_closed_since_the_removal(&mesh, std::slice::from_ref(&lost));
+    await_reads(&mesh["analyst-0"], [&lost])
+}
+
+/// `analyst-1` gets all that `gateway-0` has sent since it saw the removal, and all that any archive has stored.
+fn assert_closed_since_the_removal(mesh: &Mesh, objects: &[Written]) {
+    let mut thief = Attacker::stealing(&[&mesh["analyst-1"]]);
+    thief.overhear_since_removal(&mesh["gateway-0"]);
+    for object in objects {
+        assert!(thief.has_seen(object), "{} was not published after the removal", object.saved.name);
+    }
+    mesh.of(Role::Archive).for_each(|archive| thief.read_disk(archive));
+    for object in objects {
+        assert!(!thief.opens(object, &mesh["archive-0"]), "the thief opened {}", object.saved.name);
+    }
 }
 
 /// Shows that the test above can fail.
@@ -57,7 +95,7 @@ fn the_attack_opens_the_backlog_of_a_gateway_that_skips_the_second_seal() -> Res
     assert_eq!(gateway.sync()?.roster.removed, 1);
 
     let mut thief = Attacker::stealing(&[&mesh["analyst-1"]]);
-    thief.overhear(gateway);
+    thief.overhear_since_removal(gateway);
     assert!(thief.opens(&backlog, gateway));
     Ok(())
 }
