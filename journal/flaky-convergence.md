@@ -30,7 +30,7 @@ damaged, whenever their answers come, and no others.
 | 2 | A full roster | A gateway passed 32 MiB. A release build did too, and is now smaller. |
 | 2 | A full archive signs nothing | It signed late, for what was durable. The test now lets those receipts arrive before it counts. |
 | 1 | Rotten disks are refilled | The lab rotted an unsent object, and then called exit 3 a breach. It now writes that object off, as an operator must. |
-| 1 each | The fewest copies first; 2 GiB in little memory (the analyst took 64.4 MiB); a garbage rewrap is undone | **Not understood.** |
+| 1 each | The fewest copies first; 2 GiB in little memory (the analyst took 64.4 MiB); a garbage rewrap is undone | The sections below have the causes. |
 
 A second hundred, at `a38d6b3`, was stopped after about three quarters of the tests. It caught a new fault: the cure for
 [a near liar](simulation.md) kept a gateway that is nudged every two seconds from the only archive in reach, in 12 runs. A nudge now
@@ -88,3 +88,30 @@ gathered rows' (5), and these three, once each.
   stays listed. The test now counts versions exactly after clean stops, and checks their bytes after kills.
 - **A row in a gateway's memory.** A scan had split one write in two, and the test looked while the second half was being packed.
   It now waits until the file reads whole.
+
+## The last three
+
+Each had failed once, and was listed as not understood. One was a fault in the product, and two were in the tests.
+
+**The recovery phrase left a capsule shut.** The test had passed 1,900 times since its one failure. On a disk in memory and a busy
+machine it failed 9 of 400. We first suspected rewraps that reach an archive ahead of the roster that they name. But `recover keys`,
+run again on a mesh that had failed, said "3 capsules" of four every time. The laptop had been killed between writing a batch and
+writing its capsule. An analyst reads with the archives' capsules, so nothing fetched its own copy again, and `recover keys` went
+through its own copies and reported success. The check on other analysts' rewraps had the same blind spot, so garbage could
+outlast the grace period. Both now take a laptop's copies for a cache: the batches say which capsules there are, and an archive
+supplies those that are missing. `recover keys` also counts what it could not recover, and says so. Making an analyst fetch such a batch
+again would have needed a third shelf in the store, and would leave the answer wrong until it had.
+
+**The thief opened `saved-offline-0`.** The old assertion could not say whether the promise was broken, so the wiretap now notes,
+under the engine's lock, whether the gateway had seen a removal when each byte left. The test failed 8 of 1,299 runs with that. In all eight the
+object was saved just after the link was cut, while the socket still had room, and its batch went into the dead connection before the
+admin had signed any removal. After the removal the gateway signed it again under a cover, and the thief opened nothing with that or with the
+archive's disk. So the promise held, and the test was wrong to hand the thief what was published earlier. It now gets all that left
+after the removal was seen, and every archive's disk, and a second test makes the race happen every time.
+
+**The promises' small run did not settle.** Its record was gone, but the kernel's log was not. Two gateways' disks had been halted for a power
+cut, and were not unmounted until the run ended 195 s later. A script beside the run had made a mount namespace, which holds a copy of every
+mount. `umount` then succeeds, and mounting the image again gives the same halted file system, which refuses every write. The nodes were right
+to save nothing. A disk that comes back halted now moves to a copy of its image. Giving the run a namespace of its own was shorter, but it would
+have done the same to every other test's disks. Fourteen runs at once also showed that two could choose the same addresses, so each now
+claims its own. A run that fails keeps its record, logs and folders.

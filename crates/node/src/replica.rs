@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use blindmesh_reader::Replica;
 use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId, Note};
-use blindmesh_store::{CapsuleSummary, Cursor, Disk, Error, Holdings, Result, Run, Shelf};
+use blindmesh_store::{Cursor, Disk, Error, Holdings, Result, Run, Shelf};
 use blindmesh_sync::wire::RewrapReport;
 use blindmesh_sync::{Fault, Reach, Unlisted};
 use bytes::Bytes;
@@ -126,10 +126,6 @@ impl Replica for Lent {
 
     fn capsule(&self, id: &CapsuleId) -> Result<Option<Capsule>> {
         self.0.read_store_here(|store| store.capsule(id))
-    }
-
-    fn capsules(&self, after: Option<CapsuleId>, max: usize) -> Result<Vec<CapsuleSummary>> {
-        self.0.with_holdings(|store| store.capsules(after, max))
     }
 
     fn envelopes(&self) -> Result<Vec<Note>> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId, Note};
-use blindmesh_store::{CapsuleSummary, Cursor, Disk, Outbox, Result, Run};
+use blindmesh_store::{Cursor, Disk, Outbox, Result, Run};
 use blindmesh_sync::wire::RewrapReport;
 use blindmesh_sync::{Alerts, Fault, Query, Reach, Reply, Unlisted};
 use bytes::Bytes;
@@ -94,8 +94,6 @@ pub trait Replica {
 
     /// A capsule. It may wait for the disk.
     fn capsule(&self, id: &CapsuleId) -> Result<Option<Capsule>>;
-    /// A page of the capsules, by id.
-    fn capsules(&self, after: Option<CapsuleId>, max: usize) -> Result<Vec<CapsuleSummary>>;
     /// Every envelope.
     fn envelopes(&self) -> Result<Vec<Note>>;
     /// Changes whenever those do.

@@ -71,6 +71,7 @@ pub use error::{Error, Hint, Result};
 pub use file::{Contents, File, Stat, Target};
 pub use flaw::Flaw;
 pub use host::{Host, Replica};
+pub use keys::Rewrapped;
 pub use labels::Attributes;
 pub use layout::Fingerprint;
 pub use list::{Browse, Entry, Listed, Listing, Page, Version};

@@ -149,6 +149,48 @@ fn the_recovery_phrase_undoes_a_garbage_rewrap_even_after_the_old_seals_are_eras
     await_reads(honest, &history)
 }
 
+#[test]
+fn an_analyst_that_has_lost_its_copy_of_a_capsule_still_replaces_a_garbage_rewrap() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 3)?;
+    publish(&mesh["gateway-0"], "old")?;
+    let honest = &mesh["analyst-1"];
+    lose_capsules(honest)?;
+    spoil_rewrap(&mesh)?;
+    let garbage = rewraps(&mesh["archive-0"]);
+    honest.start()?;
+    wait_until("a second rewrap", || {
+        Ok(rewraps(&mesh["archive-0"]).iter().any(|note| !garbage.contains(note)))
+    })
+}
+
+#[test]
+fn the_recovery_phrase_rewraps_capsules_of_which_the_laptop_has_lost_its_copies() -> Result<()> {
+    let (mesh, history) = with_history(3)?;
+    let honest = &mesh["analyst-1"];
+    lose_capsules(honest)?;
+    spoil_rewrap(&mesh)?;
+    await_erasure(&mesh, "analyst-0")?;
+    honest.start()?;
+    recover(&mesh, honest, &["keys"])?;
+    await_reads(honest, &history)
+}
+
+/// Leaves an analyst with its batches and without their capsules, as a crash between the two writes does.
+fn lose_capsules(analyst: &Node) -> Result<()> {
+    analyst.sync()?;
+    analyst.stop();
+    std::fs::remove_dir_all(analyst.data_dir().join("keys"))?;
+    for index in ["index.db", "index.db-shm", "index.db-wal"].map(|name| analyst.data_dir().join(name)) {
+        if index.exists() {
+            std::fs::remove_file(index)?;
+        }
+    }
+    analyst.start()?;
+    analyst.sync()?;
+    assert!(keys_on(analyst).capsules.is_empty(), "it has fetched them again, so this tests nothing");
+    Ok(())
+}
+
 /// With the other laptops shut, `analyst-0` removes `analyst-2`, signs garbage for a rewrap, and leaves.
 fn spoil_rewrap(mesh: &Mesh) -> Result<()> {
     mesh.converge()?;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use blindmesh_reader::Salvage;
+use blindmesh_reader::{Rewrapped, Salvage};
 use blindmesh_roster::{Role, Roster, Ticket};
 use blindmesh_unseal::RecoveryKey;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ pub struct Recovered {
     pub generations: u64,
     /// Capsules that were rewrapped from their recovery seals.
     pub capsules: u64,
+    /// Capsules that could not be, because no archive in reach produced them or their recovery seals do not open.
+    pub missed: u64,
 }
 
 /// The roster in another member's folder, which is only read. Either of its two copies will do.
@@ -63,7 +65,8 @@ impl Node {
         self.check_recovery(recovery)?;
         let (node, key) = (self.clone(), recovery.clone());
         let generations = blocking(move || node.recover_generations(&key)).await?;
-        Ok(Recovered { generations, capsules: self.reader()?.rewrap_with(recovery).await? })
+        let Rewrapped { capsules, missed } = self.reader()?.rewrap_with(recovery).await?;
+        Ok(Recovered { generations, capsules, missed })
     }
 
     /// Grants this analyst the generations that it lacks. It then grants them to the others, unasked.

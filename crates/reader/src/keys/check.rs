@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindmesh_seal::{CapsuleId, MachineId, Note, Subject};
+use blindmesh_seal::{Capsule, CapsuleId, MachineId, Note, Subject};
+use blindmesh_sync::limits::QUERY_CAPSULES;
 use blindmesh_sync::wire::Serial;
 use blindmesh_sync::{Query, Reply};
 use tokio::time::Instant;
@@ -65,7 +66,9 @@ impl Reader {
         checked.through = through;
         for (capsule, rewraps) in rewraps {
             checked.doubts.remove(&capsule);
-            if self.is_any_good(capsule, &rewraps) != Some(true) {
+            // A copy that cannot be read here is as good as none: the archive's is asked for later.
+            let copy = self.0.host.capsule(&capsule).ok().flatten();
+            if !copy.is_some_and(|copy| self.is_any_good(&copy, &rewraps)) {
                 checked.doubts.insert(capsule, Doubt { rewraps, since: Instant::now(), backoff: None });
             }
         }
@@ -73,18 +76,26 @@ impl Reader {
 
     /// Puts a good rewrap beside the doubtful ones. The doubt ends when the archive lists it.
     async fn settle_doubts(&self, archive: MachineId, checked: &mut Checked, wait: Duration) {
-        let mut ripe = Vec::new();
-        checked.doubts.retain(|capsule, doubt| {
-            if doubt.since.elapsed() < wait || !doubt.backoff.is_none_or(Backoff::is_over) {
-                return true;
+        let mut due = Vec::new();
+        for (id, doubt) in &mut checked.doubts {
+            if doubt.since.elapsed() >= wait && doubt.backoff.is_none_or(Backoff::is_over) {
+                doubt.backoff = Some(Backoff::after(doubt.backoff));
+                due.push(*id);
             }
-            doubt.backoff = Some(Backoff::after(doubt.backoff));
-            // The capsule, or the key, may have arrived since.
-            let is_any_good = self.is_any_good(*capsule, &doubt.rewraps);
-            ripe.extend((is_any_good == Some(false)).then_some(*capsule));
-            is_any_good != Some(true)
-        });
-        let mended = self.rewrap(archive, &ripe, Effort::Thorough).await;
+        }
+        let mut spoilt = Vec::new();
+        for ids in due.chunks(QUERY_CAPSULES) {
+            // This node may lack a capsule for good, and the key may have arrived since the first look.
+            for capsule in self.capsules_on(archive, ids).await {
+                let Some(doubt) = checked.doubts.get(&capsule.id()) else { continue };
+                if self.is_any_good(&capsule, &doubt.rewraps) {
+                    checked.doubts.remove(&capsule.id());
+                } else {
+                    spoilt.push(capsule.id());
+                }
+            }
+        }
+        let mended = self.rewrap(archive, &spoilt, Effort::Thorough).await;
         if mended > 0 {
             tracing::warn!(capsules = mended, "added good rewraps beside others that did not open");
         }
@@ -109,9 +120,27 @@ impl Reader {
         Some((rewraps, through))
     }
 
-    /// `None` if the capsule has not reached this node.
-    fn is_any_good(&self, capsule: CapsuleId, rewraps: &[Note]) -> Option<bool> {
-        let capsule = self.0.host.capsule(&capsule).ok()??;
-        Some(self.0.keyring.open(&capsule.without_reader_seal(), rewraps).is_ok())
+    /// This node's copies of these capsules, and an archive's of the rest.
+    async fn capsules_on(&self, archive: MachineId, ids: &[CapsuleId]) -> Vec<Capsule> {
+        let (mut capsules, mut lacking) = (Vec::new(), Vec::new());
+        for id in ids {
+            match self.0.host.capsule(id) {
+                Ok(Some(capsule)) => capsules.push(capsule),
+                Ok(None) | Err(_) => lacking.push(*id),
+            }
+        }
+        if lacking.is_empty() {
+            return capsules;
+        }
+        let ask = self.0.host.ask(archive, Query::Capsules(lacking));
+        if let Some(Reply::Capsules(found)) = self.0.canvasser.ask_only(archive, ask).await {
+            // One that does not parse stays in doubt, and is asked for again.
+            capsules.extend(found.into_iter().filter_map(|it| Capsule::parse(self.0.mesh, it.capsule).ok()));
+        }
+        capsules
+    }
+
+    fn is_any_good(&self, capsule: &Capsule, rewraps: &[Note]) -> bool {
+        self.0.keyring.open(&capsule.without_reader_seal(), rewraps).is_ok()
     }
 }

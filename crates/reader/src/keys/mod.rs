@@ -15,6 +15,7 @@ use blindmesh_roster::Roster;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::keyring::{Keyring, Shut};
+pub use self::rewrap::Rewrapped;
 use crate::Reader;
 
 /// How often each duty looks for work. It asks only this node's own engine.

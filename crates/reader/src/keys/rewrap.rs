@@ -3,10 +3,11 @@
 //! The archives' lists are the only record of what is left to do. So a crash, a change of leader,
 //! a late backlog and a second removal all need nothing special.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindmesh_seal::{CapsuleId, GenerationId, MachineId, Note, planted};
+use blindmesh_seal::{BatchRef, CapsuleId, GenerationId, MachineId, Note, planted};
+use blindmesh_store::Cursor;
 use blindmesh_sync::limits::{QUERY_CAPSULES, QUERY_DUE_CAPSULES};
 use blindmesh_sync::wire::{RewrapReport, Serial};
 use blindmesh_sync::{Query, Reply};
@@ -26,6 +27,15 @@ const LAST_RETRY: Duration = Duration::from_secs(600);
 
 /// The capsules whose failures are remembered. A hostile gateway can make any number that never open.
 const MAX_ATTEMPTS: usize = 1 << 18;
+
+/// What [`Reader::rewrap_with`] did.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rewrapped {
+    /// The capsules that analysts can now open.
+    pub capsules: u64,
+    /// Those that no archive produced, or that the recovery key does not open.
+    pub missed: u64,
+}
 
 /// Less and less often.
 #[derive(Clone, Copy)]
@@ -124,25 +134,55 @@ impl Reader {
     }
 
     /// Rewraps every stale capsule from its recovery seal, for when no generation that is left opens it.
-    /// Returns how many, once an archive has them.
-    pub async fn rewrap_with(&self, recovery: &RecoveryKey) -> Result<u64> {
+    /// Returns once an archive has the rewraps.
+    ///
+    /// The batches say which capsules there are. This node's own copies do not: a crash or rot can cost it one
+    /// and leave the batch, and it has no need to fetch that again.
+    pub async fn rewrap_with(&self, recovery: &RecoveryKey) -> Result<Rewrapped> {
         self.refresh_keyring();
-        let (roster, host) = (self.0.host.roster(), &self.0.host);
+        let host = &self.0.host;
         let archive = host.sources(None).first().copied();
         let archive = archive.filter(|_| self.rewrapping_key().is_some()).ok_or(Error::CannotRewrap)?;
-        let (mut after, mut rewrapped) = (None, 0);
+        let (mut cursor, mut seen, mut outcome) = (Cursor::default(), BTreeSet::new(), Rewrapped::default());
         loop {
-            let mut page = host.capsules(after, QUERY_DUE_CAPSULES)?;
-            let Some(last) = page.last() else { return Ok(rewrapped) };
-            after = Some(last.id);
-            page.retain(|capsule| capsule.generation.is_none_or(|it| !roster.is_usable_generation(it)));
-            let stale: Vec<_> = page.iter().map(|capsule| capsule.id).collect();
-            rewrapped += self.rewrap(archive, &stale, Effort::Recovering(recovery)).await;
+            let (batches, next) = host.arrivals(cursor, QUERY_DUE_CAPSULES)?;
+            if batches.is_empty() {
+                return Ok(outcome);
+            }
+            cursor = next;
+            let stale = self.stale_capsules_of(&batches, &mut seen)?;
+            if stale.is_empty() {
+                continue;
+            }
+            let capsules = self.rewrap(archive, &stale, Effort::Recovering(recovery)).await;
+            outcome.capsules += capsules;
+            outcome.missed += stale.len() as u64 - capsules;
             // An archive takes its messages in order, so any answer shows that it has them.
             let takers = host.sources(None);
-            let answers = join_all(takers.into_iter().map(|taker| host.ask(taker, Query::Due(after)))).await;
+            let answers = join_all(takers.into_iter().map(|taker| host.ask(taker, Query::Due(None)))).await;
             answers.into_iter().flatten().next().ok_or(Error::CannotRewrap)?;
         }
+    }
+
+    /// The capsules of these batches that were not `seen` before, less those known to be under a usable generation.
+    fn stale_capsules_of(
+        &self,
+        batches: &[BatchRef],
+        seen: &mut BTreeSet<CapsuleId>,
+    ) -> Result<Vec<CapsuleId>> {
+        let (host, roster, mut stale) = (&self.0.host, self.0.host.roster(), Vec::new());
+        for batch in batches {
+            for id in host.batch(batch)?.capsules() {
+                if !seen.insert(id) {
+                    continue;
+                }
+                let generation = host.capsule(&id)?.and_then(|capsule| capsule.generation());
+                if !generation.is_some_and(|generation| roster.is_usable_generation(generation)) {
+                    stale.push(id);
+                }
+            }
+        }
+        Ok(stale)
     }
 
     /// The usable generation with the lowest id among those held.

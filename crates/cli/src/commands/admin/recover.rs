@@ -215,10 +215,14 @@ fn show(out: &mut dyn Write, outline: &RestatementOutline) -> io::Result<()> {
 
 impl Keys {
     fn run(&self, context: &Context) -> Result<()> {
-        self.patience.client(context)?.ask(self)?.print(context, |Recovered { generations, capsules }| {
-            let (generations, capsules) = (count(*generations, "generation"), count(*capsules, "capsule"));
-            say!("{} {generations}, and rewrapped {capsules}.", paint(GOOD, "Recovered"))
-        })
+        self.patience.client(context)?.ask(self)?.print(
+            context,
+            |Recovered { generations, capsules, .. }| {
+                let (generations, capsules) =
+                    (count(*generations, "generation"), count(*capsules, "capsule"));
+                say!("{} {generations}, and rewrapped {capsules}.", paint(GOOD, "Recovered"))
+            },
+        )
     }
 }
 
@@ -229,6 +233,14 @@ impl Call for Keys {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let synced = self.patience.sync(node).await;
         let recovered = node.recover_keys(&RecoveryKey::from_phrase(&self.phrase)?).await?;
+        if recovered.missed > 0 {
+            let warning = format!(
+                "The keys in {} could not be recovered, so the objects under them may still be unreadable. Run this \
+                 command again when every archive can be reached.",
+                count(recovered.missed, "capsule")
+            );
+            caller.output.warn(&warning).await?;
+        }
         caller.output.message(&self.patience.deliver(node, synced, recovered).await).await
     }
 }
