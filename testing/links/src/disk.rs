@@ -5,7 +5,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
@@ -72,7 +72,11 @@ impl Disk {
         }
         halt(&self.path).map_err(during("halt a disk"))?;
         self.unmount().map_err(during("unmount a disk"))?;
-        self.mount().map_err(during("mount a disk after its power cut"))
+        self.mount().map_err(during("mount a disk after its power cut"))?;
+        if !self.takes_writes() {
+            self.move_to_new_image().map_err(during("move a halted disk to a new image"))?;
+        }
+        Ok(())
     }
 
     /// Makes every write to the disk hang, as a dying one does, until the result is dropped.
@@ -89,6 +93,20 @@ impl Disk {
     fn format(&self, size_bytes: u64) -> io::Result<()> {
         File::create_new(&self.image)?.set_len(size_bytes)?;
         tool::run(Command::new("mkfs.ext4").args(FORMAT_OPTIONS.split(' ')).arg(&self.image))
+    }
+
+    fn takes_writes(&self) -> bool {
+        File::open(&self.path).and_then(|root| root.set_modified(SystemTime::now())).is_ok()
+    }
+
+    /// Any program that makes a mount namespace holds on to every file system that was mounted at the time.
+    /// Mounting the same image then gives the halted file system again. A copy is a new disk.
+    fn move_to_new_image(&self) -> io::Result<()> {
+        self.unmount()?;
+        let copy = self.image.with_added_extension("copy");
+        tool::run(Command::new("cp").arg("--sparse=always").args([&self.image, &copy]))?;
+        fs::rename(copy, &self.image)?;
+        self.mount()
     }
 
     fn sync(&self) -> io::Result<()> {

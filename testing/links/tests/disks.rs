@@ -1,8 +1,9 @@
 //! What a disk keeps, loses and leaves behind.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::path::Path;
+use std::process::{Command, Stdio};
 
 use blindmesh_links::Disk;
 
@@ -35,6 +36,24 @@ fn a_power_cut_keeps_what_was_synced_and_drops_the_rest() {
             assert_eq!(fs::read_to_string(&log).unwrap(), "synced".repeat(cuts));
             assert!(!path.join("never synced").exists());
         }
+    });
+}
+
+#[test]
+fn a_disk_comes_back_although_another_program_has_copied_the_machines_mounts() {
+    with_folder(|path| {
+        let mut disk = Disk::create(path, SIZE_BYTES).unwrap();
+        File::create(path.join("synced")).unwrap().sync_all().unwrap();
+        fs::write(path.join("never synced"), b"anything").unwrap();
+        let mut other = Command::new("unshare");
+        other.args(["--mount", "sh", "-c", "echo; cat"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut other = other.spawn().unwrap();
+        other.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+
+        disk.cut_power().unwrap();
+        other.wait().unwrap();
+        fs::write(path.join("new"), b"taken").unwrap();
+        assert!(path.join("synced").exists() && !path.join("never synced").exists());
     });
 }
 
