@@ -28,7 +28,8 @@ pub struct Deeds {
     pub removed: BTreeSet<MachineId>,
     /// The members that others admitted, and that they made admins or gave another address or site.
     pub altered: BTreeSet<MachineId>,
-    /// The members that only they admitted, in another gateway's place. What these write is its station's latest.
+    /// The members that only they admitted, in another gateway's place. What these write is its station's
+    /// latest, but reads warn of that until they are kept.
     pub replacements: BTreeSet<MachineId>,
 }
 
@@ -105,7 +106,7 @@ impl Roster {
             settled,
             removed: _,
             altered: _,
-            replacements: _,
+            replacements,
         } = deeds;
         let mut next = self.clone();
         next.retract(signer, retracted)?;
@@ -124,6 +125,8 @@ impl Roster {
             next.allow(signer, producer.as_slice(), monthly_bytes)?;
         }
         next.settle(signer, &Vec::from_iter(settled.iter().copied()))?;
+        let replacements = replacements.iter().copied().filter(|&it| self.member(it).is_some());
+        next.keep(signer, &Vec::from_iter(replacements))?;
         *self = next;
         Ok(())
     }

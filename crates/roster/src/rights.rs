@@ -17,6 +17,9 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
     match record.deed() {
         Deed::Found { recovery } => check_founding(mesh, author, recovery, past),
         _ if past.len() == 0 => Err(Error::Malformed("it has no past")),
+        _ if record.is_version_1() && !graph.record(0).is_version_1() => {
+            Err(Error::Malformed("it is of version 1, and the mesh was founded later"))
+        }
         Deed::Restate { .. } if !graph.is_recovery_key(author) => Err(Error::NotRecoveryKey),
         _ if !view.has_authority(author) => Err(Error::NotAdmin(author)),
         Deed::Restate { seats, trusted } => check_seats(graph, seats, past).and(check_trust(&view, trusted)),

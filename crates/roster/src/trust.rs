@@ -208,6 +208,15 @@ impl Roster {
         tips
     }
 
+    /// Whether only former admins have admitted a machine, or said what is trusted of it. It may then be a thief's.
+    pub fn rests_on_former_admins(&self, machine: MachineId) -> bool {
+        let (graph, view) = (self.graph(), self.view());
+        let said = self.state().verdicts.tips.get(&machine).into_iter().flatten();
+        let admitters = view.valid_grants_to(machine).map(|grant| graph.admitter(grant));
+        let mut sponsors = said.map(|&(record, _)| graph.record(record).author()).chain(admitters);
+        !sponsors.any(|admin| view.has_authority(admin))
+    }
+
     /// How many bytes a month the archives take from a producer.
     pub fn allowance(&self, producer: MachineId) -> u64 {
         let verdicts = &self.state().verdicts;

@@ -154,7 +154,8 @@ class Dataset:
             versions = self._versions.get((id, latest.label.name))
             if versions and machine.station == ours.station and machine.place < ours.place:
                 other, tips = max(versions, key=Object.lateness), self.roster.tips_before(id, latest.producer)
-                if is_dated_later(other, latest) and not any(tip.start <= other.position < tip.end for tip in tips):
+                is_later = is_dated_later(other, latest) and not any(it.start <= other.position < it.end for it in tips)
+                if is_later or self.roster.rests_on_former_admins(latest.producer):
                     yield other
 
     def contents(self, latest):

@@ -34,6 +34,7 @@ class Roster:
         else:
             require(record.parents, "malformed")
             before = self.state(past)
+            require(record.version >= next(iter(self.records.values())).version, "malformed")
             before.check(record)
             record.grants = before.completed_grants(record)
         self.records[record.id], self.pasts[record.id] = record, past
@@ -116,6 +117,15 @@ class State:
         return min((g.id for g in self._with(Deed.GENERATION) if needed <= self.pasts[g.id]), default=None)
 
     def tips(self, machine):
+        said = {tip for record in self._trusting(machine) for tip in record.trusts[machine]}
+        return said | self._agreed_by_former_admins(machine)
+
+    def rests_on_former_admins(self, machine):
+        admissions = [record.grants[machine].admission for record in self.valid_grants(machine)]
+        trusting = [record for record in self._trusting(machine) if record.trusts[machine]]
+        return not any(self.has_authority(record.author) for record in admissions + trusting)
+
+    def _trusting(self, machine):
         kept = []
         for record in self.records:
             if not self._is_in_force(record) or machine not in record.trusts:
@@ -125,7 +135,7 @@ class State:
                     continue
                 kept = [earlier for earlier in kept if not self.seen(record, earlier)]
             kept.append(record)
-        return {tip for record in kept for tip in record.trusts[machine]} | self._agreed_by_former_admins(machine)
+        return kept
 
     def tips_before(self, machine, successor):
         earlier = [record for record in self.records if all(self.seen(it, record) for it in self.grants[successor])]

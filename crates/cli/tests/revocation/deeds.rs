@@ -59,3 +59,24 @@ fn a_stolen_admins_vouching_for_a_stolen_gateway_ends_with_its_removal() -> Resu
     assert_eq!(admin.get("gateway-0/level")?, b"honest");
     Ok(())
 }
+
+#[test]
+fn a_gateway_that_a_former_admin_put_in_anothers_place_hides_no_version_without_a_warning() -> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 2)?;
+    let honest = mesh["gateway-0"].put_replicated("level", b"honest")?.id.to_string();
+    mesh["analyst-1"].remove("gateway-0", &[])?;
+    let spare = crate::names::enrol_as(&mut mesh, "analyst-1", "spare", &["--replaces", "gateway-0"])?;
+    spare.put_replicated("level", b"forged")?;
+    let admin = &mesh["analyst-0"];
+    let names_the_honest_version = || -> Result<bool> {
+        let read = admin.plain_command(["get", "gateway-0/level"]).output()?;
+        assert_eq!(read.stdout, b"forged");
+        Ok(String::from_utf8_lossy(&read.stderr).contains(&honest))
+    };
+    assert!(!names_the_honest_version()?);
+    remove_the_laptop(admin, &[])?;
+    assert!(names_the_honest_version()?);
+    remove_the_laptop(admin, &["--keep-deeds"])?;
+    assert!(!names_the_honest_version()?);
+    Ok(())
+}

@@ -8,6 +8,22 @@ fn with(roster: &Roster, record: Record) -> Roster {
     roster.then(|roster| roster.merge(&bytes(&[record]), true))
 }
 
+fn founded_by_it() -> Roster {
+    let founding = Deed::Found { recovery: sealing_key(ROOT) };
+    let founding = Record::sign_version_1(&signer(ROOT), Default::default(), founding).unwrap();
+    Roster::from_records(mesh(), std::iter::once(&founding.bytes()[..])).unwrap().admits(ROOT, "a b c d")
+}
+
+#[test]
+fn its_records_count_on_any_past_but_only_in_a_mesh_that_it_founded() {
+    let is_taken = |mut roster: Roster| {
+        let removal = Deed::Remove { targets: trust("b", &[]) };
+        let removal = Record::sign_version_1(&signer("a"), roster.heads().clone(), removal).unwrap();
+        roster.merge(&bytes(&[removal]), true).is_ok()
+    };
+    assert!(is_taken(founded_by_it()) && !is_taken(founded()));
+}
+
 #[test]
 fn ordinary_changes_suit_it_and_so_does_the_answer_to_a_theft() {
     let roster = founded().enrols("a", Role::Gateway, "weir").removes("a", "weir").then(|roster| {
@@ -29,7 +45,7 @@ fn a_suspension_does_not_until_it_is_decided() {
 
 #[test]
 fn nor_does_an_admission_that_it_would_refuse_or_miss_or_take_for_a_reader() {
-    let roster = founded().enrols("a", Role::Gateway, "weir").removes("b", "c").restates("a b c weir");
+    let roster = founded_by_it().enrols("a", Role::Gateway, "weir").removes("b", "c").restates("a b c weir");
     let admission =
         |name| Deed::Admit { admin: false, machines: vec![request(name, Role::Analyst).profile()] };
     let (thief, heads) = (signer("b"), roster.heads().clone());

@@ -3,6 +3,7 @@
 use blindmesh_roster::{Deed, Profile, Record, Role, Roster, Trust};
 
 use super::cast::*;
+use super::mesh::Sign;
 use super::mesh::{Mesh, bytes};
 
 pub struct Plotter {
@@ -90,8 +91,14 @@ impl Plotter {
     /// A deed that is not valid on this branch is dropped.
     fn sign(&mut self, mesh: &mut Mesh, story: &str, deed: Deed) {
         let author = if self.branch.is_admin(id(BEN)) { BEN } else { MADE_UP[0] };
-        let record = Record::sign(signer(author), self.branch.heads().clone(), deed).expect("a small record");
-        if self.branch.merge(&bytes(&[record]), true).is_ok() {
+        let signs: &[Sign] =
+            if mesh.dice.bool() { &[Record::sign] } else { &[Record::sign_version_1, Record::sign] };
+        let is_taken = signs.iter().any(|sign| {
+            let record =
+                sign(signer(author), self.branch.heads().clone(), deed.clone()).expect("a small record");
+            self.branch.merge(&bytes(&[record]), true).is_ok()
+        });
+        if is_taken {
             mesh.tell(|| format!("the thief, as {}, {story}", name(author)));
             self.roster.absorb(&self.branch).expect("valid records");
             self.records += 1;

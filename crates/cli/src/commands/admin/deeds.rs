@@ -59,7 +59,7 @@ pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
         let remove = paint(COMMAND, format!("blindmesh remove {name}"));
         writeln!(
             out,
-            "They made {name} the gateway of {station}/, so its versions are read as the latest there. If it is not yours: {remove}"
+            "They made {name} the gateway of {station}/, so its versions are read as the latest there, with a warning until it is kept. If it is not yours: {remove}"
         )?;
     }
     if !altered.is_empty() {
