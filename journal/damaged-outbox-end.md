@@ -71,3 +71,7 @@ cure with one fsync, and there is none. Whatever one fsync writes, in one file o
 can leave the same bytes as damage just after. So the note now gets an fsync of its own, after the log's and before the answer, which is the
 option that we first turned down. It is one for each group of saves, of a page that is overwritten in place. The test of a torn save had been
 making its tear in a confirmed one, and so had demanded the silence.
+
+A save whose note failed was at first confirmed all the same, with an alert. But the alert ends with the process, so a kill and a short log were
+still a silent loss. Such a save now fails. It cannot be taken back, for an upload may have begun. Later saves first try the note again, and write nothing
+until it is there: the watcher tries at each scan, and would otherwise fill the card with copies.

@@ -25,6 +25,19 @@ for. That row's capsule, from an earlier process, would have cost 2.5 kB: a thir
 **Since mended,** by a note for which room is set aside. If the card is too full even to record that rows were let go, a restart holds them again. Gathering them after
 they were sent then forks the log. Nothing is lost, but a read may warn of a conflict.
 
+## A file that is renamed
+
+A file grew and was renamed between two scans, and a `sync` then had its held rows gathered. The part took the file's present name, so until
+the next scan that name read without its last row, which it had never lacked. And the old name lost for good rows that had been saved under it.
+
+| | |
+|---|---|
+| Scan before gathering, and take the new rows along | Mends the new name, and not the old. |
+| Do not gather a renamed file | A logger that rotates daily, offline, would send every row alone. |
+| **Gather under the name that the rows were saved under** | Chosen. Gathering then changes what no name reads as. |
+
+A rename now ends the hold, and costs one part with no bytes. Cursors have only hashes of names, so rows go ungathered if the rename came while no process ran.
+
 ## Live rows
 
 With the link up, each scan sent its rows at once: a batch, three receipts and a label for 40 bytes.

@@ -48,8 +48,32 @@ that a name which is written again in peace reads without one.
 
 One archive's clock in eight says anything at all. `--without-clocks` plays a seed with none, so that more disks share an era.
 
-**With lives,** seeds 0 to 99,999 all pass, with clocks and without, in 5.0 million reads each time. Of 100,000 more with clocks, from 5,000,000, three fail: 5076945, 5082791 and
-5094643. In each, a file's last change was a rename back to a name under which this disk had already saved those very bytes, and meanwhile a `put` or another disk had used that name.
-The watcher sees nothing new, so nothing is saved, and no reader can know. In the first it could go by the kernel's time of change, but then every `chmod`, and every backup by hard
-links, would cost a part for each file. In the other two the card was restored, and the file looks just like one of an old card's, which must not become the latest.
-The oracle does not excuse them.
+**With lives,** seeds 0 to 99,999 all pass, with clocks and without, in 5.0 million reads each time.
+
+## A name that never had those bytes
+
+The test of every feature read a rotated file without its last row, in silence. These histories had passed it, since the oracle took
+every saved object for a write. It now also requires that a name reads as something that a file of that name really held. That failed 21
+of 2,000 seeds, for two reasons. Held rows were [gathered under their file's new name](gathering.md#a-file-that-is-renamed). And a file that is
+not made of lines, if it grew and was renamed, was announced under its new name at its old length, one scan before its growth was saved.
+
+## A rename that no scan saw
+
+Seeds 4016991, 5076945, 5082791 and 5094643 end with a file that was renamed back to a name under which this disk had already saved those very
+bytes. Meanwhile a `put` or another disk had used the name. The oracle counted the rename as a write, and nothing had been saved for it.
+We looked for evidence of it in all that a file system keeps. In each pair below, the next scan finds the same cursors and the same
+answers from `stat`, for the file and for its folder:
+
+| The rename | Its twin, in which the file must not become the latest | What `stat` shows of both |
+|---|---|---|
+| Away and back between two scans, and then the logger makes another file (5076945) | `chown` to the same owner, as a container does at each start, and then the logger makes another file | The same inode, size and `mtime`; a later `ctime`; a folder that changed later still |
+| Away and back at any time since an image was taken; then the node's folder is put back, and the logger's files are copied (the other three) | The same restore, with no rename | A new inode and `ctime`; the same size and `mtime`; a new folder |
+
+So whatever a scan does for one, it does for its twin. If it saves nothing, the name goes on reading as bytes that were saved *after* the file's
+were last written. If it announces the file, then in the twin an old card's file replaces newer rows, and each boot of a FAT card, which invents
+its inodes, costs a part for every file. Only the second gives older bytes for newer, so a scan saves nothing. Notifications would see the first
+row while the node runs, and not the second, nor anything on a share.
+
+The model therefore counts a rename as a write unless that disk's scans before and after it find the same write under that name (`note_scan`).
+The read must still give a version that is later than the file's bytes. A rename that any scan saw is a write, and
+`rename-unannounced` is still caught.

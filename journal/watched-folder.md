@@ -105,7 +105,12 @@ are now synced first. The model had only guessed when they were durable. It is n
 
 **With those excuses gone,** seeds 0 to 99,999 pass, with 5.0 million reads and 120,000 gatherings. Rot now excuses only what it destroyed.
 Of another 100,000, one fails: a file was renamed away and back with no scan between, on a restored card. Its bytes, name and time
-are then those of a stale copy. We know no cure, and have not taught the oracle to excuse it.
+are then those of a stale copy. [There is no cure](histories.md#a-rename-that-no-scan-saw).
 
 **A stop in mid-round** cancelled the round between a part's saving and its cursor's move. That is safe, but the held rows could then not be
 gathered, and a test of gathering failed one run in 48 on a busy machine. A stop now waits two seconds for the round. A kill still costs that gathering.
+
+**A crash listed a file twice.** Its last rows are saved again under new marks, so the first copy is a branch that nothing continues. Noting each part's mark
+before saving it would cure a kill, and a power cut only with an fsync for each row. So the listing leaves out a version whose bytes begin a later one of the
+same file, by the comparison that conflicts already had. Only versions of one file are compared: otherwise a year of rotations would all be fetched. For
+that a file must keep its number, so a new cursor is synced.

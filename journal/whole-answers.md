@@ -43,7 +43,9 @@ such a gap still exits 3.
 ## Wrong guesses
 
 - We took outboxes to start at one of 2^62 positions, and called any two within 2^31 one outbox. It is 2^48, so one wipe in 65,000
-  would have looked like a loss. A review caught it, and the distance is now 2^24.
+  would have looked like a loss. A review caught it, and the distance became 2^24. The watcher and the lives kept 2^31 and 2^32 of their own.
+  Making them one showed a bug: backlog more than 2^24 from the *start* of a gateway's second outbox passed for an earlier outbox's. Only gaps are now
+  measured against it. It is 2^28, and new outboxes start at one of 2^52 positions, which keeps the odds.
 - A dead archive was sometimes not warned of: the question was passed on through a frozen one, and so counted as merely late.
 - Analysts heard only every 2 s which archives a hub could reach, so one test in a few read nothing from a home server that had just dialled in.
 - Own writes were first looked up in the outbox, beside the catalog. That served `get`, and left listings and growing files

@@ -116,6 +116,7 @@ impl Reader {
         let mut answer =
             self.query(move |snapshot, visibility| versions(&wanted, snapshot, visibility)).await?;
         self.confirm_conflicts(name, &mut answer.doubts).await;
+        self.leave_out_continued(&mut answer).await;
         Ok(answer)
     }
 

@@ -1,4 +1,4 @@
-//! Dropping the conflicts with versions that only repeat bytes of the one that is read.
+//! Leaving out the conflicts, and the listed versions, that only repeat bytes of another version.
 //!
 //! A wiped or restored gateway saves rows again that its predecessor had saved. The catalog cannot show that they are
 //! the same, since it keeps no hash of any contents. So this looks at labels and, failing that, at the bytes.
@@ -16,7 +16,7 @@ use crate::layout::Layout;
 use crate::resolve::{Which, resolve};
 use crate::versions::Cause;
 use crate::visibility::Visibility;
-use crate::{Answer, Doubt, Doubts, File, Fingerprint, Reader, Result};
+use crate::{Answer, Doubt, Doubts, File, Fingerprint, Reader, Result, Version};
 
 /// Up to this much of both versions is fetched, to compare them.
 const MAX_COMPARED_BYTES: u64 = 16 << 20;
@@ -59,23 +59,31 @@ impl Layout {
     async fn repeats(&self, conflict: &Conflict, evidence: &impl Evidence) -> Option<bool> {
         // Only the parts of a file that grew have digests.
         self.stat.file?;
-        let theirs = evidence.digest_of(conflict.version).await?;
-        if conflict.cause != Cause::Branch || theirs.end >= self.stat.size {
+        if conflict.cause == Cause::Branch {
+            // The order is known, and the only doubt is whether the other has rows that this lacks.
+            return self.has_all_of(conflict.version, evidence).await;
+        }
+        Some(evidence.digest_of(conflict.version).await? == evidence.digest_of(self.stat.id).await?)
+    }
+
+    /// Whether this file begins with all the bytes of another version of its name.
+    pub(crate) async fn has_all_of(&self, version: ObjectId, evidence: &impl Evidence) -> Option<bool> {
+        let theirs = evidence.digest_of(version).await?;
+        if theirs.end >= self.stat.size {
             return Some(evidence.digest_of(self.stat.id).await? == theirs);
         }
-        // The order is known, and the only doubt is whether the other has rows that this lacks.
         match self.pieces.iter().find(|piece| piece.end() == theirs.end) {
             Some(piece) => Some(evidence.digest_of(piece.object.as_ref()?.id).await? == theirs),
-            None => self.is_known_to_begin_with(conflict, evidence).await,
+            None => self.is_known_to_begin_with(version, evidence).await,
         }
     }
 
-    async fn is_known_to_begin_with(&self, conflict: &Conflict, evidence: &impl Evidence) -> Option<bool> {
-        let pair = (self.stat.fingerprint, conflict.version);
+    async fn is_known_to_begin_with(&self, version: ObjectId, evidence: &impl Evidence) -> Option<bool> {
+        let pair = (self.stat.fingerprint, version);
         if let Some(verdict) = evidence.verdicts().and_then(|verdicts| verdicts.lock().get(&pair).copied()) {
             return Some(verdict);
         }
-        let verdict = self.begins_with(conflict, evidence).await?;
+        let verdict = self.begins_with(version, evidence).await?;
         if let Some(mut verdicts) = evidence.verdicts().map(Mutex::lock) {
             if verdicts.len() >= MAX_VERDICTS {
                 verdicts.clear();
@@ -86,12 +94,9 @@ impl Layout {
     }
 
     /// Compares the bytes, from where the two stop having the same parts to the other's end.
-    async fn begins_with(
-        &self,
-        Conflict { name, version, .. }: &Conflict,
-        evidence: &impl Evidence,
-    ) -> Option<bool> {
-        let theirs = evidence.layout_of(name, *version).await?;
+    async fn begins_with(&self, version: ObjectId, evidence: &impl Evidence) -> Option<bool> {
+        let name = &self.stat.name;
+        let theirs = evidence.layout_of(name, version).await?;
         let shared = self.pieces.iter().zip(&theirs.pieces).take_while(|(a, b)| a == b && a.object.is_some());
         let range = shared.last().map_or(0, |(piece, _)| piece.end())..theirs.stat.size;
         if range.end > self.stat.size || range.end.saturating_sub(range.start) > MAX_COMPARED_BYTES {
@@ -99,6 +104,38 @@ impl Layout {
         }
         let ours = evidence.layout_of(name, self.stat.id).await?;
         Some(evidence.hash_of(ours, range.clone()).await? == evidence.hash_of(theirs, range).await?)
+    }
+}
+
+impl Reader {
+    /// Leaves out each version that a later one of the same file only continues. A gateway that crashed before it had
+    /// noted a part saves those rows again, and that makes no new version. One that cannot be compared now stays.
+    pub(crate) async fn leave_out_continued(&self, answer: &mut Answer<Vec<Version>>) {
+        let mut kept: Vec<Version> = Vec::new();
+        for version in std::mem::take(&mut answer.value) {
+            let is_named =
+                |doubt: &Doubt| matches!(doubt, Doubt::Conflict(it) if it.version == version.stat.id);
+            if version.latest
+                || answer.doubts.iter().any(is_named)
+                || !self.is_continued(&version, &kept).await
+            {
+                kept.push(version);
+            }
+        }
+        answer.value = kept;
+    }
+
+    async fn is_continued(&self, version: &Version, later: &[Version]) -> bool {
+        let kind = |it: &Version| (it.stat.file, it.suspect, it.retracted);
+        for other in later.iter().filter(|other| other.stat.file.is_some() && kind(other) == kind(version)) {
+            if let Some(layout) = self.layout_of(&other.stat.name, other.stat.id).await
+                && layout.pieces.iter().all(|piece| piece.object.is_some())
+                && layout.has_all_of(version.stat.id, self).await == Some(true)
+            {
+                return true;
+            }
+        }
+        false
     }
 }
 

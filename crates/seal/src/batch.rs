@@ -18,6 +18,11 @@ pub const MAX_BATCH_OBJECTS: usize = 1024;
 pub const MAX_BATCH_BYTES: usize = 256 * 1024;
 /// No batch ends beyond this position, so sums of positions cannot overflow.
 pub const MAX_POSITION: u64 = 1 << 62;
+/// A new outbox starts at a random position of this many bits, so that a wiped machine does not collide with its past.
+pub const OUTBOX_START_BITS: u32 = 52;
+/// Positions that are closer than this are taken to be of one outbox. Two outboxes start so close once in eight million
+/// times, and a backlog of an object each second takes eight years to grow so long.
+pub const ONE_OUTBOX: u64 = 1 << 28;
 
 /// The version that is written. Version 1 has no era, and is still read.
 pub(crate) const BATCH_VERSION: u8 = 3;

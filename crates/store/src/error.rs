@@ -20,6 +20,11 @@ pub enum Error {
     /// An fsync failed, so what the disk holds is unknown until the store is opened again.
     #[error("the disk failed to make a write durable; check it, then restart")]
     Failed,
+    /// The objects are in the outbox and will be sent, but the note that would show their loss could not be written.
+    #[error(
+        "the disk failed before this was confirmed, though it may yet be sent: check the disk, and save it again"
+    )]
+    Unconfirmed,
     /// It is being fetched, from the disk or from object storage. Ask again.
     #[error("being fetched from the disk, or from object storage")]
     Cold,

@@ -53,6 +53,11 @@ fn a_file_that_is_found_just_as_the_last_scan_left_it_is_no_new_write() {
     assert_pass(&[4_016_991, 5_076_945, 5_082_791, 5_094_643]);
 }
 
+#[test]
+fn a_file_that_grew_and_was_renamed_never_reads_short_under_its_new_name() {
+    assert_pass(&[168, 222, 1346, 1816]);
+}
+
 macro_rules! caught {
     ($($name:ident: $bug:literal,)*) => {$(
         #[test]

@@ -52,7 +52,8 @@ fn rows_are_gathered_when_the_link_returns_and_then_leave_one_by_one() -> Result
     station.mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
     station.wait_to_read("level.csv", &level)?;
     station.wait_to_read("rain.csv.1", &rain)?;
-    assert_eq!(objects(&station)?, 2);
+    assert_eq!(station.read("rain.csv")?, Read::plainly(&rain));
+    assert_eq!(objects(&station)?, 3, "one for each file's rows, and one for the new name");
 
     station.log("level.csv", "live\n")?;
     station.gateway().wait_for("the row to leave unasked", |status| status.objects.unreplicated == 0)?;

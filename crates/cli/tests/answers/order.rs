@@ -110,13 +110,10 @@ fn a_restored_gateway_whose_clock_resumes_from_the_image_is_read_alone_from_its_
     Ok(())
 }
 
-/// A kill between a row's save and its cursor has that row saved again. The file as it then was stays listed.
+/// A kill between a row's save and its cursor has that row saved again.
 #[test]
 fn so_is_one_that_is_killed_after_each_row() -> Result<()> {
-    let mut versions = versions_after_a_restore(Node::kill)?;
-    let is_start_of = |life: &str, text: &str| life != text && life.starts_with(text);
-    versions.retain(|text| !is_start_of(NEW_LIFE, text) && !is_start_of(OLD_LIFE, text));
-    assert_eq!(versions, [NEW_LIFE, OLD_LIFE]);
+    assert_eq!(versions_after_a_restore(Node::kill)?, [NEW_LIFE, OLD_LIFE]);
     Ok(())
 }
 

@@ -228,6 +228,27 @@ fn a_file_renamed_onto_the_name_of_a_later_and_deleted_one_is_the_latest() -> Re
 }
 
 #[test]
+fn a_file_whose_last_rows_are_saved_again_after_a_crash_is_listed_once() -> Result<()> {
+    let station = Station::new()?;
+    let (gateway, path) = (station.gateway(), station.logger.join("level.csv"));
+    let cursors = gateway.data_dir().join("watch/cursors");
+    station.watch(&[])?;
+    station.log("level.csv", "1\n")?;
+    gateway.stop();
+    let before = fs::read(&cursors)?;
+    station.watch(&[])?;
+    station.log("level.csv", "2\n")?;
+    station.sync_and_kill()?;
+
+    fs::write(&cursors, before)?;
+    fs::write(path, "1\n2\n3\n")?;
+    station.watch(&[])?;
+    assert_eq!(station.wait_to_read("level.csv", "1\n2\n3\n")?, Read::plainly("1\n2\n3\n"));
+    assert_eq!(station.versions("level.csv")?.len(), 1);
+    Ok(())
+}
+
+#[test]
 fn a_backup_whose_cursors_are_later_than_its_outbox_loses_no_row() -> Result<()> {
     let station = Station::new()?;
     let (cursors, later) = (station.gateway().data_dir().join("watch"), station.mesh.root().join("later"));

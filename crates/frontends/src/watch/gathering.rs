@@ -7,13 +7,16 @@
 //! logger may truncate its file at any moment. So rows are saved as ever, and *held*: nothing sends them yet.
 //! When they are wanted, each file's are read from it again and saved as one part, in their place. If any
 //! file has lost its rows, all go as they are.
+//!
+//! Gathering changes what no name reads as. So a part takes the name under which its rows were saved, even if
+//! their file has been renamed since.
 
 use std::ops::Range;
 
 use blindmesh_seal::{Mark, planted};
 use minicbor::{Decode, Encode};
 
-use super::cursors::{Cursor, Origin};
+use super::cursors::{Cursor, NameHash, Origin, hash_name};
 use super::fingerprint::Fingerprint;
 use super::piece::Piece;
 
@@ -40,6 +43,9 @@ pub struct Held {
     /// The file's own time, as of the last of them.
     #[n(4)]
     pub written_ns: Option<u64>,
+    /// The name under which they were all saved.
+    #[n(5)]
+    pub name: NameHash,
 }
 
 impl Cursor {
@@ -47,18 +53,25 @@ impl Cursor {
         self.held.filter(|it| it.since == held.start && !held.is_empty())
     }
 
+    /// Whether its file has left the name under which its held rows were saved.
+    pub fn is_renamed_while(&self, held: &Range<u64>) -> bool {
+        self.held_among(held).is_some_and(|it| Some(it.name) != self.name)
+    }
+
     /// Notes a piece that has been saved at `position`.
     pub fn note_saved(&mut self, piece: &Piece, position: u64, held: &Range<u64>) {
         let &Piece { from, before, written_ns, .. } = piece;
-        let so_far =
-            self.held_among(held).unwrap_or(Held { since: held.start, parts: 0, from, before, written_ns });
+        let name = hash_name(&piece.name);
+        let first = Held { since: held.start, parts: 0, from, before, written_ns, name };
+        let so_far = self.held_among(held).unwrap_or(first);
         self.held =
             held.contains(&position).then_some(Held { parts: so_far.parts + 1, written_ns, ..so_far });
         self.mark = piece.after;
         self.unsent_from =
             if self.unsent_until.is_some() { self.unsent_from.min(position) } else { position };
         self.origin = if piece.from.len == 0 { Origin::Marked } else { self.origin };
-        (self.saved, self.is_announced, self.unsent_until) = (piece.to, true, Some(position + 1));
+        self.is_announced = self.name == Some(name);
+        (self.saved, self.unsent_until) = (piece.to, Some(position + 1));
     }
 }
 

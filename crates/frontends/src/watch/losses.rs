@@ -3,12 +3,9 @@
 use std::io;
 
 use blindmesh_node::OutboxMarks;
-use blindmesh_seal::planted;
+use blindmesh_seal::{ONE_OUTBOX, planted};
 
 use super::cursors::{Cursor, Cursors};
-
-/// No outbox numbers this many objects, and a new one starts at a random position, far from the last.
-const ONE_OUTBOX: u64 = 1 << 31;
 
 /// Starts over on the files whose last part this outbox never had.
 ///
@@ -25,9 +22,6 @@ pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<
     if !planted::active("trust-cursors") && cursors.update_where(is_ahead, Cursor::start_over) > 0 {
         cursors.sync_soon();
     }
-    // A crash may have hidden a first part. The file that is there now need not be that one.
-    let unbegun = cursors.iter().filter(|(_, cursor)| cursor.saved.len == 0 && !cursor.is_announced);
-    Vec::from_iter(unbegun.map(|(number, _)| number)).into_iter().for_each(|number| cursors.remove(number));
     if outbox.lost < cursors.losses() {
         cursors.set_losses(outbox.lost)?;
     }

@@ -14,7 +14,8 @@ use super::fingerprint::{DigestKey, Fingerprint, Walk};
 /// The bytes of a file between two fingerprints. There are none if only its name is new.
 #[derive(Clone)]
 pub struct Piece {
-    pub(super) path: PathBuf,
+    /// Where its file is now.
+    pub path: PathBuf,
     /// The name to save it under.
     pub name: String,
     pub(super) number: u64,

@@ -499,3 +499,62 @@ fn a_power_cut_just_after_a_gathering_leaves_no_gap() {
     logger.round();
     assert!(logger.read("a.csv") == first + "second\nthird\n");
 }
+
+#[test]
+fn held_rows_of_a_file_that_grew_and_was_renamed_are_gathered_under_its_old_name() {
+    let mut logger = Logger::new();
+    for row in ["1\n", "2\n"] {
+        logger.append("a.csv", row);
+        let saved: Vec<_> = logger.scan().into_iter().filter_map(|piece| logger.save(piece)).collect();
+        logger.outbox.held_count += 1;
+        logger.tracker.settle(&saved, logger.outbox.held());
+    }
+    logger.append("a.csv", "3\n");
+    logger.rename("a.csv", "b.csv");
+
+    logger.tracker.look(logger.now);
+    let gathered = logger.tracker.prepare_to_gather(&logger.outbox.held()).unwrap();
+    (logger.saved, logger.outbox) = Default::default();
+    assert!(gathered.iter().all(|piece| logger.save(piece.clone()).is_some()));
+    logger.tracker.note_gathered(&gathered, 0);
+    assert!(logger.saved.iter().all(|(name, ..)| name == "a.csv"));
+
+    logger.round();
+    assert_eq!([logger.read("a.csv"), logger.read("b.csv")], ["1\n2\n", "1\n2\n3\n"]);
+}
+
+#[test]
+fn any_other_file_that_grew_and_was_renamed_has_its_new_name_only_once_all_of_it_is_saved() {
+    let mut logger = Logger::new();
+    logger.append("recording.wav", "first");
+    logger.round();
+    logger.round();
+    logger.append("recording.wav", " second");
+    logger.rename("recording.wav", "done.wav");
+    logger.round();
+    assert!(logger.saved.iter().all(|(name, ..)| name != "done.wav"));
+    logger.round();
+    assert_eq!(logger.read("done.wav"), "first second");
+}
+
+/// A scan cannot tell these from a file that was renamed away and back. None writes a byte.
+#[test]
+fn an_old_file_that_is_given_permissions_or_a_link_or_is_restored_does_not_become_the_latest_again() {
+    let mut logger = Logger::new();
+    logger.append("a.csv", "1\n");
+    logger.round();
+    let (path, backup) = (logger.path("a.csv"), logger.dir.path().join("backup"));
+    let was = fs::metadata(&path).unwrap();
+
+    fs::set_permissions(&path, was.permissions()).unwrap();
+    logger.append("new.tmp", "");
+    logger.round();
+    fs::hard_link(&path, &backup).unwrap();
+    logger.round();
+    fs::remove_file(&path).unwrap();
+    fs::copy(&backup, &path).unwrap();
+    File::open(&path).unwrap().set_modified(was.modified().unwrap()).unwrap();
+    logger.restart();
+    logger.round();
+    assert_eq!(logger.saved.len(), 1);
+}

@@ -8,8 +8,8 @@ use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 use blindmesh_sync::limits::COPIES;
 
-use super::holes::ONE_OUTBOX;
 use crate::{Conflict, Flaw};
+use blindmesh_seal::ONE_OUTBOX;
 
 /// How many archives, or doubts, a message spells out.
 const SPELLED_OUT: usize = 6;

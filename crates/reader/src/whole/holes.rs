@@ -8,16 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{EraId, MachineId};
+use blindmesh_seal::{EraId, MachineId, ONE_OUTBOX};
 use blindmesh_store::{Run, files};
 use blindmesh_sync::{Fault, Vanished};
 
 use super::{Absence, Absent, Doubt, producers_under};
 use crate::{Host, Reader, Result};
-
-/// Each outbox starts at a random one of 2^48 positions. So two positions that are closer than this are one
-/// outbox's, but for one chance in eight million. A gateway takes thirty years to save so many.
-pub(super) const ONE_OUTBOX: u64 = 1 << 24;
 
 /// The store's file of the losses that this machine's operator knows of.
 const WRITTEN_OFF_FILE: &str = "holes-written-off";
@@ -100,21 +96,22 @@ pub(crate) fn holes_of_log(
     if !holes.is_empty() {
         let present = present_outbox(runs, last_era);
         for hole in &mut holes {
-            hole.next_outbox = present.filter(|start| start.abs_diff(hole.positions.end) >= ONE_OUTBOX);
+            let later = present.as_ref().filter(|present| !present.contains(&hole.positions.end));
+            hole.next_outbox = later.map(|outbox| outbox.start);
             hole.is_abandoned = is_out || hole.next_outbox.is_some();
         }
     }
     holes
 }
 
-/// Where a producer's latest outbox begins, if it has had several.
-fn present_outbox(runs: &[Run], last_era: impl Fn(&Run) -> Option<EraId>) -> Option<u64> {
+/// The positions of a producer's latest outbox, if it has had several.
+fn present_outbox(runs: &[Run], last_era: impl Fn(&Run) -> Option<EraId>) -> Option<Range<u64>> {
     let outboxes: Vec<_> = runs.chunk_by(|a, b| b.start.saturating_sub(a.end) < ONE_OUTBOX).collect();
     let eras = outboxes
         .iter()
         .filter(|_| outboxes.len() > 1)
-        .filter_map(|runs| Some((last_era(runs.last()?)?, runs[0].start)));
-    eras.max().map(|(_, start)| start)
+        .filter_map(|runs| Some((last_era(runs.last()?)?, runs[0].start, runs.last()?.end)));
+    eras.max().map(|(_, start, end)| start..end)
 }
 
 impl Reader {
@@ -236,6 +233,18 @@ mod tests {
     #[test]
     fn the_batch_after_a_hole_says_whether_it_is_backlog_or_a_loss() {
         assert_eq!(holes(&[(0..5, None), (8..9, SOME), (11..12, None)]), [(5..8, false), (9..11, true)]);
+    }
+
+    #[test]
+    fn backlog_of_an_outbox_that_has_saved_very_much_is_not_taken_for_an_earlier_outboxs() {
+        let (start, tip) = (1 << 40, BatchId::from_bytes([2; 32]));
+        let far = start + 2 * ONE_OUTBOX;
+        let runs = [(0..5, None), (start..far, None), (far + 5..far + 6, SOME)];
+        let runs = runs.map(|(at, base)| Run { start: at.start, end: at.end, base, tip });
+        let holes = holes_of_log(&runs, false, |run| Some(EraId { number: (run.start > 0).into(), tag: 0 }));
+        let backlog =
+            Hole { positions: far..far + 5, is_loss: false, is_abandoned: false, next_outbox: None };
+        assert_eq!(holes, [backlog]);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 mod deletion;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -15,7 +15,6 @@ use blindmesh_seal::{Entropy, OsEntropy};
 use super::cursors::{Cursor, Cursors, Fsync, NameHash, hash_name};
 use super::files;
 use super::found::Found;
-use super::gathering::Held;
 use super::matching::{Matcher, Scan, random};
 use super::piece::Piece;
 use super::presence::Presence;
@@ -63,6 +62,8 @@ pub struct Tracker {
     entropy: Box<dyn Entropy>,
     held_open: fn(&Path) -> HashSet<PathBuf>,
     found: BTreeMap<String, Found>,
+    /// The names under which the held rows were saved, as far as this process has seen them. Cursors have only hashes.
+    held_names: HashMap<NameHash, String>,
     /// Until the first look: the files that the last process saw, and did not save all of.
     left_unsaved: HashSet<NameHash>,
     has_backlog: bool,
@@ -95,6 +96,7 @@ impl Tracker {
             entropy,
             held_open,
             found,
+            held_names: HashMap::new(),
             left_unsaved,
             has_backlog,
             has_displaced,
@@ -117,6 +119,7 @@ impl Tracker {
         // A file that is rewritten at every scan would have a hold begun and given up each time.
         !pieces.is_empty()
             && !self.has_displaced
+            && !self.listed().any(|(_, _, cursor)| cursor.is_renamed_while(&held))
             && pieces.iter().all(|piece| files::has_lines(&piece.name))
             && gathering::are_all_of(self.listed().map(|(_, _, cursor)| cursor), &held)
             && gathering::has_room(with_cursors, self.cursors.iter().map(|(_, cursor)| cursor), &held)
@@ -139,6 +142,7 @@ impl Tracker {
             self.cursors.sync_soon();
         }
         self.has_backlog &= !saved.is_empty();
+        self.note_held_names();
         self.commit();
     }
 
@@ -154,24 +158,39 @@ impl Tracker {
 
     /// A piece for each file with held rows, if every such file is still here and that makes fewer objects.
     fn gathered(&self, held: &Range<u64>) -> Option<Vec<Piece>> {
-        let pieces = self.listed().filter_map(|(name, number, cursor)| {
-            let Held { from, before, written_ns, .. } = cursor.held_among(held)?;
-            Some(Piece {
+        if !gathering::are_all_of(self.listed().map(|(_, _, cursor)| cursor), held) {
+            return None;
+        }
+        let mut pieces = Vec::new();
+        for (name, number, cursor) in self.listed() {
+            let Some(rows) = cursor.held_among(held) else { continue };
+            pieces.push(Piece {
                 path: self.path_of(name),
-                name: name.to_owned(),
+                name: self.held_names.get(&rows.name)?.clone(),
                 number,
                 origin: cursor.origin,
-                from,
+                from: rows.from,
                 to: cursor.saved,
-                before,
+                before: rows.before,
                 after: cursor.mark,
-                written_ns,
+                written_ns: rows.written_ns,
                 more_follows: false,
-            })
-        });
-        let is_whole = gathering::are_all_of(self.listed().map(|(_, _, cursor)| cursor), held);
-        Some(Vec::from_iter(pieces))
-            .filter(|pieces| is_whole && (1..held.end - held.start).contains(&(pieces.len() as u64)))
+            });
+        }
+        (1..held.end - held.start).contains(&(pieces.len() as u64)).then_some(pieces)
+    }
+
+    /// Learns the names of held rows while their files still have them, and forgets those of rows that have gone.
+    fn note_held_names(&mut self) {
+        let mut names = HashMap::new();
+        for (name, _, cursor) in self.listed() {
+            let Some(rows) = cursor.held else { continue };
+            let is_unrenamed = cursor.name == Some(rows.name);
+            let known =
+                if is_unrenamed { Some(name) } else { self.held_names.get(&rows.name).map(String::as_str) };
+            names.extend(known.map(|name| (rows.name, name.to_owned())));
+        }
+        self.held_names = names;
     }
 
     /// Records that these pieces have replaced the held objects, from position `first` on.
@@ -226,6 +245,7 @@ impl Tracker {
         };
         self.matcher.assign(&mut scan, &mut self.found);
         self.has_displaced = scan.has_displaced;
+        self.note_held_names();
         for found in self.found.values_mut().filter(|found| is_saved(&self.cursors, found)) {
             found.note_progress();
         }
@@ -257,7 +277,9 @@ impl Tracker {
         };
         let (path, (from, before)) = (self.path_of(name), cursor.next_from());
         let file = files::open(&path)?;
-        let name_alone = (!cursor.is_announced && from.len > 0).then_some(from.len);
+        // What is saved of a file that has grown since is a version only if it is whole lines.
+        let is_saved_part_whole = found.stamp.len == from.len || found.has_lines;
+        let name_alone = (!cursor.is_announced && from.len > 0 && is_saved_part_whole).then_some(from.len);
         let Some(end) = end_of_piece(found, &file, from.len)?.or(name_alone) else { return Ok(None) };
         if end == from.len && !found.may_announce() {
             return Ok(None);
