@@ -57,6 +57,9 @@ every saved object for a write. It now also requires that a name reads as someth
 of 2,000 seeds, for two reasons. Held rows were [gathered under their file's new name](gathering.md#a-file-that-is-renamed). And a file that is
 not made of lines, if it grew and was renamed, was announced under its new name at its old length, one scan before its growth was saved.
 
+The mend changed the seeds' stories, and one then lost a file (5067606). A backup had the cursors from after a gathering, and the held rows from before it.
+That is checked for at a start, but rot had let those rows go, so they no longer counted as held. The check now covers any newest log that has no commit.
+
 ## A rename that no scan saw
 
 Seeds 4016991, 5076945, 5082791 and 5094643 end with a file that was renamed back to a name under which this disk had already saved those very

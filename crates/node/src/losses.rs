@@ -17,6 +17,8 @@ pub struct OutboxMarks {
     pub lost: u64,
     /// How many of the last objects are held.
     pub held_count: u64,
+    /// See [`Outbox::maybe_held_from`].
+    pub maybe_held_from: Option<u64>,
 }
 
 impl OutboxMarks {
@@ -24,7 +26,13 @@ impl OutboxMarks {
     pub fn of(outbox: &Outbox) -> Self {
         // Read first, so that no loss before it can be missing from the count.
         let (released, held) = (outbox.cursor().position, outbox.held());
-        Self { released, end: held.end, lost: outbox.lost(), held_count: held.end - held.start }
+        Self {
+            released,
+            end: held.end,
+            lost: outbox.lost(),
+            held_count: held.end - held.start,
+            maybe_held_from: outbox.maybe_held_from(),
+        }
     }
 
     /// The positions of the objects that are held.

@@ -58,6 +58,11 @@ fn a_file_that_grew_and_was_renamed_never_reads_short_under_its_new_name() {
     assert_pass(&[168, 222, 1346, 1816]);
 }
 
+#[test]
+fn cursors_from_after_a_gathering_are_not_believed_over_held_rows_that_rot_has_let_go() {
+    assert_pass(&[5_067_606]);
+}
+
 macro_rules! caught {
     ($($name:ident: $bug:literal,)*) => {$(
         #[test]

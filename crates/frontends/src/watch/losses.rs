@@ -14,8 +14,8 @@ use super::cursors::{Cursor, Cursors};
 pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<()> {
     let possible = outbox.released.saturating_sub(ONE_OUTBOX)..=outbox.end;
     // Held objects that were gathered meanwhile have given their positions to others.
-    let is_gathered =
-        |cursor: &Cursor, end: u64| end > outbox.held().start && cursor.held_among(&outbox.held()).is_none();
+    let held = outbox.maybe_held_from.unwrap_or(outbox.end)..outbox.end;
+    let is_gathered = |cursor: &Cursor, end: u64| end > held.start && cursor.held_among(&held).is_none();
     let is_ahead = |cursor: &Cursor| {
         cursor.unsent_until.is_some_and(|end| !possible.contains(&end) || is_gathered(cursor, end))
     };

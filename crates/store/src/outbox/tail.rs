@@ -40,6 +40,8 @@ pub struct Recovered {
     pub intact_end: u64,
     /// The position after the last that may have been given out.
     pub end: u64,
+    /// The log's first position, unless a record in it says that its objects may be sent.
+    pub uncommitted_from: Option<u64>,
 }
 
 impl Tail {
@@ -50,14 +52,21 @@ impl Tail {
     /// could hold stays taken, and the next save begins a new log.
     pub fn recover(disk: &dyn Disk, newest: Option<LogName>, noted: Reach) -> Result<(Self, Recovered)> {
         let Some(name) = newest else {
-            return Ok((Self::default(), Recovered { intact_end: 0, end: noted.end }));
+            return Ok((
+                Self::default(),
+                Recovered { intact_end: 0, end: noted.end, uncommitted_from: None },
+            ));
         };
         let log = Log::open(disk, DIR, name)?;
         let size = log.file().size()?;
         let (mut len, mut reached) = (0, name.number);
         let (mut intact_end, mut is_held, mut ends_group) = (name.number, true, false);
+        let mut uncommitted_from = Some(name.number);
         for record in log.reader(0, size) {
             let record = record?;
+            if record.kind == COMMIT {
+                uncommitted_from = None;
+            }
             is_held &= record.offset == len && record.kind != COMMIT;
             (len, ends_group) = (record.end(), record.kind == HOLD);
             match entry::position(&record) {
@@ -78,7 +87,7 @@ impl Tail {
         log.file().sync()?;
         let open =
             (!is_damaged).then_some(OpenLog { log, len, capsule: None, is_held: is_held && ends_group });
-        Ok((Self { open }, Recovered { intact_end, end: reached }))
+        Ok((Self { open }, Recovered { intact_end, end: reached, uncommitted_from }))
     }
 
     /// Whether the open log is short, and has no capsule but this one.
