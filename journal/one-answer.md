@@ -61,3 +61,29 @@ come back. So the memory is in the one caller that makes dozens of calls for one
 Comparing dates passed a client that had half of a version which was then retracted, since the name went back to an older date. To
 refuse it always would stop such clients for good. It now holds only if no other version has a date that the client could mean.
 `If-Range` was ignored, so a resumed download could join two versions.
+
+## S3 refuses what `get` warns of
+
+The doubts reached S3's header, and no ordinary client shows one. The test of every feature counted the header as a word, so it passed.
+
+| Option | |
+|---|---|
+| Refuse every doubt | One dark archive of thirty, or any gateway with a backlog, would stop every query. |
+| Leave doubtful files out of listings | A query would then lack whole files, in silence. |
+| **Refuse if something published may be left out** | Chosen. A backlog on its way is no worse than a gateway that has not called yet, of which no read can tell. |
+
+It costs most with three archives dark, when S3 stops until `--s3-despite behind`. A single switch for all doubts was rejected for that reason: whoever
+turned it on for dark archives, or for one retracted row, would lose the rest. Refusing a `HEAD` gave only "409 Conflict" in `aws s3 cp`, since it has no body.
+So the `HEAD` is answered and the `GET` is refused. Some clients take the version's id from the `HEAD`, so it has none.
+
+Python did warn, but only once for each text in a process's life, which in a notebook is days. It now warns once in each query.
+
+## Six digits are not certainty
+
+A copy now also has its version's whole fingerprint in an extended attribute. That was first rejected since it survives an edit, and many disks have none.
+Beside the stamp neither matters: the time shows an edit, and a disk with no attributes is no worse off than it was.
+
+## A pin that is a moment behind
+
+A batch is listed before its pin has fetched it, and the link can go in between. To list only what is kept would make every read on a laptop wait for its pins.
+Instead a read with no link chooses its version among the objects that are on the disk, and says that there is newer data.

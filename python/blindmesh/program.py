@@ -15,6 +15,10 @@ NO_ARCHIVE = "There is no archive in reach"
 # So after one has waited in vain, the others do not wait for this long.
 OFFLINE_SECONDS = 30
 
+# Python shows each warning once, and then never again. That suits the commands of one query, but the next query must
+# warn afresh. A pause of this long between two commands is taken for the end of a query.
+QUERY_PAUSE_SECONDS = 1
+
 
 class Error(Exception):
     """The program failed, and says why.
@@ -37,19 +41,23 @@ class Program:
     def __init__(self, folder=None, stale=False):
         self._command = [_locate(), *([] if folder is None else ["--dir", os.path.abspath(folder)])]
         self._stale, self._offline_until = stale, float("-inf")
+        self._warned, self._idle_since = {}, time.monotonic()
 
     def output(self, verb, *arguments):
         flags = ["--stale"] if self._stale else []
         if self._stale and time.monotonic() < self._offline_until:
             flags.append("--no-wait")
+        if time.monotonic() - self._idle_since > QUERY_PAUSE_SECONDS:
+            self._warned.clear()
         ended = subprocess.run([*self._command, verb, *flags, *arguments], stdin=subprocess.DEVNULL, capture_output=True)
+        self._idle_since = time.monotonic()
         said = ended.stderr.decode(errors="replace").strip()
         if NO_ARCHIVE in said:
             self._offline_until = time.monotonic() + OFFLINE_SECONDS
         if ended.returncode != 0:
             raise (NotWhole if ended.returncode == EXIT_NOT_WHOLE else Error)(said)
         if said:
-            warnings.warn(said, Doubt)
+            warnings.warn_explicit(said, Doubt, "blindmesh", 0, registry=self._warned)
         return ended.stdout
 
     def lines(self, verb, *arguments):

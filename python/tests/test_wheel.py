@@ -170,6 +170,21 @@ class Reading(unittest.TestCase):
         with self.assertWarns(blindmesh.Doubt):
             self.assertFalse(blindmesh.FileSystem(laptop, stale=True).exists(STORM))
 
+    def test_a_later_query_warns_again_of_what_an_earlier_one_did(self):
+        import blindmesh
+
+        laptop = self.enrol("analyst", "notebook")
+        (laptop / "config.toml").write_text('proxy = "socks5://127.0.0.1:1"\n')
+        offline = blindmesh.FileSystem(laptop, stale=True)
+        with warnings.catch_warnings(record=True) as caught:
+            warnings.simplefilter("default", blindmesh.Doubt)
+            offline.ls("")
+            for _ in range(2):
+                time.sleep(2 * blindmesh.program.QUERY_PAUSE_SECONDS)
+                before = len(caught)
+                offline.ls("")
+                self.assertGreater(len(caught), before)
+
     def test_where_packets_vanish_only_the_first_call_waits_for_the_archives(self):
         import blindmesh
 

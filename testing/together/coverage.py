@@ -17,6 +17,7 @@ NOT_DRAWN = {
     "run --http": "The dashboard shows no names or contents. See crates/cli/tests/dashboard.",
     "run --cold-store --hot-bytes": "It needs a bucket, and full segments. See crates/cli/tests/cold_store.rs.",
     "run --stale": "It makes every read one with `--stale`, which is drawn. See crates/cli/tests/reading/catalog.rs.",
+    "run --s3-despite": "It turns refusals into headers, which the oracle takes for silence. See crates/cli/tests/s3.",
     "run --watch-delete": (
         "The model cannot know whether a file was deleted just before the logger added to it. See testing/histories, "
         "which owns the clock."

@@ -9,9 +9,6 @@ from typing import NamedTuple
 from .model import Known
 from .story import Failure
 
-# A watched file is saved in parts of up to this much, which end at a line's end.
-PART_BYTES, LONGEST_LINE = 16 << 20, 4096
-
 
 class Cause(NamedTuple):
     """A reason for which a read may warn."""
@@ -52,6 +49,8 @@ class Answer:
     part: slice = None
     # Whether the reader asked for what is at hand, so that gaps are left out.
     is_stale: bool = False
+    # What was said where ordinary users do not look, such as an HTTP header. It needs a cause, and excuses nothing.
+    aside: str = ""
 
     def is_of(self, write):
         if self.part:
@@ -64,7 +63,7 @@ class Answer:
         gave = (
             "refused" if self.is_refused else "found nothing" if self.data is None else f"gave {len(self.data)} bytes"
         )
-        return f"{self.way} {gave}, and said {self.word or None!r:.500}"
+        return f"{self.way} {gave}, and said {self.word or None!r:.500}" + (f" ({self.aside})" if self.aside else "")
 
 
 class Name:
@@ -101,13 +100,8 @@ class Name:
         else:
             self._judge_bytes(answer)
 
-    def is_start_of_long_file(self, data):
-        """Whether these bytes are a whole part or more of a write, and not all of it."""
-        is_long = len(data or b"") > PART_BYTES - LONGEST_LINE
-        return is_long and any(write.data != data and write.data.startswith(data) for write in self.writes)
-
     def judge_word(self, answer):
-        self._require(self.causes or not answer.word, "warning with no cause", answer)
+        self._require(self.causes or not (answer.word or answer.aside), "warning with no cause", answer)
 
     def fail(self, kind, detail):
         causes = sorted(cause.what for cause in self.causes)

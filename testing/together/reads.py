@@ -12,7 +12,7 @@ from .story import Failure
 DRAWS = [
     "get --recursive",
     "ls --names --since --until",
-    "recover read --from --output --phrase-file --suspect --versions",
+    "recover read --from --output --phrase-file --suspect --retracted --versions",
 ]
 
 # Under this, a gateway's card has files that are no part of the model: see `settle.await_scans`.
@@ -119,18 +119,13 @@ class Reads:
         return answers
 
     def rescue_every_version(self, archive, station):
-        """Every put that was replicated is still there, even if it is replaced or suspect. Retracted ones are left out."""
+        """Every put that was replicated is still there, even if it is replaced, suspect or retracted."""
         mesh, folder = self._mesh, self._mesh.scratch("rescued")
-        flags = ["--from", archive.folder, "--output", folder, "--phrase-file", mesh.phrase, "--suspect", "--versions"]
-        archive.ask("recover", "read", *flags, f"{station.name}/")
+        flags = ["--from", archive.folder, "--output", folder, "--phrase-file", mesh.phrase, "--versions"]
+        archive.ask("recover", "read", *flags, "--suspect", "--retracted", f"{station.name}/")
         copies = {(str(path.relative_to(folder)).partition("@")[0], path.read_bytes()) for path in _files(folder)}
         for write in station.all_writes():
-            if (
-                write.id
-                and write.is_replicated
-                and write.retracted == Known.NO
-                and (write.name, write.data) not in copies
-            ):
+            if write.id and write.is_replicated and (write.name, write.data) not in copies:
                 mesh.name(write.name).fail("replicated object lost", f"`recover read --versions` lacks {write}")
         shutil.rmtree(folder, ignore_errors=True)  # There is none if the station has saved nothing.
 

@@ -63,20 +63,50 @@ def await_scans(mesh, gateway, scans):
 
 def compare_all_ways(mesh, reads, dice):
     for station in mesh.stations:
-        reader = dice.choice(mesh.analysts)
-        if station.abandoned and dice.random() < 0.5:
-            _write_off(mesh, station)
-        sizes = reads.listing(reader, station, dice)
-        # The first two archives may have rotted, and `recover read` rightly says so even after a repair.
-        folders = [reads.mirror(mesh.admin, station), reads.rescue(dice.choice(mesh.archives[2:]), station)]
-        # Those that were written most often come first.
-        names = sorted(station.writes, key=lambda name: -len(station.writes[name]))
-        for name in names[:NAMES_READ]:
-            answers = reads.every_way(reader, name) + [folder[name] for folder in folders if name in folder]
-            _require_agreement(mesh.name(name), answers, sizes.get(name))
-            reads.some_bytes(reader, name, dice)
+        while not _compare_while_at_rest(mesh, reads, dice, station):
+            mesh.tell(f"a write of a lost disk of {station.name} arrived between two reads", depth=2)
+            _learn_what_arrived(mesh)
+
+
+def _compare_while_at_rest(mesh, reads, dice, station):
+    """A killed gateway's last bytes can still be on a slow link when the digests agree, and nothing shows that.
+
+    So two ways may differ only if the station has such a write, and the mesh has gained an object meanwhile. Then this
+    gives False, and everything is compared again.
+    """
+    before = _object_ids(mesh)
+    try:
+        _compare(mesh, reads, dice, station)
+    except Failure as failure:
+        if failure.kind != "ways disagree" or not station.abandoned:
+            raise
+        await_agreement(mesh)
+        if not any(name == station.name for name, _ in _object_ids(mesh) - before):
+            raise
+        return False
+    finally:
         station.is_written_off = False
-        reads.rescue_every_version(dice.choice(mesh.archives[2:]), station)
+    return True
+
+
+def _object_ids(mesh):
+    return {(line["station"], line["id"]) for line in mesh.admin.ask("ls", "--objects", quietly=True).lines()}
+
+
+def _compare(mesh, reads, dice, station):
+    reader = dice.choice(mesh.analysts)
+    if station.abandoned and dice.random() < 0.5:
+        _write_off(mesh, station)
+    sizes = reads.listing(reader, station, dice)
+    # The first two archives may have rotted, and `recover read` rightly says so even after a repair.
+    folders = [reads.mirror(mesh.admin, station), reads.rescue(dice.choice(mesh.archives[2:]), station)]
+    # Those that were written most often come first.
+    names = sorted(station.writes, key=lambda name: -len(station.writes[name]))
+    for name in names[:NAMES_READ]:
+        answers = reads.every_way(reader, name) + [folder[name] for folder in folders if name in folder]
+        _require_agreement(mesh.name(name), answers, sizes.get(name))
+        reads.some_bytes(reader, name, dice)
+    reads.rescue_every_version(dice.choice(mesh.archives[2:]), station)
 
 
 def _write_off(mesh, station):
@@ -90,11 +120,9 @@ def _require_agreement(expected, answers, listed_size):
     for answer in answers[1:]:
         if plain.is_refused:
             agrees = answer.data is None or bool(answer.word)
-        elif answer.way == "S3" and answer.is_refused:
-            # S3.md: its clients show no warning, so it refuses the start of a long file.
-            agrees = bool(plain.word) and expected.is_start_of_long_file(plain.data)
         else:
-            agrees = answer.data == plain.data and (plain.data is None or bool(answer.word) >= bool(plain.word))
+            is_told = bool(answer.word or answer.aside) >= bool(plain.word)
+            agrees = answer.data == plain.data and (plain.data is None or is_told)
         if not agrees:
             expected.fail("ways disagree", f"{plain}; but {answer}")
     if not plain.is_refused and listed_size != (None if plain.data is None else len(plain.data)):
@@ -161,7 +189,7 @@ def _alert(mesh):
 
 def _learn_what_arrived(mesh):
     """A put that was in doubt when its disk was lost is replicated now, if it arrived at all. No other may be missing."""
-    ids = {line["id"] for line in mesh.admin.ask("ls", "--objects", quietly=True).lines()}
+    ids = {id for _, id in _object_ids(mesh)}
     for station in mesh.stations:
         for write in station.all_writes():
             if write.id in ids:

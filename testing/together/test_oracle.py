@@ -83,6 +83,7 @@ class Oracle(unittest.TestCase):
         self.assertEqual(self.verdict(b"forged", "beware"), "suspect or retracted bytes")
         self.assertEqual(self.verdict(b"honest"), "suspect version left out without a word")
         self.assertEqual(self.verdict(b"honest", "beware"), "right")
+        self.assertEqual(self.verdict(b"honest", aside="suspect"), "suspect version left out without a word")
 
     def test_a_lapsed_retraction_warns_until_it_is_decided(self):
         write = self.put(b"doubted")

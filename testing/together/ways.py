@@ -1,6 +1,7 @@
 """Every way of reading one name. Each gives an `Answer`, and judges nothing."""
 
 import hashlib
+import re
 import warnings
 from functools import cache
 
@@ -13,6 +14,9 @@ from .oracle import Answer
 from .story import PATIENCE_S, Failure
 
 DRAWS = ["get --output --stale --range", "s3-credentials", "run --s3"]
+
+# S3.md: the doubts that leave out nothing published, or that fail the very range which they concern.
+HEADER_ONLY = {"behind", "unsent", "lost", "gap"}
 
 
 def get(mesh, reader, name, *flags):
@@ -42,21 +46,28 @@ def get_range(mesh, reader, name, part):
 
 
 def s3(mesh, reader, name, part=None):
+    """Clients show no header, so the only word that counts is a refusal. One that names a version is then followed."""
     only = {"Range": f"bytes={part.start}-{part.stop - 1}"} if part else {}
-    way = " ".join(["S3", *only.values()])
-    try:
-        reply = s3_client(reader).get_object(Bucket="blindmesh", Key=name, **only)
-    except ClientError as error:
-        status = error.response["ResponseMetadata"]["HTTPStatusCode"]
-        return Answer(way, None, str(error), is_refused=status != 404)
-    doubt = reply["ResponseMetadata"]["HTTPHeaders"].get("x-blindmesh-doubt", "")
-    answer = Answer(way, reply["Body"].read(), doubt, part=part)
-    if not part and not doubt:
-        _compare_other_s3_calls(reader, name, reply, answer.data)
+    way, word = " ".join(["S3", *only.values()]), ""
+    while True:
+        try:
+            reply = s3_client(reader).get_object(Bucket="blindmesh", Key=name, **only)
+            break
+        except ClientError as error:
+            offered = re.search(r"VersionId ([0-9a-f]{64})", str(error))
+            if word or not offered:
+                return Answer(way, None, str(error), is_refused=error.response["ResponseMetadata"]["HTTPStatusCode"] != 404)
+            only["VersionId"], word = offered[1], str(error)
+    header = reply["ResponseMetadata"]["HTTPHeaders"].get("x-blindmesh-doubt", "")
+    answer = Answer(way, reply["Body"].read(), word, part=part, aside=header)
+    if not word and not set(filter(None, header.split(", "))) <= HEADER_ONLY | ({"suspect"} if "gap" in header else set()):
+        raise Failure("S3 serves a doubtful file", f"{name}: {answer}")
+    if not part and not word and not header:
+        _compare_other_s3_calls(mesh, reader, name, reply, answer.data)
     return answer
 
 
-def _compare_other_s3_calls(reader, name, reply, data):
+def _compare_other_s3_calls(mesh, reader, name, reply, data):
     """They must describe the very version that was read. The copy is abandoned, so that it changes no listing."""
     client, version = s3_client(reader), {"Bucket": "blindmesh", "Key": name, "VersionId": reply["VersionId"]}
     upload = {"Bucket": "blindmesh", "Key": f"{reader.name}/copy"}
@@ -67,10 +78,21 @@ def _compare_other_s3_calls(reader, name, reply, data):
         "a copy": copied["ETag"].strip('"') == hashlib.md5(data).hexdigest(),
         "its attributes": client.get_object_attributes(**version, ObjectAttributes=["ObjectSize"])["ObjectSize"] == len(data),
         "its metadata": reply["Metadata"] in ({}, {"size": str(len(data))}),
-        "its versions": any(it["Key"] == name for it in client.list_object_versions(Bucket="blindmesh", Prefix=name)["Versions"]),
+        "its versions": _is_among_versions(mesh, client, name),
     }
     if not all(facts.values()):
         raise Failure("S3's calls disagree", f"{name}: {facts}")
+
+
+def _is_among_versions(mesh, client, name):
+    """A loss stops a listing even where the name is proved to be later. Such a refusal needs a cause, like any other."""
+    try:
+        return any(it["Key"] == name for it in client.list_object_versions(Bucket="blindmesh", Prefix=name)["Versions"])
+    except ClientError as error:
+        if error.response["Error"]["Code"] != "ServiceUnavailable":
+            raise
+        mesh.name(name).judge(Answer("S3's list of versions", None, str(error), is_refused=True))
+        return True
 
 
 def python(mesh, reader, name, stale=False):

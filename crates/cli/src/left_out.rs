@@ -28,6 +28,8 @@ pub struct Flags {
     #[arg(long, hide = true, value_parser = refuse)]
     s3: Option<Never>,
     #[arg(long, hide = true, value_parser = refuse)]
+    s3_despite: Option<Never>,
+    #[arg(long, hide = true, value_parser = refuse)]
     notify: Option<Never>,
     #[arg(long, hide = true, value_parser = refuse)]
     notify_after: Option<Never>,

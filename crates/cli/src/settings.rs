@@ -51,6 +51,11 @@ pub struct Settings {
     #[arg(long, value_name = "ADDR", value_parser = local_address, help_heading = "Front ends")]
     #[cfg(feature = "full")]
     pub s3: Option<SocketAddr>,
+    /// S3 clients show no warnings, so a file that may not be whole or the latest is refused. Serve it despite these doubts
+    #[arg(long, value_name = "KINDS", value_delimiter = ',', help_heading = "Front ends")]
+    #[arg(value_parser = blindmesh_frontends::s3::REFUSED_DOUBTS)]
+    #[cfg(feature = "full")]
+    pub s3_despite: Vec<String>,
 
     /// Send alerts and their ends to URL (as JSON), slack:URL, ntfy:URL or command:LINE
     #[arg(long, value_name = "TARGET", help_heading = "Messages")]

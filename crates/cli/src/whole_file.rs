@@ -4,7 +4,6 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use tempfile::{Builder, TempPath};
 
@@ -49,9 +48,9 @@ impl WholeFile {
         Ok(Self { file, path, draft })
     }
 
-    /// Call it after the last write.
-    pub fn set_modified(&self, time: SystemTime) -> io::Result<()> {
-        if matches!(self.draft, Draft::InPlace) { Ok(()) } else { self.file.set_modified(time) }
+    /// The new file, unless the path is a device or a pipe.
+    pub fn as_plain_file(&self) -> Option<&File> {
+        if matches!(self.draft, Draft::InPlace) { None } else { Some(&self.file) }
     }
 
     /// For a file on a stick, which may be pulled out the moment that the command ends.

@@ -11,7 +11,7 @@
 //! admin::init(&folder, "ada")?;
 //! blindmesh_node::runtime(Role::Analyst)?.block_on(async {
 //!     let node = Node::open(&folder, Options::default()).await?;
-//!     let address = s3::start(&node, "127.0.0.1:0".parse()?).await?;
+//!     let address = s3::start(&node, "127.0.0.1:0".parse()?, &[]).await?;
 //!     println!("The bucket is at http://{address}/{}", s3::BUCKET);
 //!     node.shutdown().await;
 //!     Ok::<(), Box<dyn std::error::Error>>(())

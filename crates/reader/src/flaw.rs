@@ -22,6 +22,8 @@ pub enum Flaw {
     Unfinished,
     /// This later version has not all arrived, so the one before it was read.
     LaterUnfinished(ObjectId),
+    /// There is no link, and its pin has not fetched the latest of it, so what is kept was read.
+    LaterNotKept,
     /// There is a later version, by a machine that is out, which no admin has vouched for.
     LaterSuspect,
     /// All its versions are suspect or retracted.
@@ -42,6 +44,7 @@ impl Flaw {
             Self::RetractedParts | Self::Retracted => "retracted",
             Self::Unfinished | Self::LaterUnfinished(_) => "unfinished",
             Self::LapsedRetraction(_) | Self::LapsedRestoration(_) => "lapsed",
+            Self::LaterNotKept => "behind",
             Self::Hidden => "hidden",
             Self::OnePart(_) => "part",
         }
@@ -74,6 +77,11 @@ impl Flaw {
                 f,
                 "{name} has a later version, which has not all arrived, so this is the one before. \
                  To read what has: `get {name} --version {id} --stale`."
+            ),
+            Self::LaterNotKept => write!(
+                f,
+                "{name} has newer data, which this machine has not fetched yet, so this is the file as it was before. \
+                 Run `blindmesh sync` when there is a link."
             ),
             Self::LaterSuspect => {
                 write!(f, "{name} has a later version that is suspect, and was left out. {VOUCH}")

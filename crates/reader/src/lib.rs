@@ -77,7 +77,7 @@ pub use list::{Browse, Entry, Listed, Listing, Page, Version};
 pub use pins::Pinned;
 pub use pipeline::Step;
 pub use reader::Reader;
-pub use salvage::{Salvage, Salvaged, SalvagedFile};
+pub use salvage::{Including, Salvage, Salvaged, SalvagedFile};
 pub use survey::{Labels, LeftOut, SuspectFile, SuspectFiles};
 pub use versions::{Cause, is_time_doubtful};
 pub use whole::{Absence, Absent, Demand, Doubt, Doubts};

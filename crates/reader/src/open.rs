@@ -61,9 +61,9 @@ impl Reader {
 
     /// `known` are the doubts of a [`check`](Self::check) that covered the name.
     async fn open_checked(&self, name: &str, which: Which, known: Doubts) -> Result<Answer<File>> {
-        let (wanted, doubts) = (name.to_owned(), known.clone());
-        let found =
-            self.query(move |snapshot, visibility| find(&wanted, which, &doubts, snapshot, visibility));
+        let (reader, wanted, doubts) = (self.clone(), name.to_owned(), known.clone());
+        let found = self
+            .query(move |snapshot, visibility| reader.find(&wanted, which, &doubts, snapshot, visibility));
         self.judge(name, which, found.await?, &known).await
     }
 
@@ -71,11 +71,11 @@ impl Reader {
     /// covered them. It takes as many as one query should.
     pub async fn open_some(&self, names: Vec<String>, known: &Doubts) -> Vec<Result<Answer<File>>> {
         let names: Arc<[String]> = names.into_iter().take(FILES_AT_ONCE).collect();
-        let (wanted, doubts) = (names.clone(), known.clone());
+        let (reader, wanted, doubts) = (self.clone(), names.clone(), known.clone());
         let found = self.query(move |snapshot, visibility| {
             let (mut all, mut pieces) = (Vec::new(), 0);
             for name in wanted.iter() {
-                let found = find(name, Which::Latest, &doubts, snapshot, visibility)?;
+                let found = reader.find(name, Which::Latest, &doubts, snapshot, visibility)?;
                 if let Resolved::Found(layout) = &found {
                     pieces += layout.value.pieces.len();
                 }
@@ -211,15 +211,31 @@ impl Reader {
         let (id, fingerprint) = (object.id, fingerprint(object.id, size, &[]));
         Stat { name, id, size, fingerprint, time_ns, media_type, has_attributes, file: None }
     }
-}
 
-fn find(
-    name: &str,
-    which: Which,
-    known: &Doubts,
-    snapshot: &Snapshot,
-    visibility: &Visibility,
-) -> Result<Found> {
-    snapshot.check_beside(name)?;
-    resolve(name, which, snapshot, visibility)?.try_map(|choice| choice.read(known))
+    /// A name is listed a moment before its pin has fetched it. If the link goes in that moment, it reads as it did.
+    fn find(
+        &self,
+        name: &str,
+        which: Which,
+        known: &Doubts,
+        snapshot: &Snapshot,
+        visibility: &Visibility,
+    ) -> Result<Found> {
+        snapshot.check_beside(name)?;
+        let find = |visibility: &Visibility| {
+            resolve(name, which, snapshot, visibility)?.try_map(|choice| choice.read(known))
+        };
+        let found = find(visibility)?;
+        let Resolved::Found(latest) = &found else { return Ok(found) };
+        if which != Which::Latest || !known.is_cut_off() || !self.is_meant_to_keep(name)? {
+            return Ok(found);
+        }
+        match find(&Visibility::new(&*self.0.host).among(&|object| self.is_kept(object)))? {
+            Resolved::Found(mut kept) if kept.value.pieces != latest.value.pieces => {
+                kept.doubts.extend([Doubt::Flaw(name.to_owned(), Flaw::LaterNotKept)]);
+                Ok(Resolved::Found(kept))
+            }
+            _ => Ok(found),
+        }
+    }
 }

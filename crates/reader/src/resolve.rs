@@ -248,6 +248,10 @@ impl Resolved<Choice<'_>> {
         Ok(match self {
             Self::Found(choice) => {
                 let bearing = choice.among(known)?;
+                if !known.about(name, None).is_empty() {
+                    // A listing tells of no loss that is written off, so it must find the gaps that those have left.
+                    choice.parts.layout()?;
+                }
                 let mut answer = choice.list()?;
                 answer.doubts.extend(bearing);
                 Some(answer.map(Some))

@@ -16,6 +16,9 @@ pub(crate) struct Visibility<'a> {
     pub roster: Arc<Roster>,
     /// Neighbouring objects mostly share a batch.
     last: Cell<Option<(BatchRef, bool)>>,
+    /// Any other object is taken never to have arrived.
+    is_present: &'a dyn Fn(&Object) -> bool,
+    heeds_retractions: bool,
 }
 
 impl<'a> Visibility<'a> {
@@ -25,7 +28,23 @@ impl<'a> Visibility<'a> {
 
     /// For a reader that has no engine to say which batches are suspect.
     pub fn judging(roster: Arc<Roster>, is_suspect: impl Fn(&BatchRef) -> bool + 'a) -> Self {
-        Self { judge: Box::new(is_suspect), roster, last: Cell::new(None) }
+        Self {
+            judge: Box::new(is_suspect),
+            roster,
+            last: Cell::new(None),
+            is_present: &|_| true,
+            heeds_retractions: true,
+        }
+    }
+
+    /// As if only these objects had arrived.
+    pub fn among(self, is_present: &'a dyn Fn(&Object) -> bool) -> Self {
+        Self { is_present, ..self }
+    }
+
+    /// As if nothing were retracted.
+    pub fn with_retracted(self) -> Self {
+        Self { heeds_retractions: false, ..self }
     }
 
     /// Whether a read by name may see this row.
@@ -39,10 +58,11 @@ impl<'a> Visibility<'a> {
     /// the least era in which it was signed; but a thief's batches cannot move it.
     pub fn counts(&self, object: &Object) -> bool {
         let is_out = || self.roster.standing(object.producer()) != Standing::Member;
-        object.twins.iter().all(|twin| {
-            (self.is_suspect(object), object.era())
-                < (is_out() && self.is_suspect_batch(&twin.batch), twin.era)
-        })
+        (self.is_present)(object)
+            && object.twins.iter().all(|twin| {
+                (self.is_suspect(object), object.era())
+                    < (is_out() && self.is_suspect_batch(&twin.batch), twin.era)
+            })
     }
 
     pub fn is_hidden(&self, object: &Object) -> bool {
@@ -62,7 +82,7 @@ impl<'a> Visibility<'a> {
     pub fn is_id_retracted(&self, id: ObjectId, producer: MachineId, part: Option<Part>) -> bool {
         let part = part.filter(|_| self.roster.retracted().next().is_some());
         let file = part.map(|part| ObjectId::of_file(producer, part.file));
-        [id].iter().chain(&file).any(|id| self.roster.is_retracted(id))
+        self.heeds_retractions && [id].iter().chain(&file).any(|id| self.roster.is_retracted(id))
     }
 
     /// The doubt about an object, or its file, of which only a former admin has said otherwise.
@@ -71,7 +91,7 @@ impl<'a> Visibility<'a> {
     }
 
     pub fn lapse_of_id(&self, id: ObjectId, producer: MachineId, part: Option<Part>) -> Option<Flaw> {
-        if self.roster.undecided().is_empty() {
+        if !self.heeds_retractions || self.roster.undecided().is_empty() {
             return None;
         }
         let file = part.map(|part| ObjectId::of_file(producer, part.file));

@@ -20,17 +20,9 @@ class Pins(Feature):
         # A glob must be refused, unless it pins what `ls` would list.
         if dice.random() < 0.7 or mesh.admin.ask("pin", f"{station.name[:2]}*/").code:
             reply = mesh.admin.ask("pin", f"{station.name}/")
-            if reply.code == 3 and self._has_lost_its_only_copy(station):
-                return
             if reply.code:
                 raise Failure("pin failed", reply.error)
         self._pinned.add(station)
-
-    def _has_lost_its_only_copy(self, station):
-        """An object that was never replicated may be listed, and then go with the one archive that had it."""
-        lines = self.mesh.admin.ask("ls", "--objects", f"{station.name}/").lines()
-        gone = {line["id"] for line in lines if line["copies"] == 0}
-        return any(write.id in gone and not write.is_replicated for write in station.all_writes())
 
     @step(0.3)
     def unpin(self, dice):

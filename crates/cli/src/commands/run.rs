@@ -117,8 +117,8 @@ impl Args {
             tracing::info!(url = %format_args!("http://{address}/"), "serving the dashboard");
         }
         if let Some(address) = self.settings.s3 {
-            let address =
-                s3::start(node, address).await.with_context(|| format!("cannot serve S3 on {address}"))?;
+            let bound = s3::start(node, address, &self.settings.s3_despite).await;
+            let address = bound.with_context(|| format!("cannot serve S3 on {address}"))?;
             tracing::info!(url = %format_args!("http://{address}"), bucket = s3::BUCKET, "serving S3");
         }
         Ok(())

@@ -229,11 +229,22 @@ fn a_file_whose_last_part_rotted_unsent_never_reads_short_unasked() -> Result<()
     assert_eq!(exit_code(gateway, &["sync"])?, 1);
     wait_for_alert(analyst, "gateway_saved_lost")?;
     assert_not_whole(analyst, &["get", "gateway-0/level.csv"], "lost")?;
-    gateway.put("later", b"lives on")?;
+    // It still shows once the gateway's alert has ended, and every machine has restarted.
     exit_code(gateway, &["write-off"])?;
+    gateway.sync()?;
+    wait_for_no_alert(analyst, "gateway_saved_lost")?;
+    analyst.stop();
+    for archive in mesh.of(Role::Archive) {
+        archive.stop();
+        archive.start()?;
+    }
+    analyst.start()?;
+    assert_not_whole(analyst, &["get", "gateway-0/level.csv"], "lost")?;
+    gateway.put("later", b"lives on")?;
     gateway.sync()?;
     assert_not_whole(analyst, &["get", "gateway-0/level.csv"], "lost")?;
     assert_eq!(sure(analyst, "gateway-0/later")?, "lives on");
+    assert!(answer(analyst, &["pin", "gateway-0/"])?.1.contains("lost"));
 
     let out = mesh.root().join("out");
     assert_not_whole(analyst, &["get", "-r", "", "-o", out.to_str().unwrap()], "level.csv")?;
@@ -242,6 +253,32 @@ fn a_file_whose_last_part_rotted_unsent_never_reads_short_unasked() -> Result<()
     answer(analyst, &["write-off"])?;
     let (text, warning) = answer(analyst, &["get", "gateway-0/level.csv"])?;
     assert!(text == "first,1\n" && warning.contains("written off"), "{warning}");
+    Ok(())
+}
+
+#[test]
+fn a_listing_names_a_file_with_a_gap_even_after_the_loss_is_written_off() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst, logger) = (&mesh["gateway-0"], &mesh["analyst-0"], mesh.root().join("logger"));
+    fs::create_dir(&logger)?;
+    gateway.set_flags(OFFLINE);
+    gateway.add_flags(["--watch", logger.to_str().unwrap(), "--watch-interval", "5ms"]);
+    gateway.start()?;
+    let mut file = fs::File::create(logger.join("level.csv"))?;
+    let rows = ["first,1\n".to_owned(), hex::encode(noise_bytes(0, 8000)) + "\n", "last,3\n".to_owned()];
+    for (saved, rows) in (1..).zip(rows) {
+        file.write_all(rows.as_bytes())?;
+        gateway.wait_for("the rows to be saved", |status| status.objects.unreplicated == saved)?;
+    }
+    gateway.stop();
+    fs::remove_dir_all(logger)?;
+    spoil(&outbox_log(gateway), length(&outbox_log(gateway)) - 4000, 16)?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    analyst.start()?;
+    analyst.sync()?;
+    answer(analyst, &["write-off"])?;
+    let (_, warning) = answer(analyst, &["ls"])?;
+    assert!(warning.contains("level.csv has a gap") && !warning.contains("written off"), "{warning}");
     Ok(())
 }
 
@@ -324,6 +361,22 @@ fn recover_read_finds_any_batch_that_has_rotted_and_writes_the_rest() -> Result<
     fs::File::options().write(true).open(last_segment(archive))?.set_len(starts[3] + 60)?;
     let (code, files, said) = rescue(&mesh, &[])?;
     assert_eq!((code, files), (0, latest_without(3)), "{said}");
+    Ok(())
+}
+
+#[test]
+fn recover_read_writes_what_is_retracted_only_if_asked() -> Result<()> {
+    let mesh = mesh()?;
+    mesh["gateway-0"].put_replicated("level", b"old")?;
+    let wrong = mesh["gateway-0"].put_replicated("level", b"wrong")?.id.to_string();
+    answer(&mesh["analyst-0"], &["retract", &wrong])?;
+    mesh["analyst-0"].sync()?;
+    let digest = mesh["analyst-0"].status()?.roster.digest;
+    mesh["archive-0"].wait_for("the retraction", |status| status.roster.digest == digest)?;
+    mesh["archive-0"].stop();
+    let written = |flags| rescue(&mesh, flags).map(|(_, files, _)| Vec::from_iter(files.into_values()));
+    assert_eq!(written(&["--versions"])?, ["old"]);
+    assert_eq!(written(&["--versions", "--retracted"])?, ["wrong", "old"]);
     Ok(())
 }
 

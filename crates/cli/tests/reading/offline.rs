@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use blindmesh_lab::harness::{Fleet, Node, Role, files_under, wait_until};
+use blindmesh_lab::harness::{Fleet, Node, Role, copy_folder, files_under, wait_until};
 use serde_json::Value;
 
 use crate::{Result, complaint, mesh, noise_bytes};
@@ -107,5 +107,52 @@ fn unpinning_erases_and_rot_is_fetched_again() -> Result {
         ["gateway-0/level", "gateway-1/level"].map(|name| at_hand(analyst, name)),
         [Some(bytes), None]
     );
+    Ok(())
+}
+
+#[test]
+fn a_pinned_name_that_was_listed_just_before_the_link_went_reads_as_it_was_kept() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    gateway.put_replicated("level", b"kept")?;
+    analyst.json::<Value>(&["pin", "gateway-0/"])?;
+    analyst.stop();
+    // A command that stands in for the node lists the new version. The pins' folder is then put back as it was.
+    let (pins, before) = (analyst.data_dir().join("pins"), fleet.root().join("pins"));
+    copy_folder(&pins, &before)?;
+    gateway.put_replicated("level", b"only listed")?;
+    assert_eq!(analyst.ls()?.len(), 2);
+    fs::remove_dir_all(&pins)?;
+    fs::rename(before, pins)?;
+
+    board_the_train(&fleet)?;
+    let read = analyst.plain_command(["get", "--stale", "gateway-0/level"]).output()?;
+    assert!(
+        read.stdout == b"kept" && String::from_utf8(read.stderr.clone())?.contains("newer data"),
+        "{read:?}"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_pin_only_warns_of_an_object_whose_one_copy_is_gone() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    gateway.put_replicated("level", b"replicated")?;
+    fleet["archive-1"].stop();
+    fleet["archive-2"].stop();
+    gateway.put("rain", b"on one archive")?;
+    wait_until("it to be listed", || Ok(analyst.ls()?.len() == 2))?;
+    gateway.kill();
+    fleet["archive-0"].kill();
+    fleet["archive-1"].start()?;
+    fleet["archive-2"].start()?;
+    analyst.wait_for("the other two", |status| status.holders.live == 2)?;
+
+    let pinned = analyst.plain_command(["pin", "gateway-0/"]).output()?;
+    let said = String::from_utf8(pinned.stderr)?;
+    assert!(pinned.status.success() && said.contains("1 object of gateway-0 is not kept yet"), "{said}");
+    board_the_train(&fleet)?;
+    assert_eq!(at_hand(analyst, "gateway-0/level"), Some(b"replicated".into()));
     Ok(())
 }

@@ -233,6 +233,46 @@ def the_start_of_a_long_file_is_refused_and_can_be_read_by_its_version():
     assert analyst.head_object(Bucket=BUCKET, Key=key, VersionId=parts[0]["id"])["ContentLength"] <= 16 * MIB
 
 
+def aws(*args):
+    s3 = NODES["analyst-0"]["s3"]
+    keys = {"AWS_ACCESS_KEY_ID": s3["access_key"], "AWS_SECRET_ACCESS_KEY": s3["secret_key"]}
+    command = [sys.executable, "-m", "awscli", "--endpoint-url", s3["url"], "--region", "us-east-1", "s3", *args]
+    return subprocess.run(command, env=os.environ | keys, capture_output=True, text=True)
+
+
+def a_file_with_a_retracted_part_or_a_suspect_successor_fails_every_client_until_that_is_accepted():
+    gateway, analyst = client("gateway-0"), client("analyst-0")
+    gateway.put_object(Bucket=BUCKET, Key="sound", Body=b"sound")
+    honest = gateway.put_object(Bucket=BUCKET, Key="rain", Body=b"honest")["VersionId"]
+    settle()
+    gateway.put_object(Bucket=BUCKET, Key="rain", Body=b"forged")
+    Path("logger").mkdir()
+    os.kill(NODES["gateway-1"]["pid"], signal.SIGKILL)
+    with started("gateway-1", "--watch=logger", "--watch-interval=20ms"):
+        for count, rows in enumerate([b"9.99\n", b"1.42\n"], 1):
+            with open("logger/level.csv", "ab") as file:
+                file.write(rows)
+            while len(parts := blindmesh("analyst-0", "ls", "gateway-1/")) < count:
+                blindmesh("gateway-1", "sync")
+    settle()
+    blindmesh("analyst-0", "retract", parts[0]["id"])
+    blindmesh("analyst-0", "remove", "gateway-0", "--trust-through", honest, "--yes")
+
+    doubtful = {"gateway-0/rain": (honest, b"honest"), "gateway-1/level.csv": (parts[1]["id"], b"1.42\n")}
+    synced = aws("sync", f"s3://{BUCKET}", "out")
+    assert synced.returncode and [path.name for path in Path("out").glob("*/*")] == ["sound"], synced
+    for key, (version, data) in doubtful.items():
+        copied = aws("cp", f"s3://{BUCKET}/{key}", "copy")
+        assert copied.returncode and version in copied.stderr and version in synced.stderr, (copied, synced)
+        assert "VersionId" not in analyst.head_object(Bucket=BUCKET, Key=key)
+        assert refusal(analyst.get_object, Key=key, Range="bytes=0-1") == "DoubtfulFile"
+        assert analyst.get_object(Bucket=BUCKET, Key=key, VersionId=version)["Body"].read() == data
+    with restarted_analyst("--s3-despite=retracted") as analyst:
+        reply = analyst.get_object(Bucket=BUCKET, Key="gateway-1/level.csv")
+        assert (reply["Body"].read(), doubt(reply)) == (b"1.42\n", "retracted")
+        assert refusal(analyst.get_object, Key="gateway-0/rain") == "DoubtfulFile"
+
+
 def boto3_lists_with_prefixes_delimiters_and_pages():
     names = ["2027/01/a b+c%.csv", "2027/01/b.csv", "2027/02/é&<.csv", "readme"]
     for gateway in ["gateway-0", "gateway-1"]:
@@ -448,13 +488,10 @@ def a_second_rclone_copy_or_aws_sync_moves_nothing():
     for name, size in [("level.csv", 5), ("camera.raw", 12 * MIB)]:
         Path("in", name).write_bytes(random.randbytes(size))
         os.utime(Path("in", name), (time.time() - 86400,) * 2)
-    s3 = NODES["analyst-0"]["s3"]
-    keys = {"AWS_ACCESS_KEY_ID": s3["access_key"], "AWS_SECRET_ACCESS_KEY": s3["secret_key"]}
 
     def copy_with_both():
         rclone("analyst-0", "copy", "--s3-upload-cutoff=5M", "in", f"mesh:{BUCKET}/analyst-0/rclone")
-        aws = [sys.executable, "-m", "awscli", "--endpoint-url", s3["url"], "--region", "us-east-1"]
-        subprocess.run([*aws, "s3", "sync", "in", f"s3://{BUCKET}/analyst-0/aws"], check=True, env=os.environ | keys)
+        aws("sync", "in", f"s3://{BUCKET}/analyst-0/aws").check_returncode()
         settle()
         return len(client("analyst-0").list_object_versions(Bucket=BUCKET)["Versions"])
 

@@ -63,6 +63,7 @@ tests! {
     a_replacement_takes_the_keys_that_the_old_gateway_took: 1,
     a_date_does_not_show_that_a_file_is_unchanged_once_a_retracted_part_is_back: 1,
     the_start_of_a_long_file_is_refused_and_can_be_read_by_its_version: 1,
+    a_file_with_a_retracted_part_or_a_suspect_successor_fails_every_client_until_that_is_accepted: 2,
     boto3_lists_with_prefixes_delimiters_and_pages: 2,
     a_laptop_gives_md5s_as_etags_and_keeps_none: 1,
     only_an_etag_shows_that_a_file_has_not_changed: 1,

@@ -12,6 +12,14 @@ use super::read::target;
 pub(super) struct Bucket {
     pub node: Node,
     pub uploads: Uploads,
+    /// The kinds of doubt for which nothing is refused.
+    pub despite: Vec<String>,
+}
+
+impl Bucket {
+    pub fn warnings(&self) -> Warnings {
+        Warnings::new(&self.despite)
+    }
 }
 
 pub(super) type Answer<T> = S3Result<S3Response<T>>;
@@ -49,13 +57,13 @@ impl S3 for Bucket {
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
-        let mut warnings = Warnings::default();
+        let mut warnings = self.warnings();
         let output = self.head(request, &mut warnings).await;
         warnings.reply(output)
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
-        let mut warnings = Warnings::default();
+        let mut warnings = self.warnings();
         let output = self.get(request, &mut warnings).await;
         warnings.reply(output)
     }
@@ -102,7 +110,7 @@ impl S3 for Bucket {
     }
 
     async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Answer<CopyObjectOutput> {
-        let mut warnings = Warnings::default();
+        let mut warnings = self.warnings();
         let output = self.copy(request, &mut warnings).await;
         warnings.reply(output)
     }
@@ -111,7 +119,7 @@ impl S3 for Bucket {
         &self,
         request: S3Request<UploadPartCopyInput>,
     ) -> Answer<UploadPartCopyOutput> {
-        let mut warnings = Warnings::default();
+        let mut warnings = self.warnings();
         let output = self.copy_part(request.input, &mut warnings).await;
         warnings.reply(output)
     }
@@ -120,7 +128,7 @@ impl S3 for Bucket {
         &self,
         request: S3Request<GetObjectAttributesInput>,
     ) -> Answer<GetObjectAttributesOutput> {
-        let mut warnings = Warnings::default();
+        let mut warnings = self.warnings();
         let output = self.attributes(request.input, &mut warnings).await;
         warnings.reply(output)
     }
@@ -129,7 +137,7 @@ impl S3 for Bucket {
         &self,
         request: S3Request<ListObjectVersionsInput>,
     ) -> Answer<ListObjectVersionsOutput> {
-        let mut warnings = Warnings::default();
+        let mut warnings = self.warnings();
         let output = self.list_versions(request.input, &mut warnings).await;
         warnings.reply(output)
     }
@@ -159,7 +167,7 @@ impl S3 for Bucket {
         &self,
         request: S3Request<GetObjectTaggingInput>,
     ) -> Answer<GetObjectTaggingOutput> {
-        let mut warnings = Warnings::default();
+        let mut warnings = self.warnings();
         let target = target(&request.input.key, request.input.version_id.as_deref())?;
         let opened = self.open(&target, &mut warnings).await;
         warnings.reply(opened.map(|_| S3Response::new(GetObjectTaggingOutput::default())))

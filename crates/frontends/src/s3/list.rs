@@ -39,8 +39,8 @@ impl Bucket {
         let (prefix, limit) = (input.prefix.unwrap_or_default(), page_size(input.max_keys)?);
         let delimiter = input.delimiter.filter(|delimiter| !delimiter.is_empty());
         let request = Browse { prefix: prefix.clone(), delimiter: delimiter.clone(), after, limit };
-        let mut warnings = Warnings::default();
-        let Page { files, folders, next } = self.browse(request, &mut warnings).await.map_err(to_s3)?;
+        let mut warnings = self.warnings();
+        let Page { files, folders, next } = self.browse(request, &mut warnings).await?;
         let files: Vec<_> = files.into_iter().filter_map(|entry| entry.answer.tell(&mut warnings)).collect();
         let attributes = self.node.reader().map_err(to_s3)?.attributes_of_each(&files).await;
         let (next, folder) =
@@ -70,14 +70,12 @@ impl Bucket {
     }
 
     /// Later pages are checked like the first, since a client may keep a token for as long as it likes.
-    pub(super) async fn browse(
-        &self,
-        request: Browse,
-        warnings: &mut Warnings,
-    ) -> blindmesh_node::Result<Page> {
-        let reader = self.node.reader()?;
-        warnings.warn_of(&reader.accept(reader.check(&request.prefix).await?)?.for_listing());
-        Ok(reader.browse(request).await?.tell(warnings))
+    pub(super) async fn browse(&self, request: Browse, warnings: &mut Warnings) -> S3Result<Page> {
+        let reader = self.node.reader().map_err(to_s3)?;
+        let doubts = reader.check(&request.prefix).await.map_err(to_s3)?;
+        warnings.warn_of(&reader.accept(doubts).map_err(to_s3)?.for_listing());
+        warnings.expect_whole_listing()?;
+        Ok(reader.browse(request).await.map_err(to_s3)?.tell(warnings))
     }
 
     pub(super) async fn list_v1(&self, input: ListObjectsInput) -> Answer<ListObjectsOutput> {

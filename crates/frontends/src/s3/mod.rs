@@ -26,7 +26,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindmesh_node::{Node, Role};
+use blindmesh_node::{Demand, Node, Role};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -36,6 +36,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use self::bucket::Bucket;
 pub use self::credentials::Credentials;
+pub use self::doubt::REFUSED_DOUBTS;
 use self::multipart::Uploads;
 use crate::accept::{self, Queue};
 
@@ -68,7 +69,13 @@ pub enum Error {
 }
 
 /// Serves on `address` until the node shuts down. Returns the address that was bound.
-pub async fn start(node: &Node, address: SocketAddr) -> Result<SocketAddr, Error> {
+///
+/// Files are served `despite` those of the [`REFUSED_DOUBTS`], with only a header to show it.
+pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Result<SocketAddr, Error> {
+    let mut despite = despite.to_vec();
+    if node.reader().is_ok_and(|reader| reader.demand() != Demand::Whole) {
+        despite.push("behind".to_owned());
+    }
     let credentials = Credentials::of(node)?;
     let listener = TcpListener::bind(address).await?;
     let address = listener.local_addr()?;
@@ -76,7 +83,7 @@ pub async fn start(node: &Node, address: SocketAddr) -> Result<SocketAddr, Error
 
     let mut config = S3Config::default();
     config.xml_max_body_size = MAX_XML_BYTES;
-    let mut service = S3ServiceBuilder::new(Bucket { node: node.clone(), uploads });
+    let mut service = S3ServiceBuilder::new(Bucket { node: node.clone(), uploads, despite });
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
     service.set_auth(credentials);
     service.set_access(guard::Policy { can_read: node.role() == Role::Analyst });

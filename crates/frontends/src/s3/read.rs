@@ -37,17 +37,31 @@ struct Extent {
 
 impl Bucket {
     pub(super) async fn open(&self, target: &Target, warnings: &mut Warnings) -> S3Result<Opened> {
-        let reader = self.node.reader().map_err(to_s3)?;
-        let file = reader.open(target).await.map_err(|error| refusal(error, target))?.tell(warnings);
-        Opened::new(reader, file, target, warnings).await
+        let opened = self.open_even_if_doubtful(target, warnings).await?;
+        opened.doubt(target, warnings).map_or(Ok(opened), Err)
     }
 
+    async fn open_even_if_doubtful(&self, target: &Target, warnings: &mut Warnings) -> S3Result<Opened> {
+        let reader = self.node.reader().map_err(to_s3)?;
+        let file = reader.open(target).await.map_err(|error| refusal(error, target))?.tell(warnings);
+        Opened::new(reader, file).await
+    }
+
+    /// The reply to a `HEAD` cannot carry a message. So a doubtful file is described, and the `GET` that follows is
+    /// refused, with the reason. It gets no version's id, by which a client would read it with no refusal.
     pub(super) async fn head(
         &self,
         S3Request { input, uri, .. }: S3Request<HeadObjectInput>,
         warnings: &mut Warnings,
     ) -> Answer<HeadObjectOutput> {
-        let opened = self.open(&target(&input.key, input.version_id.as_deref())?, warnings).await?;
+        let target = target(&input.key, input.version_id.as_deref())?;
+        let opened = self.open_even_if_doubtful(&target, warnings).await?;
+        let will_get_follow = opened.file.stat().size > 0 && input.if_none_match.is_none();
+        let version_id = match opened.doubt(&target, warnings) {
+            None => Some(opened.file.stat().id.to_string()),
+            Some(refusal) if will_get_follow && *refusal.code() != S3ErrorCode::ServiceUnavailable => None,
+            Some(refusal) => return Err(refusal),
+        };
         opened.check(input.if_match, input.if_unmodified_since, input.if_none_match, warnings).await?;
         let extent = opened.extent(input.range, input.part_number)?;
         let (stat, checksum) = (opened.file.stat(), opened.checksum(&extent, input.checksum_mode));
@@ -57,7 +71,7 @@ impl Bucket {
             content_range: extent.content_range,
             parts_count: extent.parts_count,
             e_tag: Some(opened.tag.clone()),
-            version_id: Some(stat.id.to_string()),
+            version_id,
             last_modified: Some(modified(stat)),
             accept_ranges: Some("bytes".to_owned()),
             checksum_type: checksum.checksum_type.clone(),
@@ -83,7 +97,10 @@ impl Bucket {
         let reader = self.node.reader().map_err(to_s3)?;
         let answer = reader.read(&target, choose).await.map_err(|error| refusal(error, &target))?;
         let (file, contents) = answer.tell(warnings);
-        let opened = Opened::new(reader, file, &target, warnings).await?;
+        let opened = Opened::new(reader, file).await?;
+        if let Some(refusal) = opened.doubt(&target, warnings) {
+            return Err(refusal);
+        }
         opened.check(input.if_match, input.if_unmodified_since, input.if_none_match, warnings).await?;
         let extent =
             opened.extent(input.range.filter(|_| may_resume(&opened.tag, if_range)), input.part_number)?;
@@ -140,16 +157,14 @@ impl Bucket {
 }
 
 impl Opened {
-    async fn new(reader: Reader, file: File, target: &Target, warnings: &Warnings) -> S3Result<Self> {
-        // Clients show no warning, so the start of a long file would pass for all of it.
-        if warnings.is_cut_short && matches!(target, Target::Name(_)) {
-            return Err(s3_error!(
-                ServiceUnavailable,
-                "Only the start of this file has arrived. Try again later, or read that start with `blindmesh get`."
-            ));
-        }
+    async fn new(reader: Reader, file: File) -> S3Result<Self> {
         let details = Details::read(&reader, file.stat()).await?;
         Ok(Self { tag: details.tag(file.stat()), reader, file, details })
+    }
+
+    /// Whoever names a version has chosen it, and is refused nothing.
+    fn doubt(&self, target: &Target, warnings: &Warnings) -> Option<S3Error> {
+        if matches!(target, Target::Name(_)) { warnings.refusal(self.file.stat()) } else { None }
     }
 
     async fn check(

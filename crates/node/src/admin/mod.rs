@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
 pub use admit::{Admission, Admitted};
-pub use blindmesh_reader::{Salvage, Salvaged, SalvagedFile, SuspectFile, SuspectFiles};
+pub use blindmesh_reader::{Including, Salvage, Salvaged, SalvagedFile, SuspectFile, SuspectFiles};
 pub use blindmesh_unseal::RecoveryKey;
 pub use deeds::{DeedsOutline, NamedObject, Retrusted};
 pub use enrol::{Founded, Joined, init, join, request};

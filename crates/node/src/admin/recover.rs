@@ -38,11 +38,11 @@ pub fn salvage(
     archive: &Folder,
     recovery: RecoveryKey,
     scratch: &Path,
-    trust_suspects: bool,
+    including: super::Including,
 ) -> Result<Salvage> {
     let roster = roster_in(archive, &recovery)?;
     fs::create_dir_all(scratch).map_err(Error::at(scratch))?;
-    Ok(Salvage::open(archive.data()?, roster, recovery, scratch, trust_suspects)?)
+    Ok(Salvage::open(archive.data()?, roster, recovery, scratch, including)?)
 }
 
 /// Makes an empty folder an admin analyst, on the recovery key's authority. Any roster of the mesh

@@ -80,18 +80,22 @@ impl Reader {
             while self.0.host.is_online()
                 && self.keep_some(walk, &prefixes, &mut tried[walk as usize]).await?
             {}
-            batches += self.count_missed(walk).await?;
+            self.each_missed(walk, |_| batches += 1).await?;
         }
         if batches == 0 { Ok(()) } else { Err(Error::NotAllPinned { batches }) }
     }
 
-    /// How many batches are owed, but for suspect ones. Those are still tried, since an admin may vouch for them.
-    pub(super) async fn count_missed(&self, walk: Walk) -> Result<u64> {
-        let (mut missed, mut after) = (0, 0);
+    /// Visits the batches that are owed, but for suspect ones. Those are still tried, since an admin may vouch for them.
+    pub(super) async fn each_missed(&self, walk: Walk, mut visit: impl FnMut(BatchRef)) -> Result<()> {
+        let mut after = 0;
         loop {
             let owed = self.in_locker(move |shelves| shelves.owed(walk, after, ARRIVALS_AT_ONCE)).await?;
-            let Some(&(last, _)) = owed.last() else { return Ok(missed) };
-            missed += owed.iter().filter(|(_, batch)| !self.0.host.is_suspect(batch)).count() as u64;
+            let Some(&(last, _)) = owed.last() else { return Ok(()) };
+            for (_, batch) in owed {
+                if !self.0.host.is_suspect(&batch) {
+                    visit(batch);
+                }
+            }
             after = last;
         }
     }

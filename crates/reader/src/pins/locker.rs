@@ -166,6 +166,11 @@ impl Shelves<'_> {
         Ok(select.exists(params![id.as_bytes(), start])?)
     }
 
+    pub fn has_all_blocks(&self, id: ObjectId, size: u64) -> Result<bool> {
+        let mut select = self.0.prepare_cached("SELECT count(*) FROM blocks WHERE id = ?")?;
+        Ok(select.query_row([id.as_bytes()], |row| row.get::<_, u64>(0))? == size.div_ceil(BLOCK_BYTES))
+    }
+
     pub fn put_block(&self, id: ObjectId, start: u64, bytes: &[u8]) -> Result<()> {
         let mut insert = self.0.prepare_cached("INSERT OR REPLACE INTO blocks VALUES (?, ?, ?, ?)")?;
         Ok(insert

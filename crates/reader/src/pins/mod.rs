@@ -13,17 +13,18 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 
-use blindmesh_seal::{CapsuleId, ObjectId};
-use blindmesh_sync::Keyed;
+use blindmesh_seal::{BatchRef, CapsuleId, ObjectId};
+use blindmesh_sync::{Keyed, Reach};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use self::locker::{Locker, Shelves};
+use crate::catalog::Object;
 use crate::rounds::Rounds;
 use crate::tasks::blocking;
-use crate::{Answer, Error, Reader, Result};
+use crate::{Absence, Absent, Answer, Error, Reader, Result};
 
 /// The store's file of the pinned prefixes. Unlike what they cover, they cannot be fetched again.
 const PREFIXES_FILE: &str = "pins";
@@ -72,11 +73,35 @@ impl Reader {
         self.change_prefixes(|prefixes| prefixes.push(prefix.to_owned()))?;
         let doubts = self.check(prefix).await?;
         self.0.pins.rounds.request().await?;
-        let doubts = self.accept(doubts)?.for_listing();
-        match self.count_missed(Walk::Pinned).await? {
-            0 => Ok(Answer { value: (), doubts }),
-            batches => Err(Error::NotAllPinned { batches }),
+        // What never left its gateway cannot be kept, and waiting will not bring it. So it only warns.
+        let of_archives = self.accept(doubts.clone().without(&Absence::Lost).without(&Absence::Reported))?;
+        let mut doubts = doubts.for_listing();
+        // With fewer than three archives unheard, what none of the rest holds is not replicated, and may never come.
+        let has_heard_enough = !of_archives.may_hide_replicated();
+        let (roster, mut batches, mut without_copy) = (self.0.host.roster(), 0, BTreeMap::new());
+        self.each_missed(Walk::Pinned, |batch| {
+            if has_heard_enough && !self.is_claimed_in_reach(&batch) {
+                let none_yet = || Absent::new(&roster, batch.producer, Absence::NoCopy);
+                without_copy.entry(batch.producer).or_insert_with(none_yet).add(batch.positions());
+            } else {
+                batches += 1;
+            }
+        })
+        .await?;
+        if batches > 0 {
+            return Err(Error::NotAllPinned { batches });
         }
+        doubts.extend(without_copy.into_values().filter_map(Absent::into_doubt));
+        Ok(Answer { value: (), doubts })
+    }
+
+    /// An archive that has just died still counts as a copy, until its last heartbeat expires.
+    fn is_claimed_in_reach(&self, batch: &BatchRef) -> bool {
+        self.0.host.reach().into_iter().any(|(archive, reach)| {
+            let runs = self.0.host.claimed(archive, batch.producer);
+            matches!(reach, Reach::Followed | Reach::Unfollowed | Reach::Detour)
+                && runs.iter().any(|run| run.positions().contains(&batch.first))
+        })
     }
 
     /// Drops a pin, and erases what only it had kept.
@@ -124,6 +149,31 @@ impl Reader {
         };
         self.0.pins.rounds.nudge();
         is_intact
+    }
+
+    /// Whether this machine is meant to read a name with no link.
+    pub(crate) fn is_meant_to_keep(&self, name: &str) -> Result<bool> {
+        let is_pinned = self.prefixes()?.iter().any(|prefix| name.starts_with(prefix));
+        Ok(self.0.pins.locker.exists() && (is_pinned || self.0.host.keeps_all()))
+    }
+
+    /// Whether an object's bytes, and the seals that open them, are all on this disk. Blocks.
+    pub(crate) fn is_kept(&self, object: &Object) -> bool {
+        let is_kept_from = |reference: &BatchRef| {
+            let batch = self.0.host.batch(reference)?;
+            let Some(item) = batch.items().find(|item| item.id == object.key.id) else { return Ok(false) };
+            let is_held = self.0.host.is_held(reference);
+            self.0.pins.locker.with(|shelves| {
+                for capsule in batch.capsules() {
+                    if shelves.capsule(capsule)?.is_none() {
+                        return Ok(false);
+                    }
+                }
+                Ok(is_held || shelves.has_all_blocks(item.id, item.size)?)
+            })
+        };
+        // What cannot be looked at could not be read either.
+        object.is_unsent() || object.all_batches().any(|batch| is_kept_from(batch).unwrap_or(false))
     }
 
     /// A range of an object's ciphertext, if it is pinned.

@@ -51,9 +51,19 @@ pub struct Salvage {
     catalog: Catalog,
     /// The trusted batches of machines that are out; `None` to trust them all.
     trusted: Option<BTreeSet<BatchId>>,
+    including: Including,
     doubts: Doubts,
     /// Last, so that it is deleted after the databases in it are closed.
     _scratch: TempDir,
+}
+
+/// What a [`Salvage`] reads as if it were not hidden.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Including {
+    /// The objects of machines that are out, for which no admin has vouched.
+    pub suspect: bool,
+    /// Those that an admin has retracted.
+    pub retracted: bool,
 }
 
 /// One version of a name in a [`Salvage`].
@@ -79,7 +89,7 @@ impl Salvage {
         roster: Roster,
         recovery: RecoveryKey,
         scratch: &Path,
-        trust_suspects: bool,
+        including: Including,
     ) -> Result<Self> {
         let scratch = tempfile::Builder::new().prefix(".blindmesh-").tempdir_in(scratch)?;
         let mut salvage = Self {
@@ -87,6 +97,7 @@ impl Salvage {
             shelf: Shelf::create(scratch.path(), disk.clone(), roster.mesh())?,
             catalog: Catalog::new(scratch.path()),
             trusted: None,
+            including,
             doubts: Doubts::default(),
             roster: Arc::new(roster),
             recovery,
@@ -94,7 +105,7 @@ impl Salvage {
         };
         scan::capsules(&*disk, salvage.roster.mesh(), |capsule| salvage.shelf.put_capsule(&capsule))?;
         let chains = salvage.list(&*disk)?;
-        salvage.trusted = (!trust_suspects).then(|| salvage.trusted_batches()).transpose()?;
+        salvage.trusted = (!including.suspect).then(|| salvage.trusted_batches()).transpose()?;
         salvage.doubts = salvage.doubts_of(chains)?;
         Ok(salvage)
     }
@@ -170,7 +181,8 @@ impl Salvage {
     fn visibility(&self) -> Visibility<'_> {
         let is_suspect =
             |batch: &BatchRef| self.trusted.as_ref().is_some_and(|trusted| !trusted.contains(&batch.id));
-        Visibility::judging(self.roster.clone(), is_suspect)
+        let visibility = Visibility::judging(self.roster.clone(), is_suspect);
+        if self.including.retracted { visibility.with_retracted() } else { visibility }
     }
 
     /// Fills the catalog.

@@ -91,6 +91,8 @@ pub enum Absence {
     Unfetched,
     /// They came, and could not be stored here, for this reason.
     Unstored(String),
+    /// They are listed, and no live archive holds them, so a pin cannot keep them.
+    NoCopy,
     /// Their labels cannot be opened yet.
     Sealed,
     /// They are missing from the one archive's folder that is being read, or are damaged there.
@@ -110,10 +112,15 @@ impl Doubt {
                 | Self::Flaw(..)
                 | Self::Conflict(_)
                 | Self::Absent(Absent {
-                    why: Absence::OnTheirWay | Absence::Abandoned | Absence::WrittenOff,
+                    why: Absence::OnTheirWay | Absence::Abandoned | Absence::WrittenOff | Absence::NoCopy,
                     ..
                 })
         )
+    }
+
+    /// Whether something that was saved for good could exist, and not have been found.
+    pub fn may_hide_replicated(&self) -> bool {
+        self.is_lack() || matches!(self, Self::Dark(dark) if dark.len() >= COPIES)
     }
 
     /// Whether it says that no archive was heard at all.
@@ -130,7 +137,7 @@ impl Doubt {
             Self::Conflict(_) => "conflict",
             Self::Damaged(_) => "damaged",
             Self::Absent(absent) => match absent.why {
-                Absence::OnTheirWay => "unsent",
+                Absence::OnTheirWay | Absence::NoCopy => "unsent",
                 Absence::Abandoned
                 | Absence::Lost
                 | Absence::Reported
@@ -251,7 +258,7 @@ impl Doubts {
 
     /// Whether something that was saved for good could exist, and not have been found.
     pub(crate) fn may_hide_replicated(&self) -> bool {
-        self.iter().any(|doubt| doubt.is_lack() || matches!(doubt, Doubt::Dark(dark) if dark.len() >= COPIES))
+        self.iter().any(Doubt::may_hide_replicated)
     }
 
     /// Those that bear on the names that start with any of these prefixes.
@@ -375,6 +382,10 @@ impl Display for Absent {
             Absence::Abandoned => f.write_str(
                 "lost: it was removed or wiped before it had sent its backlog. \
                  On an analyst, `blindmesh write-off` accepts that.",
+            ),
+            Absence::NoCopy => f.write_str(
+                "not kept yet, because no archive in reach has a copy. The pin will fetch them once their gateway \
+                 has sent them again.",
             ),
             Absence::WrittenOff => f.write_str("lost, and written off."),
             Absence::Unfetched => f.write_str(

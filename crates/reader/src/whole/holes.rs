@@ -66,13 +66,19 @@ fn holes_of(host: &dyn Host, producer: MachineId, done_before: Option<u64>) -> V
         // If that batch has rotted, its outbox only counts as an earlier one.
         Some(host.batch(&batch).ok()?.era()?.id)
     });
-    // Until it sends something later, only its report tells of a loss at the end of its log. The report of a machine
-    // that is out may be a thief's, so it only warns.
-    let is_explained = holes.iter().any(|hole| hole.is_loss);
-    let last_end = runs.iter().map(|run| run.end).max().unwrap_or(0);
-    let lost_from =
-        done_before.and_then(|done| end_short_of(&runs, done)).or((!is_explained).then_some(last_end));
-    if has_reported && let Some(end) = lost_from {
+    // If the end of a backlog rots after newer objects have overtaken it, no batch is left to show that.
+    for hole in &mut holes {
+        let distance = done_before.and_then(|done| done.checked_sub(hole.positions.end));
+        hole.is_loss |= !is_out && distance.is_some_and(|distance| distance < ONE_OUTBOX);
+    }
+    // Until it sends something later, only its report tells of a loss at the end of its log. Its alert ends with a
+    // `write-off` there, but it goes on saying how far it is done. The report of a machine that is out may be a
+    // thief's, so it only warns.
+    let mut lost_from = done_before.and_then(|done| end_short_of(&runs, done));
+    if has_reported && lost_from.is_none() && !holes.iter().any(|hole| hole.is_loss) {
+        lost_from = Some(runs.iter().map(|run| run.end).max().unwrap_or(0));
+    }
+    if let Some(end) = lost_from.filter(|_| has_reported || !is_out) {
         holes.push(Hole {
             positions: end..end + 1,
             is_loss: !is_out,
@@ -178,13 +184,8 @@ impl Reader {
         let host = &*self.0.host;
         let (mut known, mut objects) = (written_off(host), 0);
         for producer in producers {
-            // If the end of a backlog rots after newer objects have overtaken it, no batch is left to show that.
-            let done_before = host.done_before(producer);
-            let is_for_good = |hole: &Hole| {
-                let past_it = done_before.and_then(|done| done.checked_sub(hole.positions.end));
-                hole.is_loss || hole.is_abandoned || past_it.is_some_and(|distance| distance < ONE_OUTBOX)
-            };
-            let losses = holes_of(host, producer, done_before).into_iter().filter(is_for_good);
+            let holes = holes_of(host, producer, host.done_before(producer));
+            let losses = holes.into_iter().filter(|hole| hole.is_loss || hole.is_abandoned);
             let fresh = losses.filter(|hole| known.insert((producer, hole.positions.start)));
             objects += fresh.map(|hole| hole.positions.end - hole.positions.start).sum::<u64>();
         }

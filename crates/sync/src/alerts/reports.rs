@@ -24,6 +24,7 @@ const REPEAT_AFTER: Duration = Duration::from_secs(300);
 const GATHER_FOR: Duration = Duration::from_secs(2);
 const PER_MESSAGE: usize = 1024;
 const FAULTS_FILE: &str = "gateway-faults";
+const DONE_FILE: &str = "gateways-done-before";
 
 /// What a gateway last said of itself. Sizes are in bytes, to the nearest thousand above.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +92,9 @@ impl Reports {
                 Heard { report: Report { faults, ..Report::default() }, ..Heard::default() },
             );
         }
+        for (gateway, position) in cx.load_state::<BTreeMap<MachineId, u64>>(DONE_FILE) {
+            self.latest.entry(gateway).or_default().report.done_before = Some(position);
+        }
     }
 
     /// A gateway has checked in with us.
@@ -143,9 +147,13 @@ impl Reports {
         }
     }
 
-    /// Tells a new follower what we heard ourselves, and all alerts, in case their archive is now dark.
+    /// Tells a new follower what we heard ourselves, and all alerts and losses, in case their archive is now dark.
     pub fn share(&self, cx: &mut Cx, conn: ConnId) {
-        self.send(cx, &[conn], |_, heard| heard.relayed_at.is_some() || !heard.report.faults.is_empty());
+        self.send(cx, &[conn], |_, heard| {
+            heard.relayed_at.is_some()
+                || !heard.report.faults.is_empty()
+                || heard.report.done_before.is_some()
+        });
     }
 
     pub fn save(&mut self, cx: &mut Cx) {
@@ -153,6 +161,8 @@ impl Reports {
             let faults = self.latest.iter().map(|(&gateway, heard)| (gateway, heard.report.faults));
             let standing: BTreeMap<_, _> = faults.filter(|(_, faults)| !faults.is_empty()).collect();
             cx.save_state(FAULTS_FILE, &standing);
+            let done = self.latest.iter().filter_map(|(&id, heard)| Some((id, heard.report.done_before?)));
+            cx.save_state(DONE_FILE, &BTreeMap::from_iter(done));
         }
     }
 
@@ -187,7 +197,7 @@ impl Reports {
 
     fn keep(&mut self, gateway: MachineId, heard: Heard) {
         let old = self.latest.insert(gateway, heard).unwrap_or_default();
-        if old.report.faults != heard.report.faults {
+        if (old.report.faults, old.report.done_before) != (heard.report.faults, heard.report.done_before) {
             self.unsaved_since.get_or_insert(heard.learned_at);
         }
     }

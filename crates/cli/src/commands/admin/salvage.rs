@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use blindmesh_node::admin::{self, RecoveryKey, Salvaged, SalvagedFile};
+use blindmesh_node::admin::{self, Including, RecoveryKey, Salvaged, SalvagedFile};
 use blindmesh_node::{Answer, Doubt, Doubts, Folder, Warn};
 use indicatif::ProgressBar;
 use serde_json::json;
@@ -27,6 +27,9 @@ pub struct Read {
     /// Also read what is suspect, as you must if a thief has removed every gateway
     #[arg(long)]
     suspect: bool,
+    /// Also read what an admin has retracted, as if it were not
+    #[arg(long)]
+    retracted: bool,
     /// Also write each name's earlier versions, as NAME@ID
     #[arg(long)]
     versions: bool,
@@ -59,7 +62,8 @@ impl Read {
     /// Writes all that it can, even what may be out of date: this folder may be all that is left.
     pub fn run(&self, recovery: RecoveryKey, json: bool) -> Result<()> {
         let spinner = output::spinner("Listing the archive");
-        let salvage = admin::salvage(&Folder::new(&self.from), recovery, &self.output, self.suspect)?;
+        let including = Including { suspect: self.suspect, retracted: self.retracted };
+        let salvage = admin::salvage(&Folder::new(&self.from), recovery, &self.output, including)?;
         drop(spinner);
 
         let (destination, bar) = (Destination::new(&self.output), output::byte_bar("Reading", None));
@@ -100,7 +104,7 @@ impl Read {
         }
         if hidden > 0 {
             remark(format!(
-                "Left out {}. --suspect writes those that are only suspect.",
+                "Left out {}. To read such data too, add --suspect or --retracted.",
                 count(hidden, "suspect or retracted version")
             ))?;
         }

@@ -126,13 +126,13 @@ impl<'a> Pass<'a> {
         for (name, offer) in offers {
             match (offer, self.destination.stamp_of(&name)) {
                 (Offer::Selected(current), stamp) => {
-                    if stamp == Some(current) && self.destination.keep(&name) {
+                    if stamp.is_some_and(|copy| copy.matches(current)) && self.destination.keep(&name) {
                         self.unchanged += 1;
                     } else {
                         wanted.push(Wanted { name, stamp });
                     }
                 }
-                (Offer::OtherDate(current), Some(stamp)) if stamp != current => {
+                (Offer::OtherDate(current), Some(stamp)) if !stamp.matches(current) => {
                     let why = "its name now reads otherwise, with a date that was not asked for. \
                         Run this without --since and --until to bring it up to date";
                     self.note_outdated(name, why, last)?;

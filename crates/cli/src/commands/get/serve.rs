@@ -190,7 +190,9 @@ fn plan(
         Ok(answer) => answer.tell(&mut doubts),
         Err(error) => return ((Heading { name, ..Heading::default() }, doubts), Err(error)),
     };
-    let at = stamp.filter(|&old| stamper.stamp_at(&file, old.size) == Some(old)).map_or(0, |old| old.size);
+    let is_its_start =
+        |copy: &Stamp| stamper.stamp_at(&file, copy.size).is_some_and(|then| copy.matches(then));
+    let at = stamp.filter(is_its_start).map_or(0, |old| old.size);
     let stretches = stretches(reader, &file, at..file.stat().size);
     // With a gap left out it is shorter than the file, and so is fetched again next time.
     let stamp = Stamp { size: at + length(&stretches), ..stamper.stamp(file.stat()) };

@@ -160,14 +160,17 @@ impl Call for List {
         if self.view == View::Exact {
             return names::list_one(&reader, self.pattern, output).await;
         }
-        let doubts = selection.check(&reader).await?.for_listing();
+        let doubts = selection.check(&reader).await?;
+        let (losses, doubts) = (doubts.written_off(), doubts.for_listing());
         let verdict = reader.accept(self.lacks(&selection, doubts.clone()));
         let mut flaws = Flaws::default();
         match self.view {
             View::Names | View::Exact => {
-                names::list(&reader, &mut selection, None, &mut flaws, output).await?
+                names::list(&reader, &mut selection, None, &losses, &mut flaws, output).await?
             }
-            View::Shallow => names::list(&reader, &mut selection, Some("/"), &mut flaws, output).await?,
+            View::Shallow => {
+                names::list(&reader, &mut selection, Some("/"), &losses, &mut flaws, output).await?
+            }
             View::Versions => versions::list(&reader, &mut selection, &mut flaws, output).await?,
             View::Objects => objects::list_named(node, &reader, &mut selection, output).await?,
         }
@@ -187,7 +190,7 @@ impl Call for List {
 
 impl Warn for Flaws {
     fn warn_of(&mut self, doubts: &Doubts) {
-        for doubt in doubts.iter() {
+        for doubt in doubts.clone().for_listing() {
             if self.first.len() < FLAWS_SPELLED_OUT {
                 self.first.push(doubt.to_string());
             } else {

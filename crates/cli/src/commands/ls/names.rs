@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use blindmesh_node::{Browse, ObjectId, Page, ReadError, Reader, Stat, Target, is_time_doubtful};
+use blindmesh_node::{Browse, Doubts, ObjectId, Page, ReadError, Reader, Stat, Target, is_time_doubtful};
 use futures_util::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 
@@ -40,17 +40,18 @@ pub async fn list(
     reader: &Reader,
     selection: &mut Selection,
     delimiter: Option<&str>,
+    losses: &Doubts,
     flaws: &mut Flaws,
     output: &mut Output,
 ) -> Result<()> {
     for prefix in selection.prefixes(reader) {
         let delimiter = delimiter.map(str::to_owned);
         let request = Browse { prefix, delimiter, after: None, limit: PAGE_FILES };
-        let mut found = Some(reader.browse(request.clone()).await);
+        let browse = |after| reader.browse_knowing(Browse { after, ..request.clone() }, losses.clone());
+        let mut found = Some(browse(None).await);
         while let Some(answer) = found {
             let mut page = answer?.tell(flaws);
-            let next =
-                page.next.take().map(|last| reader.browse(Browse { after: Some(last), ..request.clone() }));
+            let next = page.next.take().map(|last| browse(Some(last)));
             // The next page is looked up while this one is printed.
             let (next, sent) =
                 tokio::join!(OptionFuture::from(next), send_page(page, selection, flaws, output));
