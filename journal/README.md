@@ -37,6 +37,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [One budget](one-budget.md) | Counting what the kernel has had acknowledged, and what each rule for load buys |
 | [The census](census.md) | Counting runs, on heartbeats that answer our own question |
 | [Audits](audits.md) | Checking claims, scrubbing, and salvaging what rotted everywhere |
+| [Long copies](long-copies.md) | An object that takes minutes to copy goes once, and a slow archive is not accused |
 | [Storage](storage.md) | Segments are the truth, and the index is a hint |
 | [The outbox's end](damaged-outbox-end.md) | Telling rot from a torn write, and other ways to lose what was confirmed |
 | [Cold store](cold-store.md) | Object storage under the store, where "not found" needs a witness |

@@ -9,7 +9,7 @@ An object of 4 GiB had once panicked on armv7. That was said to be mended, but n
 busy host), uncompressed (27 minutes), and as a watched file that grows (11 minutes). I had expected a truncated size, and found none.
 
 What it did find has nothing to do with 32 bits. Nothing else had had an object that takes minutes to copy between archives. Such an object
-travelled twice or more, and a healthy archive was accused. See [Speed](../docs/KNOWN-LIMITS.md#speed).
+travelled twice or more, and a healthy archive was accused. See [long copies](long-copies.md).
 
 Clippy's `cast_possible_truncation` gave 222 warnings, 101 of them for casts to `usize`. Checked casts would each need an error that cannot happen,
 and an `allow` on each would teach people to add more. So there is one function, `saturating_usize`: what does not fit stays larger than any buffer.

@@ -9,6 +9,8 @@ mod faults;
 mod ledger;
 mod liar;
 mod line;
+#[cfg(test)]
+mod long_copies;
 mod machine;
 mod network;
 #[cfg(test)]

@@ -2,18 +2,22 @@
 //!
 //! An honest archive that finds rot withdraws the claim. So an archive fails only by going on claiming
 //! what it repeatedly cannot produce. The verdict is this node's own: no liar's word is ever taken.
+//!
+//! Being slow is no fault, and the slowness may be ours. So no clock of ours fails an audit. A question counts as
+//! ignored only once the archive has answered a much later ping, which came the same way and behind it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{BatchRef, MachineId, ObjectId, range};
+use blindmesh_seal::{Batch, BatchRef, MachineId, ObjectId, range};
 use blindmesh_store::{Error, Run, Shelf};
 
 use super::{Claims, Fetcher, HaveList, fetch};
 use crate::Now;
 use crate::cx::Cx;
+use crate::limits::{COLD_WAIT, SILENCE};
 use crate::news::News;
 use crate::query::Asker;
 use crate::wire::{Query, Reply};
@@ -26,10 +30,13 @@ const PASSES: u32 = 32;
 const SILENCES_PER_STRIKE: u32 = 10;
 /// Between the audits of an archive that is in doubt. Long enough for a withdrawal to arrive.
 const RECHECK: Duration = Duration::from_secs(1);
-/// Empty answers to requests for one claim, which we cannot audit because we do not have it.
+/// An archive answers every question within [`COLD_WAIT`], if only to say that its disk has not. This allows for
+/// a clock that is off, and a busy processor.
+const ANSWER_TIME: Duration = COLD_WAIT.saturating_mul(5);
+/// Empty answers to requests for one claim, which we cannot sample because we do not have it.
 const EMPTY_ANSWERS: u32 = 10;
-/// Leaving such a request unanswered counts as one more empty answer for each time that it lasts this long.
-const SILENCE_PER_EMPTY_ANSWER: Duration = Duration::from_secs(5);
+/// Once such requests have gone unanswered for this long in all, the archive is asked to show the batch.
+const UNANSWERED_FOR: Duration = Duration::from_secs(45);
 /// If we have not asked for that claim again in this long, we have had it from someone.
 const UNSERVED_FOR: Duration = Duration::from_secs(30);
 
@@ -41,7 +48,8 @@ pub(crate) struct Audits {
 
 #[derive(Default)]
 struct Record {
-    open: Option<Sample>,
+    /// The question that it has yet to answer, and when it was asked.
+    open: Option<(Question, Now)>,
     /// What it last failed to produce. It is asked for that again.
     failed: Option<Sample>,
     /// An object that was drawn, and whose batch is on its way from our own disk.
@@ -57,8 +65,18 @@ struct Record {
 struct Unserved {
     producer: MachineId,
     position: u64,
-    times: u32,
     last_asked: Now,
+    empty_answers: u32,
+    unanswered_for: Duration,
+    /// How often it was asked to show the batch, and said that it could not just then, or hung up.
+    deferrals: u32,
+    is_false: bool,
+}
+
+enum Question {
+    Range(Sample),
+    /// The batch behind its [`Unserved`] claim. That is short, so it does not wait in the archive's queue.
+    Batch,
 }
 
 #[derive(Clone)]
@@ -83,6 +101,13 @@ impl Audits {
                 self.audit(cx, claims, fetcher, archive);
             }
         }
+        let is_ignored = |(&archive, record): (&MachineId, &Record)| {
+            let (_, asked_at) = record.open.as_ref()?;
+            (claims.get(archive)?.heard_at? > *asked_at + ANSWER_TIME).then_some(archive)
+        };
+        for archive in Vec::from_iter(self.records.iter().filter_map(is_ignored)) {
+            self.on_ignored(cx, claims, fetcher, archive);
+        }
         let now = cx.now;
         let due =
             self.records.iter_mut().filter_map(|(&id, r)| r.recheck_at.take_if(|at| now >= *at).map(|_| id));
@@ -90,10 +115,16 @@ impl Audits {
     }
 
     fn audit(&mut self, cx: &mut Cx, claims: &mut Claims, fetcher: &Fetcher, archive: MachineId) {
-        let record = self.records.entry(archive).or_default();
-        if record.open.is_some() {
+        if self.records.get(&archive).is_some_and(|record| record.open.is_some()) {
             return;
         }
+        if let Some((conn, query)) =
+            cx.conns.to_archive(archive).zip(self.query_unserved(cx, claims, fetcher, archive))
+        {
+            self.records.entry(archive).or_default().open = Some((Question::Batch, cx.now));
+            return cx.tell(News::Ask { conn, asker: Asker::Audit(archive), query });
+        }
+        let record = self.records.entry(archive).or_default();
         let failed =
             record.failed.take().filter(|sample| self.still_claims(cx, claims, archive, &sample.batch));
         let has_withdrawn = failed.is_none();
@@ -114,12 +145,27 @@ impl Audits {
             Some((sample, conn)) => {
                 let query =
                     Query::Range { batch: sample.batch, index: sample.index, range: sample.range.clone() };
-                record.open = Some(sample);
+                record.open = Some((Question::Range(sample), cx.now));
                 cx.tell(News::Ask { conn, asker: Asker::Audit(archive), query });
             }
             None if is_discounted => self.pass(cx, claims, fetcher, archive),
             None => {}
         }
+    }
+
+    /// Asks for the batch behind a claim that has long gone unserved, if there is one.
+    fn query_unserved(
+        &self,
+        cx: &Cx,
+        claims: &Claims,
+        fetcher: &Fetcher,
+        archive: MachineId,
+    ) -> Option<Query> {
+        let unserved = self.unserved(cx, claims, fetcher, archive);
+        let &Unserved { producer, position, .. } =
+            unserved.filter(|it| it.unanswered_for >= UNANSWERED_FOR && !it.is_false)?;
+        let run = *claims.runs(archive, producer).iter().find(|run| run.positions().contains(&position))?;
+        Some(Query::Batches { producer, run, positions: position..position + 1 })
     }
 
     /// By fingerprint where we can check it, so that the other side of a fork is not held against it.
@@ -176,8 +222,11 @@ impl Audits {
         reply: Option<Reply>,
     ) {
         let record = self.records.entry(archive).or_default();
-        let Some(sample) = record.open.take() else { return };
+        let Some((question, _)) = record.open.take() else { return };
         cx.counters.audits += 1;
+        let Question::Range(sample) = question else {
+            return self.on_batch_reply(cx, claims, archive, reply);
+        };
         let weight = match reply {
             Some(Reply::Range(proof))
                 if range::check(sample.id, sample.size, sample.range.clone(), &proof).is_ok() =>
@@ -194,12 +243,43 @@ impl Audits {
         }
     }
 
+    fn on_ignored(&mut self, cx: &mut Cx, claims: &mut Claims, fetcher: &Fetcher, archive: MachineId) {
+        // It has left our requests for the batch unanswered as well, so that gets no further try.
+        let is_batch = matches!(self.records[&archive].open, Some((Question::Batch, _)));
+        self.on_reply(cx, claims, fetcher, archive, is_batch.then_some(Reply::Missing));
+    }
+
+    fn on_batch_reply(&mut self, cx: &mut Cx, claims: &mut Claims, archive: MachineId, reply: Option<Reply>) {
+        let record = self.records.entry(archive).or_default();
+        let Some(unserved) = &mut record.unserved else { return };
+        let (producer, position) = (unserved.producer, unserved.position);
+        let is_genuine = |bytes: &bytes::Bytes| {
+            let batch = Batch::verify(cx.roster.mesh(), bytes.clone()).map(|batch| batch.reference());
+            batch.is_ok_and(|batch| batch.producer == producer && batch.positions().contains(&position))
+        };
+        // An honest archive may have found rot meanwhile.
+        let is_withdrawn =
+            !claims.runs(archive, producer).iter().any(|run| run.positions().contains(&position));
+        if is_withdrawn
+            || matches!(&reply, Some(Reply::Batches(batches)) if batches.first().is_some_and(is_genuine))
+        {
+            record.unserved = None;
+            return;
+        }
+        unserved.deferrals += 1;
+        record.recheck_at = Some(cx.now + RECHECK);
+        if !matches!(reply, None | Some(Reply::Behind)) || unserved.deferrals >= SILENCES_PER_STRIKE * STRIKES
+        {
+            (unserved.is_false, record.passes) = (true, 0);
+            self.discount(cx, claims, archive);
+        }
+    }
+
     fn pass(&mut self, cx: &mut Cx, claims: &mut Claims, fetcher: &Fetcher, archive: MachineId) {
         let is_discounted = claims.is_discounted(archive);
         // It is not restored while it goes on claiming what it would not serve.
-        let is_unrepentant = self
-            .unserved(cx, claims, fetcher, archive)
-            .is_some_and(|unserved| unserved.times >= EMPTY_ANSWERS);
+        let is_unrepentant =
+            self.unserved(cx, claims, fetcher, archive).is_some_and(|unserved| unserved.is_false);
         let record = self.records.entry(archive).or_default();
         record.strikes = 0;
         record.passes = if is_unrepentant { 0 } else { record.passes.saturating_add(1) };
@@ -220,13 +300,7 @@ impl Audits {
 
     /// What it did not serve, if it still claims that and we still want it. The rest of its list may
     /// change all it likes, or a liar would need only to keep changing it.
-    fn unserved(
-        &self,
-        cx: &mut Cx,
-        claims: &Claims,
-        fetcher: &Fetcher,
-        archive: MachineId,
-    ) -> Option<&Unserved> {
+    fn unserved(&self, cx: &Cx, claims: &Claims, fetcher: &Fetcher, archive: MachineId) -> Option<&Unserved> {
         self.records.get(&archive)?.unserved.as_ref().filter(|it| {
             cx.now < it.last_asked + UNSERVED_FOR
                 && fetcher.is_unsettled(archive, it.producer)
@@ -249,18 +323,30 @@ impl Audits {
         }
         if let Some(it) = self.records.get_mut(&archive).and_then(|record| record.unserved.as_mut()) {
             // We were asking all through the silence.
-            it.last_asked = cx.now.min(it.last_asked + silence);
+            it.last_asked = cx.now.min(it.last_asked + silence.unwrap_or_default());
         }
         // One claim is followed at a time.
         let (is_followed, now) = (self.unserved(cx, claims, fetcher, archive).is_some(), cx.now);
         let record = self.records.entry(archive).or_default();
         record.unserved.take_if(|_| !is_followed);
-        let it = record.unserved.get_or_insert(Unserved { producer, position, times: 0, last_asked: now });
+        let it = record.unserved.get_or_insert(Unserved {
+            producer,
+            position,
+            last_asked: now,
+            empty_answers: 0,
+            unanswered_for: Duration::ZERO,
+            deferrals: 0,
+            is_false: false,
+        });
         if (it.producer, it.position) == (producer, position) {
-            let times = 1 + silence.div_duration_f64(SILENCE_PER_EMPTY_ANSWER) as u32;
-            (it.times, it.last_asked) = (it.times.saturating_add(times), now);
+            it.last_asked = now;
+            match silence {
+                Some(silence) => it.unanswered_for += silence.max(SILENCE),
+                None => it.empty_answers = it.empty_answers.saturating_add(1),
+            }
         }
-        let has_failed = it.times >= EMPTY_ANSWERS;
+        it.is_false |= it.empty_answers >= EMPTY_ANSWERS;
+        let has_failed = it.is_false;
         record.recheck_at.get_or_insert(cx.now + RECHECK);
         if has_failed {
             record.passes = 0;

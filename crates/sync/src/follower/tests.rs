@@ -7,10 +7,11 @@ use blindmesh_store::Run;
 
 use super::{Arrivals, Follower};
 use crate::cx::Cx;
-use crate::kit::{ARCHIVES, GATEWAYS, Kit, id};
+use crate::kit::{ARCHIVES, GATEWAYS, Kit, Sample, id};
 use crate::limits::{LIVE_FOR, RUNS_PER_LIST, RUNS_PER_PRODUCER};
 use crate::line::Uplink;
-use crate::wire::{Lane, Message, ProducerRuns};
+use crate::news::News;
+use crate::wire::{Lane, Message, ProducerRuns, Reply};
 use crate::{ConnId, Now};
 
 const STEP: Duration = Duration::from_millis(250);
@@ -177,6 +178,32 @@ fn an_archive_cannot_hide_a_made_up_claim_behind_a_queue() {
             scene.run_for(4 * STEP);
             assert!(scene.follower.claims().is_discounted(id(ARCHIVES[1])), "{tenths}");
         }
+    }
+}
+
+#[test]
+fn an_archive_is_not_blamed_for_a_wait_in_which_we_heard_nothing_at_all() {
+    let mut scene = Scene::new();
+    scene.claim(0, 10);
+    scene.request();
+    // Our own disk or processor has held us up, and its answer is still in the socket.
+    scene.kit.advance(Duration::from_secs(60));
+    scene.follower.tick(&mut scene.kit.cx(), &NothingArrives, &Uplink::default());
+    assert!(!scene.follower.claims().is_discounted(id(ARCHIVES[1])));
+}
+
+#[test]
+fn an_archive_whose_queue_takes_minutes_is_not_blamed_if_it_can_show_the_batch() {
+    let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 1_000));
+    scene.claim(0, 1);
+    scene.follower.on_queue(scene.peers[0], 6_000);
+    while scene.kit.now < Duration::from_secs(600) {
+        scene.run_for(STEP);
+        if scene.kit.news().iter().any(|news| matches!(news, News::Ask { .. })) {
+            let reply = Reply::Batches(vec![sample.batch.bytes().clone()]);
+            scene.follower.on_audit_reply(&mut scene.kit.cx(), id(ARCHIVES[1]), Some(reply));
+        }
+        assert!(!scene.follower.claims().is_discounted(id(ARCHIVES[1])), "{:?}", scene.kit.now);
     }
 }
 

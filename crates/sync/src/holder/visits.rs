@@ -178,6 +178,10 @@ impl Holder {
             if let Some(word) = visitor.word(cx.now, view, (conn, open)) {
                 visitor.told_at = cx.now;
                 cx.send(conn, &word);
+                // If it tires of waiting for a slow relay to us, it need only send the rest.
+                if visitor.relays > 0 {
+                    view.transfer.hint_open_spools(cx, conn);
+                }
             }
         }
     }

@@ -35,7 +35,7 @@ struct Open {
 }
 
 /// Who gets the reply.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Asker {
     Driver,
     Audit(MachineId),
@@ -116,6 +116,10 @@ impl Queries {
     }
 
     fn begin(&mut self, cx: &mut Cx, conn: ConnId, asker: Asker) -> u64 {
+        if let Asker::Audit(_) = asker {
+            // An audit has no timeout here. One that the auditor has given up makes way for the next.
+            self.open.retain(|_, open| open.asker != asker);
+        }
         let number = cx.next_number();
         self.open.insert(number, Open { conn, asker, at: cx.now });
         number
@@ -160,7 +164,7 @@ impl Queries {
         let is_late = |open: &Open| {
             let Some(conn) = cx.conns.get(open.conn) else { return true };
             let is_silent = cx.now > open.at.max(conn.heard_at) + QUERY_SILENCE + 3 * conn.rtt;
-            is_silent || cx.now > open.at + QUERY_TIMEOUT
+            !matches!(open.asker, Asker::Audit(_)) && (is_silent || cx.now > open.at + QUERY_TIMEOUT)
         };
         let late: Vec<_> =
             self.open.iter().filter(|(_, open)| is_late(open)).map(|(&n, open)| (n, open.conn)).collect();

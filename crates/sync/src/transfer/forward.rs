@@ -32,6 +32,7 @@ impl Transfer {
             })
         };
         if earned > 0
+            && !self.is_proposed(publisher.conn)
             && let Some((standby, _)) = standby()
         {
             let turns = &mut self.outbound.entry(standby).or_default().turns;

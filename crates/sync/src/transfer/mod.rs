@@ -4,9 +4,11 @@
 //! bytes are unverified, and wait in memory or in a spool file.
 //!
 //! `receive`, `staging` and `spooler` take the bytes in, and `accept` checks and stores them. `send` reads
-//! parcels out of the store. `forward` passes on what is still arriving.
+//! parcels out of the store. `forward` passes on what is still arriving, and `duplicates` turns away what is
+//! arriving already.
 
 mod accept;
+mod duplicates;
 mod forward;
 mod receive;
 mod send;

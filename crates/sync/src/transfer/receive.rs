@@ -1,11 +1,12 @@
 //! Receiving a parcel's bodies and capsules. Nothing is believed yet.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{Capsule, LARGE_OBJECT_BYTES, MachineId, ObjectId};
 use bytes::Bytes;
 
+use super::duplicates::Proposed;
 use super::staging::{Place, Staged};
 use super::{ResumePoint, Transfer};
 use crate::cx::Cx;
@@ -29,6 +30,7 @@ pub(super) struct Inbound {
     pub capsules: Capsules,
     /// Large objects that are being hashed.
     pub finishing: usize,
+    pub proposed: BTreeMap<ObjectId, Proposed>,
     received: u64,
     moved_at: Now,
     bulk_bytes: u64,
@@ -43,8 +45,10 @@ impl Inbound {
         }
     }
 
-    fn spooling(&mut self, wanted: ObjectId) -> Option<&mut Staged> {
-        self.lanes.iter_mut().flatten().find(|staged| {
+    pub fn spooling(&mut self, wanted: ObjectId) -> Option<(Lane, &mut Staged)> {
+        let mut parcels =
+            Lane::ALL.into_iter().zip(&mut self.lanes).filter_map(|(lane, it)| Some((lane, it.as_mut()?)));
+        parcels.find(|(_, staged)| {
             matches!((staged.contents, &staged.place), (Contents::Large { id, .. }, Place::Spool(_)) if id == wanted)
         })
     }
@@ -163,13 +167,13 @@ impl Transfer {
     }
 
     /// A spool has one writer. Its producer can take it from anyone; an archive, from one that has stalled.
-    fn claim_spool(&mut self, cx: &Cx, sender: Peer, producer: MachineId, id: ObjectId) -> bool {
+    fn claim_spool(&mut self, cx: &mut Cx, sender: Peer, producer: MachineId, id: ObjectId) -> bool {
         for (rival, open) in cx.conns.archives().chain(cx.conns.of_peer(producer)) {
             let has_stalled =
                 cx.conns.is_suspect(open, cx.now) || cx.now > open.heard_at + open.silence_timeout();
             let staged = self.inbound.get_mut(&rival).and_then(|inbound| inbound.spooling(id));
-            match staged.filter(|staged| staged.producer == producer) {
-                Some(staged) if sender.id == producer || has_stalled => staged.place = Place::Nowhere,
+            match staged.filter(|(_, staged)| staged.producer == producer) {
+                Some(_) if sender.id == producer || has_stalled => self.stop_copy(cx, rival, id),
                 Some(_) => return false,
                 None => {}
             }

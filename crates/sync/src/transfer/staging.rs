@@ -116,6 +116,11 @@ impl Staging {
         Some(Buffer { bytes: Vec::with_capacity(size), reserved: size, total: Arc::clone(&self.reserved) })
     }
 
+    /// How much there is in a spool that nobody is writing to.
+    pub fn idle_bytes(&self, owner: MachineId, id: ObjectId) -> u64 {
+        self.idle_spools.get(&(owner, id)).copied().unwrap_or(0)
+    }
+
     /// One spool for this object is being written, so no other is worth a `Resume`.
     pub fn take_spool(&mut self, id: ObjectId) {
         self.idle_spools.retain(|&(_, idle), _| idle != id);
@@ -203,16 +208,28 @@ impl Transfer {
     pub fn hint_publisher(&self, cx: &mut Cx, conn: ConnId) {
         let Some(producer) = cx.conns.get(conn).map(|open| open.peer) else { return };
         self.hint_spools(cx, conn, Some(producer));
-        // It may be back before we have seen its last connection end.
-        let others = cx.conns.of_peer(producer).filter(|&(other, _)| other != conn);
-        let spooled = others.flat_map(|(other, _)| self.arriving(other)).filter_map(|it| match &it.place {
-            Place::Spool(spool) => Some((it.contents, spool.len())),
-            _ => None,
-        });
-        let cut_short =
-            self.staging.cut_short.get(&producer).map(|(it, kept)| (*it, kept.bytes.len() as u64));
-        for (contents, offset) in spooled.chain(cut_short) {
-            cx.send(conn, &Message::Resume { contents, offset, owner: None });
+        self.hint_open_spools(cx, conn);
+        if let Some((contents, kept)) = self.staging.cut_short.get(&producer) {
+            let offset = kept.bytes.len() as u64;
+            cx.send(conn, &Message::Resume { contents: *contents, offset, owner: None });
+        }
+    }
+
+    /// Tells a publisher how much has come of its large objects on other connections: from an archive, or on
+    /// its own last one, which we may not have seen end.
+    pub fn hint_open_spools(&self, cx: &mut Cx, conn: ConnId) {
+        let Some(producer) = cx.conns.get(conn).map(|open| open.peer) else { return };
+        let others =
+            cx.conns.of_peer(producer).chain(cx.conns.archives()).filter(|&(other, _)| other != conn);
+        for staged in others.flat_map(|(other, _)| self.arriving(other)) {
+            if let Place::Spool(spool) = &staged.place
+                && staged.producer == producer
+            {
+                cx.send(
+                    conn,
+                    &Message::Resume { contents: staged.contents, offset: spool.len(), owner: None },
+                );
+            }
         }
     }
 }

@@ -65,6 +65,7 @@ fn rare_messages() -> Vec<Message> {
         Message::KnownRecords(CAST.roster.ids().take(1).collect()),
         Message::Records { records: Vec::new(), heads: Some(Heads::default()) },
         Message::Offer { lane: Lane::Bulk, contents: large, offset: 0, producer: Some(producer) },
+        Message::Propose { lane: Lane::UrgentLarge, batch, id, size: 300_000 },
         Message::Abort(Lane::Urgent),
         Message::Forward { producer, id, size: 300_000, offset: 0, bytes: vec![3; 40].into() },
         Message::Resume { contents: large, offset: 1, owner: None },

@@ -93,3 +93,24 @@ fn forwarded_garbage_does_not_spoil_an_object_that_is_sent_from_its_start() {
     ring.settle();
     assert_eq!(runs(&mut ring, RECEIVER, STOLEN_GATEWAY).len(), 1);
 }
+
+#[test]
+fn an_archive_that_keeps_beginning_a_false_copy_does_not_keep_the_true_one_out() {
+    let honest = [ARCHIVES[0], ARCHIVES[1], ARCHIVES[2]];
+    let (mut ring, forged) = (Ring::of(honest, |_| {}), Thief::of(STOLEN_GATEWAY).forge(0, None, 2_000_000));
+    let contents @ Contents::Large { id, size } = contents_of(&forged) else { unreachable!() };
+    let (lane, batch) = (Lane::UrgentLarge, forged.batch.reference());
+    for second in 0..60 {
+        for victim in [honest[1], honest[2]] {
+            let line = ring.break_in(SENDER, victim);
+            ring.say(line, &Message::Propose { lane, batch, id, size });
+            send_part(&mut ring, line, contents, 0, batch.producer, &[0; CUT]);
+        }
+        if second == 0 {
+            let line = ring.break_in(STOLEN_GATEWAY, honest[0]);
+            ring.write(line, &forged.parcel(lane));
+        }
+        ring.run_for(SECOND);
+    }
+    assert!(honest.iter().all(|&archive| runs(&mut ring, archive, STOLEN_GATEWAY).len() == 1));
+}

@@ -78,8 +78,8 @@ pub(super) struct Unserved {
     pub archive: MachineId,
     pub producer: MachineId,
     pub position: u64,
-    /// For how long it kept us waiting, and sent nothing at all.
-    pub silence: Duration,
+    /// For how long it kept us waiting, and sent nothing at all. `None` if it did answer, with nothing.
+    pub silence: Option<Duration>,
 }
 
 struct Pending {

@@ -122,7 +122,7 @@ impl Fetcher {
             self.pending(producer, cx.now).fruitless.insert(open.peer, cx.now + PENALTY);
         } else {
             let (archive, position) = (open.peer, positions.start);
-            self.note_unserved(cx.now, Unserved { archive, producer, position, silence: Duration::ZERO });
+            self.note_unserved(cx.now, Unserved { archive, producer, position, silence: None });
         }
         // With many producers the next ranking is seconds away, and the source is free now.
         self.ranked.extend(self.passed_over.pop_front());
@@ -170,7 +170,7 @@ impl Fetcher {
                 && Ours::of(cx, producer).count_within(&positions) <= before
             {
                 let (archive, position) = (open.peer, positions.start);
-                let silence = cx.now - asked_at.max(view.arrivals.moved_at(conn));
+                let silence = Some(cx.now - asked_at.max(view.arrivals.moved_at(conn)));
                 self.note_unserved(cx.now, Unserved { archive, producer, position, silence });
             }
         }
