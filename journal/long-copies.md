@@ -20,7 +20,7 @@ Its receipt came only when a *relayed* copy ended, however long it had had the o
 |---|---|---|
 | As it was | 3.2; 2.2; 6.3 | 67 s |
 | Send at once, and have the receiver decline a duplicate | 1.7; 2.0; 1.4 | 25 s |
-| **Propose first. A relay takes over, and the rest are declined** | under 1.2 in each, of which 0.05 is packets' headers | 5 s or less |
+| **Propose first. A relay takes over, and the rest are declined** | 1.07; 1.06; 1.06, of which 0.05 is packets' headers | 1 s |
 
 Declining after the fact wastes a socket's buffer at each try, and there is a try every ten seconds. It also left an object with its
 slow sender for three minutes while a fast one was turned away. Both rows also had the gateway forward its second upload to a standby that
