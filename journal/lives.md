@@ -51,6 +51,14 @@ positions, shifts, jumps and clocks are in no step, so a bug in any of them cost
 - **No life joins two machines,** so a replaced gateway's late write, once vouched for, lost in silence. To warn of all that was vouched for after the replacement
   came would never end, and the handbook advises just that order. So the roster proves what was trusted before, and for the rest the clocks can add a warning.
   A laptop's unsent write is compared by its clock too.
+- **Those clocks gave wrong answers both ways,** as [the test of every feature](../testing/together/README.md) found, and they are gone. A record that holds a batch's hash is
+  later than that batch, so `admit --replaces` first signs one that names all it has listed, trusted or not. What is vouched for later warns, until the replacement has
+  heard of that record and named it in a capsule. The capsule's roster heads would have shown the same with no dot, but held rows that are gathered would then
+  have passed for later than they are. A laptop's unsent write is now proved by its capsule's dots, like any other.
+- **The alert about a clone could have no cause.** One disk that comes back after another is just what an image looks like, so it now takes both to have come back.
+  And an image brought back an alert that had been written off. A write-off leaves no trace off the disk, so the alert is no longer saved. Alerting only when one running
+  process is overtaken would be a proof, but it would never notice gateways that are switched off between their syncs.
+- **An archive counted a shifted object twice.** No rule at the gateway can prevent a second position, so archives index the batches of such eras by life and link.
 - **The guess could overrule the proof.** A clone sent a shared backlog in a greater era, and an older write of one life was read, with a warning.
   A version that is proved later now wins, whatever its rank.
 - **A life is only 64 bits.** Widening it would cost every capsule 8 bytes a dot. Instead, a life that two capsules share proves nothing.

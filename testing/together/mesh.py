@@ -16,7 +16,7 @@ from .story import PATIENCE_S, Failure, only_if, wait_until
 ARCHIVE_PORT = 7433
 ADDRESSES = 40
 # A gateway with any other trouble may be unable to get what it saves to three archives.
-HARMLESS = {"stopped", "stolen", "cloned", "seems cloned"}
+HARMLESS = {"stopped", "stolen", "cloned"}
 
 
 class Mesh:

@@ -51,6 +51,8 @@ class Producer:
     # Whether its folder has been restored or cloned, after which the order of two disks can be guessed wrong.
     was_copied: bool = False
     had_wrong_clock: bool = False
+    # What its predecessors had replicated when it was admitted.
+    comes_after: set = field(default_factory=set)
 
     def writes(self):
         return [write for write in self.station.all_writes() if write.disk.producer is self]
@@ -197,7 +199,7 @@ class Disk:
 
     def _add(self, name, data, times_s, **more):
         station = self.producer.station
-        past = {"own_past": frozenset(self.own), "known_past": frozenset(self.own | self.heard)}
+        past = {"own_past": frozenset(self.own), "known_past": frozenset(self.own | self.heard | self.producer.comes_after)}
         write = Write(f"{station.name}/{name}", data, self, times_s, **past, **more)
         station.writes.setdefault(write.name, []).append(write)
         station.is_sending = True

@@ -32,6 +32,7 @@ GAP = Cause("a part of the file may be missing or hidden", may_refuse=True)
 # DESIGN.md, "Versions and growing files"
 UNORDERED = Cause("two disks wrote the name, and neither had heard of the other")
 COPIED = Cause("the same, and one was restored or cloned, so the guess may be wrong", may_be_older=True)
+LATE = Cause("a replaced gateway's write came too late for its replacement to have heard of it")
 OTHER_ROWS = Cause("another disk's file had rows that this one lacks")
 # DESIGN.md, "The roster", rule 6
 SUSPECT = Cause("a later version is suspect")
@@ -185,6 +186,8 @@ class Name:
                 continue
             if other.disk.producer is producer and other not in known and write not in other.own_past:
                 yield COPIED if producer.was_copied else UNORDERED
+            if other.disk.producer.place < producer.place and other not in known:
+                yield LATE
             if other.file and write.file and other not in write.own_past and not write.data.startswith(other.data):
                 yield OTHER_ROWS
 

@@ -13,7 +13,7 @@ ALERT_PATIENCE_S = 30 + PATIENCE_S
 # Of the names in one folder, such as a backlog, only so many are read in every way.
 NAMES_READ = 6
 # Each of these cures needs those before it, and all the others.
-LAST_CURES = ["stopped", "partition", "over allowance", "stolen", "rot", "cloned", "seems cloned"]
+LAST_CURES = ["stopped", "partition", "over allowance", "stolen", "rot", "cloned"]
 
 
 def settle(mesh):
@@ -26,6 +26,7 @@ def settle(mesh):
     for gateway in mesh.gateways:
         mesh.sync(gateway, quietly=True)
         gateway.disk.heard.update(gateway.disk.producer.writes())
+        gateway.disk.heard.update(write for write in gateway.station.all_writes() if write.must_show)
     wait_until("alert outlasts its cure", lambda: _alert(mesh), ALERT_PATIENCE_S)
     mesh.admin.must("status", "--check", quietly=True)
     _learn_what_arrived(mesh)

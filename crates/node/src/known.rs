@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, Item, MachineId, ObjectId};
+use blindmesh_seal::{Batch, BatchRef, Item, MachineId, ObjectId};
 use blindmesh_store::{self as store, Cut, Holdings, Shelf};
 use serde::{Deserialize, Serialize};
 
-use crate::walk::{OutboxWalk, ProducerWalk, StoreWalk, positions_of};
+use crate::walk::{OutboxWalk, StoreWalk, if_intact, positions_of};
 use crate::{MachineName, Node, Result, StationName};
 
 /// An object in a listing.
@@ -37,19 +37,15 @@ pub struct Known {
     /// The positions that were listed from the outbox.
     from_outbox: Vec<Range<u64>>,
     store: Option<StoreWalk>,
-}
-
-/// The objects of a batch that other batches have too, by position.
-#[derive(Default)]
-struct Twins {
-    listed_earlier: BTreeSet<u64>,
-    held_elsewhere: BTreeSet<u64>,
+    /// Whose batches are being listed, and what has been listed of those that may have twins.
+    with_twins: (Option<MachineId>, BTreeSet<ObjectId>),
 }
 
 impl Node {
     /// Lists each object in the outbox and the store, once.
     pub fn known(&self) -> Known {
-        Known { node: self.clone(), outbox: OutboxWalk::new(self), from_outbox: Vec::new(), store: None }
+        let (node, outbox) = (self.clone(), OutboxWalk::new(self));
+        Known { node, outbox, from_outbox: Vec::new(), store: None, with_twins: Default::default() }
     }
 }
 
@@ -61,18 +57,41 @@ impl Known {
         {
             return Ok(Some(self.list_cut(&cut)));
         }
-        let node = &self.node;
-        let store = self.store.get_or_insert_with(|| StoreWalk::new(node));
-        let Some((walk, batches)) = store.next(node).await? else { return Ok(None) };
+        let store = self.store.get_or_insert_with(|| StoreWalk::new(&self.node));
+        let Some(batches) = store.next(&self.node).await? else { return Ok(None) };
         let mut page = Vec::new();
         for batch in batches {
-            let mut twins = node.read_store(|store| twins_in_store(store, walk, &batch)).await?;
-            if batch.producer() == node.id() {
-                twins.listed_earlier.extend(twins_in_outbox(node, &self.from_outbox, &batch).await?);
-            }
-            page.extend(list_batch(node, &batch, &twins));
+            page.extend(self.list_batch(&batch).await?);
         }
         Ok(Some(page))
+    }
+
+    async fn list_batch(&mut self, batch: &Batch) -> Result<Vec<KnownObject>> {
+        let (node, reference, producer) = (&self.node, batch.reference(), batch.producer());
+        if self.with_twins.0 != Some(producer) {
+            self.with_twins = (Some(producer), BTreeSet::new());
+        }
+        let held_in_twins = node.read_store(|store| held_in_twins(store, &reference)).await?;
+        let from_outbox = if producer == node.id() { &self.from_outbox[..] } else { &[] };
+        let from_outbox = listed_from_outbox(node, from_outbox, batch).await?;
+        let (held, copies, suspect) = node.with_engine(|engine, now| {
+            let held = engine.holdings().contains(Shelf::Held, &reference);
+            (held, engine.copies(now, &reference), engine.is_suspect(&reference))
+        });
+        let (roster, mut objects) = (node.roster(), Vec::new());
+        for (position, item) in (batch.first()..).zip(batch.items()) {
+            let is_repeat = held_in_twins.is_some() && !self.with_twins.1.insert(item.id);
+            if !is_repeat && !from_outbox.contains(&position) {
+                let held = held || held_in_twins.as_ref().is_some_and(|ids| ids.contains(&item.id));
+                objects.push(KnownObject {
+                    held,
+                    copies,
+                    suspect,
+                    ..KnownObject::new(item, &roster, producer)
+                });
+            }
+        }
+        Ok(objects)
     }
 
     fn list_cut(&mut self, cut: &Cut) -> Vec<KnownObject> {
@@ -95,43 +114,21 @@ impl KnownObject {
     }
 }
 
-fn list_batch(node: &Node, batch: &Batch, twins: &Twins) -> impl Iterator<Item = KnownObject> {
-    let (reference, roster, producer) = (batch.reference(), node.roster(), batch.producer());
-    let (held, copies, suspect) = node.with_engine(|engine, now| {
-        let held = engine.holdings().contains(Shelf::Held, &reference);
-        (held, engine.copies(now, &reference), engine.is_suspect(&reference))
-    });
-    let items = (batch.first()..).zip(batch.items());
-    items.filter(|(position, _)| !twins.listed_earlier.contains(position)).map(move |(position, item)| {
-        let held = held || twins.held_elsewhere.contains(&position);
-        KnownObject { held, copies, suspect, ..KnownObject::new(item, &roster, producer) }
-    })
-}
-
-/// Twins share a position, so there are any only where a producer's runs overlap.
-fn twins_in_store(store: &mut Holdings, walk: &ProducerWalk, batch: &Batch) -> store::Result<Twins> {
-    let mut twins = Twins::default();
-    for (index, run) in walk.runs.iter().enumerate().filter(|&(index, _)| index != walk.run) {
-        let shared = batch.first().max(run.start)..batch.end().min(run.end);
-        if shared.is_empty() {
-            continue;
-        }
-        let ids = ids_by_position(batch);
-        for rival in walk.read(store, run, shared, batch.count() as usize)?.0 {
-            let is_held = store.contains(Shelf::Held, &rival.reference());
-            for (position, _) in
-                ids_by_position(&rival).into_iter().filter(|(at, id)| ids.get(at) == Some(id))
-            {
-                twins.listed_earlier.extend((index < walk.run).then_some(position));
-                twins.held_elsewhere.extend(is_held.then_some(position));
-            }
+/// The objects of the held batches that may be this one's twins. `None` if it can have no twins at all.
+fn held_in_twins(store: &mut Holdings, batch: &BatchRef) -> store::Result<Option<BTreeSet<ObjectId>>> {
+    let (twins, mut ids) = (store.possible_twins(batch)?, BTreeSet::new());
+    for twin in &twins {
+        if store.contains(Shelf::Held, twin)
+            && let Some(twin) = if_intact(store.batch(twin))?
+        {
+            ids.extend(twin.items().map(|item| item.id));
         }
     }
-    Ok(twins)
+    Ok((!twins.is_empty()).then_some(ids))
 }
 
 /// A position that was listed from the outbox is the same object, unless the outbox shows a fork.
-async fn twins_in_outbox(node: &Node, listed: &[Range<u64>], batch: &Batch) -> Result<BTreeSet<u64>> {
+async fn listed_from_outbox(node: &Node, listed: &[Range<u64>], batch: &Batch) -> Result<BTreeSet<u64>> {
     let shift = node.with_engine(|engine, _| engine.outbox_shift());
     let positions = batch.first().saturating_sub(shift)..batch.end().saturating_sub(shift);
     let is_listed = |at: &u64| listed.iter().any(|run| run.contains(at));

@@ -37,7 +37,7 @@ impl Node {
             }
         }
         let mut store = StoreWalk::new(self);
-        while let Some((_, batches)) = store.next(self).await? {
+        while let Some(batches) = store.next(self).await? {
             for batch in batches {
                 if let Some(raw) = Raw::from_store(self, &batch, id).await? {
                     return Ok(raw);

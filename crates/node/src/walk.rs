@@ -28,11 +28,11 @@ pub(crate) struct StoreWalk {
 }
 
 /// A producer's runs as they were when its turn came.
-pub(crate) struct ProducerWalk {
-    pub producer: MachineId,
-    pub runs: Vec<Run>,
+struct ProducerWalk {
+    producer: MachineId,
+    runs: Vec<Run>,
     /// The run that the last step was in.
-    pub run: usize,
+    run: usize,
     position: u64,
 }
 
@@ -52,11 +52,10 @@ impl StoreWalk {
         Self { producers: vec![producer], current: None }
     }
 
-    /// Some batches of one run, and where that run is.
-    pub async fn next(&mut self, node: &Node) -> Result<Option<(&ProducerWalk, Vec<Batch>)>> {
+    /// Some batches of one run.
+    pub async fn next(&mut self, node: &Node) -> Result<Option<Vec<Batch>>> {
         tokio::task::yield_now().await;
-        let batches = node.read_store(|store| self.step(store)).await?;
-        Ok(self.current.as_ref().zip(batches))
+        Ok(node.read_store(|store| self.step(store)).await?)
     }
 
     fn step(&mut self, store: &mut Holdings) -> store::Result<Option<Vec<Batch>>> {
@@ -79,23 +78,12 @@ impl ProducerWalk {
         let Some(run) = self.runs.get(self.run) else { return Ok(None) };
         let start = self.position.max(run.start);
         let end = run.end.min(start + STEP_POSITIONS);
-        let (batches, reached) = self.read(store, run, start..end, STEP_BATCHES)?;
-        self.position = reached.unwrap_or(end);
-        Ok(Some(batches))
-    }
-
-    /// The intact batches of a run that overlap `positions`, and where the last of them ends.
-    pub fn read(
-        &self,
-        store: &mut Holdings,
-        run: &Run,
-        positions: Range<u64>,
-        max_batches: usize,
-    ) -> store::Result<(Vec<Batch>, Option<u64>)> {
-        let chain = store.chain(Shelf::Listed, self.producer, run, positions, false, max_batches);
+        let chain = store.chain(Shelf::Listed, self.producer, run, start..end, false, STEP_BATCHES);
         let chain = if_intact(chain)?.unwrap_or_default();
         let batches = chain.iter().filter_map(|(batch, _)| if_intact(store.batch(batch)).transpose());
-        Ok((batches.collect::<store::Result<_>>()?, chain.last().map(|(batch, _)| batch.end())))
+        let batches = batches.collect::<store::Result<_>>()?;
+        self.position = chain.last().map_or(end, |(batch, _)| batch.end());
+        Ok(Some(batches))
     }
 }
 

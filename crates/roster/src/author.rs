@@ -139,12 +139,16 @@ impl Roster {
 
     /// Trusts more batches of machines that are out.
     pub fn vouch(&mut self, signer: &Signer, trusted: Vec<Trust>) -> Result<Vec<Record>, Error> {
-        let split = |trust: &Trust| {
-            let parts =
-                trust.tips.chunks(MAX_TIPS).map(|tips| Trust { machine: trust.machine, tips: tips.to_vec() });
-            parts.map(|part| Deed::Vouch { trusted: vec![part] }).collect::<Vec<_>>()
-        };
-        self.sign_all(signer, trusted.iter().flat_map(split).collect())
+        self.sign_all(signer, in_parts(&trusted).map(|part| Deed::Vouch { trusted: vec![part] }).collect())
+    }
+
+    /// Names these runs, unless a record does already, so that a replacement is proved to come after them.
+    pub fn date(&mut self, signer: &Signer, mut runs: Trust) -> Result<Vec<Record>, Error> {
+        let named = self.records().flat_map(|record| record.deed().runs());
+        let named: BTreeSet<_> =
+            named.filter(|it| it.machine == runs.machine).flat_map(|it| &it.tips).collect();
+        runs.tips.retain(|tip| !named.contains(tip));
+        self.sign_all(signer, in_parts(&[runs]).map(|part| Deed::Date { runs: vec![part] }).collect())
     }
 
     /// Hides objects from reads by name.
@@ -242,6 +246,13 @@ impl Roster {
         *self = next;
         Ok(records)
     }
+}
+
+/// Each of these fits a record.
+fn in_parts(runs: &[Trust]) -> impl Iterator<Item = Trust> {
+    runs.iter().flat_map(|&Trust { machine, ref tips }| {
+        tips.chunks(MAX_TIPS).map(move |tips| Trust { machine, tips: tips.to_vec() })
+    })
 }
 
 fn ascending(machines: &[MachineId]) -> Vec<MachineId> {

@@ -63,6 +63,8 @@ impl Roster {
                 }
                 Deed::Settle { machines } => deeds.settled.extend(machines),
                 Deed::Admit { machines, .. } => admitted.extend(machines.iter().map(|machine| machine.id)),
+                // A hash proves that a batch was there, whoever signed it.
+                Deed::Date { .. } => {}
                 // Rule 4 retires it.
                 Deed::Generation { .. } => {}
                 // Only the recovery key signs these, and it is never out.

@@ -74,3 +74,4 @@ pub use request::Request;
 pub use roster::Roster;
 pub use theft::{RemovalPlan, RestatementPlan};
 pub use ticket::Ticket;
+pub use trust::NamedRuns;

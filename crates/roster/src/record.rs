@@ -99,6 +99,26 @@ pub enum Deed {
         #[n(1)]
         monthly_bytes: u64,
     },
+    /// Names batches without trusting them. That proves them older than whatever follows this record.
+    #[n(10)]
+    Date {
+        /// The batches.
+        #[n(0)]
+        runs: Vec<Trust>,
+    },
+}
+
+impl Deed {
+    /// The batches that it names, whether or not it trusts them.
+    pub(crate) fn runs(&self) -> &[Trust] {
+        match self {
+            Self::Remove { targets: runs }
+            | Self::Vouch { trusted: runs }
+            | Self::Restate { trusted: runs, .. }
+            | Self::Date { runs } => runs,
+            _ => &[],
+        }
+    }
 }
 
 /// What a machine asked to be.

@@ -30,7 +30,9 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
         Deed::Settle { machines } | Deed::Allow { producers: machines, .. } => {
             check_known(&view, machines.iter().copied())
         }
-        Deed::Remove { targets: trusted } | Deed::Vouch { trusted } => check_trust(&view, trusted),
+        Deed::Remove { targets: trusted } | Deed::Vouch { trusted } | Deed::Date { runs: trusted } => {
+            check_trust(&view, trusted)
+        }
         Deed::Retract { objects } | Deed::Restore { objects } if objects.len() > MAX_RETRACTED => {
             Err(Error::Malformed("too many objects"))
         }
@@ -41,7 +43,7 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
 fn fits_version_1(graph: &Graph, record: &Record) -> bool {
     let is_old_deed = match record.deed() {
         Deed::Admit { machines, .. } => machines.iter().all(|machine| machine.replaces.is_none()),
-        deed => !matches!(deed, Deed::Settle { .. } | Deed::Allow { .. }),
+        deed => !matches!(deed, Deed::Settle { .. } | Deed::Allow { .. } | Deed::Date { .. }),
     };
     let mut parents = record.parents().iter().filter_map(|parent| graph.index(&parent));
     is_old_deed && parents.all(|parent| graph.record(parent).is_version_1())

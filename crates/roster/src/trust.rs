@@ -7,13 +7,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
-use blindmesh_seal::{MachineId, ObjectId};
+use blindmesh_seal::{MachineId, ObjectId, RecordId};
 
 use crate::account::Machines;
 use crate::limits::DEFAULT_MONTHLY_BYTES;
 use crate::past::Index;
 use crate::view::View;
 use crate::{Deed, Record, Roster, Standing, Tip, Trust};
+
+/// Batches that a record names, and that were therefore saved before it was signed.
+pub struct NamedRuns<'a> {
+    /// The batches.
+    pub runs: &'a Trust,
+    /// That record, unless it came before the admission of the gateway that was asked about.
+    pub late_record: Option<RecordId>,
+}
 
 /// What some admins' statements come to.
 #[derive(Default)]
@@ -192,19 +200,21 @@ impl Roster {
         Some(self.state().verdicts.trusted(producer))
     }
 
-    /// The runs of `producer` that were named before `successor` was admitted, and so saved before all that it saved.
-    pub fn trusted_before(&self, producer: MachineId, successor: MachineId) -> Vec<Tip> {
-        let (graph, mut tips) = (self.graph(), Vec::new());
+    /// The runs that records name of the gateways that came before this one at its station, parents first.
+    pub fn runs_of_predecessors(&self, successor: MachineId) -> Vec<NamedRuns<'_>> {
+        let mates = self.station_mates(successor);
+        let predecessors: Machines = mates.iter().map(|it| it.id).take_while(|&id| id != successor).collect();
+        if predecessors.is_empty() {
+            return Vec::new();
+        }
+        let (graph, mut named) = (self.graph(), Vec::new());
         for (index, record) in graph.records() {
-            if let Deed::Remove { targets: trusts }
-            | Deed::Vouch { trusted: trusts }
-            | Deed::Restate { trusted: trusts, .. } = record.deed()
-                && graph.grants_to(successor).all(|grant| graph.saw(grant.record, index))
-            {
-                tips.extend(trusts.iter().filter(|trust| trust.machine == producer).flat_map(|it| &it.tips));
+            for runs in record.deed().runs().iter().filter(|runs| predecessors.contains(&runs.machine)) {
+                let is_late = graph.grants_to(successor).any(|grant| !graph.saw(grant.record, index));
+                named.push(NamedRuns { runs, late_record: is_late.then(|| record.id()) });
             }
         }
-        tips
+        named
     }
 
     /// How many bytes a month the archives take from a producer.

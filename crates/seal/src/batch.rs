@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use crate::{
     AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Dot, Era, Error, Label, LabelVersion, MAX_LINKS,
-    MachineId, MeshId, ObjectId, OwnedItem, Point, SUITE, Signature, era::HAS_HEARD, layout::Fields, object,
-    planted, saturating_usize, small,
+    MachineId, MeshId, ObjectId, OwnedItem, Point, SUITE, Signature, era, layout::Fields, object, planted,
+    saturating_usize, small,
 };
 
 /// An object with more ciphertext than this is alone in its batch. Any other batch's objects total no more.
@@ -340,12 +340,14 @@ impl Header {
 fn read_flags(fields: &mut Fields) -> Result<(bool, u64), Error> {
     let (flags, known, implied) = match fields.array()? {
         [1, SUITE] => (fields.u8()?.into(), HAS_PREV | HAS_COVER, HAS_OLD_LABELS),
-        [BATCH_VERSION, SUITE] => (fields.varint()?, HAS_PREV | HAS_COVER | HAS_OLD_LABELS | HAS_HEARD, 0),
+        [BATCH_VERSION, SUITE] => {
+            (fields.varint()?, HAS_PREV | HAS_COVER | HAS_OLD_LABELS | era::ERA_FLAGS, 0)
+        }
         [1 | BATCH_VERSION, suite] => return Err(Error::UnknownSuite(suite)),
         [WITHDRAWN_VERSION, _] => return Err(Error::WithdrawnVersion(WITHDRAWN_VERSION)),
         [version, _] => return Err(Error::UnknownVersion(version)),
     };
-    if flags & !known != 0 {
+    if flags & !known != 0 || !era::are_possible(flags) {
         return Err(Error::Malformed("batch flags"));
     }
     Ok((implied == 0, flags | implied))

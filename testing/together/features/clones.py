@@ -31,10 +31,10 @@ class Clones(Feature):
     def _delete(self, clone, original):
         self.mesh.retire(clone)
         original.troubles.pop("cloned", None)
-        end_the_alert(self.mesh, original)
+        _end_the_alert(self.mesh, original)
 
 
-def end_the_alert(mesh, gateway):
+def _end_the_alert(mesh, gateway):
     # It is raised only once the gateway has heard what the other copy did.
     await_agreement(mesh)
     mesh.sync(gateway)

@@ -5,7 +5,6 @@ from typing import NamedTuple
 from ..machine import copy_folder
 from ..model import Disk
 from .acts import write_something
-from .clones import end_the_alert
 from .feature import Feature, step
 
 
@@ -13,7 +12,6 @@ class Image(NamedTuple):
     folder: object
     card: object
     disk: Disk
-    original: Disk
 
 
 class Restores(Feature):
@@ -33,7 +31,7 @@ class Restores(Feature):
 
     def _take(self, gateway):
         self.mesh.tell(f"an image is taken of {gateway.name}", depth=2)
-        image = Image(self.mesh.scratch("image"), self.mesh.scratch("image"), gateway.disk.copy(), gateway.disk)
+        image = Image(self.mesh.scratch("image"), self.mesh.scratch("image"), gateway.disk.copy())
         copy_folder(gateway.folder, image.folder)
         copy_folder(gateway.card, image.card)
         return image
@@ -43,10 +41,6 @@ class Restores(Feature):
         old, gateway.disk = gateway.disk, image.disk.copy()
         old.lose()
         gateway.disk.revive()
-        if old is not image.original:
-            # KNOWN-LIMITS.md: with another card in between, nothing tells this from a clone that has been running.
-            self.mesh.alerts.add("cloned")
-            gateway.troubles["seems cloned"] = lambda: end_the_alert(self.mesh, gateway)
         copy_folder(image.folder, gateway.folder)
         gateway.write_settings()
         if with_card:

@@ -113,6 +113,7 @@ class Thefts(Feature):
         mesh = self.mesh
         name = dice.choice([old.name, f"{old.station.name}-{old.place + 2}"])
         gateway = mesh.new_gateway(Disk(Producer(name, old.station, old.place + 1)))
+        gateway.disk.producer.comes_after = {write for write in old.station.all_writes() if write.is_replicated}
         mesh.admit("gateway", [gateway], "--replaces", old.name)
         mesh.spread_roster(mesh.admin)
         if dice.random() < 0.5:

@@ -32,7 +32,7 @@ class Batch:
         require(version in (1, 3), "unknown-version")
         require(fields.uint(8) == 1, "unknown-suite")
         flags = fields.uint(8) if version == 1 else fields.varint()
-        require(flags < (4 if version == 1 else 16), "malformed")
+        require(flags < (4 if version == 1 else 32) and flags & 24 != 16, "malformed")
         self.has_old_labels = version == 1 or bool(flags & 4)
         self.producer = fields.take(32)
         self.first, count = fields.uint(64), fields.uint(16)

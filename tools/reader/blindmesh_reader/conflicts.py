@@ -22,6 +22,7 @@ class History:
         batches = [batch for batch in batches if not batch.has_old_labels]
         self._after = {batch.capsule[:8]: chains[batch.capsule].after for batch in batches if batch.capsule in chains}
         self._starts = [batch.first for batch in batches]
+        self._last_dots = {it.id: (it.capsule[:8], it.first_link + len(it.items), False) for it in proved}
         saved = defaultdict(set)
         for batch in (batch for batch in proved if not batch.has_old_labels):
             for index, item in enumerate(batch.items):
@@ -40,7 +41,7 @@ class History:
             return []
         others = [other for other in versions if other is not latest]
         same = [other for other in others if _is_same(other, latest)]
-        past, own = self._past([latest, *same], with_heard=True), self._past([latest], with_heard=False)
+        past, own = self._past([it.dot for it in [latest, *same]], True), self._past([latest.dot], False)
 
         def conflicts(other):
             if not other.dot:
@@ -50,21 +51,38 @@ class History:
             return has_other_rows or not (other in same or self._is_in(past, other))
 
         old = max((other for other in others if not other.era), key=lambda it: it.lateness(), default=None)
-        is_later = old and is_dated_later(old, latest)
+        is_later = old and _is_dated_later(old, latest)
         return list(filter(conflicts, others)) + ([old] if is_later and not self._is_before_upgrade(old) else [])
 
     def is_proved_later(self, one, other):
         if not (one.dot and other.dot):
             return False
-        return self._is_in(self._past([one], True), other) and not self._is_in(self._past([other], True), one)
+        return self._is_in(self._past([one.dot], True), other) and not self._is_in(self._past([other.dot], True), one)
+
+    def comes_after_record(self, version, record_id):
+        return record_id[:8] in self._past([version.dot], True)
+
+    def unproved_by(self, tips, versions, latest):
+        """Those of `versions` that these tips do not show to be older than a later gateway's `latest`."""
+        same = [other for other in versions if _is_same(other, latest)]
+        past = self._past([self._last_dots.get(tip.batch) for tip in tips] + [it.dot for it in same], True)
+        greatest = max(versions, key=lambda it: it.lateness())
+
+        def is_proved(other):
+            is_within = any(tip.start <= other.position < tip.end for tip in tips)
+            if not other.dot:
+                return is_within or other is not greatest
+            return self._is_in(past, other) or is_within and other.position not in self._overlapped
+
+        return [other for other in versions if other not in same and not is_proved(other)]
 
     def _is_before_upgrade(self, version):
         starts = [start for start in self._starts if abs(start - version.position) < 2**32]
         return version.position not in self._overlapped and starts and version.position < min(starts)
 
-    def _past(self, objects, with_heard):
-        """How far into each life these objects are, or are proved to come after."""
-        past, dots = {}, [it.dot for it in objects if it.dot]
+    def _past(self, dots, with_heard):
+        """How far into each life these dots reach."""
+        past, dots = {}, list(filter(None, dots))
         while dots:
             life, end, _ = dots.pop()
             if life not in past:
@@ -77,7 +95,7 @@ class History:
         return end <= min(past.get(life, 0), self._split_at.get(life, end))
 
 
-def is_dated_later(other, latest):
+def _is_dated_later(other, latest):
     return _START_OF_2020_NS <= latest.label.time_ns < other.label.time_ns < time.time_ns() + _DAY_NS
 
 

@@ -2,13 +2,14 @@
 
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
+from functools import partial
 
 from blake3 import blake3
 
 from . import labels, objects
 from .batches import Batch, Item
 from .capsules import Capsule, Dot
-from .conflicts import History, is_dated_later
+from .conflicts import History
 from .conventions import Refused, derive
 from .folder import Place
 from .roster import Roster
@@ -149,13 +150,12 @@ class Dataset:
         return self._histories[latest.producer].conflicts(latest, versions, begins_with) + [*self._of_other_gateways(latest)]
 
     def _of_other_gateways(self, latest):
-        ours = self.roster.machines[latest.producer]
+        ours, history = self.roster.machines[latest.producer], self._histories[latest.producer]
         for id, machine in self.roster.machines.items():
             versions = self._versions.get((id, latest.label.name))
             if versions and machine.station == ours.station and machine.place < ours.place:
-                other, tips = max(versions, key=Object.lateness), self.roster.tips_before(id, latest.producer)
-                if is_dated_later(other, latest) and not any(tip.start <= other.position < tip.end for tip in tips):
-                    yield other
+                tips = self.roster.tips_before(id, latest.producer, partial(history.comes_after_record, latest))
+                yield from self._histories[id].unproved_by(tips, versions, latest)
 
     def contents(self, latest):
         """Yields, piece by piece, the file whose latest object this is."""

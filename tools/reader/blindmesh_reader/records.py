@@ -9,7 +9,7 @@ import cbor2
 from .cbor import one_cbor_item
 from .conventions import SEALING_KEY_BYTES, Fields, Refused, ascending, require, signed_id
 
-Deed = IntEnum("Deed", "FOUND ADMIT REMOVE RESTATE GENERATION VOUCH RETRACT RESTORE SETTLE ALLOW", start=0)
+Deed = IntEnum("Deed", "FOUND ADMIT REMOVE RESTATE GENERATION VOUCH RETRACT RESTORE SETTLE ALLOW DATE", start=0)
 Role = IntEnum("Role", "GATEWAY ARCHIVE ANALYST", start=0)
 
 
@@ -63,6 +63,9 @@ class Record:
                 self.grants = _by_id(second, lambda item: _admission(item, first, self))
             case Deed.REMOVE | Deed.VOUCH:
                 self.trusts = _by_id(first, _trust)
+            case Deed.DATE:
+                self.trusts = _by_id(first, _trust)
+                require(self.version == 2, "malformed")
             case Deed.RESTATE:
                 self.grants, self.trusts = _by_id(first, _seat), _by_id(second, _trust)
             case Deed.RETRACT | Deed.RESTORE:

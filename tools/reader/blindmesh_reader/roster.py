@@ -119,7 +119,7 @@ class State:
     def tips(self, machine):
         kept = []
         for record in self.records:
-            if not self._is_in_force(record) or machine not in record.trusts:
+            if record.deed == Deed.DATE or not self._is_in_force(record) or machine not in record.trusts:
                 continue
             if record.deed == Deed.REMOVE:
                 if not self._stands(record, machine):
@@ -128,8 +128,13 @@ class State:
             kept.append(record)
         return {tip for record in kept for tip in record.trusts[machine]} | self._agreed_by_former_admins(machine)
 
-    def tips_before(self, machine, successor):
-        earlier = [record for record in self.records if all(self.seen(it, record) for it in self.grants[successor])]
+    def tips_before(self, machine, successor, is_named):
+        """`is_named(id)` says whether one of the successor's capsules names that record."""
+        earlier = (
+            record
+            for record in self.records
+            if is_named(record.id) or all(self.seen(it, record) for it in self.grants[successor])
+        )
         return {tip for record in earlier for tip in record.trusts.get(machine, [])}
 
     def _agreed_by_former_admins(self, machine):

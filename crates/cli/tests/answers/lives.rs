@@ -167,6 +167,10 @@ fn what_a_card_that_boots_from_an_image_sends_at_two_positions_does_not_come_bac
     image.restore(gateway)?;
     gateway.sync()?;
     assert_eq!(station.read("config")?, Read::plainly("second"));
+    station.mesh.converge()?;
+    for machine in [station.analyst(), &station.mesh["archive-0"]] {
+        assert_eq!((machine.sync()?.objects.known, machine.ls()?.len()), (13, 13), "{}", machine.name());
+    }
     Ok(())
 }
 
@@ -259,5 +263,61 @@ fn a_restored_laptop_warns_that_what_it_has_yet_to_send_is_older_than_what_it_we
     let read = attempt(analyst, &["get", "analyst-0/notes"])?;
     let said = String::from_utf8_lossy(&read.stderr);
     assert!(read.status.success() && said.contains(&later), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_restored_laptop_warns_of_what_it_went_on_to_save_though_its_clock_had_gone_back() -> Result<()> {
+    let mesh = mesh()?;
+    let analyst = &mesh["analyst-0"];
+    analyst.sync()?;
+    analyst.put("notes", &noise_bytes(0, 16 << 20))?;
+    let image = Image::of(analyst)?;
+    analyst.wipe()?;
+    set_clock(analyst, "-30d");
+    let later = analyst.put_replicated("notes", b"the last write")?.id.to_string();
+
+    image.restore(analyst)?;
+    analyst.set_flags(["--rate-limit", "200kB"]);
+    analyst.start()?;
+    let read = attempt(analyst, &["get", "analyst-0/notes"])?;
+    let said = String::from_utf8_lossy(&read.stderr);
+    assert!(read.status.success() && said.contains(&later), "{said}");
+    Ok(())
+}
+
+#[test]
+fn an_image_that_is_put_back_after_another_card_is_no_clone() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    gateway.put_replicated("config", b"first card")?;
+    let image = Image::of(gateway)?;
+    gateway.wipe()?;
+    gateway.put_replicated("config", b"second card")?;
+    image.restore(gateway)?;
+    gateway.start()?;
+    assert!(!gateway.sync()?.has_alert("cloned"));
+    Ok(())
+}
+
+#[test]
+fn an_image_does_not_bring_back_the_alert_about_a_clone_that_has_gone() -> Result<()> {
+    let mut station = Station::new()?;
+    let clone = station.mesh.add(Role::Gateway);
+    let gateway = station.gateway();
+    gateway.put_replicated("config", b"")?;
+    Image::of(gateway)?.restore(&clone)?;
+    gateway.start()?;
+    for _ in 0..3 {
+        clone.put_replicated("config", b"the clone's")?;
+        gateway.sync()?;
+        gateway.put_replicated("config", b"the original's")?;
+    }
+    assert!(gateway.status()?.has_alert("cloned"));
+    let image = Image::of(gateway)?;
+    gateway.output(gateway.command(["write-off"]))?;
+    image.restore(gateway)?;
+    gateway.start()?;
+    assert!(!gateway.sync()?.has_alert("cloned"));
     Ok(())
 }

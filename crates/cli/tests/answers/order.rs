@@ -201,7 +201,7 @@ fn clones_are_never_spliced_and_raise_an_alert_once_they_take_turns() -> Result<
     let lives = [(station.gateway(), &station.logger, "AAAA"), (&*twin, &other, "BBBB")];
     let file = |folder: &Path| fs::read_to_string(folder.join("level.csv"));
 
-    for (turn, (gateway, folder, site)) in lives.iter().cycle().take(4).enumerate() {
+    for (turn, (gateway, folder, site)) in lives.iter().cycle().take(6).enumerate() {
         watch(gateway, folder, &OFFLINE)?;
         (0..3)
             .try_for_each(|row| log(gateway, &folder.join("level.csv"), &format!("{site},{turn}{row}\n")))?;
@@ -209,10 +209,11 @@ fn clones_are_never_spliced_and_raise_an_alert_once_they_take_turns() -> Result<
         let read = station.wait_to_read_from(gateway, "level.csv", &file(folder)?)?;
         let rival = (turn > 0).then(|| file(lives[(turn + 1) % 2].1)).transpose()?;
         assert_eq!(read.rivals.first(), rival.as_ref());
-        assert_eq!(gateway.status()?.has_alert("cloned"), turn >= 2);
-        gateway.kill();
+        assert_eq!(gateway.status()?.has_alert("cloned"), turn >= 3);
+        if turn < 5 {
+            gateway.kill();
+        }
     }
-    watch(&twin, &other, &[])?;
     station.analyst().start()?;
     wait_for_alert(station.analyst(), "gateway_cloned")?;
     twin.output(twin.command(["write-off"]))?;

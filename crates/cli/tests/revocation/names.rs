@@ -153,6 +153,11 @@ fn what_a_replaced_gateway_saved_after_its_replacement_did_is_a_conflict_until_t
     mesh["analyst-0"].json::<Value>(&["vouch", "gateway-0"])?;
     assert_eq!(read_level(&mesh)?, ("new".to_owned(), true));
 
+    // Until it has heard of the vouching, only a clock could call its next write the later.
+    new.put_replicated("level", b"unaware")?;
+    assert_eq!(read_level(&mesh)?, ("unaware".to_owned(), true));
+    let digest = mesh["analyst-0"].sync()?.roster.digest;
+    wait_until("the replacement to hear of it", || Ok(new.sync()?.roster.digest == digest))?;
     new.put_replicated("level", b"newer")?;
     assert_eq!(read_level(&mesh)?, ("newer".to_owned(), false));
     Ok(())
@@ -167,6 +172,45 @@ fn a_replacement_whose_clock_is_behind_has_no_conflict_with_what_was_trusted_bef
     set_clock(&new, "-30d");
     new.put_replicated("level", b"new")?;
     assert_eq!(read_level(&mesh)?, ("new".to_owned(), false));
+    Ok(())
+}
+
+#[test]
+fn nor_with_what_was_suspect_when_it_came_and_is_vouched_for_later() -> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 1)?;
+    mesh["gateway-0"].put_replicated("level", b"old")?;
+    mesh["analyst-0"].remove("gateway-0", &["--trust-nothing"])?;
+    let new = enrol_as(&mut mesh, "analyst-0", "spare", &["--replaces", "gateway-0"])?;
+    set_clock(&new, "-30d");
+    new.put_replicated("level", b"new")?;
+    mesh["analyst-0"].json::<Value>(&["vouch", "gateway-0"])?;
+    assert_eq!(read_level(&mesh)?, ("new".to_owned(), false));
+    Ok(())
+}
+
+#[test]
+fn what_a_replaced_gateway_saved_late_is_a_conflict_though_its_clock_is_behind() -> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 1)?;
+    mesh["gateway-0"].put_replicated("level", b"old")?;
+    mesh["analyst-0"].remove("gateway-0", &[])?;
+    let new = enrol_as(&mut mesh, "analyst-0", "spare", &["--replaces", "gateway-0"])?;
+    new.start()?;
+    new.put_replicated("level", b"new")?;
+
+    let (found, file) = (&mesh["gateway-0"], mesh.root().join("courier").to_string_lossy().into_owned());
+    found.stop();
+    set_clock(found, "-30d");
+    found.put("level", b"the last write")?;
+    found.output(found.command(["export", &file]))?;
+    new.output(new.command(["import", &file]))?;
+    mesh["analyst-0"].wait_for("the late object", |status| status.objects.suspect == 1)?;
+    mesh["analyst-0"].json::<Value>(&["vouch", "gateway-0"])?;
+    assert_eq!(read_level(&mesh)?, ("new".to_owned(), true));
+
+    let digest = mesh["analyst-0"].sync()?.roster.digest;
+    wait_until("the replacement to hear of it", || Ok(new.sync()?.roster.digest == digest))?;
+    new.put_replicated("level", b"newer")?;
+    assert_eq!(read_level(&mesh)?, ("newer".to_owned(), false));
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! Admitting machines, and readmitting those whose admission became void.
 
-use blindmesh_roster::{Request, Role, Roster, Standing, Ticket};
+use blindmesh_roster::{Request, Role, Roster, Standing, Ticket, Trust};
 use blindmesh_seal::{MachineId, Note};
 use blindmesh_sync::{Engine, Reach};
 use serde::{Deserialize, Serialize};
@@ -48,7 +48,14 @@ impl Node {
             let requests = parse_requests(&admission.requests, admission.role)?;
             match (&admission.replaces, &requests[..]) {
                 (None, _) => roster.admit(&node.0.signer, &requests, admission.admin)?,
-                (Some(old), [request]) => roster.replace(&node.0.signer, request, roster.identify(old)?)?,
+                (Some(old), [request]) => {
+                    let old = roster.identify(old)?;
+                    let mates: Vec<_> = roster.station_mates(old).iter().map(|mate| mate.id).collect();
+                    for machine in mates.into_iter().filter(|&mate| mate != request.id()) {
+                        roster.date(&node.0.signer, Trust { machine, tips: node.listed_tips(machine) })?;
+                    }
+                    roster.replace(&node.0.signer, request, old)?
+                }
                 (Some(_), _) => return Err(AdminError::ReplacingMany.into()),
             };
             node.enact(&roster)?;

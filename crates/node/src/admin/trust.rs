@@ -66,10 +66,7 @@ impl Node {
     /// The runs of `producer` that the cutoff trusts. The roster names them by hash, never by time.
     pub(super) async fn tips(&self, producer: MachineId, cutoff: &Cutoff) -> Result<Vec<Tip>> {
         match cutoff {
-            Cutoff::Everything => {
-                let runs = self.listed_runs(producer).into_iter();
-                Ok(runs.map(|run| Tip { start: run.start, end: run.end, id: run.tip }).collect())
-            }
+            Cutoff::Everything => Ok(self.listed_tips(producer)),
             Cutoff::Nothing => Ok(Vec::new()),
             Cutoff::Through(object) => self.tips_through(producer, *object).await,
             Cutoff::Before { time_ns } => {
@@ -158,6 +155,11 @@ impl Node {
         }
     }
 
+    pub(super) fn listed_tips(&self, producer: MachineId) -> Vec<Tip> {
+        let runs = self.listed_runs(producer).into_iter();
+        runs.map(|run| Tip { start: run.start, end: run.end, id: run.tip }).collect()
+    }
+
     fn listed_runs(&self, producer: MachineId) -> Vec<Run> {
         self.with_holdings(|store| store.runs(Shelf::Listed, producer).to_vec())
     }
@@ -165,7 +167,7 @@ impl Node {
     /// A producer's batches, and each batch and position at which they have the `wanted` object.
     async fn read_log(&self, producer: MachineId, wanted: Option<ObjectId>) -> Result<(Log, Vec<Place>)> {
         let (mut walk, mut entries, mut places) = (StoreWalk::of(producer), Vec::new(), Vec::new());
-        while let Some((_, batches)) = walk.next(self).await? {
+        while let Some(batches) = walk.next(self).await? {
             for batch in batches {
                 let found = (batch.first()..).zip(batch.items()).filter(|(_, item)| Some(item.id) == wanted);
                 places.extend(found.map(|(position, _)| Place { batch: batch.id(), position }));

@@ -1,5 +1,7 @@
 //! What the index holds: the layout of every key, and the values.
 
+use std::ops::Range;
+
 use blindmesh_seal::{BatchId, BatchRef, CapsuleId, MAX_OBJECT_BYTES, MAX_POSITION, MachineId, MeshId};
 use minicbor::{Decode, Decoder, Encode, decode};
 
@@ -30,7 +32,7 @@ pub(crate) enum Tag {
     Unkeyed,
     /// A batch id: a batch with an intact file of its own.
     Large,
-    /// As `Batch`: its objects' ids, kept only if it shares positions with another batch.
+    /// As `Batch`: its objects' ids, kept only if it may have twins.
     Twins,
     /// A capsule id: where the capsule is, without its reader seal.
     Capsule,
@@ -42,6 +44,8 @@ pub(crate) enum Tag {
     Rewrap,
     /// A note id: an envelope's id.
     Envelope,
+    /// Producer, capsule id, the link after its last, batch id: a batch whose positions may have been shifted.
+    Shifted,
 }
 
 impl Tag {
@@ -67,6 +71,8 @@ impl Tag {
 
 /// The length of the prefix that the keys of one producer's batches share.
 pub(crate) const PRODUCER_PREFIX_BYTES: usize = 1 + 32;
+/// The same for the shifted batches of one life.
+pub(crate) const LIFE_PREFIX_BYTES: usize = PRODUCER_PREFIX_BYTES + 32;
 
 /// The first key after this one.
 pub(crate) fn after(mut key: Vec<u8>) -> Vec<u8> {
@@ -139,6 +145,9 @@ pub(crate) struct Filed {
     pub capsule: CapsuleId,
     #[n(9)]
     pub cover: Option<CapsuleId>,
+    /// Its first link, if its positions may have been shifted.
+    #[n(10)]
+    pub shifted_link: Option<u32>,
 }
 
 /// A batch's row.
@@ -182,8 +191,20 @@ impl Row {
             (self.filed.bodies == Condition::Rotten).then(|| Tag::Rotten.key_of(&self.batch)),
             (intact && !self.filed.keyed).then(|| Tag::Unkeyed.key_of(&self.batch)),
             (intact && self.filed.large).then(|| Tag::Large.key(&[self.batch.id.as_bytes()])),
+            self.shifted_links()
+                .map(|links| [&self.life_key(links.end)[..], self.batch.id.as_bytes()].concat()),
         ];
         aliases.into_iter().flatten()
+    }
+
+    /// Its links, if its positions may have been shifted.
+    pub fn shifted_links(&self) -> Option<Range<u32>> {
+        self.filed.shifted_link.map(|first| first..first.saturating_add(self.filed.count))
+    }
+
+    /// Sorts just before the shifted batches of its life that end at this link.
+    pub fn life_key(&self, end: u32) -> Vec<u8> {
+        Tag::Shifted.key(&[self.batch.producer.as_bytes(), self.filed.capsule.as_bytes(), &end.to_be_bytes()])
     }
 }
 

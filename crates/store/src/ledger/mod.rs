@@ -129,7 +129,7 @@ impl Ledger {
     }
 
     fn shelve(&mut self, shelf: Shelf, row: &Row) -> Result<()> {
-        let fresh = self.objects_only_in(shelf, &row.batch)?;
+        let fresh = self.objects_only_in(shelf, row)?;
         let fork = self.fork_before(shelf, row)?;
         let shelved = self.shelved_mut(shelf, row.batch.producer);
         if let Some((run, parent)) = fork {
@@ -141,7 +141,7 @@ impl Ledger {
     }
 
     fn unshelve(&mut self, shelf: Shelf, row: &Row) -> Result<()> {
-        let lost = self.objects_only_in(shelf, &row.batch)?;
+        let lost = self.objects_only_in(shelf, row)?;
         let run = self.locate(shelf, *row)?;
         let shelved = self.shelved_mut(shelf, row.batch.producer);
         shelved.runs.remove(run, row.run());

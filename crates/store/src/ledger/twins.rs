@@ -1,15 +1,18 @@
 //! Counting an object once, although two batches hold it.
 //!
-//! Twins share a producer and a position, so only batches that overlap can hold any. For those few
-//! the index keeps the objects' ids, which outlive a batch that rots.
+//! Twins share a producer and a position or, if their disk shifted them, a life and a link. So few batches can hold
+//! any. For those the index keeps the objects' ids, which outlive a batch that rots.
 
 use std::collections::BTreeSet;
 
 use blindmesh_seal::{Batch, BatchRef, MAX_BATCH_OBJECTS, ObjectId};
 
 use super::Ledger;
-use crate::index::rows::{Row, Tag};
+use crate::index::rows::{LIFE_PREFIX_BYTES, Row, Tag};
 use crate::{Result, Shelf};
+
+/// One twin is enough to count an object once, so an image that sends it at every boot costs no more than this.
+const MAX_SHIFTED_NEIGHBOURS: usize = 64;
 
 impl Ledger {
     /// The other listed batches that share a position with this one.
@@ -31,24 +34,39 @@ impl Ledger {
         Ok(neighbours)
     }
 
+    /// The other listed batches that may have some of this one's objects.
+    pub fn possible_twins(&self, row: &Row) -> Result<Vec<Row>> {
+        let mut rows = self.neighbours(&row.batch)?;
+        let Some(ours) = row.shifted_links() else { return Ok(rows) };
+        let later = self.index.scan(row.life_key(ours.start + 1), LIFE_PREFIX_BYTES);
+        for alias in later.take(MAX_SHIFTED_NEIGHBOURS) {
+            let other = self.named_row(&alias?.1)?;
+            if other.batch != row.batch && other.shifted_links().is_some_and(|theirs| theirs.start < ours.end)
+            {
+                rows.push(other);
+            }
+        }
+        Ok(rows)
+    }
+
     pub fn knows_objects(&self, batch: &BatchRef) -> Result<bool> {
         Ok(self.index.get::<Vec<ObjectId>>(&Tag::Twins.key_of(batch))?.is_some())
     }
 
-    /// Must be called for a batch and for its neighbours before it is listed, if it has any.
+    /// Must be called for a batch and for its neighbours before it is listed, if it has any or may be shifted.
     pub fn learn_objects(&mut self, batch: &Batch) {
         let ids: Vec<ObjectId> = batch.items().map(|item| item.id).collect();
         self.index.set(Tag::Twins.key_of(&batch.reference()), &ids);
     }
 
     /// How many of a batch's objects are in no other batch on the shelf.
-    pub(super) fn objects_only_in(&self, shelf: Shelf, batch: &BatchRef) -> Result<u64> {
-        let mut neighbours = self.neighbours(batch)?;
+    pub(super) fn objects_only_in(&self, shelf: Shelf, row: &Row) -> Result<u64> {
+        let (batch, mut neighbours) = (&row.batch, self.possible_twins(row)?);
         neighbours.retain(|row| row.is_on(shelf));
         if neighbours.is_empty() {
             return Ok(batch.count.into());
         }
-        let mut only: BTreeSet<_> = self.objects_of(batch)?.collect();
+        let mut only = BTreeSet::from_iter(self.objects_of(batch)?);
         for row in neighbours {
             for object in self.objects_of(&row.batch)? {
                 only.remove(&object);
@@ -57,8 +75,8 @@ impl Ledger {
         Ok(only.len() as u64)
     }
 
-    fn objects_of(&self, batch: &BatchRef) -> Result<impl Iterator<Item = (u64, ObjectId)>> {
-        let ids: Option<Vec<ObjectId>> = self.index.get(&Tag::Twins.key_of(batch))?;
-        Ok(batch.positions().zip(ids.ok_or_else(|| self.index.distrust("a fork's objects are unknown"))?))
+    fn objects_of(&self, batch: &BatchRef) -> Result<Vec<ObjectId>> {
+        let ids = self.index.get(&Tag::Twins.key_of(batch))?;
+        ids.ok_or_else(|| self.index.distrust("a fork's objects are unknown"))
     }
 }

@@ -171,6 +171,12 @@ impl Store {
         Ok(rows.iter().filter(|row| row.is_on(shelf)).map(|row| row.batch).collect())
     }
 
+    /// The other listed batches that may have some of this one's objects.
+    pub fn possible_twins(&self, batch: &BatchRef) -> Result<Vec<BatchRef>> {
+        let Some(row) = self.ledger.row(batch)? else { return Ok(Vec::new()) };
+        Ok(self.ledger.possible_twins(&row)?.iter().map(|row| row.batch).collect())
+    }
+
     /// How many batches have been found rotten since the start, and so are no longer listed.
     pub fn batches_lost(&self) -> u64 {
         self.batches_lost

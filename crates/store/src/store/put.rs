@@ -117,7 +117,7 @@ impl Store {
         if is_cold {
             return Err(Error::Cold);
         }
-        if !neighbours.is_empty() {
+        if !neighbours.is_empty() || may_be_shifted(batch) {
             self.ledger.learn_objects(batch);
         }
         Ok(())
@@ -142,6 +142,7 @@ impl Store {
             keyed: self.has_capsules(batch.producer(), batch.capsules())?,
             capsule: batch.capsule(),
             cover: batch.cover(),
+            shifted_link: may_be_shifted(batch).then(|| batch.first_link()),
         };
         self.replace_row(old, Some(Row { batch: batch.reference(), filed }))
     }
@@ -197,4 +198,8 @@ fn check_belong(batch: &Batch, bodies: &Bodies) -> Result<()> {
         }
     };
     if belong { Ok(()) } else { Err(Error::Invalid("the bodies are not this batch's")) }
+}
+
+fn may_be_shifted(batch: &Batch) -> bool {
+    batch.era().is_some_and(|era| era.may_be_shifted())
 }
