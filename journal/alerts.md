@@ -33,8 +33,27 @@ ride along only if something was saved or waits. The backlog is given as positio
 need not send a second report to say that it has drained. An alert that begins while a connection is open causes a visit, but at
 most one in ten minutes after the first four, since one that flapped at each scan would cost megabytes a day.
 
-No clock orders reports: each carries its age, and the younger wins. After a restart a node has only the alerts, with no age, and
-any report that has one replaces them.
+The visit that tells of a cure is never put off, and a gateway with no connection dials for it.
+
+## Which report is the latest
+
+At first each report carried its age, and the younger won. Alerts then outlasted their cures in four ways, of which a test met one, once.
+
+- An age is read off when a message is sent. One that sat in a socket through a partition arrived looking new, and beat the cure.
+- A visit that seemed to change nothing was not passed on. We mended that with a correction, and took it for the whole cause.
+- A new follower was told of alerts, but of cures only by the archive that had heard them, and only until that restarted.
+- A silent visit was turned into a report with the figures that the archive had, which after a restart were none.
+
+| | |
+|---|---|
+| Ages, less the time in transit | Needs each connection's clock offset and drift, and nothing orders two reports that were both read from a file. |
+| A counter on the gateway | Goes back with a wipe or an image, and costs bytes in a silent visit. |
+| A counter on the archives | Wrong across a partition, which is the case that matters. |
+| The archive's clock | Wrong when the clock is. |
+| The later of that clock and the last stamp, run on | Chosen. It takes a wrong clock and a partition together to misorder two visits. |
+
+With one order that all share, the rest is plain: keep the latest visit with a report and the latest without, tell a new follower
+everything (about 100 bytes a gateway), and pass on each visit and each change of alerts.
 
 **What is left.** A gateway that cannot reach an archive tells nothing, and a courier's file carries no report. A lying archive
 can hide or invent a gateway's alert. `one_site` looks at which archives are live, and not at where each object's copies are.

@@ -71,3 +71,23 @@ cure with one fsync, and there is none. Whatever one fsync writes, in one file o
 can leave the same bytes as damage just after. So the note now gets an fsync of its own, after the log's and before the answer, which is the
 option that we first turned down. It is one for each group of saves, of a page that is overwritten in place. The test of a torn save had been
 making its tear in a confirmed one, and so had demanded the silence.
+
+## What the second fsync also bought
+
+Since the note is durable before a save is confirmed, a fault in the one group that follows it is a tear, whatever the bytes look
+like. The rule of "stops short" had stayed on, and with it a false `saved_lost`. That group is now cut off at its first fault. If
+another group follows it, the note is behind (a disk refused it, or the first release wrote it), and the fault counts as rot.
+
+## The same question on an archive
+
+A power cut can keep a batch's record and lose some of its bodies. Nearly always another copy mends it within seconds. If none
+was left, the archive said `damaged` for good, beside a true `below_three`.
+
+| | |
+|---|---|
+| Note how far each commit reaches | Exact, but a write for every commit, on the storm's path, for the wording of a rare alert. |
+| Call all damage beyond the index's checkpoint absent | After a kill or a rebuild, real rot could no longer be salvaged. |
+| Guess from the bytes, and let the guess decide only the blame | Chosen. |
+
+Ciphertext never has a sector of zeros. A batch that has one when it is first indexed is *torn*: it is salvaged and fetched as a rotten
+one is, and `verify` counts it, but the background scrub and the alert do not. A wrong guess costs one alert, and `below_three` still stands.

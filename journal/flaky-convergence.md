@@ -73,7 +73,8 @@ would need analysts to tell archives, and a liar could keep them from ever agree
 
 **The two erasure seeds** replay at `0b27b38`. In 94032 an archive lost power with a batch half written, whose other copies were
 then lost, and the check allows `damaged` only after rot. In 95261 an archive that only dials had a batch and two capsules that no other had, and
-no analyst hears what it wants rewrapped. Neither lost anything that was replicated, and both are [known limits](../docs/KNOWN-LIMITS.md). Of
+no analyst hears what it wants rewrapped. Neither lost anything that was replicated, and both have been mended since:
+a [torn batch](damaged-outbox-end.md) is told from a rotten one, and archives speak to analysts for those that only dial. Of
 5,000 more seeds one failed, 98870, and there the check was wrong: a failed fsync rightly took back a capsule that the archive had never claimed.
 
 ## The third hundred

@@ -79,4 +79,4 @@ allowance had got it onto one archive, which was the one then wiped. So `pin` wa
 lists an object with no copy that the model knows was never replicated.
 
 **Seed 306, an alert that outlasted its cure, did not fail again.** By reading: an archive that never heard of a fault takes the cured
-gateway's visit for no news, and passes it on only after five minutes. It now passes its own report on as soon as an older one contradicts it.
+gateway's visit for no news, and passes it on only after five minutes. That was one of [four ways](alerts.md#which-report-is-the-latest).

@@ -44,7 +44,7 @@ impl Node {
             let damaged = step.damaged + step.rotten_indexes;
             self.with_engine(|engine, _| engine.note_damage(damaged));
             found.checked += step.checked;
-            found.damaged += damaged;
+            found.damaged += damaged + step.torn;
             progress(found);
             if step.done {
                 if let Some(reader) = self.reader_if_analyst()? {

@@ -29,6 +29,9 @@ const WINDOW_BYTES: usize = 256 << 10;
 /// How much a [`Reader`] gives up on when the disk cannot read a sector.
 const SECTOR_BYTES: u64 = 4096;
 
+/// The least that a power cut keeps or loses of a write.
+const LEAST_SECTOR_BYTES: u64 = 512;
+
 /// Names a log within its folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct LogName {
@@ -141,6 +144,22 @@ impl Log {
             bytes => Header::decode(&bytes?, self.name.marker, offset),
         };
         Ok(header.is_some_and(|header| offset + HEADER_BYTES + u64::from(header.len) > size))
+    }
+
+    /// Whether some sector has only zeros within these offsets. That is how a crash leaves a write on file systems that
+    /// can store a file's length before its bytes.
+    pub fn has_blank_sector(&self, offsets: Range<u64>) -> Result<bool> {
+        let bytes = match self
+            .file
+            .read_at(offsets.start, (offsets.end - offsets.start) as usize)
+            .map_err(Error::from)
+        {
+            Err(Error::Damaged) => return Ok(false),
+            bytes => bytes?,
+        };
+        let to_boundary = offsets.start.next_multiple_of(LEAST_SECTOR_BYTES) - offsets.start;
+        let later = bytes.get(to_boundary as usize..).unwrap_or_default();
+        Ok(later.chunks(LEAST_SECTOR_BYTES as usize).any(|sector| sector.iter().all(|&byte| byte == 0)))
     }
 
     /// Writes `(kind, payload)` records at `offset`, in one call and without copying them, and

@@ -70,7 +70,7 @@ pub fn batches<E: From<Error>>(
             let entry = entry?;
             damaged += u64::from(entry.place.offset > reached);
             reached = match entry.contents {
-                Contents::Rotten => entry.end + HEADER_BYTES + entry.batch.body_bytes(),
+                Contents::Torn | Contents::Rotten => entry.end + HEADER_BYTES + entry.batch.body_bytes(),
                 _ => entry.end,
             };
             visit(found(disk, &log, entry)?)?;
@@ -158,7 +158,7 @@ fn found(disk: &dyn Disk, log: &Log, Entry { place, batch, contents, .. }: Entry
     let bodies = match contents {
         Contents::Absent => Ok(FoundBodies::Absent),
         Contents::Small(bytes) => Ok(FoundBodies::Small(bytes)),
-        Contents::Rotten => log
+        Contents::Torn | Contents::Rotten => log
             .file()
             .read_at(offset, batch.body_bytes() as usize)
             .map(FoundBodies::Rotten)

@@ -4,7 +4,7 @@ use blindmesh_seal::{Batch, BatchId, MeshId};
 use bytes::Bytes;
 
 use crate::index::rows::Place;
-use crate::log::{HEADER_BYTES, Log, LogName, Reader, Record};
+use crate::log::{HEADER_BYTES, Log, Reader, Record};
 use crate::{Disk, Error, LargeFile, Result};
 
 pub(crate) const SEGMENTS: &str = "segments";
@@ -55,6 +55,8 @@ pub(crate) struct Entry {
 /// What a segment says of a batch's bodies.
 pub(crate) enum Contents {
     Absent,
+    /// Some of their sectors read as if they had never been written.
+    Torn,
     Rotten,
     Small(Bytes),
     Large,
@@ -63,14 +65,14 @@ pub(crate) enum Contents {
 /// Walks a segment's entries. It must not be used again after an error.
 pub(crate) struct Entries {
     mesh: MeshId,
-    log: LogName,
+    log: Log,
     to: u64,
     records: std::iter::Peekable<Reader>,
 }
 
 impl Entries {
     pub fn new(mesh: MeshId, log: &Log, from: u64, to: u64) -> Self {
-        Self { mesh, log: log.name(), to, records: log.reader(from, to).peekable() }
+        Self { mesh, log: log.clone(), to, records: log.reader(from, to).peekable() }
     }
 
     fn next_entry(&mut self) -> Result<Option<Entry>> {
@@ -85,7 +87,7 @@ impl Entries {
                 _ => self.bodies_after(&record, batch.body_bytes())?,
             };
             return Ok(Some(Entry {
-                place: Place { log: self.log, offset: record.offset },
+                place: Place { log: self.log.name(), offset: record.offset },
                 end,
                 batch,
                 contents,
@@ -101,6 +103,7 @@ impl Entries {
             Some(bodies) => (Contents::Small(bodies.payload), end),
             // A write that a crash cut short is not rot.
             None if end > self.to => (Contents::Absent, batch.end()),
+            None if self.log.has_blank_sector(batch.end()..end)? => (Contents::Torn, batch.end()),
             None => (Contents::Rotten, batch.end()),
         })
     }

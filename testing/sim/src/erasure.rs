@@ -106,7 +106,7 @@ pub fn openable(keys: &scan::Keys) -> BTreeSet<CapsuleId> {
 }
 
 impl World {
-    fn shorten_grace(&mut self) -> Result<(), Violation> {
+    pub fn shorten_grace(&mut self) -> Result<(), Violation> {
         for machine in 0..self.machines.len() {
             self.machines[machine].config.retire_after = Duration::from_secs([0, 1, 5][self.dice.usize(..3)]);
             self.stop(machine, false)?;
@@ -243,7 +243,7 @@ impl World {
         }))
     }
 
-    fn finish_erasing(&mut self) -> Result<(), Violation> {
+    pub fn finish_erasing(&mut self) -> Result<(), Violation> {
         self.run_until(|world| {
             world.rewrap_where_due()?;
             world.check_converged()?;

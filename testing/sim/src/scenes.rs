@@ -1,10 +1,12 @@
 //! Runs that are scripted, for rules that chance would not show to be missing.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use blindmesh_roster::Role;
-use blindmesh_store::MemDisk;
-use blindmesh_sync::Engine;
+use blindmesh_roster::{Role, Trust};
+use blindmesh_seal::{Chain, SeededEntropy};
+use blindmesh_store::{MemDisk, Options, Store};
+use blindmesh_sync::{Engine, Fault};
 
 use crate::Violation;
 use crate::line::Line;
@@ -43,6 +45,58 @@ fn an_analysts_sync_does_not_wait_out_an_archive_that_it_cannot_dial() -> Result
         let archives = world.machines.iter().filter(|machine| machine.role == Role::Archive).count();
         assert_eq!(holders.live, archives - usize::from(!is_up));
     }
+    Ok(())
+}
+
+#[test]
+fn a_capsule_that_only_a_home_server_has_is_rewrapped_and_its_old_seal_erased() -> Result<(), Violation> {
+    let (mut world, home_server) = with_home_server();
+    world.shorten_grace()?;
+    let gateway = world.pick(|machine| machine.role == Role::Gateway).unwrap();
+    let (id, roster) = (world.machines[gateway].id(), world.machines[gateway].roster.clone());
+    let chain =
+        Chain::start(roster.mesh(), id, &roster.audience_for_saving(id), &mut SeededEntropy::new([1; 32]));
+    world.erasure.witness(chain.capsule());
+    // As a power cut leaves it, if it takes the batch that the capsule came with.
+    world.stop(home_server, false)?;
+    let (disk, options) = (world.machines[home_server].disk.clone(), Options::default());
+    let mut store = Store::open(Arc::new(disk), roster.mesh(), options).unwrap();
+    store.put_capsule(chain.capsule()).and_then(|()| store.commit()).unwrap();
+    world.start(home_server);
+
+    world.ledger.removed.insert(id);
+    world.mint_after(world.process(ANALYST).unwrap(), |engine, roster| {
+        roster.remove(engine.signer(), vec![Trust { machine: id, tips: Vec::new() }]).unwrap();
+    })?;
+    world.run_for(Duration::from_secs(5))?;
+    assert_eq!(world.call(world.process(home_server).unwrap(), Engine::status).access.to_rewrap, 1);
+    world.finish_erasing()
+}
+
+#[test]
+fn a_gateway_whose_archive_has_restarted_dials_to_say_that_its_fault_is_cured() -> Result<(), Violation> {
+    let (mut world, _) = with_home_server();
+    let gateway = world.pick(|machine| machine.role == Role::Gateway).unwrap();
+    let alerts = world.machines[gateway].config.alerts.clone();
+    world.machines[gateway].config.sync_interval = Duration::from_secs(3_600);
+    alerts.raise(Fault::WatchGone, "");
+    let archives: Vec<_> =
+        (0..world.machines.len()).filter(|&n| world.machines[n].role == Role::Archive).collect();
+    for machines in [vec![gateway], archives] {
+        for machine in machines {
+            world.stop(machine, false)?;
+            world.start(machine);
+        }
+        world.run_for(Duration::from_secs(30))?;
+    }
+    let codes = |world: &mut World| -> Vec<_> {
+        let alerts = world.call(world.process(ANALYST).unwrap(), Engine::status).alerts;
+        alerts.into_iter().map(|alert| alert.code).collect()
+    };
+    assert_eq!(codes(&mut world), ["gateway_watch_gone"]);
+    alerts.clear(Fault::WatchGone);
+    world.run_for(Duration::from_secs(10))?;
+    assert_eq!(codes(&mut world), [""; 0]);
     Ok(())
 }
 

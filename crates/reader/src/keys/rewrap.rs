@@ -163,7 +163,8 @@ impl Reader {
 
     async fn rewrap_lot(&self, archive: MachineId, capsules: &[CapsuleId], effort: Effort<'_>) -> u64 {
         let mut archives = self.0.host.sources(None);
-        archives.sort_by_key(|other| *other != archive);
+        archives.retain(|other| *other != archive);
+        archives.insert(0, archive);
         let seeds = self.fetch_seeds_from(archives, capsules.iter().copied(), effort).await;
         // Chosen only now. The roster has the past of every capsule that opened, so no archive can have
         // hidden a removal that their producers had seen.

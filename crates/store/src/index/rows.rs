@@ -109,10 +109,19 @@ impl Place {
 pub(crate) enum Condition {
     #[n(0)]
     Absent,
+    /// Damaged as a power cut leaves a write, and not known ever to have been whole here.
+    #[n(3)]
+    Torn,
     #[n(1)]
     Rotten,
     #[n(2)]
     Intact,
+}
+
+impl Condition {
+    pub fn is_damaged(self) -> bool {
+        matches!(self, Self::Torn | Self::Rotten)
+    }
 }
 
 /// All that the index knows of a batch, besides its key.
@@ -179,7 +188,7 @@ impl Row {
         let intact = self.filed.bodies == Condition::Intact;
         let aliases = [
             Some(self.filed.place.key()),
-            (self.filed.bodies == Condition::Rotten).then(|| Tag::Rotten.key_of(&self.batch)),
+            self.filed.bodies.is_damaged().then(|| Tag::Rotten.key_of(&self.batch)),
             (intact && !self.filed.keyed).then(|| Tag::Unkeyed.key_of(&self.batch)),
             (intact && self.filed.large).then(|| Tag::Large.key(&[self.batch.id.as_bytes()])),
         ];

@@ -45,14 +45,17 @@ pub struct Recovered {
 impl Tail {
     /// Cuts off whatever a crash tore, makes the rest durable, and says how far that goes.
     ///
-    /// Only a log that stops in the middle of a record, beyond what was `noted` as saved, was torn. Any other
-    /// fault at its end may be rot in confirmed objects. Then it is left as it is, every position that it
-    /// could hold stays taken, and the next save begins a new log.
+    /// Only a log whose fault lies beyond what was `noted` as saved was torn: in the one group that follows the note, or
+    /// where the file stops in the middle of a record. Any other fault at its end may be rot in confirmed objects. Then it
+    /// is left as it is, every position that it could hold stays taken, and the next save begins a new log.
     pub fn recover(disk: &dyn Disk, newest: Option<LogName>, noted: Reach) -> Result<(Self, Recovered)> {
         let Some(name) = newest else {
             return Ok((Self::default(), Recovered { intact_end: 0, end: noted.end }));
         };
         let log = Log::open(disk, DIR, name)?;
+        if let Some(tear) = find_tear(&log, noted.end)? {
+            log.file().truncate(tear)?;
+        }
         let size = log.file().size()?;
         let (mut len, mut reached) = (0, name.number);
         let (mut intact_end, mut is_held, mut ends_group) = (name.number, true, false);
@@ -143,6 +146,25 @@ impl Tail {
         }
         open.append(capsule, first, objects, hold)
     }
+}
+
+/// Where the first fault lies in the group that begins at `first`, if that is the log's last. A power cut can keep
+/// any of its sectors. But a group is written only once the one before it is durable, so a fault before that is rot.
+fn find_tear(log: &Log, first: u64) -> Result<Option<u64>> {
+    let size = log.file().size()?;
+    let mut intact_to = (log.name().number == first).then_some(0);
+    let mut has_ended = false;
+    for record in log.reader(0, size) {
+        let record = record?;
+        let group_end = entry::group_end(&record);
+        if has_ended {
+            return Ok(None);
+        } else if group_end == Some(first) || intact_to == Some(record.offset) {
+            intact_to = Some(record.end());
+        }
+        has_ended = group_end.is_some_and(|end| end > first);
+    }
+    Ok(intact_to.filter(|&offset| offset < size))
 }
 
 /// Writes, durably and at `path`, a file that can take the place of the log with this name.

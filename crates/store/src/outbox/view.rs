@@ -96,8 +96,8 @@ impl View {
         logs.map(|(&name, &len)| (name, len)).find(|&(name, len)| name != log || len > offset)
     }
 
-    pub fn reach(&self) -> Option<Reach> {
-        self.logs.last_key_value().map(|(_, &len)| Reach { end: self.end, len })
+    pub fn reach(&self) -> Reach {
+        Reach { end: self.end, len: self.logs.last_key_value().map_or(0, |(_, &len)| len) }
     }
 
     pub fn pending(&self) -> u64 {

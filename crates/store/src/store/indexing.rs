@@ -135,6 +135,7 @@ impl Store {
         let batch = &entry.batch;
         let condition = match entry.contents {
             Contents::Absent => Condition::Absent,
+            Contents::Torn => Condition::Torn,
             Contents::Rotten => Condition::Rotten,
             Contents::Small(_) => Condition::Intact,
             Contents::Large => match open_large(&*self.owners_disk, batch) {

@@ -26,7 +26,7 @@ use blindmesh_seal::{Batch, BatchRef, Capsule, MachineId, MeshId, Note, NoteId};
 
 use crate::disk::NonBlocking;
 use crate::index::IndexLocation;
-use crate::index::rows::Tag;
+use crate::index::rows::{Condition, Tag};
 use crate::ledger::Ledger;
 use crate::log_set::LogSet;
 use crate::{Disk, Error, Result, Run, Shelf};
@@ -176,9 +176,14 @@ impl Store {
         self.batches_lost
     }
 
-    /// The listed batches whose bodies have rotted.
+    /// The listed batches whose bodies have rotted, or are torn.
     pub fn damaged(&self) -> Vec<BatchRef> {
         self.ledger.index.values(Tag::Rotten.key(&[])).map_while(Result::ok).collect()
+    }
+
+    /// Whether a batch's damage is that of a write which a power cut tore, and so says nothing against the disk.
+    pub fn is_torn(&self, batch: &BatchRef) -> bool {
+        matches!(self.ledger.row(batch), Ok(Some(row)) if row.filed.bodies == Condition::Torn)
     }
 
     /// The length of all segments and large files.

@@ -52,7 +52,7 @@ impl Store {
     pub fn bodies(&mut self, batch: &BatchRef, offset: u64, max: usize) -> Result<Bytes> {
         let row = self.with_bodies(batch)?;
         let Filed { place, batch_bytes, body_bytes, .. } = row.filed;
-        if row.filed.bodies == Condition::Rotten {
+        if row.filed.bodies.is_damaged() {
             return Err(Error::Damaged);
         }
         if row.filed.large {
@@ -130,7 +130,7 @@ impl Store {
     /// Passes on the result of reading a batch's bodies, and takes it off the held shelf if that was rot.
     fn noting_rot<T>(&mut self, row: Row, read: Result<T>) -> Result<T> {
         if is_rot(&read) {
-            self.set_condition(row, Condition::Rotten)?;
+            self.set_condition(row, row.filed.bodies.min(Condition::Rotten))?;
             return Err(Error::Damaged);
         }
         read

@@ -44,6 +44,8 @@ pub struct ScrubStep {
     pub damaged: u64,
     /// Those batches.
     pub batches: Vec<BatchRef>,
+    /// Objects in batches that a power cut tore, and that are not yet repaired.
+    pub torn: u64,
     /// How often the index has proved wrong since the last step. It was rebuilt, and nothing was lost.
     pub rotten_indexes: u64,
     /// How much it read.
@@ -236,7 +238,8 @@ impl Store {
                 return Ok(());
             }
             Contents::Small(_) => self.set_condition(row, Condition::Intact)?,
-            Contents::Absent | Contents::Rotten => {
+            _ if row.filed.bodies == Condition::Torn => step.torn += u64::from(row.batch.count),
+            Contents::Absent | Contents::Torn | Contents::Rotten => {
                 step.found_rotten(row.batch);
                 self.set_condition(row, Condition::Rotten)?;
             }

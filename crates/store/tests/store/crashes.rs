@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use blindmesh_store::{Error, MemDisk, Options, Result, Shelf, Store};
 
-use crate::fixture::{LARGE_BYTES, MESH, Parcel, Producer, open, options, options_with_index};
+use crate::fixture::{LARGE_BYTES, MESH, Parcel, Producer, open, options, options_with_index, scrub};
 
 fn mixed_log(producer: &Producer) -> Vec<Parcel> {
     producer.log(&[&[900, 900], &[2000], &[LARGE_BYTES], &[700; 3], &[60], &[3000], &[1500, 60], &[800]])
@@ -177,4 +177,26 @@ fn a_small_file_is_old_or_new_after_a_power_cut_at_any_point() {
         let loaded = open(&disk, &options()).load_file("roster").unwrap().unwrap();
         assert!(loaded == [2; 3000][..] || (!saved && loaded == [1; 2000][..]));
     }
+}
+
+#[test]
+fn a_batch_that_a_power_cut_tore_is_not_taken_for_rot() {
+    let producer = Producer::new(0);
+    let (log, mut tears) = (producer.log(&[&[100], &[900, 900]]), 0);
+    for seed in 0..40 {
+        let disk = MemDisk::new();
+        let mut store = open(&disk, &options());
+        producer.fill(&mut store, &log[..1]);
+        log[1].put(&mut store).unwrap();
+        disk.crash(seed);
+
+        let mut store = open(&disk, &options());
+        (0..2).for_each(|index| drop(store.object(&log[1].reference(), index)));
+        assert_eq!(scrub(&mut store).1, 0, "seed {seed}");
+        assert!(store.damaged().iter().all(|batch| store.is_torn(batch)), "seed {seed}");
+        tears += store.damaged().len();
+        producer.fill(&mut store, &log);
+        log[1].assert_readable(&mut store);
+    }
+    assert!(tears > 0);
 }

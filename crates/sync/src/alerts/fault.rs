@@ -156,7 +156,7 @@ faults! {
 
 /// A set of faults. It takes a byte on the wire for the commonest, and a fault that only a later version
 /// knows is passed on unread.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Faults(u64);
 

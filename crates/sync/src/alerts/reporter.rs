@@ -54,10 +54,17 @@ impl Reporter {
         }
     }
 
-    /// Whether the alerts have changed since the last visit, and another visit can be afforded now.
+    /// Whether an alert that was told has since ended.
+    pub fn has_untold_cure(&self, faults: Faults) -> bool {
+        self.told.is_some_and(|told| told.faults.iter().any(|fault| !faults.contains(fault)))
+    }
+
+    /// Whether the alerts have changed since the last visit, and another is to be made now. A cure is always told.
+    /// A new alert waits until that visit too can be afforded.
     pub fn wants_visit(&mut self, now: Now, faults: Faults) -> bool {
-        let is_affordable = self.quiet_at <= now + UNASKED_VISIT_EVERY * (UNASKED_VISITS_AT_ONCE - 1);
-        let is_wanted = is_affordable && self.told.is_some_and(|told| told.faults != faults);
+        let is_affordable = self.quiet_at <= now + UNASKED_VISIT_EVERY * (UNASKED_VISITS_AT_ONCE - 2);
+        let has_changed = self.told.is_some_and(|told| told.faults != faults);
+        let is_wanted = self.has_untold_cure(faults) || is_affordable && has_changed;
         if is_wanted {
             self.quiet_at = self.quiet_at.max(now) + UNASKED_VISIT_EVERY;
         }
@@ -131,7 +138,7 @@ mod tests {
     }
 
     #[test]
-    fn an_alert_that_flaps_causes_few_visits() {
+    fn an_alert_that_flaps_causes_few_visits_and_is_never_left_standing() {
         let (mut reporter, outbox) = (Reporter::default(), empty_outbox());
         reporter.report(Now::ZERO, Faults::default(), &outbox, None, 0);
         let mut visits = 0;
@@ -141,7 +148,8 @@ mod tests {
                 reporter.report(now, faults.into_iter().collect(), &outbox, None, 0);
                 visits += 1;
             }
+            assert!(!reporter.has_untold_cure(faults.into_iter().collect()));
         }
-        assert_eq!(visits, UNASKED_VISITS_AT_ONCE + 5);
+        assert_eq!(visits, UNASKED_VISITS_AT_ONCE + 4);
     }
 }

@@ -27,7 +27,7 @@ use self::inbox::Inbox;
 use self::pull::Pull;
 use self::report::Reports;
 use self::retire::Retirement;
-use self::take::Source;
+use self::take::{Source, check_to_pass_on};
 use self::tree::Tree;
 pub(crate) use take::{VerifiedNotes, VerifyNotes, keyed, take_bare_capsule};
 
@@ -168,6 +168,7 @@ impl Keys {
     pub fn on_verified(&mut self, cx: &mut Cx, verified: VerifiedNotes) -> Handled {
         match verified.source {
             Source::Analyst => return self.take_pushed_notes(cx, verified.notes?),
+            Source::PassOn(archive) => self.pass_on_notes(cx, archive, &verified.notes?),
             Source::Inbox(conn) => self.end_inbox_step(cx, conn, verified.notes),
         }
         Ok(())
@@ -177,6 +178,7 @@ impl Keys {
         self.erase_retired(cx);
         self.save_grace(cx);
         self.send_reports(cx);
+        self.send_diallers(cx);
         self.tick_pulls(cx);
     }
 
@@ -186,6 +188,8 @@ impl Keys {
         let may_explore = |topic| topic == Topic::Envelopes || cx.role == Role::Archive;
         match message {
             NoteMessage::Report(report) => self.on_report(cx, conn, report),
+            NoteMessage::Diallers(reports) => self.on_diallers(cx, peer, reports),
+            NoteMessage::PassOn { archive, notes } => check_to_pass_on(cx, peer, archive, notes),
             NoteMessage::Push(notes) => self.on_pushed_notes(cx, peer, notes),
             NoteMessage::Explore { topic, .. } if !may_explore(topic) => Err(Refusal::Unexpected),
             NoteMessage::Explore { step, topic, twigs } => self.on_explore(cx, conn, step, topic, twigs),

@@ -1,19 +1,24 @@
 //! Telling peers where we stand with our notes: a few hashes and counts, sent only when they change.
 
+use std::collections::BTreeMap;
+
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
 use crate::cx::Cx;
 use crate::keys::Keys;
+use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::wire::{Digest, KeyReport, Message, NoteMessage, RewrapReport};
-use crate::{Access, ConnId};
+use crate::{Access, ConnId, Refusal};
 
 /// What has been said on one connection.
 #[derive(Default)]
 pub(super) struct Reports {
     sent: Option<KeyReport>,
     pub received: Option<KeyReport>,
+    /// The reports of archives that only dial, as the archive at one end last passed them on to the analyst at the other.
+    diallers: BTreeMap<MachineId, KeyReport>,
     /// For each topic, the peer's root when we last pulled all that it had.
     pub pulled: [Option<Digest>; 2],
 }
@@ -30,9 +35,14 @@ impl Keys {
         self.envelopes.root().into()
     }
 
-    /// How the rewrap stands on each connected archive that has the same roster as this node.
+    /// How the rewrap stands on each archive that can be asked, and has the same roster as this node.
+    /// Those that only dial come last, since they get most of their rewraps from the others.
     pub fn rewrap_reports(&self, cx: &Cx) -> Vec<(MachineId, RewrapReport)> {
-        self.archive_reports(cx).filter_map(|(archive, report)| Some((archive, report.rewraps?))).collect()
+        let reports = self.archive_reports(cx).into_iter();
+        let mut reports: Vec<_> =
+            reports.filter_map(|(archive, (_, it))| Some((archive, it.rewraps?))).collect();
+        reports.sort_by_key(|(archive, _)| only_dials(cx, *archive));
+        reports
     }
 
     /// Whether some archive has every record and envelope that this analyst has, durably, and no others.
@@ -40,15 +50,28 @@ impl Keys {
         let ours = self.envelopes.root();
         cx.role != Role::Analyst
             || cx.roster.archives().len() == 0
-            || self.archive_reports(cx).any(|(_, report)| report.envelopes == ours)
+            || self.archive_reports(cx).values().any(|(_, report)| report.envelopes == ours)
     }
 
-    fn archive_reports(&self, cx: &Cx) -> impl Iterator<Item = (MachineId, KeyReport)> {
-        let roster = Digest::from(cx.roster.digest());
-        cx.conns.archives().filter_map(move |(conn, open)| {
-            let report = self.reports.get(&conn)?.received?;
-            (report.roster == roster).then_some((open.peer, report))
-        })
+    /// The reports that were made under our roster, each with the connection that it came by.
+    pub(super) fn archive_reports(&self, cx: &Cx) -> BTreeMap<MachineId, (ConnId, KeyReport)> {
+        let (roster, mut found) = (Digest::from(cx.roster.digest()), BTreeMap::new());
+        for (conn, open) in cx.conns.archives() {
+            let Some(reports) = self.reports.get(&conn) else { continue };
+            let own = reports.received.map(|report| (open.peer, report));
+            for (archive, report) in reports
+                .diallers
+                .clone()
+                .into_iter()
+                .filter(|(archive, _)| only_dials(cx, *archive))
+                .chain(own)
+            {
+                if report.roster == roster {
+                    found.insert(archive, (conn, report));
+                }
+            }
+        }
+        found
     }
 
     /// An archive counts its own capsules. An analyst gives the most that any archive reports.
@@ -91,10 +114,40 @@ impl Keys {
         cx.send_all(&untold, &Message::Notes(NoteMessage::Report(report)));
     }
 
+    /// An analyst cannot hear from an archive that only dials, so the others speak for it.
+    pub(super) fn send_diallers(&mut self, cx: &mut Cx) {
+        let reports = self.archive_reports(cx).into_iter().filter(|(archive, _)| only_dials(cx, *archive));
+        let diallers: BTreeMap<_, _> = reports.map(|(archive, (_, report))| (archive, report)).collect();
+        for (&conn, reports) in &mut self.reports {
+            let is_analyst = cx.conns.get(conn).is_some_and(|open| open.role == Some(Role::Analyst));
+            if is_analyst && reports.diallers != diallers {
+                reports.diallers = diallers.clone();
+                cx.send(conn, &Message::Notes(NoteMessage::Diallers(diallers.clone())));
+            }
+        }
+    }
+
+    pub(super) fn on_diallers(
+        &mut self,
+        cx: &Cx,
+        peer: Peer,
+        reports: BTreeMap<MachineId, KeyReport>,
+    ) -> Handled {
+        if cx.role != Role::Analyst {
+            return Err(Refusal::Unexpected);
+        }
+        self.reports.entry(peer.conn).or_default().diallers = reports;
+        Ok(())
+    }
+
     pub(super) fn on_report(&mut self, cx: &mut Cx, conn: ConnId, report: KeyReport) -> Handled {
         self.reports.entry(conn).or_default().received = Some(report);
         self.start_pull(cx);
         cx.wake_by(cx.now);
         Ok(())
     }
+}
+
+fn only_dials(cx: &Cx, archive: MachineId) -> bool {
+    cx.roster.member(archive).is_some_and(|it| it.role == Role::Archive && it.address.is_none())
 }

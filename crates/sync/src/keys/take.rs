@@ -11,7 +11,7 @@ use super::{is_live, slot};
 use crate::cx::Cx;
 use crate::job::Work;
 use crate::keys::Keys;
-use crate::limits::{COLD_WAITERS, NOTES_PER_MESSAGE, REWRAPS_PER_CAPSULE};
+use crate::limits::{BACKLOG_PAUSE_BYTES, COLD_WAITERS, NOTES_PER_MESSAGE, REWRAPS_PER_CAPSULE};
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::wire::{Keyed, Message, NoteMessage};
@@ -46,6 +46,8 @@ pub(crate) struct VerifiedNotes {
 pub(super) enum Source {
     /// The frame in hand.
     Analyst,
+    /// The same, but the notes are for this archive.
+    PassOn(MachineId),
     Inbox(ConnId),
 }
 
@@ -66,7 +68,21 @@ impl Keys {
 
     /// Sends rewraps to one archive, which passes them on. An analyst keeps none.
     pub fn send_rewraps(&mut self, cx: &mut Cx, archive: MachineId, rewraps: &[Note]) {
-        self.push_notes(cx, cx.conns.to_archive(archive).as_slice(), rewraps);
+        if let Some(conn) = cx.conns.to_archive(archive) {
+            self.push_notes(cx, &[conn], rewraps);
+        } else if let Some(&(conn, _)) = self.archive_reports(cx).get(&archive) {
+            for delivery in rewraps.chunks(NOTES_PER_MESSAGE) {
+                let notes = delivery.iter().map(|note| note.bytes().clone()).collect();
+                cx.send(conn, &Message::Notes(NoteMessage::PassOn { archive, notes }));
+            }
+        }
+    }
+
+    /// What finds no room stays due there, and is rewrapped again.
+    pub(super) fn pass_on_notes(&mut self, cx: &mut Cx, archive: MachineId, notes: &[Note]) {
+        let conn =
+            cx.conns.to_archive(archive).filter(|&conn| cx.out.queued_bytes(conn) < BACKLOG_PAUSE_BYTES / 2);
+        self.push_notes(cx, conn.as_slice(), notes);
     }
 
     pub(super) fn push_notes(&mut self, cx: &mut Cx, conns: &[ConnId], notes: &[Note]) {
@@ -229,6 +245,18 @@ impl Keys {
         }
         Ok(())
     }
+}
+
+/// Checks rewraps that an analyst has for an archive that it cannot dial, which would hang up on us for a forged one.
+pub(super) fn check_to_pass_on(cx: &mut Cx, from: Peer, archive: MachineId, notes: Vec<Bytes>) -> Handled {
+    if from.is_archive() || notes.len() > NOTES_PER_MESSAGE {
+        return Err(Refusal::Unexpected);
+    }
+    let mesh = cx.roster.mesh();
+    let notes: Result<_, _> = notes.into_iter().map(|bytes| Note::parse_trusted(mesh, bytes)).collect();
+    let sifted = notes.map(|notes| Sifted { mesh, notes }).or(Err(Refusal::BadNote));
+    cx.check(from.conn, Work::VerifyNotes(VerifyNotes { source: Source::PassOn(archive), sifted }));
+    Ok(())
 }
 
 /// Stores a capsule on a gateway, which keeps nothing that opens those of others.

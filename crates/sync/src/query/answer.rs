@@ -236,9 +236,8 @@ pub(super) fn may_ask(asker: Role, query: &Query) -> bool {
                 .all(|(batch, _, range)| batch.first < MAX_POSITION && is_legal(range, QUERY_RANGE_BYTES))
                 && ranges.iter().map(|(.., range)| range.end - range.start).sum::<u64>() <= QUERY_RANGE_BYTES
         }
-        Query::Runs(_) => true,
+        Query::Runs(_) | Query::Due(_) | Query::Rewrapped(_) => true,
         Query::Batches { run, positions, .. } => run.end <= MAX_POSITION && is_legal(positions, MAX_POSITION),
-        Query::Due(_) | Query::Rewrapped(_) => asker == Role::Analyst,
     }
 }
 

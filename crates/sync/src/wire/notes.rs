@@ -2,9 +2,10 @@
 
 #![allow(missing_docs, reason = "a message's comment covers its fields")]
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use blindmesh_seal::NoteId;
+use blindmesh_seal::{MachineId, NoteId};
 use bytes::Bytes;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
@@ -30,6 +31,10 @@ pub enum NoteMessage {
     #[n(4)] Want { #[n(0)] step: u64, #[n(1)] ids: Vec<NoteId> },
     /// Answers the `Want` of that step.
     #[n(5)] Give { #[n(0)] step: u64, #[cbor(n(1), with = "blob::list")] notes: Vec<Bytes> },
+    /// To an analyst: the reports of the archives that only dial, and are connected to the sender.
+    #[n(6)] Diallers(#[n(0)] BTreeMap<MachineId, KeyReport>),
+    /// From an analyst: rewraps for the receiver to `Push` to one of those.
+    #[n(7)] PassOn { #[n(0)] archive: MachineId, #[cbor(n(1), with = "blob::list")] notes: Vec<Bytes> },
 }
 
 /// Where a node stands with its notes. It is sent on connecting, and again whenever it changes.
@@ -121,7 +126,9 @@ impl Twig {
 impl NoteMessage {
     /// The length of its notes, if it is one that carries any.
     pub(crate) fn carried_bytes(&self) -> Option<u64> {
-        let (Self::Push(notes) | Self::Give { notes, .. }) = self else { return None };
+        let (Self::Push(notes) | Self::Give { notes, .. } | Self::PassOn { notes, .. }) = self else {
+            return None;
+        };
         Some(notes.iter().map(|note| note.len() as u64).sum())
     }
 }

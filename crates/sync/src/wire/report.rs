@@ -48,14 +48,16 @@ impl Backlog {
     }
 }
 
-/// A report, as an archive passes it on.
+/// A gateway's visit, as an archive passes it on.
 #[derive(Clone, Copy, Debug, Encode, Decode)]
 #[rustfmt::skip]
 pub struct RelayedReport {
     /// Who made it.
     #[n(0)] pub gateway: MachineId,
-    /// What it said.
-    #[n(1)] pub report: Report,
+    /// What it said, unless all was well and nothing was new.
+    #[n(1)] pub report: Option<Report>,
     /// How long ago, unless a restart has made the sender lose count.
     #[n(2)] pub age_ms: Option<u64>,
+    /// Orders the gateway's visits. It is the time since 2020, by the fastest clock of an archive that it has visited.
+    #[n(3)] pub stamp_ms: u64,
 }

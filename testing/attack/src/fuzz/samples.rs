@@ -56,6 +56,7 @@ fn rare_messages() -> Vec<Message> {
     ];
     let notes = [
         NoteMessage::Push(vec![note().bytes().clone()]),
+        NoteMessage::PassOn { archive: producer, notes: vec![note().bytes().clone()] },
         NoteMessage::Explore { step: 1, topic: Topic::Rewraps, twigs: vec![Twig::ROOT] },
         NoteMessage::Branches { step: 1, branches: vec![Branch::Fork(vec![[1; 32].into(); 16])] },
         NoteMessage::Want { step: 1, ids: vec![note().id()] },

@@ -1,0 +1,251 @@
+//! The latest report of each gateway, as archives and analysts keep it.
+//!
+//! The archive that a gateway visits stamps what it hears, and tells its followers. The greater stamp wins, so all
+//! agree however late, or by whatever way, a report comes. Reports are hearsay, for operators: no promise rests on them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use blindmesh_roster::{Role, Roster};
+use blindmesh_seal::MachineId;
+use blindmesh_store::{Run, Shelf, Store};
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::{Fault, Faults};
+use crate::cx::Cx;
+use crate::refusal::Handled;
+use crate::wire::{Backlog, Message, RelayedReport, Report};
+use crate::{ConnId, Now};
+
+/// Figures are gathered for this long before they are passed on, and alerts before they are saved.
+const GATHER_FOR: Duration = Duration::from_secs(2);
+const PER_MESSAGE: usize = 1024;
+/// More than any clock can show.
+const CLOCK_LIMIT_MS: u64 = 1 << 43;
+const REPORTS_FILE: &str = "gateway-reports";
+
+/// What a gateway last said of itself. Sizes are in bytes, to the nearest thousand above.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayReport {
+    /// How long ago it said so. Unknown if that was before this node started, and no other node could say.
+    pub ago_s: Option<u64>,
+    /// The codes of its alerts.
+    pub alerts: Vec<String>,
+    /// How many objects it then had waiting, that this node does not list yet.
+    pub waiting_objects: u64,
+    /// About how large those are.
+    pub waiting_bytes: u64,
+    /// How long ago it last saved an object, as far as it has told.
+    pub saved_ago_s: Option<u64>,
+    /// What its link had cost that month.
+    pub spent: u64,
+    /// Its monthly budget.
+    pub budget: Option<u64>,
+    /// What compression had spared its link that month.
+    pub spared: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Reports {
+    gateways: BTreeMap<MachineId, Visits>,
+    unrelayed: BTreeSet<MachineId>,
+    next_relay: Now,
+    /// When the alerts first differed from those in the file.
+    unsaved_since: Option<Now>,
+}
+
+/// A gateway's latest visit of each kind. A silent one has no figures, so it must not take the place of one that had.
+#[derive(Clone, Copy, Default)]
+struct Visits {
+    reported: Option<Heard>,
+    silent: Option<Heard>,
+}
+
+#[derive(Clone, Copy)]
+struct Heard {
+    visit: RelayedReport,
+    learned_at: Now,
+}
+
+impl Heard {
+    fn faults(&self) -> Faults {
+        self.visit.report.map(|report| report.faults).unwrap_or_default()
+    }
+
+    /// Of two with one stamp, the one with more alerts wins, and then the one whose age is known.
+    fn rank(&self) -> (u64, Faults, bool) {
+        (self.visit.stamp_ms, self.faults(), self.visit.age_ms.is_some())
+    }
+
+    fn known_for_ms(&self, now: Now) -> u64 {
+        now.saturating_sub(self.learned_at).as_millis().try_into().unwrap_or(u64::MAX)
+    }
+
+    fn age_ms(&self, now: Now) -> Option<u64> {
+        Some(self.visit.age_ms?.saturating_add(self.known_for_ms(now)))
+    }
+}
+
+impl Visits {
+    fn iter(&self) -> impl Iterator<Item = &Heard> {
+        self.reported.iter().chain(&self.silent)
+    }
+
+    fn latest(&self) -> Option<&Heard> {
+        self.iter().max_by_key(|heard| heard.rank())
+    }
+
+    fn faults(&self) -> Faults {
+        self.latest().map(Heard::faults).unwrap_or_default()
+    }
+
+    fn saved_ago_s(&self, now: Now) -> Option<u64> {
+        let heard = self.reported?;
+        Some((heard.age_ms(now)? / 1_000).saturating_add(heard.visit.report?.saved_ago_s?.into()))
+    }
+
+    fn relayed(&self, now: Now) -> impl Iterator<Item = RelayedReport> {
+        self.iter().map(move |heard| RelayedReport { age_ms: heard.age_ms(now), ..heard.visit })
+    }
+}
+
+impl Reports {
+    /// Takes up what was known when an alert last began or ended.
+    pub fn start(&mut self, cx: &Cx) {
+        for visit in cx.load_state::<Vec<RelayedReport>>(REPORTS_FILE) {
+            self.take(cx.now, RelayedReport { age_ms: None, ..visit });
+        }
+        (self.unrelayed, self.unsaved_since) = Default::default();
+    }
+
+    /// A gateway has checked in with us.
+    pub fn on_visit(&mut self, cx: &Cx, conn: ConnId, mut report: Option<Report>) {
+        let gateway = cx.conns.get(conn).map(|open| open.peer).filter(|&peer| is_gateway(cx.roster, peer));
+        let Some(gateway) = gateway else { return };
+        let known = self.gateways.get(&gateway).copied().unwrap_or_default();
+        if let Some(report) = &mut report {
+            report.saved_ago_s = report.saved_ago_s.or_else(|| known.saved_ago_s(cx.now)?.try_into().ok());
+        }
+        // The last stamp runs on, so that a wrong clock does no harm. Our clock is for the visits that we have missed.
+        let running_ms =
+            known.latest().map_or(0, |it| it.visit.stamp_ms.saturating_add(it.known_for_ms(cx.now)));
+        let stamp_ms = running_ms.max(clock_ms(cx)).saturating_add(1);
+        self.take(cx.now, RelayedReport { gateway, report, age_ms: Some(0), stamp_ms });
+        self.unrelayed.insert(gateway);
+    }
+
+    pub fn on_relayed(&mut self, cx: &Cx, relayed: Vec<RelayedReport>) -> Handled {
+        // A liar must not leave a stamp that no later one can pass. This bound grows faster than stamps do.
+        let greatest_ms = CLOCK_LIMIT_MS + 2 * clock_ms(cx);
+        for visit in relayed {
+            if is_gateway(cx.roster, visit.gateway) && visit.stamp_ms <= greatest_ms {
+                self.take(cx.now, visit);
+            }
+        }
+        Ok(())
+    }
+
+    /// A change of alerts is passed on by everyone, since not every node reaches every archive.
+    /// So is what we have, if somebody tells us of an alert that has ended.
+    fn take(&mut self, now: Now, visit: RelayedReport) {
+        let (heard, visits) =
+            (Heard { visit, learned_at: now }, self.gateways.entry(visit.gateway).or_default());
+        let before = visits.faults();
+        let kept = if visit.report.is_some() { &mut visits.reported } else { &mut visits.silent };
+        let is_news = kept.is_none_or(|kept| kept.rank() < heard.rank());
+        if is_news {
+            *kept = Some(heard);
+        }
+        if visits.faults() != before {
+            self.next_relay = now;
+            self.unsaved_since.get_or_insert(now);
+            self.unrelayed.insert(visit.gateway);
+        } else if is_news && heard.faults() != before {
+            self.unrelayed.insert(visit.gateway);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx, followers: &[ConnId]) {
+        if !self.unrelayed.is_empty() && cx.now >= self.next_relay {
+            self.next_relay = cx.now + GATHER_FOR;
+            let unrelayed = std::mem::take(&mut self.unrelayed);
+            send(cx, followers, unrelayed.iter().filter_map(|gateway| self.gateways.get(gateway)));
+        }
+        if self.unsaved_since.is_some_and(|since| cx.now >= since + GATHER_FOR) {
+            self.save(cx);
+        }
+    }
+
+    /// Tells a new follower all that we know, since the archive that heard it may be dark, or have restarted.
+    pub fn share(&self, cx: &mut Cx, conn: ConnId) {
+        send(cx, &[conn], self.gateways.values());
+    }
+
+    pub fn save(&mut self, cx: &mut Cx) {
+        if self.unsaved_since.take().is_some() {
+            let visits: Vec<_> = self.gateways.values().flat_map(Visits::iter).map(|it| it.visit).collect();
+            cx.save_state(REPORTS_FILE, &visits);
+        }
+    }
+
+    /// The gateways that have reported a fault, and not yet its end.
+    pub fn with_fault(&self, fault: Fault) -> impl Iterator<Item = MachineId> {
+        let reported = self.gateways.iter().filter(move |(_, visits)| visits.faults().contains(fault));
+        reported.map(|(&gateway, _)| gateway)
+    }
+
+    /// The position before which a gateway that has lost objects has nothing left to send. Unlike the absence of a
+    /// backlog, that stays true however old the report is.
+    pub fn done_before(&self, gateway: MachineId) -> Option<u64> {
+        self.gateways.get(&gateway)?.reported?.visit.report?.done_before
+    }
+
+    pub fn of(&self, gateway: MachineId, store: &Store, now: Now) -> Option<GatewayReport> {
+        let visits = self.gateways.get(&gateway)?;
+        let latest = visits.latest()?;
+        let figures = visits.reported.and_then(|heard| heard.visit.report).unwrap_or_default();
+        let backlog = latest.visit.report.and_then(|report| report.backlog);
+        let listed = store.runs(Shelf::Listed, gateway);
+        let (waiting_objects, waiting_bytes) = backlog.map_or((0, 0), |backlog| unlisted(backlog, listed));
+        Some(GatewayReport {
+            ago_s: latest.age_ms(now).map(|age_ms| age_ms / 1_000),
+            alerts: latest.faults().iter().map(|fault| fault.code().to_owned()).collect(),
+            waiting_objects,
+            waiting_bytes,
+            saved_ago_s: visits.saved_ago_s(now),
+            spent: bytes(figures.spent_kb),
+            budget: figures.budget_kb.map(bytes),
+            spared: bytes(figures.spared_kb),
+        })
+    }
+}
+
+fn send<'a>(cx: &mut Cx, conns: &[ConnId], gateways: impl Iterator<Item = &'a Visits>) {
+    let now = cx.now;
+    let relayed: Vec<_> = gateways.flat_map(|visits| visits.relayed(now)).collect();
+    relayed.chunks(PER_MESSAGE).for_each(|some| cx.send_all(conns, &Message::Reports(some.to_vec())));
+}
+
+fn clock_ms(cx: &Cx) -> u64 {
+    (cx.config.clock)().map_or(0, |seconds| u64::from(seconds) * 1_000)
+}
+
+fn is_gateway(roster: &Roster, machine: MachineId) -> bool {
+    roster.member(machine).is_some_and(|member| member.role == Role::Gateway)
+}
+
+/// How many of a backlog's objects lie outside the `listed` runs, and their share of its bytes.
+fn unlisted(backlog: Backlog, listed: &[Run]) -> (u64, u64) {
+    let listed: RangeSet<_> = listed.iter().map(Run::positions).collect();
+    let objects: u64 = listed.gaps(&backlog.positions()).map(|gap| gap.end - gap.start).sum();
+    let size_kb = (u64::from(backlog.size_kb) * objects).div_ceil(backlog.objects.max(1).into());
+    (objects, size_kb * 1_000)
+}
+
+fn bytes(kb: u32) -> u64 {
+    u64::from(kb) * 1_000
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,136 @@
+use super::*;
+use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, id};
+
+fn ailing() -> Report {
+    let faults = Faults::from_iter([Fault::WatchGone]);
+    Report { faults, saved_ago_s: Some(60), spent_kb: 7, ..Report::default() }
+}
+
+/// A node with one follower.
+struct Node {
+    kit: Kit,
+    reports: Reports,
+    follower: ConnId,
+}
+
+impl Node {
+    fn new(name: &str) -> Self {
+        let mut kit = Kit::new(name);
+        Self { follower: kit.connect(ARCHIVES[4]), kit, reports: Reports::default() }
+    }
+
+    fn with_clock(mut self, clock: fn() -> Option<u32>) -> Self {
+        self.kit.config.clock = clock;
+        self
+    }
+
+    fn visit(&mut self, report: Option<Report>) {
+        let gateway = self.kit.connect(GATEWAYS[0]);
+        self.reports.on_visit(&self.kit.cx(), gateway, report);
+    }
+
+    /// What it sends its follower in the next ten seconds.
+    fn news(&mut self) -> Vec<RelayedReport> {
+        self.kit.advance(Duration::from_secs(10));
+        self.reports.tick(&mut self.kit.cx(), &[self.follower]);
+        let relayed = |message| if let Message::Reports(relayed) = message { relayed } else { Vec::new() };
+        self.kit.sent(self.follower).into_iter().flat_map(relayed).collect()
+    }
+
+    /// What it sends a new follower.
+    fn all(&mut self) -> Vec<RelayedReport> {
+        self.reports.share(&mut self.kit.cx(), self.follower);
+        self.news()
+    }
+
+    fn hear(&mut self, relayed: Vec<RelayedReport>) {
+        self.reports.on_relayed(&self.kit.cx(), relayed).unwrap();
+    }
+
+    fn restart(&mut self) {
+        self.reports.save(&mut self.kit.cx());
+        self.reports = Reports::default();
+        self.reports.start(&self.kit.cx());
+    }
+
+    fn is_ailing(&self) -> bool {
+        self.reports.with_fault(Fault::WatchGone).eq([id(GATEWAYS[0])])
+    }
+
+    fn report(&self) -> GatewayReport {
+        self.reports.of(id(GATEWAYS[0]), &self.kit.store, self.kit.now).unwrap()
+    }
+}
+
+#[test]
+fn a_silent_visit_ends_the_alerts_keeps_the_figures_and_is_passed_on_once() {
+    let mut archive = Node::new(ARCHIVES[0]);
+    for report in [Some(ailing()), None, None] {
+        archive.visit(report);
+        assert_eq!((archive.is_ailing(), archive.news().is_empty()), (report.is_some(), false));
+    }
+    assert_eq!((archive.report().saved_ago_s, archive.news().len()), (Some(90), 0));
+}
+
+#[test]
+fn an_archive_that_never_heard_a_gateways_figures_does_not_blank_them() {
+    let [mut first, mut second, mut analyst] = [ARCHIVES[0], ARCHIVES[1], ADMIN].map(Node::new);
+    first.visit(Some(ailing()));
+    analyst.hear(first.news());
+    second = second.with_clock(|| Some(10));
+    second.visit(None);
+    analyst.hear(second.news());
+    assert_eq!((analyst.is_ailing(), analyst.report().spent), (false, 7_000));
+}
+
+#[test]
+fn an_alert_that_a_partition_held_up_yields_to_its_cure_and_is_corrected_at_once() {
+    let mut cut_off = Node::new(ARCHIVES[0]).with_clock(|| Some(100));
+    let mut archive = Node::new(ARCHIVES[1]).with_clock(|| Some(105));
+    cut_off.visit(Some(ailing()));
+    let held_up = cut_off.news();
+    archive.visit(None);
+    // The cure is lost with its connection. The alert then arrives, and looks the younger.
+    (0..3).for_each(|_| drop(archive.news()));
+    archive.hear(held_up);
+    cut_off.hear(archive.news());
+    assert_eq!((archive.is_ailing(), cut_off.is_ailing()), (false, false));
+}
+
+#[test]
+fn a_cure_reaches_a_laptop_that_was_shut_through_any_archive_even_after_restarts() {
+    let [mut visited, mut other, mut analyst] = [ARCHIVES[0], ARCHIVES[1], ADMIN].map(Node::new);
+    visited.visit(Some(ailing()));
+    let alert = visited.news();
+    [&mut other, &mut analyst].into_iter().for_each(|node| node.hear(alert.clone()));
+    visited.visit(None);
+    other.hear(visited.news());
+    [&mut other, &mut analyst].into_iter().for_each(Node::restart);
+    assert!(analyst.is_ailing());
+    analyst.hear(other.all());
+    analyst.hear(alert);
+    assert!(!analyst.is_ailing());
+}
+
+#[test]
+fn neither_a_fast_clock_nor_a_liar_can_make_an_alert_outlast_its_cure() {
+    let mut fast = Node::new(ARCHIVES[0]).with_clock(|| Some(u32::MAX));
+    fast.visit(Some(ailing()));
+    let alert = fast.news()[0];
+    for stamp_ms in [alert.stamp_ms, u64::MAX] {
+        let mut archive = Node::new(ARCHIVES[1]).with_clock(|| Some(100));
+        archive.hear(vec![RelayedReport { stamp_ms, ..alert }]);
+        archive.visit(None);
+        assert!(!archive.is_ailing());
+    }
+}
+
+#[test]
+fn a_report_with_no_backlog_gives_up_no_position() {
+    let mut archive = Node::new(ARCHIVES[0]);
+    let after_a_loss = Report { done_before: Some(7), ..Report::default() };
+    for (report, done_before) in [(None, None), (Some(after_a_loss), Some(7)), (None, Some(7))] {
+        archive.visit(report);
+        assert_eq!(archive.reports.done_before(id(GATEWAYS[0])), done_before);
+    }
+}
