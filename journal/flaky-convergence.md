@@ -77,6 +77,10 @@ no analyst hears what it wants rewrapped. Neither lost anything that was replica
 a [torn batch](damaged-outbox-end.md) is told from a rotten one, and archives speak to analysts for those that only dial. Of
 5,000 more seeds one failed, 98870, and there the check was wrong: a failed fsync rightly took back a capsule that the archive had never claimed.
 
+**A third, 4185 at `b6b90a5`, kept one object from ever being replicated.** An archive that garbles bodies was cut off halfway through a
+small batch, at each of the others in turn. They offered those bytes to the gateway to resume from, and then refused the gateway for
+the hash. The liar left new ones every few seconds. Small bodies are now kept only if their producer sent them.
+
 ## The third hundred
 
 272 tests, 100 runs each, three to a core, with the first five cures above. Five tests failed: the stranded objects' (60), the

@@ -107,7 +107,7 @@ impl Transfer {
         }
         let (offset, contents) = (spool.len(), Contents::Large { id, size });
         let place = Place::Spool(spool);
-        self.staging.keep(Staged { producer, contents, offset, place, is_inherited: true });
+        self.staging.keep(Staged { sender, producer, contents, offset, place, is_inherited: true });
         Some(offset)
     }
 }

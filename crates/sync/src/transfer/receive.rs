@@ -130,7 +130,7 @@ impl Transfer {
             Some(place) => {
                 let is_inherited = matches!(&place, Place::Spool(spool) if !spool.is_empty());
                 self.inbound.entry(sender.conn).or_default().lanes[lane as usize] =
-                    Some(Staged { producer, contents, offset, place, is_inherited })
+                    Some(Staged { sender: sender.id, producer, contents, offset, place, is_inherited })
             }
             // We are out of memory, or have lost what it would resume from. Hanging up wastes the fewest bytes.
             None => cx.close(sender.conn, true),

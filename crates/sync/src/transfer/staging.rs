@@ -21,6 +21,7 @@ const SPOOL_BYTES: usize = 4 << 10;
 
 /// A parcel that is arriving.
 pub(super) struct Staged {
+    pub sender: MachineId,
     pub producer: MachineId,
     pub contents: Contents,
     /// Where the next byte belongs.
@@ -133,7 +134,10 @@ impl Staging {
     /// Keeps what arrived, for the sender to resume from.
     pub fn keep(&mut self, staged: Staged) {
         match (staged.place, staged.contents) {
-            (Place::Memory(buffer), contents) if !buffer.bytes.is_empty() => {
+            // A lying archive could leave wrong bytes again and again, and the gateway would be refused for them.
+            (Place::Memory(buffer), contents)
+                if !buffer.bytes.is_empty() && staged.sender == staged.producer =>
+            {
                 self.cut_short.insert(staged.producer, (contents, buffer));
                 let weight = |(_, buffer): &(Contents, Buffer)| buffer.reserved.max(LEAST_WEIGHT_BYTES);
                 let mut kept: usize = self.cut_short.values().map(weight).sum();

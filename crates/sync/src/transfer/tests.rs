@@ -94,6 +94,21 @@ fn a_parcel_that_was_cut_goes_on_from_where_it_stopped() {
 }
 
 #[test]
+fn a_gateway_is_not_told_to_resume_after_small_bodies_that_an_archive_left() {
+    let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 1_000));
+    let (liar, point) =
+        (scene.kit.peer(ARCHIVES[1]), ResumePoint { offset: 0, owner: Some(scene.gateway.id) });
+    scene
+        .transfer
+        .on_offer(&mut scene.kit.cx(), liar, Lane::Bulk, Contents::of(&sample.batch), point)
+        .unwrap();
+    scene.transfer.on_data(&mut scene.kit.cx(), liar, Lane::Bulk, &[0; 600]).unwrap();
+    scene.transfer.on_closed(liar.conn);
+    scene.transfer.hint_publisher(&mut scene.kit.cx(), scene.gateway.conn);
+    assert!(scene.kit.sent(scene.gateway.conn).is_empty());
+}
+
+#[test]
 fn bodies_that_do_not_match_their_batch_are_refused() {
     let (mut scene, mut sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 1_000));
     sample.body = vec![0; sample.body.len()].into();
