@@ -51,7 +51,7 @@ pub(crate) struct Reports {
     gateways: BTreeMap<MachineId, Visits>,
     unrelayed: BTreeSet<MachineId>,
     next_relay: Now,
-    /// When the alerts first differed from those in the file.
+    /// When the alerts or losses first differed from those in the file.
     unsaved_since: Option<Now>,
 }
 
@@ -100,6 +100,10 @@ impl Visits {
         self.latest().map(Heard::faults).unwrap_or_default()
     }
 
+    fn done_before(&self) -> Option<u64> {
+        self.reported?.visit.report?.done_before
+    }
+
     fn saved_ago_s(&self, now: Now) -> Option<u64> {
         let heard = self.reported?;
         Some((heard.age_ms(now)? / 1_000).saturating_add(heard.visit.report?.saved_ago_s?.into()))
@@ -146,22 +150,22 @@ impl Reports {
         Ok(())
     }
 
-    /// A change of alerts is passed on by everyone, since not every node reaches every archive.
+    /// A change of alerts or losses is passed on by everyone, since not every node reaches every archive.
     /// So is what we have, if somebody tells us of an alert that has ended.
     fn take(&mut self, now: Now, visit: RelayedReport) {
         let (heard, visits) =
             (Heard { visit, learned_at: now }, self.gateways.entry(visit.gateway).or_default());
-        let before = visits.faults();
+        let (faults, done_before) = (visits.faults(), visits.done_before());
         let kept = if visit.report.is_some() { &mut visits.reported } else { &mut visits.silent };
         let is_news = kept.is_none_or(|kept| kept.rank() < heard.rank());
         if is_news {
             *kept = Some(heard);
         }
-        if visits.faults() != before {
+        if visits.faults() != faults || visits.done_before() != done_before {
             self.next_relay = now;
             self.unsaved_since.get_or_insert(now);
             self.unrelayed.insert(visit.gateway);
-        } else if is_news && heard.faults() != before {
+        } else if is_news && heard.faults() != faults {
             self.unrelayed.insert(visit.gateway);
         }
     }
@@ -198,7 +202,7 @@ impl Reports {
     /// The position before which a gateway that has lost objects has nothing left to send. Unlike the absence of a
     /// backlog, that stays true however old the report is.
     pub fn done_before(&self, gateway: MachineId) -> Option<u64> {
-        self.gateways.get(&gateway)?.reported?.visit.report?.done_before
+        self.gateways.get(&gateway)?.done_before()
     }
 
     pub fn of(&self, gateway: MachineId, store: &Store, now: Now) -> Option<GatewayReport> {

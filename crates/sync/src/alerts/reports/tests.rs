@@ -131,6 +131,7 @@ fn a_report_with_no_backlog_gives_up_no_position() {
     let after_a_loss = Report { done_before: Some(7), ..Report::default() };
     for (report, done_before) in [(None, None), (Some(after_a_loss), Some(7)), (None, Some(7))] {
         archive.visit(report);
+        archive.restart();
         assert_eq!(archive.reports.done_before(id(GATEWAYS[0])), done_before);
     }
 }
