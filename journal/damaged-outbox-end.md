@@ -72,11 +72,15 @@ can leave the same bytes as damage just after. So the note now gets an fsync of 
 option that we first turned down. It is one for each group of saves, of a page that is overwritten in place. The test of a torn save had been
 making its tear in a confirmed one, and so had demanded the silence.
 
+A save whose note failed was at first confirmed all the same, with an alert. But the alert ends with the process, so a kill and a short log were
+still a silent loss. Such a save now fails. It cannot be taken back, for an upload may have begun. Later saves first try the note again, and write nothing
+until it is there: the watcher tries at each scan, and would otherwise fill the card with copies.
+
 ## What the second fsync also bought
 
 Since the note is durable before a save is confirmed, a fault in the one group that follows it is a tear, whatever the bytes look
 like. The rule of "stops short" had stayed on, and with it a false `saved_lost`. That group is now cut off at its first fault. If
-another group follows it, the note is behind (a disk refused it, or the first release wrote it), and the fault counts as rot.
+another group follows it, the note is behind (as the first release left it), and the fault counts as rot.
 
 ## The same question on an archive
 
