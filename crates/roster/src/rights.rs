@@ -32,7 +32,9 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
         Deed::Settle { machines } | Deed::Allow { producers: machines, .. } => {
             check_known(&view, machines.iter().copied())
         }
-        Deed::Remove { targets: trusted } | Deed::Vouch { trusted } => check_trust(&view, trusted),
+        Deed::Remove { targets: trusted } | Deed::Vouch { trusted } | Deed::Date { runs: trusted } => {
+            check_trust(&view, trusted)
+        }
         Deed::Retract { objects } | Deed::Restore { objects } if objects.len() > MAX_RETRACTED => {
             Err(Error::Malformed("too many objects"))
         }
