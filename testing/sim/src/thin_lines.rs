@@ -86,7 +86,8 @@ fn spread(world: &mut World) -> Result<Spread, Violation> {
 /// `floor_s` is what the thin lines alone would need. Time is virtual, so this is no limit on speed.
 #[track_caller]
 fn assert_graceful(spread: Spread, floor_s: u64) {
-    assert!(spread.seconds <= 5 * floor_s && spread.false_alarms == 0 && spread.waste < 1.3, "{spread:?}");
+    let is_in_time = spread.seconds <= 2 * floor_s + 10;
+    assert!(is_in_time && spread.false_alarms == 0 && spread.waste < 1.3, "{spread:?}");
 }
 
 /// The first three archives take the whole storm, and only then do the rest come within reach.

@@ -99,7 +99,7 @@ fn any_line_is_kept_full_with_a_queue_of_a_few_turns() {
             shares.iter().sum::<f64>() > 0.9 && shares.iter().all(|&share| share > 0.15),
             "{bytes_per_s}: {shares:?}"
         );
-        assert!(queue < 2 * SECOND, "{bytes_per_s}: {queue:?}");
+        assert!(queue < SECOND, "{bytes_per_s}: {queue:?}");
     }
 }
 
