@@ -90,3 +90,23 @@ have not shown that this is why it gained nothing from referrals.
   the wait for the archive that drew the most gateways.
 - Behind a proxy it is the proxy that acknowledges, and off Linux nothing is known, so there TCP alone shares out the line.
 - On a fast line, connections that each have more than 192 KiB to send all take their turn at the front, so the budget does not bound them.
+
+## Back within the tests' first limits
+
+Two tests had been loosened after they failed. Their limits are back: twice the lines' own time and 10 s for the four scenes, and a second of queue.
+Counting what each archive sent, and when its line stood idle, showed four causes.
+
+| Cause | Cure | Scenes, in seconds, for two seeds |
+|---|---|---|
+| | | 78, 83; 59, 77; 55, 63; 54, 56 |
+| A request that waited in a queue counted against the asker's own line, whose estimate then fell, so half the archives asked for nothing | It does not count | 53, 58; 61, 67; 55, 63; 54, 56 |
+| Six parcels left each thin line at once, and each took 3 s | No further one is begun while the line is full | 59, 60; 73, 63; 49, 46; 45, 43 |
+| A rented archive that served only thin ones took its own line for thin, and said that it had a queue | The budget starts from the measured speed | 59, 59; 42, 59; 49, 47; 46, 44 |
+| Everybody asked the three holders for the first batch of each producer, so they sent each 2.5 times | Those who must wait ask for a random part | 61, 60; 41, 47; 36, 39; 38, 39 |
+| The limits | | 74; 74; 52; 52 |
+
+The queue of 1.17 s came at each change of the first place, when two connections had full sockets. The new one now takes over as the old one's bytes arrive.
+
+What lost: having everybody ask the same holder for a batch, and that holder putting the others last (41, 39; 42, 37 in the last two scenes, with more code);
+and cutting off an answer that has begun once somebody else has the batch (120 and 111 in the first). The first random choice let a false claim escape, since
+that is judged by failures at one position. A test caught it.

@@ -107,3 +107,26 @@ start. What remains is a card that fails under a running gateway and recovers at
 one that never heard. The only cure would be a mark written beforehand, with every start after a power cut publishing nothing until
 all archives had been asked. That would make the first upload wait, and was not built. The schedule's write fails too, so the
 witness that told the gateway is still due.
+
+## The 164 kB
+
+That workload was never kept, so we played ten meshes of 16 archives on packet links, with `294150e` and with `b6b90a5`. None gave 164 with either.
+
+| kB a day, by the lab | `294150e` | `b6b90a5` |
+|---|---|---|
+| 3% of the radio's packets lost | 60 | 53 |
+| And four archives destroyed | 64 | 61 |
+| Eleven destroyed | 76 | 68 |
+| Twelve that only dial | 53 | 49 |
+| A radio of 24 kbit/s that loses 5% | 84 | 69 |
+| One of 10 kbit/s and 4 s that loses 2% | 90 | 79 |
+| **Eight at a round trip of 1.4 s** | 63 | 74, and 5.5 kB for the dearest sync |
+| **Six removed, and left running** | 80 | **119** |
+
+Only a dial costs enough to explain it: 164 kB is two handshakes at each sync. The table shows two ways to come by those.
+
+- **A far witness was given up.** An archive waited for witnesses by how long its *nearest* peers had taken, so the gateway dialled the far ones. It now
+  waits by each witness's own round trip. The simulator's `idle` counts a day's dials.
+- **A removed archive has to be dialled,** once a day, since the removal may be a thief's. The lab measures one of the six syncs in which all those dials fall,
+  and multiplies it by 24. By arithmetic the real day of the last row is 54 + 6 × 2.1 = 67 kB. We could have put the dials off until the lab had
+  stopped looking, but that would save nothing, and a gateway would hear of a theft later.

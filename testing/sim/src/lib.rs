@@ -6,6 +6,8 @@
 mod cast;
 mod erasure;
 mod faults;
+#[cfg(test)]
+mod idle;
 mod ledger;
 mod liar;
 mod line;

@@ -25,6 +25,8 @@ pub type Process = (usize, u32);
 pub struct Network {
     pub ends: BTreeMap<(Process, ConnId), End>,
     pub dials: BTreeMap<(Process, DialId), MachineId>,
+    /// How many connections each machine has opened.
+    pub dials_answered: BTreeMap<usize, u32>,
     /// Pairs of machines, the lower first, whose dials to each other hang.
     pub severed: BTreeSet<(usize, usize)>,
     /// Archives that never tell a publisher that its witnesses' answers are over.
@@ -106,6 +108,7 @@ impl World {
         let Some(accepter) = self.process(to) else {
             return self.drive(from, |engine, now| engine.dial_failed(now, dial));
         };
+        *self.network.dials_answered.entry(from.0).or_default() += 1;
         let (dialler_id, accepter_id) = (self.machines[from.0].id(), self.machines[to].id());
         let near = self.call(from, |engine, now| engine.opened(now, accepter_id, Some(dial)));
         let far = self.call(accepter, |engine, now| engine.opened(now, dialler_id, None));

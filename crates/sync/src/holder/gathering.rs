@@ -9,7 +9,7 @@ use std::time::Duration;
 use blindmesh_seal::MachineId;
 
 use crate::cx::Cx;
-use crate::limits::{QUEUE_WAIT, WITNESSES};
+use crate::limits::{QUEUE_WAIT, SILENCE, WITNESSES};
 use crate::membership::quorum_of;
 use crate::news::News;
 use crate::peers::affinity;
@@ -19,7 +19,7 @@ use crate::{Answer, ConnId, Nonce, Now};
 
 /// How long archives get to answer before more are asked.
 const ASK_MORE_AFTER: Duration = Duration::from_millis(500);
-/// How long witnesses are waited for, beyond three times what the quorum took.
+/// How long witnesses are waited for, beyond three times their round trip, or what the quorum took.
 const WITNESS_WAIT: Duration = Duration::from_secs(1);
 /// How long a quorum's answers wait for the witnesses', so as to go with them.
 const JOINING_WAIT: Duration = Duration::from_millis(20);
@@ -102,14 +102,22 @@ impl Gathering {
             return cx.now < self.since + QUEUE_WAIT;
         }
         let quorum_at = *self.quorum_at.get_or_insert(cx.now);
-        let is_last = self.asked.difference(&self.answered).all(|&archive| !self.is_witness(archive))
-            || cx.now > quorum_at + 3 * (quorum_at - self.since) + WITNESS_WAIT;
+        let is_last = self.witnesses_round_trip(cx).is_none_or(|round_trip| {
+            cx.now > quorum_at + 3 * round_trip.max(quorum_at - self.since) + WITNESS_WAIT
+        });
         let wait = if self.challenge.has_backlog { JOINING_WAIT } else { IDLE_JOINING_WAIT };
         if is_last || !self.is_quorum_sent && cx.is_due(quorum_at + wait) {
             self.is_quorum_sent = true;
             self.send_answers(cx, is_last);
         }
         !is_last
+    }
+
+    /// The round trip to the farthest witness that is still awaited. To give up on one costs the visitor a dial.
+    fn witnesses_round_trip(&self, cx: &Cx) -> Option<Duration> {
+        let awaited = self.asked.difference(&self.answered).filter(|&&archive| self.is_witness(archive));
+        let conns = awaited.filter_map(|&archive| cx.conns.get(cx.conns.to_archive(archive)?));
+        conns.map(|open| open.rtt.min(SILENCE)).max()
     }
 
     fn send_answers(&mut self, cx: &mut Cx, is_last: bool) {

@@ -13,6 +13,8 @@ const MEMORY: Duration = Duration::from_millis(500);
 const LEAST_BYTES_PER_S: f64 = 4e3;
 /// What is left of the best rate after a round of housekeeping in which it was wanted and not reached.
 const DECAY: f64 = 0.85;
+/// A line is full while it carries this share of its best rate.
+const FULL_SHARE: f64 = 0.75;
 
 /// A rate, averaged over the last [`MEMORY`].
 #[derive(Default)]
@@ -52,6 +54,15 @@ impl Gauge {
     /// What the line carries in this long.
     pub fn bytes_in(&self, time: Duration) -> u64 {
         (self.best_bytes_per_s * time.as_secs_f64()) as u64
+    }
+
+    pub fn is_full(&self, now: Now) -> bool {
+        self.recent.bytes_per_s(now) > FULL_SHARE * self.best_bytes_per_s
+    }
+
+    /// The line has been measured by other means.
+    pub fn set(&mut self, bytes_per_s: u64) {
+        self.best_bytes_per_s = LEAST_BYTES_PER_S.max(bytes_per_s as f64);
     }
 
     /// These bytes have crossed the line.

@@ -46,6 +46,8 @@ pub(crate) struct Uplink {
     gauge: Gauge,
     /// The connections that have something to send or in flight, in the order in which they came.
     queue: Vec<Flow>,
+    /// What was in flight when the first place last changed hands.
+    handed_over_bytes: u64,
     /// The longest wait since the queue was last calm, and when anybody last had to wait.
     wait: Duration,
     waited_at: Now,
@@ -106,6 +108,10 @@ impl Flow {
         (self.bytes() as f64 * self.weight) as u64
     }
 
+    fn has_begun(&self) -> bool {
+        self.arrived_bytes > 0 || self.unacknowledged_bytes > 0
+    }
+
     fn is_stalled(&self, now: Now) -> bool {
         self.bytes() > 0 && now > self.stalls_at
     }
@@ -114,6 +120,11 @@ impl Flow {
 impl Uplink {
     pub fn bytes_per_s(&self) -> u64 {
         self.gauge.bytes_per_s()
+    }
+
+    /// The line has been measured, or its operator has declared it.
+    pub fn set_bytes_per_s(&mut self, bytes_per_s: u64) {
+        self.gauge.set(bytes_per_s);
     }
 
     pub fn budget_bytes(&self) -> u64 {
@@ -178,6 +189,7 @@ impl Uplink {
         if flow.arrived_bytes >= self.gauge.bytes_in(LONGEST_PLACE).min(TRANSMIT_BYTES as u64) {
             (flow.since, flow.arrived_bytes) = (cx.now, 0);
             self.queue[index..].rotate_left(1);
+            self.handed_over_bytes = self.moving(cx.now).map(Flow::cost_bytes).sum();
         }
         self.advance(cx);
     }
@@ -245,20 +257,33 @@ impl Uplink {
         called
     }
 
-    /// Nobody waits for a lower priority. While a higher one has more to send, it leaves an eighth of the budget.
     fn next_in_turn(&self, now: Now, priority: Priority) -> Option<usize> {
-        let equals = || self.moving(now).filter(|flow| flow.priority == priority);
-        let next = equals().find(|flow| flow.state == State::Waiting)?;
+        let next = self.moving(now).find(|flow| flow.priority == priority && flow.state == State::Waiting)?;
+        if self.has_room_for(now, next) { self.index_of(next.conn) } else { None }
+    }
+
+    fn has_room_for(&self, now: Now, next: &Flow) -> bool {
         let budget_bytes = self.budget_bytes();
-        let has_room = if self.moving(now).any(|flow| flow.priority < priority && flow.state != State::Done) {
-            equals().map(Flow::cost_bytes).sum::<u64>() < budget_bytes / 8
+        let equals = || self.moving(now).filter(|flow| flow.priority == next.priority);
+        let equals_bytes: u64 = equals().map(Flow::cost_bytes).sum();
+        // While a higher priority has more to send, it leaves an eighth of the budget.
+        if self.moving(now).any(|flow| flow.priority < next.priority && flow.state != State::Done) {
+            return equals_bytes < budget_bytes / 8;
+        }
+        // The first is free of the budget. But it takes over from the last only as fast as that one's bytes arrive.
+        let is_first = equals().next().is_some_and(|first| first.conn == next.conn);
+        let has_taken_over = equals_bytes - next.cost_bytes() < budget_bytes;
+        if is_first && (has_taken_over || equals_bytes < self.handed_over_bytes) {
+            return true;
+        }
+        // Nobody waits for a lower priority.
+        let rivals = self.moving(now).filter(|flow| flow.priority <= next.priority).map(Flow::cost_bytes);
+        if self.gauge.is_full(now) {
+            // One more parcel would slow down those that have begun, so it waits until they are nearly done.
+            rivals.sum::<u64>() < if next.has_begun() { budget_bytes } else { budget_bytes / 2 }
         } else {
-            let is_first = equals().next().is_some_and(|first| first.conn == next.conn);
-            // No connection counts for more than half, so that a slow peer cannot take it all.
-            let rivals = self.moving(now).filter(|flow| flow.priority <= priority);
-            let spent_bytes: u64 = rivals.map(|flow| flow.cost_bytes().min(budget_bytes.div_ceil(2))).sum();
-            is_first || spent_bytes < budget_bytes
-        };
-        if has_room { self.index_of(next.conn) } else { None }
+            // The bytes may be waiting for a slow peer, and not for our line, so none counts for more than half.
+            rivals.map(|bytes| bytes.min(budget_bytes.div_ceil(2))).sum::<u64>() < budget_bytes
+        }
     }
 }

@@ -39,6 +39,8 @@ const FILE: &str = "uplink";
 #[derive(Default)]
 pub(crate) struct Speeds {
     ours: Option<u64>,
+    /// Whether the uplink's budget has yet to be told of it.
+    is_news: bool,
     /// What the connected archives have said of themselves.
     theirs: BTreeMap<ConnId, u64>,
     /// A line that is no faster than this is thin.
@@ -56,7 +58,13 @@ impl Speeds {
     pub fn start(&mut self, cx: &Cx) {
         let declared = cx.config.uplink_bytes_per_s.map(believed);
         self.ours = declared.or(cx.load_state(FILE));
+        self.is_news = true;
         self.trial = declared.is_none().then(|| Trial::starting_at(cx.now));
+    }
+
+    /// Our speed, if that has changed since the last call.
+    pub fn take_news(&mut self) -> Option<u64> {
+        if std::mem::take(&mut self.is_news) { self.ours } else { None }
     }
 
     pub fn status(&self) -> Option<UplinkStatus> {
@@ -174,7 +182,7 @@ impl Speeds {
         // If nothing at all was acknowledged, that is more likely the peers' doing.
         if speed > 0 && self.ours != Some(speed) {
             tracing::info!(bytes_per_s = speed, "the uplink carries at least this much");
-            self.ours = Some(speed);
+            (self.ours, self.is_news) = (Some(speed), true);
             cx.save_state(FILE, &self.ours);
             cx.send_all(&cx.conns.archive_ids(), &Message::Speed(speed));
         }

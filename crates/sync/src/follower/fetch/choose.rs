@@ -45,8 +45,20 @@ impl Fetcher {
         if is_only_gap && stride.is_some_and(|stride| len / stride >= ANSWERS_WORTH_STRIPES) {
             positions.end = positions.start + len.div_ceil(self.spare_requests(producer) as u64);
         }
-        let sources = claims.into_iter().filter(|(_, run)| run.positions().contains(&positions.start));
-        Some(Choice { copies, need: Need::Gap(positions.clone()), sources: sources.collect() })
+        let sources_of =
+            |position| claims.iter().copied().filter(move |(_, run)| run.positions().contains(&position));
+        // Archives that wait in the same queues ask for different batches, and can then serve each other. It is
+        // always the first gap that is cut, so the runs stay few. But a false claim shows only if the same
+        // position is asked for again and again.
+        let must_wait = sources_of(positions.start).all(|(conn, _)| view.load.is_queuing(conn));
+        if let Some(unserved_at) =
+            self.pending.get(&producer)?.unserved_at.filter(|at| positions.contains(at))
+        {
+            positions.start = unserved_at;
+        } else if must_wait && cx.role == Role::Archive {
+            positions.start += cx.random_below(positions.end - positions.start);
+        }
+        Some(Choice { copies, sources: sources_of(positions.start).collect(), need: Need::Gap(positions) })
     }
 
     /// A made-up claim has the fewest copies of all, and would always go first. So those of archives

@@ -94,6 +94,8 @@ struct Pending {
     stride: Option<u64>,
     /// How many requests took too long.
     withdrawals: u32,
+    /// The position that an archive last failed to serve.
+    unserved_at: Option<u64>,
 }
 
 /// What to ask for next, and how many live copies it has.
@@ -143,6 +145,7 @@ impl Fetcher {
             fruitless,
             stride: None,
             withdrawals: 0,
+            unserved_at: None,
         })
     }
 

@@ -138,7 +138,9 @@ impl Fetcher {
     }
 
     fn note_unserved(&mut self, now: Now, unserved: Unserved) {
-        self.pending(unserved.producer, now).fruitless.insert(unserved.archive, now + RELAY_GRACE);
+        let pending = self.pending(unserved.producer, now);
+        pending.fruitless.insert(unserved.archive, now + RELAY_GRACE);
+        pending.unserved_at = Some(unserved.position);
         self.unserved.push(unserved);
     }
 

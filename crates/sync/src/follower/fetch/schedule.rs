@@ -66,11 +66,12 @@ impl Fetcher {
         !keeps_copies || self.choose(cx, view, producer).is_some_and(|choice| choice.copies >= COPIES)
     }
 
-    /// Whether the open requests take up a budget. No source counts for more than a share of it, so that a
-    /// slow one cannot take it all.
-    pub fn has_spent(&self, budget_bytes: u64) -> bool {
+    /// Whether the open requests take up the downlink's budget. One that waits in a queue takes none of it, and
+    /// no source counts for more than a share, so that a slow one cannot take it all.
+    pub fn has_spent(&self, load: &Load) -> bool {
+        let budget_bytes = load.downlink.budget_bytes();
         let mut by_source = BTreeMap::<ConnId, u64>::new();
-        for request in self.open.values() {
+        for request in self.open.values().filter(|request| !load.is_queuing(request.conn)) {
             *by_source.entry(request.conn).or_default() += request.expected_bytes;
         }
         let share_bytes = budget_bytes.div_ceil(SHARES);
@@ -79,7 +80,7 @@ impl Fetcher {
 
     fn can_fetch(&self, cx: &mut Cx, view: &View) -> bool {
         let has_capacity = self.open.len() < WANTS
-            && !self.has_spent(view.load.downlink.budget_bytes())
+            && !self.has_spent(view.load)
             && cx.store.unsynced_bytes() < UNSYNCED_BYTES;
         // While the index is being rebuilt, we may have it all already.
         let can_store = cx.has_room() && !cx.store.is_indexing();
