@@ -110,3 +110,7 @@ The queue of 1.17 s came at each change of the first place, when two connections
 What lost: having everybody ask the same holder for a batch, and that holder putting the others last (41, 39; 42, 37 in the last two scenes, with more code);
 and cutting off an answer that has begun once somebody else has the batch (120 and 111 in the first). The first random choice let a false claim escape, since
 that is judged by failures at one position. A test caught it.
+
+With all that, about one run in ten had a false alarm. A connection had lost six packets in a row on a full line, and TCP left it silent for 26 s. It was not
+ended, because of the rule that gave a heartbeat 20 s where there is a queue, which is just as long as an archive stays live. Without that rule, eight seeds of
+each scene took 60 to 67, 40 to 52, 36 to 40 and 34 to 37 s, and none had an alarm.

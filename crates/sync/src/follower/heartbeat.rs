@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::Load;
 use crate::cx::Cx;
 use crate::limits::HEARTBEAT;
 use crate::news::News;
@@ -64,12 +63,12 @@ impl Heartbeats {
         }
     }
 
-    /// Ends the connections that have been silent for too long since a ping.
-    pub fn drop_the_silent(&self, cx: &mut Cx, load: &Load) {
+    /// Ends the connections that have been silent for too long since a ping. On a full line, that is one which has
+    /// lost several packets in a row, and TCP would leave it silent until its archive passed for dark.
+    pub fn drop_the_silent(&self, cx: &mut Cx) {
         for (conn, open) in cx.conns.archives() {
             let asked = self.0.get(&conn).and_then(|pulse| pulse.unanswered.front());
-            let timeout = load.silence_timeout(conn, open);
-            if asked.is_some_and(|&(_, at)| cx.now > at.max(open.heard_at) + timeout) {
+            if asked.is_some_and(|&(_, at)| cx.now > at.max(open.heard_at) + open.silence_timeout()) {
                 cx.close(conn, false);
             }
         }

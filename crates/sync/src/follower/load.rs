@@ -12,9 +12,8 @@ use blindmesh_roster::Role;
 
 use super::Claims;
 use crate::cx::Cx;
-use crate::limits::{COPIES, HOUSEKEEPING, LIVE_FOR, QUEUE_STEP};
+use crate::limits::{COPIES, HOUSEKEEPING, QUEUE_STEP};
 use crate::line::Downlink;
-use crate::peers::Conn;
 use crate::wire::Message;
 use crate::{ConnId, Now};
 
@@ -71,13 +70,6 @@ impl Load {
 
     pub fn is_queuing(&self, conn: ConnId) -> bool {
         self.heard_waits.contains_key(&conn)
-    }
-
-    /// How long an archive may be silent while it owes us something. Where there is a queue, silence is most
-    /// likely a wait or a lost packet, and starting again would only add to the load.
-    pub fn silence_timeout(&self, conn: ConnId, open: &Conn) -> Duration {
-        let has_queue = self.is_queuing(conn) || self.told_waits.contains_key(&conn);
-        if has_queue { open.silence_timeout().max(LIVE_FOR) } else { open.silence_timeout() }
     }
 
     pub fn on_queue(&mut self, conn: ConnId, tenths: u32) {
