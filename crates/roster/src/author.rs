@@ -9,8 +9,11 @@ use blindmesh_seal::{Heads, MAX_HEADS, MachineId, ObjectId, SealingKey, Signer};
 
 use crate::graph::Graph;
 use crate::limits::{MAX_ANALYSTS, MAX_EXTRA_TIPS, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
+use crate::record::NOTHING;
 use crate::trust::Verdicts;
-use crate::{Deed, Error, Member, Profile, Record, Request, Roster, Seat, Standing, Trust, merge};
+use crate::{
+    Deed, Error, Member, Profile, Record, Request, Roster, Seat, Standing, Trust, first_release, merge,
+};
 
 /// Even the longest profiles of gateways or archives fit one record, and analysts are few.
 const MACHINES_PER_ADMISSION: usize = 750;
@@ -139,12 +142,16 @@ impl Roster {
 
     /// Trusts more batches of machines that are out.
     pub fn vouch(&mut self, signer: &Signer, trusted: Vec<Trust>) -> Result<Vec<Record>, Error> {
-        let split = |trust: &Trust| {
-            let parts =
-                trust.tips.chunks(MAX_TIPS).map(|tips| Trust { machine: trust.machine, tips: tips.to_vec() });
-            parts.map(|part| Deed::Vouch { trusted: vec![part] }).collect::<Vec<_>>()
-        };
-        self.sign_all(signer, trusted.iter().flat_map(split).collect())
+        self.sign_all(signer, in_parts(&trusted).map(|part| Deed::Vouch { trusted: vec![part] }).collect())
+    }
+
+    /// Names these runs, unless a record does already, so that a replacement is proved to come after them.
+    pub fn date(&mut self, signer: &Signer, mut runs: Trust) -> Result<Vec<Record>, Error> {
+        let named = self.records().flat_map(|record| record.deed().runs());
+        let named: BTreeSet<_> =
+            named.filter(|it| it.machine == runs.machine).flat_map(|it| &it.tips).collect();
+        runs.tips.retain(|tip| !named.contains(tip));
+        self.sign_all(signer, in_parts(&[runs]).map(|part| Deed::Date { runs: vec![part] }).collect())
     }
 
     /// Hides objects from reads by name.
@@ -176,7 +183,7 @@ impl Roster {
         let stay: BTreeSet<_> = stay.iter().copied().collect();
         let seats = stay.iter().map(seat).collect::<Result<_, _>>()?;
         let left_out = self.machines().map(|machine| machine.id).filter(|id| !stay.contains(id));
-        let view = self.view();
+        let view = self.view().reinstating(stay.clone());
         let verdicts = Verdicts::heeding(&view, |admin| stay.contains(&admin) || admin == self.recovery_id());
         let carried =
             left_out.map(|machine| Trust { machine, tips: verdicts.carried(&view, machine, &stay) });
@@ -212,13 +219,15 @@ impl Roster {
         let is_urgent = is_recovery || matches!(deed, Deed::Remove { .. } | Deed::Generation { .. });
         let mut graph = self.graph().clone();
         while graph.heads.len() > MAX_HEADS {
-            // Restoring nothing does nothing but join its parents.
-            let join = Deed::Restore { objects: Vec::new() };
-            let join = Record::sign(signer, graph.parents_to_join(signer.id()), join)?;
+            let join = Record::sign(signer, graph.parents_to_join(signer.id()), NOTHING)?;
             graph = merge::with(self.mesh(), graph, &[join])?;
         }
         let parents = Heads::new(graph.heads.iter().map(|&head| graph.record(head).id()));
-        let record = Record::sign(signer, parents, deed)?;
+        let record = if first_release::must_not_see(&self.view(), &deed) {
+            Record::sign_hidden(signer, parents, deed)?
+        } else {
+            Record::sign(signer, parents, deed)?
+        };
         let graph = merge::with(self.mesh(), graph, std::slice::from_ref(&record))?;
         if graph.is_nearly_full() && !is_urgent {
             return Err(Error::Full("records"));
@@ -242,6 +251,13 @@ impl Roster {
         *self = next;
         Ok(records)
     }
+}
+
+/// Each of these fits a record.
+fn in_parts(runs: &[Trust]) -> impl Iterator<Item = Trust> {
+    runs.iter().flat_map(|&Trust { machine, ref tips }| {
+        tips.chunks(MAX_TIPS).map(move |tips| Trust { machine, tips: tips.to_vec() })
+    })
 }
 
 fn ascending(machines: &[MachineId]) -> Vec<MachineId> {

@@ -11,6 +11,8 @@ mod idle;
 mod ledger;
 mod liar;
 mod line;
+#[cfg(test)]
+mod long_copies;
 mod machine;
 mod network;
 #[cfg(test)]
