@@ -46,12 +46,12 @@ pub(crate) struct Followers {
 
 #[derive(Debug, Default)]
 struct Mailbox {
-    backlog: Mutex<Backlog>,
+    unread: Mutex<Unread>,
     arrived: Notify,
 }
 
 #[derive(Debug, Default)]
-struct Backlog {
+struct Unread {
     events: VecDeque<Event>,
     bytes: usize,
     ended: bool,
@@ -62,9 +62,9 @@ impl Events {
     pub async fn next(&mut self) -> Option<Event> {
         loop {
             {
-                let mut backlog = self.mailbox.backlog.lock();
-                if backlog.ended || !backlog.events.is_empty() {
-                    return backlog.pop();
+                let mut unread = self.mailbox.unread.lock();
+                if unread.ended || !unread.events.is_empty() {
+                    return unread.pop();
                 }
             }
             self.mailbox.arrived.notified().await;
@@ -73,7 +73,7 @@ impl Events {
 
     /// The next event, if it has already happened.
     pub fn try_next(&mut self) -> Option<Event> {
-        self.mailbox.backlog.lock().pop()
+        self.mailbox.unread.lock().pop()
     }
 }
 
@@ -87,22 +87,22 @@ impl Followers {
     }
 
     pub fn tell(&self, event: &Event) {
-        self.each(|backlog| backlog.push(event));
+        self.each(|unread| unread.push(event));
     }
 
     pub fn end(&self) {
-        self.each(|backlog| backlog.ended = true);
+        self.each(|unread| unread.ended = true);
     }
 
-    fn each(&self, change: impl Fn(&mut Backlog)) {
+    fn each(&self, change: impl Fn(&mut Unread)) {
         for mailbox in self.mailboxes.lock().iter().filter_map(Weak::upgrade) {
-            change(&mut mailbox.backlog.lock());
+            change(&mut mailbox.unread.lock());
             mailbox.arrived.notify_one();
         }
     }
 }
 
-impl Backlog {
+impl Unread {
     fn push(&mut self, event: &Event) {
         let event = match self.events.back_mut() {
             _ if self.bytes < MAX_BACKLOG_BYTES => event.clone(),

@@ -77,7 +77,7 @@ impl Node {
             if let CutBodies::Large(file) = cut.bodies {
                 let _turn = self.long_turn().await;
                 if if_intact(blocking(move || read_all(&file)).await)?.is_none() {
-                    walk.outbox().mark_lost(cut.draft.first);
+                    walk.outbox().note_lost(cut.draft.first);
                 }
             }
             progress(Verified { checked, damaged: walk.outbox().lost_unreleased() });

@@ -152,7 +152,7 @@ impl Node {
         if !self.is_started() {
             self.with_engine(|engine, _| engine.flush());
         }
-        let (mark, deadline) = (self.with_holdings(|store| store.mark()), Instant::now() + COLD_PATIENCE);
+        let (mark, deadline) = (self.with_holdings(|store| store.written()), Instant::now() + COLD_PATIENCE);
         while self.with_holdings(|store| store.durable() < mark) {
             if Instant::now() >= deadline {
                 return Err(store::Error::Failed.into());

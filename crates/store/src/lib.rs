@@ -12,7 +12,7 @@
 //!
 //! The logs are the truth. The index only says where things are in them, and is rebuilt whenever it
 //! is in doubt. A [`Store`] has one owner, and hands out its fsyncs as a [`Commit`]. After
-//! [`Store::set_blocking`], it hands out its reads and writes too, as a [`Backlog`].
+//! [`Store::set_blocking`], it hands out its reads and writes too, as a [`QueuedIo`].
 //!
 //! What has been committed outlives a power cut, here on a disk in memory:
 //!
@@ -47,7 +47,7 @@ pub mod scan;
 mod segment;
 mod store;
 
-pub use disk::{Backlog, Disk, File, FsDisk, MemDisk, Snapshot};
+pub use disk::{Disk, File, FsDisk, MemDisk, QueuedIo, Snapshot};
 pub use error::{Error, Result};
 pub use index::IndexLocation;
 pub use large::{LargeFile, LargeWriter, VerifiedFile};
@@ -58,6 +58,6 @@ pub use store::files;
 #[doc(hidden)]
 pub use store::fuzz;
 pub use store::{
-    Bodies, CapsuleSummary, Commit, Committed, Cursor, Durable, Holdings, LargeRead, Mark, Options, Scrub,
-    ScrubStep, Spool, Store,
+    Bodies, CapsuleSummary, Commit, Committed, Cursor, Durable, Holdings, LargeRead, Options, Scrub,
+    ScrubStep, Spool, Store, WriteNumber,
 };

@@ -1,6 +1,6 @@
-//! The store's disk work, which jobs do: one commit at a time, and beside it one backlog of reads and writes.
+//! The store's disk work, which jobs do: one commit at a time, and beside it one job of reads and writes.
 //!
-//! No handler waits for the disk. A write is kept in memory until a backlog or a commit makes it. A read that
+//! No handler waits for the disk. A write is kept in memory until a job or a commit makes it. A read that
 //! would wait gives [`Cold`](blindmesh_store::Error::Cold), and is worth trying again at [`News::Warmed`].
 
 use std::time::Duration;
@@ -13,14 +13,14 @@ use crate::limits::{UNWRITTEN_PAUSE, UNWRITTEN_PAUSE_BYTES};
 use crate::news::News;
 use crate::{Event, Now};
 
-/// What a backlog has read is kept for at least this long, for whoever asks again.
+/// What a job has read is kept for at least this long, for whoever asks again.
 const AGE_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct DiskJobs {
     /// When the commit that is running began.
     committing_since: Option<Now>,
-    backlog_since: Option<Now>,
+    io_since: Option<Now>,
     next_ageing: Now,
     is_pausing: bool,
     was_indexing: bool,
@@ -45,11 +45,11 @@ impl DiskJobs {
             self.committing_since = Some(cx.now);
             cx.run(Work::Commit(commit));
         }
-        if self.backlog_since.is_none()
-            && let Some(backlog) = cx.store.backlog()
+        if self.io_since.is_none()
+            && let Some(io) = cx.store.queued_io()
         {
-            self.backlog_since = Some(cx.now);
-            cx.run(Work::Backlog(backlog));
+            self.io_since = Some(cx.now);
+            cx.run(Work::QueuedIo(io));
         }
         self.pace_input(cx);
     }
@@ -57,15 +57,15 @@ impl DiskJobs {
     /// A disk that is slow holds the senders back. One that has stalled must not silence their heartbeats
     /// too, so then we read on, until the store counts as full and declines their batches.
     fn pace_input(&mut self, cx: &mut Cx) {
-        let is_pausing = cx.store.backlog_bytes() > UNWRITTEN_PAUSE_BYTES
-            && self.backlog_since.is_some_and(|since| !cx.is_due(since + UNWRITTEN_PAUSE));
+        let is_pausing = cx.store.queued_bytes() > UNWRITTEN_PAUSE_BYTES
+            && self.io_since.is_some_and(|since| !cx.is_due(since + UNWRITTEN_PAUSE));
         if std::mem::replace(&mut self.is_pausing, is_pausing) && !is_pausing {
             cx.conns.iter().for_each(|(conn, _)| cx.wake(conn));
         }
     }
 
     pub fn keep_house(&mut self, cx: &mut Cx) {
-        if self.backlog_since.is_none() && cx.now >= self.next_ageing {
+        if self.io_since.is_none() && cx.now >= self.next_ageing {
             self.next_ageing = cx.now + AGE_EVERY;
             cx.store.age();
         }
@@ -73,8 +73,8 @@ impl DiskJobs {
         cx.commit_soon();
     }
 
-    pub fn on_backlog_run(&mut self, cx: &mut Cx, has_warmed: bool) {
-        self.backlog_since = None;
+    pub fn on_io_done(&mut self, cx: &mut Cx, has_warmed: bool) {
+        self.io_since = None;
         if has_warmed {
             cx.tell(News::Warmed);
         }

@@ -1,6 +1,6 @@
 //! Work that blocks for too long to be done while the engine is held.
 
-use blindmesh_store::{Backlog, Commit, Committed};
+use blindmesh_store::{Commit, Committed, QueuedIo};
 
 use crate::follower::{FinishSalvage, Salvaged};
 use crate::holder::{PartnerReceipt, Reread, RereadOutcome, SignReceipts, Signed, VerifyReceipt};
@@ -25,7 +25,7 @@ pub struct Done {
 pub(crate) enum Work {
     VerifyNotes(VerifyNotes),
     Commit(Commit),
-    Backlog(Backlog),
+    QueuedIo(QueuedIo),
     SaveRoster(RosterSave),
     VerifyParcel(VerifyParcel),
     HashLarge(HashLarge),
@@ -40,7 +40,7 @@ pub(crate) enum Outcome {
     VerifiedNotes(VerifiedNotes),
     Committed(Committed),
     /// Whether reads that were cold are worth trying again.
-    BacklogRun(bool),
+    IoDone(bool),
     RosterSaved(RosterSaved),
     VerifiedParcel(Result<VerifiedParcel, Refusal>),
     Hashed(Hashed),
@@ -57,7 +57,7 @@ impl Job {
         let outcome = match self.work {
             Work::VerifyNotes(job) => Outcome::VerifiedNotes(job.run()),
             Work::Commit(commit) => Outcome::Committed(commit.run()),
-            Work::Backlog(backlog) => Outcome::BacklogRun(backlog.run()),
+            Work::QueuedIo(io) => Outcome::IoDone(io.run()),
             Work::SaveRoster(save) => Outcome::RosterSaved(save.run()),
             Work::VerifyParcel(job) => Outcome::VerifiedParcel(job.run()),
             Work::HashLarge(job) => Outcome::Hashed(job.run()),

@@ -204,11 +204,11 @@ pub const WAITING_NOTE_BYTES: usize = 4 * MIB;
 /// Envelopes held for one connection until their generation's record arrives.
 pub const EARLY_ENVELOPE_BYTES: usize = MIB;
 /// Twigs of a tree of notes that one message asks about.
-pub const TWIGS_PER_MESSAGE: usize = 32;
+pub const SUBTREES_PER_MESSAGE: usize = 32;
 /// Rewraps that travel with one capsule.
 pub const REWRAPS_PER_CAPSULE: usize = 32;
 /// How long a pull of notes may go on without bringing one.
-pub const PULL_FRUITLESS: Duration = millis(30_000);
+pub const PULL_TIMEOUT: Duration = millis(30_000);
 /// Capsules whose old seals are erased in one round of housekeeping.
 pub const ERASED_AT_ONCE: usize = 512;
 

@@ -36,9 +36,9 @@ pub struct News {
 
 /// The differences that are being held back, by code.
 #[derive(Default)]
-pub struct Gatherer(BTreeMap<String, Held>);
+pub struct Gatherer(BTreeMap<String, Pending>);
 
-struct Held {
+struct Pending {
     /// `None` if the alert has ended.
     names: Option<Names>,
     first_changed: Instant,
@@ -85,7 +85,7 @@ impl Gatherer {
         let mut news = News::default();
         for code in codes {
             let names = standing.0.get(&code).cloned();
-            let first = Held { names: names.clone(), first_changed: now, last_changed: now };
+            let first = Pending { names: names.clone(), first_changed: now, last_changed: now };
             let held = self.0.entry(code.clone()).or_insert(first);
             if held.names != names {
                 (held.names, held.last_changed) = (names.clone(), now);

@@ -53,7 +53,7 @@ pub(super) struct Log {
 
 /// Why a cutoff does not say which batches are honest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-enum Doubt {
+enum Ambiguity {
     #[error("that object is in rival batches, and a thief may have signed it again behind a forgery")]
     RivalBatches,
     #[error(
@@ -85,7 +85,7 @@ enum Doubt {
 /// A choice of batches that only the operator can make.
 #[derive(Clone, Debug)]
 pub struct Unclear {
-    doubt: Doubt,
+    ambiguity: Ambiguity,
     /// The longest first.
     stretches: Vec<Stretch>,
     /// How many more there are.
@@ -214,13 +214,13 @@ impl Log {
     pub fn batch_ending_at(&self, places: &[Place]) -> Result<&Entry, Unclear> {
         let holders = places.iter().filter_map(|place| self.get(place.batch));
         let ([place], Some(entry)) = (places, holders.clone().next()) else {
-            return Err(self.offering(Doubt::RivalBatches, holders));
+            return Err(self.offering(Ambiguity::RivalBatches, holders));
         };
         if place.position + 1 != entry.batch.end() {
-            return Err(self.offering(Doubt::MidBatch, self.chain(place.batch).take(2)));
+            return Err(self.offering(Ambiguity::MidBatch, self.chain(place.batch).take(2)));
         }
         if !entry.is_open() {
-            return Err(self.offering(Doubt::Unproved, holders));
+            return Err(self.offering(Ambiguity::Unproved, holders));
         }
         Ok(entry)
     }
@@ -235,24 +235,26 @@ impl Log {
             line.insert(entry.batch.id);
             if !proved.contains(&entry.batch.id) && !entry.is_first_format {
                 let choices = proved.iter().copied().chain([last.batch.id]).collect();
-                return Err(self.unclear(Doubt::Unproved, &choices));
+                return Err(self.unclear(Ambiguity::Unproved, &choices));
             }
             next = match self.prev(entry) {
                 Some(prev) => Some(prev),
-                None => self.nearest_before(entry, proved).map_err(|doubt| self.unclear(doubt, proved))?,
+                None => {
+                    self.nearest_before(entry, proved).map_err(|ambiguity| self.unclear(ambiguity, proved))?
+                }
             };
         }
         self.check_no_replay(&line).and(Ok(line))
     }
 
-    fn nearest_before(&self, entry: &Entry, proved: &Batches) -> Result<Option<&Entry>, Doubt> {
+    fn nearest_before(&self, entry: &Entry, proved: &Batches) -> Result<Option<&Entry>, Ambiguity> {
         let earlier = &self.entries[..self.by_id[&entry.batch.id]];
         let mut found = earlier
             .iter()
             .rev()
             .filter(|it| proved.contains(&it.batch.id) && it.batch.end() <= entry.batch.first);
         match (found.next(), found.next()) {
-            (Some(one), Some(other)) if one.batch.end() == other.batch.end() => Err(Doubt::OtherHistory),
+            (Some(one), Some(other)) if one.batch.end() == other.batch.end() => Err(Ambiguity::OtherHistory),
             (nearest, _) => Ok(nearest),
         }
     }
@@ -274,7 +276,7 @@ impl Log {
             is_earlier && !line.contains(id) && (wanting.contains(id) || !are_twins_harmless)
         };
         let cut: Batches = self.entries.iter().filter(is_cut).map(|entry| entry.batch.id).collect();
-        if cut.is_empty() { Ok(()) } else { Err(self.unclear(Doubt::OtherHistory, &(&cut | line))) }
+        if cut.is_empty() { Ok(()) } else { Err(self.unclear(Ambiguity::OtherHistory, &(&cut | line))) }
     }
 
     /// The batches whose objects are all dated before a time, if the dates tell one story.
@@ -283,16 +285,16 @@ impl Log {
         let early: Batches = self.entries.iter().filter(is_early).map(|entry| entry.batch.id).collect();
         let first = &self.entries[..early.len()];
         if !first.iter().all(|entry| early.contains(&entry.batch.id)) {
-            return Err(self.unclear(Doubt::OutOfOrder, &early));
+            return Err(self.unclear(Ambiguity::OutOfOrder, &early));
         }
         if first.iter().enumerate().any(|(at, _)| self.has_rival(at)) {
-            return Err(self.unclear(Doubt::Fork, &early));
+            return Err(self.unclear(Ambiguity::Fork, &early));
         }
         let newest = first.iter().max_by_key(|entry| entry.labels.newest_ns);
         if let Some((newest, last)) = newest.zip(first.last())
             && Duration::from_nanos(newest.labels.newest_ns - last.labels.newest_ns) > CLOCK_SLACK
         {
-            return Err(self.offering(Doubt::ClockWentBack, self.ends_of(&early).chain([newest])));
+            return Err(self.offering(Ambiguity::ClockWentBack, self.ends_of(&early).chain([newest])));
         }
         self.check_no_replay(&early).and(Ok(early))
     }
@@ -306,7 +308,7 @@ impl Log {
             for &entry in life {
                 if entry.first_link() < furthest.dot.end && entry.base() != furthest.base() {
                     let before = [entry, furthest].into_iter().filter_map(|twin| self.prev(twin));
-                    return Err(self.offering(Doubt::Replayed, self.ends_of(batches).chain(before)));
+                    return Err(self.offering(Ambiguity::Replayed, self.ends_of(batches).chain(before)));
                 }
                 furthest = std::cmp::max_by_key(furthest, entry, |it| it.dot.end);
             }
@@ -325,12 +327,12 @@ impl Log {
     }
 
     /// Offers the chains that these batches make.
-    fn unclear(&self, doubt: Doubt, batches: &Batches) -> Unclear {
-        self.offering(doubt, self.ends_of(batches))
+    fn unclear(&self, ambiguity: Ambiguity, batches: &Batches) -> Unclear {
+        self.offering(ambiguity, self.ends_of(batches))
     }
 
     /// Offers the chain behind each of these batches.
-    fn offering<'a>(&self, doubt: Doubt, ends: impl Iterator<Item = &'a Entry>) -> Unclear {
+    fn offering<'a>(&self, ambiguity: Ambiguity, ends: impl Iterator<Item = &'a Entry>) -> Unclear {
         let ends: BTreeMap<_, _> = ends.map(|entry| (entry.batch.id, entry)).collect();
         let stretch = |last: &Entry| {
             let first = &self.entries[self.origins[self.by_id[&last.batch.id]]];
@@ -345,7 +347,7 @@ impl Log {
         stretches.sort_by_key(|stretch| Reverse(stretch.objects));
         let shorter = stretches.len().saturating_sub(MAX_STRETCHES_SHOWN);
         stretches.truncate(MAX_STRETCHES_SHOWN);
-        Unclear { doubt, stretches, shorter }
+        Unclear { ambiguity, stretches, shorter }
     }
 
     /// Those of these batches that no other of them follows.
@@ -372,7 +374,7 @@ impl fmt::Display for Unclear {
         writeln!(
             f,
             "{}. Nothing was changed. These are the stretches of its history that you can trust:",
-            self.doubt
+            self.ambiguity
         )?;
         for Stretch { objects, unproved, first, last } in &self.stretches {
             let (id, from, to) = (last.batch.id, describe(first), describe(&last.labels));

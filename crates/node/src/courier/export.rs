@@ -107,7 +107,7 @@ impl Export<'_> {
             if let CutBodies::Large(file) = &cut.bodies
                 && !self.write_pieces(file).await?
             {
-                walk.outbox().mark_lost(positions.start);
+                walk.outbox().note_lost(positions.start);
                 continue;
             }
             let prev = cursor.prev.filter(|_| cursor.position == positions.start);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindmesh_seal::Batch;
 use blindmesh_store::{LargeFile, LargeWriter};
-use blindmesh_sync::courier::{Entry, Fault, Found, Letter, Parcel, Proof, Scanner};
+use blindmesh_sync::courier::{Entry, Found, Letter, Parcel, Proof, Rejection, Scanner};
 use bytes::Bytes;
 use tokio::sync::oneshot;
 
@@ -83,7 +83,7 @@ impl Import {
         let records = || self.node.roster().ids().count() as u64;
         let before = records();
         let taken = self.node.with_engine(|engine, now| engine.take_letter(now, &letter));
-        if taken == Err(Fault::OtherMesh) {
+        if taken == Err(Rejection::OtherMesh) {
             return Err(Error::ForeignCourierFile);
         }
         self.node.roster_is_stored().await?;
@@ -110,7 +110,7 @@ impl Import {
         let roster = self.node.roster();
         let batch = match parcel.batch(&roster) {
             Ok(batch) => batch,
-            Err(Fault::OtherVersion(version)) => return Err(Error::CourierFileVersion(version)),
+            Err(Rejection::OtherVersion(version)) => return Err(Error::CourierFileVersion(version)),
             // Its objects count as missing, since a batch with a bad signature does not say how many it has.
             Err(_) => return Ok(()),
         };
@@ -125,7 +125,7 @@ impl Import {
                 self.deliverer.deliver(parcel);
                 self.tally.for_archives += objects;
             }
-            Err(fault) => self.tally.refuse(&producer, objects, fault),
+            Err(rejection) => self.tally.refuse(&producer, objects, rejection),
         }
         Ok(())
     }
@@ -149,8 +149,8 @@ impl Import {
         }
         match self.node.with_engine(|engine, now| engine.take_receipts(now, &batch, receipts)) {
             Ok(objects) => self.tally.replicated += objects,
-            Err(Fault::OutOfTurn) => self.tally.out_of_turn += u64::from(batch.count()),
-            Err(fault) => self.tally.doubt(batch.count().into(), fault),
+            Err(Rejection::OutOfTurn) => self.tally.out_of_turn += u64::from(batch.count()),
+            Err(rejection) => self.tally.doubt(batch.count().into(), rejection),
         }
     }
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use blindmesh_seal::{BatchRef, MachineId};
-use blindmesh_store::{Backlog, Disk, LargeWriter};
+use blindmesh_store::{Disk, LargeWriter, QueuedIo};
 use blindmesh_sync::courier::{Entry, Found, Proof, Scanner};
 use blindmesh_sync::limits::COURIER_ENTRY_BYTES;
 
@@ -19,11 +19,11 @@ const SPARE_BYTES: u64 = 32 << 20;
 
 /// Its methods block, so call them through [`run`](Self::run).
 #[derive(Clone)]
-pub(super) struct Pouch(Arc<dyn Disk>, Backlog);
+pub(super) struct Pouch(Arc<dyn Disk>, QueuedIo);
 
 impl Pouch {
     pub fn of(node: &Node) -> Self {
-        Self(node.0.data.clone(), node.0.backlog.clone())
+        Self(node.0.data.clone(), node.0.queued_io.clone())
     }
 
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce(&Self) -> T + Send + 'static) -> T {

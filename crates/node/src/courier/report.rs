@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use blindmesh_sync::courier::{Entry, Fault, Found};
+use blindmesh_sync::courier::{Entry, Found, Rejection};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -50,15 +50,15 @@ pub(super) struct Tally {
     has_entries: bool,
     from: Option<String>,
     records: u64,
-    roster: Option<Result<(), Fault>>,
+    roster: Option<Result<(), Rejection>>,
     /// How many objects the file should have: by its letter, and better by its end.
     expected: u64,
     has_end: bool,
     damage: Vec<Range<u64>>,
     unlisted_damage: u64,
     /// Objects, by whose they are and why.
-    refused: BTreeMap<(String, Fault), u64>,
-    doubted: BTreeMap<Fault, u64>,
+    refused: BTreeMap<(String, Rejection), u64>,
+    doubted: BTreeMap<Rejection, u64>,
 }
 
 impl Tally {
@@ -75,7 +75,7 @@ impl Tally {
         }
     }
 
-    pub fn note_letter(&mut self, from: Option<String>, new_records: u64, taken: Result<(), Fault>) {
+    pub fn note_letter(&mut self, from: Option<String>, new_records: u64, taken: Result<(), Rejection>) {
         (self.from, self.roster) = (from, Some(taken));
         self.records += new_records;
     }
@@ -84,14 +84,14 @@ impl Tally {
         self.roster == Some(Ok(()))
     }
 
-    pub fn refuse(&mut self, producer: &str, objects: u64, fault: Fault) {
+    pub fn refuse(&mut self, producer: &str, objects: u64, rejection: Rejection) {
         // Anyone can make up keys, so strangers are counted together.
-        let producer = if fault == Fault::UnknownProducer { "a stranger" } else { producer };
-        *self.refused.entry((producer.to_owned(), fault)).or_default() += objects;
+        let producer = if rejection == Rejection::UnknownProducer { "a stranger" } else { producer };
+        *self.refused.entry((producer.to_owned(), rejection)).or_default() += objects;
     }
 
-    pub fn doubt(&mut self, objects: u64, fault: Fault) {
-        *self.doubted.entry(fault).or_default() += objects;
+    pub fn doubt(&mut self, objects: u64, rejection: Rejection) {
+        *self.doubted.entry(rejection).or_default() += objects;
     }
 
     pub fn report(&self, delivered: u64, unreplicated: u64) -> Result<Imported> {
@@ -122,7 +122,7 @@ impl Tally {
             let why = self
                 .roster
                 .and_then(Result::err)
-                .map_or("it is damaged".to_owned(), |fault| fault.to_string());
+                .map_or("it is damaged".to_owned(), |rejection| rejection.to_string());
             add("no_roster", format!("the roster was not taken ({why}), so a removal may have been missed"));
         }
         problems
@@ -144,8 +144,8 @@ impl Tally {
             self.expected.saturating_sub(found),
             "could not be found in it: export again at the source",
         );
-        for ((producer, fault), &objects) in &self.refused {
-            add("refused", objects, &format!("from {producer} could not be taken: {fault}"));
+        for ((producer, rejection), &objects) in &self.refused {
+            add("refused", objects, &format!("from {producer} could not be taken: {rejection}"));
         }
         let undelivered = self.for_archives.saturating_sub(delivered);
         add(
@@ -153,8 +153,8 @@ impl Tally {
             undelivered,
             "did not reach three archives: see `blindmesh status`, and import again",
         );
-        for (fault, &objects) in &self.doubted {
-            add("receipts_refused", objects, &format!("will wait here still: {fault}"));
+        for (rejection, &objects) in &self.doubted {
+            add("receipts_refused", objects, &format!("will wait here still: {rejection}"));
         }
         problems
     }

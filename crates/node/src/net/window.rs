@@ -31,9 +31,9 @@ pub struct Window {
     /// When the sender was last kept waiting.
     full_at: Instant,
     /// The latest moments at which more was found to have arrived.
-    arrivals: VecDeque<Mark>,
+    arrivals: VecDeque<Sample>,
     /// The start of this spell, a stretch of time all through which the sender has had more to send.
-    spell: Mark,
+    spell: Sample,
     /// The best samples of the last spell and of this one.
     rates: [f64; 2],
     best_spell_rate: f64,
@@ -42,7 +42,7 @@ pub struct Window {
 
 /// How much had arrived in all, at some moment.
 #[derive(Clone, Copy)]
-struct Mark {
+struct Sample {
     at: Instant,
     arrived: u64,
 }
@@ -55,7 +55,7 @@ impl Window {
             idle_at: now,
             full_at: now,
             arrivals: VecDeque::new(),
-            spell: Mark { at: now, arrived: 0 },
+            spell: Sample { at: now, arrived: 0 },
             rates: [guess.min(FIRST_FLIGHT_BYTES / round_trip.as_secs_f64()), 0.0],
             best_spell_rate: 0.0,
             poor_spells: 0,
@@ -73,7 +73,7 @@ impl Window {
 
     /// How much more may be sent now, when of all that was `sent` so much has `arrived`.
     pub fn room(&mut self, now: Instant, sent: u64, arrived: u64) -> u64 {
-        let (mark, in_flight) = (Mark { at: now, arrived }, sent.saturating_sub(arrived));
+        let (mark, in_flight) = (Sample { at: now, arrived }, sent.saturating_sub(arrived));
         if in_flight == 0 {
             (self.idle_at, self.arrivals) = (now, VecDeque::new());
         } else if self.arrivals.back().is_none_or(|last| arrived > last.arrived) {
@@ -102,7 +102,7 @@ impl Window {
 
     /// A sample spans less than a round trip, so that a window which is too small shows as a quick bunch of
     /// arrivals and grows. It counts as at least half of one, so that a late look cannot inflate it by much.
-    fn take_sample(&mut self, mark: Mark) {
+    fn take_sample(&mut self, mark: Sample) {
         while self.arrivals.pop_front_if(|old| mark.at - old.at > self.round_trip * 3 / 4).is_some() {}
         if let Some(old) = self.arrivals.front() {
             let span = (mark.at - old.at).max(self.round_trip / 2);
@@ -111,7 +111,7 @@ impl Window {
         self.arrivals.push_back(mark);
     }
 
-    fn end_spell(&mut self, mark: Mark) {
+    fn end_spell(&mut self, mark: Sample) {
         let rate =
             mark.arrived.saturating_sub(self.spell.arrived) as f64 / (mark.at - self.spell.at).as_secs_f64();
         self.best_spell_rate = self.best_spell_rate.max(rate);

@@ -27,11 +27,11 @@ const MAX_DOUBTS: usize = 1 << 16;
 #[derive(Default)]
 struct Checked {
     through: Serial,
-    doubts: BTreeMap<CapsuleId, Doubt>,
+    doubts: BTreeMap<CapsuleId, Unchecked>,
 }
 
 /// The rewraps of a capsule, none of which this analyst has yet seen to be good.
-struct Doubt {
+struct Unchecked {
     rewraps: Vec<Note>,
     since: Instant,
     backoff: Option<Backoff>,
@@ -69,7 +69,7 @@ impl Reader {
             // A copy that cannot be read here is as good as none: the archive's is asked for later.
             let copy = self.0.host.capsule(&capsule).ok().flatten();
             if !copy.is_some_and(|copy| self.is_any_good(&copy, &rewraps)) {
-                checked.doubts.insert(capsule, Doubt { rewraps, since: Instant::now(), backoff: None });
+                checked.doubts.insert(capsule, Unchecked { rewraps, since: Instant::now(), backoff: None });
             }
         }
     }

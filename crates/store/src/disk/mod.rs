@@ -17,8 +17,8 @@ use bytes::Bytes;
 pub use fs::{FsDisk, lacking};
 pub use identity::Gone;
 pub use mem::{MemDisk, Snapshot};
-pub use nonblocking::Backlog;
 pub(crate) use nonblocking::NonBlocking;
+pub use nonblocking::QueuedIo;
 
 /// A folder of files.
 pub trait Disk: Send + Sync {

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 use crate::{Error, Result};
 use recent::Recent;
-use sqlite::{Change, Fault, Pair, Table};
+use sqlite::{Change, Pair, Table, TableError};
 
 /// Most scans stop after a row or two, so they start with small reads.
 const FIRST_PAGE_ROWS: usize = 2;
@@ -251,7 +251,7 @@ pub(crate) struct Checkpoint {
     changes: Vec<Change>,
     /// The one before, which was still being written. This one has all its changes too.
     earlier: Option<JoinHandle<Checkpoint>>,
-    outcome: Option<Result<(), Fault>>,
+    outcome: Option<Result<(), TableError>>,
 }
 
 impl Checkpoint {

@@ -39,14 +39,14 @@ const AROUND: &str = "
     WHERE key >= (SELECT max(key) FROM rows WHERE key < ?1) ORDER BY key";
 
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum Fault {
+pub(crate) enum TableError {
     #[error(transparent)]
     Sqlite(#[from] rusqlite::Error),
     #[error("a row fails its checksum, or is missing")]
     Row,
 }
 
-impl Fault {
+impl TableError {
     pub fn is_full(&self) -> bool {
         matches!(self, Self::Sqlite(error) if error.sqlite_error_code() == Some(ErrorCode::DiskFull))
     }
@@ -57,19 +57,19 @@ impl Fault {
 pub(crate) struct Table(pub(super) Arc<Mutex<Connection>>);
 
 impl Table {
-    pub fn open(path: Option<&Path>) -> Result<Self, Fault> {
+    pub fn open(path: Option<&Path>) -> Result<Self, TableError> {
         let connection = path.map_or_else(Connection::open_in_memory, Connection::open)?;
         connection.execute_batch(SETUP)?;
         Ok(Self(Arc::new(Mutex::new(connection))))
     }
 
     /// Gives a new table the row that comes before all others.
-    pub fn start(&self) -> Result<(), Fault> {
+    pub fn start(&self) -> Result<(), TableError> {
         Link { key: Vec::new(), value: Vec::new(), next: None }.write(&self.0.lock())
     }
 
     /// Up to `limit` rows from `from` on.
-    pub fn page(&self, from: &[u8], limit: usize) -> Result<Page, Fault> {
+    pub fn page(&self, from: &[u8], limit: usize) -> Result<Page, TableError> {
         let (before, rows) = around(&self.0.lock(), from, limit)?;
         let is_last = rows.last().unwrap_or(&before).next.is_none();
         Ok(Page {
@@ -80,7 +80,7 @@ impl Table {
     }
 
     /// Applies all the changes, or none.
-    pub fn apply(&self, changes: &[Change]) -> Result<(), Fault> {
+    pub fn apply(&self, changes: &[Change]) -> Result<(), TableError> {
         let mut connection = self.0.lock();
         let transaction = connection.transaction()?;
         changes.iter().try_for_each(|change| apply(&transaction, change))?;
@@ -97,12 +97,12 @@ struct Link {
 }
 
 impl Link {
-    fn read(row: &rusqlite::Row) -> Result<Self, Fault> {
+    fn read(row: &rusqlite::Row) -> Result<Self, TableError> {
         let link = Self { key: row.get(0)?, value: row.get(1)?, next: row.get(2)? };
-        if link.checksum() == row.get::<_, u32>(3)? { Ok(link) } else { Err(Fault::Row) }
+        if link.checksum() == row.get::<_, u32>(3)? { Ok(link) } else { Err(TableError::Row) }
     }
 
-    fn write(&self, connection: &Connection) -> Result<(), Fault> {
+    fn write(&self, connection: &Connection) -> Result<(), TableError> {
         let mut replace = connection.prepare_cached("REPLACE INTO rows VALUES (?1, ?2, ?3, ?4)")?;
         replace.execute(params![self.key, self.value, self.next, self.checksum()])?;
         Ok(())
@@ -118,21 +118,21 @@ impl Link {
 }
 
 /// The row before a key, and up to `limit` rows after that one, with none left out.
-fn around(connection: &Connection, key: &[u8], limit: usize) -> Result<(Link, Vec<Link>), Fault> {
+fn around(connection: &Connection, key: &[u8], limit: usize) -> Result<(Link, Vec<Link>), TableError> {
     let mut statement = connection.prepare_cached(AROUND)?;
     let mut links = statement.query_and_then([key], Link::read)?;
-    let before = links.next().transpose()?.filter(|before| *before.key < *key).ok_or(Fault::Row)?;
+    let before = links.next().transpose()?.filter(|before| *before.key < *key).ok_or(TableError::Row)?;
     let (mut rows, mut expected) = (Vec::new(), before.next);
     while let Some(next) = expected.filter(|_| rows.len() < limit) {
         let is_next = |link: &Link| crc32fast::hash(&link.key) == next && *link.key >= *key;
-        let link = links.next().transpose()?.filter(is_next).ok_or(Fault::Row)?;
+        let link = links.next().transpose()?.filter(is_next).ok_or(TableError::Row)?;
         expected = link.next;
         rows.push(link);
     }
     Ok((before, rows))
 }
 
-fn apply(connection: &Connection, (key, value): &Change) -> Result<(), Fault> {
+fn apply(connection: &Connection, (key, value): &Change) -> Result<(), TableError> {
     let (before, mut after) = around(connection, key, 1)?;
     let link = |value: &Vec<u8>, next| Link { key: key.clone(), value: value.clone(), next };
     match (after.pop().filter(|old| old.key == *key), value) {

@@ -22,13 +22,13 @@ const MAX_CHECKPOINT_LAG: usize = 16;
 
 /// A point in the order of writes since the store was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Mark(u64);
+pub struct WriteNumber(u64);
 
 /// What has been written, and how much of it is safe.
 #[derive(Default)]
 pub(super) struct Progress {
-    written: Mark,
-    durable: Mark,
+    written: WriteNumber,
+    durable: WriteNumber,
     unsynced_bytes: u64,
     bytes_since_checkpoint: u64,
     /// The index has changes that reading the logs' tails again would not repeat.
@@ -78,7 +78,7 @@ pub struct Committed {
 #[derive(Clone, Debug, Default)]
 pub struct Durable {
     /// Every write up to and including this one.
-    pub through: Mark,
+    pub through: WriteNumber,
     /// The held runs, as they were when the commit began, of each producer whose runs had changed.
     pub held: Vec<(MachineId, Vec<Run>)>,
 }
@@ -93,12 +93,12 @@ impl Commit {
 
 impl Store {
     /// The latest write of any kind.
-    pub fn mark(&self) -> Mark {
+    pub fn written(&self) -> WriteNumber {
         self.progress.written
     }
 
     /// The latest write that a commit has made durable.
-    pub fn durable(&self) -> Mark {
+    pub fn durable(&self) -> WriteNumber {
         self.progress.durable
     }
 

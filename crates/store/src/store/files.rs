@@ -99,18 +99,18 @@ fn set_aside(disk: &dyn Disk, path: &str, bytes: usize) -> Result<()> {
 }
 
 /// Makes an empty file, durably. It takes no block, so a disk may accept it when it accepts nothing else.
-pub fn mark(disk: &dyn Disk, name: &str) -> Result<()> {
+pub fn touch(disk: &dyn Disk, name: &str) -> Result<()> {
     let path = path(name)?;
     disk.open(&path).or_else(|_| disk.create(&path))?;
     Ok(disk.sync_dir(FILES)?)
 }
 
-/// Undoes [`mark`].
-pub fn unmark(disk: &dyn Disk, name: &str) -> Result<()> {
+/// Undoes [`touch`].
+pub fn remove(disk: &dyn Disk, name: &str) -> Result<()> {
     Ok(disk.remove(&path(name)?)?)
 }
 
-/// The names of all the small files and marks.
+/// The names of all the small files.
 pub fn names(disk: &dyn Disk) -> Result<Vec<String>> {
     Ok(disk.list(FILES)?)
 }

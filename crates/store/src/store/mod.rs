@@ -1,7 +1,6 @@
 //! The [`Store`], and the questions that it answers from its runs and its index.
 
 mod arrivals;
-mod backlog;
 mod commit;
 mod erase;
 pub mod files;
@@ -13,6 +12,7 @@ mod indexing;
 mod keys;
 mod open;
 mod put;
+mod queued_io;
 mod read;
 mod rotten;
 mod scrub;
@@ -33,7 +33,7 @@ use crate::{Disk, Error, Result, Run, Shelf};
 
 pub use arrivals::Cursor;
 use commit::Progress;
-pub use commit::{Commit, Committed, Durable, Mark};
+pub use commit::{Commit, Committed, Durable, WriteNumber};
 pub use holdings::Holdings;
 pub use keys::CapsuleSummary;
 pub use put::Bodies;

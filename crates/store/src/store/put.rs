@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use blindmesh_seal::{Batch, VerifiedBodies};
 
-use super::{Mark, Store};
+use super::{Store, WriteNumber};
 use crate::index::rows::{Condition, Filed, Place, Row};
 use crate::log::LogName;
 use crate::log_set::Extent;
@@ -31,19 +31,24 @@ impl Store {
     ///
     /// A large file always takes the place of the one that is here, which may have rotted unseen.
     /// A fork has its twins read first, and so may give [`Error::Cold`]. Nothing has changed then.
-    pub fn put(&mut self, batch: &Batch, bodies: impl Borrow<Bodies>) -> Result<Mark> {
+    pub fn put(&mut self, batch: &Batch, bodies: impl Borrow<Bodies>) -> Result<WriteNumber> {
         self.put_unless_intact(batch, bodies.borrow(), true)
     }
 
     /// The same, for a batch that is about to be signed for: a copy that is here counts only if it can be
     /// read back just now.
-    pub fn put_afresh(&mut self, batch: &Batch, bodies: &Bodies) -> Result<Mark> {
+    pub fn put_afresh(&mut self, batch: &Batch, bodies: &Bodies) -> Result<WriteNumber> {
         // If it has rotted, this takes it off the shelf. A large file is replaced in any case.
         let is_intact = self.read_back(&batch.reference()).is_ok() || batch.is_large();
         self.put_unless_intact(batch, bodies, is_intact)
     }
 
-    fn put_unless_intact(&mut self, batch: &Batch, bodies: &Bodies, trusts_index: bool) -> Result<Mark> {
+    fn put_unless_intact(
+        &mut self,
+        batch: &Batch,
+        bodies: &Bodies,
+        trusts_index: bool,
+    ) -> Result<WriteNumber> {
         self.check_writable()?;
         check_belong(batch, bodies)?;
         let condition = if matches!(bodies, Bodies::Absent) { Condition::Absent } else { Condition::Intact };
@@ -65,7 +70,7 @@ impl Store {
             // If this fails, the spool is only a spare name for the file.
             self.owners_disk.remove(file.path()).ok();
         }
-        Ok(self.mark())
+        Ok(self.written())
     }
 
     fn write(&mut self, batch: &Batch, bodies: &Bodies) -> Result<Place> {

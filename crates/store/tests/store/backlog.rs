@@ -19,7 +19,7 @@ fn warmed<T>(disk: &MemDisk, store: &mut Store, ask: impl Fn(&mut Store) -> Resu
         if !matches!(answer, Err(Error::Cold)) {
             return answer;
         }
-        assert!(store.backlog().expect("a cold read is noted").run());
+        assert!(store.queued_io().expect("a cold read is noted").run());
     }
 }
 

@@ -8,7 +8,9 @@ use blindmesh_seal::{
     AccessRecord, Audience, Batch, BatchRef, Capsule, Chain, Draft, Entropy, Heads, MachineId, MachineKey,
     MeshId, Note, ObjectId, OwnedItem, Readers, RecordId, SealingKey, SeededEntropy, Signer, Subject,
 };
-use blindmesh_store::{Bodies, Disk, IndexLocation, Mark, MemDisk, Options, Result, Scrub, ScrubStep, Store};
+use blindmesh_store::{
+    Bodies, Disk, IndexLocation, MemDisk, Options, Result, Scrub, ScrubStep, Store, WriteNumber,
+};
 use bytes::Bytes;
 
 pub const MESH: MeshId = MeshId::from_bytes([7; 32]);
@@ -117,7 +119,7 @@ impl Parcel {
         self.batch.reference()
     }
 
-    pub fn put(&self, store: &mut Store) -> Result<Mark> {
+    pub fn put(&self, store: &mut Store) -> Result<WriteNumber> {
         let bodies = if self.batch.is_large() {
             let mut spool =
                 store.spool(self.batch.producer(), ObjectId::of(&self.bodies), self.bodies.len() as u64)?;

@@ -10,7 +10,7 @@ use blindmesh_seal::{Domain, MachineId, MeshId, Signature, Signer};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use super::Fault;
+use super::Rejection;
 use crate::wire::blob;
 
 /// What a courier's file begins with.
@@ -41,17 +41,17 @@ impl Letter {
     }
 
     /// Merges as much of its roster as an admin who is still a member stands behind.
-    pub(crate) fn merge_into(&self, roster: &mut Roster) -> Result<(), Fault> {
+    pub(crate) fn merge_into(&self, roster: &mut Roster) -> Result<(), Rejection> {
         if self.mesh != roster.mesh() {
-            return Err(Fault::OtherMesh);
+            return Err(Rejection::OtherMesh);
         }
         let records: Vec<_> = Roster::split_bytes(&self.roster).map(|it| self.roster.slice_ref(it)).collect();
         // An author that is new to us is admitted by what the first pass takes, and vouches in the second.
         for _ in 0..2 {
             let from_member = roster.member(self.author).is_some() && self.is_signed();
-            roster.merge(&records, from_member).or(Err(Fault::BadRoster))?;
+            roster.merge(&records, from_member).or(Err(Rejection::BadRoster))?;
         }
-        if roster.has_all_of(&self.roster) { Ok(()) } else { Err(Fault::BadRoster) }
+        if roster.has_all_of(&self.roster) { Ok(()) } else { Err(Rejection::BadRoster) }
     }
 
     /// Whether it is as its author wrote it.

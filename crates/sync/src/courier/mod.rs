@@ -27,7 +27,7 @@ pub use crate::holder::last_batches;
 /// Why an entry that arrived intact was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
-pub enum Fault {
+pub enum Rejection {
     #[error("it is from another mesh")]
     OtherMesh,
     #[error("it is not valid, or no member stands behind it")]

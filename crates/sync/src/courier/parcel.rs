@@ -6,7 +6,7 @@ use blindmesh_store::{Cut, CutBodies, LargeFile};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use super::Fault;
+use super::Rejection;
 use crate::wire::blob;
 
 /// A batch, with all that an archive needs to hold it. Capsules are repeated, so that each stands alone.
@@ -38,11 +38,11 @@ impl Parcel {
     }
 
     /// Its batch, if the signature is good.
-    pub fn batch(&self, roster: &Roster) -> Result<Batch, Fault> {
+    pub fn batch(&self, roster: &Roster) -> Result<Batch, Rejection> {
         Batch::verify(roster.mesh(), self.batch.clone()).map_err(|error| match error {
             blindmesh_seal::Error::UnknownVersion(version)
-            | blindmesh_seal::Error::WithdrawnVersion(version) => Fault::OtherVersion(version),
-            _ => Fault::BadBatch,
+            | blindmesh_seal::Error::WithdrawnVersion(version) => Rejection::OtherVersion(version),
+            _ => Rejection::BadBatch,
         })
     }
 
@@ -52,9 +52,9 @@ impl Parcel {
         batch: Batch,
         large: Option<LargeFile>,
         roster: &Roster,
-    ) -> Result<CheckedParcel, Fault> {
+    ) -> Result<CheckedParcel, Rejection> {
         if roster.machine(batch.producer()).is_none_or(|producer| producer.role == Role::Archive) {
-            return Err(Fault::UnknownProducer);
+            return Err(Rejection::UnknownProducer);
         }
         let capsule = self.capsule(batch.capsule(), &batch, roster)?;
         let cover = batch.cover().map(|id| self.capsule(id, &batch, roster)).transpose()?;
@@ -65,17 +65,17 @@ impl Parcel {
         } else {
             batch.check_bodies(self.bodies).ok().map(|bodies| CutBodies::Small(bodies.bytes().clone()))
         };
-        Ok(CheckedParcel { batch, capsule, cover, bodies: bodies.ok_or(Fault::BadBodies)? })
+        Ok(CheckedParcel { batch, capsule, cover, bodies: bodies.ok_or(Rejection::BadBodies)? })
     }
 
-    fn capsule(&self, id: CapsuleId, batch: &Batch, roster: &Roster) -> Result<Capsule, Fault> {
+    fn capsule(&self, id: CapsuleId, batch: &Batch, roster: &Roster) -> Result<Capsule, Rejection> {
         let mut capsules =
             self.capsules.iter().filter_map(|bytes| Capsule::parse(roster.mesh(), bytes.clone()).ok());
         let capsule = capsules
             .find(|capsule| {
                 capsule.id() == id && capsule.producer() == batch.producer() && capsule.has_reader_seal()
             })
-            .ok_or(Fault::BadCapsule)?;
-        if roster.knows(capsule.heads()) { Ok(capsule) } else { Err(Fault::Withheld) }
+            .ok_or(Rejection::BadCapsule)?;
+        if roster.knows(capsule.heads()) { Ok(capsule) } else { Err(Rejection::Withheld) }
     }
 }

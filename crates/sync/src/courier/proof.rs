@@ -5,7 +5,7 @@ use blindmesh_seal::{Batch, Heads};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use super::Fault;
+use super::Rejection;
 use crate::Receipt;
 use crate::limits::COPIES;
 use crate::statement::VerifiedReceipt;
@@ -36,17 +36,17 @@ pub(crate) fn check_receipts(
     roster: &Roster,
     batch: &Batch,
     receipts: Vec<Receipt>,
-) -> Result<Vec<VerifiedReceipt>, Fault> {
+) -> Result<Vec<VerifiedReceipt>, Rejection> {
     let mut good: Vec<VerifiedReceipt> = Vec::new();
     // A few spare ones are honest, when an archive was removed on the way. More are only work.
     for receipt in receipts.into_iter().take(2 * COPIES) {
         let Some(receipt) = receipt.verify(batch.id(), &Heads::default(), roster) else { continue };
         if !roster.has_caught_up_with(receipt.heads()) {
-            return Err(Fault::Withheld);
+            return Err(Rejection::Withheld);
         }
         if good.iter().all(|earlier| earlier.signer() != receipt.signer()) {
             good.push(receipt);
         }
     }
-    if good.len() >= COPIES { Ok(good) } else { Err(Fault::TooFewReceipts) }
+    if good.len() >= COPIES { Ok(good) } else { Err(Rejection::TooFewReceipts) }
 }

@@ -4,7 +4,7 @@ use blindmesh_seal::{Batch, BatchId};
 use blindmesh_store::{Bodies, Cut, CutBodies, OutboxCursor};
 
 use super::{Engine, Side};
-use crate::courier::{CheckedParcel, Fault, Letter, Parcel, Underway, check_receipts};
+use crate::courier::{CheckedParcel, Letter, Parcel, Rejection, Underway, check_receipts};
 use crate::{Now, Receipt};
 
 impl Engine {
@@ -16,7 +16,7 @@ impl Engine {
     }
 
     /// Takes a letter's roster, or as much of it as an admin who is still a member stands behind.
-    pub fn take_letter(&mut self, now: Now, letter: &Letter) -> Result<(), Fault> {
+    pub fn take_letter(&mut self, now: Now, letter: &Letter) -> Result<(), Rejection> {
         self.begin_activity(now);
         self.change_roster(|roster| letter.merge_into(roster))?;
         if let Some(time) = letter.time {
@@ -43,7 +43,12 @@ impl Engine {
     }
 
     /// Lets go of the objects that three receipts show to be replicated, and says how many they were.
-    pub fn take_receipts(&mut self, now: Now, batch: &Batch, receipts: Vec<Receipt>) -> Result<u64, Fault> {
+    pub fn take_receipts(
+        &mut self,
+        now: Now,
+        batch: &Batch,
+        receipts: Vec<Receipt>,
+    ) -> Result<u64, Rejection> {
         self.begin_activity(now);
         let waiting = self.side.with_publisher(|it| it.unlanded());
         if batch.producer() != self.me() || batch.end() <= waiting.start || waiting.end <= batch.first() {
@@ -51,7 +56,7 @@ impl Engine {
         }
         let receipts = check_receipts(&self.roster, batch, receipts)?;
         let landed = self.side.with_publisher(|it| it.land_exported(cx!(self), batch, &receipts));
-        if landed > 0 { Ok(landed) } else { Err(Fault::OutOfTurn) }
+        if landed > 0 { Ok(landed) } else { Err(Rejection::OutOfTurn) }
     }
 
     /// Begins a delivery. Wait for [`Underway::has_room`] first. One that is refused just yields no proof.

@@ -19,7 +19,7 @@ pub(crate) struct Cost {
 impl Follower {
     /// `None` if the batch is beyond what its producer may make us keep.
     pub fn admit(&mut self, cx: &Cx, batch: &Batch) -> Option<Cost> {
-        if self.overgrown.forks_endlessly(cx, batch) {
+        if self.fork_limits.forks_endlessly(cx, batch) {
             return None;
         }
         let mut cost = Cost::default();

@@ -141,13 +141,13 @@ fn wire_bytes(changes: &[ProducerRuns]) -> u64 {
 }
 
 fn send_have(cx: &mut Cx, conns: &[ConnId], changes: Vec<ProducerRuns>, fresh: bool, of: Option<MachineId>) {
-    for (n, changes) in in_lots(lies::about_list(changes, of)).into_iter().enumerate() {
+    for (n, changes) in in_frames(lies::about_list(changes, of)).into_iter().enumerate() {
         cx.send_all(conns, &Message::Have { changes, fresh: fresh && n == 0, of });
     }
 }
 
 /// At least one lot, each of which fits a frame.
-pub(super) fn in_lots(changes: Vec<ProducerRuns>) -> Vec<Vec<ProducerRuns>> {
+pub(super) fn in_frames(changes: Vec<ProducerRuns>) -> Vec<Vec<ProducerRuns>> {
     let (mut lots, mut lot, mut runs) = (Vec::new(), Vec::new(), 0);
     for change in changes {
         if runs >= RUNS_PER_MESSAGE {

@@ -309,7 +309,7 @@ impl Audits {
     }
 
     /// An archive was asked for what it claims from a position on, and nothing came of it.
-    pub fn doubt(
+    pub fn on_unserved(
         &mut self,
         cx: &mut Cx,
         claims: &mut Claims,

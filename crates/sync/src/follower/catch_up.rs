@@ -45,7 +45,7 @@ impl Follower {
         while let Some(&(archive, producer, ref runs)) = targets.last() {
             let is_moot = !self.claims.counts(archive)
                 || self.suspects.is_capped(cx, producer)
-                || self.overgrown.contains(producer)
+                || self.fork_limits.contains(producer)
                 || !self.fetcher.is_unsettled(archive, producer);
             if !is_moot && !Ours::of(cx, producer).has_all(runs) {
                 cx.wake_by(cx.now + CHECK_EVERY);
@@ -73,7 +73,7 @@ impl Follower {
             // The follower fetches nothing from it, so it is enough to know whether it lives.
             None => {
                 self.claims.get(archive).is_some_and(|it| it.is_live)
-                    || self.probes.hearers_of(cx, archive).is_empty()
+                    || self.probes.relays_to(cx, archive).is_empty()
             }
         };
         others.into_iter().all(is_settled) || cx.is_due(since + STRAGGLERS)

@@ -7,7 +7,7 @@ use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
-use super::announce::in_lots;
+use super::announce::in_frames;
 use super::need::Ours;
 use super::{Claims, unheard_archives};
 use crate::cx::Cx;
@@ -23,7 +23,7 @@ type Stranded = BTreeMap<MachineId, Vec<ProducerRuns>>;
 #[derive(Default)]
 pub(super) struct Darkness {
     /// As our followers last heard them.
-    deaf_to: Vec<MachineId>,
+    unreachable: Vec<MachineId>,
     stranded: Stranded,
     saved: Stranded,
 }
@@ -37,15 +37,15 @@ impl Darkness {
 
     /// Brings a new follower up to date.
     pub fn share(&self, cx: &mut Cx, conn: ConnId) {
-        cx.send(conn, &Message::Deaf(self.deaf_to.clone()));
+        cx.send(conn, &Message::Unreachable(self.unreachable.clone()));
         send_stranded(cx, &[conn], self.stranded.clone());
     }
 
     /// Analysts pass their queries to an archive through us, so they are told at once that we can reach it.
     pub fn on_opened(&mut self, cx: &mut Cx, archive: MachineId, followers: &[ConnId]) {
-        if self.deaf_to.contains(&archive) {
-            self.deaf_to.retain(|&other| other != archive);
-            cx.send_all(followers, &Message::Deaf(self.deaf_to.clone()));
+        if self.unreachable.contains(&archive) {
+            self.unreachable.retain(|&other| other != archive);
+            cx.send_all(followers, &Message::Unreachable(self.unreachable.clone()));
         }
     }
 
@@ -70,9 +70,9 @@ impl Darkness {
 
     /// Shares whom we cannot reach, and what only they had, so that every node reports the same loss.
     pub fn announce(&mut self, cx: &mut Cx, claims: &Claims, followers: &[ConnId]) {
-        let deaf_to = unheard_archives(cx);
-        if std::mem::replace(&mut self.deaf_to, deaf_to.clone()) != deaf_to {
-            cx.send_all(followers, &Message::Deaf(deaf_to));
+        let unreachable = unheard_archives(cx);
+        if std::mem::replace(&mut self.unreachable, unreachable.clone()) != unreachable {
+            cx.send_all(followers, &Message::Unreachable(unreachable));
         }
         lies::about_others(cx, claims, followers);
         // Those that are live now may be dark by our next start, so what we save does not count on them.
@@ -136,6 +136,6 @@ fn runs_to_tell(claimed: &[Run], unknown: &RangeSet<u64>) -> Vec<Run> {
 
 fn send_stranded(cx: &mut Cx, conns: &[ConnId], stranded: Stranded) {
     for (archive, runs) in stranded.into_iter().filter(|(_, runs)| !runs.is_empty()) {
-        in_lots(runs).into_iter().for_each(|runs| cx.send_all(conns, &Message::Stranded { archive, runs }));
+        in_frames(runs).into_iter().for_each(|runs| cx.send_all(conns, &Message::Stranded { archive, runs }));
     }
 }

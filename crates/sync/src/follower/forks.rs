@@ -13,9 +13,9 @@ use crate::limits::{RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
 
 /// The producers of which we have declined a fork since we started, and whether it was their latest batch.
 #[derive(Default)]
-pub(super) struct Overgrown(BTreeMap<MachineId, bool>);
+pub(super) struct ForkLimits(BTreeMap<MachineId, bool>);
 
-impl Overgrown {
+impl ForkLimits {
     pub fn contains(&self, producer: MachineId) -> bool {
         self.0.contains_key(&producer)
     }

@@ -16,10 +16,10 @@ const UNANSWERED_PINGS: usize = 16;
 
 /// The heartbeats of each connection to an archive.
 #[derive(Default)]
-pub(super) struct Heartbeats(BTreeMap<ConnId, Pulse>);
+pub(super) struct Heartbeats(BTreeMap<ConnId, Pings>);
 
 #[derive(Default)]
-struct Pulse {
+struct Pings {
     /// Each ping's number is random, so that it cannot be answered ahead of time.
     unanswered: VecDeque<(u32, Now)>,
     next_ping: Now,
@@ -29,35 +29,35 @@ struct Pulse {
 
 impl Heartbeats {
     pub fn ping(&mut self, cx: &mut Cx, conn: ConnId) {
-        let pulse = self.0.entry(conn).or_default();
-        if pulse.unanswered.len() < UNANSWERED_PINGS {
+        let pings = self.0.entry(conn).or_default();
+        if pings.unanswered.len() < UNANSWERED_PINGS {
             let number = cx.random_below(1 << 32) as u32;
-            pulse.unanswered.push_back((number, cx.now));
+            pings.unanswered.push_back((number, cx.now));
             // Not all at once, since each answer comes behind the changes to a have-list.
             let early = Duration::from_millis(cx.random_below(HEARTBEAT.as_millis() as u64 / 4));
-            pulse.next_ping = cx.now + HEARTBEAT - early;
+            pings.next_ping = cx.now + HEARTBEAT - early;
             cx.send(conn, &Message::Ping(number));
         }
     }
 
     /// Says when the ping that this answers was sent.
     pub fn on_pong(&mut self, cx: &mut Cx, conn: ConnId, number: u32) -> Result<Now, Refusal> {
-        let pulse = self.0.get_mut(&conn).ok_or(Refusal::Unexpected)?;
-        let asked = pulse.unanswered.pop_front_if(|(expected, _)| *expected == number);
+        let pings = self.0.get_mut(&conn).ok_or(Refusal::Unexpected)?;
+        let asked = pings.unanswered.pop_front_if(|(expected, _)| *expected == number);
         let (_, asked_at) = asked.ok_or(Refusal::Unexpected)?;
-        pulse.answered = Some(asked_at);
+        pings.answered = Some(asked_at);
         cx.tell(News::RoundTrip { conn, rtt: cx.now - asked_at });
         Ok(asked_at)
     }
 
     /// Whether the archive has answered a ping that was sent no earlier than `since`.
     pub fn has_answered(&self, conn: ConnId, since: Now) -> bool {
-        self.0.get(&conn).and_then(|pulse| pulse.answered).is_some_and(|at| at >= since)
+        self.0.get(&conn).and_then(|pings| pings.answered).is_some_and(|at| at >= since)
     }
 
     pub fn ping_those_due(&mut self, cx: &mut Cx) {
         for (conn, open) in cx.conns.archives() {
-            if cx.now >= self.0.get(&conn).map_or(open.opened_at + HEARTBEAT, |pulse| pulse.next_ping) {
+            if cx.now >= self.0.get(&conn).map_or(open.opened_at + HEARTBEAT, |pings| pings.next_ping) {
                 self.ping(cx, conn);
             }
         }
@@ -67,7 +67,7 @@ impl Heartbeats {
     /// lost several packets in a row, and TCP would leave it silent until its archive passed for dark.
     pub fn drop_the_silent(&self, cx: &mut Cx) {
         for (conn, open) in cx.conns.archives() {
-            let asked = self.0.get(&conn).and_then(|pulse| pulse.unanswered.front());
+            let asked = self.0.get(&conn).and_then(|pings| pings.unanswered.front());
             if asked.is_some_and(|&(_, at)| cx.now > at.max(open.heard_at) + open.silence_timeout()) {
                 cx.close(conn, false);
             }

@@ -30,21 +30,22 @@ pub(super) struct Probes {
 #[derive(Default)]
 struct Relay {
     /// The archives that it cannot reach.
-    deaf_to: BTreeSet<MachineId>,
+    unreachable: BTreeSet<MachineId>,
     /// Only the lists of those that we probed through it, or it could hand us one for every archive.
     lists: BTreeMap<MachineId, HaveList>,
 }
 
 impl Probes {
     /// The connected archives that may be able to reach this one.
-    pub fn hearers_of(&self, cx: &Cx, archive: MachineId) -> Vec<ConnId> {
-        let is_deaf = |conn: &ConnId| self.relays.get(conn).is_some_and(|it| it.deaf_to.contains(&archive));
-        cx.conns.archives().map(|(conn, _)| conn).filter(|conn| !is_deaf(conn)).collect()
+    pub fn relays_to(&self, cx: &Cx, archive: MachineId) -> Vec<ConnId> {
+        let is_cut_off =
+            |conn: &ConnId| self.relays.get(conn).is_some_and(|it| it.unreachable.contains(&archive));
+        cx.conns.archives().map(|(conn, _)| conn).filter(|conn| !is_cut_off(conn)).collect()
     }
 
-    pub fn on_deaf(&mut self, cx: &Cx, conn: ConnId, archives: Vec<MachineId>) {
+    pub fn on_unreachable(&mut self, cx: &Cx, conn: ConnId, archives: Vec<MachineId>) {
         let known = archives.into_iter().filter(|&id| cx.roster.machine(id).is_some());
-        self.relays.entry(conn).or_default().deaf_to = known.collect();
+        self.relays.entry(conn).or_default().unreachable = known.collect();
     }
 
     pub fn tick(&mut self, cx: &mut Cx) {
@@ -59,10 +60,10 @@ impl Probes {
 
     /// Asks whoever relayed it last. If that fails, the next try is a random peer that can reach it.
     fn probe(&mut self, cx: &mut Cx, archive: MachineId) {
-        let hearers = self.hearers_of(cx, archive);
-        let last = self.last_relays.remove(&archive).filter(|conn| hearers.contains(conn));
-        let random = cx.random_below(hearers.len() as u64) as usize;
-        if let Some(through) = last.or(hearers.get(random).copied()) {
+        let relays = self.relays_to(cx, archive);
+        let last = self.last_relays.remove(&archive).filter(|conn| relays.contains(conn));
+        let random = cx.random_below(relays.len() as u64) as usize;
+        if let Some(through) = last.or(relays.get(random).copied()) {
             let nonce = cx.nonce();
             self.open.insert(nonce, (archive, cx.now));
             self.next.insert(archive, cx.now + PROBE_RETRY);

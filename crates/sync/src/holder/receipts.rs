@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use blindmesh_seal::{BatchRef, Heads, Signer, planted};
-use blindmesh_store::Mark;
+use blindmesh_store::WriteNumber;
 
 use super::{Asker, Holder};
 use crate::ConnId;
@@ -14,7 +14,7 @@ use crate::statement::{VerifiedReceipt, prefix};
 use crate::wire::Message;
 
 /// Batches to sign for once a mark is durable, oldest first.
-pub(super) type Unsigned = VecDeque<(Mark, BatchRef, Asker)>;
+pub(super) type Unsigned = VecDeque<(WriteNumber, BatchRef, Asker)>;
 
 /// A job: signing for batches that are durable.
 pub(crate) struct SignReceipts {
@@ -34,7 +34,8 @@ impl SignReceipts {
 
 impl Holder {
     pub(super) fn sign_when_durable(&mut self, cx: &mut Cx, batch: BatchRef, asker: Asker) {
-        let mark = if planted::active("receipt-before-fsync") { cx.store.durable() } else { cx.store.mark() };
+        let mark =
+            if planted::active("receipt-before-fsync") { cx.store.durable() } else { cx.store.written() };
         self.unsigned.push_back((mark, batch, asker));
         cx.commit_now();
         self.on_committed(cx);

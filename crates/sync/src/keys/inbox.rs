@@ -34,7 +34,7 @@ pub(super) struct Inbox {
     /// Never, while a step is being checked.
     step_at: Now,
     /// When a note from here was last new.
-    fruitful_at: Option<Now>,
+    progress_at: Option<Now>,
 }
 
 #[derive(Default)]
@@ -58,7 +58,7 @@ impl Inbox {
 
     /// Whether what we seem to lack may well be here already. A peer cannot keep this up with old notes.
     pub fn is_promising(&self, now: Now) -> bool {
-        !self.is_empty() && self.fruitful_at.is_some_and(|at| now < at + HEDGE)
+        !self.is_empty() && self.progress_at.is_some_and(|at| now < at + HEDGE)
     }
 
     pub fn forget(&mut self, conn: ConnId) {
@@ -130,7 +130,7 @@ impl Keys {
             Err(reason) => return cx.refuse(conn, reason),
         };
         if had_news {
-            self.inbox.fruitful_at = Some(cx.now);
+            self.inbox.progress_at = Some(cx.now);
         }
         if let Some(Delivery { pull: Some(step), has_news, .. }) = self.inbox.end_step(conn, had_news) {
             self.after_given_notes(cx, conn, step, has_news);

@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{CapsuleId, GenerationId, MachineId, Note, NoteId, Subject};
-use blindmesh_store::Mark;
+use blindmesh_store::WriteNumber;
 
 use self::inbox::Inbox;
 use self::pull::Pull;
@@ -44,7 +44,7 @@ pub(crate) struct Keys {
     /// Empty, except on an archive.
     rewraps: Tree,
     /// The last write of a note, until it is durable. Meanwhile, nothing is reported or erased.
-    written: Option<Mark>,
+    written: Option<WriteNumber>,
     /// Envelopes that came ahead of their generation's record.
     early: BTreeMap<ConnId, Vec<Note>>,
     reports: BTreeMap<ConnId, Reports>,
@@ -192,7 +192,9 @@ impl Keys {
             NoteMessage::PassOn { archive, notes } => check_to_pass_on(cx, peer, archive, notes),
             NoteMessage::Push(notes) => self.on_pushed_notes(cx, peer, notes),
             NoteMessage::Explore { topic, .. } if !may_explore(topic) => Err(Refusal::Unexpected),
-            NoteMessage::Explore { step, topic, twigs } => self.on_explore(cx, conn, step, topic, twigs),
+            NoteMessage::Explore { step, topic, subtrees } => {
+                self.on_explore(cx, conn, step, topic, subtrees)
+            }
             NoteMessage::Branches { step, branches } => self.on_branches(cx, conn, step, branches),
             NoteMessage::Want { step, ids } => self.on_wanted_notes(cx, conn, step, ids),
             NoteMessage::Give { step, notes } => self.on_given_notes(cx, conn, step, notes),

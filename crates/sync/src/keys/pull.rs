@@ -8,10 +8,10 @@ use bytes::Bytes;
 
 use crate::cx::Cx;
 use crate::keys::Keys;
-use crate::limits::{HEDGE, NOTES_PER_MESSAGE, PULL_FRUITLESS, TWIGS_PER_MESSAGE};
+use crate::limits::{HEDGE, NOTES_PER_MESSAGE, PULL_TIMEOUT, SUBTREES_PER_MESSAGE};
 use crate::peers::Conn;
 use crate::refusal::Handled;
-use crate::wire::{Branch, Digest, Message, NoteMessage, Topic, Twig};
+use crate::wire::{Branch, Digest, Message, NoteMessage, Subtree, Topic};
 use crate::{ConnId, Now, Refusal};
 
 /// A walk down one peer's tree, with one request on its way.
@@ -21,32 +21,32 @@ pub(super) struct Pull {
     root: Digest,
     /// Numbers the request, so that a late answer to an abandoned pull is not taken for this one's.
     step: u64,
-    asked: Vec<Twig>,
+    asked: Vec<Subtree>,
     /// Still to be looked into, depth first, so that there are never many.
-    twigs: Vec<Twig>,
+    subtrees: Vec<Subtree>,
     lacking: Vec<NoteId>,
     /// When it began, or last brought a new note. A liar's tree can go on for ever.
-    fruitful_at: Now,
+    progress_at: Now,
 }
 
 impl Keys {
     pub(super) fn tick_pulls(&mut self, cx: &mut Cx) {
         let now = cx.now;
-        self.pulls.retain(|_, pull| now < pull.fruitful_at + PULL_FRUITLESS);
+        self.pulls.retain(|_, pull| now < pull.progress_at + PULL_TIMEOUT);
         self.start_pull(cx);
     }
 
     /// A pull that has stalled does not keep another from starting.
     pub(super) fn start_pull(&mut self, cx: &mut Cx) {
-        let is_busy = self.pulls.values().any(|pull| cx.now < pull.fruitful_at + HEDGE);
+        let is_busy = self.pulls.values().any(|pull| cx.now < pull.progress_at + HEDGE);
         if is_busy || cx.store.is_full() || cx.store.is_failed() {
             return;
         }
         let mut pulls = [Topic::Envelopes, Topic::Rewraps].into_iter();
         if let Some((conn, topic, root)) = pulls.find_map(|topic| self.peer_with_news(cx, topic)) {
-            let (twigs, fruitful_at) = (vec![Twig::ROOT], cx.now);
+            let (subtrees, progress_at) = (vec![Subtree::ROOT], cx.now);
             let pull =
-                Pull { topic, root, step: 0, asked: Vec::new(), twigs, lacking: Vec::new(), fruitful_at };
+                Pull { topic, root, step: 0, asked: Vec::new(), subtrees, lacking: Vec::new(), progress_at };
             self.continue_pull(cx, conn, pull);
         }
     }
@@ -81,7 +81,7 @@ impl Keys {
     fn continue_pull(&mut self, cx: &mut Cx, conn: ConnId, mut pull: Pull) {
         let (step, topic) = (cx.next_number(), pull.topic);
         pull.lacking.retain(|id| !cx.store.has_note(id));
-        let request = if pull.lacking.len() >= NOTES_PER_MESSAGE || pull.twigs.is_empty() {
+        let request = if pull.lacking.len() >= NOTES_PER_MESSAGE || pull.subtrees.is_empty() {
             let ids = pull.lacking.split_off(pull.lacking.len().saturating_sub(NOTES_PER_MESSAGE));
             if ids.is_empty() {
                 self.reports.entry(conn).or_default().pulled[topic as usize] = Some(pull.root);
@@ -89,8 +89,8 @@ impl Keys {
             }
             NoteMessage::Want { step, ids }
         } else {
-            pull.asked = pull.twigs.split_off(pull.twigs.len().saturating_sub(TWIGS_PER_MESSAGE));
-            NoteMessage::Explore { step, topic, twigs: pull.asked.clone() }
+            pull.asked = pull.subtrees.split_off(pull.subtrees.len().saturating_sub(SUBTREES_PER_MESSAGE));
+            NoteMessage::Explore { step, topic, subtrees: pull.asked.clone() }
         };
         cx.send(conn, &Message::Notes(request));
         self.pulls.insert(conn, Pull { step, ..pull });
@@ -108,8 +108,8 @@ impl Keys {
         branches: Vec<Branch>,
     ) -> Handled {
         if let Some(mut pull) = self.answered_pull(conn, step) {
-            for (twig, branch) in std::mem::take(&mut pull.asked).into_iter().zip(branches) {
-                self.tree(pull.topic).compare(twig, branch, &mut pull.twigs, &mut pull.lacking);
+            for (subtree, branch) in std::mem::take(&mut pull.asked).into_iter().zip(branches) {
+                self.tree(pull.topic).compare(subtree, branch, &mut pull.subtrees, &mut pull.lacking);
             }
             self.continue_pull(cx, conn, pull);
         }
@@ -135,7 +135,7 @@ impl Keys {
     pub(super) fn after_given_notes(&mut self, cx: &mut Cx, conn: ConnId, step: u64, has_news: bool) {
         if let Some(mut pull) = self.answered_pull(conn, step) {
             if has_news {
-                pull.fruitful_at = cx.now;
+                pull.progress_at = cx.now;
             }
             self.continue_pull(cx, conn, pull);
         }
@@ -147,12 +147,12 @@ impl Keys {
         conn: ConnId,
         step: u64,
         topic: Topic,
-        twigs: Vec<Twig>,
+        subtrees: Vec<Subtree>,
     ) -> Handled {
-        if twigs.len() > TWIGS_PER_MESSAGE {
+        if subtrees.len() > SUBTREES_PER_MESSAGE {
             return Err(Refusal::TooMuch);
         }
-        let branches = twigs.into_iter().map(|twig| self.tree(topic).branch(twig)).collect();
+        let branches = subtrees.into_iter().map(|subtree| self.tree(topic).branch(subtree)).collect();
         cx.send(conn, &Message::Notes(NoteMessage::Branches { step, branches }));
         Ok(())
     }

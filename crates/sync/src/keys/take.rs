@@ -230,7 +230,7 @@ impl Keys {
         for note in notes {
             let ids = slots.entry(slot(&note)).or_default();
             if ids.first().is_none_or(|lowest| note.id() < *lowest) && cx.store.put_note(&note)? {
-                self.written = Some(cx.store.mark());
+                self.written = Some(cx.store.written());
                 cx.commit_soon();
                 if ids.len() > 1
                     && let Some(replaced) = ids.pop_first()

@@ -68,7 +68,7 @@ fn notes_that_are_cold_are_given_late_and_not_left_out() {
     kit.disk.set_cached(false);
     keys.on_message(&mut kit.cx(), peer, NoteMessage::Want { step: 1, ids }).unwrap();
     assert!(kit.sent(peer.conn).is_empty());
-    while kit.store.backlog().is_some_and(|backlog| backlog.run()) {
+    while kit.store.queued_io().is_some_and(|backlog| backlog.run()) {
         keys.on_warmed(&mut kit.cx());
     }
     let sent = kit.sent(peer.conn);

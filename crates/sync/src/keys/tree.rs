@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_seal::NoteId;
 
-use crate::wire::{Branch, Digest, Twig};
+use crate::wire::{Branch, Digest, Subtree};
 
 /// A branch with no more ids than this is a leaf.
 const LEAF_IDS: usize = 32;
@@ -15,7 +15,7 @@ const LEAF_IDS: usize = 32;
 pub(super) struct Tree {
     ids: BTreeSet<NoteId>,
     /// Of the branches that have not changed since they were last hashed.
-    digests: BTreeMap<Twig, Digest>,
+    digests: BTreeMap<Subtree, Digest>,
 }
 
 impl Tree {
@@ -27,47 +27,53 @@ impl Tree {
     pub fn set(&mut self, id: NoteId, is_in: bool) {
         let changed = if is_in { self.ids.insert(id) } else { self.ids.remove(&id) };
         if changed {
-            for depth in 0..=Twig::MAX_DEPTH {
-                self.digests.remove(&Twig::above(&id, depth));
+            for depth in 0..=Subtree::MAX_DEPTH {
+                self.digests.remove(&Subtree::above(&id, depth));
             }
         }
     }
 
     pub fn root(&mut self) -> Digest {
-        self.digest(Twig::ROOT)
+        self.digest(Subtree::ROOT)
     }
 
-    pub fn branch(&mut self, twig: Twig) -> Branch {
-        let ids: Vec<_> = self.ids.range(twig.ids()).take(LEAF_IDS + 1).copied().collect();
-        if ids.len() <= LEAF_IDS || twig.children().next().is_none() {
+    pub fn branch(&mut self, subtree: Subtree) -> Branch {
+        let ids: Vec<_> = self.ids.range(subtree.ids()).take(LEAF_IDS + 1).copied().collect();
+        if ids.len() <= LEAF_IDS || subtree.children().next().is_none() {
             return Branch::Leaf(ids);
         }
-        Branch::Fork(twig.children().map(|child| self.digest(child)).collect())
+        Branch::Fork(subtree.children().map(|child| self.digest(child)).collect())
     }
 
-    /// Holds a peer's branch against ours. Adds the twigs to look into, and the ids that we lack.
-    pub fn compare(&mut self, twig: Twig, theirs: Branch, twigs: &mut Vec<Twig>, lacking: &mut Vec<NoteId>) {
+    /// Holds a peer's branch against ours. Adds the subtrees to look into, and the ids that we lack.
+    pub fn compare(
+        &mut self,
+        subtree: Subtree,
+        theirs: Branch,
+        subtrees: &mut Vec<Subtree>,
+        lacking: &mut Vec<NoteId>,
+    ) {
         match theirs {
             Branch::Leaf(ids) => {
                 lacking.extend(ids.into_iter().take(LEAF_IDS + 1).filter(|id| !self.contains(id)))
             }
             Branch::Fork(digests) => {
                 let differing =
-                    twig.children().zip(digests).filter(|(child, theirs)| self.digest(*child) != *theirs);
-                twigs.extend(differing.map(|(child, _)| child));
+                    subtree.children().zip(digests).filter(|(child, theirs)| self.digest(*child) != *theirs);
+                subtrees.extend(differing.map(|(child, _)| child));
             }
         }
     }
 
-    fn digest(&mut self, twig: Twig) -> Digest {
-        if let Some(digest) = self.digests.get(&twig) {
+    fn digest(&mut self, subtree: Subtree) -> Digest {
+        if let Some(digest) = self.digests.get(&subtree) {
             return *digest;
         }
-        let branch = minicbor::to_vec(self.branch(twig)).expect("a Vec takes any write");
+        let branch = minicbor::to_vec(self.branch(subtree)).expect("a Vec takes any write");
         let digest = Digest::from(blake3::derive_key("blindmesh/1 note tree", &branch));
-        // A peer may ask about any twig, but only those with something under them cost memory.
-        if self.ids.range(twig.ids()).next().is_some() {
-            self.digests.insert(twig, digest);
+        // A peer may ask about any subtree, but only those with something under them cost memory.
+        if self.ids.range(subtree.ids()).next().is_some() {
+            self.digests.insert(subtree, digest);
         }
         digest
     }
@@ -89,9 +95,9 @@ mod tests {
 
     /// What `ours` lacks, and how many branches it took to find out.
     fn pull(ours: &mut Tree, theirs: &mut Tree) -> (BTreeSet<NoteId>, usize) {
-        let (mut twigs, mut lacking, mut branches) = (vec![Twig::ROOT], Vec::new(), 0);
-        while let Some(twig) = twigs.pop() {
-            ours.compare(twig, theirs.branch(twig), &mut twigs, &mut lacking);
+        let (mut subtrees, mut lacking, mut branches) = (vec![Subtree::ROOT], Vec::new(), 0);
+        while let Some(subtree) = subtrees.pop() {
+            ours.compare(subtree, theirs.branch(subtree), &mut subtrees, &mut lacking);
             branches += 1;
         }
         (lacking.into_iter().collect(), branches)

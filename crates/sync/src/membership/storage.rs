@@ -123,10 +123,10 @@ impl RosterSave {
         let marked = if saved.is_ok() {
             let mut kept =
                 marks(disk).into_iter().filter(|removal| self.records.iter().any(|it| it.id() == *removal));
-            kept.try_for_each(|removal| files::unmark(disk, &format!("{MARK}{removal}")))
+            kept.try_for_each(|removal| files::remove(disk, &format!("{MARK}{removal}")))
         } else {
             let mut lacking = self.unstored_removals.iter();
-            lacking.try_for_each(|removal| files::mark(disk, &format!("{MARK}{removal}")))
+            lacking.try_for_each(|removal| files::touch(disk, &format!("{MARK}{removal}")))
         };
         if let Err(error) = marked {
             tracing::debug!(%error, "the marks of unstored removals could not be changed");

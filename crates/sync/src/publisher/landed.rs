@@ -2,7 +2,7 @@
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{BatchId, Capsule, CapsuleId, MachineId};
-use blindmesh_store::{Bodies, CutBodies, Mark, OutboxCursor, Result, Store};
+use blindmesh_store::{Bodies, CutBodies, OutboxCursor, Result, Store, WriteNumber};
 
 use super::flight::Flight;
 use crate::cx::Cx;
@@ -15,7 +15,7 @@ pub(super) struct Landed {
     /// When the cursor last moved, by the engine's counter.
     number: u64,
     /// The store has all before the cursor once this mark is durable.
-    stored_at: Mark,
+    stored_at: WriteNumber,
     /// The outbox has let go of all before this position.
     released: u64,
     is_releasing: bool,
@@ -64,7 +64,7 @@ impl Landed {
     /// All before `cursor` is replicated, and has been kept.
     pub fn move_to(&mut self, cx: &mut Cx, cursor: OutboxCursor) {
         if cursor.position > self.cursor.position {
-            (self.cursor, self.stored_at, self.number) = (cursor, cx.store.mark(), cx.next_number());
+            (self.cursor, self.stored_at, self.number) = (cursor, cx.store.written(), cx.next_number());
             cx.commit_soon();
         }
     }
@@ -82,7 +82,7 @@ impl Landed {
     /// What the outbox is to let go of now, if anything. A store that can take no copy is not waited for.
     pub fn begin_release(&mut self, store: &Store) -> Option<OutboxCursor> {
         // The store may have yet to link to a large file of the outbox.
-        let is_full = store.is_full() && store.backlog_bytes() == 0;
+        let is_full = store.is_full() && store.queued_bytes() == 0;
         let is_stored = self.stored_at <= store.durable() || store.is_failed() || is_full;
         let is_due = self.is_unreleased() && is_stored && !self.is_releasing;
         self.is_releasing |= is_due;

@@ -62,8 +62,8 @@ impl Source {
         ours.is_some_and(|cut| cut.draft.items[0].id == id)
     }
 
-    pub fn mark_lost(&self, position: u64) {
-        self.outbox.mark_lost(position - self.shift);
+    pub fn note_lost(&self, position: u64) {
+        self.outbox.note_lost(position - self.shift);
     }
 
     pub fn settle(&self) -> Result<u64> {

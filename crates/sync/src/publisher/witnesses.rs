@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use blindmesh_roster::{Address, Role};
 use blindmesh_seal::{Heads, MachineId, planted};
-use blindmesh_store::Mark;
+use blindmesh_store::WriteNumber;
 
 use super::schedule::{Outcome, Schedule};
 use crate::cx::Cx;
@@ -42,7 +42,7 @@ struct Round {
     unheard: Vec<Address>,
     calls: BTreeMap<DialId, Call>,
     /// Where the store's writes had got to when the finished round was saved.
-    last_save: Option<Mark>,
+    last_save: Option<WriteNumber>,
 }
 
 /// How far our archive has come with passing on the witnesses' answers.
@@ -134,7 +134,7 @@ impl Witnesses {
         }
         if round.last_save.is_none() {
             cx.save_state(SCHEDULE_FILE, &self.schedule);
-            round.last_save = Some(cx.store.mark());
+            round.last_save = Some(cx.store.written());
         }
         if round.last_save <= Some(cx.store.durable()) || !cx.store.can_commit() {
             self.round = None;

@@ -103,10 +103,10 @@ impl Queries {
 
     /// The best connection over which an analyst can have a query passed on to an archive.
     pub fn go_between(&self, cx: &Cx, follower: &Follower, archive: MachineId) -> Option<ConnId> {
-        let hearers = follower.hearers_of(cx, archive).into_iter().filter(|_| cx.role == Role::Analyst);
+        let relays = follower.relays_to(cx, archive).into_iter().filter(|_| cx.role == Role::Analyst);
         let is_last_choice =
             |conn| cx.conns.get(conn).is_none_or(|it| follower.claims().is_last_choice(cx, it));
-        hearers.min_by_key(|&conn| (is_last_choice(conn), self.on(conn)))
+        relays.min_by_key(|&conn| (is_last_choice(conn), self.on(conn)))
     }
 
     pub fn put(&mut self, cx: &mut Cx, conn: ConnId, asker: Asker, query: Query) -> QueryId {

@@ -25,13 +25,13 @@ impl Spooler {
         owner: MachineId,
         (id, size): (ObjectId, u64),
     ) -> Result<Spool> {
-        let (unmade, waiting) = (self.unmade.entry(sender).or_default(), store.backlog_changes());
+        let (unmade, waiting) = (self.unmade.entry(sender).or_default(), store.queued_changes());
         unmade.retain(|&end| end > waiting.start);
         if unmade.len() >= UNMADE_SPOOLS_PER_MEMBER {
             return Err(Error::Busy);
         }
         let spool = store.spool(owner, id, size);
-        unmade.extend(Some(store.backlog_changes().end).filter(|&end| end > waiting.end));
+        unmade.extend(Some(store.queued_changes().end).filter(|&end| end > waiting.end));
         spool
     }
 }

@@ -176,7 +176,7 @@ fn a_flood_of_offers_neither_pauses_nor_fills_the_store_for_others() {
         is_taken
     };
     (0..2_000).for_each(|n| _ = offer(&mut scene, n));
-    assert!(scene.kit.store.backlog_bytes() < crate::limits::UNWRITTEN_PAUSE_BYTES);
+    assert!(scene.kit.store.queued_bytes() < crate::limits::UNWRITTEN_PAUSE_BYTES);
 
     scene.upload(&sample, 0, sample.body.len()).unwrap();
     scene.send_capsule(&sample);

@@ -11,7 +11,7 @@ use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
 use super::{blob, bounded};
-use crate::limits::TWIGS_PER_MESSAGE;
+use crate::limits::SUBTREES_PER_MESSAGE;
 
 /// The hash of a set of notes, or of a roster.
 pub type Digest = ByteArray<32>;
@@ -23,10 +23,10 @@ pub enum NoteMessage {
     #[n(0)] Report(#[n(0)] KeyReport),
     /// Notes that the sender has just made, or just had from their author.
     #[n(1)] Push(#[cbor(n(0), with = "blob::list")] Vec<Bytes>),
-    /// Asks what lies under these twigs of the peer's tree.
-    #[n(2)] Explore { #[n(0)] step: u64, #[n(1)] topic: Topic, #[n(2)] twigs: Vec<Twig> },
+    /// Asks what lies under these subtrees of the peer's tree.
+    #[n(2)] Explore { #[n(0)] step: u64, #[n(1)] topic: Topic, #[n(2)] subtrees: Vec<Subtree> },
     /// Answers the `Explore` of that step.
-    #[n(3)] Branches { #[n(0)] step: u64, #[cbor(n(1), decode_with = "bounded::list::<_, _, TWIGS_PER_MESSAGE>")] branches: Vec<Branch> },
+    #[n(3)] Branches { #[n(0)] step: u64, #[cbor(n(1), decode_with = "bounded::list::<_, _, SUBTREES_PER_MESSAGE>")] branches: Vec<Branch> },
     /// Asks for notes.
     #[n(4)] Want { #[n(0)] step: u64, #[n(1)] ids: Vec<NoteId> },
     /// Answers the `Want` of that step.
@@ -79,7 +79,7 @@ pub enum Topic {
     #[n(1)] Rewraps,
 }
 
-/// What lies under a [`Twig`].
+/// What lies under a [`Subtree`].
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
 pub enum Branch {
@@ -92,9 +92,9 @@ pub enum Branch {
 /// The ids that start with some hex digits: those digits, after a leading 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(transparent)]
-pub struct Twig(#[n(0)] u64);
+pub struct Subtree(#[n(0)] u64);
 
-impl Twig {
+impl Subtree {
     pub const ROOT: Self = Self(1);
     /// Nobody can afford to make a leaf's worth of ids that share this many digits.
     pub const MAX_DEPTH: u32 = 15;

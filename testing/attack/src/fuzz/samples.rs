@@ -57,7 +57,7 @@ fn rare_messages() -> Vec<Message> {
     let notes = [
         NoteMessage::Push(vec![note().bytes().clone()]),
         NoteMessage::PassOn { archive: producer, notes: vec![note().bytes().clone()] },
-        NoteMessage::Explore { step: 1, topic: Topic::Rewraps, twigs: vec![Twig::ROOT] },
+        NoteMessage::Explore { step: 1, topic: Topic::Rewraps, subtrees: vec![Subtree::ROOT] },
         NoteMessage::Branches { step: 1, branches: vec![Branch::Fork(vec![[1; 32].into(); 16])] },
         NoteMessage::Want { step: 1, ids: vec![note().id()] },
         NoteMessage::Give { step: 1, notes: vec![note().bytes().clone()] },

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::again;
 use super::handle::Handle;
 
-/// No more is asked of one backlog, and about twice this is kept.
+/// No more is asked of one job, and about twice this is kept.
 const ROUND_BYTES: usize = 4 << 20;
 /// What any read counts for.
 const LEAST_BYTES: usize = 2 << 10;

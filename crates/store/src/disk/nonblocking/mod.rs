@@ -1,7 +1,7 @@
 //! A disk that never makes its caller wait, for a store whose owner has other things to do.
 //!
 //! A change joins a queue, and reads see it there. A read that the operating system cannot answer from
-//! memory fails with [`WouldBlock`](ErrorKind::WouldBlock), and is noted. [`Backlog::run`], on another
+//! memory fails with [`WouldBlock`](ErrorKind::WouldBlock), and is noted. [`QueuedIo::run`], on another
 //! thread, makes the changes and the reads, and the answers are kept for a while for those who ask again.
 //!
 //! Only a commit syncs, on a thread that may wait, and after it has written the queue out.
@@ -92,9 +92,9 @@ impl Change {
 
 /// The disk work that a store has put off. It may run on any thread.
 #[derive(Clone)]
-pub struct Backlog(pub(crate) NonBlocking);
+pub struct QueuedIo(pub(crate) NonBlocking);
 
-impl Backlog {
+impl QueuedIo {
     /// Blocks until it is done, and says whether reads that were cold are now worth trying again.
     pub fn run(&self) -> bool {
         // Taken first, so that each is answered after all the changes that came before it.
@@ -117,11 +117,11 @@ impl NonBlocking {
     }
 
     /// The work that is waiting, if it is worth a thread.
-    pub fn backlog(&self) -> Option<Backlog> {
+    pub fn queued_io(&self) -> Option<QueuedIo> {
         let mut state = self.state();
         let is_piling_up = state.queued_bytes >= WRITE_AT_BYTES && !state.is_stuck;
         let is_due = std::mem::take(&mut state.is_due) || is_piling_up || state.answers.has_questions();
-        is_due.then(|| Backlog(self.clone()))
+        is_due.then(|| QueuedIo(self.clone()))
     }
 
     /// What has been written and is only in memory, unless it is waiting for room.
@@ -135,7 +135,7 @@ impl NonBlocking {
         state.made..state.made + state.changes.len() as u64
     }
 
-    /// Forgets the older answers, and has the next backlog look at the disk afresh.
+    /// Forgets the older answers, and has the next job look at the disk afresh.
     pub fn age(&self) {
         let mut state = self.state();
         state.answers.age();

@@ -78,7 +78,7 @@ pub(super) fn take(cx: &mut Cx, claims: &Claims, lost: &Lost) -> Census {
     let tally = |producer| {
         let snapshot = Snapshot::of(cx, claims, lost);
         let (mut listed, unlisted) = (snapshot.listed(producer), snapshot.unlisted(producer));
-        twins::mark(cx.store, producer, &mut listed);
+        twins::share_out(cx.store, producer, &mut listed);
         let stretches = listed.into_iter().map(|(_, stretch)| stretch).chain(unlisted).collect();
         (producer, Tally { stretches })
     };

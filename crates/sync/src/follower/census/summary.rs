@@ -55,7 +55,7 @@ impl Snapshot<'_> {
     /// be committed, since a kill would lose them.
     pub fn held_objects(&self, me: MachineId, producer: MachineId) -> u64 {
         let stored = self.store.objects(Shelf::Held, producer);
-        let durable = self.claims.list_of(me).filter(|_| self.store.durable() < self.store.mark());
+        let durable = self.claims.list_of(me).filter(|_| self.store.durable() < self.store.written());
         durable.map_or(stored, |list| stored.min(length(list.runs(producer))))
     }
 

@@ -17,7 +17,7 @@ const BATCHES: usize = 64;
 ///
 /// Among safe stretches it hardly matters which has them. Below three it does, since a twin taken
 /// off the wrong stretch would hide a loss, so there the ids are compared.
-pub(super) fn mark(store: &mut Store, producer: MachineId, listed: &mut [(Run, Stretch)]) {
+pub(super) fn share_out(store: &mut Store, producer: MachineId, listed: &mut [(Run, Stretch)]) {
     let positions: u64 = listed.iter().map(|(_, stretch)| stretch.len()).sum();
     let mut twins = positions.saturating_sub(store.objects(Shelf::Listed, producer));
     listed.sort_by_key(|(_, stretch)| std::cmp::Reverse(stretch.copies));

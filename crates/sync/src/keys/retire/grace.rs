@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindmesh_seal::{Note, NoteId};
-use blindmesh_store::Mark;
+use blindmesh_store::WriteNumber;
 
 use crate::Now;
 use crate::cx::Cx;
@@ -29,7 +29,7 @@ pub(super) struct Grace {
     saved_at: Now,
     is_file_empty: bool,
     /// The last erasure, which has left the files once this is durable.
-    pub erasing: Option<Mark>,
+    pub erasing: Option<WriteNumber>,
 }
 
 impl Grace {

@@ -138,7 +138,7 @@ impl Keys {
                     Ok(_) | Err(Error::Cold) => {}
                     Err(error) => return tracing::warn!(%error, "old seals could not be erased"),
                 }
-                self.retirement.grace.erasing = Some(cx.store.mark());
+                self.retirement.grace.erasing = Some(cx.store.written());
                 cx.commit_now();
             }
             self.review(cx, capsule);

@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::Store;
-use crate::{Backlog, Disk};
+use crate::{Disk, QueuedIo};
 
 impl Store {
     /// A store begins as blocking. One that is not keeps its writes in memory at first, and answers
     /// [`Cold`](crate::Error::Cold) to a read that would wait. Its owner must then run each
-    /// [`backlog`](Self::backlog), and call [`age`](Self::age) every second or two.
+    /// [`queued_io`](Self::queued_io), and call [`age`](Self::age) every second or two.
     ///
     /// Lookups in the index are not covered: those that miss every cache still wait.
     ///
@@ -28,26 +28,26 @@ impl Store {
     }
 
     /// The reads and writes that are waiting, if they are worth a thread. Run one at a time.
-    pub fn backlog(&self) -> Option<Backlog> {
-        self.queue.backlog().filter(|_| !self.is_blocking)
+    pub fn queued_io(&self) -> Option<QueuedIo> {
+        self.queue.queued_io().filter(|_| !self.is_blocking)
     }
 
     /// The same, whether or not any is waiting. It can be kept, and run again and again.
-    pub fn standing_backlog(&self) -> Backlog {
-        Backlog(self.queue.clone())
+    pub fn standing_io(&self) -> QueuedIo {
+        QueuedIo(self.queue.clone())
     }
 
     /// How much has been written that the disk has yet to be given.
-    pub fn backlog_bytes(&self) -> u64 {
+    pub fn queued_bytes(&self) -> u64 {
         self.queue.queued_bytes()
     }
 
     /// The changes that the disk has yet to be given, numbered in the order in which they came.
-    pub fn backlog_changes(&self) -> Range<u64> {
+    pub fn queued_changes(&self) -> Range<u64> {
         self.queue.queued_changes()
     }
 
-    /// Lets go of what backlogs read before the last call, and has the next one measure the free space.
+    /// Lets go of what jobs read before the last call, and has the next one measure the free space.
     pub fn age(&self) {
         self.queue.age();
     }
