@@ -34,6 +34,8 @@ pub(super) struct Proposed {
     /// When it first did.
     since: Now,
     has_had_producers_spool: bool,
+    /// Whether it has begun to send. A relay is often called off before that, and the sender then answers our fetch.
+    pub has_begun: bool,
 }
 
 impl Transfer {
@@ -75,7 +77,7 @@ impl Transfer {
         if all_proposed.len() >= RESUME_HINTS && !all_proposed.contains_key(&id) {
             return Some(sender.id);
         }
-        let first = Proposed { batch, since: cx.now, has_had_producers_spool: false };
+        let first = Proposed { batch, since: cx.now, has_had_producers_spool: false, has_begun: false };
         let proposed = all_proposed.entry(id).or_insert(first);
         proposed.batch = batch;
         if let Some(rival) = rival {
@@ -89,7 +91,7 @@ impl Transfer {
                 return None;
             }
         }
-        if proposed.has_had_producers_spool {
+        if proposed.has_had_producers_spool && (proposed.has_begun || rival.is_some()) {
             return Some(sender.id);
         }
         proposed.has_had_producers_spool = true;

@@ -122,6 +122,11 @@ impl Transfer {
         let place = match contents {
             Contents::Small { .. } => self.staging.buffer(producer, contents, offset).map(Place::Memory),
             Contents::Large { id, size } => {
+                if let Some(proposed) =
+                    self.inbound.get_mut(&sender.conn).and_then(|it| it.proposed.get_mut(&id))
+                {
+                    proposed.has_begun = true;
+                }
                 // If someone else is writing the producer's spool, the sender gets one under its own name.
                 // That one may never finish. An offer that resumes names the owner that our `Resume` did.
                 if offset == 0 && !(cx.is_writer(producer) && self.claim_spool(cx, sender, producer, id)) {
