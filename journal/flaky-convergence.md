@@ -73,8 +73,13 @@ would need analysts to tell archives, and a liar could keep them from ever agree
 
 **The two erasure seeds** replay at `0b27b38`. In 94032 an archive lost power with a batch half written, whose other copies were
 then lost, and the check allows `damaged` only after rot. In 95261 an archive that only dials had a batch and two capsules that no other had, and
-no analyst hears what it wants rewrapped. Neither lost anything that was replicated, and both are [known limits](../docs/KNOWN-LIMITS.md). Of
+no analyst hears what it wants rewrapped. Neither lost anything that was replicated, and both have been mended since:
+a [torn batch](damaged-outbox-end.md) is told from a rotten one, and archives speak to analysts for those that only dial. Of
 5,000 more seeds one failed, 98870, and there the check was wrong: a failed fsync rightly took back a capsule that the archive had never claimed.
+
+**A third, 4185 at `b6b90a5`, kept one object from ever being replicated.** An archive that garbles bodies was cut off halfway through a
+small batch, at each of the others in turn. They offered those bytes to the gateway to resume from, and then refused the gateway for
+the hash. The liar left new ones every few seconds. Small bodies are now kept only if their producer sent them.
 
 ## The third hundred
 

@@ -17,6 +17,9 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
     match record.deed() {
         Deed::Found { recovery } => check_founding(mesh, author, recovery, past),
         _ if past.len() == 0 => Err(Error::Malformed("it has no past")),
+        _ if record.is_version_1() && !graph.record(0).is_version_1() => {
+            Err(Error::Malformed("it is of version 1, and the mesh was founded later"))
+        }
         Deed::Restate { .. } if !graph.is_recovery_key(author) => Err(Error::NotRecoveryKey),
         _ if !view.has_authority(author) => Err(Error::NotAdmin(author)),
         Deed::Restate { seats, trusted } => check_seats(graph, seats, past).and(check_trust(&view, trusted)),
@@ -32,7 +35,9 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
         Deed::Settle { machines } | Deed::Allow { producers: machines, .. } => {
             check_known(&view, machines.iter().copied())
         }
-        Deed::Remove { targets: trusted } | Deed::Vouch { trusted } => check_trust(&view, trusted),
+        Deed::Remove { targets: trusted } | Deed::Vouch { trusted } | Deed::Date { runs: trusted } => {
+            check_trust(&view, trusted)
+        }
         Deed::Retract { objects } | Deed::Restore { objects } if objects.len() > MAX_RETRACTED => {
             Err(Error::Malformed("too many objects"))
         }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use crate::{
     AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Dot, Era, Error, Label, LabelVersion, MAX_LINKS,
-    MachineId, MeshId, ObjectId, OwnedItem, Point, SUITE, Signature, era::HAS_HEARD, layout::Fields, object,
-    planted, saturating_usize, small,
+    MachineId, MeshId, ObjectId, OwnedItem, Point, SUITE, Signature, era, layout::Fields, object, planted,
+    saturating_usize, small,
 };
 
 /// An object with more ciphertext than this is alone in its batch. Any other batch's objects total no more.
@@ -18,6 +18,11 @@ pub const MAX_BATCH_OBJECTS: usize = 1024;
 pub const MAX_BATCH_BYTES: usize = 256 * 1024;
 /// No batch ends beyond this position, so sums of positions cannot overflow.
 pub const MAX_POSITION: u64 = 1 << 62;
+/// A new outbox starts at a random position of this many bits, so that a wiped machine does not collide with its past.
+pub const OUTBOX_START_BITS: u32 = 52;
+/// Positions that are closer than this are taken to be of one outbox. Two outboxes start so close once in eight million
+/// times, and a backlog of an object each second takes eight years to grow so long.
+pub const ONE_OUTBOX: u64 = 1 << 28;
 
 /// The version that is written. Version 1 has no era, and is still read.
 pub(crate) const BATCH_VERSION: u8 = 3;
@@ -340,12 +345,14 @@ impl Header {
 fn read_flags(fields: &mut Fields) -> Result<(bool, u64), Error> {
     let (flags, known, implied) = match fields.array()? {
         [1, SUITE] => (fields.u8()?.into(), HAS_PREV | HAS_COVER, HAS_OLD_LABELS),
-        [BATCH_VERSION, SUITE] => (fields.varint()?, HAS_PREV | HAS_COVER | HAS_OLD_LABELS | HAS_HEARD, 0),
+        [BATCH_VERSION, SUITE] => {
+            (fields.varint()?, HAS_PREV | HAS_COVER | HAS_OLD_LABELS | era::ERA_FLAGS, 0)
+        }
         [1 | BATCH_VERSION, suite] => return Err(Error::UnknownSuite(suite)),
         [WITHDRAWN_VERSION, _] => return Err(Error::WithdrawnVersion(WITHDRAWN_VERSION)),
         [version, _] => return Err(Error::UnknownVersion(version)),
     };
-    if flags & !known != 0 {
+    if flags & !known != 0 || !era::are_possible(flags) {
         return Err(Error::Malformed("batch flags"));
     }
     Ok((implied == 0, flags | implied))

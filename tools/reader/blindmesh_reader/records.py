@@ -9,7 +9,7 @@ import cbor2
 from .cbor import one_cbor_item
 from .conventions import SEALING_KEY_BYTES, Fields, Refused, ascending, require, signed_id
 
-Deed = IntEnum("Deed", "FOUND ADMIT REMOVE RESTATE GENERATION VOUCH RETRACT RESTORE SETTLE ALLOW", start=0)
+Deed = IntEnum("Deed", "FOUND ADMIT REMOVE RESTATE GENERATION VOUCH RETRACT RESTORE SETTLE ALLOW DATE", start=0)
 Role = IntEnum("Role", "GATEWAY ARCHIVE ANALYST", start=0)
 
 
@@ -54,11 +54,11 @@ class Record:
         require(ascending(self.parents), "malformed")
         self.sealing_key, self.grants, self.trusts, self.objects, self.machines = None, {}, {}, [], []
         self._read_deed(*array(deed, 3))
-        require(self.deed not in (Deed.SETTLE, Deed.ALLOW), "malformed")
+        require(self.deed not in (Deed.SETTLE, Deed.ALLOW, Deed.DATE), "malformed")
         if hidden is not None:
             require(self.deed == Deed.RESTORE and not self.objects, "malformed")
             self._read_deed(*array(hidden, 3))
-            require(self.deed in (Deed.ADMIT, Deed.SETTLE, Deed.ALLOW), "malformed")
+            require(self.deed in (Deed.ADMIT, Deed.SETTLE, Deed.ALLOW, Deed.DATE), "malformed")
         self.id = signed_id("record", mesh, self.author, data[:-64], data[-64:])
 
     def _read_deed(self, kind, first, second):
@@ -68,7 +68,7 @@ class Record:
                 self.sealing_key = byte_string(first, SEALING_KEY_BYTES)
             case Deed.ADMIT:
                 self.grants = _by_id(second, lambda item: _admission(item, first, self))
-            case Deed.REMOVE | Deed.VOUCH:
+            case Deed.REMOVE | Deed.VOUCH | Deed.DATE:
                 self.trusts = _by_id(first, _trust)
             case Deed.RESTATE:
                 self.grants, self.trusts = _by_id(first, _seat), _by_id(second, _trust)

@@ -34,6 +34,7 @@ class Roster:
         else:
             require(record.parents, "malformed")
             before = self.state(past)
+            require(record.version >= next(iter(self.records.values())).version, "malformed")
             before.check(record)
             record.grants = before.completed_grants(record)
         self.records[record.id], self.pasts[record.id] = record, past
@@ -116,19 +117,33 @@ class State:
         return min((g.id for g in self._with(Deed.GENERATION) if needed <= self.pasts[g.id]), default=None)
 
     def tips(self, machine):
+        said = {tip for record in self._trusting(machine) for tip in record.trusts[machine]}
+        return said | self._agreed_by_former_admins(machine)
+
+    def rests_on_former_admins(self, machine):
+        admissions = [record.grants[machine].admission for record in self.valid_grants(machine)]
+        trusting = [record for record in self._trusting(machine) if record.trusts[machine]]
+        return not any(self.has_authority(record.author) for record in admissions + trusting)
+
+    def _trusting(self, machine):
         kept = []
         for record in self.records:
-            if not self._is_in_force(record) or machine not in record.trusts:
+            if record.deed == Deed.DATE or not self._is_in_force(record) or machine not in record.trusts:
                 continue
             if record.deed == Deed.REMOVE:
                 if not self._stands(record, machine):
                     continue
                 kept = [earlier for earlier in kept if not self.seen(record, earlier)]
             kept.append(record)
-        return {tip for record in kept for tip in record.trusts[machine]} | self._agreed_by_former_admins(machine)
+        return kept
 
-    def tips_before(self, machine, successor):
-        earlier = [record for record in self.records if all(self.seen(it, record) for it in self.grants[successor])]
+    def tips_before(self, machine, successor, is_named):
+        """`is_named(id)` says whether one of the successor's capsules names that record."""
+        earlier = (
+            record
+            for record in self.records
+            if is_named(record.id) or all(self.seen(it, record) for it in self.grants[successor])
+        )
         return {tip for record in earlier for tip in record.trusts.get(machine, [])}
 
     def _agreed_by_former_admins(self, machine):

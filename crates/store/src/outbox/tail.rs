@@ -40,24 +40,36 @@ pub struct Recovered {
     pub intact_end: u64,
     /// The position after the last that may have been given out.
     pub end: u64,
+    /// The log's first position, unless a record in it says that its objects may be sent.
+    pub uncommitted_from: Option<u64>,
 }
 
 impl Tail {
     /// Cuts off whatever a crash tore, makes the rest durable, and says how far that goes.
     ///
-    /// Only a log that stops in the middle of a record, beyond what was `noted` as saved, was torn. Any other
-    /// fault at its end may be rot in confirmed objects. Then it is left as it is, every position that it
-    /// could hold stays taken, and the next save begins a new log.
+    /// Only a log whose fault lies beyond what was `noted` as saved was torn: in the one group that follows the note, or
+    /// where the file stops in the middle of a record. Any other fault at its end may be rot in confirmed objects. Then it
+    /// is left as it is, every position that it could hold stays taken, and the next save begins a new log.
     pub fn recover(disk: &dyn Disk, newest: Option<LogName>, noted: Reach) -> Result<(Self, Recovered)> {
         let Some(name) = newest else {
-            return Ok((Self::default(), Recovered { intact_end: 0, end: noted.end }));
+            return Ok((
+                Self::default(),
+                Recovered { intact_end: 0, end: noted.end, uncommitted_from: None },
+            ));
         };
         let log = Log::open(disk, DIR, name)?;
+        if let Some(tear) = find_tear(&log, noted.end)? {
+            log.file().truncate(tear)?;
+        }
         let size = log.file().size()?;
         let (mut len, mut reached) = (0, name.number);
         let (mut intact_end, mut is_held, mut ends_group) = (name.number, true, false);
+        let mut uncommitted_from = Some(name.number);
         for record in log.reader(0, size) {
             let record = record?;
+            if record.kind == COMMIT {
+                uncommitted_from = None;
+            }
             is_held &= record.offset == len && record.kind != COMMIT;
             (len, ends_group) = (record.end(), record.kind == HOLD);
             match entry::position(&record) {
@@ -78,7 +90,7 @@ impl Tail {
         log.file().sync()?;
         let open =
             (!is_damaged).then_some(OpenLog { log, len, capsule: None, is_held: is_held && ends_group });
-        Ok((Self { open }, Recovered { intact_end, end: reached }))
+        Ok((Self { open }, Recovered { intact_end, end: reached, uncommitted_from }))
     }
 
     /// Whether the open log is short, and has no capsule but this one.
@@ -143,6 +155,25 @@ impl Tail {
         }
         open.append(capsule, first, objects, hold)
     }
+}
+
+/// Where the first fault lies in the group that begins at `first`, if that is the log's last. A power cut can keep
+/// any of its sectors. But a group is written only once the one before it is durable, so a fault before that is rot.
+fn find_tear(log: &Log, first: u64) -> Result<Option<u64>> {
+    let size = log.file().size()?;
+    let mut intact_to = (log.name().number == first).then_some(0);
+    let mut has_ended = false;
+    for record in log.reader(0, size) {
+        let record = record?;
+        let group_end = entry::group_end(&record);
+        if has_ended {
+            return Ok(None);
+        } else if group_end == Some(first) || intact_to == Some(record.offset) {
+            intact_to = Some(record.end());
+        }
+        has_ended = group_end.is_some_and(|end| end > first);
+    }
+    Ok(intact_to.filter(|&offset| offset < size))
 }
 
 /// Writes, durably and at `path`, a file that can take the place of the log with this name.

@@ -56,6 +56,7 @@ fn rare_messages() -> Vec<Message> {
     ];
     let notes = [
         NoteMessage::Push(vec![note().bytes().clone()]),
+        NoteMessage::PassOn { archive: producer, notes: vec![note().bytes().clone()] },
         NoteMessage::Explore { step: 1, topic: Topic::Rewraps, twigs: vec![Twig::ROOT] },
         NoteMessage::Branches { step: 1, branches: vec![Branch::Fork(vec![[1; 32].into(); 16])] },
         NoteMessage::Want { step: 1, ids: vec![note().id()] },
@@ -65,6 +66,7 @@ fn rare_messages() -> Vec<Message> {
         Message::KnownRecords(CAST.roster.ids().take(1).collect()),
         Message::Records { records: Vec::new(), heads: Some(Heads::default()) },
         Message::Offer { lane: Lane::Bulk, contents: large, offset: 0, producer: Some(producer) },
+        Message::Propose { lane: Lane::UrgentLarge, batch, id, size: 300_000 },
         Message::Abort(Lane::Urgent),
         Message::Forward { producer, id, size: 300_000, offset: 0, bytes: vec![3; 40].into() },
         Message::Resume { contents: large, offset: 1, owner: None },
