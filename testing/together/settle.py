@@ -75,14 +75,14 @@ def _compare_while_at_rest(mesh, reads, dice, station):
     So two ways may differ only if the station has such a write, and the mesh has gained an object meanwhile. Then this
     gives False, and everything is compared again.
     """
-    before = _object_ids(mesh)
+    before = _object_ids(mesh.archives)
     try:
         _compare(mesh, reads, dice, station)
     except Failure as failure:
         if failure.kind != "ways disagree" or not station.abandoned:
             raise
         await_agreement(mesh)
-        if not any(name == station.name for name, _ in _object_ids(mesh) - before):
+        if not any(name == station.name for name, _ in _object_ids(mesh.archives) - before):
             raise
         return False
     finally:
@@ -90,8 +90,9 @@ def _compare_while_at_rest(mesh, reads, dice, station):
     return True
 
 
-def _object_ids(mesh):
-    return {(line["station"], line["id"]) for line in mesh.admin.ask("ls", "--objects", quietly=True).lines()}
+def _object_ids(machines):
+    listings = (machine.ask("ls", "--objects", quietly=True).lines() for machine in machines)
+    return {(line["station"], line["id"]) for lines in listings for line in lines}
 
 
 def _compare(mesh, reads, dice, station):
@@ -190,7 +191,7 @@ def _alert(mesh):
 
 def _learn_what_arrived(mesh):
     """A put that was in doubt when its disk was lost is replicated now, if it arrived at all. No other may be missing."""
-    ids = {id for _, id in _object_ids(mesh)}
+    ids = {id for _, id in _object_ids([mesh.admin])}
     for station in mesh.stations:
         for write in station.all_writes():
             if write.id in ids:

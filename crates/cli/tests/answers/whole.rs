@@ -310,6 +310,32 @@ fn backlog_that_is_on_its_way_or_was_wiped_stops_no_read_of_what_has_arrived() -
     Ok(())
 }
 
+#[test]
+fn the_end_of_a_backlog_that_rots_after_it_was_overtaken_is_lost_and_not_on_its_way() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("old", b"1.21")?;
+    let photos = (0..100).map(|number| (format!("photo-{number}"), noise_bytes(number, 100_000)));
+    gateway.put_many(&[], photos, drop)?;
+    gateway.put("newest", b"1.42")?;
+    gateway.set_flags(["--rate-limit", "20kB"]);
+    gateway.start()?;
+    wait_until("the newest", || Ok(analyst.get("gateway-0/newest").is_ok()))?;
+    gateway.stop();
+    spoil(&outbox_log(gateway), length(&outbox_log(gateway)) - 50_000, 16)?;
+
+    gateway.set_flags([""; 0]);
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    answer(gateway, &["write-off"])?;
+    gateway.sync()?;
+    analyst.start()?;
+    analyst.sync()?;
+    wait_for_no_alert(analyst, "gateway_saved_lost")?;
+    assert_not_whole(analyst, &["get", "gateway-0/old"], "1 object of gateway-0 is lost")?;
+    assert_eq!(sure(analyst, "gateway-0/newest")?, "1.42");
+    Ok(())
+}
+
 /// The exit code of `recover read`, what it wrote, and what it said.
 fn rescue(mesh: &Fleet, flags: &[&str]) -> Result<(i32, BTreeMap<String, String>, String)> {
     let (phrase, out) = (mesh.root().join("phrase"), tempfile::tempdir()?);
