@@ -20,7 +20,7 @@ impl Node {
         loop {
             match self.with_holdings(&mut read) {
                 Err(Error::Cold) if self.0.tier.is_none() && !self.is_stopped() => {
-                    block_here(|| self.0.backlog.run());
+                    block_here(|| self.0.queued_io.run());
                     // That answered the engine's own questions too.
                     self.with_engine(|engine, now| engine.warmed(now));
                 }
@@ -74,7 +74,7 @@ impl Replica for Lent {
     fn list_batch(&self, batch: &Batch) -> Result<(), Unlisted> {
         loop {
             match self.0.with_engine(|engine, now| engine.list_batch(now, batch)) {
-                Err(Unlisted::Store(Error::Cold)) => _ = block_here(|| self.0.0.backlog.run()),
+                Err(Unlisted::Store(Error::Cold)) => _ = block_here(|| self.0.0.queued_io.run()),
                 outcome => return outcome,
             }
         }
