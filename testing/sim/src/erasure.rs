@@ -29,6 +29,8 @@ pub struct Erasure {
     /// Every seal and rewrap, and the generation that opens it.
     traces: BTreeMap<Trace, (CapsuleId, Option<GenerationId>)>,
     last_looks: BTreeMap<usize, Look>,
+    /// The machines that were stopped with failing fsyncs since their last look. A restart ends that fault.
+    pub stopped_failing: BTreeSet<usize>,
 }
 
 /// What an archive had durably at one moment.
@@ -209,6 +211,7 @@ impl World {
             self.check_against_last_look(archive, &look, &durable)?;
             self.check_against_last_look(archive, &look, &torn)?;
             self.erasure.last_looks.insert(archive, look);
+            self.erasure.stopped_failing.remove(&archive);
         }
         Ok(())
     }
@@ -223,7 +226,7 @@ impl World {
         let machine = &self.machines[archive];
         // A failed fsync takes back all that was never confirmed, even if an earlier one happened to cover it.
         let is_taken_back = |id: CapsuleId| {
-            machine.disk.is_failing_syncs()
+            (machine.disk.is_failing_syncs() || self.erasure.stopped_failing.contains(&archive))
                 && !keys.capsules.contains_key(&id)
                 && ![last, now].iter().any(|look| look.vouches_for(self.recovery.mesh_id(), id))
         };

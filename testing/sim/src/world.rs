@@ -113,6 +113,9 @@ impl World {
     /// Ends a process. After a power cut, its peers are not told.
     pub fn stop(&mut self, machine: usize, power_cut: bool) -> Result<(), Violation> {
         let Some(process) = self.process(machine) else { return Ok(()) };
+        if self.machines[machine].disk.is_failing_syncs() {
+            self.erasure.stopped_failing.insert(machine);
+        }
         if power_cut {
             self.cut(|here, _| here == machine);
             self.ledger.torn.insert(machine);
