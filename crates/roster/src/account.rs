@@ -28,8 +28,9 @@ impl Admissions {
             let grants = graph.grants_to(entry.member.id).filter(|grant| {
                 grant.is_admission() && graph.profile(grant).has_same_powers(graph.profile(&entry.grant))
             });
-            grants
-                .for_each(|grant| by_author.entry(graph.admitter(grant)).or_default().push(entry.member.id));
+            for grant in grants {
+                by_author.entry(graph.admitter(grant)).or_default().push(entry.member.id);
+            }
         }
         Self { recovery: roster.recovery_id(), by_author }
     }

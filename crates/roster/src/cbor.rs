@@ -20,7 +20,10 @@ fn walk(decoder: &mut Decoder<'_>) -> Option<()> {
         }
         let kind = decoder.datatype().ok()?;
         if kind == Type::Break {
-            left.is_none().then(|| decoder.set_position(decoder.position() + 1))?;
+            if left.is_some() {
+                return None;
+            }
+            decoder.set_position(decoder.position() + 1);
             continue;
         }
         open.push(left.map(|left| left - 1));

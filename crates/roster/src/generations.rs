@@ -122,7 +122,7 @@ impl Roster {
 
     fn generation_in_outage(&self, producer: MachineId) -> Option<GenerationId> {
         let is_outage = self.member(producer).is_none() || self.analysts().len() == 0;
-        self.state().generations.deepest.filter(|_| is_outage)
+        if is_outage { self.state().generations.deepest } else { None }
     }
 
     /// Every generation, usable or not, with its public half.

@@ -52,7 +52,7 @@ pub(crate) struct Graph {
     /// In order of their machines' ids, and then of arrival. A map would take five times the memory.
     grants: Vec<Grant>,
     /// Each first admission of a key under a name, by the start of the name's hash.
-    names: BTreeSet<(u64, Index, u32)>,
+    names: BTreeSet<(u64, Index, usize)>,
     /// Each first admission of an archive at an address, in order of arrival.
     listeners: Vec<(Index, usize)>,
     /// The removals that name each machine.
@@ -165,10 +165,10 @@ impl Graph {
     /// The keys that `past` admitted under a name.
     pub(crate) fn namesakes(&self, name: &str, past: &Past) -> impl Iterator<Item = MachineId> {
         let hash = name_hash(name);
-        let admissions = self.names.range((hash, 0, 0)..=(hash, Index::MAX, u32::MAX));
+        let admissions = self.names.range((hash, 0, 0)..=(hash, Index::MAX, usize::MAX));
         admissions
             .filter(|(_, record, _)| past.contains(*record))
-            .map(|&(_, record, position)| self.admitted((record, position as usize)))
+            .map(|&(_, record, position)| self.admitted((record, position)))
             .filter(move |profile| profile.name == name)
             .map(|profile| profile.id)
     }
@@ -239,7 +239,7 @@ impl Graph {
             Precedent::Same => {}
             Precedent::None => {
                 self.weight_bytes += MACHINE_OVERHEAD_BYTES;
-                self.names.insert((name_hash(&machine.name), grant.record, grant.profile.1 as u32));
+                self.names.insert((name_hash(&machine.name), grant.record, grant.profile.1));
             }
         }
         let is_same_place = |other: &Profile| other.role == Role::Archive && other.address == machine.address;

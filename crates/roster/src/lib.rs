@@ -36,6 +36,8 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+#![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
+
 mod account;
 mod addresses;
 mod armor;

@@ -117,8 +117,8 @@ impl Roster {
 
     /// Lends what [`Self::to_bytes`] would give for these records, in parts that take no second copy of them.
     pub fn with_file_parts<T>(records: &[Record], with: impl FnOnce(&[&[u8]]) -> T) -> T {
-        let lengths: Vec<_> =
-            records.iter().map(|record| (record.bytes().len() as u32).to_le_bytes()).collect();
+        let length = |record: &Record| u32::try_from(record.bytes().len()).expect("a record is bounded");
+        let lengths: Vec<_> = records.iter().map(|record| length(record).to_le_bytes()).collect();
         let parts = lengths.iter().zip(records).flat_map(|(length, record)| [&length[..], record.bytes()]);
         with(&Vec::from_iter(parts))
     }

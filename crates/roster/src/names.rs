@@ -151,7 +151,9 @@ fn rival_names<'a>(view: &View<'a>, entry: &Entry) -> Vec<&'a str> {
             && !graph.saw(chosen.profile.0, grant.profile.0)
     };
     let mut rivals: Vec<_> = others.into_iter().filter(is_rival).collect();
-    rivals.extend(same.first().filter(|_| !rivals.is_empty()));
+    if !rivals.is_empty() {
+        rivals.extend(same.first());
+    }
     rivals.into_iter().map(|grant| graph.profile(grant).name.as_str()).collect()
 }
 
@@ -162,8 +164,9 @@ fn settlements(view: &View<'_>, entries: &[Entry]) -> BTreeMap<usize, Vec<Index>
         if let Deed::Settle { machines } = record.deed()
             && view.has_authority(record.author())
         {
-            let favoured = machines.iter().filter_map(|&machine| position(entries, machine));
-            favoured.for_each(|at| settlements.entry(at).or_default().push(index));
+            for at in machines.iter().filter_map(|&machine| position(entries, machine)) {
+                settlements.entry(at).or_default().push(index);
+            }
         }
     }
     settlements
@@ -210,8 +213,11 @@ impl Court<'_> {
     /// A roster that has only records of version 1 reads as it did: a member wins, and then the lower rank.
     fn as_in_version_1(&self, namesakes: &[usize]) -> Option<usize> {
         let graph = self.view.graph;
+        if graph.has_version_2 {
+            return None;
+        }
         let order = |entry: &Entry| (entry.standing != Standing::Member, graph.rank(entry.grant.profile.0));
-        namesakes.iter().copied().min_by_key(|&at| order(&self.entries[at])).filter(|_| !graph.has_version_2)
+        namesakes.iter().copied().min_by_key(|&at| order(&self.entries[at]))
     }
 
     fn are_one_station(&self, one: usize, other: usize) -> bool {
@@ -303,7 +309,10 @@ impl Roster {
         let asked = self.graph().profile(&first.grant).name.as_str();
         let is_kept = stations.line(at).iter().any(|&other| self.at(other).name == asked);
         let name = if is_kept { asked } else { first.member.name.as_str() };
-        Station { name: StationName::from_stored(name.to_owned()), place: stations.place(at) as u32 }
+        Station {
+            name: StationName::from_stored(name.to_owned()),
+            place: stations.place(at).try_into().unwrap_or(u32::MAX),
+        }
     }
 
     /// The machines that share this one's station, itself among them, in the order of their places.

@@ -61,7 +61,7 @@ impl Request {
 
     /// What it asks to be, as an admission carries it.
     pub fn profile(&self) -> Profile {
-        let consent = self.0.consent.clone().filter(|_| self.0.role != Role::Gateway);
+        let consent = if self.0.role == Role::Gateway { None } else { self.0.consent.clone() };
         Profile { consent, ..self.0.clone() }
     }
 }

@@ -140,6 +140,8 @@ fn check_known(view: &View<'_>, mut machines: impl Iterator<Item = MachineId> + 
 }
 
 fn check_ascending(machines: impl Iterator<Item = MachineId>) -> Result<(), Error> {
-    let ascending = machines.is_sorted_by(|a, b| a < b);
-    ascending.then_some(()).ok_or(Error::Malformed("machines are repeated or out of order"))
+    if !machines.is_sorted_by(|a, b| a < b) {
+        return Err(Error::Malformed("machines are repeated or out of order"));
+    }
+    Ok(())
 }

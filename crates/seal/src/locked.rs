@@ -29,8 +29,11 @@ impl Pool {
     fn take(&mut self) -> Option<Slot> {
         if self.free.is_empty() {
             let block = Box::leak(Box::new([[0; 32]; KEYS_PER_BLOCK]));
-            let lock = region::lock(block.as_ptr(), size_of_val(block));
-            self.has_unlocked_block |= lock.map(std::mem::forget).is_err();
+            match region::lock(block.as_ptr(), size_of_val(block)) {
+                // The block is never given back, so it stays locked.
+                Ok(guard) => std::mem::forget(guard),
+                Err(_) => self.has_unlocked_block = true,
+            }
             self.free.extend(block);
         }
         self.free.pop()

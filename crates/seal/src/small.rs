@@ -42,7 +42,10 @@ impl SmallCipher {
     pub fn open(&self, object: &[u8]) -> Option<Vec<u8>> {
         let (tag, ciphertext) = object.strip_prefix(&PREAMBLE)?.split_first_chunk::<32>()?;
         // A `Hash` compares in constant time.
-        let mut payload = (self.tag_of(ciphertext) == *tag).then(|| ciphertext.to_vec())?;
+        if self.tag_of(ciphertext) != *tag {
+            return None;
+        }
+        let mut payload = ciphertext.to_vec();
         self.apply_stream(&mut payload);
         Some(payload)
     }

@@ -103,8 +103,10 @@ impl RangeDecryptor {
         let header = start.first_chunk().ok_or(FormatError::Truncated)?;
         let is_short = size <= small::MAX_SIZE;
         if header.starts_with(&small::PREAMBLE) {
-            let whole = Some(start).filter(|_| is_short).ok_or(FormatError::OutOfBounds("object size"))?;
-            let payload = SmallCipher::new(key, mesh, producer).open(whole).ok_or(Error::WrongKey)?;
+            if !is_short {
+                return Err(FormatError::OutOfBounds("object size").into());
+            }
+            let payload = SmallCipher::new(key, mesh, producer).open(start).ok_or(Error::WrongKey)?;
             return Ok(Self(Body::Opened(payload)));
         }
         let (expected, cipher) = key.body(mesh, producer, Cipher::of(header)?);

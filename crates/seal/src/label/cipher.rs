@@ -43,7 +43,10 @@ impl LabelCipher {
     /// The plaintext, unless the label was sealed under other keys.
     pub fn open(&self, sealed: &[u8]) -> Option<Vec<u8>> {
         let (ciphertext, check) = sealed.split_last_chunk()?;
-        let mut bytes = (self.check_of(ciphertext) == *check).then(|| ciphertext.to_vec())?;
+        if self.check_of(ciphertext) != *check {
+            return None;
+        }
+        let mut bytes = ciphertext.to_vec();
         self.apply_stream(&mut bytes);
         Some(bytes)
     }

@@ -26,13 +26,23 @@ impl Label {
         let mut out = Vec::with_capacity(48 + self.name.len());
         put_varint(&mut out, self.flags());
         put_time(&mut out, self.time_ns);
-        self.written_ns.iter().for_each(|&written_ns| put_time(&mut out, written_ns));
-        self.media_type.iter().for_each(|media_type| put_text(&mut out, media_type));
-        self.part.iter().try_for_each(|part| put_part(&mut out, part))?;
+        if let Some(written_ns) = self.written_ns {
+            put_time(&mut out, written_ns);
+        }
+        if let Some(media_type) = &self.media_type {
+            put_text(&mut out, media_type);
+        }
+        if let Some(part) = &self.part {
+            put_part(&mut out, part)?;
+        }
         out.extend(self.digest.iter().flat_map(|digest| digest.to_le_bytes()));
         out.extend(self.md5.iter().flatten());
-        self.packed.iter().for_each(|&size| put_varint(&mut out, size));
-        self.checksum.iter().for_each(|checksum| checksum.put(&mut out));
+        if let Some(size) = self.packed {
+            put_varint(&mut out, size);
+        }
+        if let Some(checksum) = &self.checksum {
+            checksum.put(&mut out);
+        }
         if !self.headers.is_empty() {
             put_varint(&mut out, self.headers.len() as u64);
             let texts = self.headers.iter().flat_map(|(name, value)| [name, value]);

@@ -148,5 +148,5 @@ fn check_headers(headers: &[(String, String)]) -> Result<(), Error> {
     let is_valid = |(name, value): &(String, String)| {
         !name.is_empty() && name.bytes().all(is_token) && !value.chars().any(char::is_control)
     };
-    headers.iter().all(is_valid).then_some(()).ok_or(Error::Malformed("header"))
+    if headers.iter().all(is_valid) { Ok(()) } else { Err(Error::Malformed("header")) }
 }

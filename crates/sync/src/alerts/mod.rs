@@ -103,24 +103,28 @@ impl Alerts {
 
     /// Raises the alert if `outcome` is an error, and clears it if not.
     pub fn track<T>(&self, fault: Fault, outcome: Result<T, impl Display>) -> Option<T> {
-        outcome.inspect(|_| self.clear(fault)).map_err(|error| self.raise(fault, error)).ok()
+        self.track_about(fault, "", outcome)
     }
 
     /// The same for one subject, which the message then names.
     pub fn track_about<T>(&self, fault: Fault, subject: &str, outcome: Result<T, impl Display>) -> Option<T> {
-        let raise = |error| self.raise_about(fault, subject, format_args!("{subject}: {error}"));
-        outcome.inspect(|_| self.clear_about(fault, subject)).map_err(raise).ok()
+        match &outcome {
+            Ok(_) => self.clear_about(fault, subject),
+            Err(error) if subject.is_empty() => self.raise(fault, error),
+            Err(error) => self.raise_about(fault, subject, format_args!("{subject}: {error}")),
+        }
+        outcome.ok()
     }
 
     /// Those that stand now, each with its message.
     pub fn standing(&self) -> BTreeMap<Fault, String> {
         let mut messages = BTreeMap::<_, String>::new();
         for ((fault, _), detail) in self.lock().iter() {
-            let first = || format!("{}: {detail}", fault.cause());
-            messages
-                .entry(*fault)
-                .and_modify(|message| *message += &format!("; {detail}"))
-                .or_insert_with(first);
+            if let Some(message) = messages.get_mut(fault) {
+                *message += &format!("; {detail}");
+            } else {
+                messages.insert(*fault, format!("{}: {detail}", fault.cause()));
+            }
         }
         messages
     }

@@ -97,11 +97,14 @@ impl Reporter {
             done_before: (outbox.lost() > 0).then_some(waiting_from.unwrap_or(end)),
         };
         let told = self.told.get_or_insert(report);
-        let is_news = std::mem::take(&mut self.has_saved_since_report)
-            || report.spent_kb.abs_diff(told.spent_kb) >= NOTABLE_SPENDING_KB;
-        told.faults = faults;
+        let is_news =
+            self.has_saved_since_report || report.spent_kb.abs_diff(told.spent_kb) >= NOTABLE_SPENDING_KB;
+        (self.has_saved_since_report, told.faults) = (false, faults);
         let is_due = is_news || !faults.is_empty() || backlog.is_some() || report.done_before.is_some();
-        is_due.then(|| *self.told.insert(report))
+        if is_due {
+            *told = report;
+        }
+        is_due.then_some(report)
     }
 }
 

@@ -40,7 +40,9 @@ impl Rooms {
     }
 
     pub fn on_room(&mut self, cx: &Cx, conn: ConnId, free_bytes: u64) -> Handled {
-        self.heard_bytes.extend(cx.conns.get(conn).map(|open| (open.peer, free_bytes)));
+        if let Some(open) = cx.conns.get(conn) {
+            self.heard_bytes.insert(open.peer, free_bytes);
+        }
         Ok(())
     }
 }

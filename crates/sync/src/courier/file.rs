@@ -64,7 +64,7 @@ impl Entry {
     pub fn to_bytes(&self) -> Vec<u8> {
         let payload = minicbor::to_vec(self).expect("a Vec takes any write");
         let mut bytes = MARKER.to_vec();
-        bytes.put_u32_le(payload.len() as u32);
+        bytes.put_u32_le(payload.len().try_into().expect("an entry is at most a few megabytes"));
         bytes.put_u32_le(crc32fast::hash(&payload));
         bytes.put_u32_le(crc32fast::hash(&bytes));
         bytes.extend(payload);
@@ -87,12 +87,11 @@ impl Scanner {
     pub fn scan(&mut self) -> Option<Found> {
         loop {
             match self.front() {
+                Front::Entry(..) if self.found_to < self.offset => return self.damage(),
                 Front::Entry(entry, length) => {
-                    return self.damage().or_else(|| {
-                        self.skip(length);
-                        self.found_to = self.offset;
-                        Some(Found::Entry(entry))
-                    });
+                    self.skip(length);
+                    self.found_to = self.offset;
+                    return Some(Found::Entry(entry));
                 }
                 Front::Incomplete if !self.is_ended => return None,
                 _ if self.buffer.is_empty() => return self.damage(),
@@ -115,8 +114,10 @@ impl Scanner {
             return Front::Damaged;
         }
         let Some(payload) = rest.get(..length) else { return Front::Incomplete };
-        let entry = (crc32fast::hash(payload) == crc).then(|| minicbor::decode(payload).ok()).flatten();
-        entry.map_or(Front::Damaged, |entry| Front::Entry(entry, HEADER_BYTES + length))
+        if crc32fast::hash(payload) != crc {
+            return Front::Damaged;
+        }
+        minicbor::decode(payload).map_or(Front::Damaged, |entry| Front::Entry(entry, HEADER_BYTES + length))
     }
 
     fn skip(&mut self, bytes: usize) {
@@ -126,7 +127,8 @@ impl Scanner {
 
     /// What has been skipped and not yet reported.
     fn damage(&mut self) -> Option<Found> {
-        let skipped = std::mem::replace(&mut self.found_to, self.offset)..self.offset;
+        let skipped = self.found_to..self.offset;
+        self.found_to = self.offset;
         (!skipped.is_empty()).then_some(Found::Damage(skipped))
     }
 }

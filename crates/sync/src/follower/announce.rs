@@ -30,8 +30,6 @@ pub(super) struct Announcer {
     version: u64,
     /// The version at which each producer's runs last changed, unless all followers have that.
     changed: BTreeMap<MachineId, u64>,
-    /// What has been sent since the last round.
-    sent_bytes: u64,
     next_round: Now,
     /// Third archives' have-lists as we last passed them on to each peer, so that only changes travel.
     mirrored: BTreeMap<ConnId, BTreeMap<MachineId, HaveList>>,
@@ -63,23 +61,23 @@ impl Announcer {
         behind.retain(|&(version, _)| version < self.version);
         behind.sort_unstable();
         let time_for = |bytes| Duration::from_millis(1000 * SHARE_OF_LINE * bytes / line_bytes_per_s);
-        let mut behind = behind.into_iter().peekable();
+        let (mut behind, mut sent_bytes) = (behind.into_iter().peekable(), 0);
         while let Some((version, conn)) = behind.next() {
             let changes = self.changes_since(cx, claims, version);
             let (each, mut conns) = (wire_bytes(&changes), vec![conn]);
-            self.sent_bytes += each;
+            sent_bytes += each;
             while let Some((_, conn)) =
-                behind.next_if(|it| it.0 == version && time_for(self.sent_bytes) < ANNOUNCE)
+                behind.next_if(|it| it.0 == version && time_for(sent_bytes) < ANNOUNCE)
             {
                 conns.push(conn);
-                self.sent_bytes += each;
+                sent_bytes += each;
             }
             self.send_changes(cx, &conns, changes);
-            if time_for(self.sent_bytes) >= ANNOUNCE {
+            if time_for(sent_bytes) >= ANNOUNCE {
                 break;
             }
         }
-        self.next_round = cx.now + ANNOUNCE.max(time_for(std::mem::take(&mut self.sent_bytes)));
+        self.next_round = cx.now + ANNOUNCE.max(time_for(sent_bytes));
         let oldest = self.followers.values().min().copied().unwrap_or(self.version);
         self.changed.retain(|_, version| *version > oldest);
         if !self.changed.is_empty() {
@@ -146,17 +144,17 @@ fn send_have(cx: &mut Cx, conns: &[ConnId], changes: Vec<ProducerRuns>, fresh: b
     }
 }
 
-/// At least one lot, each of which fits a frame.
+/// At least one group, each of which fits a frame.
 pub(super) fn in_frames(changes: Vec<ProducerRuns>) -> Vec<Vec<ProducerRuns>> {
-    let (mut lots, mut lot, mut runs) = (Vec::new(), Vec::new(), 0);
+    let (mut frames, mut frame, mut runs) = (Vec::new(), Vec::new(), 0);
     for change in changes {
         if runs >= RUNS_PER_MESSAGE {
-            lots.push(std::mem::take(&mut lot));
-            runs = 0;
+            frames.push(frame);
+            (frame, runs) = (Vec::new(), 0);
         }
         runs += change.runs.len().max(1);
-        lot.push(change);
+        frame.push(change);
     }
-    lots.push(lot);
-    lots
+    frames.push(frame);
+    frames
 }

@@ -88,16 +88,23 @@ struct Sample {
     range: Range<u64>,
 }
 
+enum Draw {
+    /// `None` if the archive claims nothing that we can check.
+    Done(Option<Sample>),
+    /// The batch is on its way from our own disk. It is come back to, or only those in the cache would be audited.
+    Cold,
+}
+
 impl Audits {
     pub fn tick(&mut self, cx: &mut Cx, claims: &mut Claims, fetcher: &Fetcher) {
-        let interval = cx.config.audit_interval;
         if self.next.is_none_or(|next| cx.now >= next) {
             // At random times, so that an archive cannot tell when to have the data at hand.
-            let wait = interval / 2 + Duration::from_millis(cx.random_below(interval.as_millis() as u64));
+            let (interval, is_starting) = (cx.config.audit_interval, self.next.is_none());
+            self.next = Some(cx.now + interval / 2 + cx.random_time(interval));
             let archives: Vec<_> = cx.conns.archives().map(|(_, conn)| conn.peer).collect();
-            let pick = cx.random_below(archives.len() as u64) as usize;
-            let is_starting = self.next.replace(cx.now + wait).is_none();
-            if !is_starting && let Some(&archive) = archives.get(pick) {
+            if let Some(&archive) = cx.random_choice(&archives)
+                && !is_starting
+            {
                 self.audit(cx, claims, fetcher, archive);
             }
         }
@@ -108,47 +115,48 @@ impl Audits {
         for archive in Vec::from_iter(self.records.iter().filter_map(is_ignored)) {
             self.on_ignored(cx, claims, fetcher, archive);
         }
-        let now = cx.now;
-        let due =
-            self.records.iter_mut().filter_map(|(&id, r)| r.recheck_at.take_if(|at| now >= *at).map(|_| id));
-        due.collect::<Vec<_>>().into_iter().for_each(|archive| self.audit(cx, claims, fetcher, archive));
+        let due = self.records.iter().filter(|(_, record)| record.recheck_at.is_some_and(|at| cx.now >= at));
+        for archive in Vec::from_iter(due.map(|(&archive, _)| archive)) {
+            self.record(archive).recheck_at = None;
+            self.audit(cx, claims, fetcher, archive);
+        }
+    }
+
+    fn record(&mut self, archive: MachineId) -> &mut Record {
+        self.records.entry(archive).or_default()
     }
 
     fn audit(&mut self, cx: &mut Cx, claims: &mut Claims, fetcher: &Fetcher, archive: MachineId) {
-        if self.records.get(&archive).is_some_and(|record| record.open.is_some()) {
+        if self.record(archive).open.is_some() {
             return;
         }
-        if let Some((conn, query)) =
-            cx.conns.to_archive(archive).zip(self.query_unserved(cx, claims, fetcher, archive))
-        {
-            self.records.entry(archive).or_default().open = Some((Question::Batch, cx.now));
+        let conn = cx.conns.to_archive(archive);
+        if let Some((conn, query)) = conn.zip(self.query_unserved(cx, claims, fetcher, archive)) {
+            self.record(archive).open = Some((Question::Batch, cx.now));
             return cx.tell(News::Ask { conn, asker: Asker::Audit(archive), query });
         }
-        let record = self.records.entry(archive).or_default();
-        let failed =
-            record.failed.take().filter(|sample| self.still_claims(cx, claims, archive, &sample.batch));
-        let has_withdrawn = failed.is_none();
-        let sample = match failed.map_or_else(|| self.sample(cx, claims, archive), |failed| Ok(Some(failed)))
-        {
-            Ok(sample) => sample,
-            Err(drawn) => {
-                let record = self.records.entry(archive).or_default();
-                return (record.drawn, record.recheck_at) = (Some(drawn), Some(cx.now + RECHECK));
-            }
+        let record = self.record(archive);
+        let sample = match record.failed.take() {
+            Some(failed) if still_claims(cx, claims, archive, &failed.batch) => Some(failed),
+            _ => match record.draw_sample(cx, claims, archive) {
+                Draw::Cold => {
+                    record.recheck_at = Some(cx.now + RECHECK);
+                    return;
+                }
+                Draw::Done(sample) => {
+                    record.strikes = 0;
+                    sample
+                }
+            },
         };
-        let is_discounted = claims.is_discounted(archive);
-        let record = self.records.entry(archive).or_default();
-        if has_withdrawn {
-            record.strikes = 0;
-        }
-        match sample.zip(cx.conns.to_archive(archive)) {
+        match sample.zip(conn) {
             Some((sample, conn)) => {
                 let query =
                     Query::Range { batch: sample.batch, index: sample.index, range: sample.range.clone() };
                 record.open = Some((Question::Range(sample), cx.now));
                 cx.tell(News::Ask { conn, asker: Asker::Audit(archive), query });
             }
-            None if is_discounted => self.pass(cx, claims, fetcher, archive),
+            None if claims.is_discounted(archive) => self.pass(cx, claims, fetcher, archive),
             None => {}
         }
     }
@@ -168,51 +176,6 @@ impl Audits {
         Some(Query::Batches { producer, run, positions: position..position + 1 })
     }
 
-    /// By fingerprint where we can check it, so that the other side of a fork is not held against it.
-    fn still_claims(&self, cx: &mut Cx, claims: &Claims, archive: MachineId, batch: &BatchRef) -> bool {
-        let runs = claims.runs(archive, batch.producer).to_vec();
-        let mut covering = runs.iter().filter(|run| run.positions().contains(&batch.first));
-        covering.any(|run| {
-            self.batch_in(cx, batch.producer, run, batch.first).is_some_and(|found| found == *batch)
-        })
-    }
-
-    fn batch_in(&self, cx: &mut Cx, producer: MachineId, run: &Run, position: u64) -> Option<BatchRef> {
-        let parts = cx.store.cover(Shelf::Listed, producer, run)?;
-        parts.iter().find(|(_, positions)| positions.contains(&position))?;
-        let found = cx.store.chain(Shelf::Listed, producer, run, position..position + 1, false, 1).ok()?;
-        found.first().map(|&(batch, _)| batch)
-    }
-
-    /// Every claimed object is as likely as any other.
-    fn draw(&self, cx: &mut Cx, claims: &Claims, archive: MachineId) -> Option<(BatchRef, u32)> {
-        let nth = cx.random_below(claims.list_of(archive)?.objects());
-        let (producer, run, position) = nth_object(claims.list_of(archive)?, nth)?;
-        self.batch_in(cx, producer, &run, position).map(|batch| (batch, (position - batch.first) as u32))
-    }
-
-    /// The error is an object to come back to, or only those in the cache would ever be audited.
-    fn sample(
-        &mut self,
-        cx: &mut Cx,
-        claims: &Claims,
-        archive: MachineId,
-    ) -> Result<Option<Sample>, (BatchRef, u32)> {
-        let earlier = self.records.get_mut(&archive).and_then(|record| record.drawn.take());
-        let earlier = earlier.filter(|(batch, _)| self.still_claims(cx, claims, archive, batch));
-        let Some((batch, index)) = earlier.or_else(|| self.draw(cx, claims, archive)) else {
-            return Ok(None);
-        };
-        let item = match cx.store.batch(&batch) {
-            Err(Error::Cold) if earlier.is_none() => return Err((batch, index)),
-            read => read.ok().and_then(|read| read.items().nth(index as usize).map(|it| (it.id, it.size))),
-        };
-        Ok(item.map(|(id, size)| {
-            let start = cx.random_below(size);
-            Sample { batch, index, id, size, range: start..start + 1 }
-        }))
-    }
-
     pub fn on_reply(
         &mut self,
         cx: &mut Cx,
@@ -221,7 +184,7 @@ impl Audits {
         archive: MachineId,
         reply: Option<Reply>,
     ) {
-        let record = self.records.entry(archive).or_default();
+        let record = self.record(archive);
         let Some((question, _)) = record.open.take() else { return };
         cx.counters.audits += 1;
         let Question::Range(sample) = question else {
@@ -239,7 +202,7 @@ impl Audits {
         (record.failed, record.passes, record.recheck_at) = (Some(sample), 0, Some(cx.now + RECHECK));
         record.strikes = record.strikes.saturating_add(weight);
         if record.strikes >= SILENCES_PER_STRIKE * STRIKES {
-            self.discount(cx, claims, archive);
+            discount(cx, claims, archive);
         }
     }
 
@@ -250,7 +213,7 @@ impl Audits {
     }
 
     fn on_batch_reply(&mut self, cx: &mut Cx, claims: &mut Claims, archive: MachineId, reply: Option<Reply>) {
-        let record = self.records.entry(archive).or_default();
+        let record = self.record(archive);
         let Some(unserved) = &mut record.unserved else { return };
         let (producer, position) = (unserved.producer, unserved.position);
         let is_genuine = |bytes: &bytes::Bytes| {
@@ -271,30 +234,22 @@ impl Audits {
         if !matches!(reply, None | Some(Reply::Behind)) || unserved.deferrals >= SILENCES_PER_STRIKE * STRIKES
         {
             (unserved.is_false, record.passes) = (true, 0);
-            self.discount(cx, claims, archive);
+            discount(cx, claims, archive);
         }
     }
 
     fn pass(&mut self, cx: &mut Cx, claims: &mut Claims, fetcher: &Fetcher, archive: MachineId) {
         let is_discounted = claims.is_discounted(archive);
         // It is not restored while it goes on claiming what it would not serve.
-        let is_unrepentant =
+        let still_lies =
             self.unserved(cx, claims, fetcher, archive).is_some_and(|unserved| unserved.is_false);
-        let record = self.records.entry(archive).or_default();
+        let record = self.record(archive);
         record.strikes = 0;
-        record.passes = if is_unrepentant { 0 } else { record.passes.saturating_add(1) };
+        record.passes = if still_lies { 0 } else { record.passes.saturating_add(1) };
         if is_discounted && record.passes >= PASSES {
             claims.set_discounted(archive, false);
         } else if is_discounted {
             record.recheck_at = Some(cx.now + RECHECK);
-        }
-    }
-
-    fn discount(&self, cx: &mut Cx, claims: &mut Claims, archive: MachineId) {
-        if !claims.is_discounted(archive) {
-            tracing::warn!(%archive, "an archive failed its audits, and its copies no longer count");
-            claims.set_discounted(archive, true);
-            cx.tell(News::Discounted);
         }
     }
 
@@ -327,8 +282,10 @@ impl Audits {
         }
         // One claim is followed at a time.
         let (is_followed, now) = (self.unserved(cx, claims, fetcher, archive).is_some(), cx.now);
-        let record = self.records.entry(archive).or_default();
-        record.unserved.take_if(|_| !is_followed);
+        let record = self.record(archive);
+        if !is_followed {
+            record.unserved = None;
+        }
         let it = record.unserved.get_or_insert(Unserved {
             producer,
             position,
@@ -345,14 +302,66 @@ impl Audits {
                 None => it.empty_answers = it.empty_answers.saturating_add(1),
             }
         }
-        it.is_false |= it.empty_answers >= EMPTY_ANSWERS;
-        let has_failed = it.is_false;
         record.recheck_at.get_or_insert(cx.now + RECHECK);
-        if has_failed {
-            record.passes = 0;
-            self.discount(cx, claims, archive);
+        if it.is_false || it.empty_answers >= EMPTY_ANSWERS {
+            (it.is_false, record.passes) = (true, 0);
+            discount(cx, claims, archive);
         }
     }
+}
+
+impl Record {
+    /// A random byte of a random object.
+    fn draw_sample(&mut self, cx: &mut Cx, claims: &Claims, archive: MachineId) -> Draw {
+        let earlier = self.drawn.take().filter(|(batch, _)| still_claims(cx, claims, archive, batch));
+        let Some((batch, index)) = earlier.or_else(|| draw_object(cx, claims, archive)) else {
+            return Draw::Done(None);
+        };
+        let item = match cx.store.batch(&batch) {
+            Ok(read) => read.items().nth(index as usize).map(|it| (it.id, it.size)),
+            Err(Error::Cold) if earlier.is_none() => {
+                self.drawn = Some((batch, index));
+                return Draw::Cold;
+            }
+            // Our own copy's trouble is nothing against the archive.
+            Err(_) => None,
+        };
+        Draw::Done(item.map(|(id, size)| {
+            let start = cx.random_below(size);
+            Sample { batch, index, id, size, range: start..start + 1 }
+        }))
+    }
+}
+
+fn discount(cx: &mut Cx, claims: &mut Claims, archive: MachineId) {
+    if !claims.is_discounted(archive) {
+        tracing::warn!(%archive, "an archive failed its audits, and its copies no longer count");
+        claims.set_discounted(archive, true);
+        cx.tell(News::Discounted);
+    }
+}
+
+/// By fingerprint where we can check it, so that the other side of a fork is not held against it.
+fn still_claims(cx: &Cx, claims: &Claims, archive: MachineId, batch: &BatchRef) -> bool {
+    let runs = claims.runs(archive, batch.producer).iter();
+    let mut covering = runs.filter(|run| run.positions().contains(&batch.first));
+    covering.any(|run| batch_in(cx, batch.producer, run, batch.first) == Some(*batch))
+}
+
+/// `None` also if our own index cannot say, which is nothing against the archive.
+fn batch_in(cx: &Cx, producer: MachineId, run: &Run, position: u64) -> Option<BatchRef> {
+    let parts = cx.store.cover(Shelf::Listed, producer, run)?;
+    parts.iter().find(|(_, positions)| positions.contains(&position))?;
+    let found = cx.store.chain(Shelf::Listed, producer, run, position..position + 1, false, 1).ok()?;
+    found.first().map(|&(batch, _)| batch)
+}
+
+/// Every claimed object is as likely as any other.
+fn draw_object(cx: &mut Cx, claims: &Claims, archive: MachineId) -> Option<(BatchRef, u32)> {
+    let list = claims.list_of(archive)?;
+    let (producer, run, position) = nth_object(list, cx.random_below(list.objects()))?;
+    let batch = batch_in(cx, producer, &run, position)?;
+    Some((batch, (position - batch.first).try_into().ok()?))
 }
 
 /// Where an object is, counting through all the runs of a list.

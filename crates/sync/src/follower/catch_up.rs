@@ -43,11 +43,11 @@ impl Follower {
         }
         let Some(targets) = &mut wait.targets else { return false };
         while let Some(&(archive, producer, ref runs)) = targets.last() {
-            let is_moot = !self.claims.counts(archive)
+            let is_needless = !self.claims.counts(archive)
                 || self.suspects.is_capped(cx, producer)
                 || self.fork_limits.contains(producer)
                 || !self.fetcher.is_unsettled(archive, producer);
-            if !is_moot && !Ours::of(cx, producer).has_all(runs) {
+            if !is_needless && !Ours::of(cx, producer).has_all(runs) {
                 cx.wake_by(cx.now + CHECK_EVERY);
                 return false;
             }

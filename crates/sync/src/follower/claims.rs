@@ -1,5 +1,6 @@
 //! What each archive says that it holds, and whether that counts right now.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::{Role, Roster};
@@ -57,9 +58,11 @@ impl Claims {
         }
         self.holders.retain(|&id, _| roster.member(id).is_some());
         for archive in roster.archives() {
+            let Entry::Vacant(entry) = self.holders.entry(archive.id) else { continue };
             let is_me = archive.id == me;
-            self.holders.entry(archive.id).or_insert_with(|| Holder {
-                list: self.set_aside.take_if(|_| is_me).map(|(_, list)| list).unwrap_or_default(),
+            let set_aside = if is_me { self.set_aside.take() } else { None };
+            entry.insert(Holder {
+                list: set_aside.map(|(_, list)| list).unwrap_or_default(),
                 first_list: HaveList::default(),
                 hearsay: BTreeSet::new(),
                 is_live: is_me,
@@ -161,7 +164,9 @@ impl Claims {
 
     pub fn set_discounted(&mut self, archive: MachineId, is_discounted: bool) {
         self.version += 1;
-        self.holders.entry(archive).and_modify(|holder| holder.is_discounted = is_discounted);
+        if let Some(holder) = self.holders.get_mut(&archive) {
+            holder.is_discounted = is_discounted;
+        }
     }
 
     pub fn heartbeat(&mut self, archive: MachineId, asked_at: Now, until_closed: bool) {
@@ -177,20 +182,22 @@ impl Claims {
     }
 
     pub fn lose_contact(&mut self, archive: MachineId, now: Now) {
-        self.holders
-            .entry(archive)
-            .and_modify(|holder| holder.live_until = holder.live_until.min(now + LIVE_AFTER_CLOSE));
+        if let Some(holder) = self.holders.get_mut(&archive) {
+            holder.live_until = holder.live_until.min(now + LIVE_AFTER_CLOSE);
+        }
     }
 
     /// The archives that have come or gone.
     pub fn refresh_liveness(&mut self, now: Now) -> Vec<MachineId> {
         let mut changed = Vec::new();
         for (&archive, holder) in &mut self.holders {
-            if std::mem::replace(&mut holder.is_live, now < holder.live_until) != holder.is_live {
+            let is_live = now < holder.live_until;
+            if is_live != holder.is_live {
+                holder.is_live = is_live;
+                self.version += 1;
                 changed.push(archive);
             }
         }
-        self.version += u64::from(!changed.is_empty());
         changed
     }
 }

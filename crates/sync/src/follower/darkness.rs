@@ -29,9 +29,9 @@ pub(super) struct Darkness {
 }
 
 impl Darkness {
-    pub fn start(&self, cx: &mut Cx, claims: &mut Claims) {
+    pub fn load(cx: &mut Cx, claims: &mut Claims) {
         for (archive, runs) in cx.load_state::<Stranded>(STRANDED_FILE) {
-            self.on_stranded(cx, claims, archive, runs);
+            Self::on_stranded(cx, claims, archive, runs);
         }
     }
 
@@ -50,13 +50,7 @@ impl Darkness {
     }
 
     /// Hearsay. It can show that objects exist, and so raise the alarm, but never counts as a copy.
-    pub fn on_stranded(
-        &self,
-        cx: &mut Cx,
-        claims: &mut Claims,
-        archive: MachineId,
-        stranded: Vec<ProducerRuns>,
-    ) {
+    pub fn on_stranded(cx: &Cx, claims: &mut Claims, archive: MachineId, stranded: Vec<ProducerRuns>) {
         if claims.get(archive).is_none_or(|holder| holder.is_live) || cx.conns.to_archive(archive).is_some() {
             return;
         }
@@ -71,7 +65,8 @@ impl Darkness {
     /// Shares whom we cannot reach, and what only they had, so that every node reports the same loss.
     pub fn announce(&mut self, cx: &mut Cx, claims: &Claims, followers: &[ConnId]) {
         let unreachable = unheard_archives(cx);
-        if std::mem::replace(&mut self.unreachable, unreachable.clone()) != unreachable {
+        if unreachable != self.unreachable {
+            self.unreachable = unreachable.clone();
             cx.send_all(followers, &Message::Unreachable(unreachable));
         }
         lies::about_others(cx, claims, followers);

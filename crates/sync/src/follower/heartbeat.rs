@@ -4,7 +4,6 @@
 //! own monotonic clock. So neither a replay, a wrong clock nor a long pause makes a dead archive live.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use crate::cx::Cx;
 use crate::limits::HEARTBEAT;
@@ -31,10 +30,10 @@ impl Heartbeats {
     pub fn ping(&mut self, cx: &mut Cx, conn: ConnId) {
         let pings = self.0.entry(conn).or_default();
         if pings.unanswered.len() < UNANSWERED_PINGS {
-            let number = cx.random_below(1 << 32) as u32;
+            let number = cx.random_u32();
             pings.unanswered.push_back((number, cx.now));
             // Not all at once, since each answer comes behind the changes to a have-list.
-            let early = Duration::from_millis(cx.random_below(HEARTBEAT.as_millis() as u64 / 4));
+            let early = cx.random_time(HEARTBEAT / 4);
             pings.next_ping = cx.now + HEARTBEAT - early;
             cx.send(conn, &Message::Ping(number));
         }

@@ -62,8 +62,8 @@ impl Probes {
     fn probe(&mut self, cx: &mut Cx, archive: MachineId) {
         let relays = self.relays_to(cx, archive);
         let last = self.last_relays.remove(&archive).filter(|conn| relays.contains(conn));
-        let random = cx.random_below(relays.len() as u64) as usize;
-        if let Some(through) = last.or(relays.get(random).copied()) {
+        let random = cx.random_choice(&relays).copied();
+        if let Some(through) = last.or(random) {
             let nonce = cx.nonce();
             self.open.insert(nonce, (archive, cx.now));
             self.next.insert(archive, cx.now + PROBE_RETRY);

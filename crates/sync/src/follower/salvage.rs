@@ -27,15 +27,26 @@ const RETRY_BYTES_PER_S: u64 = 200_000;
 
 #[derive(Default)]
 pub(crate) struct Salvager {
-    salvage: Option<Salvage>,
+    state: State,
     /// The batch that was tried last, so that a hopeless one does not starve the rest.
-    salvaged: Option<BatchRef>,
+    last_tried: Option<BatchRef>,
     next_salvage: Now,
-    /// The next batch was cold, and gets one more try.
-    was_cold: bool,
-    is_finishing: bool,
     /// Batches that failed, and until when they are left alone.
-    resting: BTreeMap<BatchRef, Now>,
+    backoff: BTreeMap<BatchRef, Now>,
+}
+
+#[derive(Default)]
+enum State {
+    #[default]
+    Idle,
+    /// The next batch was cold, and gets one more try.
+    Warming,
+    /// It waits for housekeeping, or for our own disk.
+    Paused(Salvage),
+    /// It waits for an archive's reply.
+    Asking(Salvage),
+    /// A job is checking all that was gathered.
+    Finishing,
 }
 
 struct Salvage {
@@ -46,8 +57,6 @@ struct Salvage {
     gathered: Gathered,
     /// Archives not yet asked for this piece.
     unasked: Vec<MachineId>,
-    /// It waits for housekeeping or for the disk, and not for a reply.
-    is_paused: bool,
 }
 
 enum Gathered {
@@ -56,6 +65,17 @@ enum Gathered {
 }
 
 impl Salvage {
+    fn new(cx: &mut Cx, batch: Batch) -> Result<Self, Error> {
+        let gathered = match batch.items().next() {
+            Some(item) if batch.is_large() => {
+                cx.store.discard_spool(batch.producer(), item.id)?;
+                Gathered::Large(cx.store.spool(batch.producer(), item.id, item.size)?)
+            }
+            _ => Gathered::Small(Vec::new()),
+        };
+        Ok(Self { batch, index: 0, offset: 0, gathered, unasked: Vec::new() })
+    }
+
     /// The next piece: its object's id and size, and its range. `None` when all are in.
     fn piece(&self) -> Option<(ObjectId, u64, Range<u64>)> {
         let item = self.batch.items().nth(self.index as usize)?;
@@ -98,113 +118,103 @@ impl FinishSalvage {
 
 impl Salvager {
     pub fn tick(&mut self, cx: &mut Cx, claims: &Claims) {
-        if self.salvage.is_none()
-            && !self.is_finishing
-            && cx.config.keep == Keep::All
-            && cx.now >= self.next_salvage
-        {
+        let is_free = matches!(self.state, State::Idle | State::Warming);
+        if is_free && cx.config.keep == Keep::All && cx.now >= self.next_salvage {
             self.next_salvage = cx.now + SALVAGE_EVERY;
             self.begin(cx, claims);
         }
     }
 
     pub fn on_warmed(&mut self, cx: &mut Cx) {
-        if self.salvage.as_mut().is_some_and(|salvage| std::mem::take(&mut salvage.is_paused)) {
-            self.go_on(cx, true);
-        }
-    }
-
-    fn begin(&mut self, cx: &mut Cx, claims: &Claims) {
-        self.resting.retain(|_, until| cx.now < *until);
-        let mut damaged = cx.store.damaged();
-        damaged.retain(|batch| !self.resting.contains_key(batch));
-        damaged.retain(|batch| {
-            claims.live_runs(batch.producer).all(|(archive, _)| !claims.covers(archive, batch))
-        });
-        damaged.sort_unstable();
-        let Some(&next) = damaged.iter().find(|&&batch| Some(batch) > self.salvaged).or(damaged.first())
-        else {
-            return;
+        self.state = match std::mem::take(&mut self.state) {
+            State::Paused(salvage) => self.read_own(cx, salvage),
+            other => other,
         };
-        let batch = cx.store.batch(&next);
-        if matches!(batch, Err(Error::Cold)) && !std::mem::replace(&mut self.was_cold, true) {
-            self.next_salvage = cx.now;
-            return;
-        }
-        (self.salvaged, self.was_cold) = (Some(next), false);
-        let Ok(batch) = batch else { return };
-        let gathered = match batch.items().next().filter(|_| batch.is_large()) {
-            None => Ok(Gathered::Small(Vec::new())),
-            Some(item) => self.fresh_spool(cx, next.producer, item.id, item.size).map(Gathered::Large),
-        };
-        let Ok(gathered) = gathered else { return };
-        self.salvage =
-            Some(Salvage { batch, index: 0, offset: 0, gathered, unasked: Vec::new(), is_paused: false });
-        self.go_on(cx, true);
-    }
-
-    fn go_on(&mut self, cx: &mut Cx, mut is_new_piece: bool) {
-        let Some(mut salvage) = self.salvage.take() else { return };
-        let (batch, step_end) = (salvage.batch.reference(), salvage.offset + STEP_BYTES);
-        while let Some((.., range)) = salvage.piece() {
-            if cx.store.contains(Shelf::Held, &batch) {
-                return;
-            }
-            if range.start >= step_end {
-                self.salvage = Some(Salvage { is_paused: true, ..salvage });
-                return;
-            }
-            if is_new_piece {
-                match cx.store.prove(&batch, salvage.index, range.clone()) {
-                    Ok(proof) if salvage.take(&proof) => continue,
-                    Err(Error::Cold) => return self.salvage = Some(Salvage { is_paused: true, ..salvage }),
-                    _ => {}
-                }
-                salvage.unasked = cx.conns.archives().map(|(_, conn)| conn.peer).collect();
-                is_new_piece = false;
-            }
-            let Some(archive) = salvage.unasked.pop() else {
-                let rest = Duration::from_secs(salvage.offset / RETRY_BYTES_PER_S);
-                self.resting.insert(batch, cx.now + rest);
-                return;
-            };
-            if let Some(conn) = cx.conns.to_archive(archive) {
-                cx.tell(News::Ask {
-                    conn,
-                    asker: Asker::Salvage,
-                    query: Query::Range { batch, index: salvage.index, range },
-                });
-                self.salvage = Some(salvage);
-                return;
-            }
-        }
-        self.is_finishing = true;
-        cx.run(Work::FinishSalvage(FinishSalvage(salvage.batch, salvage.gathered)));
     }
 
     pub fn on_reply(&mut self, cx: &mut Cx, reply: Option<Reply>) {
-        let Some(salvage) = &mut self.salvage else { return };
-        let is_taken = matches!(reply, Some(Reply::Range(proof)) if salvage.take(&proof));
-        self.go_on(cx, is_taken);
+        self.state = match std::mem::take(&mut self.state) {
+            State::Asking(mut salvage) => {
+                let is_good =
+                    if let Some(Reply::Range(proof)) = reply { salvage.take(&proof) } else { false };
+                if is_good { self.read_own(cx, salvage) } else { self.ask_next(cx, salvage) }
+            }
+            other => other,
+        };
     }
 
     pub fn on_finished(&mut self, cx: &mut Cx, Salvaged(batch, bodies): Salvaged) {
-        self.is_finishing = false;
-        if bodies.is_some_and(|bodies| cx.store.put(&batch, bodies).is_ok()) {
+        self.state = State::Idle;
+        // After any failure the batch is still damaged, and gets another turn.
+        let Some(bodies) = bodies else { return };
+        if cx.store.put(&batch, bodies).is_ok() {
             cx.counters.salvaged += 1;
             self.next_salvage = cx.now;
             cx.commit_now();
         }
     }
 
-    fn fresh_spool(
-        &self,
-        cx: &mut Cx,
-        producer: MachineId,
-        id: ObjectId,
-        size: u64,
-    ) -> blindmesh_store::Result<Spool> {
-        cx.store.discard_spool(producer, id)?;
-        cx.store.spool(producer, id, size)
+    fn begin(&mut self, cx: &mut Cx, claims: &Claims) {
+        self.backoff.retain(|_, until| cx.now < *until);
+        let is_claimed = |batch: &BatchRef| {
+            claims.live_runs(batch.producer).any(|(archive, _)| claims.covers(archive, batch))
+        };
+        let mut damaged = cx.store.damaged();
+        damaged.retain(|batch| !self.backoff.contains_key(batch) && !is_claimed(batch));
+        damaged.sort_unstable();
+        let later = damaged.iter().find(|&&batch| Some(batch) > self.last_tried);
+        let Some(&next) = later.or(damaged.first()) else { return };
+        match cx.store.batch(&next).and_then(|batch| Salvage::new(cx, batch)) {
+            Err(Error::Cold) if matches!(self.state, State::Idle) => {
+                (self.state, self.next_salvage) = (State::Warming, cx.now);
+                return;
+            }
+            // It is still damaged, and gets another turn.
+            Err(_) => self.state = State::Idle,
+            Ok(salvage) => self.state = self.read_own(cx, salvage),
+        }
+        self.last_tried = Some(next);
+    }
+
+    /// Takes pieces from our own copy, for as long as they are intact.
+    fn read_own(&mut self, cx: &mut Cx, mut salvage: Salvage) -> State {
+        let (batch, step_end) = (salvage.batch.reference(), salvage.offset + STEP_BYTES);
+        while let Some((.., range)) = salvage.piece() {
+            if cx.store.contains(Shelf::Held, &batch) {
+                return State::Idle;
+            }
+            if range.start >= step_end {
+                return State::Paused(salvage);
+            }
+            let is_intact = match cx.store.prove(&batch, salvage.index, range) {
+                Ok(proof) => salvage.take(&proof),
+                Err(Error::Cold) => return State::Paused(salvage),
+                Err(_) => false,
+            };
+            if !is_intact {
+                salvage.unasked = cx.conns.archives().map(|(_, conn)| conn.peer).collect();
+                return self.ask_next(cx, salvage);
+            }
+        }
+        cx.run(Work::FinishSalvage(FinishSalvage(salvage.batch, salvage.gathered)));
+        State::Finishing
+    }
+
+    /// Asks one more archive for the piece that our copy lacks.
+    fn ask_next(&mut self, cx: &mut Cx, mut salvage: Salvage) -> State {
+        let batch = salvage.batch.reference();
+        let Some((.., range)) = salvage.piece() else { return State::Idle };
+        if cx.store.contains(Shelf::Held, &batch) {
+            return State::Idle;
+        }
+        while let Some(archive) = salvage.unasked.pop() {
+            if let Some(conn) = cx.conns.to_archive(archive) {
+                let query = Query::Range { batch, index: salvage.index, range };
+                cx.tell(News::Ask { conn, asker: Asker::Salvage, query });
+                return State::Asking(salvage);
+            }
+        }
+        self.backoff.insert(batch, cx.now + Duration::from_secs(salvage.offset / RETRY_BYTES_PER_S));
+        State::Idle
     }
 }

@@ -19,9 +19,9 @@ const SCRUB_FILE: &str = "scrub";
 #[derive(Default)]
 pub(crate) struct Scrubber {
     place: Scrub,
-    /// What it may read now. A step ends on a whole record, so it can run into debt.
-    allowance_bytes: f64,
-    allowed_at: Now,
+    /// What it may read now. A step ends on a whole record, so this can be negative.
+    budget_bytes: f64,
+    budgeted_at: Now,
     /// What is left of this round's step, which stops whenever its bytes have yet to be fetched.
     step_bytes: f64,
     /// When the place first moved since it was saved.
@@ -32,7 +32,7 @@ impl Scrubber {
     /// Goes on from where the last run left off, so that a node that restarts often is still scrubbed.
     pub fn start(&mut self, cx: &mut Cx) {
         self.place = cx.load_state(SCRUB_FILE);
-        self.allowed_at = cx.now;
+        self.budgeted_at = cx.now;
     }
 
     pub fn save(&mut self, cx: &mut Cx) {
@@ -43,7 +43,7 @@ impl Scrubber {
 
     /// Where there is some rot there may be more, so the next pass goes at full speed.
     pub fn hurry(&mut self, cx: &mut Cx) {
-        self.allowance_bytes = self.pass_bytes(cx);
+        self.budget_bytes = self.pass_bytes(cx);
     }
 
     fn pass_bytes(&self, cx: &mut Cx) -> f64 {
@@ -52,16 +52,18 @@ impl Scrubber {
 
     pub fn tick(&mut self, cx: &mut Cx) {
         let (interval, pass_bytes) = (cx.config.scrub_interval, self.pass_bytes(cx));
-        let waited = cx.now - std::mem::replace(&mut self.allowed_at, cx.now);
+        let waited = cx.now - self.budgeted_at;
+        self.budgeted_at = cx.now;
         let earned = pass_bytes * waited.div_duration_f64(interval.max(Duration::from_millis(1)));
-        self.allowance_bytes = pass_bytes.min(self.allowance_bytes + earned);
-        self.step_bytes = self.allowance_bytes.min(STEP_BYTES);
+        self.budget_bytes = pass_bytes.min(self.budget_bytes + earned);
+        self.step_bytes = self.budget_bytes.min(STEP_BYTES);
         self.go_on(cx);
         if self.unsaved_since.is_some_and(|since| cx.now >= since + SAVE_EVERY.min(interval)) {
             self.save(cx);
         }
     }
 
+    #[expect(clippy::cast_possible_truncation, reason = "it is positive, and at most STEP_BYTES")]
     pub fn go_on(&mut self, cx: &mut Cx) {
         let max_bytes = std::mem::take(&mut self.step_bytes);
         if max_bytes <= 0.0 {
@@ -70,7 +72,7 @@ impl Scrubber {
         match cx.store.scrub(&mut self.place, max_bytes as u64) {
             Ok(step) => {
                 self.step_bytes = if step.waiting { max_bytes - step.bytes as f64 } else { 0.0 };
-                self.allowance_bytes -= step.bytes as f64;
+                self.budget_bytes -= step.bytes as f64;
                 if step.bytes > 0 {
                     self.unsaved_since.get_or_insert(cx.now);
                 }
@@ -78,7 +80,7 @@ impl Scrubber {
             }
             Err(error) => {
                 tracing::warn!(%error, "the scrub was cut short, and starts again");
-                (self.place, self.allowance_bytes) = (Scrub::default(), -STEP_BYTES);
+                (self.place, self.budget_bytes) = (Scrub::default(), -STEP_BYTES);
             }
         }
     }

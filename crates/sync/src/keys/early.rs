@@ -20,6 +20,7 @@ impl Keys {
     pub fn send_envelopes_ahead(&mut self, cx: &mut Cx, conn: ConnId, records: &[Record]) {
         if cx.role == Role::Analyst && cx.conns.get(conn).is_some_and(Conn::is_archive) {
             let ids: BTreeSet<_> = records.iter().map(Record::id).collect();
+            // If they cannot be read now, the archive pulls them once it has the records.
             let mut envelopes = cx.store.envelopes().unwrap_or_default();
             envelopes.retain(|envelope| ids.contains(&envelope.generation()));
             self.push_notes(cx, &[conn], &envelopes);
@@ -27,23 +28,25 @@ impl Keys {
     }
 
     /// Keeps, unchecked and in memory, the envelopes that our roster cannot judge yet.
-    pub(super) fn hold_early_envelopes(&mut self, cx: &mut Cx, conn: ConnId, notes: Vec<Bytes>) {
+    pub(super) fn keep_early_envelopes(&mut self, cx: &mut Cx, conn: ConnId, notes: Vec<Bytes>) {
+        // The caller has refused any that is malformed.
         let notes = notes.into_iter().filter_map(|bytes| Note::parse_trusted(cx.roster.mesh(), bytes).ok());
         let early = notes.filter(|note| {
             matches!(note.subject(), Subject::Envelope { .. }) && !cx.roster.knows(note.heads())
         });
-        let held = self.early.entry(conn).or_default();
-        held.extend(early);
-        let mut bytes = 0;
-        held.retain(|note| {
-            bytes += note.bytes().len();
-            bytes <= EARLY_ENVELOPE_BYTES
-        });
+        let waiting = self.early.entry(conn).or_default();
+        waiting.extend(early);
+        let mut bytes: usize = waiting.iter().map(|note| note.bytes().len()).sum();
+        while bytes > EARLY_ENVELOPE_BYTES
+            && let Some(last) = waiting.pop()
+        {
+            bytes -= last.bytes().len();
+        }
     }
 
     pub(super) fn take_early_envelopes(&mut self, cx: &mut Cx) {
-        let held = self.early.values_mut();
-        let due = held.flat_map(|held| held.extract_if(.., |note| cx.roster.knows(note.heads())));
+        let waiting = self.early.values_mut();
+        let due = waiting.flat_map(|waiting| waiting.extract_if(.., |note| cx.roster.knows(note.heads())));
         let due: Vec<_> = due.map(|note| note.bytes().clone()).collect();
         for delivery in due.chunks(NOTES_PER_MESSAGE) {
             // Whatever is lost with a bad one is pulled later, if its sender is still there.

@@ -95,7 +95,8 @@ fn slot(note: &Note) -> Slot {
 fn lowest_ids(notes: &[Note]) -> BTreeMap<Slot, NoteId> {
     let mut lowest = BTreeMap::new();
     for note in notes {
-        lowest.entry(slot(note)).and_modify(|id: &mut NoteId| *id = note.id().min(*id)).or_insert(note.id());
+        let id = lowest.entry(slot(note)).or_insert(note.id());
+        *id = note.id().min(*id);
     }
     lowest
 }
@@ -140,14 +141,17 @@ impl Keys {
     }
 
     pub fn on_committed(&mut self, cx: &mut Cx) {
-        if self.written.take_if(|written| *written <= cx.store.durable()).is_some() {
+        if self.written.is_some_and(|written| written <= cx.store.durable()) {
+            self.written = None;
             self.send_reports(cx);
             cx.wake_by(cx.now);
         }
     }
 
     pub fn on_warmed(&mut self, cx: &mut Cx) {
-        std::mem::take(&mut self.unreviewed).into_iter().for_each(|capsule| self.review(cx, capsule));
+        for capsule in std::mem::take(&mut self.unreviewed) {
+            self.review(cx, capsule);
+        }
         let unstored = std::mem::take(&mut self.unstored);
         self.store_live_notes(cx, unstored);
         for (conn, (step, ids)) in std::mem::take(&mut self.unanswered) {
@@ -202,6 +206,7 @@ impl Keys {
     }
 
     fn refile_envelopes(&mut self, cx: &mut Cx) {
+        // If they cannot be read, the tree stays as it was until they next change.
         let envelopes = cx.store.envelopes().unwrap_or_default();
         refile(&mut self.envelopes, cx.roster, &envelopes);
     }

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use crate::cx::Cx;
 use crate::keys::Keys;
 use crate::limits::{HEDGE, NOTES_PER_MESSAGE, PULL_TIMEOUT, SUBTREES_PER_MESSAGE};
-use crate::peers::Conn;
 use crate::refusal::Handled;
 use crate::wire::{Branch, Digest, Message, NoteMessage, Subtree, Topic};
 use crate::{ConnId, Now, Refusal};
@@ -66,16 +65,15 @@ impl Keys {
             let report = reports.received.filter(|report| report.roster == roster)?;
             let root = match topic {
                 Topic::Envelopes => report.envelopes,
-                Topic::Rewraps => {
-                    report.rewraps.filter(|_| cx.conns.get(conn).is_some_and(Conn::is_archive))?.root
-                }
+                Topic::Rewraps if cx.conns.get(conn)?.is_archive() => report.rewraps?.root,
+                Topic::Rewraps => return None,
             };
             let is_free = !self.pulls.contains_key(&conn);
             (is_free && root != ours && reports.pulled[topic as usize] != Some(root))
                 .then_some((conn, topic, root))
         });
         let news: Vec<_> = news.collect();
-        if news.is_empty() { None } else { Some(news[cx.random_below(news.len() as u64) as usize]) }
+        if news.is_empty() { None } else { cx.random_choice(&news).copied() }
     }
 
     fn continue_pull(&mut self, cx: &mut Cx, conn: ConnId, mut pull: Pull) {
@@ -97,7 +95,7 @@ impl Keys {
     }
 
     fn answered_pull(&mut self, conn: ConnId, step: u64) -> Option<Pull> {
-        self.pulls.extract_if(conn..=conn, |_, pull| pull.step == step).next().map(|(_, pull)| pull)
+        if self.pulls.get(&conn)?.step == step { self.pulls.remove(&conn) } else { None }
     }
 
     pub(super) fn on_branches(
@@ -176,6 +174,7 @@ impl Keys {
         if read.iter().any(|note| matches!(note, Err(blindmesh_store::Error::Cold))) {
             self.unanswered.insert(conn, (step, ids));
         } else {
+            // One that cannot be read is left out, and the peer pulls it from another.
             let notes = read.into_iter().flatten().flatten().map(|note| note.bytes().clone()).collect();
             cx.send(conn, &Message::Notes(NoteMessage::Give { step, notes }));
         }

@@ -107,10 +107,11 @@ impl Keys {
         }
         let (roster, envelopes) = (cx.roster.digest().into(), self.envelopes.root());
         let report = KeyReport { roster, envelopes, rewraps: self.rewrap_report(cx) };
-        let reports = self.reports.iter_mut();
-        let untold = reports
-            .filter_map(|(conn, reports)| (reports.sent.replace(report) != Some(report)).then_some(*conn));
-        let untold: Vec<_> = untold.collect();
+        let mut untold = Vec::new();
+        for (&conn, reports) in self.reports.iter_mut().filter(|(_, reports)| reports.sent != Some(report)) {
+            reports.sent = Some(report);
+            untold.push(conn);
+        }
         cx.send_all(&untold, &Message::Notes(NoteMessage::Report(report)));
     }
 

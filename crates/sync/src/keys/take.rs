@@ -99,7 +99,7 @@ impl Keys {
         }
         // An analyst's are taken before its next frame, so that any later answer shows it that we have them.
         let sifted = self.sift_notes(cx, notes.clone(), None)?;
-        self.hold_early_envelopes(cx, conn, notes);
+        self.keep_early_envelopes(cx, conn, notes);
         cx.check(conn, Work::VerifyNotes(VerifyNotes { source: Source::Analyst, sifted: Ok(sifted) }));
         Ok(())
     }
@@ -127,7 +127,7 @@ impl Keys {
     /// only if nothing else here opens it.
     pub fn take_capsule(&mut self, cx: &mut Cx, capsule: &Capsule, rewraps: Vec<Bytes>) -> Handled {
         let (id, is_archive) = (capsule.id(), cx.role == Role::Archive);
-        let (is_stale, is_needy) = (self.is_stale(cx, capsule.generation()), !cx.store.has_capsule(&id));
+        let (is_stale, is_missing) = (self.is_stale(cx, capsule.generation()), !cx.store.has_capsule(&id));
         // Nobody rewraps a capsule that is not stale, so there a rewrap could only be a way to drop its seal.
         let mut rewraps = if is_archive && is_stale {
             self.sift_notes(cx, rewraps, Some(id))?.verify()?
@@ -135,9 +135,9 @@ impl Keys {
             Vec::new()
         };
         rewraps.retain(|note| {
-            note.subject() == Subject::Rewrap { capsule: id } && (is_needy || is_live(cx.roster, note))
+            note.subject() == Subject::Rewrap { capsule: id } && (is_missing || is_live(cx.roster, note))
         });
-        let keeps_seal = is_archive && (is_needy || !is_stale);
+        let keeps_seal = is_archive && (is_missing || !is_stale);
         let capsule = if keeps_seal { capsule.clone() } else { capsule.without_reader_seal() };
         if let Err(error) = cx.store.put_capsule(&capsule).and_then(|()| self.store_notes(cx, rewraps)) {
             tracing::warn!(%error, "a capsule could not be stored");
@@ -226,7 +226,9 @@ impl Keys {
         new: &mut Vec<Note>,
     ) -> Stored<()> {
         let mut slots = BTreeMap::<_, BTreeSet<NoteId>>::new();
-        here.iter().for_each(|note| _ = slots.entry(slot(note)).or_default().insert(note.id()));
+        for note in here {
+            slots.entry(slot(note)).or_default().insert(note.id());
+        }
         for note in notes {
             let ids = slots.entry(slot(&note)).or_default();
             if ids.first().is_none_or(|lowest| note.id() < *lowest) && cx.store.put_note(&note)? {

@@ -96,7 +96,9 @@ impl Queues {
                 self.sent.insert((question, machine));
                 cx.send(to, &Message::Challenge { nonce: question.nonce, with_list: question.with_list });
             }
-            None => drop(self.by_machine.remove(&machine)),
+            None => {
+                self.by_machine.remove(&machine);
+            }
         }
     }
 }

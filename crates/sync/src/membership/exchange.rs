@@ -29,7 +29,7 @@ struct Exchange {
     /// since a flood can keep a new record out of them.
     shared: usize,
     has_listed_records: bool,
-    /// Records that await the rest of their lot, and the memory that they take.
+    /// Records that await the rest of their group, and the memory that they take.
     pending: Vec<Bytes>,
     pending_bytes: usize,
 }
@@ -61,7 +61,7 @@ impl Exchanges {
         }
     }
 
-    /// Returns the roster with these records in it, if any were new. `heads` end a lot.
+    /// Returns the roster with these records in it, if any were new. `heads` end a group.
     pub fn on_records(
         &mut self,
         cx: &mut Cx,
@@ -83,13 +83,15 @@ impl Exchanges {
         let (mut roster, from_member) = (cx.roster.clone(), cx.roster.member(open.peer).is_some());
         // An outsider's records are judged together, by the author of the last.
         let is_judged = from_member || heads.is_some();
-        match is_judged.then(|| roster.merge(&exchange.pending, from_member)) {
-            Some(Err(_)) if from_member => return Err(Refusal::BadRecord),
-            // It stays connected, to hear why it is out.
-            Some(Err(_)) => cx.count_refusal(open.peer, Refusal::BadRecord),
-            Some(Ok(_)) | None => {}
+        if is_judged {
+            match roster.merge(&exchange.pending, from_member) {
+                Ok(_) => {}
+                Err(_) if from_member => return Err(Refusal::BadRecord),
+                // It stays connected, to hear why it is out.
+                Err(_) => cx.count_refusal(open.peer, Refusal::BadRecord),
+            }
         }
-        // A full roster passes records over, unless a restatement later in their lot has seen them.
+        // A full roster passes records over, unless a restatement later in their group has seen them.
         if heads.is_some() || is_judged && !roster.is_full() {
             (exchange.pending, exchange.pending_bytes) = (Vec::new(), 0);
         }
@@ -101,9 +103,9 @@ impl Exchanges {
     }
 
     fn bound_pending(&self, cx: &mut Cx) {
-        let held = || self.0.iter().map(|(&conn, exchange)| (exchange.pending_bytes, conn));
-        if held().map(|(bytes, _)| bytes).sum::<usize>() > ALL_PENDING_RECORD_BYTES
-            && let Some((_, greediest)) = held().max()
+        let pending = || self.0.iter().map(|(&conn, exchange)| (exchange.pending_bytes, conn));
+        if pending().map(|(bytes, _)| bytes).sum::<usize>() > ALL_PENDING_RECORD_BYTES
+            && let Some((_, greediest)) = pending().max()
         {
             cx.refuse(greediest, Refusal::TooMuch);
         }
@@ -112,9 +114,10 @@ impl Exchanges {
     pub fn on_known_records(&mut self, cx: &mut Cx, conn: ConnId, ids: Vec<RecordId>) -> Handled {
         let Some((open, exchange)) = cx.conns.get(conn).zip(self.0.get_mut(&conn)) else { return Ok(()) };
         // It takes a few bytes, and its answer can be the whole roster.
-        if std::mem::replace(&mut exchange.has_listed_records, true) {
+        if exchange.has_listed_records {
             return Err(Refusal::Unexpected);
         }
+        exchange.has_listed_records = true;
         // If one end is out in the other's eyes, our records may not let the peer place our heads, and
         // it could then never tell what we lack. This goes first, since those records may make it hang up.
         if open.dialled && !cx.roster.knows(&exchange.their_heads) {
@@ -165,7 +168,7 @@ fn list_records(cx: &mut Cx, conn: ConnId) {
 }
 
 impl Share {
-    /// Queues it as one lot, of as many frames as it takes.
+    /// Queues it as one group, of as many frames as it takes.
     pub fn send(self, cx: &mut Cx) {
         let (mut records, mut bytes) = (Vec::new(), 0);
         for record in self.records {

@@ -163,7 +163,8 @@ impl Membership {
         self.storage.save_if_due(cx);
         self.review_embargo(cx);
         // Peers take it that we have what we passed over while full, and will offer it again only afresh.
-        let has_room_again = std::mem::replace(&mut self.was_full, cx.roster.is_full()) && !self.was_full;
+        let has_room_again = self.was_full && !cx.roster.is_full();
+        self.was_full = cx.roster.is_full();
         for (conn, open) in cx.conns.iter() {
             self.exchanges.share(cx, conn);
             let is_misled = open.has_first_version && !cx.roster.suits_first_release();
@@ -215,9 +216,11 @@ impl Membership {
     }
 
     fn review_embargo(&mut self, cx: &mut Cx) {
-        let embargo = cx.roster.is_flooded().then_some(Embargo::Flooded).or(self.storage.embargo(cx.roster));
-        if std::mem::replace(&mut self.embargo, embargo).is_some() && embargo.is_none() {
+        let embargo =
+            if cx.roster.is_flooded() { Some(Embargo::Flooded) } else { self.storage.embargo(cx.roster) };
+        if self.embargo.is_some() && embargo.is_none() {
             cx.tell(News::EmbargoLifted);
         }
+        self.embargo = embargo;
     }
 }

@@ -1,8 +1,8 @@
 //! Keeping the roster on the disk, so that a removal that was seen is never forgotten.
 //!
 //! The file is written into room that was set aside for it, so a full disk takes it too. If the disk still
-//! refuses, each removal that it lacks is marked by an empty file, which needs no block. A node that starts
-//! with such a mark knows that it has lost something, and waits to be told again.
+//! refuses, each removal that it lacks is flagged by an empty file, which needs no block. A node that starts
+//! with such a flag knows that it has lost something, and waits to be told again.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use crate::job::Work;
 use crate::{Event, Now, ROSTER_FILE};
 
 /// Followed by a record's id.
-const MARK: &str = "unstored-";
+const FLAG: &str = "unstored-";
 const RETRY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -26,8 +26,8 @@ pub(super) struct Storage {
     stored: usize,
     /// How many the last write had, whether or not it succeeded.
     tried: usize,
-    /// Removals that were marked before this start.
-    marked: Vec<RecordId>,
+    /// Removals that were flagged before this start.
+    flagged: Vec<RecordId>,
     is_saving: bool,
     /// When to try again, if the last try failed.
     retry_at: Option<Now>,
@@ -54,13 +54,13 @@ impl Storage {
         let stored = roster.record_count();
         let is_current = roster.has_all_of(&file) && Roster::split_bytes(&file).count() == stored;
         let tried = if is_current && files::has_reserve(disk, ROSTER_FILE) { stored } else { 0 };
-        Self { stored, tried, marked: marks(disk), is_saving: false, retry_at: None }
+        Self { stored, tried, flagged: flags(disk), is_saving: false, retry_at: None }
     }
 
     pub fn embargo(&self, roster: &Roster) -> Option<Embargo> {
         if planted::active("forget-removals") {
             None
-        } else if !self.marked.iter().all(|removal| roster.contains(removal)) {
+        } else if !self.flagged.iter().all(|removal| roster.contains(removal)) {
             Some(Embargo::Forgotten)
         } else if roster.removals_after(self.stored).next().is_none() {
             None
@@ -106,9 +106,10 @@ impl Storage {
         match saved {
             Ok(stored) => (self.stored, self.retry_at) = (stored, None),
             Err(error) => {
-                if self.retry_at.replace(cx.now + RETRY).is_none() {
+                if self.retry_at.is_none() {
                     tracing::error!(%error, "the roster could not be saved");
                 }
+                self.retry_at = Some(cx.now + RETRY);
             }
         }
     }
@@ -120,23 +121,23 @@ impl RosterSave {
         let saved = Roster::with_file_parts(&self.records, |parts| {
             files::save_into_reserve(disk, ROSTER_FILE, parts)
         });
-        let marked = if saved.is_ok() {
+        let flagged = if saved.is_ok() {
             let mut kept =
-                marks(disk).into_iter().filter(|removal| self.records.iter().any(|it| it.id() == *removal));
-            kept.try_for_each(|removal| files::remove(disk, &format!("{MARK}{removal}")))
+                flags(disk).into_iter().filter(|removal| self.records.iter().any(|it| it.id() == *removal));
+            kept.try_for_each(|removal| files::remove(disk, &format!("{FLAG}{removal}")))
         } else {
             let mut lacking = self.unstored_removals.iter();
-            lacking.try_for_each(|removal| files::touch(disk, &format!("{MARK}{removal}")))
+            lacking.try_for_each(|removal| files::touch(disk, &format!("{FLAG}{removal}")))
         };
-        if let Err(error) = marked {
-            tracing::debug!(%error, "the marks of unstored removals could not be changed");
+        if let Err(error) = flagged {
+            tracing::debug!(%error, "the flags of unstored removals could not be changed");
         }
         RosterSaved(saved.map(|()| self.records.len()))
     }
 }
 
 /// None, if the folder cannot be listed: a store on such a disk does not open.
-fn marks(disk: &dyn Disk) -> Vec<RecordId> {
+fn flags(disk: &dyn Disk) -> Vec<RecordId> {
     let names = files::names(disk).unwrap_or_default();
-    names.iter().filter_map(|name| name.strip_prefix(MARK)?.parse().ok()).collect()
+    names.iter().filter_map(|name| name.strip_prefix(FLAG)?.parse().ok()).collect()
 }

@@ -48,7 +48,10 @@ impl Sightings {
     }
 
     pub fn sight(&mut self, cx: &Cx, machine: MachineId, heads: Heads) {
-        let Some(member) = cx.roster.member(machine).filter(|_| heads.len() <= HEADS) else { return };
+        let Some(member) = cx.roster.member(machine) else { return };
+        if heads.len() > HEADS {
+            return;
+        }
         let known = self.seen.get(&machine).filter(|old| old.heads == heads);
         let mut reported_at = known.and_then(|old| old.reported_at).filter(|&at| cx.now < at + REPORT_AGAIN);
         if reported_at.is_none() && member.role != Role::Archive {
@@ -88,10 +91,14 @@ impl Sightings {
     }
 
     fn send(&self, cx: &mut Cx, conns: &[ConnId], machines: &[MachineId]) {
-        for lot in machines.chunks(PER_MESSAGE) {
-            let sightings = lot.iter().filter_map(|&machine| {
+        for some in machines.chunks(PER_MESSAGE) {
+            let sightings = some.iter().filter_map(|&machine| {
                 let (age, heads) = self.of(machine, cx.now)?;
-                Some(wire::Sighting { machine, age_s: age.as_secs() as u32, heads: heads.clone() })
+                Some(wire::Sighting {
+                    machine,
+                    age_s: age.as_secs().try_into().unwrap_or(u32::MAX),
+                    heads: heads.clone(),
+                })
             });
             cx.send_all(conns, &Message::Sightings(sightings.collect()));
         }

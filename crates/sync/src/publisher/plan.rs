@@ -6,10 +6,9 @@
 //!
 //! If the backlog needs a cover after all, or part of it rots, its ids are others. That costs one more run.
 
-use blindmesh_seal::{BatchId, MachineId, MeshId};
+use blindmesh_seal::{BatchId, Era, MachineId, MeshId};
 use blindmesh_store::{Cut, OutboxCursor, Result};
 
-use super::eras::Eras;
 use super::flight::cost_of;
 use super::source::Source;
 
@@ -33,7 +32,7 @@ pub(crate) struct Planning {
     pub plan: Plan,
     /// The newest objects are those just before this position.
     pub end: u64,
-    pub eras: Eras,
+    pub era: Era,
     pub mesh: MeshId,
     pub producer: MachineId,
 }
@@ -53,7 +52,6 @@ impl Planning {
             let Some(mut cut) = cut.filter(|cut| cut.draft.first < end).map(|cut| cut.ending_by(end)) else {
                 return Ok(Planned { plan, jump: Some((end, plan)) });
             };
-            self.eras.trim(&mut cut);
             if cut.positions().end >= end {
                 cut.truncate(count_before_newest(&cut));
                 return Ok(Planned { plan, jump: Some((end, self.extend(plan, cut))) });
@@ -67,7 +65,7 @@ impl Planning {
         if cut.draft.items.is_empty() {
             return plan;
         }
-        let prev = Some(foretell(self.mesh, self.producer, &self.eras, &cut, plan.cursor));
+        let prev = Some(foretell(self.mesh, self.producer, self.era, &cut, plan.cursor));
         let cursor = OutboxCursor { position: cut.positions().end, prev };
         Plan { cursor, bytes: plan.bytes + cost_of(&cut), ..plan }
     }
@@ -77,12 +75,12 @@ impl Planning {
 pub(super) fn foretell(
     mesh: MeshId,
     producer: MachineId,
-    eras: &Eras,
+    era: Era,
     cut: &Cut,
     before: OutboxCursor,
 ) -> BatchId {
     let mut draft = cut.draft.clone();
-    draft.era = eras.at(draft.first);
+    draft.era = era;
     draft.id(mesh, producer, before.prev.filter(|_| before.position == draft.first))
 }
 

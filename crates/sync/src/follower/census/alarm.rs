@@ -17,8 +17,8 @@ use crate::limits::{ALARM_GRACE, CENSUS, COPIES};
 pub(crate) struct Alarm {
     watched: BTreeMap<MachineId, Watch>,
     next_census: Now,
-    /// The version of the claims at the last census, and whether that found anything below three.
-    last: (u64, bool),
+    /// The version of the claims at the last census, unless that found anything below three.
+    safe_at_version: Option<u64>,
 }
 
 #[derive(Default)]
@@ -60,16 +60,18 @@ impl Watch {
 impl Alarm {
     /// Whether it is time for a census, and one could come out differently from the last.
     pub fn wants_census(&self, claims: &Claims, now: Now) -> bool {
-        now >= self.next_census && self.last != (claims.version(), false)
+        now >= self.next_census && self.safe_at_version != Some(claims.version())
     }
 
     /// Takes in a census, and says whether it is alarming.
     pub fn observe(&mut self, census: &Census, claims: &Claims, now: Now) -> bool {
         let mut is_alarming = false;
         for (&producer, tally) in census.iter().filter(|(_, tally)| !tally.stretches.is_empty()) {
-            is_alarming |= self.watched.entry(producer).or_default().observe(tally, now);
+            let watch = self.watched.entry(producer).or_default();
+            is_alarming |= watch.observe(tally, now);
         }
-        self.last = (claims.version(), census.values().any(|tally| tally.below_three().next().is_some()));
+        let is_safe = census.values().all(|tally| tally.below_three().next().is_none());
+        self.safe_at_version = is_safe.then_some(claims.version());
         self.next_census = now + CENSUS;
         is_alarming
     }

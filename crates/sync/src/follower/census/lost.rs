@@ -113,23 +113,22 @@ impl Snapshot<'_> {
         self.lost.of(producer).iter().filter(still_lost).copied().collect()
     }
 
-    fn parts_of(&self, producer: MachineId, lost: &Run) -> Vec<(usize, Range<u64>)> {
-        self.store.cover(Shelf::Listed, producer, lost).unwrap_or_default()
-    }
-
     /// What is left of each listed run, and which run that is, once the lost parts are cut out.
     pub(super) fn unlost_runs(&self, producer: MachineId) -> Vec<(usize, Run)> {
         let mut left: Vec<_> = self.store.runs(Shelf::Listed, producer).iter().copied().enumerate().collect();
         for lost in self.lost.of(producer) {
             for (of, cut) in self.parts_of(producer, lost) {
-                let pieces = left.into_iter().flat_map(|(index, run)| {
-                    let is_cut = index == of && run.start < cut.end && cut.start < run.end;
-                    let before = lost.base.filter(|_| is_cut).map(|tip| Run { end: cut.start, tip, ..run });
-                    let after =
-                        if is_cut { Run { start: cut.end, base: Some(lost.tip), ..run } } else { run };
-                    before.into_iter().chain([after]).map(move |piece| (index, piece))
-                });
-                left = pieces.filter(|(_, run)| run.start < run.end).collect();
+                let mut pieces = Vec::new();
+                for (index, run) in left {
+                    if index == of && run.start < cut.end && cut.start < run.end {
+                        pieces.extend(lost.base.map(|tip| (index, Run { end: cut.start, tip, ..run })));
+                        pieces.push((index, Run { start: cut.end, base: Some(lost.tip), ..run }));
+                    } else {
+                        pieces.push((index, run));
+                    }
+                }
+                pieces.retain(|(_, run)| run.start < run.end);
+                left = pieces;
             }
         }
         left

@@ -103,16 +103,21 @@ impl<'a> Snapshot<'a> {
             {
                 let theirs: RangeSet<u64> = theirs.into_iter().collect();
                 for (positions, copies) in depths(run.positions(), others.into_iter()) {
-                    let held = theirs
-                        .overlapping(&positions)
-                        .map(|it| it.start.max(positions.start)..it.end.min(positions.end));
-                    at_risk.extend(held.filter(|_| copies < COPIES));
-                    at_risk.extend((is_any_dark && copies == 0).then_some(positions));
+                    if is_any_dark && copies == 0 {
+                        at_risk.insert(positions);
+                    } else if copies < COPIES {
+                        at_risk.extend(&theirs & &RangeSet::from([positions]));
+                    }
                 }
             }
             (producer, at_risk)
         };
         producers(self.roster).into_iter().map(at_risk).filter(|(_, at_risk)| !at_risk.is_empty()).collect()
+    }
+
+    /// The parts of our listed runs that lie behind a run's tip, newest first. None, if we lack that tip.
+    pub(super) fn parts_of(&self, producer: MachineId, run: &Run) -> Vec<(usize, Range<u64>)> {
+        self.store.cover(Shelf::Listed, producer, run).unwrap_or_default()
     }
 
     /// For each of a producer's listed runs, the parts that live archives claim.
@@ -124,11 +129,13 @@ impl<'a> Snapshot<'a> {
         let mut covers = vec![Vec::new(); self.store.runs(Shelf::Listed, producer).len()];
         // Most archives say the same, and a census holds up every connection.
         let mut claimers = BTreeMap::<&[Run], usize>::new();
-        let counted = self.claims.live_runs(producer).filter(|&(archive, _)| counts(archive));
-        counted.for_each(|(_, runs)| *claimers.entry(runs).or_default() += 1);
+        for (_, runs) in self.claims.live_runs(producer).filter(|&(archive, _)| counts(archive)) {
+            *claimers.entry(runs).or_default() += 1;
+        }
         for (runs, archives) in claimers {
             for (run, positions) in self.place_all(producer, runs) {
-                (0..archives).for_each(|_| covers[run].extend(positions.iter().cloned()));
+                covers[run]
+                    .extend(std::iter::repeat_n(&positions, archives).flat_map(RangeSet::iter).cloned());
             }
         }
         covers
@@ -156,7 +163,10 @@ impl<'a> Snapshot<'a> {
         let claimed: Vec<_> = self.claims.believed_runs(producer).copied().collect();
         let mut gaps = Ours::on(self.store, Shelf::Listed, producer).gaps(&claimed);
         gaps.extend(self.vanished(producer).counted);
-        let live = self.claims.live_runs(producer).filter(|_| !gaps.is_empty());
+        if gaps.is_empty() {
+            return stretches;
+        }
+        let live = self.claims.live_runs(producer);
         let live: Vec<RangeSet<_>> =
             live.map(|(_, runs)| runs.iter().map(Run::positions).collect()).collect();
         for gap in gaps {
@@ -181,7 +191,7 @@ impl<'a> Snapshot<'a> {
         let listed = LazyCell::new(|| ours.iter().map(Run::positions).collect::<RangeSet<_>>());
         let (mut placed, mut unchecked) = (BTreeMap::<usize, RangeSet<u64>>::new(), RangeSet::new());
         for claim in claims {
-            let parts = self.store.cover(Shelf::Listed, producer, claim).unwrap_or_default();
+            let parts = self.parts_of(producer, claim);
             let reached = parts.last().map_or(claim.end, |(_, positions)| positions.start);
             if reached > claim.start && !listed.contains(&(reached - 1)) {
                 unchecked.insert(claim.start..reached);

@@ -48,23 +48,28 @@ impl Snapshot<'_> {
                 stranded.iter().map(|it| it.end - it.start).chain([count]).fold(objects, u64::saturating_add);
         }
         let digest = blake3::derive_key("blindmesh 1 object set", &bytes);
-        Summary { objects, digest, live_archives: self.claims.live() as u32 }
+        Summary { objects, digest, live_archives: self.claims.live().try_into().unwrap_or(u32::MAX) }
     }
 
     /// How many of a producer's objects are on our disk. An archive leaves out those that still wait to
     /// be committed, since a kill would lose them.
     pub fn held_objects(&self, me: MachineId, producer: MachineId) -> u64 {
         let stored = self.store.objects(Shelf::Held, producer);
-        let durable = self.claims.list_of(me).filter(|_| self.store.durable() < self.store.written());
-        durable.map_or(stored, |list| stored.min(length(list.runs(producer))))
+        match self.claims.list_of(me) {
+            Some(list) if self.store.durable() < self.store.written() => {
+                stored.min(length(list.runs(producer)))
+            }
+            _ => stored,
+        }
     }
 
     /// Where two end together, the first names the stretch. A follower may list a twin that no archive has
     /// any more, and that must not be the one.
     fn sort_by_end(&self, producer: MachineId, runs: &mut [Run]) {
-        let claims =
-            self.claims.live_runs(producer).take_while(|_| self.role != Role::Archive && runs.len() > 1);
-        let claimed: BTreeSet<_> = claims.flat_map(|(_, runs)| runs).map(|run| run.tip).collect();
+        let mut claimed = BTreeSet::new();
+        if self.role != Role::Archive && runs.len() > 1 {
+            claimed.extend(self.claims.live_runs(producer).flat_map(|(_, runs)| runs).map(|run| run.tip));
+        }
         runs.sort_unstable_by_key(|run| (run.end, !claimed.contains(&run.tip), run.tip));
     }
 }

@@ -63,6 +63,7 @@ fn objects_at(
 ) -> BTreeSet<(u64, ObjectId)> {
     let mut objects = BTreeSet::new();
     let Some(most) = batches.checked_sub(1).map(|left| left / 2 + 1) else { return objects };
+    // What cannot be read is taken for no twin, which reports too many objects below three, and never too few.
     let found = store.chain(Shelf::Listed, producer, run, positions.clone(), false, most).unwrap_or_default();
     *batches = batches.saturating_sub(found.len());
     for batch in found.iter().filter_map(|(batch, _)| store.batch(batch).ok()) {

@@ -97,14 +97,15 @@ impl Fetcher {
         for &(producer, since) in &idle {
             let Some(Choice { copies, .. }) = self.choose(cx, view, producer) else { continue };
             if copies < COPIES || !is_yielding {
-                let place = since + Duration::from_millis(cx.random_below(SHUFFLE.as_millis() as u64));
+                let place = since + cx.random_time(SHUFFLE);
                 ranked.push((copies.min(COPIES), place, producer));
             }
         }
         ranked.sort_unstable_by(|a, b| b.cmp(a));
         self.passed_over.clear();
         self.ranked = ranked.into_iter().map(|(.., producer)| producer).collect();
-        self.next_ranking = cx.now + RANK_EVERY.max(RANK_PAUSE_PER_PRODUCER * idle.len() as u32);
+        self.next_ranking =
+            cx.now + RANK_EVERY.max(RANK_PAUSE_PER_PRODUCER * idle.len().try_into().unwrap_or(u32::MAX));
     }
 
     /// `None` if there is nothing to ask for, or nobody to ask.

@@ -92,6 +92,7 @@ impl Keys {
         };
         refile(&mut self.rewraps, cx.roster, &rewraps);
         let (live, stale) = rewraps.into_iter().partition(|note| is_live(cx.roster, note));
+        // A broken index is rebuilt, and then every capsule is surveyed again.
         let summary = cx.store.capsule_summary(&capsule).ok().flatten();
         let has_stale_seal = summary.is_some_and(|it| it.has_reader_seal && self.is_stale(cx, it.generation));
         Some(Openers { is_here: summary.is_some(), has_stale_seal, live, stale })
@@ -110,15 +111,20 @@ impl Keys {
         } else if lists.due.insert(capsule) {
             lists.next_number();
         }
-        let Some(first) = live.first().filter(|_| is_exposed) else { return };
-        let before = before.filter(|before| live.iter().any(|note| note.id() == before.note));
-        let (note, erase_at) = before.map_or_else(
-            || (first.id(), cx.now + cx.config.retire_after.saturating_sub(lists.grace.served(&live))),
-            |before| (before.note, before.erase_at),
-        );
-        let unchanged = before.filter(|before| before.rewraps == live.len());
-        let number = unchanged.map_or_else(|| lists.next_number(), |before| before.number);
-        lists.put_rewrapped(capsule, Rewrapped { note, erase_at, rewraps: live.len(), number });
+        if !is_exposed || live.is_empty() {
+            return;
+        }
+        let (rewraps, before) =
+            (live.len(), before.filter(|it| live.iter().any(|note| note.id() == it.note)));
+        let entry = match before {
+            Some(before) if before.rewraps == rewraps => before,
+            Some(before) => Rewrapped { rewraps, number: lists.next_number(), ..before },
+            None => {
+                let erase_at = cx.now + cx.config.retire_after.saturating_sub(lists.grace.served(&live));
+                Rewrapped { note: live[0].id(), erase_at, rewraps, number: lists.next_number() }
+            }
+        };
+        lists.put_rewrapped(capsule, entry);
     }
 
     /// Not before the roster is known to be fresh: an old one may take a thief's rewrap for a live one.
@@ -127,8 +133,8 @@ impl Keys {
             return;
         }
         let deadlines = self.retirement.by_deadline.iter().take_while(|(at, _)| *at <= cx.now);
-        let ripe: Vec<_> = deadlines.map(|(_, capsule)| *capsule).take(ERASED_AT_ONCE).collect();
-        for capsule in ripe {
+        let expired: Vec<_> = deadlines.map(|(_, capsule)| *capsule).take(ERASED_AT_ONCE).collect();
+        for capsule in expired {
             let Some(Openers { has_stale_seal, live, stale, .. }) = self.openers(cx, capsule) else {
                 continue;
             };
@@ -158,7 +164,7 @@ impl Keys {
         self.finish_survey_if_alone(cx);
         let lists = &self.retirement;
         let is_unsure = self.is_surveying() && self.has_stale_generation(cx);
-        let is_erasing = lists.grace.erasing.is_some_and(|mark| mark > cx.store.durable());
+        let is_erasing = lists.grace.erasing.is_some_and(|erased| erased > cx.store.durable());
         Access {
             to_rewrap: lists.due.len().max(is_unsure.into()) as u64,
             to_erase: lists.rewrapped.len().max(is_erasing.into()) as u64,
@@ -195,6 +201,7 @@ impl Keys {
                     through.number = number - 1;
                     break;
                 }
+                // One that has rotted needs no check.
                 rewraps => rewraps.unwrap_or_default(),
             };
             for note in rewraps.iter().filter(|note| self.rewraps.contains(&note.id())) {

@@ -65,7 +65,11 @@ impl Keys {
 
     /// A node that is not running gets no ticks, and has no peer to keep waiting.
     pub(super) fn finish_survey_if_alone(&mut self, cx: &mut Cx) {
-        while self.is_surveying() && cx.conns.iter().next().is_none() && self.step_survey(cx) {}
+        while self.is_surveying() && cx.conns.iter().next().is_none() {
+            if !self.step_survey(cx) {
+                return;
+            }
+        }
     }
 
     /// False if the store could not be read, and the same step must be taken again.
@@ -78,7 +82,9 @@ impl Keys {
             Some(Step::NotesAfter(after)) => self.survey_notes(cx, after),
             None => Ok(None),
         };
-        next.map(|next| self.retirement.survey.next = next).is_ok()
+        let Ok(next) = next else { return false };
+        self.retirement.survey.next = next;
+        true
     }
 
     fn survey_capsules(
