@@ -6,31 +6,45 @@ use blindmesh_seal::{MachineId, RecordId};
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The bytes are not a record.
-    #[error("a roster record is malformed: {0}")]
+    #[error("an entry in the list of members is malformed ({0}), so it was ignored")]
     Malformed(&'static str),
     /// The format is newer than this program.
-    #[error("a roster record has an unknown version; upgrade blindmesh")]
+    #[error(
+        "a newer blindmesh has changed the list of members, and this one cannot read that; upgrade blindmesh on this machine"
+    )]
     UnknownVersion,
     /// The record is forged, damaged, or from another mesh.
-    #[error("a roster record has a bad signature, or belongs to another mesh")]
+    #[error(
+        "an entry in the list of members has a bad signature, or belongs to another mesh, so it was ignored"
+    )]
     BadSignature,
     /// The record came before its past.
-    #[error("a roster record came before its parent {0}")]
+    #[error(
+        "an entry in the list of members rests on an earlier one, {0}, that this machine lacks; run `blindmesh sync`, and try again"
+    )]
     MissingParent(RecordId),
     /// The author lacked the right, in the record's own past.
-    #[error("machine {0} is not an admin of this mesh; run this on an admin's laptop")]
+    #[error(
+        "machine {0} is not an admin of this mesh, so nothing was changed; run this on an admin's laptop"
+    )]
     NotAdmin(MachineId),
     /// Only the recovery key founds and restates.
-    #[error("only this mesh's recovery key can do that; check the phrase")]
+    #[error("only this mesh's recovery key can do that, so nothing was changed; check the phrase")]
     NotRecoveryKey,
     /// A non-member offered only records whose authors are out too (rule 7).
-    #[error("neither the sender of these roster records nor their author is a member")]
+    #[error(
+        "these changes to the list of members were ignored, because neither their sender nor their author is a member"
+    )]
     Unsponsored,
     /// The key was once removed, or left out by a restatement (rule 1).
-    #[error("the key of {0} was removed from this mesh for good; make a new request in an empty folder")]
+    #[error(
+        "the key of {0} was removed from this mesh for good, so it cannot be admitted; run `blindmesh request` on that machine again, in an empty folder"
+    )]
     Barred(String),
     /// The key is already a member, in another role or under another name.
-    #[error("the key of {0} is already a member, in another way; make a new request in an empty folder")]
+    #[error(
+        "the key of {0} is already a member, in another way than this request asks; run `blindmesh request` on that machine again, in an empty folder"
+    )]
     AlreadyMember(String),
     /// Objects live under their producer's name, so a name is never given twice.
     #[error(
@@ -39,7 +53,7 @@ pub enum Error {
     NameTaken(String),
     /// Only a gateway replaces another, and only one that is removed.
     #[error(
-        "{0} cannot replace that machine: both must be gateways, and the old one removed, and not replaced yet"
+        "{0} cannot replace that machine. Both must be gateways, and the old one must have been removed and not replaced yet; `blindmesh members` shows how it stands"
     )]
     CannotReplace(String),
     /// No machine has this name or id.
@@ -57,7 +71,7 @@ pub enum Error {
     #[error("no machine {0} was ever admitted; `blindmesh members` lists them")]
     UnknownMachine(MachineId),
     /// Only analysts can be admins.
-    #[error("{0} is not an analyst, so it cannot be an admin")]
+    #[error("{0} is not an analyst, so it cannot be an admin; admit it without `--admin`")]
     AdminNotAnalyst(String),
     /// A machine's or a site's name has the wrong shape.
     #[error(
@@ -68,17 +82,19 @@ pub enum Error {
     #[error("{0:?} is not a valid address: use HOST:PORT")]
     BadAddress(String),
     /// Analysts have a sealing key, and nothing else does.
-    #[error("an analyst, and only an analyst, has a sealing key")]
+    #[error(
+        "the request does not fit its role, since analysts, and only analysts, have a key for reading; run `blindmesh request` again"
+    )]
     WrongKeyForRole,
     /// Not one of the three roles.
     #[error("{0:?} is not a role: use gateway, archive or analyst")]
     UnknownRole(String),
     /// A bound of [`crate::limits`] would be passed.
-    #[error("the roster has no room for more {0}")]
+    #[error("the list of members has no room for more {0}, so nothing was changed")]
     Full(&'static str),
     /// Only the recovery key can sign on a full roster (rule 8).
     #[error(
-        "the roster is full, which takes a stolen admin: run `blindmesh recover restate --without` its name"
+        "the list of members is full, which only a stolen admin's laptop can cause, and nothing is sent until that is put right; run `blindmesh recover restate --without NAME`, with that laptop's name"
     )]
     Flooded,
     /// The request was cut short or altered.

@@ -2,34 +2,38 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The bytes end too soon.
-    #[error("the bytes end too soon")]
+    #[error("the data is cut short")]
     Truncated,
     /// Bytes follow the last field.
-    #[error("bytes follow the last field")]
+    #[error("the data has stray bytes at its end")]
     TrailingBytes,
     /// The format's version is not one that this build reads.
-    #[error("format version {0} is unknown: upgrade blindmesh")]
+    #[error(
+        "the data is in format version {0}, which this program does not know; upgrade blindmesh to read it"
+    )]
     UnknownVersion(u8),
     /// The format's version was only ever written by builds between two releases.
     #[error("format version {0} was never released, and only the build that wrote it can read it")]
     WithdrawnVersion(u8),
     /// The cipher suite is not one that this build reads.
-    #[error("cipher suite {0} is unknown: upgrade blindmesh")]
+    #[error(
+        "the data is encrypted by a method (number {0}) that this program does not know; upgrade blindmesh to read it"
+    )]
     UnknownSuite(u8),
     /// The named field has a value or an encoding that the format does not allow.
-    #[error("malformed {0}")]
+    #[error("the {0} is malformed")]
     Malformed(&'static str),
     /// The named field is beyond its limit.
-    #[error("{0} out of bounds")]
+    #[error("the {0} is beyond what blindmesh allows")]
     OutOfBounds(&'static str),
     /// The signature is not that machine's, for those bytes, that purpose and that mesh.
-    #[error("the signature is not valid")]
+    #[error("the signature is not valid, so the data is damaged or forged")]
     BadSignature,
     /// Bytes do not have the hash that names them.
-    #[error("the bytes do not match their hash")]
+    #[error("the bytes do not match their hash, so this copy is damaged")]
     BadHash,
     /// The bytes are not an X-Wing public key.
-    #[error("not a sealing key")]
+    #[error("that is not a key that data can be encrypted to")]
     BadSealingKey,
     /// An object may not have this name, for the reason given.
     #[error("an object's name {0}")]

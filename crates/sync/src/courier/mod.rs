@@ -30,22 +30,26 @@ pub use crate::holder::last_batches;
 pub enum Rejection {
     #[error("it is from another mesh")]
     OtherMesh,
-    #[error("it is not valid, or no member stands behind it")]
+    #[error("it is damaged, or it was not written by a member of this mesh")]
     BadRoster,
-    #[error("the batch's signature is bad")]
+    #[error("the signature is bad, so the data is damaged or forged")]
     BadBatch,
-    #[error("the batch is in format version {0}, which this program cannot read")]
+    #[error("the data is in format version {0}, which this program cannot read")]
     OtherVersion(u8),
-    #[error("the producer is not a gateway or an analyst that this machine knows")]
+    #[error(
+        "this machine does not know the gateway or laptop that saved them; run `blindmesh sync`, and import again"
+    )]
     UnknownProducer,
-    #[error("the capsules are wrong")]
+    #[error("the keys that came with them are missing or damaged; export them again")]
     BadCapsule,
-    #[error("the bytes are missing, or do not match their hash")]
+    #[error("the bytes are missing, or do not match their hash; export them again")]
     BadBodies,
-    #[error("roster records that this machine has not been given are named")]
+    #[error(
+        "they rest on changes to the list of members that this machine lacks; run `blindmesh sync`, and import again"
+    )]
     Withheld,
-    #[error("there are no good receipts from three current archives")]
+    #[error("three current archives have not confirmed that they have them")]
     TooFewReceipts,
-    #[error("an earlier object has no receipts yet, so export again")]
+    #[error("the archives have yet to confirm an earlier object, so export again")]
     OutOfTurn,
 }

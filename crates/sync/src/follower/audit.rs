@@ -335,7 +335,7 @@ impl Record {
 
 fn discount(cx: &mut Cx, claims: &mut Claims, archive: MachineId) {
     if !claims.is_discounted(archive) {
-        tracing::warn!(%archive, "an archive failed its audits, and its copies no longer count");
+        tracing::warn!(%archive, "an archive failed its audits: it cannot produce data that it says it has. Its copies no longer count, and others are made instead");
         claims.set_discounted(archive, true);
         cx.tell(News::Discounted);
     }

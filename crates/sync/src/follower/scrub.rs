@@ -79,7 +79,7 @@ impl Scrubber {
                 note_damage(cx, step.damaged + step.rotten_indexes);
             }
             Err(error) => {
-                tracing::warn!(%error, "the scrub was cut short, and starts again");
+                tracing::warn!(%error, "the routine check of this disk was cut short, and starts again");
                 (self.place, self.budget_bytes) = (Scrub::default(), -STEP_BYTES);
             }
         }

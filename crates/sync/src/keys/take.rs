@@ -140,7 +140,7 @@ impl Keys {
         let keeps_seal = is_archive && (is_missing || !is_stale);
         let capsule = if keeps_seal { capsule.clone() } else { capsule.without_reader_seal() };
         if let Err(error) = cx.store.put_capsule(&capsule).and_then(|()| self.store_notes(cx, rewraps)) {
-            tracing::warn!(%error, "a capsule could not be stored");
+            tracing::warn!(%error, "the keys that came with some data could not be stored, so that data does not count as a copy here yet");
         }
         if keeps_seal && is_stale {
             self.review(cx, id);
@@ -264,7 +264,7 @@ pub(super) fn check_to_pass_on(cx: &mut Cx, from: Peer, archive: MachineId, note
 /// Stores a capsule on a gateway, which keeps nothing that opens those of others.
 pub(crate) fn take_bare_capsule(cx: &mut Cx, capsule: &Capsule) {
     if let Err(error) = cx.store.put_capsule(&capsule.without_reader_seal()) {
-        tracing::warn!(%error, "a capsule could not be stored");
+        tracing::warn!(%error, "the keys that came with some data could not be stored, so that data does not count as a copy here yet");
     }
 }
 

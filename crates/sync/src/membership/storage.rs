@@ -48,7 +48,7 @@ impl Storage {
         // A file that cannot be read is written afresh, from the copy that the node started with.
         let file = files::load(disk, ROSTER_FILE).ok().flatten().unwrap_or_default();
         if let Err(error) = roster.absorb_bytes(&file) {
-            tracing::warn!(%error, "the saved roster is not valid");
+            tracing::warn!(%error, "the saved list of members is damaged; the rest of it will be fetched from the archives");
         }
         // What the node started with came from a disk too, so a removal in it calls for no embargo.
         let stored = roster.record_count();
@@ -107,7 +107,7 @@ impl Storage {
             Ok(stored) => (self.stored, self.retry_at) = (stored, None),
             Err(error) => {
                 if self.retry_at.is_none() {
-                    tracing::error!(%error, "the roster could not be saved");
+                    tracing::error!(%error, "the list of members could not be saved; make room on this disk, or replace it");
                 }
                 self.retry_at = Some(cx.now + RETRY);
             }

@@ -142,7 +142,9 @@ impl Keys {
                 let stale: Vec<_> = stale.iter().map(Note::id).collect();
                 match cx.store.erase(has_stale_seal.then_some(capsule).as_slice(), &stale) {
                     Ok(_) | Err(Error::Cold) => {}
-                    Err(error) => return tracing::warn!(%error, "old seals could not be erased"),
+                    Err(error) => {
+                        return tracing::warn!(%error, "keys that a removed laptop could use were not erased from this disk; that will be tried again");
+                    }
                 }
                 self.retirement.grace.erasing = Some(cx.store.written());
                 cx.commit_now();
