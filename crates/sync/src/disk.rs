@@ -13,6 +13,10 @@ use crate::limits::{UNWRITTEN_PAUSE, UNWRITTEN_PAUSE_BYTES};
 use crate::news::News;
 use crate::{Event, Now};
 
+/// This part's right to write to the store.
+pub(crate) struct Writes(());
+const WRITES: Writes = Writes(());
+
 /// What a job has read is kept for at least this long, for whoever asks again.
 const AGE_EVERY: Duration = Duration::from_secs(2);
 
@@ -40,7 +44,7 @@ impl DiskJobs {
     pub fn start_due_jobs(&mut self, cx: &mut Cx) {
         if self.committing_since.is_none()
             && cx.out.take_due_commit(cx.now)
-            && let Some(commit) = cx.store.begin_commit()
+            && let Some(commit) = cx.store.writable(WRITES).begin_commit()
         {
             self.committing_since = Some(cx.now);
             cx.run(Work::Commit(commit));
@@ -67,7 +71,7 @@ impl DiskJobs {
     pub fn keep_house(&mut self, cx: &mut Cx) {
         if self.io_since.is_none() && cx.now >= self.next_ageing {
             self.next_ageing = cx.now + AGE_EVERY;
-            cx.store.age();
+            cx.store.writable(WRITES).age();
         }
         // Reads may have found rot, which only a commit reports.
         cx.commit_soon();
@@ -82,7 +86,7 @@ impl DiskJobs {
 
     pub fn on_committed(&mut self, cx: &mut Cx, committed: Committed) {
         self.committing_since = None;
-        match cx.store.end_commit(committed) {
+        match cx.store.writable(WRITES).end_commit(committed) {
             Ok(durable) => {
                 cx.tell(News::Committed(durable.held));
                 cx.emit(Event::Stored);

@@ -14,6 +14,7 @@ use bytes::{Bytes, BytesMut};
 use crate::cx::Cx;
 use crate::job::Outcome;
 use crate::lateness::Lateness;
+use crate::lent::LentStore;
 use crate::news::News;
 use crate::outputs::Outputs;
 use crate::peers::{Conn, Conns, Peer};
@@ -120,7 +121,7 @@ impl Kit {
             signer: &self.signer,
             roster: &self.roster,
             conns: &self.conns,
-            store: &mut self.store,
+            store: LentStore::new(&mut self.store),
             entropy: &mut self.entropy,
             counters: &mut self.counters,
             out: &mut self.out,

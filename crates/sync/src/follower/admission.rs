@@ -5,6 +5,7 @@ use blindmesh_seal::{Batch, MachineId, ObjectId};
 use blindmesh_store::Shelf;
 
 use super::Follower;
+use super::WRITES;
 use super::suspect::counts_as_suspect;
 use crate::cx::Cx;
 
@@ -78,7 +79,7 @@ impl Follower {
         if !self.allowances.fits(cx, producer, total) {
             for (_, other, _) in others {
                 // One that stays is only wasted room, and makes way for later ones.
-                cx.store.discard_spool(producer, other).ok();
+                cx.store.writable(WRITES).discard_spool(producer, other).ok();
             }
         }
         true

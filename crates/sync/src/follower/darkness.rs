@@ -106,7 +106,7 @@ fn find_stranded(cx: &Cx, claims: &Claims, elsewhere: impl Fn(MachineId) -> Rang
     let mut known = BTreeMap::<MachineId, RangeSet<u64>>::new();
     for (archive, holder) in claims.iter().filter(|(_, holder)| !holder.is_live && !holder.is_discounted) {
         for (producer, claimed) in holder.list.iter().filter(|&(producer, _)| cx.is_writer(producer)) {
-            let mut unknown = Ours::on(cx.store, Shelf::Listed, producer).gaps(claimed);
+            let mut unknown = Ours::on(&cx.store, Shelf::Listed, producer).gaps(claimed);
             if unknown.is_empty() {
                 continue;
             }

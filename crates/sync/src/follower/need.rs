@@ -39,7 +39,7 @@ impl<'a> Ours<'a> {
 
     /// On the shelf that this node fills.
     pub fn of(cx: &'a Cx, producer: MachineId) -> Self {
-        Self::on(cx.store, shelf(cx.config), producer)
+        Self::on(&cx.store, shelf(cx.config), producer)
     }
 
     pub fn runs(self) -> &'a [Run] {

@@ -11,6 +11,7 @@ use blindmesh_seal::{Batch, BatchRef, MachineId, ObjectId, range};
 use blindmesh_store::{Bodies, Error, Shelf, Spool};
 
 use super::Claims;
+use super::WRITES;
 use crate::cx::Cx;
 use crate::job::Work;
 use crate::limits::QUERY_RANGE_BYTES;
@@ -68,8 +69,8 @@ impl Salvage {
     fn new(cx: &mut Cx, batch: Batch) -> Result<Self, Error> {
         let gathered = match batch.items().next() {
             Some(item) if batch.is_large() => {
-                cx.store.discard_spool(batch.producer(), item.id)?;
-                Gathered::Large(cx.store.spool(batch.producer(), item.id, item.size)?)
+                cx.store.writable(WRITES).discard_spool(batch.producer(), item.id)?;
+                Gathered::Large(cx.store.writable(WRITES).spool(batch.producer(), item.id, item.size)?)
             }
             _ => Gathered::Small(Vec::new()),
         };
@@ -147,7 +148,7 @@ impl Salvager {
         self.state = State::Idle;
         // After any failure the batch is still damaged, and gets another turn.
         let Some(bodies) = bodies else { return };
-        if cx.store.put(&batch, bodies).is_ok() {
+        if cx.store.writable(WRITES).put(&batch, bodies).is_ok() {
             cx.counters.salvaged += 1;
             self.next_salvage = cx.now;
             cx.commit_now();

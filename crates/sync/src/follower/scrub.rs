@@ -69,7 +69,7 @@ impl Scrubber {
         if max_bytes <= 0.0 {
             return;
         }
-        match cx.store.scrub(&mut self.place, max_bytes as u64) {
+        match cx.store.holdings().scrub(&mut self.place, max_bytes as u64) {
             Ok(step) => {
                 self.step_bytes = if step.waiting { max_bytes - step.bytes as f64 } else { 0.0 };
                 self.budget_bytes -= step.bytes as f64;

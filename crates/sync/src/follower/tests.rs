@@ -318,7 +318,7 @@ fn what_others_heard_of_a_dark_archives_backlog_adds_to_what_we_did_and_leaves_t
     let with_backlog = |end| vec![ProducerRuns { producer, runs: vec![runs(end)[0], newest] }];
     let summary = |scene: &mut Scene| {
         let cx = scene.kit.cx();
-        scene.follower.snapshot(cx.role, cx.config, cx.roster, cx.store).summary()
+        scene.follower.snapshot(cx.role, cx.config, cx.roster, &cx.store).summary()
     };
     let empty = summary(&mut scene);
     scene.follower.on_have(&mut scene.kit.cx(), scene.peers[0], with_backlog(10), false, None).unwrap();

@@ -37,6 +37,10 @@ use crate::refusal::Handled;
 use crate::wire::{NoteMessage, Topic};
 use crate::{ConnId, Refusal};
 
+/// This part's right to write to the store.
+pub(crate) struct Writes(());
+const WRITES: Writes = Writes(());
+
 #[derive(Default)]
 pub(crate) struct Keys {
     is_caught_up: bool,

@@ -6,6 +6,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{Capsule, CapsuleId, MachineId, MeshId, Note, NoteId, Subject};
 use bytes::Bytes;
 
+use super::WRITES;
 use super::report::Reports;
 use super::{is_live, slot};
 use crate::cx::Cx;
@@ -139,7 +140,9 @@ impl Keys {
         });
         let keeps_seal = is_archive && (is_missing || !is_stale);
         let capsule = if keeps_seal { capsule.clone() } else { capsule.without_reader_seal() };
-        if let Err(error) = cx.store.put_capsule(&capsule).and_then(|()| self.store_notes(cx, rewraps)) {
+        if let Err(error) =
+            cx.store.writable(WRITES).put_capsule(&capsule).and_then(|()| self.store_notes(cx, rewraps))
+        {
             tracing::warn!(%error, "the keys that came with some data could not be stored, so that data does not count as a copy here yet");
         }
         if keeps_seal && is_stale {
@@ -231,13 +234,15 @@ impl Keys {
         }
         for note in notes {
             let ids = slots.entry(slot(&note)).or_default();
-            if ids.first().is_none_or(|lowest| note.id() < *lowest) && cx.store.put_note(&note)? {
+            if ids.first().is_none_or(|lowest| note.id() < *lowest)
+                && cx.store.writable(WRITES).put_note(&note)?
+            {
                 self.written = Some(cx.store.written());
                 cx.commit_soon();
                 if ids.len() > 1
                     && let Some(replaced) = ids.pop_first()
                 {
-                    cx.store.erase(&[], &[replaced])?;
+                    cx.store.writable(WRITES).erase(&[], &[replaced])?;
                     self.envelopes.set(replaced, false);
                     self.rewraps.set(replaced, false);
                 }
@@ -263,7 +268,7 @@ pub(super) fn check_to_pass_on(cx: &mut Cx, from: Peer, archive: MachineId, note
 
 /// Stores a capsule on a gateway, which keeps nothing that opens those of others.
 pub(crate) fn take_bare_capsule(cx: &mut Cx, capsule: &Capsule) {
-    if let Err(error) = cx.store.put_capsule(&capsule.without_reader_seal()) {
+    if let Err(error) = cx.store.writable(WRITES).put_capsule(&capsule.without_reader_seal()) {
         tracing::warn!(%error, "the keys that came with some data could not be stored, so that data does not count as a copy here yet");
     }
 }

@@ -4,6 +4,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{BatchId, Capsule, CapsuleId, MachineId};
 use blindmesh_store::{Bodies, CutBodies, OutboxCursor, Result, Store, WriteNumber};
 
+use super::WRITES;
 use super::flight::Flight;
 use crate::cx::Cx;
 use crate::statement::VerifiedReceipt;
@@ -54,8 +55,8 @@ impl Landed {
         // With a stolen laptop, a seal would open this gateway's past, so only the latest are kept, in memory.
         // They can still mend an archive while those batches have yet to spread.
         let is_kept = |capsule: &&Capsule| cx.role == Role::Gateway && cx.roster.is_usable(capsule);
-        cx.store.remember_seals(flight.capsules().filter(is_kept).cloned().collect());
-        if let Err(error) = keep_copy(cx.store, flight) {
+        cx.store.writable(WRITES).remember_seals(flight.capsules().filter(is_kept).cloned().collect());
+        if let Err(error) = keep_copy(cx.store.writable(WRITES), flight) {
             tracing::warn!(%error, "no local copy was kept of a replicated batch");
         }
         cx.commit_soon();

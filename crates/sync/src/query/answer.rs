@@ -103,7 +103,7 @@ impl Responder {
             return self.cold.push((asker, number, query, deadline));
         }
         let reply = answer.unwrap_or_else(|error| match error {
-            Error::Missing | Error::Damaged if view.follower.is_caught_up(cx.store) => Reply::Missing,
+            Error::Missing | Error::Damaged if view.follower.is_caught_up(&cx.store) => Reply::Missing,
             _ => Reply::Behind,
         });
         let reply = lies::about_reply(reply);
@@ -139,7 +139,10 @@ impl View<'_> {
             bytes += size_of::<ProducerRuns>() + size_of_val(&held[..]);
             runs.push(ProducerRuns { producer, runs: held });
         }
-        Reply::Runs { runs: lies::about_list(runs, None), is_caught_up: self.follower.is_caught_up(cx.store) }
+        Reply::Runs {
+            runs: lies::about_list(runs, None),
+            is_caught_up: self.follower.is_caught_up(&cx.store),
+        }
     }
 
     fn batches(
@@ -191,7 +194,7 @@ impl View<'_> {
         // A refill can take days, so this does not wait for all of it.
         let has_heard = cx.has_quorum
             && !cx.store.is_indexing()
-            && (self.follower.is_caught_up(cx.store) || self.follower.claims().live() > 1);
+            && (self.follower.is_caught_up(&cx.store) || self.follower.claims().live() > 1);
         Ok(if is_elsewhere || !has_heard { Reply::Behind } else { Reply::Missing })
     }
 

@@ -7,6 +7,7 @@
 use blindmesh_seal::{LARGE_OBJECT_BYTES, MachineId, ObjectId};
 use blindmesh_store::Error;
 
+use super::WRITES;
 use super::staging::{Place, Staged};
 use super::{ResumePoint, Transfer};
 use crate::Refusal;
@@ -99,7 +100,7 @@ impl Transfer {
     ) -> Option<u64> {
         let mut spool = cx
             .is_writer(producer)
-            .then(|| self.spooler.open(cx.store, sender, producer, (id, size)))?
+            .then(|| self.spooler.open(cx.store.writable(WRITES), sender, producer, (id, size)))?
             .ok()?;
         if let Some(news) =
             spool.len().checked_sub(offset).and_then(|held| bytes.get(usize::try_from(held).ok()?..))

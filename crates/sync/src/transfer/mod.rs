@@ -33,6 +33,10 @@ use crate::cx::Cx;
 use crate::wire::Contents;
 use crate::{ConnId, Now};
 
+/// This part's right to write to the store.
+pub(crate) struct Writes(());
+const WRITES: Writes = Writes(());
+
 /// The parcels that are arriving and leaving. A connection has an entry once it has carried one.
 pub(crate) struct Transfer {
     inbound: BTreeMap<ConnId, Inbound>,

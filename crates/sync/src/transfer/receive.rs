@@ -6,6 +6,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{Capsule, LARGE_OBJECT_BYTES, MachineId, ObjectId};
 use bytes::Bytes;
 
+use super::WRITES;
 use super::duplicates::Proposed;
 use super::staging::{Place, Staged};
 use super::{ResumePoint, Transfer};
@@ -161,8 +162,11 @@ impl Transfer {
         }
         self.staging.take_spool(id);
         // Any archive may have forwarded what is there, and could spoil every new attempt in the same way.
-        let cleared = if offset == 0 { cx.store.discard_spool(producer, id) } else { Ok(()) };
-        match cleared.and_then(|()| self.spooler.open(cx.store, sender.id, producer, (id, size))) {
+        let cleared =
+            if offset == 0 { cx.store.writable(WRITES).discard_spool(producer, id) } else { Ok(()) };
+        match cleared
+            .and_then(|()| self.spooler.open(cx.store.writable(WRITES), sender.id, producer, (id, size)))
+        {
             Ok(spool) => (offset <= spool.len()).then_some(Place::Spool(spool)),
             Err(error) => {
                 tracing::warn!(%error, "a large object could not be spooled");

@@ -9,6 +9,7 @@ use blindmesh_store::Spool;
 use bytes::Bytes;
 
 use super::Transfer;
+use super::WRITES;
 use crate::ConnId;
 use crate::cx::Cx;
 use crate::limits::{CUT_SHORT_BYTES, RESUME_HINTS, STAGED_BYTES};
@@ -132,7 +133,7 @@ impl Staging {
         self.take_spool(id);
         for (owner, ..) in cx.store.spools().into_iter().filter(|spool| spool.1 == id) {
             // One that stays is only wasted room, and makes way for later ones.
-            cx.store.discard_spool(owner, id).ok();
+            cx.store.writable(WRITES).discard_spool(owner, id).ok();
         }
     }
 

@@ -46,7 +46,10 @@ impl Scene {
             match outcome {
                 Outcome::VerifiedParcel(verified) => {
                     let mut parcel = self.transfer.on_verified(cx, verified?)?;
-                    parcel.take_capsules().iter().for_each(|(it, _)| cx.store.put_capsule(it).unwrap());
+                    parcel
+                        .take_capsules()
+                        .iter()
+                        .for_each(|(it, _)| cx.store.writable(WRITES).put_capsule(it).unwrap());
                     self.transfer.accept(cx, parcel, Default::default());
                 }
                 Outcome::Hashed(hashed) => self.transfer.on_hashed(cx, hashed),

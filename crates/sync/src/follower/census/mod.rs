@@ -78,7 +78,7 @@ pub(super) fn take(cx: &mut Cx, claims: &Claims, lost: &Lost) -> Census {
     let tally = |producer| {
         let snapshot = Snapshot::of(cx, claims, lost);
         let (mut listed, unlisted) = (snapshot.listed(producer), snapshot.unlisted(producer));
-        twins::share_out(cx.store, producer, &mut listed);
+        twins::share_out(&mut cx.store.holdings(), producer, &mut listed);
         let stretches = listed.into_iter().map(|(_, stretch)| stretch).chain(unlisted).collect();
         (producer, Tally { stretches })
     };
@@ -87,7 +87,7 @@ pub(super) fn take(cx: &mut Cx, claims: &Claims, lost: &Lost) -> Census {
 
 impl<'a> Snapshot<'a> {
     pub(super) fn of(cx: &'a Cx, claims: &'a Claims, lost: &'a Lost) -> Self {
-        Self { role: cx.role, shelf: shelf(cx.config), roster: cx.roster, store: cx.store, claims, lost }
+        Self { role: cx.role, shelf: shelf(cx.config), roster: cx.roster, store: &cx.store, claims, lost }
     }
 
     /// The positions of each producer's listed objects that would fall below three live copies without

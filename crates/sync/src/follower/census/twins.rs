@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use blindmesh_seal::{MachineId, ObjectId};
-use blindmesh_store::{Run, Shelf, Store};
+use blindmesh_store::{Holdings, Run, Shelf};
 
 use super::Stretch;
 use crate::limits::COPIES;
@@ -17,7 +17,7 @@ const BATCHES: usize = 64;
 ///
 /// Among safe stretches it hardly matters which has them. Below three it does, since a twin taken
 /// off the wrong stretch would hide a loss, so there the ids are compared.
-pub(super) fn share_out(store: &mut Store, producer: MachineId, listed: &mut [(Run, Stretch)]) {
+pub(super) fn share_out(store: &mut Holdings, producer: MachineId, listed: &mut [(Run, Stretch)]) {
     let positions: u64 = listed.iter().map(|(_, stretch)| stretch.len()).sum();
     let mut twins = positions.saturating_sub(store.objects(Shelf::Listed, producer));
     listed.sort_by_key(|(_, stretch)| std::cmp::Reverse(stretch.copies));
@@ -34,7 +34,7 @@ pub(super) fn share_out(store: &mut Store, producer: MachineId, listed: &mut [(R
 }
 
 fn shared_objects(
-    store: &mut Store,
+    store: &mut Holdings,
     producer: MachineId,
     run: &Run,
     stretch: &Stretch,
@@ -55,7 +55,7 @@ fn shared_objects(
 }
 
 fn objects_at(
-    store: &mut Store,
+    store: &mut Holdings,
     producer: MachineId,
     run: &Run,
     positions: &Range<u64>,

@@ -105,7 +105,7 @@ impl Unlisted {
 
     pub fn write_off(&mut self, cx: &mut Cx, claims: &Claims) {
         for producer in self.by_producer.keys().copied().collect::<Vec<_>>() {
-            let gone = self.vanished(cx.store, claims, producer).counted;
+            let gone = self.vanished(&cx.store, claims, producer).counted;
             let positions = self.by_producer.entry(producer).or_default();
             for range in gone {
                 positions.counted.remove(range.clone());
@@ -117,7 +117,7 @@ impl Unlisted {
 
     /// Lets go of what has been listed since, even if it had been written off.
     pub fn forget_listed(&mut self, cx: &mut Cx) {
-        let left = self.by_producer.keys().map(|&producer| (producer, self.of(cx.store, producer)));
+        let left = self.by_producer.keys().map(|&producer| (producer, self.of(&cx.store, producer)));
         self.by_producer = left.filter(|(_, positions)| !positions.is_empty()).collect();
         if self.by_producer.is_empty() {
             self.save(cx);

@@ -19,6 +19,7 @@ use self::survey::Survey;
 use super::{is_live, refile};
 use crate::cx::Cx;
 use crate::keys::Keys;
+use crate::keys::WRITES;
 use crate::limits::{ERASED_AT_ONCE, QUERY_DUE_CAPSULES, REPLY_BYTES};
 use crate::wire::{RewrapReport, Serial};
 use crate::{Access, Now, Reply};
@@ -140,7 +141,7 @@ impl Keys {
             };
             if !live.is_empty() && !planted::active("keep-old-seals") {
                 let stale: Vec<_> = stale.iter().map(Note::id).collect();
-                match cx.store.erase(has_stale_seal.then_some(capsule).as_slice(), &stale) {
+                match cx.store.writable(WRITES).erase(has_stale_seal.then_some(capsule).as_slice(), &stale) {
                     Ok(_) | Err(Error::Cold) => {}
                     Err(error) => {
                         return tracing::warn!(%error, "keys that a removed laptop could use were not erased from this disk; that will be tried again");
