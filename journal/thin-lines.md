@@ -51,7 +51,7 @@ Askers cannot do it alone: each is modest, and there are twenty of them. Only th
 
 ## On real processes
 
-Packet links, 8 cores, one run each. "After" also has what changed in gateways, the store and TCP in the same hours.
+Packet links, 8 cores, one run each. "After" also has what changed in gateways, the store and TCP between the two commits.
 
 | | p99 over floor | Worst gateway | Link bytes | Converged, s |
 |---|---|---|---|---|
