@@ -198,16 +198,16 @@ impl Station {
         let new_objects = match self.listed {
             Some((gateway, before)) if gateway == contact.id => contact.objects.saturating_sub(before),
             // At the very first look, what is listed may be years old.
-            None if looked_at == 0 => {
-                self.last_data = saved_at.filter(|_| contact.objects > 0);
-                0
-            }
+            None if looked_at == 0 => 0,
             _ => contact.objects,
         };
         self.listed = Some((contact.id, contact.objects));
         if new_objects > 0 {
             // It came since the last look. If that was days ago, the gateway's own word narrows it down.
             self.note_arrival(new_objects, saved_at.filter(|&at| at > looked_at).unwrap_or(now));
+        } else if self.last_data.is_none() && contact.objects > 0 {
+            // Only the gateway can say how old, and its report may come after the first look.
+            self.last_data = saved_at;
         }
         self.is_overdue = self.is_overdue && self.is_past_limit(now);
     }
@@ -335,6 +335,19 @@ mod tests {
             (0..times).filter(send).count()
         }
 
+        fn report_saved(&mut self, ago_s: u64) {
+            self.contact.report = Some(GatewayReport {
+                saved_ago_s: Some(ago_s),
+                ago_s: Some(0),
+                alerts: Vec::new(),
+                waiting_objects: 0,
+                waiting_bytes: 0,
+                spent: 0,
+                budget: None,
+                spared: 0,
+            });
+        }
+
         fn hours_until_overdue(&mut self) -> u64 {
             let start = self.now;
             while !self.look() {
@@ -394,17 +407,21 @@ mod tests {
         weir.send_after(1, 100);
         weir.now += 7 * DAY_S;
         weir.contact.objects += 24;
-        weir.contact.report = Some(GatewayReport {
-            saved_ago_s: Some(6 * DAY_S),
-            ago_s: Some(0),
-            alerts: Vec::new(),
-            waiting_objects: 0,
-            waiting_bytes: 0,
-            spent: 0,
-            budget: None,
-            spared: 0,
-        });
+        weir.report_saved(6 * DAY_S);
         assert!(weir.look());
+    }
+
+    #[test]
+    fn data_that_came_just_before_the_first_look_is_dated_once_its_gateway_has_reported() {
+        let mut weir = Weir::new();
+        (weir.stations, weir.contact.objects) = (Stations::default(), 1);
+        let flow = |weir: &mut Weir| {
+            weir.look();
+            weir.stations.by_name["weir"].flow(1, weir.now)
+        };
+        assert_eq!(flow(&mut weir), Flow::NotKnown);
+        weir.report_saved(2);
+        assert_eq!(flow(&mut weir), Flow::Sending);
     }
 
     #[test]
