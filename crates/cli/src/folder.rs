@@ -1,13 +1,12 @@
 //! Finding the node's folder, and getting ready to open it.
 
 use std::io::{self, IsTerminal};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use blindmesh_node::Folder;
-use rustix::process::geteuid;
+use blindmesh_platform::process::{is_ours_to_use, other_owner};
 use zeroize::Zeroizing;
 
 /// Where the Debian package keeps its node.
@@ -15,8 +14,7 @@ const SERVICE_DIR: &str = "/var/lib/blindmesh";
 
 /// The folder that was asked for; or else the service's, for root and its owner; or else the user's own.
 pub fn find(asked: Option<PathBuf>) -> Result<Folder> {
-    let is_ours = |owner| geteuid().is_root() || geteuid().as_raw() == owner;
-    let service = || owner(SERVICE_DIR.as_ref()).is_some_and(is_ours).then(|| SERVICE_DIR.into());
+    let service = || is_ours_to_use(SERVICE_DIR.as_ref()).then(|| SERVICE_DIR.into());
     let personal = || dirs::data_local_dir().map(|data| data.join("blindmesh"));
     asked
         .or_else(service)
@@ -54,14 +52,10 @@ pub fn ask_passphrase(prompt: &str, otherwise: &str) -> Result<Zeroizing<String>
 pub fn check_owner(folder: &Folder) -> Result<()> {
     let is_service = folder.path() == Path::new(SERVICE_DIR);
     let owned = if is_service { folder.path().to_owned() } else { folder.identity_dir() };
-    let Some(owner) = owner(&owned).filter(|&owner| owner != geteuid().as_raw()) else { return Ok(()) };
+    let Some(owner) = other_owner(&owned) else { return Ok(()) };
     let user = if is_service { "blindmesh".to_owned() } else { format!("'#{owner}'") };
     bail!(
         "{} is another user's, and its node is not running: run this with `sudo -u {user}`",
         folder.path().display()
     )
-}
-
-fn owner(path: &Path) -> Option<u32> {
-    fs::metadata(path).ok().map(|metadata| metadata.uid())
 }

@@ -20,7 +20,6 @@ mod output;
 mod patience;
 mod selection;
 mod settings;
-mod whole_file;
 
 use std::env;
 use std::io::{self, Write};
@@ -73,7 +72,7 @@ struct Cli {
 
 /// Runs the command that the arguments give.
 pub fn main() -> ExitCode {
-    let Err(error) = run() else { return ExitCode::SUCCESS };
+    let Err(error) = blindmesh_platform::process::on_full_stack(run) else { return ExitCode::SUCCESS };
     if error.is::<Unhealthy>() {
         return EXIT_UNHEALTHY.into();
     }

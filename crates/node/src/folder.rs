@@ -1,15 +1,14 @@
 //! A node's folder: who the machine is, where its data goes, and the lock that keeps it to one process.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use blindmesh_platform::files::{self, lacking, open_private, sync_dir};
 use blindmesh_roster::Role;
 use blindmesh_seal::{MachineKey, MeshId};
-use blindmesh_store::disk::lacking;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -110,7 +109,7 @@ impl Folder {
     pub fn lock(&self, patience: Duration) -> Result<FolderLock> {
         create_private_dir(&self.root)?;
         let path = self.root.join("lock");
-        let file = private_file().open(&path).map_err(Error::at(&path))?;
+        let file = open_private(&path).map_err(Error::at(&path))?;
         let started = Instant::now();
         loop {
             match file.try_lock() {
@@ -193,7 +192,8 @@ pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
 
 fn replace_file_with(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
     let draft = path.with_added_extension("new");
-    let mut file = private_file().truncate(true).open(&draft)?;
+    let mut file = open_private(&draft)?;
+    file.set_len(0)?;
     parts.iter().try_for_each(|part| file.write_all(part))?;
     file.sync_all().map_err(lacking("fsync"))?;
     fs::rename(&draft, path)?;
@@ -202,25 +202,15 @@ fn replace_file_with(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
 
 /// Some network and virtual file systems grant every lock. Two nodes in one folder would spoil it.
 fn check_locked(path: &Path) -> Result<()> {
-    let again = private_file().open(path).map_err(Error::at(path))?;
+    let again = open_private(path).map_err(Error::at(path))?;
     if again.try_lock().is_ok() { Err(Error::LocksIgnored(path.to_owned())) } else { Ok(()) }
 }
 
-pub(crate) fn sync_dir(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all().map_err(lacking("fsync"))
-}
-
-fn private_file() -> fs::OpenOptions {
-    let mut options = File::options();
-    options.write(true).create(true).mode(0o600);
-    options
-}
-
 pub(crate) fn create_private_dir(path: &Path) -> Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(Error::at(path))
+    files::create_private_dir(path).map_err(Error::at(path))
 }
 
-#[cfg(test)]
+#[cfg(all(test, unix))]
 mod tests {
     use std::os::unix::fs::PermissionsExt;
 

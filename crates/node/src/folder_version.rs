@@ -7,11 +7,12 @@
 use std::fs::{self, File};
 use std::io;
 
+use blindmesh_platform::files::sync_dir;
 use blindmesh_roster::Role;
 use blindmesh_seal::MeshId;
 use serde::{Deserialize, Serialize};
 
-use crate::folder::{create_private_dir, sync_dir};
+use crate::folder::create_private_dir;
 use crate::{Error, Folder, IdentityFile, Profile, Result};
 
 /// Raise it with any change that the last release would misread, whatever file that is in.

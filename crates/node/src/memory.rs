@@ -6,9 +6,9 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use blindmesh_platform::process::forbid_core_dumps;
 use blindmesh_roster::Role;
 use blindmesh_seal::planted;
-use rustix::process::{Resource, Rlimit, setrlimit};
 
 static IS_WIPING: AtomicBool = AtomicBool::new(false);
 
@@ -70,12 +70,4 @@ pub(crate) fn protect(role: Role) {
     if !blindmesh_seal::keys_are_locked_in_ram() {
         tracing::warn!("keys could be written to swap: raise the limit on locked memory, or turn swap off");
     }
-}
-
-fn forbid_core_dumps() -> std::io::Result<()> {
-    setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
-    // Linux ignores that limit when it pipes a dump to a program. This leaves all memory out of the dump.
-    #[cfg(target_os = "linux")]
-    std::fs::write("/proc/self/coredump_filter", "0")?;
-    Ok(())
 }

@@ -9,9 +9,11 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use blindmesh_node::{Exported, Imported, Node};
+use blindmesh_platform::WholeFile;
+use blindmesh_platform::files::BAD_SECTOR;
+use blindmesh_platform::process::stdin_as_file;
 use blindmesh_seal::saturating_usize;
 use indicatif::ProgressBar;
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
@@ -19,7 +21,6 @@ use super::{Context, Unhealthy, usage};
 use crate::local::{CHUNK_BYTES, Call, Caller, Client, Sender};
 use crate::output::{self, BAD, COMMAND, GOOD, count, paint, printable, say, say_json, size};
 use crate::settings;
-use crate::whole_file::WholeFile;
 
 const SECTOR_BYTES: u64 = 4096;
 
@@ -124,7 +125,7 @@ impl Import {
     }
 
     fn read(&self, client: &Client, path: &Path) -> Result<Imported> {
-        let file = File::open(if is_standard(path) { Path::new("/dev/stdin") } else { path })?;
+        let file = if is_standard(path) { stdin_as_file()? } else { File::open(path)? };
         let length = Some(file.metadata()?).filter(|about| about.is_file()).map(|about| about.len());
         let (sender, mut replies) = client.converse(&Unpack { patience: self.timeout })?;
         let bar = output::byte_bar("Importing", length);
@@ -162,7 +163,7 @@ fn feed(mut file: File, mut sender: Sender, bar: &ProgressBar, report: impl FnOn
 /// A sector that the stick cannot read comes out as zeros, so that it costs no more than other damage.
 fn read_past_bad_sectors(file: &mut (impl Read + Seek), buffer: &mut [u8]) -> io::Result<usize> {
     let error = match file.read(buffer) {
-        Err(error) if error.raw_os_error() == Some(Errno::IO.raw_os_error()) => error,
+        Err(error) if error.raw_os_error() == Some(BAD_SECTOR) => error,
         read => return read,
     };
     let Ok(at) = file.stream_position() else { return Err(error) };
@@ -253,7 +254,7 @@ mod tests {
     impl Read for Stick {
         fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
             match self.0.position() / SECTOR_BYTES {
-                1 => Err(Errno::IO.into()),
+                1 => Err(io::Error::from_raw_os_error(BAD_SECTOR)),
                 _ => self.0.read(&mut buffer[..SECTOR_BYTES as usize]),
             }
         }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use blindmesh_node::{Node, admin};
+use blindmesh_platform::WholeFile;
 use blindmesh_roster::Role;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,6 @@ use super::Context;
 use crate::folder;
 use crate::local::{Call, Caller};
 use crate::output::{BOLD, COMMAND, GOOD, WARN, count, paint, say, say_json, short};
-use crate::whole_file::WholeFile;
 
 /// Far more than the ticket, or the requests, of ten thousand machines.
 const MAX_TEXT_BYTES: u64 = 32 << 20;

@@ -1,9 +1,7 @@
 //! `run`: the node, its front ends and its socket, until a signal.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::fd::AsFd;
 use std::time::Duration;
-use std::{future, io};
 
 use anyhow::{Context as _, Result};
 use blindmesh_frontends::watch;
@@ -12,10 +10,8 @@ use blindmesh_frontends::{dashboard, monitor::Monitor, s3};
 #[cfg(feature = "full")]
 use blindmesh_node::Role;
 use blindmesh_node::{Folder, NetOptions, Node, Options};
-use sd_notify::NotifyState;
-use tokio::net::UnixListener;
-use tokio::net::unix::pipe;
-use tokio::signal::unix::{SignalKind, signal};
+use blindmesh_platform::files::CAN_SEE_OPEN_FILES;
+use blindmesh_platform::process;
 
 use super::Context;
 use crate::local::{self, Claim, Socket};
@@ -60,16 +56,15 @@ impl Args {
         };
         let node = Node::open(folder, options).await?;
         let outcome = self.serve(&node, claim).await;
-        let _ = sd_notify::notify(false, &[NotifyState::Stopping]);
+        process::announce_stopping();
         node.shutdown().await;
         outcome.inspect(|()| tracing::info!("stopped"))
     }
 
     async fn serve(&self, node: &Node, claim: &Claim) -> Result<()> {
-        let (mut terminate, mut interrupt) =
-            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let stop_requested = process::stop_requested()?;
         match self.settings.watch.options() {
-            Some(options) if options.delete && !cfg!(target_os = "linux") => anyhow::bail!(
+            Some(options) if options.delete && !CAN_SEE_OPEN_FILES => anyhow::bail!(
                 "--watch-delete works only on Linux: here blindmesh cannot tell whether a logger still has a file open"
             ),
             Some(options) => watch::start(node, options)?,
@@ -83,16 +78,15 @@ impl Args {
         let monitor = self.start_monitor(node).await;
         #[cfg(feature = "full")]
         self.start_front_ends(node, monitor.clone()).await?;
-        let socket = UnixListener::from_std(claim.listen().context("cannot make the local socket")?)?;
+        let socket = claim.listen().context("cannot make the local socket")?;
 
         let listening = listening.map(tracing::field::display);
         tracing::info!(name = node.name(), role = %node.role(), listening, version = clap::crate_version!(), "running");
-        let _ = sd_notify::notify(false, &[NotifyState::Ready]);
+        process::announce_ready();
         tokio::select! {
             () = local::accept(socket, node.clone(), monitor) => {}
-            closed = self.stdin_closed() => closed?,
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+            closed = process::stdin_closed(), if self.until_stdin_closes => closed?,
+            () = stop_requested => {}
         }
         Ok(())
     }
@@ -122,14 +116,6 @@ impl Args {
             tracing::info!(url = %format_args!("http://{address}"), bucket = s3::BUCKET, "serving S3");
         }
         Ok(())
-    }
-
-    async fn stdin_closed(&self) -> Result<()> {
-        if !self.until_stdin_closes {
-            return future::pending().await;
-        }
-        let mut stdin = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
-        Ok(tokio::io::copy(&mut stdin, &mut tokio::io::sink()).await.map(drop)?)
     }
 }
 

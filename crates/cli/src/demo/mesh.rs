@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{self, Child, Command, Stdio};
 use std::sync::Arc;
@@ -11,8 +10,8 @@ use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use blindmesh_platform::process::{flag_stop_requests, shield_from_interrupts};
 use serde_json::Value;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tempfile::TempDir;
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -30,9 +29,7 @@ pub struct Mesh {
 impl Mesh {
     pub fn new() -> Result<Self> {
         let interrupted = Arc::<AtomicBool>::default();
-        for signal in [SIGINT, SIGTERM, SIGHUP] {
-            signal_hook::flag::register(signal, interrupted.clone())?;
-        }
+        flag_stop_requests(&interrupted)?;
         Ok(Self {
             binary: env::current_exe()?,
             running: Vec::new(),
@@ -64,8 +61,8 @@ impl Mesh {
     pub fn command(&self, machine: &str, args: &[&str]) -> Command {
         let mut command = Command::new(&self.binary);
         command.current_dir(self.root()).args(["--dir", machine]).args(args).stdin(Stdio::null());
-        // Out of reach of Ctrl-C, which is ours to act on.
-        command.process_group(0);
+        // Ctrl-C is ours to act on.
+        shield_from_interrupts(&mut command);
         command
     }
 

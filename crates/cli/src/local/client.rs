@@ -2,13 +2,12 @@
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::marker::PhantomData;
-use std::net::Shutdown;
-use std::os::unix::net::UnixStream;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blindmesh_node::{Error, Folder};
+use blindmesh_platform::local::Stream;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -33,7 +32,7 @@ enum Reach {
     /// The connection that found the node is kept for the first call.
     Running {
         socket: Socket,
-        unused: Mutex<Option<UnixStream>>,
+        unused: Mutex<Option<Stream>>,
     },
     Hosted(Host),
 }
@@ -48,10 +47,10 @@ pub struct Failure {
 }
 
 /// The input of a call. Nothing need leave before [`flush`](Self::flush).
-pub struct Sender(BufWriter<UnixStream>);
+pub struct Sender(BufWriter<Stream>);
 
 /// The replies to a call.
-pub struct Receiver<R, S = UnixStream> {
+pub struct Receiver<R, S = Stream> {
     socket: BufReader<S>,
     payload: Vec<u8>,
     reply: PhantomData<fn() -> R>,
@@ -149,7 +148,7 @@ impl Client {
         Ok((sender, Receiver::new(BufReader::with_capacity(BUFFER_BYTES, socket))))
     }
 
-    fn connect(&self) -> Result<UnixStream> {
+    fn connect(&self) -> Result<Stream> {
         match &self.0 {
             Reach::Hosted(host) => host.connect(),
             Reach::Running { socket, unused } => match unused.lock().take() {
@@ -179,8 +178,8 @@ impl Sender {
 
     /// Sends no more. A stream that was not ended is thrown away.
     pub fn hang_up(&mut self) {
-        let _ = self.flush();
-        let _ = self.0.get_ref().shutdown(Shutdown::Write);
+        // This fails only if the node has stopped reading already.
+        let _ = self.send(Kind::HangUp, &[]).and_then(|()| self.flush());
     }
 
     fn send(&mut self, kind: Kind, payload: &[u8]) -> io::Result<()> {

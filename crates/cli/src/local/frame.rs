@@ -25,6 +25,8 @@ pub enum Kind {
     Lack = 5,
     /// A line for standard error. It may come between any two frames.
     Warning = 6,
+    /// The command will send no more, but still reads. A Windows pipe cannot be closed one way.
+    HangUp = 7,
 }
 
 pub fn header(kind: Kind, len: usize) -> io::Result<[u8; HEADER_BYTES]> {
@@ -33,7 +35,7 @@ pub fn header(kind: Kind, len: usize) -> io::Result<[u8; HEADER_BYTES]> {
 }
 
 pub fn parse_header([kind, len @ ..]: [u8; HEADER_BYTES]) -> io::Result<(Kind, usize)> {
-    let kind = [Kind::Message, Kind::Data, Kind::End, Kind::Failure, Kind::Lack, Kind::Warning]
+    let kind = [Kind::Message, Kind::Data, Kind::End, Kind::Failure, Kind::Lack, Kind::Warning, Kind::HangUp]
         .into_iter()
         .find(|k| *k as u8 == kind);
     Ok((kind.ok_or_else(out_of_step)?, bounded(u32::from_le_bytes(len) as usize)?))

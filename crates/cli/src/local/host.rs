@@ -1,12 +1,12 @@
 //! A node that one command opens for itself, because none is running.
 
-use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result};
 use blindmesh_frontends::watch;
 use blindmesh_node::{Folder, NetOptions, Node};
+use blindmesh_platform::local::{self, Stream};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -63,22 +63,16 @@ impl Host {
     pub fn share(&mut self) -> Result<()> {
         // If a `run` has the claim, it is waiting for the folder, and will say so when it gives up.
         let Some(claim) = Socket::of(self.node.folder().path()).claim()? else { return Ok(()) };
-        let listener = claim.listen().context("cannot make the local socket")?;
         let _entered = self.runtime.enter();
-        self.node.spawn(super::accept(
-            tokio::net::UnixListener::from_std(listener)?,
-            self.node.clone(),
-            None,
-        ));
+        let listener = claim.listen().context("cannot make the local socket")?;
+        self.node.spawn(super::accept(listener, self.node.clone(), None));
         self.claim = Some(claim);
         Ok(())
     }
 
-    pub fn connect(&self) -> Result<UnixStream> {
-        let (ours, theirs) = UnixStream::pair()?;
-        theirs.set_nonblocking(true)?;
-        let _entered = self.runtime.enter();
-        self.runtime.spawn(super::answer(tokio::net::UnixStream::from_std(theirs)?, self.node.clone(), None));
+    pub fn connect(&self) -> Result<Stream> {
+        let (ours, theirs) = local::pair(&self.runtime)?;
+        self.runtime.spawn(super::answer(theirs, self.node.clone(), None));
         Ok(ours)
     }
 }

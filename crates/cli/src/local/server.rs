@@ -11,11 +11,10 @@ use anyhow::Result;
 use blindmesh_frontends::monitor::Monitor;
 use blindmesh_node::{Doubts, Warn};
 use blindmesh_node::{Fault, Node};
+use blindmesh_platform::local::{Listener, ReadHalf, WriteHalf};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{UnixListener, UnixStream};
 
 use super::Call;
 use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, Kind};
@@ -37,30 +36,30 @@ pub struct Caller {
 }
 
 /// What a caller sends.
-pub struct Input<S = BufReader<OwnedReadHalf>> {
+pub struct Input<S = BufReader<ReadHalf>> {
     socket: S,
     payload: Vec<u8>,
+    has_hung_up: bool,
 }
 
 /// What a caller is sent. It leaves once enough has gathered, on [`flush`](Self::flush), or at the end.
 pub struct Output {
-    socket: OwnedWriteHalf,
+    socket: WriteHalf,
     gathered: Vec<u8>,
 }
 
 /// Answers every call that comes.
-pub async fn accept(listener: UnixListener, node: Node, monitor: Option<Monitor>) {
+pub async fn accept(mut listener: Listener, node: Node, monitor: Option<Monitor>) {
     loop {
         match node.alerts().track_about(Fault::CannotAccept, "a command", listener.accept().await) {
-            Some((socket, _)) => drop(tokio::spawn(answer(socket, node.clone(), monitor.clone()))),
+            Some(socket) => drop(tokio::spawn(answer(socket, node.clone(), monitor.clone()))),
             None => tokio::time::sleep(ACCEPT_RETRY).await,
         }
     }
 }
 
 /// Answers one call.
-pub async fn answer(socket: UnixStream, node: Node, monitor: Option<Monitor>) {
-    let (read, write) = socket.into_split();
+pub async fn answer((read, write): (ReadHalf, WriteHalf), node: Node, monitor: Option<Monitor>) {
     let mut caller = Caller {
         input: Input::new(BufReader::with_capacity(BUFFER_BYTES, read)),
         output: Output { socket: write, gathered: Vec::new() },
@@ -86,7 +85,7 @@ impl Caller {
 
 impl<S: AsyncBufRead + Unpin> Input<S> {
     pub fn new(socket: S) -> Self {
-        Self { socket, payload: Vec::new() }
+        Self { socket, payload: Vec::new(), has_hung_up: false }
     }
 
     /// The next message, or `None` at the end of the stream.
@@ -106,6 +105,9 @@ impl<S: AsyncBufRead + Unpin> Input<S> {
     }
 
     async fn next(&mut self, expected: Kind) -> io::Result<Option<&[u8]>> {
+        if self.has_hung_up {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
         let mut header = [0; HEADER_BYTES];
         self.socket.read_exact(&mut header).await?;
         let (kind, len) = frame::parse_header(header)?;
@@ -116,6 +118,10 @@ impl<S: AsyncBufRead + Unpin> Input<S> {
         }
         match kind {
             Kind::End => Ok(None),
+            Kind::HangUp => {
+                self.has_hung_up = true;
+                Err(io::ErrorKind::UnexpectedEof.into())
+            }
             _ if kind == expected => Ok(Some(&self.payload)),
             _ => Err(frame::out_of_step()),
         }

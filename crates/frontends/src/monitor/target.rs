@@ -104,8 +104,8 @@ async fn client(proxy: Option<&str>) -> reqwest::Result<Client> {
 }
 
 async fn run(line: &str, message: &Message) -> Result<(), DeliveryError> {
-    let mut shell = Command::new("sh");
-    shell.args(["-c", line]).env("BLINDMESH_TITLE", &message.title).env("BLINDMESH_ID", &message.id);
+    let mut shell = Command::from(blindmesh_platform::process::shell(line));
+    shell.env("BLINDMESH_TITLE", &message.title).env("BLINDMESH_ID", &message.id);
     let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::null()).kill_on_drop(true).spawn()?;
     if let Some(mut stdin) = child.stdin.take() {
         // A command need not read the text. Its exit code says whether it is content.

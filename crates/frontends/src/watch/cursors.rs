@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use blindmesh_platform::files::{FileExt, open_private, sync_dir};
 use blindmesh_seal::Mark;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
@@ -139,15 +139,9 @@ impl Cursors {
     /// A damaged slot costs only radio bytes: its file is saved again, as a new version.
     pub fn load(dir: &Path, sync: Fsync) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
-        let file = File::options()
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .mode(0o600)
-            .open(dir.join(FILE))?;
+        let file = open_private(&dir.join(FILE))?;
         for folder in dir.ancestors().take(2) {
-            File::open(folder)?.sync_all()?;
+            sync_dir(folder)?;
         }
         let (mut reader, mut bytes) = (BufReader::new(file.try_clone()?), [0; SLOT_BYTES]);
         let (all, free_slots, dirty) = Default::default();

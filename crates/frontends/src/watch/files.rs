@@ -1,16 +1,13 @@
 //! What is in the watched folder now.
 
-use std::collections::HashSet;
-use std::ffi::OsString;
-use std::fs::{self, DirEntry, File, Metadata};
+use std::fs::{self, DirEntry, File};
 use std::io;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use blindmesh_platform::files::{FileExt, Stat, path_from_bytes};
+pub use blindmesh_platform::files::{held_open, open_without_following as open};
 use blindmesh_seal::{Label, escape_name, saturating_usize, unescape_name};
 use minicbor::{Decode, Encode};
-use rustix::fs::{Mode, OFlags};
 
 use super::trouble::Trouble;
 
@@ -39,13 +36,10 @@ pub struct Stamp {
 }
 
 impl Stamp {
-    pub fn of(metadata: &Metadata) -> Self {
-        Self {
-            inode: metadata.ino(),
-            len: metadata.len(),
-            changed: (metadata.ctime(), metadata.ctime_nsec()),
-            written: Some((metadata.mtime(), metadata.mtime_nsec())),
-        }
+    /// Of the file or link at this path.
+    pub fn at(path: &Path) -> io::Result<Self> {
+        let Stat { id, len, changed, written } = Stat::without_following(path)?;
+        Ok(Self { inode: id.inode, len, changed, written: Some(written) })
     }
 
     /// The modification time, in nanoseconds since 1970.
@@ -69,7 +63,7 @@ pub fn list(root: &Path, trouble: &mut Trouble) -> Vec<(String, Stamp)> {
         let entries = trouble.attempt(&folder, fs::read_dir(path_of(root, &folder)).map(Some));
         for entry in entries.into_iter().flatten() {
             let Some(entry) = trouble.attempt(&folder, entry.map(Some)) else { continue };
-            let name = escape_name(entry.file_name().as_bytes());
+            let name = escape_name(entry.file_name().as_encoded_bytes());
             if !is_left_alone(&name) {
                 let name = format!("{folder}{name}");
                 trouble.attempt(&name, listing.add(&name, &entry));
@@ -87,12 +81,12 @@ struct Listing {
 
 impl Listing {
     fn add(&mut self, name: &str, entry: &DirEntry) -> io::Result<()> {
-        let metadata = entry.metadata()?;
+        let kind = entry.file_type()?;
         Label::check_name(name).map_err(io::Error::other)?;
-        if metadata.is_dir() {
+        if kind.is_dir() {
             self.folders.push(format!("{name}/"));
-        } else if metadata.is_file() {
-            self.files.push((name.to_owned(), Stamp::of(&metadata)));
+        } else if kind.is_file() {
+            self.files.push((name.to_owned(), Stamp::at(&entry.path())?));
         }
         Ok(())
     }
@@ -104,18 +98,12 @@ fn is_left_alone(name: &str) -> bool {
 
 /// Where the file with this listed name is.
 pub fn path_of(root: &Path, name: &str) -> PathBuf {
-    root.join(OsString::from_vec(unescape_name(name).unwrap_or_else(|| name.into())))
+    root.join(path_from_bytes(unescape_name(name).unwrap_or_else(|| name.into())))
 }
 
 /// A file may be renamed or deleted at any moment, and that is no fault.
 pub fn unless_gone<T: Default>(error: io::Error) -> io::Result<T> {
     if error.kind() == io::ErrorKind::NotFound { Ok(T::default()) } else { Err(error) }
-}
-
-/// Opens a listed file, which may since have been swapped for a link, or a pipe that would never answer.
-pub fn open(path: &Path) -> io::Result<File> {
-    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
 }
 
 /// Whether the name is that of a file of lines, such as `level.csv` or, once rotated, `level.csv.1`.
@@ -131,13 +119,4 @@ pub fn end_of_lines(file: &File, start: u64, end: u64) -> io::Result<Option<u64>
     let mut tail = vec![0; saturating_usize(end.saturating_sub(start))];
     let len = file.read_at(&mut tail, start)?;
     Ok(tail[..len].iter().rposition(|byte| b"\n\r".contains(byte)).map(|at| start + at as u64 + 1))
-}
-
-/// The files under `root` that some process has open, as far as this one is allowed to see.
-pub fn held_open(root: &Path) -> HashSet<PathBuf> {
-    let Ok(real_root) = root.canonicalize() else { return HashSet::new() };
-    let entries = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten();
-    let descriptors = entries("/proc".into()).flat_map(|process| entries(process.path().join("fd")));
-    let paths = descriptors.filter_map(|fd| fs::read_link(fd.path()).ok());
-    paths.filter_map(|path| Some(root.join(path.strip_prefix(&real_root).ok()?))).collect()
 }

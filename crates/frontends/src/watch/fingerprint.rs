@@ -2,8 +2,8 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
+use blindmesh_platform::files::FileExt;
 use blindmesh_seal::{leaving_no_plaintext, saturating_usize};
 use minicbor::{Decode, Encode};
 

@@ -38,13 +38,12 @@ pub mod model {
     pub use super::trouble::Trouble;
 }
 
-use std::ffi::OsString;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{self, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
 use blindmesh_node::{Gatherer, Node, OutboxMarks, blocking, replace_file};
+use blindmesh_platform::files::path_from_bytes;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::round::{gather, round};
@@ -117,7 +116,8 @@ fn take_up(node: &Node, options: &Options, at_start: OutboxMarks) -> Option<Trac
     };
     if last_folder(node).as_ref() != Some(&options.folder) {
         // Without this, only a node that is watching can gather.
-        let _ = replace_file(&state_dir(node).join(FOLDER_FILE), options.folder.as_os_str().as_bytes());
+        let _ =
+            replace_file(&state_dir(node).join(FOLDER_FILE), options.folder.as_os_str().as_encoded_bytes());
     }
     Some(tracker)
 }
@@ -158,7 +158,7 @@ fn open_tracker(node: &Node, options: Options, at_start: OutboxMarks) -> io::Res
 }
 
 fn last_folder(node: &Node) -> Option<PathBuf> {
-    fs::read(state_dir(node).join(FOLDER_FILE)).ok().map(|path| OsString::from_vec(path).into())
+    fs::read(state_dir(node).join(FOLDER_FILE)).ok().map(path_from_bytes)
 }
 
 fn state_dir(node: &Node) -> PathBuf {

@@ -2,11 +2,10 @@
 
 use std::fs;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use blindmesh_node::replace_file;
+use blindmesh_platform::files::Stat;
 
 use super::trouble::Trouble;
 
@@ -32,9 +31,9 @@ impl Presence {
         if overlaps(folder, &self.own) {
             return Err(io::Error::other("it overlaps this node's own keys or data"));
         }
-        let path = folder.as_os_str().as_bytes();
+        let path = folder.as_os_str().as_encoded_bytes();
         let was_mounted = fs::read(&self.mounted_file).is_ok_and(|noted| noted == path);
-        let is_mounted = fs::metadata(folder)?.dev() != fs::metadata(folder.join(".."))?.dev();
+        let is_mounted = Stat::at(folder)?.id.device != Stat::at(&folder.join(".."))?.id.device;
         if was_mounted && !is_mounted {
             return Err(io::Error::other(format!(
                 "it is no longer mounted. If it is to be a plain folder from now on, delete {}",

@@ -53,7 +53,7 @@ pub fn take_over(dir: &Path, cursors: &mut Cursors) -> io::Result<()> {
     cursors.set_losses(losses)?;
     shards.into_iter().try_for_each(fs::remove_file)?;
     fs::remove_file(checked).or_else(super::files::unless_gone)?;
-    fs::File::open(dir)?.sync_all()
+    blindmesh_platform::files::sync_dir(dir)
 }
 
 impl OldCursor {

@@ -8,10 +8,9 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use blindmesh_platform::tcp;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
-
-use super::tcp;
 
 /// No event tells a process of such a packet, so we look, this many times in a round trip.
 const LOOKS_PER_ROUND_TRIP: u32 = 4;

@@ -10,6 +10,7 @@ use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use blindmesh_platform::tcp;
 use blindmesh_seal::MachineId;
 use bytes::BytesMut;
 use tokio::io::AsyncWriteExt;
@@ -18,7 +19,7 @@ use super::holes::Holes;
 use super::intake::Share;
 use super::meter::Metered;
 use super::records::Records;
-use super::{tcp, tls};
+use super::tls;
 
 /// The most that one connection reads before the others get a turn.
 const READ_BYTES: usize = 256 << 10;

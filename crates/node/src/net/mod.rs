@@ -7,7 +7,6 @@ mod link;
 mod meter;
 mod radio;
 mod records;
-mod tcp;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tls;
@@ -19,10 +18,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindmesh_platform::process::{file_limit, raise_file_limit};
+use blindmesh_platform::tcp;
 use blindmesh_seal::{MachineId, MachineKey};
 use blindmesh_sync::DialId;
 use parking_lot::Mutex;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
@@ -169,16 +169,4 @@ impl Handshakes {
         }
         self.tasks.push_back(task);
     }
-}
-
-/// The usual default, 1,024, is less than a fleet.
-fn raise_file_limit() {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    // macOS has no hard limit, and yet refuses a soft one above this.
-    let current = maximum.or(Some(10_240));
-    setrlimit(Resource::Nofile, Rlimit { current, maximum }).ok();
-}
-
-fn file_limit() -> u64 {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

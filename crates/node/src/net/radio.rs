@@ -4,10 +4,10 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use blindmesh_platform::tcp;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::tcp;
 use super::window::Window;
 
 /// With a shorter round trip the kernel's mistakes are soon mended, and looking would cost more CPU.

@@ -3,11 +3,11 @@
 //! An open file takes writes and fsyncs as well as ever after it has been deleted.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use blindmesh_platform::files::{Stat, open_dir};
 use parking_lot::RwLock;
 
 /// The error of any work in a folder that is no longer where it was.
@@ -23,7 +23,7 @@ impl Folders {
     /// Takes a folder into use, unless it is in use already.
     pub fn hold(&self, path: &Path) -> io::Result<()> {
         if !self.0.read().contains_key(path) {
-            self.0.write().insert(path.to_owned(), File::open(path)?);
+            self.0.write().insert(path.to_owned(), open_dir(path)?);
         }
         Ok(())
     }
@@ -40,13 +40,11 @@ impl Folders {
 }
 
 pub(super) fn check_in_place(file: &File, path: &Path) -> io::Result<()> {
-    let there = match fs::metadata(path) {
+    let there = match Stat::at(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        there => Some(there?),
+        there => Some(there?.id),
     };
-    let ours = file.metadata()?;
-    let is_same = there.is_some_and(|there| (there.dev(), there.ino()) == (ours.dev(), ours.ino()));
-    if is_same { Ok(()) } else { Err(io::Error::other(Gone(path.to_owned()))) }
+    if there == Some(Stat::of(file)?.id) { Ok(()) } else { Err(io::Error::other(Gone(path.to_owned()))) }
 }
 
 impl Gone {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub use fs::{FsDisk, lacking};
+pub use fs::FsDisk;
 pub use identity::Gone;
 pub use mem::{MemDisk, Snapshot};
 pub(crate) use nonblocking::NonBlocking;

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use blindmesh_node::{Demand, File, Node, ObjectId, Reader, Target};
+use blindmesh_platform::WholeFile;
 use blindmesh_roster::Role;
 use indicatif::ProgressBar;
 use serde::de::DeserializeOwned;
@@ -21,7 +22,6 @@ use crate::local::{Call, Caller, Client, Receiver};
 use crate::output;
 use crate::patience::Patience;
 use crate::selection::{Period, Selection};
-use crate::whole_file::WholeFile;
 
 #[derive(clap::Args)]
 pub struct Args {

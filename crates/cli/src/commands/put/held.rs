@@ -82,8 +82,7 @@ fn read_block(file: &mut File, key: ObjectKey, size: u64) -> Result<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::FileExt;
-
+    use blindmesh_platform::files::FileExt;
     use blindmesh_seal::ObjectId;
 
     use super::*;

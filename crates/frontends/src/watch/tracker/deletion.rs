@@ -63,7 +63,7 @@ impl Tracker {
         };
         let path = self.path_of(name);
         let is_intact = cursor.saved.matches_all(&files::open(&path)?)?;
-        if Stamp::of(&path.symlink_metadata()?) != cursor.stamp {
+        if Stamp::at(&path)? != cursor.stamp {
             return Ok(());
         }
         if is_intact {

@@ -1,14 +1,12 @@
 //! A file that appears whole or not at all.
 
-use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use tempfile::{Builder, TempPath};
 
-/// As for any new file: the umask takes away the rest.
-const MODE: u32 = 0o666;
+use crate::files;
 
 /// Takes the place of its path at [`commit`](Self::commit). Dropped before that, it leaves nothing.
 pub struct WholeFile {
@@ -18,8 +16,6 @@ pub struct WholeFile {
 }
 
 enum Draft {
-    /// It has no name yet, so not even SIGKILL leaves a part behind.
-    #[cfg(target_os = "linux")]
     Unnamed,
     Hidden(TempPath),
     /// A device or a pipe cannot be replaced, only written to.
@@ -36,15 +32,22 @@ impl WholeFile {
         }
         let new = Self::beside(path.canonicalize()?)?;
         // A stick's file system may have no permissions to set.
-        let _ = new.file.set_permissions(Permissions::from_mode(existing.permissions().mode() & 0o777));
+        let _ = files::pass_on_permissions(&existing, &new.file);
         Ok(new)
     }
 
     fn beside(path: PathBuf) -> io::Result<Self> {
-        let (file, draft) = unnamed(folder_of(&path)).or_else(|error| match error.kind() {
-            io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => Err(error),
-            _ => hidden(folder_of(&path)),
-        })?;
+        let (file, draft) = match files::create_unnamed(folder_of(&path)) {
+            Ok(file) => (file, Draft::Unnamed),
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {
+                return Err(error);
+            }
+            Err(_) => {
+                let (file, draft) =
+                    Builder::new().make_in(folder_of(&path), |it| File::create_new(it))?.into_parts();
+                (file, Draft::Hidden(draft))
+            }
+        };
         Ok(Self { file, path, draft })
     }
 
@@ -59,19 +62,25 @@ impl WholeFile {
             return self.commit();
         }
         self.file.sync_all()?;
-        let folder = File::open(folder_of(&self.path))?;
+        let folder = files::open_dir_to_sync(folder_of(&self.path))?;
         self.commit()?;
         folder.sync_all()
     }
 
+    /// Gives the file its name.
     pub fn commit(self) -> io::Result<()> {
-        let draft = match self.draft {
-            #[cfg(target_os = "linux")]
-            Draft::Unnamed => give_name(&self.file, folder_of(&self.path))?,
+        let mut draft = match self.draft {
+            Draft::Unnamed => {
+                let give_name = |path: &Path| files::give_name(&self.file, path);
+                Builder::new().make_in(folder_of(&self.path), give_name)?.into_temp_path()
+            }
             Draft::Hidden(draft) => draft,
             Draft::InPlace => return Ok(()),
         };
-        Ok(draft.persist(&self.path)?)
+        // `persist` would fail on Windows with a long path.
+        fs::rename(&draft, &self.path)?;
+        draft.disable_cleanup(true);
+        Ok(())
     }
 }
 
@@ -87,32 +96,4 @@ impl Write for WholeFile {
 
 fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}
-
-fn hidden(folder: &Path) -> io::Result<(File, Draft)> {
-    let draft = Builder::new().permissions(Permissions::from_mode(MODE)).tempfile_in(folder)?;
-    let (file, path) = draft.into_parts();
-    Ok((file, Draft::Hidden(path)))
-}
-
-#[cfg(target_os = "linux")]
-fn unnamed(folder: &Path) -> io::Result<(File, Draft)> {
-    use rustix::fs::{Mode, OFlags, open};
-    let file = open(folder, OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC, Mode::from(MODE))?;
-    Ok((file.into(), Draft::Unnamed))
-}
-
-#[cfg(not(target_os = "linux"))]
-fn unnamed(_folder: &Path) -> io::Result<(File, Draft)> {
-    Err(io::ErrorKind::Unsupported.into())
-}
-
-#[cfg(target_os = "linux")]
-fn give_name(file: &File, folder: &Path) -> io::Result<TempPath> {
-    use std::os::fd::AsRawFd;
-
-    use rustix::fs::{AtFlags, CWD, linkat};
-    let open_file = format!("/proc/self/fd/{}", file.as_raw_fd());
-    let link = |path: &Path| Ok(linkat(CWD, &open_file, CWD, path, AtFlags::SYMLINK_FOLLOW)?);
-    Ok(Builder::new().make_in(folder, link)?.into_temp_path())
 }

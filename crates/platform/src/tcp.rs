@@ -2,7 +2,10 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+#[cfg(unix)]
+use std::os::fd::AsFd as AsSocket;
+#[cfg(windows)]
+use std::os::windows::io::AsSocket;
 use std::time::Duration;
 
 use socket2::SockRef;
@@ -16,9 +19,11 @@ const BACKLOG: u32 = 4096;
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 16 << 10;
 
+/// Call it within a runtime.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = socket_for(address)?;
-    socket.set_reuseaddr(true)?;
+    // On Windows this would let two programs share the port, and is not needed after a restart.
+    socket.set_reuseaddr(cfg!(unix))?;
     socket.bind(address)?;
     let listener = socket.listen(BACKLOG)?;
     delay_acks(&listener);
@@ -47,22 +52,26 @@ async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
 
 /// Lets the next ACK wait a moment for a packet to ride on, such as the next step of a handshake. The kernel
 /// would often send it in a packet of its own.
-pub fn delay_acks(_socket: &impl AsFd) {
+pub fn delay_acks(_socket: &impl AsSocket) {
     #[cfg(target_os = "linux")]
     SockRef::from(_socket).set_tcp_quickack(false).ok();
 }
 
 /// How far a connection's sending has got, in bytes of payload.
 pub struct Progress {
+    /// What the kernel has taken.
     pub written: u64,
     /// With those that have arrived beyond a hole.
     pub arrived: u64,
+    /// What a full packet carries.
     pub packet_bytes: usize,
+    /// The shortest that has been seen.
     pub least_round_trip: Duration,
     /// How many of the peer's packets have arrived behind a hole. Linux before 5.4 says none.
     pub packets_out_of_order: u32,
 }
 
+/// `None` until the kernel knows.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "no crate of ours asks the kernel these")]
 pub fn progress(stream: &TcpStream) -> Option<Progress> {
@@ -85,6 +94,7 @@ pub fn progress(stream: &TcpStream) -> Option<Progress> {
     })
 }
 
+/// Only Linux says.
 #[cfg(not(target_os = "linux"))]
 pub fn progress(_: &TcpStream) -> Option<Progress> {
     None
@@ -100,6 +110,7 @@ pub fn unacknowledged_bytes(stream: &TcpStream) -> Option<u64> {
     (!failed).then_some(bytes.into())
 }
 
+/// Only Linux says.
 #[cfg(not(target_os = "linux"))]
 pub fn unacknowledged_bytes(_: &TcpStream) -> Option<u64> {
     None

@@ -1,0 +1,49 @@
+//! Files and folders: private ones, durable ones, and telling one from another.
+
+use std::io;
+use std::path::Path;
+
+pub use crate::linux::*;
+pub use crate::system::files::*;
+
+/// Tells a file from every other that exists now, under whatever name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FileId {
+    /// Its file system.
+    pub device: u64,
+    /// Its number there.
+    pub inode: u64,
+}
+
+/// What the system knows of a file. Times are seconds and nanoseconds since 1970.
+#[derive(Clone, Copy, Debug)]
+pub struct Stat {
+    /// Which file it is.
+    pub id: FileId,
+    /// Its length.
+    pub len: u64,
+    /// The system's time of its last change of any kind.
+    pub changed: (i64, i64),
+    /// Its modification time, which any program can set.
+    pub written: (i64, i64),
+}
+
+/// Makes durable which files a folder has, and under what names.
+pub fn sync_dir(path: &Path) -> io::Result<()> {
+    open_dir_to_sync(path)?.sync_all().map_err(lacking("fsync"))
+}
+
+/// For `map_err`: if an error means that the file system has no such `feature`, says so, and what to do.
+pub fn lacking(feature: &'static str) -> impl Fn(io::Error) -> io::Error {
+    move |error| {
+        if !is_unsupported(&error) {
+            return error;
+        }
+        let advice =
+            format!("put the folder on a local disk, with a file system such as {USUAL_FILE_SYSTEM}");
+        io::Error::new(
+            io::ErrorKind::Unsupported,
+            format!("this file system has no {feature}: {advice} ({error})"),
+        )
+    }
+}

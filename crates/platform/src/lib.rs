@@ -1,0 +1,18 @@
+//! All that differs between Linux, macOS and Windows. No other crate asks which of them it is on.
+//!
+//! `unix/` and `windows/` offer the same items. What each is for is said in `unix/`.
+
+pub mod files;
+pub mod names;
+pub mod tcp;
+mod whole_file;
+
+#[cfg_attr(unix, path = "unix/mod.rs")]
+#[cfg_attr(windows, path = "windows/mod.rs")]
+mod system;
+
+#[cfg_attr(not(target_os = "linux"), path = "elsewhere.rs")]
+mod linux;
+
+pub use system::{local, process};
+pub use whole_file::WholeFile;

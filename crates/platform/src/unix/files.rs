@@ -1,0 +1,136 @@
+use std::collections::HashSet;
+use std::ffi::OsString;
+use std::fs::{self, DirBuilder, File, Metadata, Permissions};
+use std::io::{self, IoSlice};
+use std::os::unix::ffi::OsStringExt;
+pub use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Mode, OFlags, XattrFlags};
+use rustix::io::Errno;
+
+use crate::files::{FileId, Stat};
+
+/// The finest difference that a good file system keeps between two files' times.
+pub const TIME_STEP_NS: u64 = 1;
+
+/// Whether [`held_open`] finds anything.
+pub const CAN_SEE_OPEN_FILES: bool = cfg!(target_os = "linux");
+
+pub(crate) const USUAL_FILE_SYSTEM: &str = "ext4";
+
+/// The most slices that one `pwritev` takes.
+const MAX_SLICES: usize = 1024;
+
+impl Stat {
+    /// Of an open file or folder.
+    pub fn of(file: &File) -> io::Result<Self> {
+        file.metadata().map(Self::from_metadata)
+    }
+
+    /// Of whatever a path leads to.
+    pub fn at(path: &Path) -> io::Result<Self> {
+        path.metadata().map(Self::from_metadata)
+    }
+
+    /// Of the link, if the path ends in one.
+    pub fn without_following(path: &Path) -> io::Result<Self> {
+        path.symlink_metadata().map(Self::from_metadata)
+    }
+
+    fn from_metadata(metadata: Metadata) -> Self {
+        Self {
+            id: FileId { device: metadata.dev(), inode: metadata.ino() },
+            len: metadata.len(),
+            changed: (metadata.ctime(), metadata.ctime_nsec()),
+            written: (metadata.mtime(), metadata.mtime_nsec()),
+        }
+    }
+}
+
+/// Makes a folder, and any above it, that only this user can enter. One that is there already stays as it is.
+pub fn create_private_dir(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// Opens a file to read and write. If it is new, only this user can open it.
+pub fn open_private(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+/// Opens a folder, so that no other can get its [`FileId`].
+pub fn open_dir(path: &Path) -> io::Result<File> {
+    File::open(path)
+}
+
+pub(crate) use open_dir as open_dir_to_sync;
+
+/// Opens a file to read, though it may just have been swapped for a link, or for a pipe that would never answer.
+pub fn open_without_following(path: &Path) -> io::Result<File> {
+    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
+}
+
+/// Lets those use a new file who could use the one that it replaces.
+pub(crate) fn pass_on_permissions(old: &Metadata, new: &File) -> io::Result<()> {
+    new.set_permissions(Permissions::from_mode(old.mode() & 0o777))
+}
+
+/// Writes all the parts, one after another. After an error, any prefix may have been written.
+pub fn write_parts_at(file: &File, parts: &[&[u8]], mut offset: u64) -> io::Result<()> {
+    let mut slices: Vec<_> = parts.iter().filter(|p| !p.is_empty()).map(|p| IoSlice::new(p)).collect();
+    let mut rest = &mut slices[..];
+    while !rest.is_empty() {
+        match rustix::io::pwritev(file, &rest[..rest.len().min(MAX_SLICES)], offset) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Ok(written) => {
+                offset += written as u64;
+                IoSlice::advance_slices(&mut rest, written);
+            }
+            Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+/// How much this user can still write to the disk that has this folder.
+pub fn free_bytes(folder: &Path) -> io::Result<u64> {
+    let stats = rustix::fs::statvfs(folder)?;
+    Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+}
+
+/// The number of the error with which a read of a bad sector fails.
+pub const BAD_SECTOR: i32 = Errno::IO.raw_os_error();
+
+pub(crate) fn is_unsupported(error: &io::Error) -> bool {
+    const UNSUPPORTED: [Errno; 5] = [Errno::INVAL, Errno::NOSYS, Errno::OPNOTSUPP, Errno::NOLCK, Errno::PERM];
+    Errno::from_io_error(error).is_some_and(|errno| UNSUPPORTED.contains(&errno))
+}
+
+/// Gives a file an extended attribute.
+pub fn set_attribute(file: &File, name: &str, value: &[u8]) -> io::Result<()> {
+    Ok(rustix::fs::fsetxattr(file, name, value, XattrFlags::empty())?)
+}
+
+/// `None` if the disk keeps no attributes, and zeros if this one is missing or cannot be read.
+pub fn attribute<const BYTES: usize>(path: &Path, name: &str) -> Option<[u8; BYTES]> {
+    let mut value = [0; BYTES];
+    let has_attributes = rustix::fs::getxattr(path, name, &mut value) != Err(Errno::NOTSUP);
+    has_attributes.then_some(value)
+}
+
+/// The path that has these [encoded bytes](std::ffi::OsStr::as_encoded_bytes).
+pub fn path_from_bytes(bytes: Vec<u8>) -> PathBuf {
+    OsString::from_vec(bytes).into()
+}
+
+/// The files under `root` that some process has open, as far as this one is allowed to see.
+pub fn held_open(root: &Path) -> HashSet<PathBuf> {
+    let Ok(real_root) = root.canonicalize() else { return HashSet::new() };
+    let entries = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten();
+    let descriptors = entries("/proc".into()).flat_map(|process| entries(process.path().join("fd")));
+    let paths = descriptors.filter_map(|fd| fs::read_link(fd.path()).ok());
+    paths.filter_map(|path| Some(root.join(path.strip_prefix(&real_root).ok()?))).collect()
+}

@@ -1,0 +1,119 @@
+//! This process: its user, its limits, its children, and being told to stop.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
+use sd_notify::NotifyState;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use tokio::net::unix::pipe;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Runs the program's work on a stack of at least 8 MiB.
+pub fn on_full_stack<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    work()
+}
+
+/// Whether a path exists, and this user is root or its owner.
+pub fn is_ours_to_use(path: &Path) -> bool {
+    path.metadata().is_ok_and(|it| geteuid().is_root() || geteuid().as_raw() == it.uid())
+}
+
+/// The number of the user who owns a path, if that is another.
+pub fn other_owner(path: &Path) -> Option<u32> {
+    path.metadata().ok().map(|it| it.uid()).filter(|&owner| owner != geteuid().as_raw())
+}
+
+/// Standard input, as a file that can seek if it is one.
+pub fn stdin_as_file() -> io::Result<File> {
+    Ok(io::stdin().as_fd().try_clone_to_owned()?.into())
+}
+
+/// Returns once the pipe on standard input has closed.
+pub async fn stdin_closed() -> io::Result<()> {
+    let mut stdin = pipe::Receiver::from_file(stdin_as_file()?)?;
+    tokio::io::copy(&mut stdin, &mut tokio::io::sink()).await.map(drop)
+}
+
+/// From now on, a request to stop ends this future and not the process. Call it within a runtime.
+pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// The same with no runtime: it sets the flag.
+pub fn flag_stop_requests(flag: &Arc<AtomicBool>) -> io::Result<()> {
+    [SIGINT, SIGTERM, SIGHUP]
+        .into_iter()
+        .try_for_each(|it| signal_hook::flag::register(it, flag.clone()).map(drop))
+}
+
+/// Tells systemd that the service has started.
+pub fn announce_ready() {
+    // If nothing listens, nothing waits for it.
+    let _ = sd_notify::notify(false, &[NotifyState::Ready]);
+}
+
+/// Tells systemd that the service is ending.
+pub fn announce_stopping() {
+    // systemd sees the process end in any case.
+    let _ = sd_notify::notify(false, &[NotifyState::Stopping]);
+}
+
+/// Has the system's shell run a line.
+pub fn shell(line: &str) -> Command {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", line]);
+    shell
+}
+
+/// Puts a child out of reach of Ctrl-C.
+pub fn shield_from_interrupts(command: &mut Command) {
+    command.process_group(0);
+}
+
+/// Keeps this process's memory off the disk if it crashes.
+pub fn forbid_core_dumps() -> io::Result<()> {
+    setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+    // Linux ignores that limit when it pipes a dump to a program. This leaves all memory out of the dump.
+    #[cfg(target_os = "linux")]
+    std::fs::write("/proc/self/coredump_filter", "0")?;
+    Ok(())
+}
+
+/// glibc gives each thread a heap that stays at its own peak. Where threads take turns at the same large pieces of
+/// work, the process would grow to several times what it ever needs at once.
+pub fn share_one_heap() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code, reason = "there is no safe way to ask this of glibc once the process has started")]
+    // SAFETY: `mallopt` takes no pointer, and locks what it changes.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}
+
+/// Lets the process open as many files as it may. The usual default, 1,024, is less than a fleet.
+pub fn raise_file_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    // macOS has no hard limit, and yet refuses a soft one above this.
+    let current = maximum.or(Some(10_240));
+    // If it is refused, `file_limit` says what there is.
+    setrlimit(Resource::Nofile, Rlimit { current, maximum }).ok();
+}
+
+/// How many files and sockets the process can have open.
+pub fn file_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}

@@ -1,0 +1,15 @@
+//! Windows 10 and later.
+
+#![allow(unsafe_code, reason = "the standard library has no way to ask for these")]
+
+pub mod files;
+pub mod local;
+pub mod process;
+mod security;
+
+use std::io;
+
+/// The outcome of a call that returns zero when it fails.
+fn check(returned: i32) -> io::Result<()> {
+    if returned == 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
