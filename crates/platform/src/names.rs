@@ -3,6 +3,8 @@
 use std::borrow::Cow;
 use std::fmt::Write;
 
+pub use crate::system::is_spelt_otherwise;
+
 /// Whatever follows a dot, Windows takes these for devices. So it does `COM` and `LPT` with one digit.
 const DEVICES: [&str; 6] = ["CON", "PRN", "AUX", "NUL", "CONIN$", "CONOUT$"];
 

@@ -3,3 +3,8 @@
 pub mod files;
 pub mod local;
 pub mod process;
+
+/// Whether the path's last step leads to something that has another name, such as `a` for `A`. Only Windows says.
+pub fn is_spelt_otherwise(_: &std::path::Path) -> bool {
+    false
+}

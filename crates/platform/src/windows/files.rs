@@ -203,7 +203,7 @@ fn open_anything(path: &Path, access: u32, flags: u32) -> io::Result<File> {
 }
 
 /// A path as Windows takes it. One on a drive gets the form that may be longer than 260 characters.
-fn wide(path: &Path) -> io::Result<Vec<u16>> {
+pub(super) fn wide(path: &Path) -> io::Result<Vec<u16>> {
     let path = std::path::absolute(path)?;
     let prefix = if path.as_os_str().as_encoded_bytes().starts_with(br"\\") { "" } else { r"\\?\" };
     Ok(prefix.encode_utf16().chain(path.as_os_str().encode_wide()).chain([0]).collect())

@@ -6,8 +6,11 @@ pub mod files;
 pub mod local;
 pub mod process;
 mod security;
+mod spelling;
 
 use std::io;
+
+pub use spelling::is_spelt_otherwise;
 
 /// The outcome of a call that returns zero when it fails.
 fn check(returned: i32) -> io::Result<()> {

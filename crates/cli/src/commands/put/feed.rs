@@ -202,7 +202,8 @@ fn object_name(path: &Path) -> Result<String> {
         match component {
             Component::Normal(step) => steps.push(blindmesh_seal::escape_name(step.as_encoded_bytes())),
             Component::ParentDir => bail!("{path:?} cannot be a name, because it has `..` in it"),
-            _ => {}
+            Component::Prefix(_) => bail!("{path:?} cannot be a name here, because it begins like a drive"),
+            Component::RootDir | Component::CurDir => {}
         }
     }
     Ok(steps.join("/"))
