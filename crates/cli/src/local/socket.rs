@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use blindmesh_platform::files::{create_private_dir, lacking};
+use blindmesh_platform::files::{create_private_dir, lacking, open_private};
 use blindmesh_platform::local::{self, ADDRESS_FILE, Listener, Stream};
 
 /// Time for a node that was just killed to let go of its claim, or a command to finish asking about it.
@@ -45,7 +45,7 @@ impl Socket {
     /// `None` if another process has the claim.
     pub fn claim(&self) -> io::Result<Option<Claim>> {
         create_private_dir(&self.folder)?;
-        let lock = File::create(self.folder.join("lock"))?;
+        let lock = open_private(&self.folder.join("lock"))?;
         let start = Instant::now();
         loop {
             match lock.try_lock() {

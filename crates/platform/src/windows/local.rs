@@ -20,7 +20,7 @@ use super::security::{is_ours, with_private_attributes};
 pub const ADDRESS_FILE: &str = "pipe";
 
 /// A pipe has no queue: while the listener takes one caller, the next is told that it is busy.
-const BUSY_PATIENCE: Duration = Duration::from_secs(60);
+const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 const BUSY_RETRY: Duration = Duration::from_millis(2);
 
 /// A pipe that is opened to block cannot be read and written at once, nor time out. So this drives those of callers.
@@ -99,7 +99,7 @@ impl Stream {
         let is_busy = |error: &io::Error| error.raw_os_error() == Some(ERROR_PIPE_BUSY.cast_signed());
         let pipe = loop {
             match ClientOptions::new().open(name) {
-                Err(error) if is_busy(&error) && start.elapsed() < BUSY_PATIENCE => thread::sleep(BUSY_RETRY),
+                Err(error) if is_busy(&error) && start.elapsed() < BUSY_TIMEOUT => thread::sleep(BUSY_RETRY),
                 opened => break opened?,
             }
         };
@@ -151,5 +151,34 @@ async fn when_ready(
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             done => return done,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::system::security::{tests::is_private, with_attributes};
+
+    #[tokio::test]
+    async fn every_instance_of_a_pipe_lets_in_only_its_user() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut listener = Listener::bind(folder.path()).unwrap();
+        for _ in 0..2 {
+            let caller = connect(folder.path()).unwrap().unwrap();
+            assert!(is_private(&*caller.pipe));
+            listener.accept().await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_caller_refuses_a_pipe_that_is_not_its_users() {
+        let name = format!(r"\\.\pipe\blindmesh-test-{}", std::process::id());
+        // SAFETY: the attributes outlive the call.
+        let _pipe = with_attributes("O:BAD:(A;;FA;;;WD)", |open_to_all| unsafe {
+            ServerOptions::new()
+                .create_with_security_attributes_raw(&name, std::ptr::from_mut(open_to_all).cast())
+        })
+        .expect("only an administrator can run this test");
+        assert_eq!(Stream::open(&name).err().map(|it| it.kind()), Some(ErrorKind::PermissionDenied));
     }
 }

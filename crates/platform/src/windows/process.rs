@@ -37,7 +37,10 @@ pub fn stdin_as_file() -> io::Result<File> {
 }
 
 pub async fn stdin_closed() -> io::Result<()> {
-    tokio::task::spawn_blocking(|| io::copy(&mut io::stdin(), &mut io::sink())).await?.map(drop)
+    // Not a task, since the runtime would wait for it for ever when the node stops for another reason.
+    let (done, closed) = tokio::sync::oneshot::channel();
+    thread::spawn(|| done.send(io::copy(&mut io::stdin(), &mut io::sink())));
+    closed.await.map_err(io::Error::other)?.map(drop)
 }
 
 pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {

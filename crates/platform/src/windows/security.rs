@@ -34,7 +34,15 @@ pub fn with_private_attributes<T>(
     create: impl FnOnce(&mut SECURITY_ATTRIBUTES) -> io::Result<T>,
 ) -> io::Result<T> {
     let user = this_user()?;
-    let text = Vec::from_iter(format!("O:{user}D:P(A;OICI;FA;;;{user})\0").encode_utf16());
+    with_attributes(&format!("O:{user}D:P(A;OICI;FA;;;{user})"), create)
+}
+
+/// Lends the attributes that a text in Windows' security descriptor language describes.
+pub fn with_attributes<T>(
+    description: &str,
+    create: impl FnOnce(&mut SECURITY_ATTRIBUTES) -> io::Result<T>,
+) -> io::Result<T> {
+    let text = Vec::from_iter(description.encode_utf16().chain([0]));
     let mut descriptor = Allocated(null_mut());
     // SAFETY: the text ends in a zero, and the call writes one pointer.
     check(unsafe {
@@ -106,5 +114,52 @@ unsafe fn text_of(id: PSID) -> io::Result<String> {
         let _allocated = Allocated(text.cast());
         let units = Vec::from_iter((0..).map(|at| *text.add(at)).take_while(|&unit| unit != 0));
         Ok(String::from_utf16_lossy(&units))
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use std::fs::File;
+    use std::os::windows::fs::OpenOptionsExt;
+
+    use windows_sys::Win32::Security::{ACCESS_ALLOWED_ACE, ACL, DACL_SECURITY_INFORMATION, GetAce};
+    use windows_sys::Win32::Storage::FileSystem::FILE_FLAG_BACKUP_SEMANTICS;
+
+    use super::*;
+    use crate::files::{create_private_dir, open_private};
+
+    /// wine lists the system beside a file's owner, whatever it was asked for.
+    const SYSTEM: &str = "S-1-5-18";
+
+    /// Whether the access list names this user, and no other.
+    pub fn is_private(handle: &impl AsRawHandle) -> bool {
+        let (mut list, mut descriptor) = (null_mut::<ACL>(), Allocated(null_mut()));
+        let (handle, wanted, none) = (handle.as_raw_handle(), DACL_SECURITY_INFORMATION, null_mut());
+        // SAFETY: the handle is open. The list and its entries lie in the descriptor, which outlives their use.
+        let mut users = unsafe {
+            let kind = SE_KERNEL_OBJECT;
+            let error =
+                GetSecurityInfo(handle, kind, wanted, none, none, &mut list, null_mut(), &mut descriptor.0);
+            assert_eq!(error, 0);
+            Vec::from_iter((0..list.as_ref().map_or(0, |list| list.AceCount)).map(|index| {
+                let mut entry = null_mut();
+                check(GetAce(list, index.into(), &mut entry)).unwrap();
+                text_of((&raw mut (*entry.cast::<ACCESS_ALLOWED_ACE>()).SidStart).cast()).unwrap()
+            }))
+        };
+        users.retain(|user| user != SYSTEM);
+        users.dedup();
+        users == [this_user().unwrap()]
+    }
+
+    #[test]
+    fn a_private_file_or_folder_lets_in_only_its_user() {
+        let temp = tempfile::tempdir().unwrap();
+        let folder = temp.path().join("node/identity");
+        create_private_dir(&folder).unwrap();
+        let folder = File::options().read(true).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(folder);
+        assert!(is_private(&folder.unwrap()));
+        assert!(is_private(&open_private(&temp.path().join("key")).unwrap()));
+        assert!(!is_private(&File::open(std::env::var("ComSpec").unwrap()).unwrap()));
     }
 }
