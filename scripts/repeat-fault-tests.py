@@ -62,8 +62,11 @@ def pack(args):
         is_test = built["target"]["kind"] == ["test"]
         copy = args.dir / ("tests" if is_test else "") / built["target"]["name"]
         subprocess.run(["strip", "--strip-debug", "-o", copy, built["executable"]], check=True)
-        if copy.parent == args.dir and copy.name in ("blindmesh", "blindmesh-planted"):
-            expected[copy.name] = built["executable"]
+        if copy.parent == args.dir and copy.name == "blindmesh":
+            planted = Path(f"{built['executable']}-planted")
+            subprocess.run([source / "scripts/build-planted.py", planted.parent], check=True)
+            shutil.copy(planted, args.dir)
+            expected.update({copy.name: built["executable"], planted.name: str(planted)})
     (args.dir / EXPECTED_PATHS).write_text(json.dumps(expected))
     shutil.copy(__file__, args.dir)
     print(f"Packed {len(list_tests(args.dir, ''))} tests in {args.dir}")

@@ -15,6 +15,8 @@ cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- -D warnings
 cargo clippy -p blindmesh --no-default-features --locked -- -D warnings
 RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked
+scripts/build-planted.py
+export BLINDMESH_PLANTED_IS_BUILT=1
 cargo test --workspace --locked --no-fail-fast "$@"
 
 # The driver for separate machines, the reader written from FORMAT.md, the wheel, the independent check of the promises,

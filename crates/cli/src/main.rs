@@ -4,6 +4,5 @@
 static ALLOCATOR: blindmesh_node::WipingAllocator = blindmesh_node::WipingAllocator;
 
 fn main() -> std::process::ExitCode {
-    blindmesh_seal::planted::forbid();
     blindmesh_cli::main()
 }

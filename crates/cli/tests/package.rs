@@ -29,7 +29,8 @@ fn build_deb(folder: &Path, binary: &str) -> Command {
 #[test]
 fn a_build_with_planted_bugs_is_not_packaged() {
     let temp = tempfile::tempdir().unwrap();
-    let refused = build_deb(temp.path(), env!("CARGO_BIN_EXE_blindmesh-planted")).output().unwrap();
+    let planted = blindmesh_plant::planted(env!("CARGO_BIN_EXE_blindmesh"));
+    let refused = build_deb(temp.path(), planted.to_str().unwrap()).output().unwrap();
     assert!(String::from_utf8_lossy(&refused.stderr).contains("bugs planted"), "{refused:?}");
     assert_eq!((refused.status.code(), fs::read_dir(&temp).unwrap().count()), (Some(1), 0));
 }

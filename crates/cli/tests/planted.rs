@@ -136,7 +136,7 @@ fn the_program_itself_heeds_no_plant_even_as_the_tests_build_it() -> blindmesh_l
         assert!(output.status.success(), "{output:?}");
         std::str::from_utf8(&output.stderr).is_err()
     };
-    assert!(logs_its_seed(env!("CARGO_BIN_EXE_blindmesh-planted")));
+    assert!(logs_its_seed(blindmesh_plant::planted(env!("CARGO_BIN_EXE_blindmesh")).to_str().unwrap()));
     assert!(!logs_its_seed(env!("CARGO_BIN_EXE_blindmesh")));
     Ok(())
 }

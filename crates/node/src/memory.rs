@@ -7,7 +7,6 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use blindmesh_roster::Role;
-use blindmesh_seal::planted;
 use rustix::process::{Resource, Rlimit, setrlimit};
 
 static IS_WIPING: AtomicBool = AtomicBool::new(false);
@@ -60,7 +59,7 @@ unsafe impl GlobalAlloc for WipingAllocator {
 
 /// Sets this process up for a node of this role. An archive has no secret but its signing key.
 pub(crate) fn protect(role: Role) {
-    if role == Role::Archive || planted::active("keep-freed-memory") {
+    if role == Role::Archive {
         return;
     }
     IS_WIPING.store(role == Role::Gateway, Relaxed);

@@ -4,7 +4,7 @@
 //! so a thief who has voided the honest admissions can describe any key as a gateway with no address. What is
 //! here goes by every admission, void or not, and so only grows.
 
-use blindmesh_seal::{MachineId, planted};
+use blindmesh_seal::MachineId;
 
 use crate::graph::Graph;
 use crate::{Role, Roster};
@@ -31,12 +31,10 @@ impl Roster {
     }
 }
 
-/// `described` is the address that the roster now gives a machine.
-pub(crate) fn addresses<'a>(graph: &Graph, described: impl Fn(MachineId) -> Option<&'a str>) -> Vec<Address> {
+pub(crate) fn addresses(graph: &Graph) -> Vec<Address> {
     let mut addresses = Vec::new();
     for profile in graph.listeners() {
-        let Some(host_and_port) = profile.address.clone() else { continue };
-        if !planted::active("forget-addresses") || described(profile.id) == Some(&host_and_port) {
+        if let Some(host_and_port) = profile.address.clone() {
             addresses.push(Address { archive: profile.id, host_and_port });
         }
     }

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use blindmesh_seal::{Heads, MAX_HEADS, MachineId, RecordId, planted};
+use blindmesh_seal::{Heads, MAX_HEADS, MachineId, RecordId};
 
 use crate::graph::Graph;
 use crate::limits::{MAX_ROSTER_BYTES, NAMED_HEADS};
@@ -17,7 +17,7 @@ use crate::{Record, Roster};
 impl Roster {
     /// Whether a removal may exist that this roster could not take, or could not name to others.
     pub fn is_flooded(&self) -> bool {
-        !planted::active("ignore-floods") && (self.is_full() || !names_every_removal(self.heads()))
+        self.is_full() || !names_every_removal(self.heads())
     }
 
     /// Whether it takes only what the recovery key has signed or seen. A restatement makes room.
@@ -33,7 +33,7 @@ impl Roster {
 
     /// Whether this roster has every removal that the machine that declared these heads had.
     pub fn has_caught_up_with(&self, heads: &Heads) -> bool {
-        self.knows(heads) && (names_every_removal(heads) || planted::active("ignore-floods"))
+        self.knows(heads) && names_every_removal(heads)
     }
 }
 
@@ -66,7 +66,7 @@ impl Graph {
             named.truncate(NAMED_HEADS);
             let seen = self.closure(named.iter().copied());
             let unseen = barriers.iter().filter(|&&barrier| !seen.contains(barrier));
-            named.extend(unseen.filter(|_| !planted::active("ignore-floods")));
+            named.extend(unseen);
         }
         Heads::new(named.into_iter().map(|index| self.record(index).id()))
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use blindmesh_seal::{MachineId, RecordId, SealingKey, planted};
+use blindmesh_seal::{MachineId, RecordId, SealingKey};
 
 use crate::limits::{MACHINE_OVERHEAD_BYTES, PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES};
 use crate::past::{Index, Past};
@@ -233,7 +233,6 @@ impl Graph {
     fn admit(&mut self, machine: &Profile, grant: Grant, past: &Past) {
         self.weight_bytes += PROFILE_OVERHEAD_BYTES;
         match self.precedent(machine, past) {
-            Precedent::Other if planted::active("allow-renaming") => {}
             // Only a record of version 1 gets this far with it, and it grants nothing.
             Precedent::Other => return,
             Precedent::Same => {}

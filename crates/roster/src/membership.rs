@@ -34,8 +34,7 @@ impl Membership {
             let holds = |entry: &Entry| entry.standing == Standing::Member && entry.member.role == role;
             (0..entries.len()).filter(|&at| holds(&entries[at])).collect()
         };
-        let addresses =
-            addresses(view.graph, |id| entries[position(&entries, id)?].member.address.as_deref());
+        let addresses = addresses(view.graph);
         Self { archives: current(Role::Archive), analysts: current(Role::Analyst), names, addresses, entries }
     }
 

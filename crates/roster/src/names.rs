@@ -6,7 +6,7 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindmesh_seal::{MachineId, RecordId, planted};
+use blindmesh_seal::{MachineId, RecordId};
 
 use crate::graph::Grant;
 use crate::membership::{Entry, position, telling_grants, weight};
@@ -140,7 +140,7 @@ fn suffixed(name: &str, entries: &[Entry], at: usize) -> String {
 fn rival_names<'a>(view: &View<'a>, entry: &Entry) -> Vec<&'a str> {
     let (graph, chosen) = (view.graph, entry.grant);
     let is_same = |grant: &&Grant| graph.profile(grant).is_same_machine(graph.profile(&chosen));
-    if view.grants_to(entry.member.id).all(|grant| is_same(&grant)) || planted::active("allow-renaming") {
+    if view.grants_to(entry.member.id).all(|grant| is_same(&grant)) {
         return Vec::new();
     }
     let (same, others): (Vec<&Grant>, Vec<&Grant>) =
@@ -235,7 +235,7 @@ impl Roster {
     /// thief's decoy: it takes `name~id`, or the id.
     pub fn identify(&self, name_or_id: &str) -> Result<MachineId, Error> {
         let unknown = || Error::UnknownName(name_or_id.to_owned());
-        if name_or_id.parse::<MachineId>().is_ok() || planted::active("allow-renaming") {
+        if name_or_id.parse::<MachineId>().is_ok() {
             return Ok(self.find(name_or_id).ok_or_else(unknown)?.id);
         }
         let (name, digits) = name_or_id.split_once('~').unwrap_or((name_or_id, ""));

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::{MachineId, MeshId, SealingKey, planted};
+use blindmesh_seal::{MachineId, MeshId, SealingKey};
 
 use crate::graph::{Graph, Precedent};
 use crate::limits::{MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
@@ -75,7 +75,7 @@ fn check_admission(view: &View<'_>, machines: &[Profile], admin: bool) -> Result
 /// Rule 9: a machine's first admission fixes what it is, and takes its name for good.
 fn check_names(view: &View<'_>, machines: &[Profile], past: &Past) -> Result<(), Error> {
     let mut new_names = BTreeSet::new();
-    for machine in machines.iter().filter(|_| !planted::active("allow-renaming")) {
+    for machine in machines {
         match view.graph.precedent(machine, past) {
             Precedent::Same => continue,
             Precedent::Other => return Err(Error::AlreadyMember(machine.name.clone())),

@@ -2,7 +2,7 @@
 //!
 //! Each is planned first, for the operator to read. None of this decides who belongs: records do.
 
-use blindmesh_seal::{MachineId, Signer, planted};
+use blindmesh_seal::{MachineId, Signer};
 
 use crate::account::{Admissions, Machines};
 use crate::limits::MAX_MEMBERS;
@@ -48,16 +48,14 @@ impl Roster {
                 let author = self.graph().record(removal).author();
                 let is_ours =
                     accounted.contains(&author) && view.has_authority(author) && !stolen.contains(&author);
-                view.effect(removal, machine) == Effect::Removes
-                    && (is_ours || planted::active("trust-any-removal"))
+                view.effect(removal, machine) == Effect::Removes && is_ours
             })
         };
         let targets: Vec<_> =
             Machines::from_iter(stolen.iter().copied()).into_iter().filter(|&it| !was_removed(it)).collect();
-        let roots = if planted::active("trust-any-removal") { &targets } else { stolen };
 
         let (mut dependants, mut staying) = (Vec::new(), Vec::new());
-        let owing = admissions.descended_from(roots).into_iter();
+        let owing = admissions.descended_from(stolen).into_iter();
         for id in owing.filter(|id| !accounted.contains(id) && !stolen.contains(id)) {
             match (self.machine(id).map(|machine| machine.role), self.standing(id)) {
                 (Some(Role::Analyst), Standing::Member | Standing::Void) => dependants.push(id),

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::{MachineId, planted};
+use blindmesh_seal::MachineId;
 
 use crate::account::Machines;
 use crate::graph::{Grant, Graph};
@@ -121,7 +121,7 @@ impl<'a> View<'a> {
             return Effect::Removes;
         }
         let mut unaware = self.restatements.iter().filter(|&&restatement| !graph.saw(removal, restatement));
-        if !unaware.clone().all(|&it| graph.lists(it, target)) || planted::active("undo-unseen-removals") {
+        if !unaware.clone().all(|&it| graph.lists(it, target)) {
             return Effect::Nothing;
         }
         let can_read = self.grants_to(target).any(|grant| graph.profile(grant).role == Role::Analyst);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::{
     AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Dot, Era, Error, Label, LabelVersion, MAX_LINKS,
-    MachineId, MeshId, ObjectId, OwnedItem, Point, SUITE, Signature, era, layout::Fields, object, planted,
+    MachineId, MeshId, ObjectId, OwnedItem, Point, SUITE, Signature, era, layout::Fields, object,
     saturating_usize, small,
 };
 
@@ -122,9 +122,6 @@ impl Batch {
     /// Reads a batch from a peer: checks its structure, its bounds and its producer's signature.
     pub fn verify(mesh: MeshId, bytes: Bytes) -> Result<Self, Error> {
         let batch = Self::parse_trusted(mesh, bytes)?;
-        if planted::active("skip-signature-check") {
-            return Ok(batch);
-        }
         let signature = batch.bytes().last_chunk().ok_or(Error::Truncated)?;
         Signature::from_bytes(*signature).verify_digest(batch.producer(), batch.id().as_bytes())?;
         Ok(batch)

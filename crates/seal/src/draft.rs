@@ -6,7 +6,6 @@ use crate::{
     batch::{BATCH_VERSION, HAS_COVER, HAS_OLD_LABELS, HAS_PREV},
     era::MAX_ERA_BYTES,
     layout::{flag, put_u16, put_varint, varint_len},
-    planted,
 };
 
 /// The most that a batch has besides its items: the longest header, and the signature.
@@ -71,8 +70,7 @@ impl Draft {
     pub fn sign(&self, signer: &Signer, prev: Option<BatchId>, cover: Option<&mut Chain>) -> Batch {
         let mut out = self.unsigned(signer.id(), prev, cover);
         let digest = Domain::Batch.digest(signer.mesh(), &out);
-        let signed = if planted::active("forge-signature") { [0; 32] } else { digest };
-        out.extend_from_slice(signer.sign_digest(&signed).as_bytes());
+        out.extend_from_slice(signer.sign_digest(&digest).as_bytes());
         Batch::parse(BatchId::from_bytes(digest), out.into()).expect("a draft keeps within a batch's bounds")
     }
 

@@ -2,9 +2,12 @@
 
 use std::process::{Command, Output};
 
+const HISTORIES: &str = env!("CARGO_BIN_EXE_blindmesh-histories");
+
 /// A bug is planted for a whole process, so each run gets its own.
 fn play(seeds: u32, bug: &str) -> Output {
-    let mut histories = Command::new(env!("CARGO_BIN_EXE_blindmesh-histories"));
+    let program = if bug.is_empty() { HISTORIES.into() } else { blindmesh_plant::planted(HISTORIES) };
+    let mut histories = Command::new(program);
     histories.arg(format!("--seeds={seeds}")).arg("--fail-fast").env("BLINDMESH_PLANT", bug).output().unwrap()
 }
 
@@ -16,7 +19,7 @@ fn every_read_agrees_with_the_model() {
 
 #[test]
 fn so_does_every_read_of_rows_that_are_gathered_while_the_link_is_up() {
-    let mut histories = Command::new(env!("CARGO_BIN_EXE_blindmesh-histories"));
+    let mut histories = Command::new(HISTORIES);
     let played = histories.args(["--seeds=300", "--fail-fast", "--live"]).output().unwrap();
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
@@ -24,7 +27,7 @@ fn so_does_every_read_of_rows_that_are_gathered_while_the_link_is_up() {
 /// Each of these once failed, with no clocks. It is played with them too.
 fn assert_pass(seeds: &[u32]) {
     for (seed, clocks) in seeds.iter().flat_map(|seed| [(seed, Some("--without-clocks")), (seed, None)]) {
-        let mut histories = Command::new(env!("CARGO_BIN_EXE_blindmesh-histories"));
+        let mut histories = Command::new(HISTORIES);
         let played = histories.args([&format!("--from={seed}"), "--seeds=1"]).args(clocks).output().unwrap();
         assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
     }

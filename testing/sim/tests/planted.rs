@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 
 /// The first violation in a thousand seeds. A bug is planted for a whole process, so each gets its own.
 fn first_violation(bug: &str, options: &[&str]) -> String {
-    let mut sim = Command::new(env!("CARGO_BIN_EXE_blindmesh-sim"));
+    let mut sim = Command::new(blindmesh_plant::planted(env!("CARGO_BIN_EXE_blindmesh-sim")));
     sim.args(["--seeds=1000", "--threads=1"])
         .args(options)
         .env("BLINDMESH_PLANT", bug)

@@ -13,7 +13,7 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::{Mark, planted};
+use blindmesh_seal::Mark;
 use minicbor::{Decode, Encode};
 
 use super::cursors::{Cursor, NameHash, Origin, hash_name};
@@ -93,5 +93,5 @@ pub fn has_room<'a>(
 pub fn are_all_of<'a>(cursors: impl Iterator<Item = &'a Cursor>, held: &Range<u64>) -> bool {
     let parts =
         cursors.filter_map(|cursor| cursor.held_among(held)).fold(0, |sum, it| it.parts.saturating_add(sum));
-    parts == held.end - held.start || planted::active("gather-without-counting")
+    parts == held.end - held.start
 }

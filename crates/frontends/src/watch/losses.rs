@@ -3,7 +3,7 @@
 use std::io;
 
 use blindmesh_node::OutboxMarks;
-use blindmesh_seal::{ONE_OUTBOX, planted};
+use blindmesh_seal::ONE_OUTBOX;
 
 use super::cursors::{Cursor, Cursors};
 
@@ -19,7 +19,7 @@ pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<
     let is_ahead = |cursor: &Cursor| {
         cursor.unsent_until.is_some_and(|end| !possible.contains(&end) || is_gathered(cursor, end))
     };
-    if !planted::active("trust-cursors") && cursors.update_where(is_ahead, Cursor::start_over) > 0 {
+    if cursors.update_where(is_ahead, Cursor::start_over) > 0 {
         cursors.sync_soon();
     }
     if outbox.lost < cursors.losses() {

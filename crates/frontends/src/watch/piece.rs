@@ -5,7 +5,7 @@ use std::io;
 use std::path::PathBuf;
 
 use blindmesh_node::Meta;
-use blindmesh_seal::{Mark, Marks, Part, planted};
+use blindmesh_seal::{Mark, Marks, Part};
 
 use super::cursors::Origin;
 use super::files;
@@ -49,11 +49,7 @@ impl Piece {
     pub fn meta(&self, key: &DigestKey) -> Meta {
         let offset = self.from.len;
         let follows_unmarked = offset > 0 && self.origin == Origin::Unmarked(offset);
-        let mut marks = Some(Marks { before: self.before, after: self.after, follows_unmarked });
-        if planted::active("marks-from-contents") {
-            marks =
-                Some(Marks { before: self.from.digest(key), after: self.to.digest(key), follows_unmarked });
-        }
+        let marks = Some(Marks { before: self.before, after: self.after, follows_unmarked });
         let part = Part { file: self.number, offset, marks, more_follows: self.more_follows };
         let (written_ns, digest) = (self.written_ns, Some(self.to.digest(key)));
         Meta { part: Some(part), written_ns, digest, ..Meta::named(&self.name) }

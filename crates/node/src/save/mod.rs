@@ -5,7 +5,6 @@
 
 mod held;
 mod packer;
-mod planted;
 mod saver;
 #[cfg(test)]
 mod tests;

@@ -9,7 +9,7 @@ use blindmesh_store::outbox::{SavedBody, StagedWriter};
 use tokio::task::JoinHandle;
 
 use super::packer::Packer;
-use super::{Meta, Saved, Saver, Saving, Unsaved, planted};
+use super::{Meta, Saved, Saver, Saving, Unsaved};
 use crate::threads::{blocking, joined};
 use crate::{Error, Node, Result};
 
@@ -50,10 +50,9 @@ impl Upload {
 
     /// Adds to the plaintext. After an error, the object cannot be finished.
     pub async fn write(&mut self, plaintext: &[u8]) -> Result<()> {
-        planted::scribble(&self.node, "plaintext-on-disk", plaintext);
         self.begin_writing()?;
         self.size += plaintext.len() as u64;
-        let mut rest = &*planted::garbled(plaintext);
+        let mut rest = plaintext;
         while self.packer.fill(&mut rest) {
             self.end_block().await?;
         }
@@ -90,8 +89,6 @@ impl Upload {
             headers,
         };
         let sealed = encryptor.finish(&label, &mut ciphertext)?;
-        planted::scribble(&node, "name-on-disk", label.name.as_bytes());
-        planted::scribble(&node, "key-on-disk", sealed.key.as_bytes());
         node.note_spared(size.saturating_sub(sealed.item.size));
         let body = if sealed.item.size > LARGE_OBJECT_BYTES {
             file.append(&saver, ciphertext).await?;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindmesh_seal::{BatchRef, CapsuleId, GenerationId, MachineId, Note, planted};
+use blindmesh_seal::{BatchRef, CapsuleId, GenerationId, MachineId};
 use blindmesh_store::Cursor;
 use blindmesh_sync::limits::{QUERY_CAPSULES, QUERY_DUE_CAPSULES};
 use blindmesh_sync::wire::{RewrapReport, Serial};
@@ -210,26 +210,12 @@ impl Reader {
         // hidden a removal that their producers had seen.
         let Some((generation, key)) = self.rewrapping_key() else { return 0 };
         let roster = self.0.host.roster();
-        let rewrap = |seed: &Seed| {
-            spoil_if_planted(self, key.rewrap(&self.0.signer, roster.heads(), generation, seed))
-        };
+        let rewrap = |seed: &Seed| key.rewrap(&self.0.signer, roster.heads(), generation, seed);
         let rewraps: Vec<_> = capsules.iter().filter_map(|capsule| seeds.get(*capsule).map(rewrap)).collect();
-        if planted::active("stall-rewrap") && !rewraps.is_empty() {
-            self.0.host.send_rewraps(archive, &rewraps[..1]);
-            return std::future::pending().await;
-        }
         // An archive keeps only rewraps of capsules that it has, and these were not taken from its list.
         let is_for_all = matches!(effort, Effort::Recovering(_));
         let takers = if is_for_all { self.0.host.sources(None) } else { vec![archive] };
         takers.into_iter().for_each(|taker| self.0.host.send_rewraps(taker, &rewraps));
         rewraps.len() as u64
     }
-}
-
-fn spoil_if_planted(reader: &Reader, note: Note) -> Note {
-    if !planted::active("garbage-rewrap") {
-        return note;
-    }
-    let garbage = vec![0; note.payload().len()];
-    Note::sign(&reader.0.signer, note.heads(), note.generation(), note.subject(), &garbage).unwrap_or(note)
 }

@@ -1,4 +1,4 @@
-use blindmesh_seal::{EraId, Label, planted};
+use blindmesh_seal::{EraId, Label};
 
 /// Orders the versions of one name, ahead of their positions. Its numbers are signed, as SQLite's are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,7 +27,6 @@ impl Rank {
 
     /// Of an object with `size` bytes of plaintext, whose producer is at `place` in its station's succession.
     pub fn new(place: u32, era: Option<EraId>, label: &Label, size: u64) -> Self {
-        let era = era.filter(|_| !planted::active("order-by-clock"));
         let (major, minor) = match (era, label.part) {
             (Some(era), _) => (era.number.into(), era.tag.into()),
             (None, Some(part)) => (clamp(part.file), clamp(part.offset.saturating_add(size))),

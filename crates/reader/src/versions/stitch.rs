@@ -7,7 +7,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
-use blindmesh_seal::{Mark, Part, planted};
+use blindmesh_seal::{Mark, Part};
 
 use super::unmarked;
 
@@ -31,20 +31,16 @@ impl<T> Stretch<T> {
     }
 
     pub fn end_joint(&self) -> Option<Joint> {
-        self.part.marks.map(|marks| (self.end(), mark_or_planted(marks.after)))
+        self.part.marks.map(|marks| (self.end(), marks.after))
     }
 
     fn start_joint(&self) -> Option<Joint> {
-        self.part.marks.map(|marks| (self.part.offset, mark_or_planted(marks.before)))
+        self.part.marks.map(|marks| (self.part.offset, marks.before))
     }
 
     fn follows_unmarked(&self) -> bool {
         self.part.marks.is_some_and(|marks| marks.follows_unmarked)
     }
-}
-
-fn mark_or_planted(mark: Mark) -> Mark {
-    if planted::active("stitch-by-offset") { 0 } else { mark }
 }
 
 /// A stretch of the file as it is read.

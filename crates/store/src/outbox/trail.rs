@@ -3,7 +3,7 @@
 //! Every entry is a true statement about the past, so it stays true when the disk is copied or restored. Forgetting
 //! one can make a read warn, and can never keep it from warning.
 
-use blindmesh_seal::{Dot, Life, MAX_DOTS, life_of, planted};
+use blindmesh_seal::{Dot, Life, MAX_DOTS, life_of};
 use bytes::{Buf, BufMut};
 
 use super::{Cut, Outbox};
@@ -57,7 +57,7 @@ impl Trail {
     /// These objects are in a batch that this disk has been shown.
     pub fn hear(&mut self, Dot { life, end, .. }: Dot) {
         let is_known = self.dots.iter().chain(&self.news).any(|dot| dot.life == life && dot.end >= end);
-        if is_known || planted::active("ignore-frontier") {
+        if is_known {
             return;
         }
         self.news.retain(|dot| dot.life != life);

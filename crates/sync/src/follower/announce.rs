@@ -11,7 +11,7 @@ use crate::cx::Cx;
 use crate::limits::ANNOUNCE;
 use crate::refusal::Handled;
 use crate::wire::{Message, ProducerRuns};
-use crate::{ConnId, Now, Refusal, lies};
+use crate::{ConnId, Now, Refusal};
 
 /// Keeps a message of runs well inside a frame.
 const RUNS_PER_MESSAGE: usize = 4096;
@@ -141,7 +141,7 @@ fn wire_bytes(changes: &[ProducerRuns]) -> u64 {
 }
 
 fn send_have(cx: &mut Cx, conns: &[ConnId], changes: Vec<ProducerRuns>, fresh: bool, of: Option<MachineId>) {
-    for (n, changes) in in_lots(lies::about_list(changes, of)).into_iter().enumerate() {
+    for (n, changes) in in_lots(changes).into_iter().enumerate() {
         cx.send_all(conns, &Message::Have { changes, fresh: fresh && n == 0, of });
     }
 }

@@ -10,10 +10,10 @@ use rangemap::RangeSet;
 use super::announce::in_lots;
 use super::need::Ours;
 use super::{Claims, unheard_archives};
+use crate::ConnId;
 use crate::cx::Cx;
 use crate::limits::STRANDED_RUNS;
 use crate::wire::{Message, ProducerRuns};
-use crate::{ConnId, lies};
 
 const STRANDED_FILE: &str = "stranded";
 
@@ -74,7 +74,6 @@ impl Darkness {
         if std::mem::replace(&mut self.deaf_to, deaf_to.clone()) != deaf_to {
             cx.send_all(followers, &Message::Deaf(deaf_to));
         }
-        lies::about_others(cx, claims, followers);
         // Those that are live now may be dark by our next start, so what we save does not count on them.
         let saved = find_stranded(cx, claims, |_| RangeSet::new());
         if saved != self.saved {

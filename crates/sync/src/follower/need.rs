@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::{MachineId, planted};
+use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf, Store};
 use rangemap::RangeSet;
 
@@ -20,8 +20,7 @@ pub(super) enum Need {
 
 /// The shelf that this node fills.
 pub(super) fn shelf(config: &Config) -> Shelf {
-    let is_catalog = config.keep == Keep::Catalog || planted::active("claim-without-bodies");
-    if is_catalog { Shelf::Listed } else { Shelf::Held }
+    if config.keep == Keep::Catalog { Shelf::Listed } else { Shelf::Held }
 }
 
 /// What one of our shelves has of one producer.

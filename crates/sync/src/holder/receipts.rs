@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use blindmesh_seal::{BatchRef, Heads, Signer, planted};
+use blindmesh_seal::{BatchRef, Heads, Signer};
 use blindmesh_store::Mark;
 
 use super::{Asker, Holder};
@@ -34,8 +34,7 @@ impl SignReceipts {
 
 impl Holder {
     pub(super) fn sign_when_durable(&mut self, cx: &mut Cx, batch: BatchRef, asker: Asker) {
-        let mark = if planted::active("receipt-before-fsync") { cx.store.durable() } else { cx.store.mark() };
-        self.unsigned.push_back((mark, batch, asker));
+        self.unsigned.push_back((cx.store.mark(), batch, asker));
         cx.commit_now();
         self.on_committed(cx);
     }

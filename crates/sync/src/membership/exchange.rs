@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::{Record, Roster, Standing};
-use blindmesh_seal::{Heads, RecordId, planted};
+use blindmesh_seal::{Heads, RecordId};
 use bytes::Bytes;
 
 use crate::cx::Cx;
@@ -70,9 +70,6 @@ impl Exchanges {
         heads: Option<&Heads>,
     ) -> Result<Option<Roster>, Refusal> {
         let Some((open, exchange)) = cx.conns.get(conn).zip(self.0.get_mut(&conn)) else { return Ok(None) };
-        if planted::active("ignore-records") {
-            return Ok(None);
-        }
         exchange.pending_bytes +=
             records.iter().map(|record| record.len() + size_of::<Bytes>()).sum::<usize>();
         exchange.pending.extend(records);
@@ -141,7 +138,7 @@ impl Exchanges {
 
 impl Exchange {
     fn share_beyond(&mut self, cx: &mut Cx, conn: ConnId, known: Vec<RecordId>) {
-        let Some(open) = cx.conns.get(conn).filter(|_| !planted::active("hide-records")) else { return };
+        let Some(open) = cx.conns.get(conn) else { return };
         // An outsider was not sent all that we had.
         let shared = if open.role.is_some() { self.shared } else { 0 };
         let mut records = cx.roster.beyond_first(shared, known.into_iter());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_roster::{Record, Roster};
-use blindmesh_seal::{RecordId, planted};
+use blindmesh_seal::RecordId;
 use blindmesh_store::{Disk, files};
 
 use super::Embargo;
@@ -58,9 +58,7 @@ impl Storage {
     }
 
     pub fn embargo(&self, roster: &Roster) -> Option<Embargo> {
-        if planted::active("forget-removals") {
-            None
-        } else if !self.marked.iter().all(|removal| roster.contains(removal)) {
+        if !self.marked.iter().all(|removal| roster.contains(removal)) {
             Some(Embargo::Forgotten)
         } else if roster.removals_after(self.stored).next().is_none() {
             None

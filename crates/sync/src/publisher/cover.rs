@@ -1,6 +1,6 @@
 //! Signing a batch as it leaves, by radio or in a courier's file. The promise on removals is kept here.
 
-use blindmesh_seal::{BatchId, Chain, Draft, Era, planted};
+use blindmesh_seal::{BatchId, Chain, Draft, Era};
 use blindmesh_store::Cut;
 
 use super::flight::Signed;
@@ -14,7 +14,7 @@ impl Cover {
     /// Signs `cut`, and covers it if a machine that is out could open its capsule.
     pub fn sign(&mut self, cx: &mut Cx, cut: &Cut, era: Era, prev: Option<BatchId>) -> Signed {
         let (roster, signer) = (cx.roster, cx.signer);
-        let needs_cover = !roster.is_usable(&cut.capsule) && !planted::active("skip-reseal");
+        let needs_cover = !roster.is_usable(&cut.capsule);
         let chain = needs_cover.then(|| {
             self.0.take_if(|chain| chain.is_spent() || !roster.is_usable(chain.capsule()));
             self.0.get_or_insert_with(|| {

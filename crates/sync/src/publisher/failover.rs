@@ -1,7 +1,6 @@
 //! Acting on what `watch` finds: waiting, dialling a rival, or leaving.
 
 use blindmesh_roster::Role;
-use blindmesh_seal::planted;
 
 use super::Publisher;
 use super::route::Wanted;
@@ -85,9 +84,7 @@ impl Publisher {
     /// A gateway checks in now and then, and dials when it has no archive, or the one that it has is silent or slow.
     pub(super) fn keep_in_touch(&mut self, cx: &mut Cx) {
         let has_work = self.wants_to_publish(cx) && cx.roster.member(cx.me()).is_some();
-        if self.session.is_some() || !planted::active("ask-only-in-session") {
-            self.witnesses.tick(cx, has_work);
-        }
+        self.witnesses.tick(cx, has_work);
         if let Some(session) = &mut self.session
             && (cx.is_due(session.next_visit()) || self.witnesses.has_unasked())
         {

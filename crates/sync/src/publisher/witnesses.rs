@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindmesh_roster::{Address, Role};
-use blindmesh_seal::{Heads, MachineId, planted};
+use blindmesh_seal::{Heads, MachineId};
 use blindmesh_store::Mark;
 
 use super::schedule::{Outcome, Schedule};
@@ -143,9 +143,7 @@ impl Witnesses {
     }
 
     fn save_progress(&self, cx: &mut Cx) {
-        if !planted::active("forget-unfinished-rounds") {
-            cx.save_state(SCHEDULE_FILE, &self.schedule);
-        }
+        cx.save_state(SCHEDULE_FILE, &self.schedule);
     }
 }
 

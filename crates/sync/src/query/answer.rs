@@ -18,7 +18,7 @@ use crate::limits::{
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::wire::{Message, ProducerRuns, Query, Reply};
-use crate::{ConnId, Now, Refusal, lies};
+use crate::{ConnId, Now, Refusal};
 
 /// A reply with a producer's own batches crosses its radio, so it is kept short.
 const PUBLISHED_BYTES: usize = 64 << 10;
@@ -106,7 +106,6 @@ impl Responder {
             Error::Missing | Error::Damaged if view.follower.is_caught_up(cx.store) => Reply::Missing,
             _ => Reply::Behind,
         });
-        let reply = lies::about_reply(reply);
         // If that found rot, the claim is withdrawn before anyone asks again.
         cx.commit_soon();
         cx.send(asker.conn, &Message::Reply { number, reply });
@@ -139,7 +138,7 @@ impl View<'_> {
             bytes += size_of::<ProducerRuns>() + size_of_val(&held[..]);
             runs.push(ProducerRuns { producer, runs: held });
         }
-        Reply::Runs { runs: lies::about_list(runs, None), is_caught_up: self.follower.is_caught_up(cx.store) }
+        Reply::Runs { runs, is_caught_up: self.follower.is_caught_up(cx.store) }
     }
 
     fn batches(

@@ -6,9 +6,8 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
+use blindmesh_plant::{PLANT, planted};
 use rustix::process::{Pid, Signal, kill_process_group};
-
-const PLANT: &str = "BLINDMESH_PLANT";
 
 /// Makes `blindmesh` commands, all in one process group.
 ///
@@ -50,8 +49,7 @@ impl Launcher {
         let is_planted = std::env::var_os(PLANT).is_some()
             || self.env.iter().any(|(key, _)| key == PLANT)
             || env.iter().any(|(key, _)| key == PLANT);
-        let planted = is_planted.then(|| self.binary.with_file_name("blindmesh-planted"));
-        let mut command = Command::new(planted.as_ref().unwrap_or(&self.binary));
+        let mut command = Command::new(if is_planted { planted(&self.binary) } else { self.binary.clone() });
         command.envs(self.env.iter().cloned()).envs(env.iter().cloned()).stdin(Stdio::null());
         command.process_group(self.group().as_raw_nonzero().get());
         command

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{CapsuleId, GenerationId, Note, NoteId, planted};
+use blindmesh_seal::{CapsuleId, GenerationId, Note, NoteId};
 use blindmesh_store::Error;
 
 use self::grace::Grace;
@@ -132,7 +132,7 @@ impl Keys {
             let Some(Openers { has_stale_seal, live, stale, .. }) = self.openers(cx, capsule) else {
                 continue;
             };
-            if !live.is_empty() && !planted::active("keep-old-seals") {
+            if !live.is_empty() {
                 let stale: Vec<_> = stale.iter().map(Note::id).collect();
                 match cx.store.erase(has_stale_seal.then_some(capsule).as_slice(), &stale) {
                     Ok(_) | Err(Error::Cold) => {}
