@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use blindmesh_seal::{BatchRef, Heads, Signer};
-use blindmesh_store::Mark;
+use blindmesh_store::WriteNumber;
 
 use super::{Asker, Holder};
 use crate::ConnId;
@@ -14,7 +14,7 @@ use crate::statement::{VerifiedReceipt, prefix};
 use crate::wire::Message;
 
 /// Batches to sign for once a mark is durable, oldest first.
-pub(super) type Unsigned = VecDeque<(Mark, BatchRef, Asker)>;
+pub(super) type Unsigned = VecDeque<(WriteNumber, BatchRef, Asker)>;
 
 /// A job: signing for batches that are durable.
 pub(crate) struct SignReceipts {
@@ -34,7 +34,7 @@ impl SignReceipts {
 
 impl Holder {
     pub(super) fn sign_when_durable(&mut self, cx: &mut Cx, batch: BatchRef, asker: Asker) {
-        self.unsigned.push_back((cx.store.mark(), batch, asker));
+        self.unsigned.push_back((cx.store.written(), batch, asker));
         cx.commit_now();
         self.on_committed(cx);
     }
