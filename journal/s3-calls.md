@@ -29,16 +29,33 @@ an unfinished file. Other warnings, such as one about dark archives, pass in the
 Joining a large upload can outlast a client's timeout, and the client then asks again. Each upload has a lock, and the last 1,024 results are
 remembered in memory, so the second request waits and gets the first one's answer. Nothing of this is on the disk, which must show no names.
 
+## Odd keys
+
+A name is a safe relative path, and a key can be almost anything. Refusing `a//b` and dropping `folder/` broke clients that make such keys.
+
+| | |
+|---|---|
+| Let a name be any string | Every reader of names, `get -r` and the first release among them, would have to guard against a stolen gateway. |
+| Percent-encode the odd steps | Names would not sort as their keys do, so a listing would need a sort of its own. |
+| **Add a suffix that sorts in the same place** | Chosen. `s3/key.rs` has the table, and a test tries every key of up to five awkward characters. |
+
+A tab was first spelt as the watcher spells it, which sorts after every letter. The suite's marker of one line end then listed nothing.
+
+## Dates
+
+`If-Modified-Since` was ignored, since a gateway's clock may be wrong. But if a name has only ever had one version, any copy of it is of that version,
+whatever the clocks say. So such a name now gives a 304.
+
 ## What still fails
 
-164 pass now. Of the other 37:
+`testing/drivers/s3_conformance.py` runs the suite. It takes 214 tests, and counts those that the suite expects to fail like any other,
+so its figures are not those above. 183 pass, and one skips itself. Of the other 30:
 
 | Tests | Why |
 |--:|---|
-| 6 | They expect a known bug of Ceph's, which we do not have |
-| 8 | Conditional writes, which would need a coordinator |
-| 11 | They need ACLs, logging, deletion, a second user, a second bucket or Ceph's own extensions |
-| 1 | `If-Modified-Since` is ignored, since a gateway's clock may be wrong |
-| 2 | They list a key that ends in `/`. Saving those would put empty files into every `get -r` |
-| 8 | They tamper with a request's length, date or authorization. Five get no error and one breaks, probably because the client library now undoes the change: our own tests show that unsigned requests are refused. Two sign with `Date` and no `x-amz-date`, which `s3s` refuses |
-| 1 | The suite expects it to fail, and it does |
+| 10 | Conditional writes, which would need a coordinator |
+| 11 | They need ACLs, logging, deletion, a second user or a second bucket |
+| 5 | Ceph's own extensions |
+| 4 | They tamper with a request's length or authorization, and the client library undoes that or breaks. Our own tests send such requests by hand. |
+
+Ceph's `s3-tests`, from which this suite descends, has later tests of checksums and of `GetObjectAttributes`. It has not been run.

@@ -1,7 +1,9 @@
 """Every way of reading one name. Each gives an `Answer`, and judges nothing."""
 
+import base64
 import hashlib
 import re
+import urllib.request
 import warnings
 from functools import cache
 
@@ -15,8 +17,16 @@ from .story import PATIENCE_S, Failure
 
 DRAWS = ["get --output --stale --range", "s3-credentials", "run --s3"]
 
+_NO_PROXY = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 # S3.md: the doubts that leave out nothing published, or that fail the very range which they concern.
 HEADER_ONLY = {"behind", "unsent", "lost", "gap"}
+# S3.md: the names that some odd keys are saved under.
+ODD_KEYS = {"odd/.\ufffd/notes": "odd//notes", "odd/..\ufffd/tab \ufffd09": "odd/./tab\t"}
+
+
+def key_of(name):
+    station, own = name.split("/", 1)
+    return f"{station}/{ODD_KEYS.get(own, own)}"
 
 
 def get(mesh, reader, name, *flags):
@@ -51,7 +61,7 @@ def s3(mesh, reader, name, part=None):
     way, word = " ".join(["S3", *only.values()]), ""
     while True:
         try:
-            reply = s3_client(reader).get_object(Bucket="blindmesh", Key=name, **only)
+            reply = s3_client(reader).get_object(Bucket="blindmesh", Key=key_of(name), **only)
             break
         except ClientError as error:
             offered = re.search(r"VersionId ([0-9a-f]{64})", str(error))
@@ -69,14 +79,19 @@ def s3(mesh, reader, name, part=None):
 
 def _compare_other_s3_calls(mesh, reader, name, reply, data):
     """They must describe the very version that was read. The copy is abandoned, so that it changes no listing."""
-    client, version = s3_client(reader), {"Bucket": "blindmesh", "Key": name, "VersionId": reply["VersionId"]}
+    client, version = s3_client(reader), {"Bucket": "blindmesh", "Key": key_of(name), "VersionId": reply["VersionId"]}
     upload = {"Bucket": "blindmesh", "Key": f"{reader.name}/copy"}
     upload["UploadId"] = client.create_multipart_upload(**upload)["UploadId"]
     copied = client.upload_part_copy(**upload, PartNumber=1, CopySource=version)["CopyPartResult"]
     client.abort_multipart_upload(**upload)
+    described = client.get_object_attributes(**version, ObjectAttributes=["ObjectSize", "ETag", "ObjectParts"])
+    part_sums = [part["ChecksumSHA256"] for part in described.get("ObjectParts", {}).get("Parts", [])]
     facts = {
         "a copy": copied["ETag"].strip('"') == hashlib.md5(data).hexdigest(),
-        "its attributes": client.get_object_attributes(**version, ObjectAttributes=["ObjectSize"])["ObjectSize"] == len(data),
+        "its attributes": (described["ObjectSize"], f'"{described["ETag"]}"') == (len(data), reply["ETag"]),
+        "its parts": part_sums in ([], [base64.b64encode(hashlib.sha256(data).digest()).decode()]),
+        "its presigned URL": _NO_PROXY.open(client.generate_presigned_url("get_object", version)).read() == data,
+        "its date": not _is_unmodified(client, version) or _has_had_only(mesh, name, data),
         "its metadata": reply["Metadata"] in ({}, {"size": str(len(data))}),
         "its versions": _is_among_versions(mesh, client, name),
     }
@@ -84,10 +99,26 @@ def _compare_other_s3_calls(mesh, reader, name, reply, data):
         raise Failure("S3's calls disagree", f"{name}: {facts}")
 
 
+def _is_unmodified(client, version):
+    try:
+        client.head_object(**version, IfModifiedSince="2099-01-01")
+    except ClientError as error:
+        if error.response["Error"]["Code"] != "304":
+            raise
+        return True
+    return False
+
+
+def _has_had_only(mesh, name, data):
+    """A client that holds any other bytes of this name must not be told that they are current."""
+    return all(write.data == data for write in mesh.name(name).writes if write.is_replicated and not write.file)
+
+
 def _is_among_versions(mesh, client, name):
     """A loss stops a listing even where the name is proved to be later. Such a refusal needs a cause, like any other."""
     try:
-        return any(it["Key"] == name for it in client.list_object_versions(Bucket="blindmesh", Prefix=name)["Versions"])
+        versions = client.list_object_versions(Bucket="blindmesh", Prefix=key_of(name))["Versions"]
+        return any(it["Key"] == key_of(name) for it in versions)
     except ClientError as error:
         if error.response["Error"]["Code"] != "ServiceUnavailable":
             raise

@@ -3,7 +3,7 @@
 from botocore.exceptions import ClientError
 
 from ..story import Failure, only_if
-from ..ways import s3_client
+from ..ways import ODD_KEYS, s3_client
 from .acts import PUT_NAMES, pick
 from .feature import Feature, step
 
@@ -15,7 +15,9 @@ class S3(Feature):
         # A signature is good only near the time that it gives.
         only_if(gateway.is_running and not gateway.clock_offset_s)
         name, data = pick(PUT_NAMES, dice), self.mesh.contents(dice)
-        key = dice.choice([name, f"{gateway.station.name}/{name}"])
+        if dice.random() < 0.2:
+            name = dice.choice(list(ODD_KEYS))
+        key = dice.choice(["", f"{gateway.station.name}/"]) + ODD_KEYS.get(name, name)
         send = _in_parts if dice.random() < 0.25 else _at_once
         try:
             reply = send(s3_client(gateway), {"Bucket": "blindmesh", "Key": key}, data)
@@ -32,7 +34,8 @@ def _at_once(client, where, data):
 
 
 def _in_parts(client, where, data):
-    upload = {**where, "UploadId": client.create_multipart_upload(**where, Metadata={"size": str(len(data))})["UploadId"]}
+    begun = client.create_multipart_upload(**where, Metadata={"size": str(len(data))}, ChecksumAlgorithm="SHA256")
+    upload = {**where, "UploadId": begun["UploadId"]}
     part = client.upload_part(**upload, PartNumber=1, Body=data)
     if upload["UploadId"] not in [it["UploadId"] for it in client.list_multipart_uploads(Bucket=where["Bucket"])["Uploads"]]:
         raise Failure("upload not listed", upload)

@@ -2,8 +2,10 @@
 
 import base64
 import contextlib
+import email.utils
 import hashlib
 import io
+import itertools
 import json
 import os
 import random
@@ -46,9 +48,9 @@ def settle():
             blindmesh(node, "sync")
 
 
-def client(node, **instead):
+def client(node, signature="s3v4", **instead):
     s3 = NODES[node]["s3"] | instead
-    config = Config(signature_version="s3v4", retries={"total_max_attempts": 1})
+    config = Config(signature_version=signature, retries={"total_max_attempts": 1})
     keys = {"aws_access_key_id": s3["access_key"], "aws_secret_access_key": s3["secret_key"]}
     return boto3.client("s3", "us-east-1", endpoint_url=s3["url"], config=config, **keys)
 
@@ -185,6 +187,69 @@ def only_an_etag_shows_that_a_file_has_not_changed():
     assert refusal(analyst.head_object, IfNoneMatch=tags[1], **level) == "304"
 
 
+def a_date_shows_that_a_file_has_not_changed_if_its_name_has_had_no_other_version():
+    level, analyst = {"Bucket": BUCKET, "Key": "gateway-0/level"}, client("analyst-0")
+    client("gateway-0").put_object(**level, Body=b"1.42")
+    settle()
+    seen = analyst.head_object(**level)["LastModified"]
+    assert refusal(analyst.get_object, **level, IfModifiedSince=seen) == "304"
+    assert analyst.get_object(**level, IfModifiedSince="2020-01-01")["Body"].read() == b"1.42"
+    copy = {"Key": "analyst-0/copy", "CopySource": level}
+    assert refusal(analyst.copy_object, **copy, CopySourceIfModifiedSince=seen) == "PreconditionFailed"
+
+
+def a_request_may_be_dated_by_its_date_header():
+    gateway = client("gateway-0")
+    gateway.meta.events.register("before-call", lambda params, **_: params["headers"].update(Date=""))
+    gateway.put_object(Bucket=BUCKET, Key="level", Body=b"1.42")
+
+    def put_back(request, **_):
+        request.headers["Date"] = email.utils.formatdate(time.time() - 60)
+
+    gateway.meta.events.register("before-send", put_back)
+    assert refusal(gateway.put_object, Key="level") == "SignatureDoesNotMatch"
+
+
+ODD_KEYS = ["", " ", "-", ".", "..", "/", "//x", "./x", ".hidden", "../x", "a", "a b+c%20?#é", "a/", "a/ ", "a//b", "t\tn\n"]
+
+
+def odd_keys_are_kept_apart_and_listed_in_order_on_pages_of_any_size():
+    analyst, keys = client("analyst-0"), sorted(f"analyst-0/odd/{key}" for key in ODD_KEYS)
+    for key in keys:
+        analyst.put_object(Bucket=BUCKET, Key=key, Body=key.encode())
+    assert [analyst.get_object(Bucket=BUCKET, Key=key)["Body"].read().decode() for key in keys] == keys
+    calls = {"list_objects": "Contents", "list_objects_v2": "Contents", "list_object_versions": "Versions"}
+    for (call, field), size, delimiter in itertools.product(calls.items(), [1, 1000], ["", "/"]):
+        for prefix in [f"analyst-0/odd/{start}" for start in ["", ".", "/", " ", "a/", "../"]]:
+            asked = {"Prefix": prefix, "Delimiter": delimiter, "PaginationConfig": {"PageSize": size}}
+            pages = list(analyst.get_paginator(call).paginate(Bucket=BUCKET, **asked))
+            rests = [key.removeprefix(prefix) for key in keys if key.startswith(prefix)]
+            files = [prefix + rest for rest in rests if not delimiter or "/" not in rest]
+            folders = sorted({f"{prefix}{rest.split('/')[0]}/" for rest in rests if delimiter and "/" in rest})
+            assert [it["Key"] for page in pages for it in page.get(field, [])] == files, (call, asked)
+            assert [it["Prefix"] for page in pages for it in page.get("CommonPrefixes", [])] == folders, (call, asked)
+    assert len(analyst.list_objects(Bucket=BUCKET, Marker="\n")["Contents"]) == len(keys)
+    analyst.copy_object(Bucket=BUCKET, Key="analyst-0/copy//", CopySource=f"{BUCKET}/analyst-0/odd/a//b")
+    assert analyst.get_object(Bucket=BUCKET, Key="analyst-0/copy//")["Body"].read() == b"analyst-0/odd/a//b"
+
+
+def no_key_from_a_gateway_leads_a_client_or_get_out_of_its_folder():
+    gateway, analyst, keys = client("gateway-0"), client("analyst-0"), ["in/../up", "in//tmp/x", "in/./here"]
+    for key in keys:
+        gateway.put_object(Bucket=BUCKET, Key=key, Body=key.encode())
+    gateway.put_object(Bucket=BUCKET, Key="in/empty/")
+    settle()
+    listed = [it["Key"] for it in analyst.list_objects_v2(Bucket=BUCKET)["Contents"]]
+    assert listed == [f"gateway-0/in/{key}" for key in ["...\ufffd/up", "./here", "/tmp/x", "empty/"]], listed
+    for key in ["gateway-0/in/../up", listed[0]]:
+        assert analyst.get_object(Bucket=BUCKET, Key=key)["Body"].read() == b"in/../up"
+    assert refusal(gateway.put_object, Key="in/.\ufffd/tmp/x") == "InvalidArgument"
+    blindmesh("analyst-0", "get", "-r", "gateway-0/in/", "-o", "out")
+    written = [path for path in Path("out").rglob("*") if path.is_file() and path.stat().st_size]
+    assert sorted(path.read_text() for path in written) == sorted(keys)
+    assert all(path.resolve().is_relative_to(Path("out/gateway-0/in").resolve()) for path in written), written
+
+
 def a_replacement_takes_the_keys_that_the_old_gateway_took():
     NODES["spare"] = {"dir": "spare"}
     blindmesh("analyst-0", "remove", "gateway-0", "--yes")
@@ -315,8 +380,9 @@ def what_is_not_allowed_gets_a_proper_error():
     assert refusal(gateway.put_object, Key="tagged", Tagging="a=b") == "NotImplemented"
     assert refusal(gateway.put_object, Key="long", Metadata={"a": "x" * 2048}) == "MetadataTooLarge"
     assert refusal(gateway.put_object, Key="short", ContentMD5="YWJj") == "InvalidDigest"
-    too_lasting = analyst.generate_presigned_url("get_object", {"Bucket": BUCKET, "Key": key}, ExpiresIn=8 * 86400)
-    assert send(too_lasting, method="GET")[0] == 403
+    for signature, (days, status) in itertools.product(["s3v4", "s3"], [(8, 403), (6, 200), (-1, 403)]):
+        presign = client("analyst-0", signature).generate_presigned_url
+        assert send(presign("get_object", {"Bucket": BUCKET, "Key": key}, days * 86400), method="GET")[0] == status
     assert refusal(analyst.get_object, Key="gateway-0/never") == "NoSuchKey"
 
     assert refusal(client("analyst-0", secret_key="wrong").get_object, Key=key) == "SignatureDoesNotMatch"
@@ -560,6 +626,11 @@ def an_upload_is_listed_until_it_is_completed_and_is_saved_once():
     assert analyst.head_object(**key, ChecksumMode="ENABLED")["ChecksumCRC32"] == composite
     assert [analyst.get_object(**key, PartNumber=number)["Body"].read() for number in (1, 2)] == parts
     assert refusal(analyst.get_object, **key, PartNumber=3) == "InvalidPart"
+    last = analyst.get_object(**key, PartNumber=2, ChecksumMode="ENABLED")
+    assert (last["ChecksumCRC32"], last["ChecksumType"], last["PartsCount"]) == (crc32(b"end"), "COMPOSITE", 2)
+    described = analyst.get_object_attributes(**key, ObjectAttributes=["ObjectParts", "ETag"])
+    assert [it["ChecksumCRC32"] for it in described["ObjectParts"]["Parts"]] == [crc32(part) for part in parts]
+    assert described["ETag"] == hashlib.md5(b"".join(parts)).hexdigest()
 
 
 def versions_are_listed_newest_first_on_pages_of_any_size():

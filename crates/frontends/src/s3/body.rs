@@ -18,7 +18,7 @@ use super::checksum::{Algorithm, Checksum};
 use super::error::to_s3;
 
 /// A client that sends nothing for this long has gone.
-const BODY_PATIENCE: Duration = Duration::from_secs(60);
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
 const CONTENT_MD5: &str = "content-md5";
 const CHECKSUM: &str = "x-amz-checksum-";
@@ -135,7 +135,7 @@ impl Body {
     }
 
     pub async fn next(&mut self) -> S3Result<Option<Bytes>> {
-        let next = tokio::time::timeout(BODY_PATIENCE, self.stream.try_next());
+        let next = tokio::time::timeout(BODY_TIMEOUT, self.stream.try_next());
         let bytes = next.await.or(Err(s3_error!(RequestTimeout)))??;
         if let Some(bytes) = &bytes {
             self.digests.update(bytes);

@@ -1,6 +1,6 @@
 //! The operations that the bucket has. `s3s` answers any other with `NotImplemented`.
 
-use blindmesh_node::Node;
+use blindmesh_node::{Node, StationName};
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
@@ -19,6 +19,11 @@ pub(super) struct Bucket {
 impl Bucket {
     pub fn warnings(&self) -> Warnings {
         Warnings::new(&self.despite)
+    }
+
+    /// This machine's own.
+    pub fn station(&self) -> StationName {
+        self.node.station_of(self.node.id())
     }
 }
 

@@ -89,6 +89,16 @@ impl Checksum {
         Some(Self { of_parts: Some(parts.len()), ..whole })
     }
 
+    /// The `count` checksums of this one's kind that are joined in `text`, or none if it is anything else.
+    pub fn split_alike(&self, text: &str, count: usize) -> Vec<Self> {
+        let joined = BASE64_STANDARD.decode(text).unwrap_or_default();
+        if joined.len() != count * self.bytes.len() {
+            return Vec::new();
+        }
+        let alike = |bytes: &[u8]| Self { algorithm: self.algorithm, bytes: bytes.to_vec(), of_parts: None };
+        joined.chunks(self.bytes.len()).map(alike).collect()
+    }
+
     pub fn from_stored(stored: Stored, of_parts: Option<usize>) -> Self {
         let (algorithm, bytes) = match stored {
             Stored::Crc32(bytes) => (Algorithm::Crc32, bytes.to_vec()),
@@ -117,6 +127,22 @@ impl Checksum {
         text == self.text() || text == BASE64_STANDARD.encode(&self.bytes)
     }
 
+    /// The header that carries it.
+    pub fn header(&self) -> (&'static str, String) {
+        let name = match self.algorithm {
+            Algorithm::Crc32 => "x-amz-checksum-crc32",
+            Algorithm::Crc32c => "x-amz-checksum-crc32c",
+            Algorithm::Crc64Nvme => "x-amz-checksum-crc64nvme",
+            Algorithm::Sha1 => "x-amz-checksum-sha1",
+            Algorithm::Sha256 => "x-amz-checksum-sha256",
+        };
+        (name, self.text())
+    }
+
+    pub fn kind(&self) -> &'static str {
+        if self.of_parts.is_some() { ChecksumType::COMPOSITE } else { ChecksumType::FULL_OBJECT }
+    }
+
     fn text(&self) -> String {
         let digest = BASE64_STANDARD.encode(&self.bytes);
         match self.of_parts {
@@ -131,9 +157,7 @@ pub(super) fn fields(checksum: Option<&Checksum>) -> dto::Checksum {
     let mut fields = dto::Checksum::default();
     if let Some(checksum) = checksum {
         *checksum.algorithm.field(&mut fields) = Some(checksum.text());
-        let kind =
-            if checksum.of_parts.is_some() { ChecksumType::COMPOSITE } else { ChecksumType::FULL_OBJECT };
-        fields.checksum_type = Some(ChecksumType::from_static(kind));
+        fields.checksum_type = Some(ChecksumType::from_static(checksum.kind()));
     }
     fields
 }

@@ -9,19 +9,11 @@ use super::BUCKET;
 use super::body::Body;
 use super::bucket::{Answer, Bucket};
 use super::checksum::{Algorithm, copy_checksums, fields};
-use super::conditions::{expect_unchanged, is_known};
+use super::conditions::Conditions;
 use super::details::{KeptHeaders, md5_tag};
 use super::doubt::Warnings;
 use super::error::{conditional_write, to_s3};
 use super::read::{Opened, target};
-
-/// What is to be copied, and on what conditions.
-struct Source {
-    object: CopySource,
-    if_match: Option<ETagCondition>,
-    if_none_match: Option<ETagCondition>,
-    if_unmodified_since: Option<Timestamp>,
-}
 
 impl Bucket {
     /// Answers only once the copy is saved.
@@ -47,13 +39,13 @@ impl Bucket {
         if is_onto_itself && !replaces_headers && algorithm.is_none() {
             return Err(s3_error!(InvalidRequest, "A copy of an object onto itself must change something."));
         }
-        let source = Source {
-            object: input.copy_source,
+        let conditions = Conditions {
             if_match: input.copy_source_if_match,
-            if_none_match: input.copy_source_if_none_match,
             if_unmodified_since: input.copy_source_if_unmodified_since,
+            if_none_match: input.copy_source_if_none_match,
+            if_modified_since: input.copy_source_if_modified_since,
         };
-        let Opened { file, details, .. } = self.open_source(source, warnings).await?;
+        let Opened { file, details, .. } = self.open_source(&input.copy_source, conditions, warnings).await?;
         let heading = if replaces_headers {
             self.heading(&input.key, input.content_type, given)?
         } else {
@@ -84,13 +76,13 @@ impl Bucket {
         input: UploadPartCopyInput,
         warnings: &mut Warnings,
     ) -> Answer<UploadPartCopyOutput> {
-        let source = Source {
-            object: input.copy_source,
+        let conditions = Conditions {
             if_match: input.copy_source_if_match,
-            if_none_match: input.copy_source_if_none_match,
             if_unmodified_since: input.copy_source_if_unmodified_since,
+            if_none_match: input.copy_source_if_none_match,
+            if_modified_since: input.copy_source_if_modified_since,
         };
-        let Opened { file, .. } = self.open_source(source, warnings).await?;
+        let Opened { file, .. } = self.open_source(&input.copy_source, conditions, warnings).await?;
         let range = copied_range(input.copy_source_range.as_deref(), file.stat().size)?;
         let body = Body::of_file(file.read(range).map_err(to_s3)?);
         let part = self.add_part(&input.upload_id, &input.key, input.part_number, body).await?;
@@ -107,15 +99,19 @@ impl Bucket {
         }))
     }
 
-    async fn open_source(&self, source: Source, warnings: &mut Warnings) -> S3Result<Opened> {
-        let target = match &source.object {
+    async fn open_source(
+        &self,
+        source: &CopySource,
+        conditions: Conditions,
+        warnings: &mut Warnings,
+    ) -> S3Result<Opened> {
+        let target = match source {
             CopySource::Bucket { bucket, key, version_id } if **bucket == *BUCKET => {
                 target(key, version_id.as_deref())?
             }
             _ => return Err(s3_error!(NoSuchBucket, "The only bucket is `{BUCKET}`.")),
         };
         let opened = self.open(&target, warnings).await?;
-        let Opened { reader, file, tag, .. } = &opened;
         // A copy is a new object, which would read with no warning for good.
         if let Some(flaw) = ["suspect", "unfinished"].into_iter().find(|flaw| warnings.has(flaw)) {
             return Err(s3_error!(
@@ -123,8 +119,7 @@ impl Bucket {
                 "A copy would hide a warning ({flaw}): `blindmesh get` explains it. Nothing was saved."
             ));
         }
-        expect_unchanged(reader, file, tag, source.if_match, source.if_unmodified_since, warnings).await?;
-        if is_known(tag, source.if_none_match.as_ref()) {
+        if conditions.is_known(&opened, warnings).await? {
             return Err(s3_error!(PreconditionFailed));
         }
         Ok(opened)

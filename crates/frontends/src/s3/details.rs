@@ -2,6 +2,8 @@
 
 use std::iter;
 
+use base64::Engine as _;
+use base64::prelude::BASE64_STANDARD;
 use blindmesh_node::{Attributes, Demand, Meta, Reader, Stat};
 use blindmesh_seal::{MAX_HEADER_BYTES, MAX_HEADERS};
 use hyper::HeaderMap;
@@ -24,8 +26,10 @@ const PART_SIZES: &str = "part-sizes";
 const MAX_PART_SIZES_BYTES: usize = 256;
 /// A header of our own: the checksum is of this many parts' checksums.
 const CHECKSUM_PARTS: &str = "checksum-parts";
-/// The room that is kept in a label for those two.
-const OWN_HEADERS: usize = 2;
+/// A header of our own: the parts' checksums, joined, in base 64. It is left out if the label has no room for it.
+const PART_CHECKSUMS: &str = "part-checksums";
+/// The room that is kept in a label for those.
+const OWN_HEADERS: usize = 3;
 const OWN_HEADER_BYTES: usize = MAX_PART_SIZES_BYTES + 64;
 
 /// The headers that a client wants given back with an object.
@@ -39,7 +43,13 @@ pub(super) struct Details {
     pub checksum: Option<Checksum>,
     pub headers: KeptHeaders,
     /// Empty unless it was uploaded in parts.
-    pub part_sizes: Vec<u64>,
+    pub parts: Vec<KeptPart>,
+}
+
+#[derive(Clone)]
+pub(super) struct KeptPart {
+    pub size: u64,
+    pub checksum: Option<Checksum>,
 }
 
 impl KeptHeaders {
@@ -65,9 +75,8 @@ impl KeptHeaders {
             .iter()
             .filter_map(|(name, value)| Some(name.strip_prefix(USER_PREFIX)?.len() + value.len()))
             .sum();
-        let all_bytes: usize = kept.iter().map(|(name, value)| name.len() + value.len()).sum();
         if user_bytes > MAX_USER_BYTES
-            || all_bytes > MAX_HEADER_BYTES - OWN_HEADER_BYTES
+            || header_bytes(&kept) > MAX_HEADER_BYTES - OWN_HEADER_BYTES
             || kept.len() > MAX_HEADERS - OWN_HEADERS
         {
             return Err(s3_error!(MetadataTooLarge));
@@ -103,22 +112,42 @@ impl Details {
         let Some(Attributes { md5, checksum, mut headers }) = attributes else { return Self::default() };
         let own = |wanted: &str| headers.iter().find(|(name, _)| name == wanted).map(|(_, value)| value);
         let of_parts = own(CHECKSUM_PARTS).and_then(|count| count.parse().ok());
-        let part_sizes = own(PART_SIZES).and_then(|text| parse_sizes(text, file.size)).unwrap_or_default();
-        headers.retain(|(name, _)| is_kept(name));
         let checksum = checksum.map(|stored| Checksum::from_stored(stored, of_parts));
-        Self { md5, checksum, headers: KeptHeaders(headers), part_sizes }
+        let sizes = own(PART_SIZES).and_then(|text| parse_sizes(text, file.size)).unwrap_or_default();
+        let mut part_checksums = match (&checksum, own(PART_CHECKSUMS)) {
+            (Some(whole), Some(text)) => whole.split_alike(text, sizes.len()).into_iter(),
+            _ => Default::default(),
+        };
+        let parts =
+            sizes.into_iter().map(|size| KeptPart { size, checksum: part_checksums.next() }).collect();
+        headers.retain(|(name, _)| is_kept(name));
+        Self { md5, checksum, headers: KeptHeaders(headers), parts }
     }
 
     pub fn add_to(&self, meta: Meta) -> Meta {
         let mut headers = self.headers.0.clone();
-        let sizes = write_sizes(&self.part_sizes);
-        if (1..=MAX_PART_SIZES_BYTES).contains(&sizes.len()) {
-            headers.push((PART_SIZES.to_owned(), sizes));
-        }
         if let Some(count) = self.checksum.as_ref().and_then(|checksum| checksum.of_parts) {
             headers.push((CHECKSUM_PARTS.to_owned(), count.to_string()));
         }
+        let sizes = write_sizes(&self.parts);
+        if (1..=MAX_PART_SIZES_BYTES).contains(&sizes.len()) {
+            headers.push((PART_SIZES.to_owned(), sizes));
+            if let Some(joined) = self.joined_part_checksums()
+                && header_bytes(&headers) + PART_CHECKSUMS.len() + joined.len() <= MAX_HEADER_BYTES
+            {
+                headers.push((PART_CHECKSUMS.to_owned(), joined));
+            }
+        }
         Meta { md5: self.md5, checksum: self.checksum.as_ref().map(Checksum::to_stored), headers, ..meta }
+    }
+
+    /// `None` unless each part has one, of the same kind as the whole object's.
+    fn joined_part_checksums(&self) -> Option<String> {
+        let (algorithm, mut joined) = (self.checksum.as_ref()?.algorithm, Vec::new());
+        for part in &self.parts {
+            joined.extend(&part.checksum.as_ref().filter(|it| it.algorithm == algorithm)?.bytes);
+        }
+        Some(BASE64_STANDARD.encode(joined))
     }
 
     /// The MD5 where there is one. Otherwise it has a dash, which tells clients that it is not.
@@ -134,6 +163,10 @@ pub(super) fn md5_tag(md5: [u8; 16]) -> ETag {
     ETag::Strong(hex::encode(md5))
 }
 
+fn header_bytes(headers: &[(String, String)]) -> usize {
+    headers.iter().map(|(name, value)| name.len() + value.len()).sum()
+}
+
 fn is_kept(name: &str) -> bool {
     CONTENT_HEADERS.contains(&name) || name.starts_with(USER_PREFIX)
 }
@@ -145,8 +178,8 @@ fn without_aws_chunked(codings: &str) -> Option<String> {
     if others.is_empty() { None } else { Some(others) }
 }
 
-fn write_sizes(sizes: &[u64]) -> String {
-    let runs = sizes.chunk_by(|a, b| a == b).map(|run| format!("{}*{}", run[0], run.len()));
+fn write_sizes(parts: &[KeptPart]) -> String {
+    let runs = parts.chunk_by(|a, b| a.size == b.size).map(|run| format!("{}*{}", run[0].size, run.len()));
     Vec::from_iter(runs).join(",")
 }
 
@@ -190,9 +223,9 @@ mod tests {
             Details::of(&file, Some(Attributes { md5: None, checksum: None, headers }))
         };
         assert_eq!(Vec::from_iter(details("").headers.to_reply().keys()), ["expires"]);
-        assert_eq!(details("4*2,2*1").part_sizes, [4, 4, 2]);
+        assert_eq!(Vec::from_iter(details("4*2,2*1").parts.iter().map(|part| part.size)), [4, 4, 2]);
         for false_sizes in ["4*2", "0*99999999999,10*1", "18446744073709551615*1,11*1", "ten"] {
-            assert!(details(false_sizes).part_sizes.is_empty(), "{false_sizes}");
+            assert!(details(false_sizes).parts.is_empty(), "{false_sizes}");
         }
     }
 }

@@ -3,18 +3,19 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, ORIGIN};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, DATE, HeaderValue, ORIGIN};
 use hyper::{HeaderMap, Method, Uri};
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::{S3Result, s3_error};
 
 use super::BUCKET;
+use crate::monitor::unix_now;
 
 const MAX_URL_LIFETIME_S: u64 = 7 * 24 * 3600;
 
 /// Refuses, before the signature is even looked at, what `s3s` would let through.
 pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
-    let is_form = |value: &hyper::header::HeaderValue| {
+    let is_form = |value: &HeaderValue| {
         value.as_bytes().trim_ascii_start().to_ascii_lowercase().starts_with(b"multipart/form-data")
     };
     if method == Method::POST && headers.get_all(CONTENT_TYPE).iter().any(is_form) {
@@ -40,11 +41,28 @@ pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Resul
     Ok(())
 }
 
+/// A version 4 signature may be dated by `Date`, but `s3s` looks only at `x-amz-date`. It signs the same moment either way.
+pub(super) fn copy_date(headers: &mut HeaderMap) {
+    let text = |name| headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
+    if text(AUTHORIZATION).starts_with("AWS4-")
+        && let Ok(date) = httpdate::parse_http_date(&text(DATE).replace("-0000", "GMT"))
+        && let Ok(date) = humantime::format_rfc3339_seconds(date).to_string().replace(['-', ':'], "").parse()
+    {
+        headers.entry("x-amz-date").or_insert(date);
+    }
+}
+
 /// A presigned URL cannot be taken back, so none lasts longer than S3 lets it.
 fn check_lifetime(uri: &Uri) -> S3Result<()> {
     let query = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
-    for (_, seconds) in query.filter(|(key, _)| key == "X-Amz-Expires") {
-        if !seconds.parse().is_ok_and(|seconds| (1..=MAX_URL_LIFETIME_S).contains(&seconds)) {
+    for (key, number) in query {
+        let seconds = match &*key {
+            "X-Amz-Expires" => number.parse().ok(),
+            // A version 2 signature gives the moment. `s3s` refuses one that has passed.
+            "Expires" => number.parse().ok().map(|end: u64| end.saturating_sub(unix_now()).max(1)),
+            _ => continue,
+        };
+        if !seconds.is_some_and(|seconds| (1..=MAX_URL_LIFETIME_S).contains(&seconds)) {
             return Err(s3_error!(AccessDenied, "A presigned URL can last from a second to a week."));
         }
     }

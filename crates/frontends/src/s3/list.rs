@@ -9,6 +9,7 @@ use super::bucket::{Answer, Bucket};
 use super::details::Details;
 use super::doubt::Warnings;
 use super::error::to_s3;
+use super::key::{key_of, key_of_prefix, name_of, name_of_prefix};
 use super::read::{modified, signed};
 
 const MAX_KEYS: i32 = 1000;
@@ -35,16 +36,28 @@ impl Bucket {
     pub(super) async fn list(&self, input: ListObjectsV2Input) -> Answer<ListObjectsV2Output> {
         let encoding = Encoding::new(input.encoding_type.as_ref());
         let token = input.continuation_token.as_deref().filter(|token| !token.is_empty());
-        let after = token.map(from_token).transpose()?.or(input.start_after.clone());
         let (prefix, limit) = (input.prefix.unwrap_or_default(), page_size(input.max_keys)?);
         let delimiter = input.delimiter.filter(|delimiter| !delimiter.is_empty());
-        let request = Browse { prefix: prefix.clone(), delimiter: delimiter.clone(), after, limit };
-        let mut warnings = self.warnings();
-        let Page { files, folders, next } = self.browse(request, &mut warnings).await?;
+        let mut request = browse_request(&prefix, delimiter.as_deref(), input.start_after.as_deref(), limit);
+        if let Some(token) = token {
+            request.after = Some(from_token(token)?);
+        }
+        let (mut warnings, own) = (self.warnings(), self.station());
+        self.expect_whole(&request.prefix, &mut warnings).await?;
+        let Page { files, folders, next } = self.browse(request, &prefix, &mut warnings).await?;
         let files: Vec<_> = files.into_iter().filter_map(|entry| entry.answer.tell(&mut warnings)).collect();
         let attributes = self.node.reader().map_err(to_s3)?.attributes_of_each(&files).await;
-        let (next, folder) =
-            (next.filter(|_| limit > 0), |name| CommonPrefix { prefix: Some(encoding.apply(name)) });
+        let next = next.filter(|_| limit > 0);
+        let folder = |name: String| CommonPrefix { prefix: Some(encoding.apply(key_of_prefix(&name, &own))) };
+        let describe = |(file, attributes): (Stat, _)| Object {
+            size: Some(signed(file.size)),
+            e_tag: Some(Details::of(&file, attributes).tag(&file)),
+            last_modified: Some(modified(&file)),
+            storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
+            owner: (input.fetch_owner == Some(true)).then(|| owner_of(&file.name)),
+            key: Some(encoding.apply(key_of(&file.name, &own))),
+            ..Default::default()
+        };
         let output = ListObjectsV2Output {
             name: Some(input.bucket),
             prefix: Some(encoding.apply(prefix)),
@@ -56,13 +69,7 @@ impl Bucket {
             key_count: Some((files.len() + folders.len()) as i32),
             is_truncated: Some(next.is_some()),
             next_continuation_token: next.map(hex::encode),
-            contents: Some(
-                files
-                    .into_iter()
-                    .zip(attributes)
-                    .map(|(file, more)| describe(Details::of(&file, more), file, input.fetch_owner, encoding))
-                    .collect(),
-            ),
+            contents: Some(files.into_iter().zip(attributes).map(describe).collect()),
             common_prefixes: Some(folders.into_iter().map(folder).collect()),
             request_charged: None,
         };
@@ -70,12 +77,27 @@ impl Bucket {
     }
 
     /// Later pages are checked like the first, since a client may keep a token for as long as it likes.
-    pub(super) async fn browse(&self, request: Browse, warnings: &mut Warnings) -> S3Result<Page> {
+    pub(super) async fn expect_whole(&self, prefix: &str, warnings: &mut Warnings) -> S3Result<()> {
         let reader = self.node.reader().map_err(to_s3)?;
-        let doubts = reader.check(&request.prefix).await.map_err(to_s3)?;
+        let doubts = reader.check(prefix).await.map_err(to_s3)?;
         warnings.warn_of(&reader.accept(doubts).map_err(to_s3)?.for_listing());
-        warnings.expect_whole_listing()?;
-        Ok(reader.browse(request).await.map_err(to_s3)?.tell(warnings))
+        warnings.expect_whole_listing()
+    }
+
+    /// A page of names, less any that begin as they should only because of their suffixes.
+    pub(super) async fn browse(
+        &self,
+        request: Browse,
+        prefix: &str,
+        warnings: &mut Warnings,
+    ) -> S3Result<Page> {
+        let (reader, own) = (self.node.reader().map_err(to_s3)?, self.station());
+        // As a listing would spell it, which may not be how the client did.
+        let prefix = key_of_prefix(&name_of_prefix(prefix), &own);
+        let mut page = reader.browse(request).await.map_err(to_s3)?.tell(warnings);
+        page.files.retain(|file| key_of(&file.name, &own).starts_with(&prefix));
+        page.folders.retain(|folder| key_of_prefix(folder, &own).starts_with(&prefix));
+        Ok(page)
     }
 
     pub(super) async fn list_v1(&self, input: ListObjectsInput) -> Answer<ListObjectsOutput> {
@@ -103,12 +125,28 @@ impl Bucket {
             encoding_type: page.encoding_type,
             max_keys: page.max_keys,
             is_truncated: page.is_truncated,
-            next_marker: next.map(|next| encoding.apply(next)),
+            next_marker: next.map(|next| encoding.apply(key_of(&next, &self.station()))),
             contents: page.contents,
             common_prefixes: page.common_prefixes,
             request_charged: None,
         };
         Ok(S3Response::with_headers(output, headers))
+    }
+}
+
+/// The request for the names of some keys.
+pub(super) fn browse_request(
+    prefix: &str,
+    delimiter: Option<&str>,
+    after: Option<&str>,
+    limit: usize,
+) -> Browse {
+    let given = |text: &&str| !text.is_empty();
+    Browse {
+        prefix: name_of_prefix(prefix),
+        delimiter: delimiter.filter(given).map(str::to_owned),
+        after: after.filter(given).map(name_of),
+        limit,
     }
 }
 
@@ -128,16 +166,4 @@ pub(super) fn page_size(asked: Option<i32>) -> S3Result<usize> {
 pub(super) fn owner_of(name: &str) -> Owner {
     let station = name.split('/').next().map(str::to_owned);
     Owner { id: station.clone(), display_name: station }
-}
-
-fn describe(details: Details, file: Stat, with_owner: Option<bool>, encoding: Encoding) -> Object {
-    Object {
-        size: Some(signed(file.size)),
-        e_tag: Some(details.tag(&file)),
-        last_modified: Some(modified(&file)),
-        storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
-        owner: (with_owner == Some(true)).then(|| owner_of(&file.name)),
-        key: Some(encoding.apply(file.name)),
-        ..Default::default()
-    }
 }

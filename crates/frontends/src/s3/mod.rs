@@ -16,6 +16,7 @@ mod error;
 #[doc(hidden)]
 pub mod fuzz;
 mod guard;
+mod key;
 mod list;
 mod multipart;
 mod read;
@@ -51,10 +52,10 @@ const MAX_BUFFER_BYTES: usize = 32 << 10;
 const MAX_XML_BYTES: usize = 4 << 20;
 
 /// Also how long an idle connection is kept.
-const HEADER_PATIENCE: Duration = Duration::from_secs(30);
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How long a connection has to show a signed request, before it may lose its place to one that waits.
-const STRANGER_PATIENCE: Duration = Duration::from_secs(1);
+const UNSIGNED_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why the bucket could not be served.
 #[derive(Debug, thiserror::Error)]
@@ -97,7 +98,7 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
 async fn serve(socket: TcpStream, mut queue: Queue, service: S3Service) -> hyper::Result<()> {
     let signed = guard::Signed::default();
     let turned_out = async {
-        tokio::time::sleep(STRANGER_PATIENCE).await;
+        tokio::time::sleep(UNSIGNED_TIMEOUT).await;
         queue.forms().await;
         !signed.is_seen()
     };
@@ -113,14 +114,17 @@ async fn converse(socket: TcpStream, service: S3Service, signed: &guard::Signed)
     let answer = |mut request: hyper::Request<hyper::body::Incoming>| async {
         request.extensions_mut().insert(signed.clone());
         let response = match guard::screen(request.method(), request.uri(), request.headers()) {
-            Ok(()) => service.call(request.map(Into::into)).await,
+            Ok(()) => {
+                guard::copy_date(request.headers_mut());
+                service.call(request.map(Into::into)).await
+            }
             Err(refusal) => refusal.to_http_response().map_err(|error| s3s::HttpError::new(error.into())),
         };
-        response.map(error::with_request_id)
+        response.map(error::with_request_id).map(read::with_bare_tag)
     };
     http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(HEADER_PATIENCE)
+        .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(MAX_BUFFER_BYTES)
         .serve_connection(TokioIo::new(socket), service_fn(answer))
         .await

@@ -4,18 +4,19 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use blindmesh_node::{Contents, File, ReadError, Reader, Stat, Target};
 use futures_util::{StreamExt, stream};
-use hyper::header::{CONTENT_TYPE, HeaderValue, IF_RANGE};
+use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderValue, IF_RANGE};
 use hyper::{HeaderMap, StatusCode, Uri};
 use parking_lot::Mutex;
 use s3s::dto::*;
-use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+use s3s::{HttpResponse, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use super::bucket::{Answer, Bucket};
 use super::checksum::{copy_checksums, fields};
-use super::conditions::{SECOND_NS, expect_unchanged, is_known, may_resume, not_modified};
-use super::details::{CONTENT_HEADERS, Details};
+use super::conditions::{Conditions, SECOND_NS, may_resume, not_modified};
+use super::details::{CONTENT_HEADERS, Details, KeptPart};
 use super::doubt::Warnings;
 use super::error::to_s3;
+use super::key::name_of;
 use super::list::page_size;
 
 /// A file that has been opened, with all that its label says.
@@ -26,14 +27,44 @@ pub(super) struct Opened {
     pub tag: ETag,
 }
 
-/// The bytes that a `HEAD` or a `GET` is about.
-struct Extent {
+/// What a `HEAD` and a `GET` both ask for.
+struct Asked {
+    conditions: Conditions,
+    range: Option<Range>,
+    part: Option<PartNumber>,
+    wants_checksum: bool,
+    uri: Uri,
+}
+
+/// The two requests have these fields under the same names, in different types.
+macro_rules! asked {
+    ($request:ident) => {
+        Asked {
+            conditions: Conditions {
+                if_match: $request.input.if_match,
+                if_unmodified_since: $request.input.if_unmodified_since,
+                if_none_match: $request.input.if_none_match,
+                if_modified_since: $request.input.if_modified_since,
+            },
+            range: $request.input.range,
+            part: $request.input.part_number,
+            wants_checksum: $request.input.checksum_mode.is_some(),
+            uri: $request.uri,
+        }
+    };
+}
+
+/// What they are both told.
+struct Description {
     bytes: std::ops::Range<u64>,
     /// `None` if the request is for the whole file.
     content_range: Option<String>,
-    /// Set if the request is for one part of an object that was uploaded in parts.
-    parts_count: Option<i32>,
+    headers: HeaderMap,
 }
+
+/// Marks the reply to a `GetObjectAttributes`, for [`with_bare_tag`].
+#[derive(Clone)]
+struct IsAttributes;
 
 impl Bucket {
     pub(super) async fn open(&self, target: &Target, warnings: &mut Warnings) -> S3Result<Opened> {
@@ -51,47 +82,36 @@ impl Bucket {
     /// refused, with the reason. It gets no version's id, by which a client would read it with no refusal.
     pub(super) async fn head(
         &self,
-        S3Request { input, uri, .. }: S3Request<HeadObjectInput>,
+        request: S3Request<HeadObjectInput>,
         warnings: &mut Warnings,
     ) -> Answer<HeadObjectOutput> {
-        let target = target(&input.key, input.version_id.as_deref())?;
+        let (target, asked) =
+            (target(&request.input.key, request.input.version_id.as_deref())?, asked!(request));
         let opened = self.open_even_if_doubtful(&target, warnings).await?;
-        let will_get_follow = opened.file.stat().size > 0 && input.if_none_match.is_none();
+        let will_get_follow = opened.file.stat().size > 0 && !asked.conditions.may_be_known();
         let version_id = match opened.doubt(&target, warnings) {
             None => Some(opened.file.stat().id.to_string()),
             Some(refusal) if will_get_follow && *refusal.code() != S3ErrorCode::ServiceUnavailable => None,
             Some(refusal) => return Err(refusal),
         };
-        opened.check(input.if_match, input.if_unmodified_since, input.if_none_match, warnings).await?;
-        let extent = opened.extent(input.range, input.part_number)?;
-        let (stat, checksum) = (opened.file.stat(), opened.checksum(&extent, input.checksum_mode));
-        let status = extent.content_range.as_ref().map(|_| StatusCode::PARTIAL_CONTENT);
-        let mut output = HeadObjectOutput {
-            content_length: Some(signed(extent.bytes.end - extent.bytes.start)),
-            content_range: extent.content_range,
-            parts_count: extent.parts_count,
-            e_tag: Some(opened.tag.clone()),
-            version_id,
-            last_modified: Some(modified(stat)),
-            accept_ranges: Some("bytes".to_owned()),
-            checksum_type: checksum.checksum_type.clone(),
-            ..Default::default()
-        };
-        copy_checksums!(checksum => output);
-        Ok(S3Response { status, ..S3Response::with_headers(output, opened.headers(&uri)) })
+        let Description { content_range, headers, .. } = opened.describe(asked, warnings).await?;
+        let status = content_range.as_ref().map(|_| StatusCode::PARTIAL_CONTENT);
+        let output = HeadObjectOutput { content_range, version_id, ..Default::default() };
+        Ok(S3Response { status, ..S3Response::with_headers(output, headers) })
     }
 
     pub(super) async fn get(
         &self,
-        S3Request { input, uri, headers, .. }: S3Request<GetObjectInput>,
+        request: S3Request<GetObjectInput>,
         warnings: &mut Warnings,
     ) -> Answer<GetObjectOutput> {
-        let (target, if_range) = (target(&input.key, input.version_id.as_deref())?, headers.get(IF_RANGE));
+        let target = target(&request.input.key, request.input.version_id.as_deref())?;
+        let (mut asked, if_range) = (asked!(request), request.headers.get(IF_RANGE));
         // The bytes are fetched while the archives are asked, unless it takes the label to tell which are wanted.
-        let is_plain = input.if_none_match.is_none() && if_range.is_none() && input.part_number.is_none();
+        let is_plain = !asked.conditions.may_be_known() && if_range.is_none() && asked.part.is_none();
         let choose = |file: &File| {
             // A range that is out of bounds is refused below.
-            let range = wanted_range(input.range, file.stat()).ok()?.unwrap_or(0..file.stat().size);
+            let range = wanted_range(asked.range, file.stat()).ok()?.unwrap_or(0..file.stat().size);
             is_plain.then_some(range)
         };
         let reader = self.node.reader().map_err(to_s3)?;
@@ -101,25 +121,16 @@ impl Bucket {
         if let Some(refusal) = opened.doubt(&target, warnings) {
             return Err(refusal);
         }
-        opened.check(input.if_match, input.if_unmodified_since, input.if_none_match, warnings).await?;
-        let extent =
-            opened.extent(input.range.filter(|_| may_resume(&opened.tag, if_range)), input.part_number)?;
-        let contents = contents.map_or_else(|| opened.file.read(extent.bytes.clone()), Ok).map_err(to_s3)?;
-        let (stat, checksum) = (opened.file.stat(), opened.checksum(&extent, input.checksum_mode));
-        let mut output = GetObjectOutput {
-            content_length: Some(signed(extent.bytes.end - extent.bytes.start)),
-            content_range: extent.content_range,
-            parts_count: extent.parts_count,
-            e_tag: Some(opened.tag.clone()),
-            version_id: Some(stat.id.to_string()),
-            last_modified: Some(modified(stat)),
-            accept_ranges: Some("bytes".to_owned()),
-            checksum_type: checksum.checksum_type.clone(),
-            body: Some(body(contents).await?),
-            ..Default::default()
-        };
-        copy_checksums!(checksum => output);
-        Ok(S3Response::with_headers(output, opened.headers(&uri)))
+        if !may_resume(&opened.tag, if_range) {
+            asked.range = None;
+        }
+        let Description { bytes, content_range, headers } = opened.describe(asked, warnings).await?;
+        let contents = contents.map_or_else(|| opened.file.read(bytes), Ok).map_err(to_s3)?;
+        let (version_id, body) = (Some(opened.file.stat().id.to_string()), Some(body(contents).await?));
+        Ok(S3Response::with_headers(
+            GetObjectOutput { content_range, version_id, body, ..Default::default() },
+            headers,
+        ))
     }
 
     pub(super) async fn attributes(
@@ -146,14 +157,27 @@ impl Bucket {
                 ObjectAttributes::CHECKSUM => {
                     output.checksum = details.checksum.as_ref().map(|checksum| fields(Some(checksum)));
                 }
-                ObjectAttributes::OBJECT_PARTS => {
-                    output.object_parts = list_parts(&details.part_sizes, &input)?
-                }
+                ObjectAttributes::OBJECT_PARTS => output.object_parts = list_parts(&details.parts, &input)?,
                 _ => return Err(s3_error!(InvalidArgument, "An object has no attribute called {name}.")),
             }
         }
-        Ok(S3Response::new(output))
+        let mut response = S3Response::new(output);
+        response.extensions.insert(IsAttributes);
+        Ok(response)
     }
+}
+
+/// In this one reply S3 gives an ETag without its quotes, which `s3s` always adds.
+pub(super) fn with_bare_tag(mut response: HttpResponse) -> HttpResponse {
+    if response.extensions().get::<IsAttributes>().is_some()
+        && let Some(body) = response.body().bytes()
+    {
+        let xml =
+            String::from_utf8_lossy(&body).replace("<ETag>\"", "<ETag>").replace("\"</ETag>", "</ETag>");
+        *response.body_mut() = xml.into();
+        response.headers_mut().remove(CONTENT_LENGTH);
+    }
+    response
 }
 
 impl Opened {
@@ -167,38 +191,45 @@ impl Opened {
         if matches!(target, Target::Name(_)) { warnings.refusal(self.file.stat()) } else { None }
     }
 
-    async fn check(
-        &self,
-        if_match: Option<ETagCondition>,
-        since: Option<Timestamp>,
-        if_none_match: Option<ETagCondition>,
-        warnings: &Warnings,
-    ) -> S3Result<()> {
-        expect_unchanged(&self.reader, &self.file, &self.tag, if_match, since, warnings).await?;
-        if is_known(&self.tag, if_none_match.as_ref()) { Err(not_modified(&self.tag)) } else { Ok(()) }
-    }
-
-    fn extent(&self, range: Option<Range>, part: Option<PartNumber>) -> S3Result<Extent> {
-        let (stat, sizes) = (self.file.stat(), &self.details.part_sizes);
-        let (asked, parts_count) = match (range, part) {
+    async fn describe(&self, asked: Asked, warnings: &Warnings) -> S3Result<Description> {
+        if asked.conditions.is_known(self, warnings).await? {
+            return Err(not_modified(&self.tag));
+        }
+        let (stat, Details { parts, checksum: of_whole, .. }) = (self.file.stat(), &self.details);
+        let mut texts = Vec::new();
+        let (range, of_part) = match (asked.range, asked.part) {
             (Some(_), Some(_)) => {
                 return Err(s3_error!(InvalidRequest, "Ask for a range or a part, not both."));
             }
-            (_, None) => (wanted_range(range, stat)?, None),
-            (None, Some(1)) if sizes.is_empty() => (None, None),
-            (None, Some(number)) => (Some(range_of_part(sizes, number)?), Some(sizes.len() as i32)),
+            (range, None) => (wanted_range(range, stat)?, None),
+            (None, Some(1)) if parts.is_empty() => (None, None),
+            (None, Some(number)) => {
+                texts.push(("x-amz-mp-parts-count", parts.len().to_string()));
+                let (range, part) = find_part(parts, number)?;
+                (Some(range), part.checksum.as_ref())
+            }
         };
-        let content_range = asked
-            .as_ref()
-            .filter(|bytes| !bytes.is_empty())
-            .map(|bytes| format!("bytes {}-{}/{}", bytes.start, bytes.end - 1, stat.size));
-        Ok(Extent { bytes: asked.unwrap_or(0..stat.size), content_range, parts_count })
-    }
-
-    /// A client checks it against the bytes that it gets, so it goes only with all of them.
-    fn checksum(&self, extent: &Extent, mode: Option<ChecksumMode>) -> Checksum {
-        let is_wanted = mode.is_some() && extent.bytes == (0..self.file.stat().size);
-        fields(self.details.checksum.as_ref().filter(|_| is_wanted))
+        let bytes = range.clone().unwrap_or(0..stat.size);
+        // A client checks it against the bytes that it gets, so it goes only with just those that it is of.
+        if let Some(of_whole) = of_whole.as_ref().filter(|_| asked.wants_checksum)
+            && let Some(checksum) = of_part.or((bytes == (0..stat.size)).then_some(of_whole))
+        {
+            texts.extend([checksum.header(), ("x-amz-checksum-type", of_whole.kind().to_owned())]);
+        }
+        texts.extend([
+            ("content-length", (bytes.end - bytes.start).to_string()),
+            ("etag", format!("\"{}\"", self.tag.value())),
+            ("last-modified", httpdate::fmt_http_date(UNIX_EPOCH + Duration::from_nanos(stat.time_ns))),
+            ("accept-ranges", "bytes".to_owned()),
+        ]);
+        let mut headers = self.headers(&asked.uri);
+        for (name, text) in texts {
+            headers.insert(name, HeaderValue::try_from(text).map_err(S3Error::internal_error)?);
+        }
+        let content_range = range
+            .filter(|range| !range.is_empty())
+            .map(|range| format!("bytes {}-{}/{}", range.start, range.end - 1, stat.size));
+        Ok(Description { bytes, content_range, headers })
     }
 
     /// Those that were saved with the file, but for any that the URL replaces.
@@ -220,30 +251,31 @@ impl Opened {
     }
 }
 
-fn range_of_part(sizes: &[u64], number: PartNumber) -> S3Result<std::ops::Range<u64>> {
-    match usize::try_from(number) {
-        Ok(count @ 1..) if count <= sizes.len() => {
-            let end = sizes[..count].iter().sum();
-            Ok(end - sizes[count - 1]..end)
-        }
-        _ => Err(s3_error!(InvalidPart, "This object has no part {number}.")),
-    }
+fn find_part(parts: &[KeptPart], number: PartNumber) -> S3Result<(std::ops::Range<u64>, &KeptPart)> {
+    let up_to_it = usize::try_from(number).ok().and_then(|count| parts.get(..count)?.split_last());
+    let (part, before) = up_to_it.ok_or(s3_error!(InvalidPart, "This object has no part {number}."))?;
+    let start: u64 = before.iter().map(|part| part.size).sum();
+    Ok((start..start + part.size, part))
 }
 
-fn list_parts(sizes: &[u64], input: &GetObjectAttributesInput) -> S3Result<Option<GetObjectAttributesParts>> {
-    if sizes.is_empty() {
+fn list_parts(
+    all: &[KeptPart],
+    input: &GetObjectAttributesInput,
+) -> S3Result<Option<GetObjectAttributesParts>> {
+    if all.is_empty() {
         return Ok(None);
     }
     let (after, limit) = (input.part_number_marker.unwrap_or(0), page_size(input.max_parts)?);
-    let describe = |(number, &size)| ObjectPart {
-        part_number: Some(number),
-        size: Some(signed(size)),
-        ..Default::default()
+    let describe = |(number, part): (_, &KeptPart)| {
+        let mut described =
+            ObjectPart { part_number: Some(number), size: Some(signed(part.size)), ..Default::default() };
+        copy_checksums!(fields(part.checksum.as_ref()) => described);
+        described
     };
-    let mut rest = (1..).zip(sizes).filter(|&(number, _)| number > after).map(describe);
+    let mut rest = (1..).zip(all).filter(|&(number, _)| number > after).map(describe);
     let parts: Vec<_> = rest.by_ref().take(limit).collect();
     Ok(Some(GetObjectAttributesParts {
-        total_parts_count: Some(sizes.len() as i32),
+        total_parts_count: Some(all.len() as i32),
         part_number_marker: Some(after),
         next_part_number_marker: parts.last().and_then(|part| part.part_number),
         max_parts: Some(limit as i32),
@@ -255,8 +287,8 @@ fn list_parts(sizes: &[u64], input: &GetObjectAttributesInput) -> S3Result<Optio
 /// A version's id is that of its object or, for a file that grew, of its last part.
 pub(super) fn target(key: &str, version: Option<&str>) -> S3Result<Target> {
     Ok(match version.filter(|version| *version != "null") {
-        Some(version) => Target::Version(key.to_owned(), version.parse().or(Err(s3_error!(NoSuchVersion)))?),
-        None => Target::Name(key.to_owned()),
+        Some(version) => Target::Version(name_of(key), version.parse().or(Err(s3_error!(NoSuchVersion)))?),
+        None => Target::Name(name_of(key)),
     })
 }
 

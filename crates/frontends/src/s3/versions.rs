@@ -8,7 +8,8 @@ use super::bucket::{Answer, Bucket};
 use super::details::Details;
 use super::doubt::Warnings;
 use super::error::to_s3;
-use super::list::{Encoding, owner_of, page_size};
+use super::key::{key_of, key_of_prefix};
+use super::list::{Encoding, browse_request, owner_of, page_size};
 use super::read::{modified, signed};
 
 /// One entry of the listing.
@@ -24,39 +25,38 @@ impl Bucket {
         warnings: &mut Warnings,
     ) -> Answer<ListObjectVersionsOutput> {
         let (encoding, limit) = (Encoding::new(input.encoding_type.as_ref()), page_size(input.max_keys)?);
-        let request = Browse {
-            prefix: input.prefix.clone().unwrap_or_default(),
-            delimiter: input.delimiter.clone().filter(|delimiter| !delimiter.is_empty()),
-            after: input.key_marker.clone().filter(|key| !key.is_empty()),
-            limit: limit + 1,
-        };
+        let (prefix, own) = (input.prefix.unwrap_or_default(), self.station());
+        let request =
+            browse_request(&prefix, input.delimiter.as_deref(), input.key_marker.as_deref(), limit + 1);
         let after_version = input.version_id_marker.as_deref().filter(|id| !id.is_empty());
-        let mut entries = self.entries(request, after_version, warnings).await?;
+        let mut entries = self.entries(request, &prefix, after_version, warnings).await?;
         let is_truncated = entries.len() > limit && limit > 0;
         entries.truncate(limit);
         let (next_key, next_version) = match entries.last().filter(|_| is_truncated) {
             Some(Entry::Version(Version { stat, .. })) => {
-                (Some(stat.name.clone()), Some(stat.id.to_string()))
+                (Some(key_of(&stat.name, &own)), Some(stat.id.to_string()))
             }
-            Some(Entry::Folder(name)) => (Some(name.clone()), None),
+            Some(Entry::Folder(name)) => (Some(key_of(name, &own)), None),
             None => (None, None),
         };
         let (mut versions, mut folders) = (Vec::new(), Vec::new());
         for entry in entries {
             match entry {
                 Entry::Version(version) => versions.push(version),
-                Entry::Folder(name) => folders.push(CommonPrefix { prefix: Some(encoding.apply(name)) }),
+                Entry::Folder(name) => {
+                    folders.push(CommonPrefix { prefix: Some(encoding.apply(key_of_prefix(&name, &own))) })
+                }
             }
         }
         let encode = |text: Option<String>| text.map(|text| encoding.apply(text));
         Ok(S3Response::new(ListObjectVersionsOutput {
-            versions: Some(describe(&self.node.reader().map_err(to_s3)?, versions, encoding).await),
+            versions: Some(self.describe(versions, encoding).await?),
             common_prefixes: Some(folders),
             is_truncated: Some(is_truncated),
             next_key_marker: encode(next_key),
             next_version_id_marker: next_version,
             name: Some(input.bucket),
-            prefix: encode(input.prefix.or(Some(String::new()))),
+            prefix: encode(Some(prefix)),
             delimiter: encode(input.delimiter),
             key_marker: encode(input.key_marker.or(Some(String::new()))),
             version_id_marker: input.version_id_marker.or(Some(String::new())),
@@ -70,11 +70,12 @@ impl Bucket {
     async fn entries(
         &self,
         mut request: Browse,
+        prefix: &str,
         after_version: Option<&str>,
         warnings: &mut Warnings,
     ) -> S3Result<Vec<Entry>> {
         let (reader, mut entries) = (self.node.reader().map_err(to_s3)?, Vec::new());
-        let mut page = self.browse(request.clone(), warnings).await?;
+        self.expect_whole(&request.prefix, warnings).await?;
         if let Some(id) = after_version {
             let unknown = || s3_error!(InvalidArgument, "The markers name no version.");
             let name = request.after.as_deref().ok_or_else(unknown)?;
@@ -83,7 +84,7 @@ impl Bucket {
             entries.extend(shown(versions.split_off(place + 1), warnings));
         }
         loop {
-            let Page { files, folders, next } = page;
+            let Page { files, folders, next } = self.browse(request.clone(), prefix, warnings).await?;
             let files = files.into_iter().map(|file| (file.name, false));
             let mut names = Vec::from_iter(files.chain(folders.into_iter().map(|name| (name, true))));
             names.sort();
@@ -100,8 +101,25 @@ impl Bucket {
                 return Ok(entries);
             }
             request.after = next;
-            page = reader.browse(request.clone()).await.map_err(to_s3)?.tell(warnings);
         }
+    }
+
+    async fn describe(&self, versions: Vec<Version>, encoding: Encoding) -> S3Result<Vec<ObjectVersion>> {
+        let (files, own) =
+            (Vec::from_iter(versions.iter().map(|version| version.stat.clone())), self.station());
+        let attributes = self.node.reader().map_err(to_s3)?.attributes_of_each(&files).await;
+        let describe = |(Version { stat, latest, .. }, attributes)| ObjectVersion {
+            version_id: Some(stat.id.to_string()),
+            is_latest: Some(latest),
+            size: Some(signed(stat.size)),
+            e_tag: Some(Details::of(&stat, attributes).tag(&stat)),
+            last_modified: Some(modified(&stat)),
+            storage_class: Some(ObjectVersionStorageClass::from_static(ObjectVersionStorageClass::STANDARD)),
+            owner: Some(owner_of(&stat.name)),
+            key: Some(encoding.apply(key_of(&stat.name, &own))),
+            ..Default::default()
+        };
+        Ok(versions.into_iter().zip(attributes).map(describe).collect())
     }
 }
 
@@ -117,21 +135,4 @@ fn shown(versions: Vec<Version>, warnings: &mut Warnings) -> Vec<Entry> {
         warnings.note_hidden();
     }
     shown.into_iter().map(Entry::Version).collect()
-}
-
-async fn describe(reader: &Reader, versions: Vec<Version>, encoding: Encoding) -> Vec<ObjectVersion> {
-    let files: Vec<_> = versions.iter().map(|version| version.stat.clone()).collect();
-    let attributes = reader.attributes_of_each(&files).await;
-    let describe = |(Version { stat, latest, .. }, attributes)| ObjectVersion {
-        version_id: Some(stat.id.to_string()),
-        is_latest: Some(latest),
-        size: Some(signed(stat.size)),
-        e_tag: Some(Details::of(&stat, attributes).tag(&stat)),
-        last_modified: Some(modified(&stat)),
-        storage_class: Some(ObjectVersionStorageClass::from_static(ObjectVersionStorageClass::STANDARD)),
-        owner: Some(owner_of(&stat.name)),
-        key: Some(encoding.apply(stat.name)),
-        ..Default::default()
-    };
-    versions.into_iter().zip(attributes).map(describe).collect()
 }

@@ -8,8 +8,9 @@ use s3s::{S3Request, S3Result, s3_error};
 use super::body::{Body, Sums};
 use super::bucket::Bucket;
 use super::checksum::{Checksum, copy_checksums, fields};
-use super::details::{Details, KeptHeaders, md5_tag};
+use super::details::{Details, KeptHeaders, KeptPart, md5_tag};
 use super::error::{conditional_write, to_s3};
+use super::key;
 
 /// What is to be saved with some bytes. It has been checked, so that none are taken in vain.
 #[derive(Clone)]
@@ -35,10 +36,6 @@ impl Bucket {
         if input.if_match.is_some() || input.if_none_match.is_some() || input.write_offset_bytes.is_some() {
             return Err(conditional_write());
         }
-        // Some clients mark a folder with an empty object. Here a folder is there once a file is in it.
-        if input.key.ends_with('/') && input.content_length == Some(0) {
-            return Ok(PutObjectOutput { e_tag: Some(md5_tag(body.finish()?.md5)), ..Default::default() });
-        }
         let written = self.write(self.heading(&input.key, input.content_type, headers)?, body).await?;
         let checksum = fields(written.checksum.as_ref());
         let mut output = PutObjectOutput {
@@ -58,12 +55,13 @@ impl Bucket {
         media_type: Option<String>,
         headers: KeptHeaders,
     ) -> S3Result<Heading> {
-        let own = self.node.station_of(self.node.id());
-        let name = match own.own_name(key) {
-            Some(name) => name,
+        let own = self.station();
+        let own_key = match own.own_name(key) {
+            Some(own_key) => own_key,
             None if self.node.role() == Role::Gateway => key,
             None => return Err(s3_error!(AccessDenied, "This machine can write only under `{own}/`.")),
         };
+        let name = key::name_to_save(own_key, &own)?;
         let media_type = media_type.filter(|text| !text.is_empty());
         let label = Label { media_type, headers: headers.as_slice().to_vec(), ..Label::new(name, 0) };
         label.validate().map_err(to_s3)?;
@@ -80,9 +78,8 @@ impl Bucket {
 }
 
 impl Heading {
-    pub async fn save(self, upload: Upload, sums: Sums, part_sizes: Vec<u64>) -> S3Result<Written> {
-        let details =
-            Details { md5: Some(sums.md5), checksum: sums.checksum, headers: self.headers, part_sizes };
+    pub async fn save(self, upload: Upload, sums: Sums, parts: Vec<KeptPart>) -> S3Result<Written> {
+        let details = Details { md5: Some(sums.md5), checksum: sums.checksum, headers: self.headers, parts };
         let saving = upload.finish(details.add_to(self.meta)).await.map_err(to_s3)?;
         let saved = saving.await.map_err(to_s3)?;
         Ok(Written { version: saved.id.to_string(), md5: sums.md5, checksum: details.checksum })

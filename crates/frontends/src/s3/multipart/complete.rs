@@ -11,7 +11,7 @@ use super::{Unfinished, Wanted};
 use crate::s3::body::{Digests, mismatch};
 use crate::s3::bucket::Bucket;
 use crate::s3::checksum::{Checksum, copy_checksums, fields};
-use crate::s3::details::md5_tag;
+use crate::s3::details::{KeptPart, md5_tag};
 use crate::s3::error::{conditional_write, to_s3};
 use crate::s3::write::Written;
 
@@ -78,8 +78,8 @@ impl Bucket {
             (upload.heading.clone(), upload.checksum, upload.choose(listed_parts(input)))
         })?;
         let parts = parts?;
-        let sizes: Vec<_> = parts.iter().map(|part| part.len).collect();
-        if input.mpu_object_size.is_some_and(|size| u64::try_from(size) != Ok(sizes.iter().sum())) {
+        let total: u64 = parts.iter().map(|part| part.len).sum();
+        if input.mpu_object_size.is_some_and(|size| u64::try_from(size) != Ok(total)) {
             return Err(s3_error!(InvalidRequest, "The parts do not add up to the size that was given."));
         }
         let composite = composite_of(&parts, wanted, input)?;
@@ -93,12 +93,13 @@ impl Bucket {
         digests.keep(wanted.filter(|it| !it.is_composite).map(|it| it.algorithm));
 
         let mut whole = self.node.upload().map_err(to_s3)?;
-        for part in parts {
+        for part in &parts {
             part.copy_to(&self.node, &mut whole, &mut digests).await?;
         }
         let mut sums = digests.check(&HeaderMap::new())?;
         sums.checksum = sums.checksum.or(composite);
-        heading.save(whole, sums, sizes).await
+        let kept = parts.iter().map(|part| KeptPart { size: part.len, checksum: part.sums.checksum.clone() });
+        heading.save(whole, sums, kept.collect()).await
     }
 
     fn note_completed(&self, id: &str, upload: Completed) {
