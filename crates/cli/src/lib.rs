@@ -52,7 +52,7 @@ const EXIT_UNHEALTHY: u8 = 3;
     name = "blindmesh",
     version,
     max_term_width = 110,
-    after_help = format!("{HINT}\nExit codes: 0 done, 1 failed, 2 bad usage, 3 unhealthy, or the answer is not whole.")
+    after_help = format!("{HINT}\nExit codes: 0 done, 1 failed, 2 bad usage, 3 there is an alert, or the answer would be incomplete.")
 )]
 struct Cli {
     /// The node's folder [default: blindmesh, in the platform's data folder]

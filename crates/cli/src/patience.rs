@@ -4,7 +4,7 @@ use blindmesh_node::Demand;
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct Patience {
-    /// Take what is at hand, with a warning, if it cannot be known to be whole. `get` leaves out a growing file's gaps
+    /// Take what there is, with a warning, even if it may be incomplete or out of date. `get` leaves out a growing file's gaps
     #[arg(long)]
     stale: bool,
     /// With --stale: do not wait to hear whether the archives have anything newer

@@ -111,7 +111,7 @@ impl Selection {
         match std::mem::take(&mut self.wrong_clocks) {
             0 => String::new(),
             files => format!(
-                "Left out {} saved under a wrong clock, which could be of any date.",
+                "Left out {} saved under a wrong clock, which could be of any date. Leave out --since and --until to see all.",
                 count(files, "file")
             ),
         }

@@ -36,7 +36,7 @@ pub struct Settings {
     /// What to keep of the mesh's objects [default: own on a gateway, catalog on an analyst]. An archive keeps all
     #[arg(long, value_parser = PossibleValuesParser::new(["own", "catalog", "all"]).map(keep))]
     keep: Option<Keep>,
-    /// On an analyst, let every read take what is at hand, with a warning, if it cannot be known to be whole
+    /// On an analyst, let every read take what there is, with a warning, even if it may be incomplete or out of date
     #[arg(long)]
     stale: bool,
     /// Save objects as they are. That costs several times the bytes, but their sizes tell archives less
@@ -69,17 +69,17 @@ pub struct Settings {
     /// The longest that a gateway goes without syncing [default: at most 1h]
     #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
     sync_interval: Option<Duration>,
-    /// How long one pass of the scrub takes [default: 7d]
+    /// How long it takes to check everything on this disk once [default: 7d]
     #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
     scrub_interval: Option<Duration>,
-    /// How often an archive audits another [default: 5m]
+    /// How often an archive checks a random piece of another's data [default: 5m]
     #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
     audit_interval: Option<Duration>,
-    /// How long an archive keeps the seals that a rewrap has replaced [default: 7d]
+    /// After a removal, how long an archive waits before it erases the old keys [default: 7d]
     #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
     retire_after: Option<Duration>,
 
-    /// Beyond this, drop the oldest of what is replicated. Never on an archive
+    /// Beyond this, delete the oldest data that three archives have. An archive never does
     #[arg(long, value_name = "SIZE", value_parser = bytes, help_heading = "Budgets")]
     disk_budget: Option<u64>,
     /// Once a calendar month's traffic reaches this, exchange only the roster

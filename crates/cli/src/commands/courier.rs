@@ -27,7 +27,7 @@ const SECTOR_BYTES: u64 = 4096;
 pub struct Export {
     /// The file to write, or - for standard output
     file: PathBuf,
-    /// Stop at the first batch that ends beyond this size. The rest goes once these have their receipts
+    /// Stop soon after this size. The rest goes in a later export, once these have their receipts
     #[arg(long, value_name = "SIZE", value_parser = settings::bytes)]
     up_to: Option<u64>,
 }
@@ -68,7 +68,7 @@ impl Export {
         }
         let lost = count(lost, "saved object");
         output::remark(format!(
-            "The file lacks up to {lost} that rotted on this disk. See: blindmesh status"
+            "The file lacks up to {lost} that this disk has damaged. `blindmesh status` says what to do."
         ))?;
         Err(Unhealthy.into())
     }

@@ -33,7 +33,7 @@ pub enum Command {
     /// Start a small mesh of real processes, and show it working
     #[cfg(feature = "full")]
     Demo(demo::Args),
-    /// Found a mesh, with this machine as its first admin analyst
+    /// Create a new mesh, with this machine as its first admin
     Init(enrol::Init),
     /// Make this machine's keys, and print a request to join
     Request(enrol::Request),
@@ -43,7 +43,7 @@ pub enum Command {
     Join(enrol::Join),
     /// Run the node until it is told to stop
     Run(Box<run::Args>),
-    /// Try the network now, and wait until caught up and all that is saved is replicated
+    /// Exchange news with the archives now, and wait until three of them have all that was saved here
     Sync(sync::Args),
     /// Save files, folders, standard input or a tar stream
     Put(put::Args),
@@ -51,7 +51,7 @@ pub enum Command {
     Ls(ls::Args),
     /// Read a file, or keep a folder current
     Get(get::Args),
-    /// Keep a prefix readable with no link, or list the pins
+    /// Keep a folder's files on this laptop, to read with no network, or list what is kept
     Pin(pin::Pin),
     /// Erase what a pin has kept
     Unpin(pin::Unpin),
@@ -59,7 +59,7 @@ pub enum Command {
     Status(status::Args),
     /// Follow the running node as things happen
     Events,
-    /// List the roster
+    /// List the mesh's machines
     Members,
     /// List the stations, and when each last sent data
     #[cfg(feature = "full")]
@@ -76,9 +76,9 @@ pub enum Command {
     Keep(admin::keep::Keep),
     /// Set how much the archives take from a gateway or an analyst in a month
     Allow(admin::keep::Allow),
-    /// Admit again the machines whose admission a removal made void
+    /// Admit machines again, if their admin was being removed as it admitted them
     Readmit(admin::remove::Readmit),
-    /// Trust the suspect objects of a machine that is out
+    /// Trust a removed machine's suspect data, so that it can be read again
     Vouch(admin::trust::Vouch),
     /// Hide a wrong object from reads by name, or undo that
     Retract(admin::retract::Retract),
@@ -90,7 +90,7 @@ pub enum Command {
     Import(courier::Import),
     /// Check every byte that this node holds, now
     Verify,
-    /// Stop raising the alarm, on this machine, for objects of which no archive has a copy
+    /// Accept that some data is lost for good, which ends its alert on this machine
     WriteOff,
     /// Print the keys for the bucket that `run --s3` serves
     #[cfg(feature = "full")]

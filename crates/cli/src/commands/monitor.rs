@@ -15,7 +15,7 @@ use crate::output::{self, BAD, DIM, GOOD, WARN, paint, printable, remark, say, s
 use crate::settings;
 
 #[derive(clap::Args)]
-#[command(after_help = "This holds for this machine only. Say it on each one that has --notify.")]
+#[command(after_help = "This applies only on this machine. Repeat it on each one that sends you messages.")]
 pub struct Expect {
     /// The stations, as `stations` lists them
     #[arg(required = true, value_name = "STATION")]

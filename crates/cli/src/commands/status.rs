@@ -73,18 +73,20 @@ pub fn print(status: &Status, json: bool) -> Result<()> {
 pub fn too_few_archives(status: &Status) -> Option<String> {
     let archives = count(status.holders.total as u64, "archive");
     (status.holders.total < 3)
-        .then(|| format!("The mesh has {archives}, and replicating takes three. See: blindmesh admit --help"))
+        .then(|| format!("The mesh has {archives}, and data is safe only once three have it. `blindmesh admit --help` says how to add more."))
 }
 
 fn not_ready(status: &Status) -> Option<String> {
     let warning = match status.state {
         _ if status.has_alert(Fault::Offline) => return None,
-        State::Stopped => "Not running, so it cannot count live copies. Start it: blindmesh run",
+        State::Stopped => {
+            "The node is not running, so it cannot count the copies of your data. Start it with `blindmesh run`."
+        }
         State::CatchingUp | State::Ready if status.offline => {
             "This machine is offline: no archive has answered yet."
         }
         State::CatchingUp => {
-            "Catching up: it must hear from the archives first. Its log names any that it cannot dial."
+            "The node is catching up, and cannot tell whether all is well until the archives have answered. Its log names any that it cannot reach."
         }
         State::Ready | State::Removed => return None,
     };
@@ -133,7 +135,11 @@ fn print_roster(status: &Status) -> io::Result<()> {
         row("removal", with_counts(named, &[(others.len() as u64, "more")]))?;
     }
     if access.to_rewrap + access.to_erase > 0 {
-        let hint = if access.to_rewrap > 0 { " (any running analyst does it)" } else { "" };
+        let hint = if access.to_rewrap > 0 {
+            " (leave `blindmesh run` going on a laptop, to lock old data with the new key)"
+        } else {
+            ""
+        };
         let (to_rewrap, to_erase) = (number(access.to_rewrap), number(access.to_erase));
         row("rewrap", format!("{to_rewrap} to rewrap{hint}, {to_erase} to erase"))?;
     }

@@ -29,7 +29,7 @@ pub fn run(context: &Context) -> Result<()> {
         _ if context.json => say_json(&verified)?,
         0 => say!("{} {checked} checked, and none damaged.", paint(GOOD, "Intact:"))?,
         damaged => say!(
-            "{} {} of {checked} checked. They are never served, and `blindmesh sync` fetches again any that were replicated.",
+            "{} {} of {checked} checked. Nobody is given the damaged copies. Run `blindmesh sync` to fetch good ones from the archives.",
             paint(BAD, "Damaged:"),
             number(damaged)
         )?,

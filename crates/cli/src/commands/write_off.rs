@@ -39,8 +39,8 @@ impl Call for WriteOff {
         let (own, was_cloned) = (own + holes.unwrap_or(0), node.write_off_clone());
         ensure!(
             node.write_off() || own > 0 || was_cloned,
-            "only a running archive or analyst that hears every archive can tell what is lost: \
-             bring the dark ones back, or remove them"
+            "to tell what is lost, this node must be running and every archive must answer: \
+             bring back those that do not, or remove them"
         );
         node.wait_for_commit().await?;
         caller

@@ -36,122 +36,122 @@ macro_rules! faults {
 
 faults! {
     Removed = 16, "removed",
-        "this machine is out of the mesh",
-        "Ask an admin.";
+        "this machine has been removed from the mesh, so it can neither send nor fetch",
+        "Ask an admin why. If a thief removed it, the admin can bring it back with `blindmesh recover restate`.";
     FolderGone = 7, "folder_gone",
         "the data folder was deleted, moved or replaced while the node ran, so nothing more is saved",
         "Stop the node, and start it again where its folder now is.";
     DiskFailed = 0, "disk_failed",
-        "a write to the disk failed",
-        "Check the disk, and restart the node.";
+        "a write to the disk failed, so this machine stores nothing more",
+        "Check the disk, and then restart the node.";
     DiskErrors = 8, "disk_errors",
         "the disk gives errors",
         "Check the disk, and who may write to the folder. This ends when the same work succeeds, or at a restart.";
     StoreStuck = 13, "store_stuck",
-        "the index cannot be rebuilt, or old data cannot be dropped",
+        "the node cannot rebuild its index, or cannot delete data that it no longer needs",
         "Check that the disk has room and can be written. The node tries again by itself.";
     BatchRefused = 9, "batch_refused",
-        "archives refuse this machine's objects, as they do beyond its allowance, or once its folder has been put back to one image 32 times",
-        "If an archive has the alert over_allowance, raise that, and nothing is lost. If it has fork_refused, keep this folder on a disk that outlives a boot; then stop it, move `data` aside, and save again what was waiting.";
+        "the archives refuse this machine's new data, which stays on this machine",
+        "Run `blindmesh status` on an archive. It shows the alert over_allowance or fork_refused, and what to do about that.";
     NotReplicating = 10, "not_replicating",
-        "archives answer, but one after another fails to replicate this machine's objects",
-        "Run `blindmesh status` on an archive. Three must be live, have room, and reach each other.";
+        "archives answer, but none of them gets this machine's data to three copies, so it stays on this machine",
+        "Run `blindmesh status` on an archive. At least three must be running, have room, and be able to reach each other.";
     OtherVersion = 52, "other_version",
-        "members speak another version of the protocol, so nothing is exchanged with them",
-        "Upgrade the older side. Whatever it has saved is kept, and is sent afterwards.";
+        "some machines run a release that cannot talk to this one",
+        "Upgrade the older of the two. Whatever it has saved is kept, and is sent afterwards.";
     TooFewArchives = 11, "too_few_archives",
-        "objects are waiting, and the mesh has fewer than three archives",
-        "Admit more: blindmesh admit --help";
+        "data is waiting to be copied, and the mesh has fewer than three archives",
+        "Admit more archives. `blindmesh admit --help` says how.";
     RemovalUnstored = 44, "removal_unstored",
-        "a removal is not on the disk, so nothing is published or exported",
-        "Make room, or replace the disk. If the node has restarted since, sync it, or import a fresh roster.";
+        "this machine heard of a removal and could not write that to its disk, so to be safe it sends nothing",
+        "Make room, or replace the disk. If the node has restarted since, run `blindmesh sync`, or import a fresh courier's file.";
     RosterFlooded = 45, "roster_flooded",
-        "a stolen admin has flooded the roster, so nothing is published or exported",
-        "On an admin's laptop: blindmesh recover restate --without NAME";
+        "a stolen admin has made so many changes to the roster that a removal could be hidden among them, so nothing is sent",
+        "Saving goes on. On an admin's laptop, run `blindmesh recover restate --without NAME`, with the stolen laptop's name.";
     Offline = 38, "offline",
-        "this machine is offline: it reaches no archive, and so cannot count copies",
-        "Check its link. If that works, look at the archives. Meanwhile: blindmesh get --stale";
+        "this machine is offline: it reaches no archive, so it cannot tell whether the data is safe",
+        "Check its network, and then the archives. Meanwhile, `blindmesh get --stale` reads what you have pinned.";
     BelowThree = 17, "below_three",
-        "objects have fewer than three live copies",
-        "Bring dark archives back. For what is gone for good: blindmesh write-off";
+        "some objects are on fewer than three of the archives that answer, so another failure could lose them",
+        "Bring back any archive that does not answer, and new copies are made without you. If some objects are gone for good, run `blindmesh write-off`.";
     SavedLost = 1, "saved_lost",
-        "saved objects rotted before they were sent",
-        "Replace the card, and save again what you still have. Then: blindmesh write-off";
+        "the disk damaged some saved objects before they were sent",
+        "Replace the card. A watched folder is saved again without you; `put` any other files again. Then run `blindmesh write-off`.";
     Cloned = 32, "cloned",
-        "two copies of this machine's folder are publishing in turn",
-        "Find the other, delete its folder, and enrol it afresh. Then: blindmesh write-off";
+        "two copies of this machine's folder are both in use",
+        "Find the other copy, delete its folder, and enrol that machine under a new name. Then run `blindmesh write-off` here.";
     WatchGone = 2, "watch_gone",
-        "the watched folder cannot be read",
+        "the watched folder cannot be read, so new readings are not being saved",
         "Mount the logger's card again, or correct the `watch` setting.";
     WatchUnsaved = 3, "watch_unsaved",
-        "files in the watched folder are not being saved",
-        "Mend or move the files that `blindmesh status` names on that machine.";
+        "some files in the watched folder are not being saved",
+        "Run `blindmesh status` on that machine, and mend or move the files that it names.";
     NoData = 61, "no_data",
         "stations have sent no data for longer than is expected of them",
-        "`blindmesh stations` shows for how long. If the gateway still checks in, look at the logger; if not, at its power and its radio. If the station is meant to be quiet: blindmesh expect --help";
+        "`blindmesh stations` shows for how long. If the gateway still checks in, look at the logger; if not, at its power and its radio. If the station is meant to be quiet, see `blindmesh expect --help`.";
     NotifyFailed = 62, "notify_failed",
-        "nobody is being told of alerts",
-        "Check the `notify` setting, and try it: blindmesh test-notify. The messages are kept, and tried again.";
+        "messages about alerts cannot be delivered",
+        "Check the `notify` setting, and try it with `blindmesh test-notify`. The messages are kept, and are sent when it works.";
     HoldersDark = 18, "holders_dark",
-        "archives are dark",
-        "Look at each. If one is gone for good, admit another, and remove it.";
+        "these archives do not answer",
+        "Look at each. The others make new copies if they can. If one is gone for good, admit another, and then run `blindmesh remove NAME`.";
     AuditFailed = 19, "audit_failed",
-        "archives claim what they cannot produce",
-        "Run `blindmesh verify` on each. If one is not yours to look at, remove it.";
+        "these archives could not produce data that they claim to have, so their copies are not counted",
+        "Run `blindmesh verify` on each. If you cannot log in to one, remove it.";
     OneSite = 25, "one_site",
-        "every live archive is at one site, so one fire could take every copy",
-        "Bring back, or admit, an archive somewhere else.";
+        "all the archives that answer are at one site, so one fire could destroy every copy",
+        "Bring back an archive at another site, or admit one.";
     ForkRefused = 26, "fork_refused",
-        "a machine has written too many rival histories, and its latest is refused",
-        "Look for a folder that is put back at each boot. If the machine was stolen, remove it.";
+        "too many copies of one machine's folder have each sent different data, so its new data is refused",
+        "If it was stolen, remove it. Otherwise its folder is being reset at each boot: put that on a disk that lasts, stop its node, move `data` out of the folder, and save again what was waiting.";
     ListFull = 60, "list_full",
         "this archive's list of what it holds is full, so other archives cannot copy or count some objects",
-        "Nothing is lost. Restoring or cloning a gateway lengthens the list, and so can a thief: remove any stolen machine.";
+        "Nothing is lost. The list grows each time that a gateway is restored or copied, and a thief can fill it on purpose. Remove any of these machines that is stolen.";
     DiskFull = 4, "disk_full",
-        "the disk is full, so this node takes and signs nothing more",
-        "Make room. The node resumes by itself.";
+        "the disk is full, so this machine takes no more data",
+        "What it has is safe. Make room, and the node carries on without a restart.";
     Damaged = 5, "damaged",
-        "batches on the disk are damaged",
-        "Wait for good copies to be fetched. If it keeps coming back, replace the disk.";
+        "some data on this disk is damaged",
+        "Wait for good copies to be fetched from other archives. If this keeps happening, replace the disk.";
     CatalogBehind = 20, "catalog_behind",
-        "the catalog of names cannot be brought up to date",
+        "this laptop cannot update its list of the files' names, so it may not find the newest files",
         "Check that the disk has room and can be written. The node tries again by itself.";
     CannotAccept = 12, "cannot_accept",
-        "connections cannot be accepted",
+        "other machines cannot connect to this one",
         "Raise the node's limit on open files, or free some memory.";
     KeysStuck = 27, "keys_stuck",
         "this analyst cannot make or pass on keys, so others may be unable to read",
         "Check that the disk has room and can be written, and restart the node.";
     PinsBehind = 39, "pins_behind",
-        "not all that is pinned can be read with no link yet",
-        "Run `blindmesh sync` with a link, and check that the disk has room.";
+        "some of what is pinned has not been fetched, so it cannot be read offline yet",
+        "Run `blindmesh sync` while you have a network, and check that the disk has room.";
     SuspectCap = 21, "suspect_cap",
-        "a removed machine's late objects are no longer taken",
-        "If they are honest: blindmesh vouch NAME";
+        "so much suspect data has come from these removed machines that no more is taken",
+        "If you know that the data is honest, run `blindmesh vouch NAME` on an admin's laptop.";
     VoidMembers = 22, "void_members",
-        "machines are out, because their admin was being removed as it admitted them",
-        "Check that each is yours. Then: blindmesh readmit NAME";
+        "these machines' admission does not count, because their admin was being removed as it admitted them",
+        "Check that each is yours, and then run `blindmesh readmit NAME`.";
     OverAllowance = 49, "over_allowance",
-        "producers are beyond their allowance, so their new objects are declined",
-        "If one is stolen, remove it. If it is honest: blindmesh allow SIZE NAME";
+        "these machines are sending more than their allowance, so their new data is refused, and stays with them",
+        "If one is stolen, remove it. Otherwise raise its allowance on an admin's laptop, as in `blindmesh allow 500GB NAME`.";
     UnaccountedMembers = 46, "unaccounted_members",
-        "machines that a removed admin admitted are still members",
-        "Check that each is yours, and remove the rest. Then: blindmesh keep --admitted-by NAME";
+        "these machines were admitted by an admin that has since been removed, so they could be a thief's",
+        "Check each with `blindmesh members`, and remove any that is not yours. Then run `blindmesh keep --admitted-by NAME`, with that admin's name.";
     DoubtedRemoval = 47, "doubted_removal",
-        "an admin that a restatement left out had removed machines, perhaps rightly",
-        "For each: blindmesh remove NAME, or blindmesh keep NAME. An analyst is out until you do.";
+        "an admin that you shut out with `recover restate` had removed these machines, perhaps with good reason",
+        "For each, run `blindmesh remove NAME` if it should be out, or `blindmesh keep NAME` if not. A laptop among them cannot read until you do.";
     ContestedName = 48, "contested_name",
-        "names were given twice at once, so nothing is read under them",
-        "Remove the machine that should not have the name, or give it to the other: blindmesh keep NAME~ID";
+        "two machines were given the same name, so nothing can be read under it",
+        "Remove the machine that should not have the name. Or give the name to one of them with `blindmesh keep NAME~ID`.";
     BudgetSpent = 6, "budget_spent",
-        "this month's byte budget is spent, so until next month only roster news and alerts are exchanged",
-        "Raise `monthly-budget`, or wait for the next month. Saving goes on.";
+        "this month's budget for the link is spent, so no data is sent until next month",
+        "Saving goes on. To send sooner, raise `monthly-budget` and restart the node.";
     ColdStoreDown = 23, "cold_store_down",
         "objects cannot be moved to the bucket, or read from it",
         "Check the bucket and its credentials, or this disk if a file is named. Nothing is lost meanwhile.";
     Stopped = 24, "stopped",
         "this node is not running, so it cannot tell whether all is well",
-        "Start it: blindmesh run";
+        "Start it with `blindmesh run`, or with `systemctl start blindmesh` on a server.";
 }
 
 /// A set of faults. It takes a byte on the wire for the commonest, and a fault that only a later version

@@ -24,7 +24,11 @@ pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
     show_objects(&mut ending, "brought back", "hidden again, with a warning", restored, *are_kept)?;
     for Retrusted { with, without } in trust {
         let (theirs, others) = (count(with.trusted, "object"), number(without.trusted));
-        writeln!(ending, "  They trusted {theirs} of {}. Without their word, it is {others}.", with.name)?;
+        writeln!(
+            ending,
+            "  They had trusted {theirs} of {}. Without their word, the number trusted is {others}.",
+            with.name
+        )?;
     }
     for (producer, monthly_bytes) in allowances {
         let whom = producer.as_deref().unwrap_or("every other machine");
@@ -35,9 +39,9 @@ pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
     }
     if !ending.is_empty() {
         let heading = match are_kept {
-            true => "You keep these deeds of theirs, and sign them as your own:",
+            true => "You keep these decisions of theirs, which now count as your own:",
             false => {
-                "These deeds of theirs end, since any may be a thief's. If all are honest, add --keep-deeds:"
+                "These decisions of theirs end, since a thief may have made any of them. If all are honest, add --keep-deeds:"
             }
         };
         writeln!(out, "{heading}")?;
@@ -49,7 +53,7 @@ pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
             (paint(COMMAND, "blindmesh vouch NAME"), paint(COMMAND, "blindmesh recover restate --keep NAME"));
         writeln!(
             out,
-            "They removed these, which stay out. If a thief did that, {vouch} shows all that one wrote, and {restate} brings it back:"
+            "They removed these machines, which stay removed. If a thief did that, {restate} brings a machine back, and {vouch} only makes its data readable again:"
         )?;
     }
     for Tally { name, trusted, suspect, .. } in removed {

@@ -30,7 +30,7 @@ pub struct Allow {
     /// How much, such as 500GB
     #[arg(value_name = "SIZE", value_parser = settings::bytes)]
     monthly_bytes: u64,
-    /// The producers [default: all that have no allowance of their own]
+    /// The gateways or analysts [default: all that have no allowance of their own]
     #[arg(value_name = "NAME|ID")]
     producers: Vec<String>,
     #[command(flatten)]
@@ -56,7 +56,11 @@ pub struct Allowed {
 impl Keep {
     pub fn run(self, context: &Context) -> Result<()> {
         let show = |out: &mut dyn std::io::Write, Outline { machines }: &Outline| {
-            show_every_machine(out, "This says that these are yours, and no thief's:", machines)
+            show_every_machine(
+                out,
+                "You are confirming that these machines are yours, and not a thief's:",
+                machines,
+            )
         };
         let Some(report) = self.consent.obtain(context, self.patience, &self, show)? else { return Ok(()) };
         report.print(context, |Kept { kept }| {

@@ -116,7 +116,7 @@ impl Consent {
             if !plan.synced {
                 writeln!(
                     err,
-                    "{} so this rests on what it already knew.",
+                    "{} so it does not know of the latest data or of other admins' changes.",
                     paint(WARN, "This laptop could not sync,")
                 )?;
             }
@@ -165,12 +165,15 @@ impl<T: Serialize> Report<T> {
             let members = paint(COMMAND, "blindmesh members");
             writeln!(
                 anstream::stderr(),
-                "This laptop is out of the mesh now. Check with {members} on another machine that this has arrived; if not, do it again from an admin's."
+                "This laptop is now out of the mesh. Run {members} on another machine to check that the change has arrived. If it has not, make it again on another admin's laptop."
             )?;
         } else if !self.synced {
             let (warning, sync) =
                 (paint(WARN, "The archives may not have this yet."), paint(COMMAND, "blindmesh sync"));
-            writeln!(anstream::stderr(), "{warning} It is stored here, and leaves with the next {sync}")?;
+            writeln!(
+                anstream::stderr(),
+                "{warning} The change is stored on this laptop, and is sent at the next {sync}"
+            )?;
         }
         Ok(())
     }

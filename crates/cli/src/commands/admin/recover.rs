@@ -166,9 +166,9 @@ impl Restate {
                 paint(GOOD, "Restated"),
                 short(generation)
             )?;
-            say!("Machines that were out return by themselves, when they next dial.")?;
+            say!("Machines that you have brought back return by themselves, when they next connect.")?;
             say!(
-                "If anything was sealed to the thief alone, then run {}",
+                "If reads say that no key opens some files, run {}",
                 paint(COMMAND, "blindmesh recover keys")
             )
         })
@@ -195,18 +195,22 @@ fn show(out: &mut dyn Write, outline: &RestatementOutline) -> io::Result<()> {
     show_machines(out, "These stay:", &pick(&outline.machines, &outline.staying))?;
     show_every_machine(
         out,
-        "These are out, and COME BACK. Make sure that none is stolen:",
+        "These machines were removed, and will COME BACK. Make sure that none of them is stolen:",
         &pick(&outline.machines, &outline.returning),
     )?;
     show_machines(
         out,
-        "These are LEFT OUT, for good, unless you --keep them:",
+        "These machines will be LEFT OUT for good, unless you name them with --keep:",
         &pick(&outline.machines, &outline.leaving),
     )?;
-    show_machines(out, "These are out, and stay out:", &pick(&outline.machines, &outline.staying_out))?;
+    show_machines(
+        out,
+        "These machines were removed, and stay removed:",
+        &pick(&outline.machines, &outline.staying_out),
+    )?;
     show_every_machine(
         out,
-        "These have too many trusted runs, and some become SUSPECT until you vouch for them:",
+        "The trusted data of these machines is in too many pieces to list, so some becomes SUSPECT until you run `blindmesh vouch`:",
         &pick(&outline.machines, &outline.losing_trust),
     )?;
     show_deeds(out, &outline.deeds)?;

@@ -25,7 +25,7 @@ pub struct Remove {
     /// Keep this machine, which a removed admin had admitted
     #[arg(long, value_name = "NAME")]
     keep: Vec<String>,
-    /// Keep what these admins retracted, brought back, trusted, allowed and settled. It ends otherwise
+    /// Keep these admins' past decisions, such as what they retracted or vouched for. Otherwise those end
     #[arg(long)]
     #[serde(default)]
     keep_deeds: bool,
@@ -65,13 +65,13 @@ impl Remove {
         let Some(report) = self.consent.obtain(context, self.patience, &self, show)? else { return Ok(()) };
         report.print(context, |Removed { removed, generation }| {
             if removed.is_empty() {
-                return say!("{} their deeds. They were removed already.", paint(GOOD, "Kept"));
+                return say!("{} their decisions. The machines themselves had been removed already.", paint(GOOD, "Kept"));
             }
             say!("{} {}.", paint(GOOD, "Removed"), removed.join(", "))?;
             if let Some(generation) = generation {
-                say!("Whoever has seen this seals to the new generation, {}.", short(generation))?;
+                say!("Each machine that hears of this encrypts all that it sends with the new key, {}.", short(generation))?;
             }
-            say!("To see who has not, and the rewrap's progress: {}", paint(COMMAND, "blindmesh status"))
+            say!("Leave `blindmesh run` going on a laptop, to lock older data with that key too. To follow the progress, run {}", paint(COMMAND, "blindmesh status"))
         })
     }
 }
@@ -101,14 +101,13 @@ impl Call for Remove {
 fn show(out: &mut dyn Write, outline: &RemovalOutline) -> io::Result<()> {
     let RemovalOutline { targets, dependants, staying, machines, deeds } = outline;
     show_tallies(out, "This removes, for good:", targets, machines)?;
-    let heading = "These analysts owe their place to that, and are removed too, unless you --keep them:";
+    let heading = "These laptops were admitted by an admin that you are removing. They are removed too, unless you name them with --keep:";
     show_tallies(out, heading, dependants, machines)?;
-    let heading =
-        "These owe their place to that. They stay, and raise an alert until you keep or remove them:";
+    let heading = "These machines were admitted by an admin that you are removing. They go on working, with an alert until you `keep` or `remove` them:";
     show_machines(out, heading, &pick(machines, staying))?;
     writeln!(
         out,
-        "Anything else that they wrote is suspect, and is not read by name until you vouch for it."
+        "Anything else that they wrote becomes suspect. It is kept, but reads leave it out until you run `blindmesh vouch`."
     )?;
     show_deeds(out, deeds)
 }
@@ -136,7 +135,7 @@ impl Readmit {
     pub fn run(self, context: &Context) -> Result<()> {
         self.patience.client(context)?.ask(&self)?.print(context, |Readmitted { admitted }| {
             if admitted.is_empty() {
-                return say!("No admission is void.");
+                return say!("No machine needs to be admitted again.");
             }
             say!("{} {}.", paint(GOOD, "Readmitted"), admitted.join(", "))
         })

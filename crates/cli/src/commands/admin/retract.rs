@@ -46,7 +46,7 @@ impl Retract {
             }
             if *retracted {
                 say!(
-                    "Its bytes are kept, and readable by id. To undo: {}",
+                    "The data is kept, and can still be read by its id. To undo this, run {}",
                     paint(COMMAND, "blindmesh retract --undo ID")
                 )?;
             }

@@ -110,7 +110,7 @@ impl Read {
         }
         doubts.iter().try_for_each(remark)?;
         let message = match failed {
-            0 => "the folder is not whole, so files may be missing, short or out of date".to_owned(),
+            0 => "this archive's folder is damaged or incomplete, so files may be missing, short or out of date: try another archive's".to_owned(),
             _ => format!(
                 "{} could not be read or written: try another archive's folder",
                 count(failed, "file")

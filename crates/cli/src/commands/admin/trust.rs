@@ -22,7 +22,7 @@ pub struct CutoffFlags {
     /// Trust only this object, and what it had saved before it. No false clock gets past this
     #[arg(long, value_name = "ID")]
     trust_through: Option<ObjectId>,
-    /// Trust only this batch and those that it follows. When a flag above finds the choice unclear, it lists some
+    /// Trust this stretch of its history. The flags above list such ids when they cannot tell which you mean
     #[arg(long, value_name = "ID")]
     #[serde(default)]
     trust_batch: Vec<BatchId>,
@@ -34,7 +34,7 @@ pub struct CutoffFlags {
 #[derive(clap::Args, Serialize, Deserialize)]
 #[command(mut_arg("trust_nothing", |flag| flag.hide(true)))]
 pub struct Vouch {
-    /// The machine that is out
+    /// The machine that was removed
     #[arg(value_name = "NAME|ID")]
     machine: String,
     #[command(flatten)]

@@ -133,7 +133,7 @@ impl<'a> Pass<'a> {
                     }
                 }
                 (Offer::OtherDate(current), Some(stamp)) if !stamp.matches(current) => {
-                    let why = "its name now reads otherwise, with a date that was not asked for. \
+                    let why = "the mesh now has other contents under this name, with a date that you did not ask for. \
                         Run this without --since and --until to bring it up to date";
                     self.note_outdated(name, why, last)?;
                 }

@@ -98,8 +98,8 @@ impl Args {
             View::Objects => {
                 if !client.is_running() && !context.json {
                     let as_of =
-                        if is_analyst { ", so" } else { ": this is as of the last `blindmesh sync`, and" };
-                    remark(format!("Not running{as_of} copies are not counted."))?;
+                        if is_analyst { ", so" } else { ", so this is as of the last `blindmesh sync`, and" };
+                    remark(format!("The node is not running{as_of} copies are not counted."))?;
                 }
                 print(replies, context, objects::HEADING, |line: &objects::Line, out| {
                     line.describe(client.is_running(), out)
@@ -203,8 +203,10 @@ impl Warn for Flaws {
 impl Flaws {
     fn into_text(mut self) -> String {
         if self.more > 0 {
-            self.first
-                .push(format!("And {}: list fewer names to see those.", count(self.more, "more warning")));
+            self.first.push(format!(
+                "There are also {}. List fewer names to see those.",
+                count(self.more, "more warning")
+            ));
         }
         self.first.join("\n")
     }
