@@ -20,7 +20,6 @@ mod output;
 mod patience;
 mod selection;
 mod settings;
-mod whole_file;
 
 use std::env;
 use std::io::{self, Write};
@@ -52,7 +51,7 @@ const EXIT_UNHEALTHY: u8 = 3;
     name = "blindmesh",
     version,
     max_term_width = 110,
-    after_help = format!("{HINT}\nExit codes: 0 done, 1 failed, 2 bad usage, 3 unhealthy, or the answer is not whole.")
+    after_help = format!("{HINT}\nExit codes: 0 done, 1 failed, 2 bad usage, 3 there is an alert, or the answer would be incomplete.")
 )]
 struct Cli {
     /// The node's folder [default: blindmesh, in the platform's data folder]
@@ -73,7 +72,7 @@ struct Cli {
 
 /// Runs the command that the arguments give.
 pub fn main() -> ExitCode {
-    let Err(error) = run() else { return ExitCode::SUCCESS };
+    let Err(error) = blindmesh_platform::process::on_full_stack(run) else { return ExitCode::SUCCESS };
     if error.is::<Unhealthy>() {
         return EXIT_UNHEALTHY.into();
     }

@@ -6,9 +6,8 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use blindmesh_platform::process::forbid_core_dumps;
 use blindmesh_roster::Role;
-use blindmesh_seal::planted;
-use rustix::process::{Resource, Rlimit, setrlimit};
 
 static IS_WIPING: AtomicBool = AtomicBool::new(false);
 
@@ -60,7 +59,7 @@ unsafe impl GlobalAlloc for WipingAllocator {
 
 /// Sets this process up for a node of this role. An archive has no secret but its signing key.
 pub(crate) fn protect(role: Role) {
-    if role == Role::Archive || planted::active("keep-freed-memory") {
+    if role == Role::Archive {
         return;
     }
     IS_WIPING.store(role == Role::Gateway, Relaxed);
@@ -70,12 +69,4 @@ pub(crate) fn protect(role: Role) {
     if !blindmesh_seal::keys_are_locked_in_ram() {
         tracing::warn!("keys could be written to swap: raise the limit on locked memory, or turn swap off");
     }
-}
-
-fn forbid_core_dumps() -> std::io::Result<()> {
-    setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
-    // Linux ignores that limit when it pipes a dump to a program. This leaves all memory out of the dump.
-    #[cfg(target_os = "linux")]
-    std::fs::write("/proc/self/coredump_filter", "0")?;
-    Ok(())
 }
