@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use blindmesh_sync::LinkCosts;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::folder::replace_file;
 use crate::{Fault, Folder, Node};
@@ -106,9 +106,11 @@ impl Node {
             let node = self.clone();
             self.spawn_blocking(move || node.save_spending());
             let save_at = Instant::now() + SAVE_EVERY;
-            while Instant::now() < save_at
-                && timeout(CHECK_EVERY, meter.reaches(total.saturating_add(step))).await.is_err()
-            {
+            while Instant::now() < save_at {
+                tokio::select! {
+                    () = meter.reaches(total.saturating_add(step)) => break,
+                    () = self.tick_after(CHECK_EVERY) => {}
+                }
                 self.enforce_budget();
                 if self.0.budget.has_save_failed.swap(false, Relaxed) {
                     break;

@@ -50,7 +50,7 @@ impl Node {
     pub(crate) async fn watch_folder(self) {
         let pause = if self.role() == Role::Gateway { GATEWAY_CHECK_EVERY } else { CHECK_EVERY };
         while !self.0.disk.is_gone() {
-            tokio::time::sleep(pause).await;
+            self.tick_after(pause).await;
             let disk = self.0.disk.clone();
             blocking(move || disk.check_in_place().ok()).await;
             self.look_at_alerts();

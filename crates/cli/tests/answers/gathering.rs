@@ -132,6 +132,25 @@ fn a_row_after_a_quiet_spell_leaves_at_once_and_the_next_wait_for_a_sync_or_a_pu
     Ok(())
 }
 
+/// Each sync begins a new hold. The last row, and so the silence, is older than that.
+#[test]
+fn a_row_after_a_silence_leaves_at_once_though_the_last_rows_left_lately() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&["--watch-gather-for=20s"])?;
+    station.gateway().sync()?;
+    log_rows(&station, "level.csv", 3)?;
+    let silent_since = Instant::now();
+    thread::sleep(Duration::from_secs(15));
+    station.gateway().sync()?;
+    let before = objects(&station)?;
+
+    thread::sleep(Duration::from_secs(21).saturating_sub(silent_since.elapsed()));
+    log_rows(&station, "level.csv", 2)?;
+    station.gateway().sync()?;
+    assert_eq!(objects(&station)? - before, 2, "the first of these was held, and gathered with the second");
+    Ok(())
+}
+
 #[test]
 fn live_rows_that_wait_survive_a_kill_and_their_files_deletion() -> Result<()> {
     let station = Station::new()?;

@@ -39,12 +39,14 @@ pub mod model {
 }
 
 use std::path::{self, PathBuf};
-use std::time::Duration;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use blindmesh_node::{Gatherer, Node, OutboxMarks, blocking, replace_file};
 use blindmesh_platform::files::path_from_bytes;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::runtime::Handle;
+use tokio::time::sleep;
 
 use self::round::{gather, round};
 use self::tracker::{CURSORS, Surroundings, Tracker};
@@ -142,12 +144,12 @@ pub fn stand_in(node: &Node) {
         Options { folder, interval: never, gather_for: Duration::ZERO, finished_after: never, delete: false };
     let at_start = node.outbox_marks();
     // Cursors that cannot be written must not stop a command. The next watcher raises the alert.
-    if let Some(tracker) = open_tracker(node, options, at_start).ok().filter(|_| !at_start.held().is_empty())
-    {
+    let Ok(mut tracker) = open_tracker(node, options, at_start) else { return };
+    if !at_start.held().is_empty() {
         let (outlet, gatherer) = (node.clone(), node.gatherer());
         node.spawn(async move {
             gatherer.wanted().await;
-            gather(&outlet, tracker).await;
+            blocking(move || finish(&outlet, gather(&outlet, &mut tracker))).await;
         });
     }
 }
@@ -169,16 +171,46 @@ fn own_folders(node: &Node) -> Vec<PathBuf> {
     vec![node.folder().identity_dir(), node.folder().data_dir()]
 }
 
-/// Makes a round at every interval, and gathers whenever the node asks.
-async fn watch(node: Node, mut tracker: Tracker, gatherer: Gatherer) {
+/// The watcher keeps a thread, and sleeps on it. So a scan that finds nothing wakes a gateway only once.
+async fn watch(node: Node, tracker: Tracker, gatherer: Gatherer) {
+    let (ask_to_gather, asked) = mpsc::channel();
+    let pass_on_requests = async {
+        loop {
+            gatherer.wanted().await;
+            if ask_to_gather.send(()).is_err() {
+                return;
+            }
+        }
+    };
+    tokio::join!(blocking(move || make_rounds(&node, tracker, &asked)), pass_on_requests);
+}
+
+/// Makes a round at every interval, and gathers whenever it is asked to, until the node shuts down.
+fn make_rounds(node: &Node, mut tracker: Tracker, asked: &Receiver<()>) {
+    let mut last_outcome = None;
     loop {
         // A row that is saved and not yet in its cursor would keep all held rows from being gathered.
-        tracker = node.unbroken(round(&node, tracker)).await;
-        std::mem::take(tracker.trouble()).report(node.alerts());
-        node.look_at_alerts();
+        finish(node, node.unbroken(round(node, &mut tracker)));
+        let trouble = std::mem::take(tracker.trouble());
+        trouble.report(node.alerts());
+        let outcome = Some((trouble, node.outbox_marks()));
+        if outcome != last_outcome {
+            node.look_at_alerts();
+            last_outcome = outcome;
+        }
         let next_round = Instant::now() + tracker.pause();
-        while timeout_at(next_round, gatherer.wanted()).await.is_ok() {
-            tracker = gather(&node, tracker).await;
+        loop {
+            match asked.recv_timeout(next_round.saturating_duration_since(Instant::now())) {
+                Ok(()) => finish(node, gather(node, &mut tracker)),
+                Err(RecvTimeoutError::Timeout) => break,
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
         }
     }
+}
+
+/// Blocks until the work is done, or the node shuts down.
+fn finish(node: &Node, work: impl Future<Output = ()>) {
+    // Work that is cut off is as after a crash, from which the next start recovers.
+    let _ = Handle::current().block_on(node.until_stopped(work));
 }

@@ -1,4 +1,4 @@
-//! Saving pieces on a node.
+//! Saving pieces on a node, from a thread that may wait for a disk.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -7,7 +7,7 @@ use blindmesh_node::{Node, OutboxMarks, Saving, Upload};
 
 use super::Error;
 use super::piece::Piece;
-use super::round::{Outlet, lend};
+use super::round::Outlet;
 use super::trouble::Trouble;
 
 impl Outlet for Node {
@@ -27,8 +27,10 @@ impl Outlet for Node {
         Node::hold_for(self, wait);
     }
 
-    async fn blocking<R: Send + 'static>(&self, work: impl FnOnce() -> R + Send + 'static) -> R {
-        blindmesh_node::blocking(work).await
+    /// Yields first, so that a shutdown can end a long round.
+    async fn step<R>(&self, work: impl FnOnce() -> R) -> R {
+        tokio::task::yield_now().await;
+        work()
     }
 
     /// Queues every piece before it waits for any, so that they share fsyncs.
@@ -79,9 +81,7 @@ async fn queue(node: &Node, piece: &Piece, hold: bool) -> Result<Option<Saving>,
 async fn read(node: &Node, piece: &Piece) -> Result<Option<Upload>, Error> {
     let (mut upload, mut reader) = (node.upload()?, piece.reader());
     while !reader.is_done() {
-        let bytes;
-        (reader, bytes) = lend(node, reader, |reader| reader.next_block()).await;
-        let Some(bytes) = bytes? else { return Ok(None) };
+        let Some(bytes) = node.step(|| reader.next_block()).await? else { return Ok(None) };
         upload.write(&bytes).await?;
     }
     Ok(Some(upload))

@@ -20,11 +20,8 @@ pub trait Outlet {
     fn would_gather(&self) -> bool;
     /// Keeps the link from asking for held rows for this long.
     fn hold_for(&self, wait: Duration);
-    /// Does work that may wait for a disk.
-    fn blocking<R: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> R + Send + 'static,
-    ) -> impl Future<Output = R>;
+    /// Does a step that may wait for a disk. The round may be dropped just before it.
+    fn step<R>(&self, work: impl FnOnce() -> R) -> impl Future<Output = R>;
     /// Returns the pieces that are durable, each with its position. With `hold`, they may be replaced later.
     fn save(
         &self,
@@ -41,81 +38,72 @@ pub trait Outlet {
 }
 
 /// Saves what is new. The tracker then has whatever trouble there was.
-pub async fn round(outlet: &impl Outlet, tracker: Tracker) -> Tracker {
+pub async fn round(outlet: &impl Outlet, tracker: &mut Tracker) {
     let (now, marks) = (outlet.now(), outlet.marks());
-    let (mut tracker, pieces) = lend(outlet, tracker, move |tracker| tracker.scan(now, marks)).await;
+    let pieces = outlet.step(|| tracker.scan(now, marks)).await;
+    let saved = if pieces.is_empty() { Vec::new() } else { save(outlet, tracker, pieces).await };
+    let held = outlet.marks().held();
+    outlet.step(|| tracker.settle(&saved, held)).await;
+    if tracker.is_deletion_due() {
+        delete_finished(outlet, tracker).await;
+    }
+}
+
+async fn save(outlet: &impl Outlet, tracker: &mut Tracker, pieces: Vec<Piece>) -> Vec<(Piece, u64)> {
+    // Held alone, such a row would only be late, and cost the card twice as many fsyncs.
+    if tracker.has_been_quiet(outlet.now()) && outlet.marks().held().is_empty() {
+        outlet.hold_for(Duration::ZERO);
+    }
     let hold = !outlet.would_gather() && tracker.may_hold(&pieces, outlet.marks().held());
-    if !hold && !pieces.is_empty() {
-        tracker = replace_held(outlet, tracker).await;
+    if !hold {
+        replace_held(outlet, tracker).await;
     }
     let saved = outlet.save(pieces, hold, tracker.trouble()).await;
-    let held = outlet.marks().held();
-    if held.is_empty() && saved.iter().any(|(piece, _)| files::has_lines(&piece.name)) {
-        outlet.hold_for(tracker.hold());
+    if saved.iter().any(|(piece, _)| files::has_lines(&piece.name)) {
+        tracker.note_rows(outlet.now());
+        if outlet.marks().held().is_empty() {
+            outlet.hold_for(tracker.hold());
+        }
     }
-    (tracker, ()) = lend(outlet, tracker, move |tracker| tracker.settle(&saved, held)).await;
-    if tracker.is_deletion_due() {
-        tracker = delete_finished(outlet, tracker).await;
-    }
-    tracker
+    saved
 }
 
 /// A file is the only other copy of its unsent parts. So it goes only once those have been read back.
-async fn delete_finished(outlet: &impl Outlet, tracker: Tracker) -> Tracker {
-    let (tracker, closed) = lend(outlet, tracker, |tracker| tracker.closed_and_done_with()).await;
+async fn delete_finished(outlet: &impl Outlet, tracker: &mut Tracker) {
+    let closed = outlet.step(|| tracker.closed_and_done_with()).await;
     if closed.is_empty() {
-        return tracker;
+        return;
     }
-    let mut tracker = replace_held(outlet, tracker).await;
+    replace_held(outlet, tracker).await;
     for positions in tracker.unsent_of(&closed) {
         if !outlet.verify(positions, tracker.trouble()).await {
-            return tracker;
+            return;
         }
     }
     let marks = outlet.marks();
-    lend(outlet, tracker, move |tracker| tracker.delete_finished(&closed, marks)).await.0
+    outlet.step(|| tracker.delete_finished(&closed, marks)).await;
 }
 
 /// Lets the held rows go, gathered if they can be.
-pub async fn gather(outlet: &impl Outlet, tracker: Tracker) -> Tracker {
-    if outlet.marks().held().is_empty() {
-        return tracker;
+pub async fn gather(outlet: &impl Outlet, tracker: &mut Tracker) {
+    if !outlet.marks().held().is_empty() {
+        let now = outlet.now();
+        outlet.step(|| tracker.look(now)).await;
+        replace_held(outlet, tracker).await;
     }
-    let now = outlet.now();
-    let (tracker, ()) = lend(outlet, tracker, move |tracker| tracker.look(now)).await;
-    replace_held(outlet, tracker).await
 }
 
-async fn replace_held(outlet: &impl Outlet, tracker: Tracker) -> Tracker {
+async fn replace_held(outlet: &impl Outlet, tracker: &mut Tracker) {
     let held = outlet.marks().held();
     if held.is_empty() {
-        return tracker;
+        return;
     }
-    let positions = held.clone();
-    let (tracker, gathered) =
-        lend(outlet, tracker, move |tracker| tracker.prepare_to_gather(&positions)).await;
-    let tracker = match gathered {
-        Some(pieces) if outlet.replace_held(held.clone(), &pieces).await => {
-            lend(outlet, tracker, move |tracker| tracker.note_gathered(&pieces, held.start)).await.0
-        }
-        _ => {
-            outlet.let_go().await;
-            tracker
-        }
-    };
+    if let Some(pieces) = outlet.step(|| tracker.prepare_to_gather(&held)).await
+        && outlet.replace_held(held.clone(), &pieces).await
+    {
+        outlet.step(|| tracker.note_gathered(&pieces, held.start)).await;
+    } else {
+        outlet.let_go().await;
+    }
     outlet.hold_for(tracker.hold());
-    tracker
-}
-
-/// Lends `state` to a thread that may wait for a disk.
-pub async fn lend<S: Send + 'static, R: Send + 'static>(
-    outlet: &impl Outlet,
-    mut state: S,
-    work: impl FnOnce(&mut S) -> R + Send + 'static,
-) -> (S, R) {
-    let work = move || {
-        let result = work(&mut state);
-        (state, result)
-    };
-    outlet.blocking(work).await
 }

@@ -11,7 +11,7 @@ use super::files;
 const NAMED: usize = 3;
 
 /// The faults of one round.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Trouble {
     /// Why the folder itself cannot be read.
     pub gone: Option<String>,

@@ -69,6 +69,7 @@ pub struct Tracker {
     has_backlog: bool,
     /// Whether the last look found a file in the place of another.
     has_displaced: bool,
+    rows_saved_at: Option<Instant>,
     trouble: Trouble,
 }
 
@@ -100,6 +101,7 @@ impl Tracker {
             left_unsaved,
             has_backlog,
             has_displaced,
+            rows_saved_at: None,
             trouble,
         })
     }
@@ -117,8 +119,7 @@ impl Tracker {
     pub(super) fn may_hold(&self, pieces: &[Piece], held: Range<u64>) -> bool {
         let with_cursors = pieces.iter().filter_map(|piece| Some((piece, self.cursors.get(piece.number)?)));
         // A file that is rewritten at every scan would have a hold begun and given up each time.
-        !pieces.is_empty()
-            && !self.has_displaced
+        !self.has_displaced
             && !self.listed().any(|(_, _, cursor)| cursor.is_renamed_while(&held))
             && pieces.iter().all(|piece| files::has_lines(&piece.name))
             && gathering::are_all_of(self.listed().map(|(_, _, cursor)| cursor), &held)
@@ -211,6 +212,15 @@ impl Tracker {
     /// How long to hold further rows once some have left. One of them may have waited for a scan already.
     pub(super) fn hold(&self) -> Duration {
         self.options.gather_for.saturating_sub(self.options.interval)
+    }
+
+    pub(super) fn note_rows(&mut self, now: Instant) {
+        self.rows_saved_at = Some(now);
+    }
+
+    /// Whether no row has come for as long as rows are held.
+    pub(super) fn has_been_quiet(&self, now: Instant) -> bool {
+        self.rows_saved_at.is_some_and(|at| now - at >= self.hold())
     }
 
     /// What has gone wrong, until it is taken. It has held up no other file.
