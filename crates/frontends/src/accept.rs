@@ -16,6 +16,7 @@ pub(crate) struct Queue(watch::Receiver<bool>);
 impl Queue {
     /// Returns once a client is waiting, or none ever will.
     pub async fn forms(&mut self) {
+        // The error says that none ever will.
         let _ = self.0.wait_for(|is_waiting| *is_waiting).await;
     }
 }

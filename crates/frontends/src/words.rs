@@ -37,30 +37,21 @@ pub(crate) fn compact(n: f64) -> String {
 }
 
 /// In the one unit that suits it.
-pub(crate) fn span(duration: Duration) -> String {
-    match duration.as_secs() {
-        seconds @ ..120 => format!("{seconds} s"),
-        seconds @ ..7_200 => format!("{} min", seconds / 60),
-        seconds @ ..172_800 => format!("{} h", seconds / 3_600),
-        seconds => format!("{} days", seconds / 86_400),
-    }
-}
-
-/// The same, of seconds.
 pub fn span_s(seconds: u64) -> String {
-    span(Duration::from_secs(seconds))
+    match seconds {
+        ..120 => format!("{seconds} s"),
+        120..7_200 => format!("{} min", seconds / 60),
+        7_200..172_800 => format!("{} h", seconds / 3_600),
+        _ => format!("{} days", seconds / 86_400),
+    }
 }
 
 /// `3 h ago`, or `not heard`.
 pub fn ago_s(seconds: Option<u64>) -> String {
-    ago(seconds.map(Duration::from_secs))
-}
-
-pub(crate) fn ago(duration: Option<Duration>) -> String {
-    match duration {
+    match seconds {
         None => "not heard".to_owned(),
-        Some(duration) if duration.as_secs() < 10 => "just now".to_owned(),
-        Some(duration) => format!("{} ago", span(duration)),
+        Some(..10) => "just now".to_owned(),
+        Some(seconds) => format!("{} ago", span_s(seconds)),
     }
 }
 

@@ -65,7 +65,7 @@ impl Folder {
     /// The folder's data, for reading it without a node. Reads of what has moved to a bucket block.
     pub fn data(&self) -> Result<Arc<dyn Disk>> {
         self.check_version()?;
-        let options = tier::Options { patience: RECOVERY_PATIENCE, ..Default::default() };
+        let options = tier::Options { read_timeout: RECOVERY_PATIENCE, ..Default::default() };
         Ok(Data::over(FsDisk::for_reading(self.data_dir()), options)?.disk)
     }
 }

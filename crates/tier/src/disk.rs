@@ -31,7 +31,7 @@ pub struct Options {
     /// nothing moves.
     pub local_bytes: Option<u64>,
     /// How long a read may wait for the bucket. A running node must leave this at zero.
-    pub patience: Duration,
+    pub read_timeout: Duration,
     /// Settings of `object_store`'s S3 client, such as `endpoint`, that override the `AWS_*` variables.
     pub settings: Vec<(String, String)>,
 }
@@ -93,6 +93,7 @@ impl TieredDisk {
         runtime.spawn(mover::run(tier.clone()));
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().name("tier".into()).spawn(move || {
+            // Nothing is ever sent: the sender is dropped.
             runtime.block_on(stopped).ok();
             runtime.shutdown_timeout(RETRY_AFTER);
         })?;
@@ -124,6 +125,7 @@ impl Drop for TieredDisk {
     fn drop(&mut self) {
         if let Some((stop, thread)) = self.worker.take() {
             drop(stop);
+            // A panic there has been printed already.
             thread.join().ok();
         }
     }
@@ -201,12 +203,15 @@ impl Disk for TieredDisk {
 impl Tier {
     /// Notes how a request went, and logs when an outage begins and ends.
     pub fn note<T>(&self, result: Result<T, impl Display>) -> Option<T> {
-        let now = result.as_ref().err().map(ToString::to_string);
-        match (std::mem::replace(&mut *self.outage.lock(), now), &result) {
-            (None, Err(error)) => tracing::warn!(%error, "the bucket does not answer"),
+        let mut outage = self.outage.lock();
+        match (&*outage, &result) {
+            (None, Err(error)) => {
+                tracing::warn!(%error, "the bucket does not answer, so what has moved there cannot be read for now")
+            }
             (Some(_), Ok(_)) => tracing::info!("the bucket answers again"),
             _ => {}
         }
+        *outage = result.as_ref().err().map(ToString::to_string);
         result.ok()
     }
 
@@ -245,13 +250,13 @@ impl MovedFile {
     }
 
     fn wait_for_blocks(&self, numbers: RangeInclusive<u64>) -> io::Result<Vec<Bytes>> {
-        let deadline = Instant::now() + self.tier.options.patience;
+        let deadline = Instant::now() + self.tier.options.read_timeout;
         let mut cache = self.tier.cache.lock();
         loop {
             if let Some(blocks) = self.blocks(&mut cache, numbers.clone()) {
                 return Ok(blocks);
             }
-            if self.tier.options.patience.is_zero() {
+            if self.tier.options.read_timeout.is_zero() {
                 return Err(ErrorKind::WouldBlock.into());
             }
             if self.tier.fetch_ended.wait_until(&mut cache, deadline).timed_out() {

@@ -16,7 +16,7 @@
 //! use blindmesh_store::MemDisk;
 //! use blindmesh_tier::{Options, TieredDisk};
 //!
-//! let options = || Options { local_bytes: None, patience: Duration::from_secs(30), settings: Vec::new() };
+//! let options = || Options { local_bytes: None, read_timeout: Duration::from_secs(30), settings: Vec::new() };
 //! let disk = Arc::new(MemDisk::new());
 //! assert!(TieredDisk::open(disk.clone(), options())?.is_none());
 //!

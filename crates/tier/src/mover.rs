@@ -22,7 +22,7 @@ const LOW_DISK_BYTES: u64 = 1 << 30;
 /// How often an idle archive makes sure that its bucket answers.
 const PROBE_INTERVAL: Duration = Duration::from_secs(60);
 /// The longest between two tries at a file that fails to move.
-const LONGEST_REST: Duration = Duration::from_secs(6 * 3600);
+const MAX_BACKOFF: Duration = Duration::from_secs(6 * 3600);
 
 /// The finished files that are still local, oldest first.
 #[derive(Default)]
@@ -38,7 +38,7 @@ pub(crate) struct Queue {
 
 struct Stuck {
     why: String,
-    rest: Duration,
+    backoff: Duration,
     retry_at: Instant,
 }
 
@@ -56,7 +56,9 @@ impl Queue {
     }
 
     pub fn withdraw(&mut self, path: &str) {
-        self.moving.take_if(|moving| moving == path);
+        if self.moving.as_deref() == Some(path) {
+            self.moving = None;
+        }
         self.stuck.remove(path);
         if let Some(size) = self.sizes.remove(path) {
             self.bytes -= size;
@@ -72,17 +74,21 @@ impl Queue {
     /// A read error may pass, or may be a bad sector that the scrub will mend. Each try uploads all that
     /// lies before it, so the tries grow rare.
     fn put_off(&mut self, path: String, error: &io::Error) {
-        let rest = self.stuck.get(&path).map_or(RETRY_AFTER, |stuck| LONGEST_REST.min(2 * stuck.rest));
+        let backoff = self.stuck.get(&path).map_or(RETRY_AFTER, |stuck| MAX_BACKOFF.min(2 * stuck.backoff));
         if self.sizes.contains_key(&path) {
-            self.stuck.insert(path, Stuck { why: error.to_string(), rest, retry_at: Instant::now() + rest });
+            self.stuck
+                .insert(path, Stuck { why: error.to_string(), backoff, retry_at: Instant::now() + backoff });
         }
     }
 
-    /// Picks the oldest file that is not resting, if there is too much. It goes to the back, so that one
+    /// Picks the oldest file that is not backing off, if there is too much. It goes to the back, so that one
     /// that cannot move holds up no other.
     fn next(&mut self, allowance: u64) -> Option<String> {
+        if self.bytes <= allowance {
+            return None;
+        }
         let is_ready = |path| self.stuck.get(path).is_none_or(|stuck| Instant::now() >= stuck.retry_at);
-        let ready = self.order.iter().position(is_ready).filter(|_| self.bytes > allowance)?;
+        let ready = self.order.iter().position(is_ready)?;
         let path = self.order.remove(ready)?;
         self.order.push_back(path.clone());
         Some(self.moving.insert(path).clone())
@@ -107,6 +113,7 @@ pub(crate) async fn run(tier: Arc<Tier>) {
             Some(path) => move_file(&tier, path.clone()).await,
             None if tier.options.local_bytes.is_some() && Instant::now() >= next_probe => reach(&tier).await,
             None => {
+                // Look again when a file is queued, or after a while.
                 timeout(RETRY_AFTER, tier.queued.notified()).await.ok();
                 continue;
             }
@@ -114,7 +121,7 @@ pub(crate) async fn run(tier: Arc<Tier>) {
         let succeeded = match (outcome, next) {
             (Ok(()), _) => tier.note(Ok::<_, Failure>(())),
             (Err(Failure::Local(error)), Some(path)) => {
-                tracing::warn!(%error, path, "cannot move a file to the bucket");
+                tracing::warn!(%error, path, "a file cannot be moved to the bucket, so it stays on this disk and is tried again later");
                 tier.queue.lock().put_off(path, &error);
                 None
             }
@@ -181,6 +188,7 @@ async fn upload(tier: &Arc<Tier>, path: &str) -> Result<u64, Failure> {
     let mut parts = tier.bucket.put_in_parts(path).await?;
     let sent = send_parts(tier, &file, size, &mut *parts).await;
     if sent.is_err() {
+        // Parts that are left behind only take room in the bucket.
         parts.abort().await.ok();
     }
     sent.map(|()| size)

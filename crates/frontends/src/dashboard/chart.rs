@@ -1,14 +1,13 @@
 //! Small charts: of what is arriving now, and of the last 30 days.
 
 use std::collections::BTreeMap;
-use std::fmt::Write;
 use std::time::Duration;
 
 use maud::{Markup, html};
 
 use super::history::Sample;
 use crate::monitor::{DAY_S, DAYS_KEPT, unix_now};
-use crate::words::{compact, date, number, span};
+use crate::words::{compact, date, number, span_s};
 
 /// The drawing's own units. It is stretched to fit, so all text is laid out around it.
 const SIDE: f64 = 1000.0;
@@ -40,7 +39,7 @@ pub fn drain(samples: &[Sample]) -> Markup {
         (plot(&[("flow", arriving)]))
         p.legend { span.key.spread {} "Not yet on every live archive" span.key.warn {} "Below three live copies" }
         (plot(&[("spread", spreading), ("warn", below_three)]))
-        div.times { span { (span(window)) " ago" } span { (span(window / 2)) " ago" } span { "now" } }
+        div.times { span { (span_s(window.as_secs())) " ago" } span { (span_s(window.as_secs() / 2)) " ago" } span { "now" } }
     }
 }
 
@@ -88,11 +87,11 @@ fn outline(steps: &[Step], top: f64) -> String {
     let mut path = String::new();
     for stretch in steps.split(|step| step.value == 0.0) {
         let Some(first) = stretch.first() else { continue };
-        let _ = write!(path, "M{:.0} {SIDE}", first.from * SIDE);
+        path += &format!("M{:.0} {SIDE}", first.from * SIDE);
         for step in stretch {
-            let _ = write!(path, "V{:.0}H{:.0}", (1.0 - step.value / top) * SIDE, step.to * SIDE);
+            path += &format!("V{:.0}H{:.0}", (1.0 - step.value / top) * SIDE, step.to * SIDE);
         }
-        let _ = write!(path, "V{SIDE}");
+        path += &format!("V{SIDE}");
     }
     path
 }

@@ -4,10 +4,10 @@ use blindmesh_node::{Fault, Machine};
 use maud::{Markup, html};
 
 use super::overview::{Archive, Overview};
-use super::page::{archive_table, link_to};
+use super::page::{archive_table, link_to, with_code};
 use super::{chart, stations};
 use crate::monitor::{Flow, StationView};
-use crate::words::{ago, ago_s, number, size, span_s};
+use crate::words::{ago_s, number, size, span_s};
 
 /// Every machine whose name, site, state or alerts have the text in them.
 pub fn search(overview: &Overview, text: &str) -> Markup {
@@ -79,7 +79,7 @@ fn station(station: &StationView) -> Markup {
     html! {
         p { (stations::tags(station)) }
         @if station.state == Flow::Overdue { p { (diagnosis(station)) } }
-        @for fault in faults { p { b { "The gateway says: " } (fault.cause()) ". " span.faint { (fault.cure()) } } }
+        @for fault in faults { p { b { "The gateway says: " } (fault.cause()) ". " span.faint { (with_code(fault.cure())) } } }
         dl.figures {
             (fact("Last data", station.last_data()))
             (fact(if station.limit_is_set { "Overdue after (as set)" } else { "Overdue after" }, span_s(station.limit_s)))
@@ -111,7 +111,7 @@ fn archive(archive: &Archive, known: u64) -> Markup {
         dl.figures {
             (fact("Objects held", number(archive.held)))
             (fact("Behind by", number(known.saturating_sub(archive.held))))
-            (fact("Last heard", ago(archive.silent_for)))
+            (fact("Last heard", ago_s(archive.heard_ago_s)))
             (fact("Room left", archive.room()))
             (fact("Disk full", archive.forecast))
         }

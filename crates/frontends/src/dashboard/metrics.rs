@@ -1,6 +1,6 @@
 //! `/metrics`, in Prometheus's text format. packaging/prometheus/alerts.yml has rules for them.
 
-use std::fmt::{Display, Write};
+use std::fmt::Display;
 
 use blindmesh_node::{GatewayReport, State, Status};
 
@@ -99,13 +99,9 @@ impl Metrics {
         each("station_spared_bytes", "What compression has saved this month.", &told(|it| Some(it.spared)));
 
         self.describe("station_alert", "The alerts that a station's gateway has reported.");
-        for view in stations {
+        for view @ StationView { station, .. } in stations {
             for code in view.alerts() {
-                let _ = writeln!(
-                    self.0,
-                    "blindmesh_station_alert{{station=\"{}\",code=\"{code}\"}} 1",
-                    view.station
-                );
+                self.0 += &format!("blindmesh_station_alert{{station=\"{station}\",code=\"{code}\"}} 1\n");
             }
         }
     }
@@ -133,7 +129,7 @@ impl Metrics {
 
     fn one(&mut self, name: &str, help: &str, value: impl Display) {
         self.describe(name, help);
-        let _ = writeln!(self.0, "blindmesh_{name} {value}");
+        self.0 += &format!("blindmesh_{name} {value}\n");
     }
 
     fn each(
@@ -146,12 +142,12 @@ impl Metrics {
         self.describe(name, help);
         for (key, value) in values {
             // A machine's name has no character that needs escaping: the roster refuses them.
-            let _ = writeln!(self.0, "blindmesh_{name}{{{label}=\"{key}\"}} {value}");
+            self.0 += &format!("blindmesh_{name}{{{label}=\"{key}\"}} {value}\n");
         }
     }
 
     fn describe(&mut self, name: &str, help: &str) {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        let _ = writeln!(self.0, "# HELP blindmesh_{name} {help}\n# TYPE blindmesh_{name} {kind}");
+        self.0 += &format!("# HELP blindmesh_{name} {help}\n# TYPE blindmesh_{name} {kind}\n");
     }
 }

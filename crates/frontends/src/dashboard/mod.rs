@@ -35,10 +35,10 @@ use crate::monitor::Monitor;
 
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
-const HEADER_PATIENCE: Duration = Duration::from_secs(5);
+const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A connection serves one request, so this ends a client that reads slowly.
-const CONNECTION_PATIENCE: Duration = Duration::from_secs(30);
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 const HTML: &str = "text/html; charset=utf-8";
 const TEXT: &str = "text/plain; charset=utf-8";
@@ -60,7 +60,7 @@ pub async fn start(node: &Node, monitor: Option<Monitor>, address: SocketAddr) -
     let dashboard =
         Arc::new(Dashboard { node: node.clone(), monitor, history: Mutex::default(), on_loopback });
     node.spawn(dashboard.clone().keep_history());
-    let serve = move |socket, _| timeout(CONNECTION_PATIENCE, dashboard.clone().serve(socket));
+    let serve = move |socket, _| timeout(CONNECTION_TIMEOUT, dashboard.clone().serve(socket));
     accept::spawn(node, listener, MAX_CONNECTIONS, serve);
     Ok(address)
 }
@@ -79,7 +79,7 @@ impl Dashboard {
             service_fn(|request| future::ready(Ok::<_, Infallible>(self.answer(request.map(drop)))));
         http1::Builder::new()
             .timer(TokioTimer::new())
-            .header_read_timeout(HEADER_PATIENCE)
+            .header_read_timeout(HEADER_TIMEOUT)
             .max_buf_size(MAX_REQUEST_BYTES)
             .keep_alive(false)
             .serve_connection(TokioIo::new(socket), service)

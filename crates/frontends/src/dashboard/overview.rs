@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use blindmesh_node::{ArchiveStatus, Machine, Node, Role, State, Status};
 
@@ -27,7 +26,7 @@ pub struct Archive {
     pub site: Option<String>,
     pub state: ArchiveState,
     pub held: u64,
-    pub silent_for: Option<Duration>,
+    pub heard_ago_s: Option<u64>,
     pub free_bytes: Option<u64>,
     pub forecast: Forecast,
     pub free_bytes_by_day: BTreeMap<u64, u64>,
@@ -151,11 +150,10 @@ impl Archive {
             _ if archive.held < status.objects.known => ArchiveState::Behind,
             _ => ArchiveState::Complete,
         };
-        let silent_for = archive.heard_ago_s.map(Duration::from_secs);
-        let (name, free_bytes) = (archive.name.clone(), archive.free_bytes);
+        let (name, &ArchiveStatus { held, heard_ago_s, free_bytes, .. }) = (archive.name.clone(), archive);
         let forecast = free_bytes.map_or(Forecast::Unknown, |free| disks.forecast(&name, free));
         let free_bytes_by_day = disks.free_bytes_by_day(&name);
-        Self { name, site, state, held: archive.held, silent_for, free_bytes, forecast, free_bytes_by_day }
+        Self { name, site, state, held, heard_ago_s, free_bytes, forecast, free_bytes_by_day }
     }
 
     pub fn room(&self) -> String {

@@ -7,7 +7,7 @@ use super::history::{Sample, Span};
 use super::overview::{Archive, Overview, Tone};
 use super::{chart, machine, stations};
 use crate::monitor::Flow;
-use crate::words::{ago, count, number, size, some_of};
+use crate::words::{ago_s, count, number, size, some_of};
 
 /// Rows beyond these are folded away, so that a thousand machines fit on a screen or two.
 const ARCHIVE_ROWS: usize = 6;
@@ -75,6 +75,11 @@ pub fn link_to(machine: &str) -> String {
     form_urlencoded::Serializer::for_suffix("?".to_owned(), 1).append_pair("machine", machine).finish()
 }
 
+/// Alerts are written for a terminal, where what is to be typed stands between backticks.
+pub fn with_code(text: &str) -> Markup {
+    html! { @for (n, part) in text.split('`').enumerate() { @if n % 2 == 1 { code { (part) } } @else { (part) } } }
+}
+
 fn verdict(overview: &Overview) -> Markup {
     let (status, verdict) = (&overview.status, overview.verdict());
     let reports = overview.stations.iter().filter_map(|station| station.figures());
@@ -98,7 +103,7 @@ fn verdict(overview: &Overview) -> Markup {
             }
             @if !status.alerts.is_empty() {
                 dl.alerts {
-                    @for alert in &status.alerts { dt { span.tag { (alert.code) } } dd { (alert.message) p.faint { (alert.cure) } } }
+                    @for alert in &status.alerts { dt { span.tag { (alert.code) } } dd { (with_code(&alert.message)) p.faint { (with_code(&alert.cure)) } } }
                 }
             }
         }
@@ -207,7 +212,7 @@ pub fn archive_table<'a>(archives: impl Iterator<Item = &'a Archive>, overview: 
                     }
                     td.state { span.tag .(archive.state.tone()) { (archive.state.word()) } }
                     td.right .faint[archive.held >= known] data-label="Behind by" { (number(known.saturating_sub(archive.held))) }
-                    td.right.faint data-label="Last heard" { (ago(archive.silent_for)) }
+                    td.right.faint data-label="Last heard" { (ago_s(archive.heard_ago_s)) }
                     td.right data-label="Room left" { (archive.room()) }
                     td.right data-label="Disk full" { (archive.forecast) }
                 }

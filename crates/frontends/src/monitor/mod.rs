@@ -39,7 +39,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(3);
 /// Arrivals are saved no more often than this. Those that a crash loses are seen again at the next start.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 /// A sync may never end, as when a batch is rightly declined, and that must not hide a silence for ever.
-const SYNC_PATIENCE: Duration = Duration::from_secs(120);
+const SYNC_TIMEOUT: Duration = Duration::from_secs(120);
 /// A node that has started, or has its link back, takes up to this long to find its alerts again: 20 s to
 /// call an archive dark, and 30 s more to raise `below_three`.
 const ALERTS_RETURN_WITHIN: Duration = Duration::from_secs(60);
@@ -149,7 +149,7 @@ impl Monitor {
             let is_any_falling_due = self.0.stations.lock().is_any_falling_due(&sightings, unix_now());
             if is_any_falling_due && is_in_touch(&node.status()) {
                 // However that ends, the next line asks whether this node can still judge.
-                let _ = timeout(SYNC_PATIENCE, node.sync()).await;
+                let _ = timeout(SYNC_TIMEOUT, node.sync()).await;
             }
             let status = node.status();
             if is_in_touch(&status) {
@@ -210,7 +210,8 @@ impl Monitor {
         let (mut notifier, mut in_touch_since) = (Notifier::open(node, notify).await, None);
         loop {
             let status = node.status();
-            in_touch_since = is_in_touch(&status).then(|| in_touch_since.unwrap_or_else(Instant::now));
+            in_touch_since =
+                if is_in_touch(&status) { in_touch_since.or(Some(Instant::now())) } else { None };
             let certainty = match in_touch_since {
                 Some(since) if since.elapsed() > ALERTS_RETURN_WITHIN => Certainty::Whole,
                 _ => Certainty::MayLackSome,

@@ -36,7 +36,7 @@ pub struct News {
 
 /// The differences that are being held back, by code.
 #[derive(Default)]
-pub struct Gatherer(BTreeMap<String, Pending>);
+pub struct Debouncer(BTreeMap<String, Pending>);
 
 struct Pending {
     /// `None` if the alert has ended.
@@ -75,7 +75,7 @@ impl Standing {
     }
 }
 
-impl Gatherer {
+impl Debouncer {
     /// Returns the differences that have not changed for `wait`, and counts them as `told`.
     pub fn take(&mut self, standing: &Standing, told: &mut Standing, wait: Duration, now: Instant) -> News {
         let mut codes: BTreeSet<_> = standing.0.keys().chain(told.0.keys()).cloned().collect();
@@ -118,13 +118,13 @@ mod tests {
 
     /// The second of each message, and how many stations began and ended in it.
     fn messages(overdue_at: impl Fn(u64) -> std::ops::Range<u64>) -> Vec<(u64, usize, usize)> {
-        let (mut gatherer, mut told, start) = (Gatherer::default(), Standing::default(), Instant::now());
+        let (mut debouncer, mut told, start) = (Debouncer::default(), Standing::default(), Instant::now());
         let at = |second| {
             let names: Names = overdue_at(second).map(|n| format!("gauge-{n}")).collect();
             let standing =
                 Standing((!names.is_empty()).then(|| ("no_data".into(), names)).into_iter().collect());
             let now = start + Duration::from_secs(second);
-            let news = gatherer.take(&standing, &mut told, Duration::from_secs(300), now);
+            let news = debouncer.take(&standing, &mut told, Duration::from_secs(300), now);
             (second, news.began.values().flatten().count(), news.ended.values().flatten().count())
         };
         (0..20_000).step_by(10).map(at).filter(|(_, began, ended)| began + ended > 0).collect()

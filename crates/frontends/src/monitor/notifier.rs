@@ -7,7 +7,7 @@ use blindmesh_node::{Fault, Node};
 use serde::{Deserialize, Serialize};
 
 use super::message::Message;
-use super::news::{Certainty, Gatherer, News, Standing};
+use super::news::{Certainty, Debouncer, News, Standing};
 use super::target::{DeliveryError, Target};
 use super::{saved, unix_now};
 use crate::words::count;
@@ -32,8 +32,8 @@ pub struct Notify {
 pub struct Notifier {
     node: Node,
     notify: Notify,
-    gatherer: Gatherer,
-    outbox: Outbox,
+    debouncer: Debouncer,
+    messages: Messages,
     is_saved: bool,
     retry_at: Instant,
     retry_after: Duration,
@@ -41,7 +41,7 @@ pub struct Notifier {
 
 /// One file has both, so an alert counts as told exactly when its message is sure to be sent.
 #[derive(Default, Serialize, Deserialize)]
-struct Outbox {
+struct Messages {
     told: Standing,
     waiting: VecDeque<Message>,
 }
@@ -57,8 +57,8 @@ impl Notifier {
         Self {
             node: node.clone(),
             notify,
-            gatherer: Gatherer::default(),
-            outbox: saved::load(node, FILE).await,
+            debouncer: Debouncer::default(),
+            messages: saved::load(node, FILE).await,
             is_saved: true,
             retry_at: Instant::now(),
             retry_after: FIRST_RETRY,
@@ -67,11 +67,11 @@ impl Notifier {
 
     /// Writes a message if there is news, and delivers those that wait.
     pub async fn step(&mut self, standing: Standing, certainty: Certainty) {
-        if self.outbox.waiting.len() < MAX_WAITING {
+        if self.messages.waiting.len() < MAX_WAITING {
             self.write(standing, certainty);
         }
         self.save().await;
-        while !self.outbox.waiting.is_empty() && Instant::now() >= self.retry_at {
+        while !self.messages.waiting.is_empty() && Instant::now() >= self.retry_at {
             // A stop between a delivery and the note of it would cause a repeat.
             self.node.clone().unbroken(self.deliver_first()).await;
         }
@@ -79,27 +79,27 @@ impl Notifier {
 
     fn write(&mut self, mut standing: Standing, certainty: Certainty) {
         if certainty == Certainty::MayLackSome {
-            standing.keep_unsure(&self.outbox.told);
+            standing.keep_unsure(&self.messages.told);
         }
-        let news = self.gatherer.take(&standing, &mut self.outbox.told, self.notify.after, Instant::now());
+        let news = self.debouncer.take(&standing, &mut self.messages.told, self.notify.after, Instant::now());
         if news != News::default() {
-            self.outbox.waiting.push_back(Message::of(news, self.node.name(), unix_now()));
+            self.messages.waiting.push_back(Message::of(news, self.node.name(), unix_now()));
             self.is_saved = false;
         }
     }
 
     async fn deliver_first(&mut self) {
-        let Some(message) = self.outbox.waiting.front() else { return };
+        let Some(message) = self.messages.waiting.front() else { return };
         match self.notify.deliver(message).await {
             Ok(()) => {
                 tracing::info!(id = message.id, title = message.title, "sent a message");
-                self.outbox.waiting.pop_front();
+                self.messages.waiting.pop_front();
                 (self.is_saved, self.retry_after) = (false, FIRST_RETRY);
                 self.save().await;
                 self.node.alerts().clear(Fault::NotifyFailed);
             }
             Err(error) => {
-                let waiting = count(self.outbox.waiting.len() as u64, "message");
+                let waiting = count(self.messages.waiting.len() as u64, "message");
                 self.node.alerts().raise(Fault::NotifyFailed, format!("{error} ({waiting} waiting)"));
                 self.retry_at = Instant::now() + self.retry_after;
                 self.retry_after = (self.retry_after * 2).min(LONGEST_RETRY);
@@ -109,7 +109,7 @@ impl Notifier {
 
     async fn save(&mut self) {
         if !self.is_saved {
-            self.is_saved = saved::save_or_alert(&self.node, FILE, &self.outbox).await;
+            self.is_saved = saved::save_or_alert(&self.node, FILE, &self.messages).await;
         }
     }
 }

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::message::Message;
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The value of `--notify`.
 #[derive(Clone)]
@@ -46,7 +46,7 @@ pub enum DeliveryError {
     #[error("the command failed ({0}), and what it said is in the node's log")]
     Failed(ExitStatus),
     /// It took too long.
-    #[error("there was no answer in {} s", PATIENCE.as_secs())]
+    #[error("there was no answer in {} s", TIMEOUT.as_secs())]
     TimedOut,
 }
 
@@ -69,7 +69,7 @@ impl FromStr for Target {
 
 impl Target {
     pub(super) async fn deliver(&self, message: &Message, proxy: Option<&str>) -> Result<(), DeliveryError> {
-        timeout(PATIENCE, self.attempt(message, proxy)).await.unwrap_or(Err(DeliveryError::TimedOut))
+        timeout(TIMEOUT, self.attempt(message, proxy)).await.unwrap_or(Err(DeliveryError::TimedOut))
     }
 
     async fn attempt(&self, message: &Message, proxy: Option<&str>) -> Result<(), DeliveryError> {

@@ -14,14 +14,13 @@ use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, TrailingHeaders, s3_error};
 
-use super::checksum::{Algorithm, Checksum};
+use super::checksum::{Algorithm, Checksum, HEADER_PREFIX};
 use super::error::to_s3;
 
 /// A client that sends nothing for this long has gone.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
 const CONTENT_MD5: &str = "content-md5";
-const CHECKSUM: &str = "x-amz-checksum-";
 
 /// Hashes bytes in every way that their sender claims to have.
 #[derive(Default)]
@@ -35,7 +34,6 @@ pub(super) struct Digests {
 }
 
 struct Claim {
-    header: String,
     algorithm: Algorithm,
     /// `None` if it is promised as a trailer.
     value: Option<String>,
@@ -56,12 +54,12 @@ impl Digests {
         let promised =
             trailers.iter().flat_map(|list| list.split(',')).map(|name| (name.trim().to_lowercase(), None));
         for (header, value) in given.chain(promised) {
-            let algorithm = match header.strip_prefix(CHECKSUM) {
+            let algorithm = match header.strip_prefix(HEADER_PREFIX) {
                 None | Some("algorithm" | "type" | "mode") => continue,
                 Some(name) => Algorithm::named(name)?,
             };
             digests.keep(Some(algorithm));
-            digests.claims.push(Claim { header, algorithm, value });
+            digests.claims.push(Claim { algorithm, value });
         }
         Ok(digests)
     }
@@ -85,10 +83,10 @@ impl Digests {
         if self.claimed_md5.is_some_and(|claimed| claimed != md5) {
             return Err(mismatch(CONTENT_MD5));
         }
-        for Claim { header, algorithm, value } in self.claims {
-            let claimed = value.or_else(|| trailers.get(&header).map(text));
+        for Claim { algorithm, value } in self.claims {
+            let claimed = value.or_else(|| trailers.get(algorithm.header()).map(text));
             if claimed != *algorithm.field(&mut others) {
-                return Err(mismatch(&header));
+                return Err(mismatch(algorithm.header()));
             }
         }
         Ok(Sums { md5, checksum: self.kept.and_then(|algorithm| Checksum::found(algorithm, &mut others)) })

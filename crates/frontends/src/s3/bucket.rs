@@ -17,8 +17,11 @@ pub(super) struct Bucket {
 }
 
 impl Bucket {
-    pub fn warnings(&self) -> Warnings {
-        Warnings::new(&self.despite)
+    /// Answers a request that may meet doubts, and puts them in the reply's header.
+    async fn warned<T>(&self, answer: impl AsyncFnOnce(&mut Warnings) -> Answer<T>) -> Answer<T> {
+        let mut warnings = Warnings::new(&self.despite);
+        let outcome = answer(&mut warnings).await;
+        warnings.reply(outcome)
     }
 
     /// This machine's own.
@@ -54,23 +57,19 @@ impl S3 for Bucket {
     }
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Answer<ListObjectsOutput> {
-        self.list_v1(request.input).await
+        self.warned(async |warnings| self.list_v1(request.input, warnings).await).await
     }
 
     async fn list_objects_v2(&self, request: S3Request<ListObjectsV2Input>) -> Answer<ListObjectsV2Output> {
-        self.list(request.input).await
+        self.warned(async |warnings| self.list(request.input, warnings).await).await
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
-        let mut warnings = self.warnings();
-        let output = self.head(request, &mut warnings).await;
-        warnings.reply(output)
+        self.warned(async |warnings| self.head(request, warnings).await).await
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
-        let mut warnings = self.warnings();
-        let output = self.get(request, &mut warnings).await;
-        warnings.reply(output)
+        self.warned(async |warnings| self.get(request, warnings).await).await
     }
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
@@ -115,36 +114,28 @@ impl S3 for Bucket {
     }
 
     async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Answer<CopyObjectOutput> {
-        let mut warnings = self.warnings();
-        let output = self.copy(request, &mut warnings).await;
-        warnings.reply(output)
+        self.warned(async |warnings| self.copy(request, warnings).await).await
     }
 
     async fn upload_part_copy(
         &self,
         request: S3Request<UploadPartCopyInput>,
     ) -> Answer<UploadPartCopyOutput> {
-        let mut warnings = self.warnings();
-        let output = self.copy_part(request.input, &mut warnings).await;
-        warnings.reply(output)
+        self.warned(async |warnings| self.copy_part(request.input, warnings).await).await
     }
 
     async fn get_object_attributes(
         &self,
         request: S3Request<GetObjectAttributesInput>,
     ) -> Answer<GetObjectAttributesOutput> {
-        let mut warnings = self.warnings();
-        let output = self.attributes(request.input, &mut warnings).await;
-        warnings.reply(output)
+        self.warned(async |warnings| self.attributes(request.input, warnings).await).await
     }
 
     async fn list_object_versions(
         &self,
         request: S3Request<ListObjectVersionsInput>,
     ) -> Answer<ListObjectVersionsOutput> {
-        let mut warnings = self.warnings();
-        let output = self.list_versions(request.input, &mut warnings).await;
-        warnings.reply(output)
+        self.warned(async |warnings| self.list_versions(request.input, warnings).await).await
     }
 
     async fn get_bucket_versioning(
@@ -172,9 +163,8 @@ impl S3 for Bucket {
         &self,
         request: S3Request<GetObjectTaggingInput>,
     ) -> Answer<GetObjectTaggingOutput> {
-        let mut warnings = self.warnings();
         let target = target(&request.input.key, request.input.version_id.as_deref())?;
-        let opened = self.open(&target, &mut warnings).await;
-        warnings.reply(opened.map(|_| S3Response::new(GetObjectTaggingOutput::default())))
+        let no_tags = |_| S3Response::new(GetObjectTaggingOutput::default());
+        self.warned(async |warnings| self.open(&target, warnings).await.map(no_tags)).await
     }
 }

@@ -7,6 +7,8 @@ use s3s::checksum::ChecksumHasher;
 use s3s::dto::{self, ChecksumType};
 use s3s::{S3Result, s3_error};
 
+pub(super) const HEADER_PREFIX: &str = "x-amz-checksum-";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Algorithm {
     Crc32,
@@ -39,13 +41,18 @@ pub(super) use copy_checksums;
 
 impl Algorithm {
     pub fn named(name: &str) -> S3Result<Self> {
-        match name.to_ascii_lowercase().as_str() {
-            "crc32" => Ok(Self::Crc32),
-            "crc32c" => Ok(Self::Crc32c),
-            "crc64nvme" => Ok(Self::Crc64Nvme),
-            "sha1" => Ok(Self::Sha1),
-            "sha256" => Ok(Self::Sha256),
-            _ => Err(s3_error!(InvalidRequest, "{name} is not a checksum that can be checked here.")),
+        let mut all = [Self::Crc32, Self::Crc32c, Self::Crc64Nvme, Self::Sha1, Self::Sha256].into_iter();
+        all.find(|it| it.header()[HEADER_PREFIX.len()..].eq_ignore_ascii_case(name))
+            .ok_or(s3_error!(InvalidRequest, "{name} is not a checksum that can be checked here."))
+    }
+
+    pub fn header(self) -> &'static str {
+        match self {
+            Self::Crc32 => "x-amz-checksum-crc32",
+            Self::Crc32c => "x-amz-checksum-crc32c",
+            Self::Crc64Nvme => "x-amz-checksum-crc64nvme",
+            Self::Sha1 => "x-amz-checksum-sha1",
+            Self::Sha256 => "x-amz-checksum-sha256",
         }
     }
 
@@ -127,23 +134,11 @@ impl Checksum {
         text == self.text() || text == BASE64_STANDARD.encode(&self.bytes)
     }
 
-    /// The header that carries it.
-    pub fn header(&self) -> (&'static str, String) {
-        let name = match self.algorithm {
-            Algorithm::Crc32 => "x-amz-checksum-crc32",
-            Algorithm::Crc32c => "x-amz-checksum-crc32c",
-            Algorithm::Crc64Nvme => "x-amz-checksum-crc64nvme",
-            Algorithm::Sha1 => "x-amz-checksum-sha1",
-            Algorithm::Sha256 => "x-amz-checksum-sha256",
-        };
-        (name, self.text())
-    }
-
     pub fn kind(&self) -> &'static str {
         if self.of_parts.is_some() { ChecksumType::COMPOSITE } else { ChecksumType::FULL_OBJECT }
     }
 
-    fn text(&self) -> String {
+    pub fn text(&self) -> String {
         let digest = BASE64_STANDARD.encode(&self.bytes);
         match self.of_parts {
             Some(count) => format!("{digest}-{count}"),

@@ -33,7 +33,11 @@ impl Encoding {
 }
 
 impl Bucket {
-    pub(super) async fn list(&self, input: ListObjectsV2Input) -> Answer<ListObjectsV2Output> {
+    pub(super) async fn list(
+        &self,
+        input: ListObjectsV2Input,
+        warnings: &mut Warnings,
+    ) -> Answer<ListObjectsV2Output> {
         let encoding = Encoding::new(input.encoding_type.as_ref());
         let token = input.continuation_token.as_deref().filter(|token| !token.is_empty());
         let (prefix, limit) = (input.prefix.unwrap_or_default(), page_size(input.max_keys)?);
@@ -42,10 +46,10 @@ impl Bucket {
         if let Some(token) = token {
             request.after = Some(from_token(token)?);
         }
-        let (mut warnings, own) = (self.warnings(), self.station());
-        self.expect_whole(&request.prefix, &mut warnings).await?;
-        let Page { files, folders, next } = self.browse(request, &prefix, &mut warnings).await?;
-        let files: Vec<_> = files.into_iter().filter_map(|entry| entry.answer.tell(&mut warnings)).collect();
+        let own = self.station();
+        self.expect_whole(&request.prefix, warnings).await?;
+        let Page { files, folders, next } = self.browse(request, &prefix, warnings).await?;
+        let files: Vec<_> = files.into_iter().filter_map(|entry| entry.answer.tell(warnings)).collect();
         let attributes = self.node.reader().map_err(to_s3)?.attributes_of_each(&files).await;
         let next = next.filter(|_| limit > 0);
         let folder = |name: String| CommonPrefix { prefix: Some(encoding.apply(key_of_prefix(&name, &own))) };
@@ -73,7 +77,7 @@ impl Bucket {
             common_prefixes: Some(folders.into_iter().map(folder).collect()),
             request_charged: None,
         };
-        warnings.reply(Ok(S3Response::new(output)))
+        Ok(S3Response::new(output))
     }
 
     /// Later pages are checked like the first, since a client may keep a token for as long as it likes.
@@ -100,7 +104,11 @@ impl Bucket {
         Ok(page)
     }
 
-    pub(super) async fn list_v1(&self, input: ListObjectsInput) -> Answer<ListObjectsOutput> {
+    pub(super) async fn list_v1(
+        &self,
+        input: ListObjectsInput,
+        warnings: &mut Warnings,
+    ) -> Answer<ListObjectsOutput> {
         let ListObjectsInput { bucket, prefix, delimiter, marker, max_keys, encoding_type, .. } = input;
         // In this older call, clients do not decode the prefix that comes back.
         let plain_prefix = prefix.clone().filter(|prefix| prefix.chars().all(|it| it >= ' ' || it == '\n'));
@@ -115,7 +123,7 @@ impl Bucket {
             fetch_owner: Some(true),
             ..Default::default()
         };
-        let S3Response { output: page, headers, .. } = self.list(input).await?;
+        let page = self.list(input, warnings).await?.output;
         let next = page.next_continuation_token.as_deref().map(from_token).transpose()?;
         let output = ListObjectsOutput {
             name: page.name,
@@ -130,7 +138,7 @@ impl Bucket {
             common_prefixes: page.common_prefixes,
             request_charged: None,
         };
-        Ok(S3Response::with_headers(output, headers))
+        Ok(S3Response::new(output))
     }
 }
 

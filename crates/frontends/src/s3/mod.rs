@@ -110,6 +110,7 @@ async fn serve(socket: TcpStream, mut queue: Queue, service: S3Service) -> hyper
 }
 
 async fn converse(socket: TcpStream, service: S3Service, signed: &guard::Signed) -> hyper::Result<()> {
+    // Without this, replies are only a little slower.
     let _ = socket.set_nodelay(true);
     let answer = |mut request: hyper::Request<hyper::body::Incoming>| async {
         request.extensions_mut().insert(signed.clone());

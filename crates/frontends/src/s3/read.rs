@@ -211,10 +211,12 @@ impl Opened {
         };
         let bytes = range.clone().unwrap_or(0..stat.size);
         // A client checks it against the bytes that it gets, so it goes only with just those that it is of.
-        if let Some(of_whole) = of_whole.as_ref().filter(|_| asked.wants_checksum)
+        if asked.wants_checksum
+            && let Some(of_whole) = of_whole
             && let Some(checksum) = of_part.or((bytes == (0..stat.size)).then_some(of_whole))
         {
-            texts.extend([checksum.header(), ("x-amz-checksum-type", of_whole.kind().to_owned())]);
+            texts.push((checksum.algorithm.header(), checksum.text()));
+            texts.push(("x-amz-checksum-type", of_whole.kind().to_owned()));
         }
         texts.extend([
             ("content-length", (bytes.end - bytes.start).to_string()),

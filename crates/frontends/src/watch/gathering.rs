@@ -1,7 +1,7 @@
 //! Rows that pile up, and the few parts that are sent in their place.
 //!
-//! They pile up while the link is down, and for a while after others have left. So a row that follows a quiet
-//! spell leaves at once, and a steady stream leaves at a steady pace.
+//! They pile up while the link is down, and for a while after others have left. So a row that follows a
+//! silence leaves at once, and a steady stream leaves at a steady pace.
 //!
 //! One row hardly shrinks, and its object costs more than it does. But it must be durable at once, for the
 //! logger may truncate its file at any moment. So rows are saved as ever, and *held*: nothing sends them yet.

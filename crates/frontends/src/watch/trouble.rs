@@ -24,7 +24,9 @@ impl Trouble {
     /// Notes why one file, or the cursors, could not be saved.
     pub fn note(&mut self, subject: &str, error: impl Display) {
         self.count += 1;
-        self.faults.extend((self.count <= NAMED).then(|| format!("{subject}: {error}")));
+        if self.count <= NAMED {
+            self.faults.push(format!("{subject}: {error}"));
+        }
     }
 
     /// Notes why one file is left for the next scan. It is no fault if it has been renamed or deleted.

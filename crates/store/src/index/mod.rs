@@ -70,7 +70,7 @@ impl Index {
             }
         };
         let (reader, writer) = tables.map_err(|fault| {
-            tracing::warn!(%fault, "cannot open the index");
+            tracing::warn!(%fault, "the index cannot be opened, so it will be made again from the stored objects; nothing is lost");
             Error::Index
         })?;
         let (pending, recent, broken) = Default::default();
@@ -105,7 +105,7 @@ impl Index {
     /// Notes that the index cannot be trusted, so that the store rebuilds it.
     pub fn distrust(&self, why: impl Display) -> Error {
         if !self.broken.swap(true, Ordering::Relaxed) {
-            tracing::warn!(%why, "the index is wrong, and will be rebuilt from the segments");
+            tracing::warn!(%why, "the index is wrong, and will be made again from the stored objects; nothing is lost");
         }
         Error::Index
     }
@@ -196,6 +196,7 @@ impl Index {
                     checkpoint.write();
                     checkpoint
                 };
+                // Without a thread, the changes stay pending, and go with the next checkpoint.
                 self.writing = thread::Builder::new().name("checkpoint".into()).spawn(write).ok();
             }
             Some(Ok(())) => {
@@ -266,6 +267,7 @@ fn remove_database(path: &Path) {
     for suffix in ["-wal", "-shm", ""] {
         let mut name = path.as_os_str().to_owned();
         name.push(suffix);
+        // A file may not be there. One that stays is found wrong again, and the index is then kept in memory.
         std::fs::remove_file(name).ok();
     }
 }

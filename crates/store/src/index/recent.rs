@@ -26,7 +26,9 @@ impl Recent {
             self.0.clear();
         }
         for row in rows {
-            self.0.insert(std::mem::replace(&mut before, row.0.clone()), Some(row));
+            let key = row.0.clone();
+            self.0.insert(before, Some(row));
+            before = key;
         }
         if is_last {
             self.0.insert(before, None);

@@ -41,7 +41,10 @@ impl Scan {
             self.next = self.read(outbox)?;
         }
         let next = self.next.take_if(|(entry, capsule)| wanted(entry, capsule));
-        Ok(next.inspect(|(entry, _)| self.position = entry.position + 1))
+        if let Some((entry, _)) = &next {
+            self.position = entry.position + 1;
+        }
+        Ok(next)
     }
 
     fn read(&mut self, outbox: &Outbox) -> Result<Option<(Entry, Capsule)>> {

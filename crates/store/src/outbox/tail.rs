@@ -201,8 +201,12 @@ impl OpenLog {
     fn make_durable<T>(&self, written: Result<T>) -> Result<T> {
         let synced =
             written.and_then(|written| self.log.sync_in_place().map(|()| written).or(Err(Error::Failed)));
-        // What was not acknowledged may be in the page cache, where a restart would take it for durable.
-        synced.inspect_err(|_| drop(self.log.file().truncate(self.len)))
+        if synced.is_err() {
+            // What was not acknowledged may be in the page cache, where a restart would take it for durable.
+            // If it cannot be cut off either, the first error is the one to give.
+            self.log.file().truncate(self.len).ok();
+        }
+        synced
     }
 
     /// Returns where the group ends, and where its capsule is.

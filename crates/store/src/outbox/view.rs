@@ -163,7 +163,7 @@ impl View {
     }
 
     pub fn take_last_if_drained(&mut self) -> Option<LogName> {
-        self.is_drained().then(|| self.logs.pop_last())?.map(|(name, _)| name)
+        if self.is_drained() { self.logs.pop_last().map(|(name, _)| name) } else { None }
     }
 
     fn lost_before(&self, position: u64) -> u64 {

@@ -33,8 +33,7 @@ pub(super) struct Progress {
     bytes_since_checkpoint: u64,
     /// The index has changes that reading the logs' tails again would not repeat.
     needs_checkpoint: bool,
-    committing: bool,
-    pub failed: bool,
+    pub state: CommitState,
     /// The batches whose large files the next commit is to move into place.
     pub linked: Vec<BatchId>,
     /// Records to overwrite, with their lengths.
@@ -43,8 +42,17 @@ pub(super) struct Progress {
     pub remnants: Vec<(LogName, Range<u64>)>,
     /// Small files to replace.
     pub files: BTreeMap<&'static str, Vec<u8>>,
-    /// A commit for which the disk had no room. It is the next to run.
-    postponed: Option<Commit>,
+}
+
+#[derive(Default)]
+pub(super) enum CommitState {
+    #[default]
+    Idle,
+    Running,
+    /// The disk had no room for this commit. It is the next to run.
+    Postponed(Commit),
+    /// An fsync has failed. This lasts until the store is opened again.
+    Failed,
 }
 
 impl Progress {
@@ -104,7 +112,7 @@ impl Store {
 
     /// False once the disk has failed, and while a commit is put off for want of room.
     pub fn can_commit(&self) -> bool {
-        !self.progress.failed && self.progress.postponed.is_none()
+        matches!(self.progress.state, CommitState::Idle | CommitState::Running)
     }
 
     /// How much has been written and is not yet durable.
@@ -117,35 +125,41 @@ impl Store {
     /// This is also when the store looks after itself: it rebuilds a wrong index and keeps to its
     /// budget. So call it after reads too, and now and then when idle. It is cheap if nothing is due.
     pub fn begin_commit(&mut self) -> Option<Commit> {
-        if self.progress.committing || self.progress.failed {
-            return None;
-        }
-        if let Some(postponed) = self.progress.postponed.take() {
-            // Dropping old segments may be what makes room for it.
-            self.upkeep_error = self.keep_budget().err();
-            self.progress.committing = true;
-            return Some(postponed);
+        match take(&mut self.progress.state) {
+            CommitState::Idle => {}
+            CommitState::Postponed(commit) => {
+                // Dropping old segments may be what makes room for it.
+                self.upkeep_error = self.keep_budget().err();
+                self.progress.state = CommitState::Running;
+                return Some(commit);
+            }
+            state @ (CommitState::Running | CommitState::Failed) => {
+                self.progress.state = state;
+                return None;
+            }
         }
         self.upkeep_error = self.maintain().err().filter(|error| !matches!(error, Error::Cold));
-        let Progress { written, durable, needs_checkpoint, failed, .. } = self.progress;
+        let Progress { written, durable, needs_checkpoint, .. } = self.progress;
         let index = &mut self.ledger.index;
         index.collect();
         let is_lagging = index.pending_rows() / MAX_CHECKPOINT_LAG > self.options.checkpoint_rows;
         let (is_writing, is_broken) = (index.is_writing(), index.is_broken() && !self.is_blocking);
         let is_idle =
             written == durable && !needs_checkpoint && !is_broken && self.ledger.unreported.is_empty();
-        if failed || is_idle {
+        if self.is_failed() || is_idle {
             return None;
         }
-        self.progress.committing = true;
+        self.progress.state = CommitState::Running;
         let changed = take(&mut self.ledger.unreported).into_iter();
         let held = changed.map(|producer| (producer, self.runs(Shelf::Held, producer).to_vec())).collect();
         // Rot that has been reported must not be forgotten by a restart.
         let is_awaited = needs_checkpoint || is_lagging;
         let mut flush = self.begin_flush(is_awaited || (!is_writing && self.is_checkpoint_due()));
         flush.defers_checkpoint = self.options.checkpoint_in_background && !is_awaited;
-        flush.index =
-            is_broken.then(|| self.take_index().ok()).flatten().map(|it| (it, self.options.index.clone()));
+        // If no index can stand in for it meanwhile, it stays broken, and the next commit tries again.
+        if is_broken && let Ok(index) = self.take_index() {
+            flush.index = Some((index, self.options.index.clone()));
+        }
         Some(Commit {
             flush: Box::new(flush),
             durable: Durable { through: written, held },
@@ -156,9 +170,9 @@ impl Store {
     /// Ends a commit. After an error, nothing that it covered may be acknowledged. [`Error::Full`] only puts
     /// it off, and [`Error::Damaged`] is a large file that had gone. After [`Error::Failed`], no more can begin.
     pub fn end_commit(&mut self, committed: Committed) -> Result<Durable> {
-        self.progress.committing = false;
+        self.progress.state = CommitState::Idle;
         if matches!(committed.outcome, Err(Error::Cold)) {
-            self.progress.postponed = Some(committed.commit);
+            self.progress.state = CommitState::Postponed(committed.commit);
             return Err(Error::Full);
         }
         let Committed { commit: Commit { mut flush, durable, bytes }, outcome } = committed;
@@ -219,7 +233,8 @@ impl Store {
         for (place, len) in take(&mut self.progress.blanks) {
             blanks.entry(place.log).or_default().push((place.offset, len));
         }
-        let checkpoint = (with_checkpoint && !self.ledger.index.is_broken()).then(|| self.begin_checkpoint());
+        let may_checkpoint = with_checkpoint && !self.ledger.index.is_broken();
+        let checkpoint = if may_checkpoint { Some(self.begin_checkpoint()) } else { None };
         let (linked, rotten_files) = (take(&mut self.progress.linked), self.rotten_files.take_unsaved());
         Flush {
             disk: self.disk.clone(),
@@ -252,8 +267,8 @@ impl Store {
 
     fn end_flush(&mut self, flush: Flush, outcome: Result<()>) -> Result<()> {
         if let Err(error) = outcome {
-            tracing::error!(%error, "an fsync failed; nothing more will be written until a restart");
-            self.progress.failed = true;
+            tracing::error!(%error, "the disk failed to keep a write (fsync), so nothing more is stored here: check the disk, and restart");
+            self.progress.state = CommitState::Failed;
             self.take_back(&flush.logs);
             return Err(Error::Failed);
         }
@@ -272,7 +287,7 @@ impl Store {
         let later = self.segments.unsynced.values().chain(self.key_logs.unsynced.values());
         for Unsynced { log, from } in later.chain(logs) {
             if let Err(error) = log.file().truncate(*from) {
-                tracing::error!(%error, log = %log.name(), "cannot cut off writes that may be lost");
+                tracing::error!(%error, log = %log.name(), "the disk may have lost its last writes, and they cannot be taken back: reboot this machine");
             }
         }
     }

@@ -24,7 +24,7 @@ pub(super) struct Flush {
     pub linked: Vec<BatchId>,
     /// The batches whose large files turned out not to be there to be linked to.
     pub unlinked: Vec<BatchId>,
-    /// Until it is saved.
+    /// Until it is saved. A full disk must not fail a commit for this: the next one tries again.
     pub rotten_files: Option<RottenFiles>,
     pub blanks: BTreeMap<LogName, Vec<(u64, usize)>>,
     pub remnants: Vec<(LogName, Range<u64>)>,
@@ -50,7 +50,9 @@ impl Flush {
         self.logs.iter().try_for_each(Unsynced::sync)?;
         self.dirs.iter().try_for_each(|dir| self.disk.sync_dir(dir))?;
         self.place_large_files()?;
-        self.rotten_files.take_if(|list| list.save(&*self.disk));
+        if self.rotten_files.as_ref().is_some_and(|list| list.save(&*self.disk).is_ok()) {
+            self.rotten_files = None;
+        }
         // If erasing fails halfway, the rewraps that take the place of what is gone must not be taken back.
         self.logs.clear();
         self.blanks.iter().try_for_each(|(&name, records)| self.erase(name, records))?;
@@ -58,7 +60,9 @@ impl Flush {
         if let Some((broken, location)) = self.index.take() {
             self.index = Some((broken.replace(&location)?, location));
         }
-        if let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| !self.defers_checkpoint) {
+        if !self.defers_checkpoint
+            && let Some(checkpoint) = &mut self.checkpoint
+        {
             checkpoint.write();
         }
         self.finished.iter().for_each(|path| self.disk.finish(path));

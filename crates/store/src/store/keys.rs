@@ -94,7 +94,9 @@ impl Store {
     /// Writes whichever of a capsule and its reader seal are not here yet.
     pub fn put_capsule(&mut self, capsule: &Capsule) -> Result<()> {
         self.put_key(&KeyRecord::Capsule(capsule.without_reader_seal()))?;
-        if let Some(seal) = capsule.reader_seal().filter(|_| self.options.keep_reader_seals) {
+        if self.options.keep_reader_seals
+            && let Some(seal) = capsule.reader_seal()
+        {
             self.put_key(&KeyRecord::ReaderSeal(capsule.id(), seal))?;
         }
         Ok(())
@@ -323,7 +325,7 @@ impl Store {
             record.filter(|record| Kind::of(record) == row.kind).ok_or(Error::Damaged)
         });
         if is_rot(&read) {
-            tracing::warn!(place = ?row.place, "a capsule, seal or note has rotted");
+            tracing::warn!(place = ?row.place, "a sealed key has rotted on this disk; an archive fetches it again from the others");
             return self.forget_key(row).map(|()| None);
         }
         read.map(Some)

@@ -32,8 +32,8 @@ use crate::log_set::LogSet;
 use crate::{Disk, Error, Result, Run, Shelf};
 
 pub use arrivals::Cursor;
-use commit::Progress;
 pub use commit::{Commit, Committed, Durable, WriteNumber};
+use commit::{CommitState, Progress};
 pub use holdings::Holdings;
 pub use keys::CapsuleSummary;
 pub use put::Bodies;
@@ -199,7 +199,7 @@ impl Store {
 
     /// Whether an fsync has failed. If so, every write is refused until the store is opened again.
     pub fn is_failed(&self) -> bool {
-        self.progress.failed
+        matches!(self.progress.state, CommitState::Failed)
     }
 
     /// Why the store could not look after itself at its last commit. Until it can, it may refuse batches.

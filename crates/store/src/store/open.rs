@@ -42,7 +42,9 @@ impl Store {
         }
         // The list may be lost, or the folder older than such lists.
         for batch in store.damaged() {
-            store.ledger.row(&batch).iter().flatten().for_each(|row| store.rotten_files.note(row));
+            if let Ok(Some(row)) = store.ledger.row(&batch) {
+                store.rotten_files.note(&row);
+            }
         }
         if !store.options.keep_reader_seals {
             store.erase_unwanted_seals()?;
@@ -86,7 +88,10 @@ impl Store {
     fn resume(&mut self) -> Result<()> {
         let exists = matches!(&self.options.index, IndexLocation::File(path) if path.exists());
         let loaded = Index::open(&self.options.index).and_then(Ledger::load);
-        self.ledger = loaded.inspect_err(|_| self.rotten_indexes += u64::from(exists))?;
+        if exists && loaded.is_err() {
+            self.rotten_indexes += 1;
+        }
+        self.ledger = loaded?;
         if self.ledger.index.get(&Tag::Head.key(&[]))? != Some(self.head()) {
             return Err(Error::Index);
         }
@@ -100,7 +105,7 @@ impl Store {
             return Err(self.ledger.index.distrust("a key log is missing or cut short"));
         }
         for segment in self.segments.load(&self.ledger.index)? {
-            tracing::warn!(%segment, "a segment is missing or cut short");
+            tracing::warn!(%segment, "a file of stored objects is missing or cut short; an archive fetches them again from the others");
             self.forget_segment(segment)?;
         }
         self.load_envelopes()?;

@@ -161,7 +161,9 @@ impl Store {
         if let Some(Row { filed: Filed { place, body_bytes, .. }, .. }) = new.filter(has_file) {
             self.segments.update(place.log, |it| it.large_bytes += body_bytes);
         }
-        new.iter().for_each(|row| self.rotten_files.note(row));
+        if let Some(row) = &new {
+            self.rotten_files.note(row);
+        }
         self.ledger.update(old, new)
     }
 

@@ -29,7 +29,7 @@ impl Store {
 
     /// The reads and writes that are waiting, if they are worth a thread. Run one at a time.
     pub fn queued_io(&self) -> Option<QueuedIo> {
-        self.queue.queued_io().filter(|_| !self.is_blocking)
+        if self.is_blocking { None } else { self.queue.queued_io() }
     }
 
     /// The same, whether or not any is waiting. It can be kept, and run again and again.

@@ -124,7 +124,8 @@ impl Store {
     }
 
     fn with_bodies(&self, batch: &BatchRef) -> Result<Row> {
-        Some(self.listed(batch)?).filter(|row| row.filed.bodies != Condition::Absent).ok_or(Error::Missing)
+        let row = self.listed(batch)?;
+        if row.filed.bodies == Condition::Absent { Err(Error::Missing) } else { Ok(row) }
     }
 
     /// Passes on the result of reading a batch's bodies, and takes it off the held shelf if that was rot.
@@ -140,7 +141,7 @@ impl Store {
         if row.filed.bodies == bodies {
             return Ok(());
         }
-        tracing::warn!(batch = %row.batch, now = ?bodies, "a batch's bodies are not as they were");
+        tracing::warn!(batch = %row.batch, now = ?bodies, "some objects on this disk were found damaged, or have been repaired; `blindmesh verify` checks them all");
         self.progress.corrected();
         let keyed = self.has_capsules(row.batch.producer, row.capsules())?;
         let new = Row { filed: Filed { bodies, keyed, ..row.filed }, ..row };
@@ -150,7 +151,7 @@ impl Store {
 
     /// Takes a batch off both shelves, because its own record has rotted.
     pub(super) fn lose(&mut self, row: Row) -> Result<()> {
-        tracing::warn!(batch = %row.batch, "a batch has rotted");
+        tracing::warn!(batch = %row.batch, "some objects have rotted on this disk; an archive fetches them again from the others");
         self.batches_lost += 1;
         self.progress.corrected();
         self.replace_row(Some(row), None)

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use blindmesh_seal::BatchId;
 
 use super::files;
-use crate::Disk;
 use crate::index::rows::{Condition, Row};
+use crate::{Disk, Result};
 
 const FILE: &str = "rotten";
 
@@ -47,10 +47,9 @@ impl RottenFiles {
         std::mem::take(&mut self.is_unsaved).then(|| self.clone())
     }
 
-    /// A full disk must not fail a commit for this, so it only says whether it could.
-    pub fn save(&self, disk: &dyn Disk) -> bool {
+    pub fn save(&self, disk: &dyn Disk) -> Result<()> {
         let ids: Vec<u8> = self.batches.iter().flat_map(|id| *id.as_bytes()).collect();
-        files::save(disk, FILE, &ids).is_ok()
+        files::save(disk, FILE, &ids)
     }
 
     pub fn save_again(&mut self) {

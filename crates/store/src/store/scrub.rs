@@ -106,7 +106,7 @@ impl Store {
             (scrub.key_table, scrub.next_key) = (scrub.key_table + 1, None);
             return Ok(());
         };
-        // An open handle would go on reading a file that has been deleted.
+        // An open handle would go on reading a file that has been deleted. The read below meets any error again.
         self.key_logs.reopen(row.place.log).ok();
         step.damaged += u64::from(self.read_key(&key)?.is_none());
         step.bytes += row.len as u64;

@@ -256,9 +256,9 @@ fn a_power_cut_at_any_point_of_a_move_loses_nothing() {
 fn recovery_waits_for_the_bucket_and_says_so_if_it_is_down() {
     let mut archive = Archive::new();
     drop(archive.open_cold());
-    let recover = |archive: &Archive, patience| {
+    let recover = |archive: &Archive, read_timeout| {
         let mut bodies = Vec::new();
-        scan::batches(&*archive.disk(Options { patience, ..Options::default() }), MESH, |found| {
+        scan::batches(&*archive.disk(Options { read_timeout, ..Options::default() }), MESH, |found| {
             bodies.push(match found.bodies {
                 FoundBodies::Small(bytes) => bytes,
                 FoundBodies::Large(file) => file.read(0, usize::MAX)?,

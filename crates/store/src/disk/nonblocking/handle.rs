@@ -183,7 +183,8 @@ impl File for QueuedFile {
         state.queued_bytes += len;
         facts.written_to = facts.written_to.max(offset + len);
         facts.writes.push_back((offset, bytes));
-        if !std::mem::replace(&mut facts.is_queued, true) {
+        if !facts.is_queued {
+            facts.is_queued = true;
             state.changes.push_back(Change::Write(self.handle.clone()));
             state.answers.keep_file(&self.handle);
         }

@@ -126,7 +126,8 @@ impl NonBlocking {
 
     /// What has been written and is only in memory, unless it is waiting for room.
     pub fn queued_bytes(&self) -> u64 {
-        Some(self.state()).filter(|state| !state.is_stuck).map_or(0, |state| state.weight())
+        let state = self.state();
+        if state.is_stuck { 0 } else { state.weight() }
     }
 
     /// The changes that wait, numbered in the order in which they came.
