@@ -90,6 +90,8 @@ def _play_on(mesh, plan):
             _take_step(mesh, features, step, dice)
         for machine in mesh.machines:
             machine.check_alive()
+    if plan.steps and plan.steps[-1][1] == SETTLE:
+        ways.copy_to_an_analyst(mesh, random.Random(f"{plan.seed} copy"))
 
 
 def _take_step(mesh, features, step, dice):

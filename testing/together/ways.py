@@ -99,6 +99,23 @@ def _compare_other_s3_calls(mesh, reader, name, reply, data):
         raise Failure("S3's calls disagree", f"{name}: {facts}")
 
 
+def copy_to_an_analyst(mesh, dice):
+    """`CopyObject`, of a name that reads with no warning. It ends a history, since the model has no writes by analysts."""
+    names = sorted(name for station in mesh.stations for name in station.writes)
+    copier, reader = dice.choice(mesh.analysts), dice.choice(mesh.analysts)
+    if not names:
+        return
+    name, copy = dice.choice(names), f"{copier.name}/copy"
+    source = s3(mesh, copier, name)
+    if source.data is None or source.word or source.aside:
+        return
+    mesh.tell(f"{copier.name} copies {name}", depth=2)
+    s3_client(copier).copy_object(Bucket="blindmesh", Key=copy, CopySource={"Bucket": "blindmesh", "Key": key_of(name)})
+    mesh.sync(copier)
+    if get(mesh, reader, copy).data != source.data:
+        raise Failure("S3's calls disagree", f"{reader.name} does not read the copy of {name}")
+
+
 def _is_unmodified(client, version):
     try:
         client.head_object(**version, IfModifiedSince="2099-01-01")
