@@ -77,6 +77,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Gathering rows](gathering.md) | Hold them at the end of the outbox, and replace them with one rename; for a minute if the link is up |
 | [The watched folder](watched-folder.md) | A file is known by its bytes |
 | [Random marks](random-marks.md) | A catalog keeps nothing against which a guess can be checked |
+| [By hand](by-hand.md) | Six crates, and why our own few lines stayed |
 | [Limits](limits.md) | Bound what is outstanding and not how often; every limit against its busiest honest user |
 | [Upgrades](upgrades.md) | Stopping a program that looks at no version; serving its gateways |
 

@@ -90,6 +90,16 @@ The whole of `revocation.toml` is too much for seven cores even before its fault
 and during the rewrap went from 413 and 2,955 ms to 217 and 1,388, and the rewrap from 14.5 to 12.1 s. So the wait
 is shorter, but nothing here shows that the target is met.
 
+## Lookups in the index
+
+A lookup that misses SQLite's cache and the kernel's still waits for the disk under the lock. Three cures were reasoned through, and none was built or timed.
+
+| | Against |
+|---|---|
+| Keep the whole index in memory | A fleet that sends single rows has a batch for each, so it would be a table of objects in memory. |
+| Answer `Cold`, as a read of a segment does | Six of the store's questions cannot fail, and would say "not here". A `put` looks up several rows as it goes, and cannot be left half done. |
+| Answer `Cold` only to reads of history | SQLite cannot say whether a read would wait, so every lookup that the last 4,096 answers do not cover would go to another thread and back. |
+
 ## What is left
 
 - Writes to the page cache are now the largest part, a sixth. To move them into the commit would turn a full
