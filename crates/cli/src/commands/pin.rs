@@ -39,7 +39,7 @@ impl Pin {
         if self.prefix.is_some() && !context.json {
             say!("With no link, read it with {}", paint(COMMAND, "blindmesh get --stale"))?;
             remark(
-                "Someone who steals this laptop can read it too, even after the laptop is removed. To prevent that, run `blindmesh passphrase`.",
+                "A thief who takes this laptop can read it too, even after the laptop is removed. To prevent that, run `blindmesh passphrase`.",
             )?;
         }
         Ok(())

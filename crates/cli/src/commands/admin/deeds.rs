@@ -24,11 +24,7 @@ pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
     show_objects(&mut ending, "brought back", "hidden again, with a warning", restored, *are_kept)?;
     for Retrusted { with, without } in trust {
         let (theirs, others) = (count(with.trusted, "object"), number(without.trusted));
-        writeln!(
-            ending,
-            "  They had trusted {theirs} of {}. Without their word, the number trusted is {others}.",
-            with.name
-        )?;
+        writeln!(ending, "  They trusted {theirs} of {}. Without their word, it is {others}.", with.name)?;
     }
     for (producer, monthly_bytes) in allowances {
         let whom = producer.as_deref().unwrap_or("every other machine");

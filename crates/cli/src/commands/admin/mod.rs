@@ -165,7 +165,7 @@ impl<T: Serialize> Report<T> {
             let members = paint(COMMAND, "blindmesh members");
             writeln!(
                 anstream::stderr(),
-                "This laptop is now out of the mesh. Run {members} on another machine to check that the change has arrived. If it has not, make it again on another admin's laptop."
+                "This laptop is out of the mesh now. Run {members} on another machine to check that the change has arrived. If it has not, make it again on another admin's laptop."
             )?;
         } else if !self.synced {
             let (warning, sync) =
