@@ -8,7 +8,7 @@ use std::time::Duration;
 use blindmesh_store::{Committed, Error};
 
 use crate::cx::Cx;
-use crate::job::Work;
+use crate::job::{Effort, Outcome};
 use crate::limits::{UNWRITTEN_PAUSE, UNWRITTEN_PAUSE_BYTES};
 use crate::news::News;
 use crate::{Event, Now};
@@ -47,13 +47,13 @@ impl DiskJobs {
             && let Some(commit) = cx.store.writable(WRITES).begin_commit()
         {
             self.committing_since = Some(cx.now);
-            cx.run(Work::Commit(commit));
+            cx.run(Effort::Disk, || Outcome::Committed(commit.run()));
         }
         if self.io_since.is_none()
             && let Some(io) = cx.store.queued_io()
         {
             self.io_since = Some(cx.now);
-            cx.run(Work::QueuedIo(io));
+            cx.run(Effort::Disk, move || Outcome::IoDone(io.run()));
         }
         self.pace_input(cx);
     }

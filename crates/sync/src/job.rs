@@ -1,17 +1,17 @@
 //! Work that blocks for too long to be done while the engine is held.
 
-use blindmesh_store::{Commit, Committed, QueuedIo};
+use blindmesh_seal::{Batch, Note};
+use blindmesh_store::{Bodies, Committed};
 
-use crate::follower::{FinishSalvage, Salvaged};
-use crate::holder::{PartnerReceipt, Reread, RereadOutcome, SignReceipts, Signed, VerifyReceipt};
-use crate::keys::{VerifiedNotes, VerifyNotes};
-use crate::membership::{RosterSave, RosterSaved};
-use crate::transfer::{HashLarge, Hashed, VerifiedParcel, VerifyParcel};
+use crate::holder::{PartnerReceipt, RereadOutcome, Signed};
+use crate::keys::NoteSource;
+use crate::transfer::{Hashed, VerifiedParcel};
 use crate::{ConnId, Refusal, publisher};
 
 /// Work to be done without the engine. [`run`](Self::run) it on any thread.
 pub struct Job {
-    pub(crate) work: Work,
+    pub(crate) work: Box<dyn FnOnce() -> Outcome + Send>,
+    pub(crate) effort: Effort,
     /// The connection whose frames wait for it.
     pub(crate) holds: Option<ConnId>,
 }
@@ -22,71 +22,45 @@ pub struct Done {
     pub(crate) holds: Option<ConnId>,
 }
 
-pub(crate) enum Work {
-    VerifyNotes(VerifyNotes),
-    Commit(Commit),
-    QueuedIo(QueuedIo),
-    SaveRoster(RosterSave),
-    VerifyParcel(VerifyParcel),
-    HashLarge(HashLarge),
-    VerifyReceipt(VerifyReceipt),
-    SignReceipts(SignReceipts),
-    Reread(Reread),
-    FinishSalvage(FinishSalvage),
-    Publisher(publisher::Task),
+/// What a job takes, so that the driver can choose a thread for it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effort {
+    Brief,
+    Disk,
+    Long,
 }
 
 pub(crate) enum Outcome {
-    VerifiedNotes(VerifiedNotes),
+    VerifiedNotes(NoteSource, Result<Vec<Note>, Refusal>),
     Committed(Committed),
     /// Whether reads that were cold are worth trying again.
     IoDone(bool),
-    RosterSaved(RosterSaved),
+    /// How many records the disk has now, or why it has no more.
+    RosterSaved(blindmesh_store::Result<usize>),
     VerifiedParcel(Result<VerifiedParcel, Refusal>),
     Hashed(Hashed),
     PartnerReceipt(Result<PartnerReceipt, Refusal>),
     Signed(Signed),
     Reread(RereadOutcome),
-    Salvaged(Salvaged),
+    /// The bodies, if they match the batch.
+    Salvaged(Batch, Option<Bodies>),
     Publisher(publisher::Finished),
 }
 
 impl Job {
     /// Does the work.
     pub fn run(self) -> Done {
-        let outcome = match self.work {
-            Work::VerifyNotes(job) => Outcome::VerifiedNotes(job.run()),
-            Work::Commit(commit) => Outcome::Committed(commit.run()),
-            Work::QueuedIo(io) => Outcome::IoDone(io.run()),
-            Work::SaveRoster(save) => Outcome::RosterSaved(save.run()),
-            Work::VerifyParcel(job) => Outcome::VerifiedParcel(job.run()),
-            Work::HashLarge(job) => Outcome::Hashed(job.run()),
-            Work::VerifyReceipt(job) => Outcome::PartnerReceipt(job.run()),
-            Work::SignReceipts(job) => Outcome::Signed(job.run()),
-            Work::Reread(job) => Outcome::Reread(job.run()),
-            Work::FinishSalvage(job) => Outcome::Salvaged(job.run()),
-            Work::Publisher(task) => Outcome::Publisher(task.run()),
-        };
-        Done { outcome, holds: self.holds }
+        Done { outcome: (self.work)(), holds: self.holds }
     }
 
     /// Whether it only computes, and not for long. Frames may be waiting for it in memory, so finish it
     /// before reading any more from the connection whose frames led to it.
     pub fn is_brief(&self) -> bool {
-        matches!(
-            self.work,
-            Work::VerifyNotes(_) | Work::VerifyParcel(_) | Work::VerifyReceipt(_) | Work::SignReceipts(_)
-        )
+        self.effort == Effort::Brief
     }
 
     /// Whether receipts should not have to queue behind it.
     pub fn is_long(&self) -> bool {
-        matches!(
-            self.work,
-            Work::Reread(_)
-                | Work::FinishSalvage(_)
-                | Work::HashLarge(_)
-                | Work::Publisher(publisher::Task::Release { .. })
-        )
+        self.effort == Effort::Long
     }
 }

@@ -13,7 +13,7 @@ use blindmesh_store::{Bodies, Error, Shelf, Spool};
 use super::Claims;
 use super::WRITES;
 use crate::cx::Cx;
-use crate::job::Work;
+use crate::job::{Effort, Outcome};
 use crate::limits::QUERY_RANGE_BYTES;
 use crate::news::News;
 use crate::query::Asker;
@@ -102,18 +102,13 @@ impl Salvage {
     }
 }
 
-/// A job: checking all that a salvage has gathered.
-pub(crate) struct FinishSalvage(Batch, Gathered);
-
-pub(crate) struct Salvaged(Batch, Option<Bodies>);
-
-impl FinishSalvage {
-    pub fn run(self) -> Salvaged {
-        let bodies = match self.1 {
-            Gathered::Small(bytes) => self.0.check_bodies(bytes.into()).ok().map(Bodies::Small),
-            Gathered::Large(spool) => spool.finish().ok().map(Bodies::Large),
-        };
-        Salvaged(self.0, bodies)
+impl Gathered {
+    /// `None` if they do not match the batch, or cannot be read back.
+    fn into_bodies(self, batch: &Batch) -> Option<Bodies> {
+        match self {
+            Self::Small(bytes) => batch.check_bodies(bytes.into()).ok().map(Bodies::Small),
+            Self::Large(spool) => spool.finish().ok().map(Bodies::Large),
+        }
     }
 }
 
@@ -144,11 +139,11 @@ impl Salvager {
         };
     }
 
-    pub fn on_finished(&mut self, cx: &mut Cx, Salvaged(batch, bodies): Salvaged) {
+    pub fn on_finished(&mut self, cx: &mut Cx, batch: &Batch, bodies: Option<Bodies>) {
         self.state = State::Idle;
         // After any failure the batch is still damaged, and gets another turn.
         let Some(bodies) = bodies else { return };
-        if cx.store.writable(WRITES).put(&batch, bodies).is_ok() {
+        if cx.store.writable(WRITES).put(batch, bodies).is_ok() {
             cx.counters.salvaged += 1;
             self.next_salvage = cx.now;
             cx.commit_now();
@@ -197,7 +192,10 @@ impl Salvager {
                 return self.ask_next(cx, salvage);
             }
         }
-        cx.run(Work::FinishSalvage(FinishSalvage(salvage.batch, salvage.gathered)));
+        cx.run(Effort::Long, || {
+            let bodies = salvage.gathered.into_bodies(&salvage.batch);
+            Outcome::Salvaged(salvage.batch, bodies)
+        });
         State::Finishing
     }
 

@@ -22,12 +22,12 @@ use blindmesh_seal::BatchId;
 pub(crate) use frontier::Known;
 pub use frontier::last_batches;
 pub(crate) use gathering::Challenge;
-pub(crate) use partners::{PartnerReceipt, VerifyReceipt};
+pub(crate) use partners::PartnerReceipt;
+pub(crate) use receipts::Signed;
 use receipts::Unsigned;
-pub(crate) use receipts::{SignReceipts, Signed};
 use relay::{Partner, Relay};
+pub(crate) use reread::RereadOutcome;
 use reread::Rereads;
-pub(crate) use reread::{Reread, RereadOutcome};
 use visits::Visits;
 
 use crate::ConnId;

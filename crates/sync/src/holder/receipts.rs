@@ -3,34 +3,20 @@
 
 use std::collections::VecDeque;
 
-use blindmesh_seal::{BatchRef, Heads, Signer, planted};
+use blindmesh_seal::{BatchRef, planted};
 use blindmesh_store::WriteNumber;
 
 use super::{Asker, Holder};
 use crate::ConnId;
 use crate::cx::Cx;
-use crate::job::Work;
+use crate::job::{Effort, Outcome};
 use crate::statement::{VerifiedReceipt, prefix};
 use crate::wire::Message;
 
 /// Batches to sign for once a mark is durable, oldest first.
 pub(super) type Unsigned = VecDeque<(WriteNumber, BatchRef, Asker)>;
 
-/// A job: signing for batches that are durable.
-pub(crate) struct SignReceipts {
-    signer: Signer,
-    heads: Heads,
-    batches: Vec<(BatchRef, Asker)>,
-}
-
 pub(crate) struct Signed(Vec<(BatchRef, Asker, VerifiedReceipt)>);
-
-impl SignReceipts {
-    pub fn run(self) -> Signed {
-        let sign = |batch: BatchRef| VerifiedReceipt::sign(&self.signer, batch.id, &self.heads);
-        Signed(self.batches.iter().map(|&(batch, asker)| (batch, asker, sign(batch))).collect())
-    }
-}
 
 impl Holder {
     pub(super) fn sign_when_durable(&mut self, cx: &mut Cx, batch: BatchRef, asker: Asker) {
@@ -53,7 +39,10 @@ impl Holder {
         }
         if !batches.is_empty() {
             let (signer, heads) = (cx.signer.clone(), cx.roster.heads().clone());
-            cx.run(Work::SignReceipts(SignReceipts { signer, heads, batches }));
+            let sign = move |(batch, asker): (BatchRef, _)| {
+                (batch, asker, VerifiedReceipt::sign(&signer, batch.id, &heads))
+            };
+            cx.run(Effort::Brief, || Outcome::Signed(Signed(batches.into_iter().map(sign).collect())));
         }
     }
 

@@ -12,7 +12,7 @@ use super::relay::OurCopy;
 use super::{Asker, Holder, View};
 use crate::Now;
 use crate::cx::Cx;
-use crate::job::Work;
+use crate::job::{Effort, Outcome};
 use crate::limits::{COLD_WAIT, REREADS};
 use crate::wire::Message;
 
@@ -40,7 +40,7 @@ impl Rereads {
     fn start_next(&mut self, cx: &mut Cx) {
         if let Some(next) = self.large.pop_front_if(|_| !self.is_reading) {
             self.is_reading = true;
-            cx.run(Work::Reread(next));
+            cx.run(Effort::Long, || Outcome::Reread(next.run()));
         }
     }
 

@@ -11,9 +11,9 @@ use std::time::Duration;
 use blindmesh_seal::Note;
 use bytes::Bytes;
 
-use super::take::{Source, VerifyNotes};
+use super::take::{NoteSource, verify};
 use crate::cx::Cx;
-use crate::job::Work;
+use crate::job::{Effort, Outcome};
 use crate::keys::Keys;
 use crate::limits::{HEDGE, NOTES_PER_MESSAGE, WAITING_NOTE_BYTES};
 use crate::refusal::Handled;
@@ -118,8 +118,10 @@ impl Keys {
         }
         let Some((conn, notes)) = self.inbox.next() else { return };
         self.inbox.step_at = Now::MAX;
-        let sifted = self.sift_notes(cx, notes, None);
-        cx.run(Work::VerifyNotes(VerifyNotes { source: Source::Inbox(conn), sifted }));
+        let (mesh, sifted) = (cx.roster.mesh(), self.sift_notes(cx, notes, None));
+        cx.run(Effort::Brief, move || {
+            Outcome::VerifiedNotes(NoteSource::Inbox(conn), sifted.and_then(|notes| verify(mesh, notes)))
+        });
     }
 
     pub(super) fn end_inbox_step(&mut self, cx: &mut Cx, conn: ConnId, notes: Result<Vec<Note>, Refusal>) {

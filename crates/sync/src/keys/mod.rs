@@ -27,9 +27,9 @@ use self::inbox::Inbox;
 use self::pull::Pull;
 use self::report::Reports;
 use self::retire::Retirement;
-use self::take::{Source, check_to_pass_on};
+use self::take::check_to_pass_on;
 use self::tree::Tree;
-pub(crate) use take::{VerifiedNotes, VerifyNotes, keyed, take_bare_capsule};
+pub(crate) use take::{NoteSource, keyed, take_bare_capsule};
 
 use crate::cx::Cx;
 use crate::peers::Peer;
@@ -173,11 +173,16 @@ impl Keys {
     }
 
     /// Notes' signatures have been checked.
-    pub fn on_verified(&mut self, cx: &mut Cx, verified: VerifiedNotes) -> Handled {
-        match verified.source {
-            Source::Analyst => return self.take_pushed_notes(cx, verified.notes?),
-            Source::PassOn(archive) => self.pass_on_notes(cx, archive, &verified.notes?),
-            Source::Inbox(conn) => self.end_inbox_step(cx, conn, verified.notes),
+    pub fn on_verified(
+        &mut self,
+        cx: &mut Cx,
+        source: NoteSource,
+        notes: Result<Vec<Note>, Refusal>,
+    ) -> Handled {
+        match source {
+            NoteSource::Analyst => return self.take_pushed_notes(cx, notes?),
+            NoteSource::PassOn(archive) => self.pass_on_notes(cx, archive, &notes?),
+            NoteSource::Inbox(conn) => self.end_inbox_step(cx, conn, notes),
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use super::WRITES;
 use super::report::Reports;
 use super::{is_live, slot};
 use crate::cx::Cx;
-use crate::job::Work;
+use crate::job::Outcome;
 use crate::keys::Keys;
 use crate::limits::{BACKLOG_PAUSE_BYTES, COLD_WAITERS, NOTES_PER_MESSAGE, REWRAPS_PER_CAPSULE};
 use crate::peers::Peer;
@@ -20,42 +20,18 @@ use crate::{ConnId, Refusal};
 
 type Stored<T> = Result<T, blindmesh_store::Error>;
 
-/// Notes that are worth a signature check, and have yet to have it.
-pub(super) struct Sifted {
-    mesh: MeshId,
-    notes: Vec<Note>,
+/// Checks the signatures of notes that have only been parsed.
+pub(super) fn verify(mesh: MeshId, notes: Vec<Note>) -> Result<Vec<Note>, Refusal> {
+    notes.iter().map(|note| Note::verify(mesh, note.bytes().clone()).or(Err(Refusal::BadNote))).collect()
 }
 
-impl Sifted {
-    pub fn verify(self) -> Result<Vec<Note>, Refusal> {
-        let verify = |note: &Note| Note::verify(self.mesh, note.bytes().clone()).or(Err(Refusal::BadNote));
-        self.notes.iter().map(verify).collect()
-    }
-}
-
-/// A job: checking notes' signatures.
-pub(crate) struct VerifyNotes {
-    pub(super) source: Source,
-    pub(super) sifted: Result<Sifted, Refusal>,
-}
-
-pub(crate) struct VerifiedNotes {
-    pub(super) source: Source,
-    pub(super) notes: Result<Vec<Note>, Refusal>,
-}
-
-pub(super) enum Source {
+/// Where notes came from, whose signatures a job checks.
+pub(crate) enum NoteSource {
     /// The frame in hand.
     Analyst,
     /// The same, but the notes are for this archive.
     PassOn(MachineId),
     Inbox(ConnId),
-}
-
-impl VerifyNotes {
-    pub fn run(self) -> VerifiedNotes {
-        VerifiedNotes { source: self.source, notes: self.sifted.and_then(Sifted::verify) }
-    }
 }
 
 impl Keys {
@@ -101,7 +77,8 @@ impl Keys {
         // An analyst's are taken before its next frame, so that any later answer shows it that we have them.
         let sifted = self.sift_notes(cx, notes.clone(), None)?;
         self.keep_early_envelopes(cx, conn, notes);
-        cx.check(conn, Work::VerifyNotes(VerifyNotes { source: Source::Analyst, sifted: Ok(sifted) }));
+        let mesh = cx.roster.mesh();
+        cx.check(conn, move || Outcome::VerifiedNotes(NoteSource::Analyst, verify(mesh, sifted)));
         Ok(())
     }
 
@@ -115,7 +92,7 @@ impl Keys {
 
     /// Returns those that were new. One that our roster cannot judge yet is pulled later.
     pub(super) fn take_live_notes(&mut self, cx: &mut Cx, notes: Vec<Bytes>) -> Result<Vec<Note>, Refusal> {
-        Ok(self.store_live_notes(cx, self.sift_notes(cx, notes, None)?.verify()?))
+        Ok(self.store_live_notes(cx, verify(cx.roster.mesh(), self.sift_notes(cx, notes, None)?)?))
     }
 
     pub(super) fn store_live_notes(&mut self, cx: &mut Cx, mut notes: Vec<Note>) -> Vec<Note> {
@@ -131,7 +108,7 @@ impl Keys {
         let (is_stale, is_missing) = (self.is_stale(cx, capsule.generation()), !cx.store.has_capsule(&id));
         // Nobody rewraps a capsule that is not stale, so there a rewrap could only be a way to drop its seal.
         let mut rewraps = if is_archive && is_stale {
-            self.sift_notes(cx, rewraps, Some(id))?.verify()?
+            verify(cx.roster.mesh(), self.sift_notes(cx, rewraps, Some(id))?)?
         } else {
             Vec::new()
         };
@@ -158,7 +135,7 @@ impl Keys {
         cx: &Cx,
         notes: Vec<Bytes>,
         arriving: Option<CapsuleId>,
-    ) -> Result<Sifted, Refusal> {
+    ) -> Result<Vec<Note>, Refusal> {
         if notes.len() > NOTES_PER_MESSAGE {
             return Err(Refusal::TooMuch);
         }
@@ -174,7 +151,7 @@ impl Keys {
                 kept.push(note);
             }
         }
-        Ok(Sifted { mesh, notes: kept })
+        Ok(kept)
     }
 
     /// Any analyst can rewrap capsules that never were. A real one's rewraps come with it, or are pulled after it.
@@ -260,9 +237,8 @@ pub(super) fn check_to_pass_on(cx: &mut Cx, from: Peer, archive: MachineId, note
         return Err(Refusal::Unexpected);
     }
     let mesh = cx.roster.mesh();
-    let notes: Result<_, _> = notes.into_iter().map(|bytes| Note::parse_trusted(mesh, bytes)).collect();
-    let sifted = notes.map(|notes| Sifted { mesh, notes }).or(Err(Refusal::BadNote));
-    cx.check(from.conn, Work::VerifyNotes(VerifyNotes { source: Source::PassOn(archive), sifted }));
+    let verified = notes.into_iter().map(move |bytes| Note::verify(mesh, bytes).or(Err(Refusal::BadNote)));
+    cx.check(from.conn, move || Outcome::VerifiedNotes(NoteSource::PassOn(archive), verified.collect()));
     Ok(())
 }
 

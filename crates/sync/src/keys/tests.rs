@@ -26,7 +26,7 @@ fn push_rewrap(kit: &mut Kit, keys: &mut Keys, author: &str, capsule: CapsuleId)
     let analyst = kit.peer(ADMIN);
     keys.on_message(&mut kit.cx(), analyst, NoteMessage::Push(vec![note.bytes().clone()]))?;
     kit.run_jobs().into_iter().try_for_each(|outcome| match outcome {
-        Outcome::VerifiedNotes(verified) => keys.on_verified(&mut kit.cx(), verified),
+        Outcome::VerifiedNotes(source, notes) => keys.on_verified(&mut kit.cx(), source, notes),
         _ => unreachable!("keys has no other job"),
     })
 }

@@ -25,7 +25,7 @@ use self::exchange::Exchanges;
 pub(crate) use self::exchange::Share;
 pub(crate) use self::quorum::{Quorum, quorum_of};
 use self::storage::Storage;
-pub(crate) use self::storage::{RosterSave, RosterSaved};
+
 use self::versions::OtherVersions;
 use crate::cx::Cx;
 use crate::news::News;
@@ -179,7 +179,7 @@ impl Membership {
         cx.tell(News::RosterChanged);
     }
 
-    pub fn on_saved(&mut self, cx: &mut Cx, saved: RosterSaved) {
+    pub fn on_saved(&mut self, cx: &mut Cx, saved: blindmesh_store::Result<usize>) {
         self.storage.on_saved(cx, saved);
         self.review_embargo(cx);
     }

@@ -4,16 +4,15 @@
 //! refuses, each removal that it lacks is flagged by an empty file, which needs no block. A node that starts
 //! with such a flag knows that it has lost something, and waits to be told again.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_roster::{Record, Roster};
 use blindmesh_seal::{RecordId, planted};
-use blindmesh_store::{Disk, files};
+use blindmesh_store::{Disk, Result, files};
 
 use super::Embargo;
 use crate::cx::Cx;
-use crate::job::Work;
+use crate::job::{Effort, Outcome};
 use crate::{Event, Now, ROSTER_FILE};
 
 /// Followed by a record's id.
@@ -32,16 +31,6 @@ pub(super) struct Storage {
     /// When to try again, if the last try failed.
     retry_at: Option<Now>,
 }
-
-/// A write of the whole roster. It has only the records, since what follows from them can take megabytes.
-pub(crate) struct RosterSave {
-    disk: Arc<dyn Disk>,
-    records: Vec<Record>,
-    unstored_removals: Vec<RecordId>,
-}
-
-/// How many records the disk has now, or why it has no more.
-pub(crate) struct RosterSaved(blindmesh_store::Result<usize>);
 
 impl Storage {
     pub fn load(roster: &mut Roster, disk: &dyn Disk) -> Self {
@@ -77,32 +66,32 @@ impl Storage {
         let is_due = self.tried < cx.roster.record_count() || self.retry_at.is_some_and(|at| cx.now >= at);
         if is_due && !self.is_saving {
             (self.is_saving, self.tried) = (true, cx.roster.record_count());
-            cx.run(Work::SaveRoster(self.next_save(cx)));
+            let save = self.next_save(cx);
+            cx.run(Effort::Disk, || Outcome::RosterSaved(save()));
         }
     }
 
     pub fn save_blocking(&mut self, cx: &mut Cx) {
         if !self.is_saving && (self.retry_at.is_some() || self.stored < cx.roster.record_count()) {
-            self.note(cx, self.next_save(cx).run());
+            self.note(cx, self.next_save(cx)());
         }
     }
 
-    pub fn on_saved(&mut self, cx: &mut Cx, saved: RosterSaved) {
+    pub fn on_saved(&mut self, cx: &mut Cx, saved: Result<usize>) {
         self.is_saving = false;
         self.note(cx, saved);
         self.save_if_due(cx);
         cx.emit(Event::Stored);
     }
 
-    fn next_save(&self, cx: &Cx) -> RosterSave {
-        RosterSave {
-            disk: cx.store.disk().clone(),
-            records: cx.roster.records().cloned().collect(),
-            unstored_removals: cx.roster.removals_after(self.stored).collect(),
-        }
+    /// A write of the whole roster. It takes only the records, since what follows from them can fill megabytes.
+    fn next_save(&self, cx: &Cx) -> impl FnOnce() -> Result<usize> + use<> {
+        let (disk, records) = (cx.store.disk().clone(), Vec::from_iter(cx.roster.records().cloned()));
+        let unstored_removals = Vec::from_iter(cx.roster.removals_after(self.stored));
+        move || save(&*disk, &records, &unstored_removals)
     }
 
-    fn note(&mut self, cx: &Cx, RosterSaved(saved): RosterSaved) {
+    fn note(&mut self, cx: &Cx, saved: Result<usize>) {
         match saved {
             Ok(stored) => (self.stored, self.retry_at) = (stored, None),
             Err(error) => {
@@ -115,25 +104,19 @@ impl Storage {
     }
 }
 
-impl RosterSave {
-    pub fn run(self) -> RosterSaved {
-        let disk = &*self.disk;
-        let saved = Roster::with_file_parts(&self.records, |parts| {
-            files::save_into_reserve(disk, ROSTER_FILE, parts)
-        });
-        let flagged = if saved.is_ok() {
-            let mut kept =
-                flags(disk).into_iter().filter(|removal| self.records.iter().any(|it| it.id() == *removal));
-            kept.try_for_each(|removal| files::remove(disk, &format!("{FLAG}{removal}")))
-        } else {
-            let mut lacking = self.unstored_removals.iter();
-            lacking.try_for_each(|removal| files::touch(disk, &format!("{FLAG}{removal}")))
-        };
-        if let Err(error) = flagged {
-            tracing::debug!(%error, "the flags of unstored removals could not be changed");
-        }
-        RosterSaved(saved.map(|()| self.records.len()))
+/// Says how many records the disk has now.
+fn save(disk: &dyn Disk, records: &[Record], unstored_removals: &[RecordId]) -> Result<usize> {
+    let saved = Roster::with_file_parts(records, |parts| files::save_into_reserve(disk, ROSTER_FILE, parts));
+    let flagged = if saved.is_ok() {
+        let mut kept = flags(disk).into_iter().filter(|removal| records.iter().any(|it| it.id() == *removal));
+        kept.try_for_each(|removal| files::remove(disk, &format!("{FLAG}{removal}")))
+    } else {
+        unstored_removals.iter().try_for_each(|removal| files::touch(disk, &format!("{FLAG}{removal}")))
+    };
+    if let Err(error) = flagged {
+        tracing::debug!(%error, "the flags of unstored removals could not be changed");
     }
+    saved.map(|()| records.len())
 }
 
 /// None, if the folder cannot be listed: a store on such a disk does not open.

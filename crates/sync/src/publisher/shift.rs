@@ -5,8 +5,9 @@
 use blindmesh_store::{OutboxCursor, WriteNumber};
 
 use super::source::Source;
-use super::task::Task;
+use super::task::{self, Finished};
 use crate::cx::Cx;
+use crate::job::Effort;
 
 /// No outbox numbers this many objects, so a frontier that is further ahead is of another outbox.
 pub(super) const MAX_SHIFT: u64 = 1 << 32;
@@ -49,7 +50,8 @@ impl Shift {
         match *self {
             Self::Due(to) => {
                 *self = Self::Settling(to);
-                Task::Settle { outbox: outbox.clone() }.start(cx);
+                let outbox = outbox.clone();
+                task::start(cx, Effort::Disk, move || Finished::Settled(outbox.settle()));
             }
             Self::Ready { to, front: durable } => {
                 *self = Self::None;

@@ -11,6 +11,8 @@ use std::sync::Arc;
 use blindmesh_seal::ObjectId;
 use blindmesh_store::{Cut, Outbox, OutboxCursor, Result};
 
+use super::task::Next;
+
 #[derive(Clone)]
 pub(crate) struct Source {
     outbox: Arc<Outbox>,
@@ -54,6 +56,15 @@ impl Source {
         let mut cut = self.outbox.cut(from.saturating_sub(self.shift), max_bytes)?;
         cut.iter_mut().for_each(|cut| cut.draft.first += self.shift);
         Ok(cut)
+    }
+
+    /// What may be sent next, which is nothing that is held.
+    pub fn next(&self, from: u64, max_bytes: usize) -> Result<Next> {
+        let end = self.held().start;
+        Ok(match self.cut(from, max_bytes)? {
+            Some(cut) if cut.draft.first < end => Next::Objects(cut.ending_by(end).into()),
+            _ => Next::RotUntil(end),
+        })
     }
 
     /// Whether this object is at this position. An outbox that cannot be read has nothing.

@@ -20,7 +20,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use accept::Arrival;
-pub(crate) use accept::{HashLarge, Hashed, Stored, VerifiedParcel, VerifyParcel};
+pub(crate) use accept::{Hashed, Stored, VerifiedParcel};
 use blindmesh_seal::Batch;
 use blindmesh_store::Bodies;
 use receive::Inbound;
