@@ -17,6 +17,8 @@ pub(crate) struct Outputs {
     next_tick: Now,
     commit_due: Option<Now>,
     last_number: u64,
+    /// The hash of what each part's file was last known to have.
+    pub files: BTreeMap<&'static str, blake3::Hash>,
 }
 
 impl Outputs {

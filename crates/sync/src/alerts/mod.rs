@@ -10,7 +10,7 @@
 mod fault;
 mod reporter;
 mod reports;
-mod rooms;
+
 mod setbacks;
 
 use std::collections::BTreeMap;
@@ -22,7 +22,7 @@ pub use reporter::LinkCosts;
 pub(crate) use reporter::Reporter;
 pub use reports::GatewayReport;
 pub(crate) use reports::Reports;
-pub(crate) use rooms::Rooms;
+
 use serde::{Deserialize, Serialize};
 pub(crate) use setbacks::Setbacks;
 

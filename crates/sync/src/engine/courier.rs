@@ -20,7 +20,7 @@ impl Engine {
         self.begin_activity(now);
         self.change_roster(|roster| letter.merge_into(roster))?;
         if let Some(time) = letter.time {
-            self.side.with_publisher(|it| it.take_time(cx!(self), time));
+            self.side.with_publisher(|it| it.on_time(cx!(self), time));
         }
         Ok(())
     }

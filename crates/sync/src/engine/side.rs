@@ -19,11 +19,14 @@ pub(super) enum Side {
 }
 
 impl Side {
+    /// Only an archive has no outbox.
     pub fn new(role: Role, outbox: Option<Arc<Outbox>>) -> Self {
-        match role {
-            Role::Gateway => Self::Gateway { publisher: Publisher::new(outbox) },
-            Role::Analyst => Self::Analyst { publisher: Publisher::new(outbox), keys: Keys::default() },
-            Role::Archive => {
+        match (role, outbox) {
+            (Role::Gateway, Some(outbox)) => Self::Gateway { publisher: Publisher::new(outbox) },
+            (Role::Analyst, Some(outbox)) => {
+                Self::Analyst { publisher: Publisher::new(outbox), keys: Keys::default() }
+            }
+            (Role::Archive, _) | (_, None) => {
                 let (holder, keys, responder, challenges) = Default::default();
                 Self::Archive { holder, keys, responder, challenges }
             }

@@ -36,6 +36,8 @@ pub(crate) struct Holder {
     known_since: Now,
     /// It failed our audits. This is our verdict alone, and is never passed on.
     pub is_discounted: bool,
+    /// The room on its disk. This is for operators: no rule uses it.
+    pub free_bytes: Option<u64>,
 }
 
 impl Holder {
@@ -70,6 +72,7 @@ impl Claims {
                 heard_at: None,
                 known_since: now,
                 is_discounted: false,
+                free_bytes: None,
             });
         }
         self.version += 1;
@@ -167,6 +170,10 @@ impl Claims {
         if let Some(holder) = self.holders.get_mut(&archive) {
             holder.is_discounted = is_discounted;
         }
+    }
+
+    pub fn set_room(&mut self, archive: MachineId, free_bytes: u64) {
+        self.holders.entry(archive).and_modify(|holder| holder.free_bytes = Some(free_bytes));
     }
 
     pub fn heartbeat(&mut self, archive: MachineId, asked_at: Now, until_closed: bool) {

@@ -25,7 +25,6 @@ pub(super) struct Darkness {
     /// As our followers last heard them.
     unreachable: Vec<MachineId>,
     stranded: Stranded,
-    saved: Stranded,
 }
 
 impl Darkness {
@@ -72,10 +71,7 @@ impl Darkness {
         lies::about_others(cx, claims, followers);
         // Those that are live now may be dark by our next start, so what we save does not count on them.
         let saved = find_stranded(cx, claims, |_| RangeSet::new());
-        if saved != self.saved {
-            cx.save_state(STRANDED_FILE, &saved);
-            self.saved = saved;
-        }
+        cx.save_state_if_changed(STRANDED_FILE, &saved);
         let live =
             |producer| claims.live_runs(producer).flat_map(|(_, runs)| runs).map(Run::positions).collect();
         let stranded = find_stranded(cx, claims, live);

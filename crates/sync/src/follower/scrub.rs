@@ -24,21 +24,19 @@ pub(crate) struct Scrubber {
     budgeted_at: Now,
     /// What is left of this round's step, which stops whenever its bytes have yet to be fetched.
     step_bytes: f64,
-    /// When the place first moved since it was saved.
-    unsaved_since: Option<Now>,
+    saved_at: Now,
 }
 
 impl Scrubber {
     /// Goes on from where the last run left off, so that a node that restarts often is still scrubbed.
     pub fn start(&mut self, cx: &mut Cx) {
         self.place = cx.load_state(SCRUB_FILE);
-        self.budgeted_at = cx.now;
+        (self.budgeted_at, self.saved_at) = (cx.now, cx.now);
     }
 
     pub fn save(&mut self, cx: &mut Cx) {
-        if self.unsaved_since.take().is_some() {
-            cx.save_state(SCRUB_FILE, &self.place);
-        }
+        self.saved_at = cx.now;
+        cx.save_state_if_changed(SCRUB_FILE, &self.place);
     }
 
     /// Where there is some rot there may be more, so the next pass goes at full speed.
@@ -58,7 +56,7 @@ impl Scrubber {
         self.budget_bytes = pass_bytes.min(self.budget_bytes + earned);
         self.step_bytes = self.budget_bytes.min(STEP_BYTES);
         self.go_on(cx);
-        if self.unsaved_since.is_some_and(|since| cx.now >= since + SAVE_EVERY.min(interval)) {
+        if cx.now >= self.saved_at + SAVE_EVERY.min(interval) {
             self.save(cx);
         }
     }
@@ -73,9 +71,7 @@ impl Scrubber {
             Ok(step) => {
                 self.step_bytes = if step.waiting { max_bytes - step.bytes as f64 } else { 0.0 };
                 self.budget_bytes -= step.bytes as f64;
-                if step.bytes > 0 {
-                    self.unsaved_since.get_or_insert(cx.now);
-                }
+
                 note_damage(cx, step.damaged + step.rotten_indexes);
             }
             Err(error) => {

@@ -37,7 +37,7 @@ enum Search {
         position: u64,
     },
     /// The archive is behind, and is asked again at this time.
-    Resting(Now),
+    BackingOff(Now),
     /// The reply about this position, less the batches that have been adopted.
     Found {
         position: u64,
@@ -65,7 +65,7 @@ impl Adoption {
     /// How large the next cut should be, where it would otherwise be `usual`. `None` if it has to wait.
     pub fn cut_bytes(&self, usual: usize) -> Option<usize> {
         match &self.search {
-            Search::Asking { .. } | Search::Resting(_) => None,
+            Search::Asking { .. } | Search::BackingOff(_) => None,
             Search::Found { batches, .. } if !batches.is_empty() => Some(usize::MAX),
             _ => Some(usual),
         }
@@ -79,14 +79,16 @@ impl Adoption {
             _ if !is_inherited => self.search = Search::Over,
             Search::Over => {}
             Search::Found { position, batches } => {
-                if let Some(batch) = batches.pop_front().filter(|batch| trim_to(&mut cut, batch)) {
+                if let Some(batch) = batches.pop_front()
+                    && trim_to(&mut cut, &batch)
+                {
                     return Some(Flight::signed(cut, Signed { batch, cover: None, is_adopted: true }));
                 }
                 // A reply that does not even have what we asked for ends the search, or a liar could loop it.
                 self.search = if *position == first { Search::Over } else { Search::Open };
                 return None;
             }
-            Search::Open | Search::Asking { .. } | Search::Resting(_) => {
+            Search::Open | Search::Asking { .. } | Search::BackingOff(_) => {
                 let (number, id) = (cx.next_number(), cut.draft.items[0].id);
                 let query = Query::Published { position: first, id, end: self.inherited.end };
                 cx.send(conn?, &Message::Query { number, query });
@@ -112,6 +114,7 @@ impl Adoption {
         let Search::Asking { position, .. } = self.search else { return };
         self.search = match reply {
             Reply::Batches(batches) => {
+                // A bad signature ends the chain. What it would have shown is sent again.
                 let batches =
                     batches.into_iter().map_while(|bytes| Batch::verify(cx.roster.mesh(), bytes).ok());
                 let ours = batches.filter(|batch| batch.producer() == cx.me() && batch.end() > position);
@@ -119,19 +122,19 @@ impl Adoption {
             }
             Reply::Behind if self.retries < RETRIES => {
                 self.retries += 1;
-                Search::Resting(cx.now + RETRY)
+                Search::BackingOff(cx.now + RETRY)
             }
             _ => Search::Over,
         };
     }
 
-    /// Says whether a rest has ended.
+    /// Says whether the wait to ask again has ended.
     pub fn tick(&mut self, cx: &mut Cx) -> bool {
-        let has_rested = matches!(self.search, Search::Resting(until) if cx.is_due(until));
-        if has_rested {
+        let is_wait_over = matches!(self.search, Search::BackingOff(until) if cx.is_due(until));
+        if is_wait_over {
             self.search = Search::Open;
         }
-        has_rested
+        is_wait_over
     }
 }
 

@@ -16,7 +16,9 @@ impl Cover {
         let (roster, signer) = (cx.roster, cx.signer);
         let needs_cover = !roster.is_usable(&cut.capsule) && !planted::active("skip-reseal");
         let chain = needs_cover.then(|| {
-            self.0.take_if(|chain| chain.is_spent() || !roster.is_usable(chain.capsule()));
+            if self.0.as_ref().is_some_and(|chain| chain.is_spent() || !roster.is_usable(chain.capsule())) {
+                self.0 = None;
+            }
             self.0.get_or_insert_with(|| {
                 Chain::start(roster.mesh(), signer.id(), &roster.audience(), cx.entropy)
             })

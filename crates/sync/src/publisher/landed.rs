@@ -15,7 +15,7 @@ pub(super) struct Landed {
     cursor: OutboxCursor,
     /// When the cursor last moved, by the engine's counter.
     number: u64,
-    /// The store has all before the cursor once this mark is durable.
+    /// The store has all before the cursor once this write is durable.
     stored_at: WriteNumber,
     /// The outbox has let go of all before this position.
     released: u64,
@@ -57,7 +57,7 @@ impl Landed {
         let is_kept = |capsule: &&Capsule| cx.role == Role::Gateway && cx.roster.is_usable(capsule);
         cx.store.writable(WRITES).remember_seals(flight.capsules().filter(is_kept).cloned().collect());
         if let Err(error) = keep_copy(cx.store.writable(WRITES), flight) {
-            tracing::warn!(%error, "no local copy was kept of a replicated batch");
+            tracing::warn!(%error, "this machine could not keep its own copy of some data; three archives have it");
         }
         cx.commit_soon();
     }
@@ -85,9 +85,11 @@ impl Landed {
         // The store may have yet to link to a large file of the outbox.
         let is_full = store.is_full() && store.queued_bytes() == 0;
         let is_stored = self.stored_at <= store.durable() || store.is_failed() || is_full;
-        let is_due = self.is_unreleased() && is_stored && !self.is_releasing;
-        self.is_releasing |= is_due;
-        is_due.then_some(self.cursor)
+        if !self.is_unreleased() || !is_stored || self.is_releasing {
+            return None;
+        }
+        self.is_releasing = true;
+        Some(self.cursor)
     }
 
     pub fn on_released(&mut self, cursor: OutboxCursor) {
@@ -96,9 +98,10 @@ impl Landed {
 }
 
 fn keep_copy(store: &mut Store, flight: Flight) -> Result<()> {
-    flight.capsules().try_for_each(|capsule| store.put_capsule(capsule).map(drop))?;
+    flight.capsules().try_for_each(|capsule| store.put_capsule(capsule))?;
     let Some(signed) = flight.signed else { return Ok(()) };
     let bodies = match flight.cut.bodies {
+        // An adopted batch may have more objects than this flight. It is then only listed.
         CutBodies::Small(bytes) => signed.batch.check_bodies(bytes).map_or(Bodies::Absent, Bodies::Small),
         CutBodies::Large(file) => Bodies::Large(file.into_verified()),
     };

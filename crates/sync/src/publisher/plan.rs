@@ -10,7 +10,7 @@ use blindmesh_seal::{BatchId, Era, MachineId, MeshId};
 use blindmesh_store::{Cut, OutboxCursor, Result};
 
 use super::flight::cost_of;
-use super::source::Source;
+use super::outbox::ShiftedOutbox;
 
 /// The newest objects go alone in a batch of about this size, so that they wait for little.
 const NEWEST_BYTES: u64 = 8 << 10;
@@ -28,7 +28,7 @@ pub(crate) struct Plan {
 
 /// Takes a plan further.
 pub(crate) struct Planning {
-    pub outbox: Source,
+    pub outbox: ShiftedOutbox,
     pub plan: Plan,
     /// The newest objects are those just before this position.
     pub end: u64,

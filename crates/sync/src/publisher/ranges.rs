@@ -12,7 +12,7 @@ use blindmesh_store::OutboxCursor;
 use minicbor::{Decode, Encode};
 
 use super::adopt::Adoption;
-use super::source::Source;
+use super::outbox::ShiftedOutbox;
 use crate::Now;
 use crate::cx::Cx;
 
@@ -62,6 +62,14 @@ impl SendRange {
         Some(early_end.map_or((closure.batch_bytes, closure.end), |&end| (usize::MAX, end)))
     }
 
+    /// Where a cut that begins at `first` has to end.
+    pub fn end_of_cut_at(&self, first: u64) -> u64 {
+        match self.planned_cut() {
+            Some((_, end)) if end > first => end,
+            _ => self.end(),
+        }
+    }
+
     pub fn contains(&self, position: u64) -> bool {
         (self.landed.position..self.end()).contains(&position)
     }
@@ -104,7 +112,7 @@ impl SendRanges {
 
     /// Takes up the ranges from before the restart. They say that objects need not be sent, so they are
     /// believed only of the very outbox that they were written for.
-    pub fn load(&mut self, cx: &Cx, outbox: &Source) {
+    pub fn load(cx: &mut Cx, outbox: &ShiftedOutbox) -> Self {
         let (Saved { ranges, highest }, released) = (cx.load_state(FILE), outbox.cursor());
         let range = |(position, prev, closed)| {
             SendRange::new(
@@ -119,19 +127,20 @@ impl SendRanges {
                 && ranges.windows(2).all(|pair| pair[0].end() <= pair[1].landed.position);
         let is_ours = |(position, id)| position < released.position || outbox.has(position, id);
         if fits && highest.is_none_or(is_ours) {
-            (self.ranges, self.highest) = (ranges, highest);
+            Self { ranges, highest, ..Self::default() }
+        } else {
+            Self::at(released)
         }
     }
 
     pub fn save(&mut self, cx: &mut Cx) {
-        if self.save_at.take().is_some() {
-            let ranges = self
-                .ranges
-                .iter()
-                .map(|range| (range.landed.position, range.landed.prev, range.closed.clone()));
-            let saved = Saved { ranges: ranges.collect(), highest: self.highest };
-            cx.save_state(FILE, &if self.ranges.len() > 1 { saved } else { Saved::default() });
+        let mut saved = Saved::default();
+        if self.ranges.len() > 1 {
+            let row = |range: &SendRange| (range.landed.position, range.landed.prev, range.closed.clone());
+            saved = Saved { ranges: self.ranges.iter().map(row).collect(), highest: self.highest };
         }
+        self.save_at = None;
+        cx.save_state_if_changed(FILE, &saved);
     }
 
     pub fn tick(&mut self, cx: &mut Cx) {
@@ -165,7 +174,7 @@ impl SendRanges {
 
     /// Makes one range of all that is unlanded, which now begins at `start`.
     pub fn start_over(&mut self, cx: &mut Cx, start: OutboxCursor) {
-        *self = Self { save_at: Some(cx.now), ..Self::at(start) };
+        *self = Self::at(start);
         self.save(cx);
     }
 
@@ -183,7 +192,7 @@ impl SendRanges {
             range.closed = Some(closure);
         }
         self.ranges.push(SendRange { adoption, ..SendRange::new(start, None) });
-        (self.jumped_at, self.save_at) = (Some(cx.now), Some(cx.now));
+        self.jumped_at = Some(cx.now);
         self.save(cx);
     }
 
@@ -200,7 +209,6 @@ impl SendRanges {
         let rest = SendRange { landed: start, next_cut, closed: Some(closure.clone()), adoption };
         (closure.end, front.next_cut) = (start.position, start.position);
         self.ranges.insert(index + 1, rest);
-        self.save_at = Some(cx.now);
         self.save(cx);
     }
 
@@ -214,7 +222,9 @@ impl SendRanges {
     }
 
     pub fn drop_finished(&mut self, cx: &Cx) {
-        if self.ranges.extract_if(.., |range| range.landed.position >= range.end()).count() > 0 {
+        let count = self.ranges.len();
+        self.ranges.retain(|range| range.landed.position < range.end());
+        if self.ranges.len() < count {
             self.save_at.get_or_insert(cx.now + SAVE_EVERY);
         }
     }

@@ -4,7 +4,7 @@
 
 use blindmesh_store::{OutboxCursor, WriteNumber};
 
-use super::source::Source;
+use super::outbox::ShiftedOutbox;
 use super::task::{self, Finished};
 use crate::cx::Cx;
 use crate::job::Effort;
@@ -46,7 +46,7 @@ impl Shift {
 
     /// The outbox has let go of all before `front`, and nothing after that is signed. If the shift can be made now,
     /// makes it, and says where the objects now begin.
-    pub fn advance(&mut self, cx: &mut Cx, outbox: &mut Source, front: u64) -> Option<OutboxCursor> {
+    pub fn advance(&mut self, cx: &mut Cx, outbox: &mut ShiftedOutbox, front: u64) -> Option<OutboxCursor> {
         match *self {
             Self::Due(to) => {
                 *self = Self::Settling(to);

@@ -116,7 +116,7 @@ impl Upload<'_> {
         tracing::debug!(first = flight.positions().start, size = contents.size(), offset, "offering a batch");
         wire::put_message(self.out, &Message::Offer { lane, contents, offset, producer: None });
         (flight.lane, flight.departure) = (lane, (offset == 0).then_some(departure));
-        if flight.begin_stint(offset) {
+        if flight.begin_attempt(offset) {
             self.route.on_success();
         }
         if flight.is_large() {

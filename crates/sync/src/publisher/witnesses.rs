@@ -20,7 +20,7 @@ use crate::limits::SILENCE;
 use crate::{Action, ConnId, DialId, Event, Now};
 
 /// How long a sync leaves it to its archive to pass the answers on. A dial would compete with an upload.
-const HEARSAY_WAIT: Duration = Duration::from_secs(30);
+const ANSWERS_WAIT: Duration = Duration::from_secs(30);
 /// How long a witness may go on handing over records.
 const LONGEST_CALL: Duration = Duration::from_secs(120);
 const SCHEDULE_FILE: &str = "witnesses";
@@ -36,7 +36,7 @@ pub(super) struct Witnesses {
 /// One sync's witnesses.
 struct Round {
     began_at: Now,
-    hearsay: Hearsay,
+    answers: Answers,
     /// A round counts, and dials, only once somebody has been heard. Until then the link may be down.
     link: Option<Link>,
     unheard: Vec<Address>,
@@ -47,7 +47,7 @@ struct Round {
 
 /// How far our archive has come with passing on the witnesses' answers.
 #[derive(PartialEq, Eq)]
-enum Hearsay {
+enum Answers {
     Unasked,
     Awaited,
     Over,
@@ -93,7 +93,7 @@ impl Witnesses {
         self.next_round = cx.now + cx.config.sync_interval;
         self.round = Some(Round {
             began_at: cx.now,
-            hearsay: Hearsay::Unasked,
+            answers: Answers::Unasked,
             link: None,
             unheard: self.schedule.begin_sync(cx.roster),
             calls: BTreeMap::new(),
@@ -153,20 +153,20 @@ impl Witnesses {
 impl Witnesses {
     /// Whether the next visit has witnesses to name.
     pub fn has_unasked(&self) -> bool {
-        self.round.as_ref().is_some_and(|round| round.hearsay == Hearsay::Unasked)
+        self.round.as_ref().is_some_and(|round| round.answers == Answers::Unasked)
     }
 
     /// The archives whose answers the next visit should ask for, if it should.
     pub fn take_unasked(&mut self) -> Option<Vec<MachineId>> {
-        let round = self.round.as_mut().filter(|round| round.hearsay == Hearsay::Unasked)?;
-        round.hearsay = Hearsay::Awaited;
+        let round = self.round.as_mut().filter(|round| round.answers == Answers::Unasked)?;
+        round.answers = Answers::Awaited;
         Some(round.unheard.iter().map(|address| address.archive).collect())
     }
 
     /// What the last archive was asked may never have reached it.
     pub fn on_new_session(&mut self) {
         if let Some(round) = &mut self.round {
-            round.hearsay = Hearsay::Unasked;
+            round.answers = Answers::Unasked;
         }
     }
 
@@ -178,9 +178,9 @@ impl Witnesses {
         }
     }
 
-    pub fn on_hearsay_over(&mut self) {
-        if let Some(round) = self.round.as_mut().filter(|round| round.hearsay == Hearsay::Awaited) {
-            round.hearsay = Hearsay::Over;
+    pub fn on_last_answers(&mut self) {
+        if let Some(round) = self.round.as_mut().filter(|round| round.answers == Answers::Awaited) {
+            round.answers = Answers::Over;
         }
     }
 
@@ -203,7 +203,9 @@ impl Witnesses {
     }
 
     fn on_heads(&mut self, cx: &Cx, archive: MachineId, heads: &Heads) {
-        if let Some(round) = self.round.as_mut().filter(|_| cx.roster.has_caught_up_with(heads)) {
+        if let Some(round) = &mut self.round
+            && cx.roster.has_caught_up_with(heads)
+        {
             for address in round.unheard.extract_if(.., |address| address.archive == archive) {
                 self.schedule.note(&address, Outcome::Heard);
             }
@@ -239,9 +241,9 @@ impl Witnesses {
         let Some(round) = self.round.as_mut().filter(|round| !round.unheard.is_empty()) else { return };
         let Some(link) = round.link else { return };
         // A gateway that is out has no archive to ask, and its `sync` does not last long.
-        let is_wait_over = round.hearsay == Hearsay::Over && !is_uploading
+        let is_wait_over = round.answers == Answers::Over && !is_uploading
             || cx.roster.member(cx.me()).is_none()
-            || cx.is_due(link.up_at + HEARSAY_WAIT);
+            || cx.is_due(link.up_at + ANSWERS_WAIT);
         // The last sync ended too soon for one that is overdue, and so might this one.
         let is_next = |address: &mut Address| is_wait_over || self.schedule.is_overdue(address);
         for address in round.unheard.extract_if(.., is_next) {

@@ -55,7 +55,7 @@ pub(crate) struct Speeds {
 
 impl Speeds {
     /// An archive goes by what it remembers until its first trial is over.
-    pub fn start(&mut self, cx: &Cx) {
+    pub fn start(&mut self, cx: &mut Cx) {
         let declared = cx.config.uplink_bytes_per_s.map(believed);
         self.ours = declared.or(cx.load_state(FILE));
         self.is_news = true;

@@ -116,7 +116,7 @@ impl Visits {
 
 impl Reports {
     /// Takes up what was known when an alert last began or ended.
-    pub fn start(&mut self, cx: &Cx) {
+    pub fn start(&mut self, cx: &mut Cx) {
         for visit in cx.load_state::<Vec<RelayedReport>>(REPORTS_FILE) {
             self.take(cx.now, RelayedReport { age_ms: None, ..visit });
         }

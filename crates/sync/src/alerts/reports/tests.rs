@@ -50,7 +50,7 @@ impl Node {
     fn restart(&mut self) {
         self.reports.save(&mut self.kit.cx());
         self.reports = Reports::default();
-        self.reports.start(&self.kit.cx());
+        self.reports.start(&mut self.kit.cx());
     }
 
     fn is_ailing(&self) -> bool {

@@ -10,7 +10,7 @@ use blindmesh_seal::{BatchId, BatchRef, MachineId};
 use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
-use super::unlisted::Unlisted;
+use super::unlisted::UnlistedObjects;
 use super::{Census, Snapshot, Vanished};
 use crate::cx::Cx;
 use crate::follower::{Claims, producers};
@@ -21,12 +21,12 @@ const LOST_FILE: &str = "lost";
 pub(crate) struct Lost {
     /// The listed runs that have been written off, by producer.
     runs: BTreeMap<MachineId, Vec<Run>>,
-    unlisted: Unlisted,
+    unlisted: UnlistedObjects,
 }
 
 impl Lost {
-    pub fn load(cx: &Cx) -> Self {
-        Self { runs: cx.load_state(LOST_FILE), unlisted: Unlisted::load(cx) }
+    pub fn load(cx: &mut Cx) -> Self {
+        Self { runs: cx.load_state(LOST_FILE), unlisted: UnlistedObjects::load(cx) }
     }
 
     /// Remembers what a census has counted, in case it is lost before it is listed.
@@ -56,11 +56,8 @@ impl Lost {
     /// Takes back what live archives have again.
     pub fn reinstate(&mut self, cx: &mut Cx, claims: &Claims) {
         let snapshot = Snapshot::of(cx, claims, self);
-        let left: BTreeMap<_, _> = self.runs.keys().map(|&id| (id, snapshot.still_lost(id))).collect();
-        if left != self.runs {
-            self.runs = left;
-            cx.save_state(LOST_FILE, &self.runs);
-        }
+        self.runs = self.runs.keys().map(|&id| (id, snapshot.still_lost(id))).collect();
+        cx.save_state_if_changed(LOST_FILE, &self.runs);
     }
 }
 

@@ -21,9 +21,8 @@ const UNLISTED_FILE: &str = "unlisted";
 type Saved = BTreeMap<MachineId, [Vec<(u64, u64)>; 2]>;
 
 #[derive(Default)]
-pub(super) struct Unlisted {
+pub(super) struct UnlistedObjects {
     by_producer: BTreeMap<MachineId, Vanished>,
-    saved: Saved,
 }
 
 /// One producer's unlisted objects that have had three copies.
@@ -46,8 +45,8 @@ impl Vanished {
     }
 }
 
-impl Unlisted {
-    pub fn load(cx: &Cx) -> Self {
+impl UnlistedObjects {
+    pub fn load(cx: &mut Cx) -> Self {
         let saved: Saved = cx.load_state(UNLISTED_FILE);
         let set = |ranges: &Vec<(u64, u64)>| {
             ranges.iter().map(|&(start, end)| start..end).filter(|range| !range.is_empty()).collect()
@@ -55,18 +54,15 @@ impl Unlisted {
         let by_producer = saved.iter().map(|(&producer, [counted, written_off])| {
             (producer, Vanished { counted: set(counted), written_off: set(written_off) })
         });
-        Self { by_producer: by_producer.collect(), saved }
+        Self { by_producer: by_producer.collect() }
     }
 
-    pub fn save(&mut self, cx: &mut Cx) {
+    pub fn save(&self, cx: &mut Cx) {
         let ranges = |set: &RangeSet<u64>| set.iter().map(|range| (range.start, range.end)).collect();
         let saved: Saved = (self.by_producer.iter())
             .map(|(&producer, it)| (producer, [ranges(&it.counted), ranges(&it.written_off)]))
             .collect();
-        if saved != self.saved {
-            cx.save_state(UNLISTED_FILE, &saved);
-            self.saved = saved;
-        }
+        cx.save_state_if_changed(UNLISTED_FILE, &saved);
     }
 
     /// Those of a producer's that are still not listed.

@@ -27,7 +27,7 @@ pub(super) struct Grace {
     /// As loaded. It is dropped once the survey has used it.
     before: Served,
     saved_at: Now,
-    is_file_empty: bool,
+
     /// The last erasure, which has left the files once this is durable.
     pub erasing: Option<WriteNumber>,
 }
@@ -46,10 +46,8 @@ fn key(note: NoteId) -> u64 {
 
 impl Keys {
     pub(in crate::keys) fn load_grace(&mut self, cx: &mut Cx) {
-        let before: Served = cx.load_state(GRACE_FILE);
         self.retirement.latest.session = cx.random_below(u64::MAX);
-        self.retirement.grace =
-            Grace { is_file_empty: before.is_empty(), before, saved_at: cx.now, erasing: None };
+        self.retirement.grace = Grace { before: cx.load_state(GRACE_FILE), saved_at: cx.now, erasing: None };
     }
 
     pub(in crate::keys) fn save_grace(&mut self, cx: &mut Cx) {
@@ -57,13 +55,13 @@ impl Keys {
         let is_surveying = self.is_surveying();
         let super::Retirement { grace, rewrapped, .. } = &mut self.retirement;
         let is_early = now < grace.saved_at + LEAST_BETWEEN_SAVES.max(period / SAVES_PER_PERIOD);
-        if is_surveying || is_early || grace.is_file_empty && rewrapped.is_empty() {
+        if is_surveying || is_early {
             return;
         }
         let served = |erase_at: Now| period.saturating_sub(erase_at.saturating_sub(now)).as_secs();
         let served: Served =
             rewrapped.values().map(|entry| (key(entry.note), served(entry.erase_at))).collect();
-        (grace.before, grace.saved_at, grace.is_file_empty) = (Served::new(), now, served.is_empty());
-        cx.save_state(GRACE_FILE, &served);
+        (grace.before, grace.saved_at) = (Served::new(), now);
+        cx.save_state_if_changed(GRACE_FILE, &served);
     }
 }

@@ -47,7 +47,7 @@ impl Gateway {
         let outbox = Arc::new(Outbox::open(Arc::new(kit.disk.clone()), mesh, &mut entropy).unwrap());
         let chain = Chain::start(mesh, kit::id(ME), &audience, &mut entropy);
         let mut gateway = Self {
-            publisher: Publisher::default(),
+            publisher: Publisher::new(outbox.clone()),
             kit,
             outbox,
             chain,
@@ -60,7 +60,7 @@ impl Gateway {
 
     fn restart(&mut self) {
         self.kit.conns.ids().into_iter().for_each(|conn| self.kit.disconnect(conn));
-        self.publisher = Publisher::new(Some(self.outbox.clone()));
+        self.publisher = Publisher::new(self.outbox.clone());
         self.publisher.start(&mut self.kit.cx());
     }
 

@@ -14,12 +14,12 @@ use blindmesh_store::{Cut, Outbox, OutboxCursor, Result};
 use super::task::Next;
 
 #[derive(Clone)]
-pub(crate) struct Source {
+pub(crate) struct ShiftedOutbox {
     outbox: Arc<Outbox>,
     shift: u64,
 }
 
-impl Source {
+impl ShiftedOutbox {
     pub fn new(outbox: Arc<Outbox>) -> Self {
         Self { outbox, shift: 0 }
     }
