@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use blindmesh_seal::{BatchRef, planted};
+use blindmesh_seal::BatchRef;
 use blindmesh_store::WriteNumber;
 
 use super::{Asker, Holder};
@@ -20,9 +20,7 @@ pub(crate) struct Signed(Vec<(BatchRef, Asker, VerifiedReceipt)>);
 
 impl Holder {
     pub(super) fn sign_when_durable(&mut self, cx: &mut Cx, batch: BatchRef, asker: Asker) {
-        let mark =
-            if planted::active("receipt-before-fsync") { cx.store.durable() } else { cx.store.written() };
-        self.unsigned.push_back((mark, batch, asker));
+        self.unsigned.push_back((cx.store.written(), batch, asker));
         cx.commit_now();
         self.on_committed(cx);
     }
