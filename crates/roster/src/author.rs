@@ -10,7 +10,7 @@ use blindmesh_seal::{Heads, MAX_HEADS, MachineId, ObjectId, SealingKey, Signer};
 use crate::graph::Graph;
 use crate::limits::{MAX_ANALYSTS, MAX_EXTRA_TIPS, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
 use crate::record::NOTHING;
-use crate::trust::Verdicts;
+use crate::trust::Decisions;
 use crate::{
     Deed, Error, Member, Profile, Record, Request, Roster, Seat, Standing, Trust, first_release, merge,
 };
@@ -84,7 +84,11 @@ impl Roster {
             let profile = self.profile(machine).ok_or(Error::UnknownMachine(machine))?.clone();
             // A void appointment must not come back.
             let is_admin = self.view().valid_grants_to(machine).any(|grant| grant.admin);
-            if is_admin { &mut admins } else { &mut others }.push(profile);
+            if is_admin {
+                admins.push(profile);
+            } else {
+                others.push(profile);
+            }
         }
         self.sign_all(signer, [admissions(admins, true), admissions(others, false)].concat())
     }
@@ -184,15 +188,16 @@ impl Roster {
         let seats = stay.iter().map(seat).collect::<Result<_, _>>()?;
         let left_out = self.machines().map(|machine| machine.id).filter(|id| !stay.contains(id));
         let view = self.view().reinstating(stay.clone());
-        let verdicts = Verdicts::heeding(&view, |admin| stay.contains(&admin) || admin == self.recovery_id());
+        let decisions =
+            Decisions::heeding(&view, |admin| stay.contains(&admin) || admin == self.recovery_id());
         let carried =
-            left_out.map(|machine| Trust { machine, tips: verdicts.carried(&view, machine, &stay) });
+            left_out.map(|machine| Trust { machine, tips: decisions.carried(&view, machine, &stay) });
         let wanted = merged(carried.chain(trusted).filter(|trust| !trust.tips.is_empty()).collect());
 
         let mut next = self.clone();
         let mut records = vec![next.sign(recovery, Deed::Restate { seats, trusted: tidy(wanted.clone()) })?];
         records.extend(next.vouch(recovery, next.still_untrusted(wanted))?);
-        let mut lapsed = verdicts.retracted(&view);
+        let mut lapsed = decisions.retracted(&view);
         lapsed.retain(|object| !next.is_retracted(object));
         records.extend(next.retract(recovery, &lapsed)?);
         *self = next;

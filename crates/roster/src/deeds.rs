@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_seal::{MachineId, ObjectId, Signer};
 
 use crate::account::Machines;
-use crate::trust::{Verdicts, allowed, statements};
+use crate::trust::{Decisions, allowed, statements};
 use crate::view::View;
 use crate::{Deed, Error, Roster, Standing, Tip, Trust};
 
@@ -46,8 +46,9 @@ impl Roster {
     /// Accounts for every record that these admins have signed, even if they are out already.
     pub fn deeds_of(&self, admins: &[MachineId]) -> Deeds {
         let (view, admins) = (self.view(), Machines::from_iter(admins.iter().copied()));
-        let with = Verdicts::heeding(&view, |admin| view.has_authority(admin) || admins.contains(&admin));
-        let without = Verdicts::heeding(&view, |admin| view.has_authority(admin) && !admins.contains(&admin));
+        let with = Decisions::heeding(&view, |admin| view.has_authority(admin) || admins.contains(&admin));
+        let without =
+            Decisions::heeding(&view, |admin| view.has_authority(admin) && !admins.contains(&admin));
         let authors = &admins | &(&with.heeded - &without.heeded);
 
         let (mut deeds, mut objects) = (Deeds::default(), BTreeSet::new());

@@ -19,12 +19,12 @@ impl Roster {
 
     /// Every such object, in order.
     pub fn undecided(&self) -> &[ObjectId] {
-        self.state().verdicts.undecided.get_or_init(|| self.undecided_by(|_| true))
+        self.state().decisions.undecided.get_or_init(|| self.undecided_by(|_| true))
     }
 
     /// Those that are undecided for a record by one of these authors.
     pub fn undecided_by(&self, is_author: impl Fn(MachineId) -> bool) -> Vec<ObjectId> {
-        let (view, heeded) = (self.view(), &self.state().verdicts.heeded);
+        let (view, heeded) = (self.view(), &self.state().decisions.heeded);
         let in_force: BTreeSet<Index> = statements(&view, heeded).map(|(index, _)| index).collect();
         let mut open: BTreeMap<ObjectId, Vec<Index>> = BTreeMap::new();
         for (index, record) in view.graph.records() {

@@ -33,8 +33,8 @@ struct Dispute {
     owner: Option<usize>,
 }
 
-/// How good a machine's claim to its name is.
-pub(crate) struct Claim {
+/// How good a machine's entitlement to its name is.
+pub(crate) struct Entitlement {
     strength: Strength,
     /// The grants of that strength.
     grants: Vec<Index>,
@@ -49,7 +49,7 @@ enum Strength {
     Valid,
 }
 
-impl Claim {
+impl Entitlement {
     pub fn of(view: &View<'_>, entry: &Entry) -> Self {
         let (graph, id) = (view.graph, entry.member.id);
         let is_same = |grant: &&Grant| graph.profile(grant).is_same_machine(graph.profile(&entry.grant));
@@ -58,10 +58,12 @@ impl Claim {
         let was_seen = |&grant: &Index| graph.restatements.iter().any(|&it| graph.saw(it, grant));
         let first_admission =
             all.iter().map(|&it| graph.rank(it)).fold(graph.rank(entry.grant.record), Ord::min);
-        let (strength, grants) = match () {
-            _ if !valid.is_empty() => (Strength::Valid, valid),
-            _ if all.iter().any(was_seen) => (Strength::LeftOut, all),
-            _ => (Strength::Void, all),
+        let (strength, grants) = if !valid.is_empty() {
+            (Strength::Valid, valid)
+        } else if all.iter().any(was_seen) {
+            (Strength::LeftOut, all)
+        } else {
+            (Strength::Void, all)
         };
         Self { strength, grants, first_admission }
     }
@@ -72,7 +74,7 @@ impl Claim {
 }
 
 /// What is needed to say who owns a name.
-struct Court<'a> {
+struct Ownership<'a> {
     view: &'a View<'a>,
     entries: &'a [Entry],
     stations: &'a Stations,
@@ -85,8 +87,8 @@ impl Names {
     pub fn give(view: &View<'_>, entries: &mut [Entry]) -> Self {
         let mut stations = Stations::of(view, entries);
         let mut disputes = BTreeMap::<String, Dispute>::new();
-        for (first, line) in stations.dissolve_crowded(entries) {
-            disputes.entry(entries[first].member.name.to_string()).or_default().machines.extend(line);
+        for (first, gateways) in stations.split_contested(entries) {
+            disputes.entry(entries[first].member.name.to_string()).or_default().machines.extend(gateways);
         }
         let settlements = settlements(view, entries);
         let members = entries.iter().filter(|entry| entry.standing == Standing::Member);
@@ -103,11 +105,11 @@ impl Names {
 
         let mut by_name: Vec<usize> = (0..entries.len()).collect();
         by_name.sort_by_key(|&at| &entries[at].member.name);
-        let court = Court { view, entries, stations: &stations, settlements };
+        let ownership = Ownership { view, entries, stations: &stations, settlements };
         let mut losers = Vec::<usize>::new();
         for namesakes in by_name.chunk_by(|&a, &b| entries[a].member.name == entries[b].member.name) {
             let name = entries[namesakes[0]].member.name.as_str();
-            let owner = if disputes.contains_key(name) { None } else { court.owner(namesakes) };
+            let owner = if disputes.contains_key(name) { None } else { ownership.owner(namesakes) };
             losers.extend(namesakes.iter().filter(|&&at| Some(at) != owner));
             if owner
                 .is_none_or(|owner| namesakes.iter().any(|&at| stations.first(at) != stations.first(owner)))
@@ -172,7 +174,7 @@ fn settlements(view: &View<'_>, entries: &[Entry]) -> BTreeMap<usize, Vec<Index>
     settlements
 }
 
-impl Court<'_> {
+impl Ownership<'_> {
     /// Which of the machines that asked for one name has it: the latest of them at the station that won.
     fn owner(&self, namesakes: &[usize]) -> Option<usize> {
         let winner = match namesakes {
@@ -197,13 +199,14 @@ impl Court<'_> {
             .then_some(winner)
     }
 
-    /// Among the strongest claims, the one that every other station's had seen.
+    /// Among the strongest entitlements, the one that every other station's had seen.
     fn by_first_admission(&self, namesakes: &[usize]) -> Option<usize> {
-        let claims: Vec<_> =
-            namesakes.iter().map(|&at| (at, Claim::of(self.view, &self.entries[at]))).collect();
-        let best = claims.iter().map(|(_, claim)| claim.strength).max()?;
-        let strongest = claims.iter().filter(|(_, claim)| claim.strength == best);
-        let mut grants = strongest.flat_map(|(at, claim)| claim.grants.iter().map(|&grant| (grant, *at)));
+        let entitlements: Vec<_> =
+            namesakes.iter().map(|&at| (at, Entitlement::of(self.view, &self.entries[at]))).collect();
+        let best = entitlements.iter().map(|(_, entitlement)| entitlement.strength).max()?;
+        let strongest = entitlements.iter().filter(|(_, entitlement)| entitlement.strength == best);
+        let mut grants =
+            strongest.flat_map(|(at, entitlement)| entitlement.grants.iter().map(|&grant| (grant, *at)));
         let (first, winner) = grants.clone().min_by_key(|&(grant, _)| self.view.graph.rank(grant))?;
         grants
             .all(|(other, at)| self.are_one_station(at, winner) || self.view.graph.saw(other, first))
@@ -307,7 +310,7 @@ impl Roster {
         let first = &entries[stations.first(at)];
         // The first gateway has a suffix if a later one took its name as well.
         let asked = self.graph().profile(&first.grant).name.as_str();
-        let is_kept = stations.line(at).iter().any(|&other| self.at(other).name == asked);
+        let is_kept = stations.gateways(at).iter().any(|&other| self.at(other).name == asked);
         let name = if is_kept { asked } else { first.member.name.as_str() };
         Station {
             name: StationName::from_stored(name.to_owned()),
@@ -318,9 +321,9 @@ impl Roster {
     /// The machines that share this one's station, itself among them, in the order of their places.
     pub fn station_mates(&self, machine: MachineId) -> Vec<&Member> {
         let Some(at) = position(self.state().membership.entries(), machine) else { return Vec::new() };
-        match self.names().stations.line(at) {
+        match self.names().stations.gateways(at) {
             [] => vec![self.at(at)],
-            line => line.iter().map(|&at| self.at(at)).collect(),
+            gateways => gateways.iter().map(|&at| self.at(at)).collect(),
         }
     }
 

@@ -8,7 +8,7 @@ use blindmesh_seal::{Heads, MachineId, MeshId, RecordId, SealingKey};
 use crate::generations::Generations;
 use crate::graph::Graph;
 use crate::membership::Membership;
-use crate::trust::Verdicts;
+use crate::trust::Decisions;
 use crate::view::View;
 use crate::{Error, Member, Profile, Record, Standing, first_release};
 
@@ -24,7 +24,7 @@ pub(crate) struct State {
     digest: [u8; 32],
     pub membership: Membership,
     pub generations: Generations,
-    pub verdicts: Verdicts,
+    pub decisions: Decisions,
     pub suits_first_release: bool,
 }
 
@@ -32,8 +32,8 @@ impl Roster {
     pub(crate) fn of(mesh: MeshId, graph: Graph) -> Result<Self, Error> {
         let recovery = graph.recovery.clone().ok_or(Error::Malformed("the founding is missing"))?;
         let view = View::new(&graph, &graph.all);
-        let (membership, generations, verdicts) =
-            (Membership::of(&view), Generations::of(&view), Verdicts::of(&view));
+        let (membership, generations, decisions) =
+            (Membership::of(&view), Generations::of(&view), Decisions::of(&view));
         let suits_first_release = first_release::is_suited_by(&view);
         let (heads, digest) = (graph.named_heads(&generations.barriers), digest(&graph));
         Ok(Self(Arc::new(State {
@@ -44,7 +44,7 @@ impl Roster {
             digest,
             membership,
             generations,
-            verdicts,
+            decisions,
             suits_first_release,
         })))
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::Standing;
 use crate::membership::{Entry, position};
-use crate::names::Claim;
+use crate::names::Entitlement;
 use crate::view::View;
 
 /// The stations that have had more than one gateway. Machines are given by their places among the entries.
@@ -13,16 +13,16 @@ pub(crate) struct Stations {
     /// The first gateway of each one that replaced another.
     firsts: BTreeMap<usize, usize>,
     /// By its first gateway, all of a station's in their order: a member last, and the rest as admitted.
-    lines: BTreeMap<usize, Vec<usize>>,
+    by_first: BTreeMap<usize, Vec<usize>>,
 }
 
 impl Stations {
     pub fn of(view: &View<'_>, entries: &[Entry]) -> Self {
         let replaced = |at: usize| view.graph.profile(&entries[at].grant).replaces.as_deref();
-        let claim = |at: usize| Claim::of(view, &entries[at]);
+        let entitlement = |at: usize| Entitlement::of(view, &entries[at]);
         let mut successors: Vec<_> =
-            (0..entries.len()).filter(|&at| replaced(at).is_some() && !claim(at).is_void()).collect();
-        let admitted = |at: usize| (claim(at).first_admission, at);
+            (0..entries.len()).filter(|&at| replaced(at).is_some() && !entitlement(at).is_void()).collect();
+        let admitted = |at: usize| (entitlement(at).first_admission, at);
         successors.sort_by_cached_key(|&at| admitted(at));
 
         let mut stations = Self::default();
@@ -32,11 +32,11 @@ impl Stations {
                 replaced(at).and_then(|&id| position(entries, id)).filter(|&it| admitted(it) < admitted(at));
             if let Some(first) = before.map(|before| stations.first(before)) {
                 stations.firsts.insert(at, first);
-                stations.lines.entry(first).or_insert_with(|| vec![first]).push(at);
+                stations.by_first.entry(first).or_insert_with(|| vec![first]).push(at);
             }
         }
-        for line in stations.lines.values_mut() {
-            line.sort_by_key(|&at| entries[at].standing == Standing::Member);
+        for gateways in stations.by_first.values_mut() {
+            gateways.sort_by_key(|&at| entries[at].standing == Standing::Member);
         }
         stations
     }
@@ -47,21 +47,23 @@ impl Stations {
     }
 
     /// The gateways of this machine's station. None, if it has had only one.
-    pub fn line(&self, at: usize) -> &[usize] {
-        self.lines.get(&self.first(at)).map_or(&[], Vec::as_slice)
+    pub fn gateways(&self, at: usize) -> &[usize] {
+        self.by_first.get(&self.first(at)).map_or(&[], Vec::as_slice)
     }
 
     pub fn place(&self, at: usize) -> usize {
-        self.line(at).iter().position(|&other| other == at).unwrap_or(0)
+        self.gateways(at).iter().position(|&other| other == at).unwrap_or(0)
     }
 
-    /// Takes apart each station that has two members, and returns their first gateways and lines.
+    /// Takes apart each station that has two members, and returns the first gateway of each, and all of them.
     /// Neither member's writes may silently lose to the other's.
-    pub fn dissolve_crowded(&mut self, entries: &[Entry]) -> Vec<(usize, Vec<usize>)> {
+    pub fn split_contested(&mut self, entries: &[Entry]) -> Vec<(usize, Vec<usize>)> {
         let is_member = |&&at: &&usize| entries[at].standing == Standing::Member;
-        let crowded: Vec<_> =
-            self.lines.extract_if(.., |_, line| line.iter().filter(is_member).count() > 1).collect();
-        self.firsts.retain(|_, first| self.lines.contains_key(first));
-        crowded
+        let contested: Vec<_> = self
+            .by_first
+            .extract_if(.., |_, gateways| gateways.iter().filter(is_member).count() > 1)
+            .collect();
+        self.firsts.retain(|_, first| self.by_first.contains_key(first));
+        contested
     }
 }

@@ -84,12 +84,10 @@ impl Roster {
         let owners: Vec<_> = next
             .disputed_names()
             .filter_map(|(_, owner, machines)| {
-                let mut left =
-                    machines.iter().filter(|id| !leaving.contains(id) && next.member(**id).is_some());
+                let left = machines.iter().filter(|id| !leaving.contains(id) && next.member(**id).is_some());
+                let [&only] = Vec::from_iter(left)[..] else { return None };
                 let was_disturbed = owner.is_none() && machines.iter().any(|id| leaving.contains(id));
-                left.next()
-                    .copied()
-                    .filter(|id| was_disturbed && left.next().is_none() && !plan.staying.contains(id))
+                (was_disturbed && !plan.staying.contains(&only)).then_some(only)
             })
             .collect();
         if next.is_admin(signer.id()) {

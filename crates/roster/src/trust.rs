@@ -25,7 +25,7 @@ pub struct NamedRuns<'a> {
 
 /// What some admins' statements come to.
 #[derive(Default)]
-pub(crate) struct Verdicts {
+pub(crate) struct Decisions {
     /// Whose statements these are.
     pub heeded: Machines,
     /// Each trusted run, with the record that says so.
@@ -38,39 +38,39 @@ pub(crate) struct Verdicts {
     allowances: BTreeMap<Option<MachineId>, (Index, u64)>,
 }
 
-impl Verdicts {
-    /// The verdicts that are in force.
+impl Decisions {
+    /// The decisions that are in force.
     pub(crate) fn of(view: &View<'_>) -> Self {
         Self::heeding(view, |admin| view.has_authority(admin))
     }
 
-    /// The verdicts as they would be if just these admins were in office.
+    /// The decisions as they would be if just these admins were in office.
     pub(crate) fn heeding(view: &View<'_>, is_in_office: impl Fn(MachineId) -> bool) -> Self {
         let mut heeded: Machines = view.graph.records().map(|(_, record)| record.author()).collect();
         heeded.retain(|&admin| is_in_office(admin) || was_removed_in_version_1(view, admin, &is_in_office));
-        let mut verdicts = Self::default();
+        let mut decisions = Self::default();
         // A record overrides only what it had seen, so any order with parents first gives one result.
         for (index, record) in statements(view, &heeded) {
             match record.deed() {
                 Deed::Remove { targets } => {
-                    targets.iter().for_each(|target| verdicts.replace(view, index, target))
+                    targets.iter().for_each(|target| decisions.replace(view, index, target))
                 }
                 Deed::Vouch { trusted } | Deed::Restate { trusted, .. } => {
-                    trusted.iter().for_each(|trust| verdicts.add(index, trust));
+                    trusted.iter().for_each(|trust| decisions.add(index, trust));
                 }
                 Deed::Allow { producers, monthly_bytes } => {
                     allowed(producers)
-                        .for_each(|producer| verdicts.allow(view, producer, (index, *monthly_bytes)));
+                        .for_each(|producer| decisions.allow(view, producer, (index, *monthly_bytes)));
                 }
                 _ => {}
             }
         }
-        verdicts.heeded = heeded;
+        decisions.heeded = heeded;
         let believing = view.believing_removers();
         for &machine in view.graph.removals.keys() {
-            verdicts.keep_what_former_admins_agree_on(&believing, machine);
+            decisions.keep_what_former_admins_agree_on(&believing, machine);
         }
-        verdicts
+        decisions
     }
 
     /// The trusted runs of a machine that is out, in order.
@@ -198,7 +198,7 @@ impl Roster {
         if self.standing(producer) == Standing::Member {
             return None;
         }
-        Some(self.state().verdicts.trusted(producer))
+        Some(self.state().decisions.trusted(producer))
     }
 
     /// The runs that records name of the gateways that came before this one at its station, parents first.
@@ -221,7 +221,7 @@ impl Roster {
     /// Whether only former admins have admitted a machine, or said what is trusted of it. It may then be a thief's.
     pub fn rests_on_former_admins(&self, machine: MachineId) -> bool {
         let (graph, view) = (self.graph(), self.view());
-        let said = self.state().verdicts.tips.get(&machine).into_iter().flatten();
+        let said = self.state().decisions.tips.get(&machine).into_iter().flatten();
         let admitters = view.valid_grants_to(machine).map(|grant| graph.admitter(grant));
         let mut sponsors = said.map(|&(record, _)| graph.record(record).author()).chain(admitters);
         !sponsors.any(|admin| view.has_authority(admin))
@@ -229,8 +229,8 @@ impl Roster {
 
     /// How many bytes a month the archives take from a producer.
     pub fn allowance(&self, producer: MachineId) -> u64 {
-        let verdicts = &self.state().verdicts;
-        verdicts.allowance(Some(producer)).or(verdicts.allowance(None)).unwrap_or(DEFAULT_MONTHLY_BYTES)
+        let decisions = &self.state().decisions;
+        decisions.allowance(Some(producer)).or(decisions.allowance(None)).unwrap_or(DEFAULT_MONTHLY_BYTES)
     }
 
     /// Whether the object is hidden from reads by name.
@@ -255,7 +255,7 @@ impl Roster {
     }
 
     fn retracted_objects(&self) -> &[ObjectId] {
-        let verdicts = &self.state().verdicts;
-        verdicts.retracted.get_or_init(|| verdicts.retracted(&self.view()))
+        let decisions = &self.state().decisions;
+        decisions.retracted.get_or_init(|| decisions.retracted(&self.view()))
     }
 }

@@ -21,8 +21,7 @@ pub enum Domain {
     Answer,
     /// A machine's request to be admitted.
     Request,
-    /// An archive's heartbeat.
-    Heartbeat,
+
     /// A capsule's header.
     Capsule,
     /// What a capsule's seals are bound to.
@@ -48,7 +47,7 @@ impl Domain {
             Self::Receipt => "blindmesh/1 receipt",
             Self::Answer => "blindmesh/1 answer",
             Self::Request => "blindmesh/1 request",
-            Self::Heartbeat => "blindmesh/1 heartbeat",
+
             Self::Capsule => "blindmesh/1 capsule",
             Self::Seal => "blindmesh/1 seal",
             Self::Envelope => "blindmesh/1 envelope",

@@ -63,9 +63,10 @@ impl DiskJobs {
     fn pace_input(&mut self, cx: &mut Cx) {
         let is_pausing = cx.store.queued_bytes() > UNWRITTEN_PAUSE_BYTES
             && self.io_since.is_some_and(|since| !cx.is_due(since + UNWRITTEN_PAUSE));
-        if std::mem::replace(&mut self.is_pausing, is_pausing) && !is_pausing {
+        if self.is_pausing && !is_pausing {
             cx.conns.iter().for_each(|(conn, _)| cx.wake(conn));
         }
+        self.is_pausing = is_pausing;
     }
 
     pub fn keep_house(&mut self, cx: &mut Cx) {
@@ -95,7 +96,7 @@ impl DiskJobs {
             // The store says so itself that it is full. Housekeeping tries the commit again.
             Err(Error::Full) => cx.tell(News::CommitFailed),
             Err(error) => {
-                tracing::error!(%error, "a commit failed, and nothing that it covered will be acknowledged");
+                tracing::error!(%error, "a write to this disk failed, so this node confirms nothing that it covered; check the disk, and restart the node");
                 cx.tell(News::CommitFailed);
             }
         }
@@ -106,9 +107,9 @@ impl DiskJobs {
         let is_indexing = cx.store.is_indexing();
         if is_indexing {
             cx.commit_now();
-        }
-        if std::mem::replace(&mut self.was_indexing, is_indexing) && !is_indexing {
+        } else if self.was_indexing {
             cx.tell(News::Indexed);
         }
+        self.was_indexing = is_indexing;
     }
 }

@@ -99,9 +99,13 @@ impl Outputs {
 
     /// Whether to begin a commit. If one is wanted later, a tick is asked for then.
     pub fn take_due_commit(&mut self, now: Now) -> bool {
-        let is_due = self.commit_due.take_if(|due| *due <= now).is_some();
-        self.commit_due.into_iter().for_each(|due| self.wake_by(due));
-        is_due
+        let Some(due) = self.commit_due else { return false };
+        if due <= now {
+            self.commit_due = None;
+        } else {
+            self.wake_by(due);
+        }
+        due <= now
     }
 
     pub fn next_number(&mut self) -> u64 {

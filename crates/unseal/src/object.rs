@@ -115,9 +115,10 @@ impl RangeDecryptor {
             return Err(Error::WrongKey);
         }
         let chunks = Chunks { cipher, size, payload_len };
-        Ok(Self(match is_short {
-            true => Body::Opened(chunks.open_all(0, &start[HEADER_BYTES..])?),
-            false => Body::Chunks(chunks.into()),
+        Ok(Self(if is_short {
+            Body::Opened(chunks.open_all(0, &start[HEADER_BYTES..])?)
+        } else {
+            Body::Chunks(chunks.into())
         }))
     }
 

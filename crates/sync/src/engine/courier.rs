@@ -95,6 +95,7 @@ impl Engine {
         }
     }
 
+    /// `None` if it is not stored. The delivery then yields no proof, and the producer keeps its objects.
     fn store_carried(
         &mut self,
         CheckedParcel { batch, capsule, cover, bodies }: CheckedParcel,
@@ -108,7 +109,7 @@ impl Engine {
             CutBodies::Large(file) => Bodies::Large(file.into_verified()),
         };
         let stored = self.store.put_afresh(&batch, &bodies);
-        stored.inspect_err(|error| tracing::warn!(%error, "a batch could not be stored")).ok()?;
+        stored.inspect_err(|error| tracing::warn!(%error, "data from a courier's file could not be stored on this disk; make room, and import the file again")).ok()?;
         self.follower.pay(batch.producer(), cost);
         batch.capsules().all(|id| self.store.has_capsule(&id)).then_some(())
     }

@@ -54,15 +54,11 @@ impl Engine {
     }
 
     pub(super) fn take_capsule(&mut self, capsule: &Capsule, rewraps: Vec<Bytes>) -> Handled {
-        match &mut self.side {
-            Side::Analyst { keys, .. } | Side::Archive { keys, .. } => {
-                keys.take_capsule(cx!(self), capsule, rewraps)
-            }
-            Side::Gateway { .. } => {
-                take_bare_capsule(cx!(self), capsule);
-                Ok(())
-            }
+        if let Side::Archive { keys, .. } = &mut self.side {
+            return keys.take_capsule(cx!(self), capsule, rewraps);
         }
+        take_bare_capsule(cx!(self), capsule);
+        Ok(())
     }
 
     /// `None` if we will not store this batch.

@@ -9,6 +9,7 @@ use std::ops::Range;
 use blindmesh_seal::{Batch, BatchRef, MachineId, Note};
 use blindmesh_store::{Bodies, Run, Shelf};
 
+use super::Side;
 use crate::follower::{can_meet, follows};
 use crate::wire::RewrapReport;
 use crate::{Engine, Now, Query, QueryId};
@@ -57,7 +58,10 @@ impl Engine {
     /// Stores envelopes that this machine made or was handed, and sends the new ones to the archives.
     pub fn add_notes(&mut self, now: Now, notes: &[Note]) -> blindmesh_store::Result<()> {
         self.now = now;
-        self.side.with_keys(|it| it.add_notes(cx!(self), notes).err()).map_or(Ok(()), Err)
+        match &mut self.side {
+            Side::Analyst { keys, .. } | Side::Archive { keys, .. } => keys.add_notes(cx!(self), notes),
+            Side::Gateway { .. } => Ok(()),
+        }
     }
 
     /// Sends rewraps to one archive, which passes them on. An analyst keeps none.

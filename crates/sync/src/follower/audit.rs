@@ -14,7 +14,8 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, BatchRef, MachineId, ObjectId, range};
 use blindmesh_store::{Error, Run, Shelf};
 
-use super::{Claims, Fetcher, HaveList, fetch};
+use super::fetch::Unserved;
+use super::{Claims, Fetcher, HaveList};
 use crate::Now;
 use crate::cx::Cx;
 use crate::limits::{COLD_WAIT, SILENCE};
@@ -23,11 +24,11 @@ use crate::query::Asker;
 use crate::wire::{Query, Reply};
 
 /// Failures in a row that discount an archive, and passes in a row that restore it.
-const STRIKES: u32 = 3;
+const FAILURES: u32 = 3;
 const PASSES: u32 = 32;
 /// An archive that does not answer may be slow, or fetching from object storage. So this many silences
 /// count as one failure.
-const SILENCES_PER_STRIKE: u32 = 10;
+const SILENCES_PER_FAILURE: u32 = 10;
 /// Between the audits of an archive that is in doubt. Long enough for a withdrawal to arrive.
 const RECHECK: Duration = Duration::from_secs(1);
 /// An archive answers every question within [`COLD_WAIT`], if only to say that its disk has not. This allows for
@@ -43,11 +44,11 @@ const UNSERVED_FOR: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Audits {
     next: Option<Now>,
-    records: BTreeMap<MachineId, Record>,
+    archives: BTreeMap<MachineId, State>,
 }
 
 #[derive(Default)]
-struct Record {
+struct State {
     /// The question that it has yet to answer, and when it was asked.
     open: Option<(Question, Now)>,
     /// What it last failed to produce. It is asked for that again.
@@ -55,14 +56,14 @@ struct Record {
     /// An object that was drawn, and whose batch is on its way from our own disk.
     drawn: Option<(BatchRef, u32)>,
     /// Counted in silences.
-    strikes: u32,
+    failures: u32,
     passes: u32,
     recheck_at: Option<Now>,
-    unserved: Option<Unserved>,
+    unserved: Option<UnservedClaim>,
 }
 
 /// A position that an archive claims, and keeps not serving.
-struct Unserved {
+struct UnservedClaim {
     producer: MachineId,
     position: u64,
     last_asked: Now,
@@ -75,7 +76,7 @@ struct Unserved {
 
 enum Question {
     Range(Sample),
-    /// The batch behind its [`Unserved`] claim. That is short, so it does not wait in the archive's queue.
+    /// The batch behind its [`UnservedClaim`] claim. That is short, so it does not wait in the archive's queue.
     Batch,
 }
 
@@ -95,7 +96,24 @@ enum Draw {
     Cold,
 }
 
+/// The audits of one archive, with all that they read and change.
+pub(super) struct Audit<'a> {
+    archive: MachineId,
+    state: &'a mut State,
+    claims: &'a mut Claims,
+    fetcher: &'a Fetcher,
+}
+
 impl Audits {
+    pub(super) fn of<'a>(
+        &'a mut self,
+        archive: MachineId,
+        claims: &'a mut Claims,
+        fetcher: &'a Fetcher,
+    ) -> Audit<'a> {
+        Audit { archive, state: self.archives.entry(archive).or_default(), claims, fetcher }
+    }
+
     pub fn tick(&mut self, cx: &mut Cx, claims: &mut Claims, fetcher: &Fetcher) {
         if self.next.is_none_or(|next| cx.now >= next) {
             // At random times, so that an archive cannot tell when to have the data at hand.
@@ -105,222 +123,184 @@ impl Audits {
             if let Some(&archive) = cx.random_choice(&archives)
                 && !is_starting
             {
-                self.audit(cx, claims, fetcher, archive);
+                self.of(archive, claims, fetcher).ask(cx);
             }
         }
-        let is_ignored = |(&archive, record): (&MachineId, &Record)| {
-            let (_, asked_at) = record.open.as_ref()?;
-            (claims.get(archive)?.heard_at? > *asked_at + ANSWER_TIME).then_some(archive)
-        };
-        for archive in Vec::from_iter(self.records.iter().filter_map(is_ignored)) {
-            self.on_ignored(cx, claims, fetcher, archive);
+        for (&archive, state) in &mut self.archives {
+            Audit { archive, state, claims, fetcher }.tick(cx);
         }
-        let due = self.records.iter().filter(|(_, record)| record.recheck_at.is_some_and(|at| cx.now >= at));
-        for archive in Vec::from_iter(due.map(|(&archive, _)| archive)) {
-            self.record(archive).recheck_at = None;
-            self.audit(cx, claims, fetcher, archive);
+    }
+}
+
+impl Audit<'_> {
+    fn tick(&mut self, cx: &mut Cx) {
+        let heard_at = self.claims.get(self.archive).and_then(|claimant| claimant.heard_at);
+        if let Some((question, asked_at)) = &self.state.open
+            && heard_at.is_some_and(|at| at > *asked_at + ANSWER_TIME)
+        {
+            // If it has left our requests for the batch unanswered as well, that gets no further try.
+            self.on_reply(cx, matches!(question, Question::Batch).then_some(Reply::Missing));
+        }
+        if self.state.recheck_at.is_some_and(|at| cx.now >= at) {
+            self.state.recheck_at = None;
+            self.ask(cx);
         }
     }
 
-    fn record(&mut self, archive: MachineId) -> &mut Record {
-        self.records.entry(archive).or_default()
-    }
-
-    fn audit(&mut self, cx: &mut Cx, claims: &mut Claims, fetcher: &Fetcher, archive: MachineId) {
-        if self.record(archive).open.is_some() {
+    fn ask(&mut self, cx: &mut Cx) {
+        if self.state.open.is_some() {
             return;
         }
-        let conn = cx.conns.to_archive(archive);
-        if let Some((conn, query)) = conn.zip(self.query_unserved(cx, claims, fetcher, archive)) {
-            self.record(archive).open = Some((Question::Batch, cx.now));
-            return cx.tell(News::Ask { conn, asker: Asker::Audit(archive), query });
+        let (conn, asker) = (cx.conns.to_archive(self.archive), Asker::Audit(self.archive));
+        if let Some((conn, query)) = conn.zip(self.query_unserved(cx)) {
+            self.state.open = Some((Question::Batch, cx.now));
+            return cx.tell(News::Ask { conn, asker, query });
         }
-        let record = self.record(archive);
-        let sample = match record.failed.take() {
-            Some(failed) if still_claims(cx, claims, archive, &failed.batch) => Some(failed),
-            _ => match record.draw_sample(cx, claims, archive) {
-                Draw::Cold => {
-                    record.recheck_at = Some(cx.now + RECHECK);
-                    return;
-                }
+        let sample = match self.state.failed.take() {
+            Some(failed) if self.still_claims(cx, &failed.batch) => Some(failed),
+            _ => match self.draw_sample(cx) {
+                Draw::Cold => return self.recheck(cx),
                 Draw::Done(sample) => {
-                    record.strikes = 0;
+                    self.state.failures = 0;
                     sample
                 }
             },
         };
-        match sample.zip(conn) {
-            Some((sample, conn)) => {
-                let query =
-                    Query::Range { batch: sample.batch, index: sample.index, range: sample.range.clone() };
-                record.open = Some((Question::Range(sample), cx.now));
-                cx.tell(News::Ask { conn, asker: Asker::Audit(archive), query });
-            }
-            None if claims.is_discounted(archive) => self.pass(cx, claims, fetcher, archive),
-            None => {}
+        if let Some((sample, conn)) = sample.zip(conn) {
+            let query =
+                Query::Range { batch: sample.batch, index: sample.index, range: sample.range.clone() };
+            self.state.open = Some((Question::Range(sample), cx.now));
+            cx.tell(News::Ask { conn, asker, query });
+        } else if self.claims.is_discounted(self.archive) {
+            self.pass(cx);
         }
+    }
+
+    fn recheck(&mut self, cx: &Cx) {
+        self.state.recheck_at = Some(cx.now + RECHECK);
     }
 
     /// Asks for the batch behind a claim that has long gone unserved, if there is one.
-    fn query_unserved(
-        &self,
-        cx: &Cx,
-        claims: &Claims,
-        fetcher: &Fetcher,
-        archive: MachineId,
-    ) -> Option<Query> {
-        let unserved = self.unserved(cx, claims, fetcher, archive);
-        let &Unserved { producer, position, .. } =
-            unserved.filter(|it| it.unanswered_for >= UNANSWERED_FOR && !it.is_false)?;
-        let run = *claims.runs(archive, producer).iter().find(|run| run.positions().contains(&position))?;
+    fn query_unserved(&self, cx: &Cx) -> Option<Query> {
+        let &UnservedClaim { producer, position, .. } =
+            self.unserved(cx).filter(|it| it.unanswered_for >= UNANSWERED_FOR && !it.is_false)?;
+        let run = self.claims.run_at(self.archive, producer, position)?;
         Some(Query::Batches { producer, run, positions: position..position + 1 })
     }
 
-    pub fn on_reply(
-        &mut self,
-        cx: &mut Cx,
-        claims: &mut Claims,
-        fetcher: &Fetcher,
-        archive: MachineId,
-        reply: Option<Reply>,
-    ) {
-        let record = self.record(archive);
-        let Some((question, _)) = record.open.take() else { return };
+    pub fn on_reply(&mut self, cx: &mut Cx, reply: Option<Reply>) {
+        let Some((question, _)) = self.state.open.take() else { return };
         cx.counters.audits += 1;
-        let Question::Range(sample) = question else {
-            return self.on_batch_reply(cx, claims, archive, reply);
-        };
-        let weight = match reply {
-            Some(Reply::Range(proof))
-                if range::check(sample.id, sample.size, sample.range.clone(), &proof).is_ok() =>
-            {
-                return self.pass(cx, claims, fetcher, archive);
-            }
+        let Question::Range(sample) = question else { return self.on_batch_reply(cx, reply) };
+        let is_proof = |proof| range::check(sample.id, sample.size, sample.range.clone(), proof).is_ok();
+        let weight = match &reply {
+            Some(Reply::Range(proof)) if is_proof(proof) => return self.pass(cx),
             None | Some(Reply::Behind) => 1,
-            Some(_) => SILENCES_PER_STRIKE,
+            Some(_) => SILENCES_PER_FAILURE,
         };
-        (record.failed, record.passes, record.recheck_at) = (Some(sample), 0, Some(cx.now + RECHECK));
-        record.strikes = record.strikes.saturating_add(weight);
-        if record.strikes >= SILENCES_PER_STRIKE * STRIKES {
-            discount(cx, claims, archive);
+        (self.state.failed, self.state.passes) = (Some(sample), 0);
+        self.state.failures = self.state.failures.saturating_add(weight);
+        self.recheck(cx);
+        if self.state.failures >= SILENCES_PER_FAILURE * FAILURES {
+            self.discount(cx);
         }
     }
 
-    fn on_ignored(&mut self, cx: &mut Cx, claims: &mut Claims, fetcher: &Fetcher, archive: MachineId) {
-        // It has left our requests for the batch unanswered as well, so that gets no further try.
-        let is_batch = matches!(self.records[&archive].open, Some((Question::Batch, _)));
-        self.on_reply(cx, claims, fetcher, archive, is_batch.then_some(Reply::Missing));
-    }
-
-    fn on_batch_reply(&mut self, cx: &mut Cx, claims: &mut Claims, archive: MachineId, reply: Option<Reply>) {
-        let record = self.record(archive);
-        let Some(unserved) = &mut record.unserved else { return };
+    fn on_batch_reply(&mut self, cx: &mut Cx, reply: Option<Reply>) {
+        let Some(unserved) = &mut self.state.unserved else { return };
         let (producer, position) = (unserved.producer, unserved.position);
         let is_genuine = |bytes: &bytes::Bytes| {
             let batch = Batch::verify(cx.roster.mesh(), bytes.clone()).map(|batch| batch.reference());
             batch.is_ok_and(|batch| batch.producer == producer && batch.positions().contains(&position))
         };
-        // An honest archive may have found rot meanwhile.
-        let is_withdrawn =
-            !claims.runs(archive, producer).iter().any(|run| run.positions().contains(&position));
-        if is_withdrawn
-            || matches!(&reply, Some(Reply::Batches(batches)) if batches.first().is_some_and(is_genuine))
-        {
-            record.unserved = None;
+        let is_shown =
+            matches!(&reply, Some(Reply::Batches(batches)) if batches.first().is_some_and(is_genuine));
+        // An honest archive may have found rot meanwhile, and withdrawn the claim.
+        if is_shown || self.claims.run_at(self.archive, producer, position).is_none() {
+            self.state.unserved = None;
             return;
         }
         unserved.deferrals += 1;
-        record.recheck_at = Some(cx.now + RECHECK);
-        if !matches!(reply, None | Some(Reply::Behind)) || unserved.deferrals >= SILENCES_PER_STRIKE * STRIKES
+        if !matches!(reply, None | Some(Reply::Behind))
+            || unserved.deferrals >= SILENCES_PER_FAILURE * FAILURES
         {
-            (unserved.is_false, record.passes) = (true, 0);
-            discount(cx, claims, archive);
+            unserved.is_false = true;
+            self.discount(cx);
         }
+        self.recheck(cx);
     }
 
-    fn pass(&mut self, cx: &mut Cx, claims: &mut Claims, fetcher: &Fetcher, archive: MachineId) {
-        let is_discounted = claims.is_discounted(archive);
+    fn pass(&mut self, cx: &mut Cx) {
         // It is not restored while it goes on claiming what it would not serve.
-        let still_lies =
-            self.unserved(cx, claims, fetcher, archive).is_some_and(|unserved| unserved.is_false);
-        let record = self.record(archive);
-        record.strikes = 0;
-        record.passes = if still_lies { 0 } else { record.passes.saturating_add(1) };
-        if is_discounted && record.passes >= PASSES {
-            claims.set_discounted(archive, false);
+        let still_lies = self.unserved(cx).is_some_and(|unserved| unserved.is_false);
+        self.state.failures = 0;
+        self.state.passes = if still_lies { 0 } else { self.state.passes.saturating_add(1) };
+        let is_discounted = self.claims.is_discounted(self.archive);
+        if is_discounted && self.state.passes >= PASSES {
+            self.claims.set_discounted(self.archive, false);
         } else if is_discounted {
-            record.recheck_at = Some(cx.now + RECHECK);
+            self.recheck(cx);
         }
     }
 
     /// What it did not serve, if it still claims that and we still want it. The rest of its list may
     /// change all it likes, or a liar would need only to keep changing it.
-    fn unserved(&self, cx: &Cx, claims: &Claims, fetcher: &Fetcher, archive: MachineId) -> Option<&Unserved> {
-        self.records.get(&archive)?.unserved.as_ref().filter(|it| {
+    fn unserved(&self, cx: &Cx) -> Option<&UnservedClaim> {
+        self.state.unserved.as_ref().filter(|it| {
             cx.now < it.last_asked + UNSERVED_FOR
-                && fetcher.is_unsettled(archive, it.producer)
-                && claims.runs(archive, it.producer).iter().any(|run| run.positions().contains(&it.position))
+                && self.fetcher.is_unsettled(self.archive, it.producer)
+                && self.claims.run_at(self.archive, it.producer, it.position).is_some()
         })
     }
 
-    /// An archive was asked for what it claims from a position on, and nothing came of it.
-    pub fn on_unserved(
-        &mut self,
-        cx: &mut Cx,
-        claims: &mut Claims,
-        fetcher: &Fetcher,
-        fetch::Unserved { archive, producer, position, silence }: fetch::Unserved,
-    ) {
+    /// It was asked for what it claims from a position on, and nothing came of it.
+    pub fn on_unserved(&mut self, cx: &mut Cx, Unserved { producer, position, silence, .. }: Unserved) {
         let is_our_doing = !cx.has_room();
         // A gateway makes no audits, so it could never restore an archive that it had discounted.
-        if is_our_doing || cx.role == Role::Gateway || claims.get(archive).is_none() {
+        if is_our_doing || cx.role == Role::Gateway || self.claims.get(self.archive).is_none() {
             return;
         }
-        if let Some(it) = self.records.get_mut(&archive).and_then(|record| record.unserved.as_mut()) {
+        if let Some(it) = &mut self.state.unserved {
             // We were asking all through the silence.
             it.last_asked = cx.now.min(it.last_asked + silence.unwrap_or_default());
         }
         // One claim is followed at a time.
-        let (is_followed, now) = (self.unserved(cx, claims, fetcher, archive).is_some(), cx.now);
-        let record = self.record(archive);
-        if !is_followed {
-            record.unserved = None;
+        if self.unserved(cx).is_none() {
+            self.state.unserved = None;
         }
-        let it = record.unserved.get_or_insert(Unserved {
+        let it = self.state.unserved.get_or_insert(UnservedClaim {
             producer,
             position,
-            last_asked: now,
+            last_asked: cx.now,
             empty_answers: 0,
             unanswered_for: Duration::ZERO,
             deferrals: 0,
             is_false: false,
         });
         if (it.producer, it.position) == (producer, position) {
-            it.last_asked = now;
+            it.last_asked = cx.now;
             match silence {
                 Some(silence) => it.unanswered_for += silence.max(SILENCE),
                 None => it.empty_answers = it.empty_answers.saturating_add(1),
             }
         }
-        record.recheck_at.get_or_insert(cx.now + RECHECK);
+        self.state.recheck_at.get_or_insert(cx.now + RECHECK);
         if it.is_false || it.empty_answers >= EMPTY_ANSWERS {
-            (it.is_false, record.passes) = (true, 0);
-            discount(cx, claims, archive);
+            it.is_false = true;
+            self.discount(cx);
         }
     }
-}
 
-impl Record {
     /// A random byte of a random object.
-    fn draw_sample(&mut self, cx: &mut Cx, claims: &Claims, archive: MachineId) -> Draw {
-        let earlier = self.drawn.take().filter(|(batch, _)| still_claims(cx, claims, archive, batch));
-        let Some((batch, index)) = earlier.or_else(|| draw_object(cx, claims, archive)) else {
+    fn draw_sample(&mut self, cx: &mut Cx) -> Draw {
+        let earlier = self.state.drawn.take().filter(|(batch, _)| self.still_claims(cx, batch));
+        let Some((batch, index)) = earlier.or_else(|| draw_object(cx, self.claims, self.archive)) else {
             return Draw::Done(None);
         };
         let item = match cx.store.batch(&batch) {
             Ok(read) => read.items().nth(index as usize).map(|it| (it.id, it.size)),
             Err(Error::Cold) if earlier.is_none() => {
-                self.drawn = Some((batch, index));
+                self.state.drawn = Some((batch, index));
                 return Draw::Cold;
             }
             // Our own copy's trouble is nothing against the archive.
@@ -331,21 +311,22 @@ impl Record {
             Sample { batch, index, id, size, range: start..start + 1 }
         }))
     }
-}
 
-fn discount(cx: &mut Cx, claims: &mut Claims, archive: MachineId) {
-    if !claims.is_discounted(archive) {
-        tracing::warn!(%archive, "an archive failed its audits: it cannot produce data that it says it has. Its copies no longer count, and others are made instead");
-        claims.set_discounted(archive, true);
-        cx.tell(News::Discounted);
+    fn discount(&mut self, cx: &mut Cx) {
+        self.state.passes = 0;
+        if !self.claims.is_discounted(self.archive) {
+            tracing::warn!(archive = %self.archive, "an archive failed its audits: it cannot produce data that it says it has. Its copies no longer count, and others are made instead");
+            self.claims.set_discounted(self.archive, true);
+            cx.tell(News::Discounted);
+        }
     }
-}
 
-/// By fingerprint where we can check it, so that the other side of a fork is not held against it.
-fn still_claims(cx: &Cx, claims: &Claims, archive: MachineId, batch: &BatchRef) -> bool {
-    let runs = claims.runs(archive, batch.producer).iter();
-    let mut covering = runs.filter(|run| run.positions().contains(&batch.first));
-    covering.any(|run| batch_in(cx, batch.producer, run, batch.first) == Some(*batch))
+    /// By fingerprint where we can check it, so that the other side of a fork is not held against it.
+    fn still_claims(&self, cx: &Cx, batch: &BatchRef) -> bool {
+        let runs = self.claims.runs(self.archive, batch.producer).iter();
+        let mut covering = runs.filter(|run| run.positions().contains(&batch.first));
+        covering.any(|run| batch_in(cx, batch.producer, run, batch.first) == Some(*batch))
+    }
 }
 
 /// `None` also if our own index cannot say, which is nothing against the archive.

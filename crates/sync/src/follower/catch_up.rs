@@ -73,7 +73,7 @@ impl Follower {
             // The follower fetches nothing from it, so it is enough to know whether it lives.
             None => {
                 self.claims.get(archive).is_some_and(|it| it.is_live)
-                    || self.probes.relays_to(cx, archive).is_empty()
+                    || self.probes.go_betweens_to(cx, archive).is_empty()
             }
         };
         others.into_iter().all(is_settled) || cx.is_due(since + STRAGGLERS)

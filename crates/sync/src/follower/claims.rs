@@ -16,14 +16,14 @@ use crate::peers::Conn;
 /// One entry for each current archive. An archive's own is among them, and states only what is durable.
 #[derive(Default)]
 pub(crate) struct Claims {
-    holders: BTreeMap<MachineId, Holder>,
+    holders: BTreeMap<MachineId, Claimant>,
     /// Our own list, while we are an archive that is out. The disk is still there when we return.
     set_aside: Option<(MachineId, HaveList)>,
     /// Goes up whenever a census could come out differently.
     version: u64,
 }
 
-pub(crate) struct Holder {
+pub(crate) struct Claimant {
     pub list: HaveList,
     /// That list as it was at its first heartbeat since we started.
     pub first_list: HaveList,
@@ -40,7 +40,7 @@ pub(crate) struct Holder {
     pub free_bytes: Option<u64>,
 }
 
-impl Holder {
+impl Claimant {
     /// Whether its copies count.
     pub fn counts(&self) -> bool {
         self.is_live && !self.is_discounted
@@ -63,7 +63,7 @@ impl Claims {
             let Entry::Vacant(entry) = self.holders.entry(archive.id) else { continue };
             let is_me = archive.id == me;
             let set_aside = if is_me { self.set_aside.take() } else { None };
-            entry.insert(Holder {
+            entry.insert(Claimant {
                 list: set_aside.map(|(_, list)| list).unwrap_or_default(),
                 first_list: HaveList::default(),
                 hearsay: BTreeSet::new(),
@@ -86,11 +86,11 @@ impl Claims {
         self.version += 1;
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (MachineId, &Holder)> {
+    pub fn iter(&self) -> impl Iterator<Item = (MachineId, &Claimant)> {
         self.holders.iter().map(|(&id, holder)| (id, holder))
     }
 
-    pub fn get(&self, archive: MachineId) -> Option<&Holder> {
+    pub fn get(&self, archive: MachineId) -> Option<&Claimant> {
         self.holders.get(&archive)
     }
 
@@ -128,6 +128,11 @@ impl Claims {
         self.list_of(archive).map_or(&[], |list| list.runs(producer))
     }
 
+    /// A run in which an archive claims a position.
+    pub fn run_at(&self, archive: MachineId, producer: MachineId, position: u64) -> Option<Run> {
+        self.runs(archive, producer).iter().copied().find(|run| run.positions().contains(&position))
+    }
+
     /// The runs of one producer that live archives claim.
     pub fn live_runs(&self, producer: MachineId) -> impl Iterator<Item = (MachineId, &[Run])> {
         self.iter()
@@ -149,7 +154,7 @@ impl Claims {
     }
 
     pub fn counts(&self, archive: MachineId) -> bool {
-        self.get(archive).is_some_and(Holder::counts)
+        self.get(archive).is_some_and(Claimant::counts)
     }
 
     /// Whether an archive has let us down lately, is dark, or has failed our audits.

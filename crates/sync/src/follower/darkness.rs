@@ -21,13 +21,13 @@ const STRANDED_FILE: &str = "stranded";
 type Stranded = BTreeMap<MachineId, Vec<ProducerRuns>>;
 
 #[derive(Default)]
-pub(super) struct Darkness {
+pub(super) struct DarkArchives {
     /// As our followers last heard them.
     unreachable: Vec<MachineId>,
     stranded: Stranded,
 }
 
-impl Darkness {
+impl DarkArchives {
     pub fn load(cx: &mut Cx, claims: &mut Claims) {
         for (archive, runs) in cx.load_state::<Stranded>(STRANDED_FILE) {
             Self::on_stranded(cx, claims, archive, runs);

@@ -22,13 +22,13 @@ pub(super) struct Probes {
     open: BTreeMap<Nonce, (MachineId, Now)>,
     next: BTreeMap<MachineId, Now>,
     /// Who relayed each archive's last heartbeat, and so can send its list as changes.
-    last_relays: BTreeMap<MachineId, ConnId>,
-    relays: BTreeMap<ConnId, Relay>,
+    last_used: BTreeMap<MachineId, ConnId>,
+    go_betweens: BTreeMap<ConnId, GoBetween>,
 }
 
 /// An archive that we might probe others through.
 #[derive(Default)]
-struct Relay {
+struct GoBetween {
     /// The archives that it cannot reach.
     unreachable: BTreeSet<MachineId>,
     /// Only the lists of those that we probed through it, or it could hand us one for every archive.
@@ -37,15 +37,15 @@ struct Relay {
 
 impl Probes {
     /// The connected archives that may be able to reach this one.
-    pub fn relays_to(&self, cx: &Cx, archive: MachineId) -> Vec<ConnId> {
+    pub fn go_betweens_to(&self, cx: &Cx, archive: MachineId) -> Vec<ConnId> {
         let is_cut_off =
-            |conn: &ConnId| self.relays.get(conn).is_some_and(|it| it.unreachable.contains(&archive));
+            |conn: &ConnId| self.go_betweens.get(conn).is_some_and(|it| it.unreachable.contains(&archive));
         cx.conns.archives().map(|(conn, _)| conn).filter(|conn| !is_cut_off(conn)).collect()
     }
 
     pub fn on_unreachable(&mut self, cx: &Cx, conn: ConnId, archives: Vec<MachineId>) {
         let known = archives.into_iter().filter(|&id| cx.roster.machine(id).is_some());
-        self.relays.entry(conn).or_default().unreachable = known.collect();
+        self.go_betweens.entry(conn).or_default().unreachable = known.collect();
     }
 
     pub fn tick(&mut self, cx: &mut Cx) {
@@ -60,21 +60,21 @@ impl Probes {
 
     /// Asks whoever relayed it last. If that fails, the next try is a random peer that can reach it.
     fn probe(&mut self, cx: &mut Cx, archive: MachineId) {
-        let relays = self.relays_to(cx, archive);
-        let last = self.last_relays.remove(&archive).filter(|conn| relays.contains(conn));
-        let random = cx.random_choice(&relays).copied();
+        let go_betweens = self.go_betweens_to(cx, archive);
+        let last = self.last_used.remove(&archive).filter(|conn| go_betweens.contains(conn));
+        let random = cx.random_choice(&go_betweens).copied();
         if let Some(through) = last.or(random) {
             let nonce = cx.nonce();
             self.open.insert(nonce, (archive, cx.now));
             self.next.insert(archive, cx.now + PROBE_RETRY);
-            self.relays.entry(through).or_default().lists.entry(archive).or_default();
+            self.go_betweens.entry(through).or_default().lists.entry(archive).or_default();
             cx.send(through, &Message::Probe { nonce, archive });
         }
     }
 
     /// A relayed list counts for nothing until its owner's signed heartbeat names it.
     pub fn on_have(&mut self, conn: ConnId, of: MachineId, changes: Vec<ProducerRuns>, fresh: bool) {
-        let Some(Relay { lists, .. }) = self.relays.get_mut(&conn) else { return };
+        let Some(GoBetween { lists, .. }) = self.go_betweens.get_mut(&conn) else { return };
         if let Some(list) = lists.get_mut(&of) {
             list.apply(changes, fresh);
             if lists.values().map(HaveList::total_runs).sum::<usize>() > MIRRORED_RUNS {
@@ -96,14 +96,14 @@ impl Probes {
 
     /// The list that came with an answer, if that names it. Then it is a heartbeat.
     pub fn accept(&mut self, conn: ConnId, answer: &Answer, asked_at: Now) -> Option<&HaveList> {
-        let list = self.relays.get(&conn)?.lists.get(&answer.signer);
+        let list = self.go_betweens.get(&conn)?.lists.get(&answer.signer);
         let list = list.filter(|list| Some(list.digest()) == answer.list)?;
-        self.last_relays.insert(answer.signer, conn);
+        self.last_used.insert(answer.signer, conn);
         self.next.insert(answer.signer, asked_at + HEARTBEAT);
         Some(list)
     }
 
     pub fn on_closed(&mut self, conn: ConnId) {
-        self.relays.remove(&conn);
+        self.go_betweens.remove(&conn);
     }
 }

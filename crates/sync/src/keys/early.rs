@@ -48,9 +48,9 @@ impl Keys {
         let waiting = self.early.values_mut();
         let due = waiting.flat_map(|waiting| waiting.extract_if(.., |note| cx.roster.knows(note.heads())));
         let due: Vec<_> = due.map(|note| note.bytes().clone()).collect();
-        for delivery in due.chunks(NOTES_PER_MESSAGE) {
+        for lot in due.chunks(NOTES_PER_MESSAGE) {
             // Whatever is lost with a bad one is pulled later, if its sender is still there.
-            _ = self.take_live_notes(cx, delivery.to_vec());
+            _ = self.take_live_notes(cx, lot.to_vec());
         }
     }
 }

@@ -39,11 +39,11 @@ pub(super) struct Inbox {
 
 #[derive(Default)]
 struct Queue {
-    deliveries: VecDeque<Delivery>,
+    lots: VecDeque<Lot>,
     bytes: usize,
 }
 
-struct Delivery {
+struct Lot {
     notes: Vec<Bytes>,
     bytes: usize,
     /// The step of the pull that asked for them, which goes on once they are taken.
@@ -65,25 +65,25 @@ impl Inbox {
         self.queues.remove(&conn);
     }
 
-    /// The next few notes, and whose they are. Their delivery stays first in its queue.
+    /// The next few notes, and whose they are. Their lot stays first in its queue.
     fn next(&mut self) -> Option<(ConnId, Vec<Bytes>)> {
         let later = self.queues.range((self.last_served.map_or(Unbounded, Excluded), Unbounded));
         let conn = *later.chain(&self.queues).next()?.0;
         self.last_served = Some(conn);
-        let notes = &mut self.queues.get_mut(&conn)?.deliveries.front_mut()?.notes;
+        let notes = &mut self.queues.get_mut(&conn)?.lots.front_mut()?.notes;
         Some((conn, notes.split_off(notes.len().saturating_sub(STEP_NOTES))))
     }
 
-    /// Ends a step. Returns its delivery, if that is finished.
-    fn end_step(&mut self, conn: ConnId, had_news: bool) -> Option<Delivery> {
+    /// Ends a step. Returns its lot, if that is finished.
+    fn end_step(&mut self, conn: ConnId, had_news: bool) -> Option<Lot> {
         let queue = self.queues.get_mut(&conn)?;
-        queue.deliveries.front_mut()?.has_news |= had_news;
-        let delivery = queue.deliveries.pop_front_if(|delivery| delivery.notes.is_empty())?;
-        queue.bytes -= delivery.bytes;
-        if queue.deliveries.is_empty() {
+        queue.lots.front_mut()?.has_news |= had_news;
+        let lot = queue.lots.pop_front_if(|lot| lot.notes.is_empty())?;
+        queue.bytes -= lot.bytes;
+        if queue.lots.is_empty() {
             self.forget(conn);
         }
-        Some(delivery)
+        Some(lot)
     }
 }
 
@@ -98,15 +98,14 @@ impl Keys {
         if notes.len() > NOTES_PER_MESSAGE {
             return Err(Refusal::TooMuch);
         }
-        let bytes =
-            size_of::<Delivery>() + notes.iter().map(|it| it.len() + size_of::<Bytes>()).sum::<usize>();
+        let bytes = size_of::<Lot>() + notes.iter().map(|it| it.len() + size_of::<Bytes>()).sum::<usize>();
         let queues = &mut self.inbox.queues;
         if queues.get(&conn).map_or(0, |queue| queue.bytes) + bytes <= WAITING_NOTE_BYTES {
             // Copied, since a slice would keep the whole of a buffer that it came in.
             let notes = notes.iter().map(|note| Bytes::copy_from_slice(note)).collect();
             let queue = queues.entry(conn).or_default();
             queue.bytes += bytes;
-            queue.deliveries.push_back(Delivery { notes, bytes, pull, has_news: false });
+            queue.lots.push_back(Lot { notes, bytes, pull, has_news: false });
             cx.wake_by(self.inbox.step_at);
         }
         Ok(())
@@ -134,7 +133,7 @@ impl Keys {
         if had_news {
             self.inbox.progress_at = Some(cx.now);
         }
-        if let Some(Delivery { pull: Some(step), has_news, .. }) = self.inbox.end_step(conn, had_news) {
+        if let Some(Lot { pull: Some(step), has_news, .. }) = self.inbox.end_step(conn, had_news) {
             self.after_given_notes(cx, conn, step, has_news);
         }
         if self.inbox.is_empty() && !self.are_durable() {

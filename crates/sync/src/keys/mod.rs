@@ -25,13 +25,14 @@ use blindmesh_store::WriteNumber;
 
 use self::inbox::Inbox;
 use self::pull::Pull;
-use self::report::Reports;
+use self::report::PeerKeys;
 use self::retire::Retirement;
 use self::take::check_to_pass_on;
 use self::tree::Tree;
 pub(crate) use take::{NoteSource, keyed, take_bare_capsule};
 
 use crate::cx::Cx;
+use crate::limits::{NOTES_PER_MESSAGE, SUBTREES_PER_MESSAGE};
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::wire::{NoteMessage, Topic};
@@ -51,7 +52,7 @@ pub(crate) struct Keys {
     written: Option<WriteNumber>,
     /// Envelopes that came ahead of their generation's record.
     early: BTreeMap<ConnId, Vec<Note>>,
-    reports: BTreeMap<ConnId, Reports>,
+    peers: BTreeMap<ConnId, PeerKeys>,
     pulls: BTreeMap<ConnId, Pull>,
     /// What waits for notes that are on their way from the disk: capsules to review, notes to store
     /// beside them, and peers' requests.
@@ -122,7 +123,7 @@ impl Keys {
     /// Works everything out afresh from the store, as after a start or after damage.
     pub fn recount(&mut self, cx: &mut Cx) {
         (self.envelopes, self.rewraps) = Default::default();
-        self.reports.values_mut().for_each(Reports::forget_pulls);
+        self.forget_pulls();
         self.refile_envelopes(cx);
         self.begin_survey(cx);
     }
@@ -130,7 +131,7 @@ impl Keys {
     pub fn on_roster_changed(&mut self, cx: &mut Cx) {
         self.pulls.clear();
         self.take_early_envelopes(cx);
-        self.reports.values_mut().for_each(Reports::forget_pulls);
+        self.forget_pulls();
         self.refile_envelopes(cx);
         self.survey_if_outdated(cx);
         self.send_reports(cx);
@@ -138,7 +139,7 @@ impl Keys {
 
     pub fn on_closed(&mut self, conn: ConnId) {
         self.early.remove(&conn);
-        self.reports.remove(&conn);
+        self.peers.remove(&conn);
         self.pulls.remove(&conn);
         self.unanswered.remove(&conn);
         self.inbox.forget(conn);
@@ -200,18 +201,25 @@ impl Keys {
         // Neither end of a connection is a gateway, so at least one is an archive.
         let may_explore = |topic| topic == Topic::Envelopes || cx.role == Role::Archive;
         match message {
+            NoteMessage::Diallers(_) if cx.role != Role::Analyst => return Err(Refusal::Unexpected),
+            NoteMessage::Explore { topic, .. } if !may_explore(topic) => return Err(Refusal::Unexpected),
+            NoteMessage::Explore { subtrees, .. } if subtrees.len() > SUBTREES_PER_MESSAGE => {
+                return Err(Refusal::TooMuch);
+            }
+            NoteMessage::Want { ids, .. } if ids.len() > NOTES_PER_MESSAGE => return Err(Refusal::TooMuch),
+
             NoteMessage::Report(report) => self.on_report(cx, conn, report),
-            NoteMessage::Diallers(reports) => self.on_diallers(cx, peer, reports),
-            NoteMessage::PassOn { archive, notes } => check_to_pass_on(cx, peer, archive, notes),
-            NoteMessage::Push(notes) => self.on_pushed_notes(cx, peer, notes),
-            NoteMessage::Explore { topic, .. } if !may_explore(topic) => Err(Refusal::Unexpected),
+            NoteMessage::Diallers(reports) => self.peers.entry(conn).or_default().diallers = reports,
+            NoteMessage::PassOn { archive, notes } => check_to_pass_on(cx, peer, archive, notes)?,
+            NoteMessage::Push(notes) => self.on_pushed_notes(cx, peer, notes)?,
             NoteMessage::Explore { step, topic, subtrees } => {
-                self.on_explore(cx, conn, step, topic, subtrees)
+                self.give_branches(cx, conn, step, topic, &subtrees)
             }
             NoteMessage::Branches { step, branches } => self.on_branches(cx, conn, step, branches),
-            NoteMessage::Want { step, ids } => self.on_wanted_notes(cx, conn, step, ids),
-            NoteMessage::Give { step, notes } => self.on_given_notes(cx, conn, step, notes),
+            NoteMessage::Want { step, ids } => self.give_notes(cx, conn, step, ids),
+            NoteMessage::Give { step, notes } => self.on_given_notes(cx, conn, step, notes)?,
         }
+        Ok(())
     }
 
     fn refile_envelopes(&mut self, cx: &mut Cx) {

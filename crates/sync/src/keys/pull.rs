@@ -11,7 +11,7 @@ use crate::keys::Keys;
 use crate::limits::{HEDGE, NOTES_PER_MESSAGE, PULL_TIMEOUT, SUBTREES_PER_MESSAGE};
 use crate::refusal::Handled;
 use crate::wire::{Branch, Digest, Message, NoteMessage, Subtree, Topic};
-use crate::{ConnId, Now, Refusal};
+use crate::{ConnId, Now};
 
 /// A walk down one peer's tree, with one request on its way.
 pub(super) struct Pull {
@@ -61,7 +61,7 @@ impl Keys {
             return None;
         }
         let (roster, ours) = (Digest::from(cx.roster.digest()), self.tree(topic).root());
-        let news = self.reports.iter().filter_map(|(&conn, reports)| {
+        let news = self.peers.iter().filter_map(|(&conn, reports)| {
             let report = reports.received.filter(|report| report.roster == roster)?;
             let root = match topic {
                 Topic::Envelopes => report.envelopes,
@@ -82,7 +82,7 @@ impl Keys {
         let request = if pull.lacking.len() >= NOTES_PER_MESSAGE || pull.subtrees.is_empty() {
             let ids = pull.lacking.split_off(pull.lacking.len().saturating_sub(NOTES_PER_MESSAGE));
             if ids.is_empty() {
-                self.reports.entry(conn).or_default().pulled[topic as usize] = Some(pull.root);
+                self.peers.entry(conn).or_default().pulled[topic as usize] = Some(pull.root);
                 return self.start_pull(cx);
             }
             NoteMessage::Want { step, ids }
@@ -98,20 +98,13 @@ impl Keys {
         if self.pulls.get(&conn)?.step == step { self.pulls.remove(&conn) } else { None }
     }
 
-    pub(super) fn on_branches(
-        &mut self,
-        cx: &mut Cx,
-        conn: ConnId,
-        step: u64,
-        branches: Vec<Branch>,
-    ) -> Handled {
+    pub(super) fn on_branches(&mut self, cx: &mut Cx, conn: ConnId, step: u64, branches: Vec<Branch>) {
         if let Some(mut pull) = self.answered_pull(conn, step) {
             for (subtree, branch) in std::mem::take(&mut pull.asked).into_iter().zip(branches) {
                 self.tree(pull.topic).compare(subtree, branch, &mut pull.subtrees, &mut pull.lacking);
             }
             self.continue_pull(cx, conn, pull);
         }
-        Ok(())
     }
 
     pub(super) fn on_given_notes(
@@ -139,34 +132,16 @@ impl Keys {
         }
     }
 
-    pub(super) fn on_explore(
+    pub(super) fn give_branches(
         &mut self,
         cx: &mut Cx,
         conn: ConnId,
         step: u64,
         topic: Topic,
-        subtrees: Vec<Subtree>,
-    ) -> Handled {
-        if subtrees.len() > SUBTREES_PER_MESSAGE {
-            return Err(Refusal::TooMuch);
-        }
-        let branches = subtrees.into_iter().map(|subtree| self.tree(topic).branch(subtree)).collect();
+        of: &[Subtree],
+    ) {
+        let branches = of.iter().map(|&subtree| self.tree(topic).branch(subtree)).collect();
         cx.send(conn, &Message::Notes(NoteMessage::Branches { step, branches }));
-        Ok(())
-    }
-
-    pub(super) fn on_wanted_notes(
-        &mut self,
-        cx: &mut Cx,
-        conn: ConnId,
-        step: u64,
-        ids: Vec<NoteId>,
-    ) -> Handled {
-        if ids.len() > NOTES_PER_MESSAGE {
-            return Err(Refusal::TooMuch);
-        }
-        self.give_notes(cx, conn, step, ids);
-        Ok(())
     }
 
     pub(super) fn give_notes(&mut self, cx: &mut Cx, conn: ConnId, step: u64, ids: Vec<NoteId>) {

@@ -7,26 +7,19 @@ use blindmesh_seal::MachineId;
 
 use crate::cx::Cx;
 use crate::keys::Keys;
-use crate::peers::Peer;
-use crate::refusal::Handled;
+
 use crate::wire::{Digest, KeyReport, Message, NoteMessage, RewrapReport};
-use crate::{Access, ConnId, Refusal};
+use crate::{Access, ConnId};
 
 /// What has been said on one connection.
 #[derive(Default)]
-pub(super) struct Reports {
+pub(super) struct PeerKeys {
     sent: Option<KeyReport>,
     pub received: Option<KeyReport>,
     /// The reports of archives that only dial, as the archive at one end last passed them on to the analyst at the other.
-    diallers: BTreeMap<MachineId, KeyReport>,
+    pub diallers: BTreeMap<MachineId, KeyReport>,
     /// For each topic, the peer's root when we last pulled all that it had.
     pub pulled: [Option<Digest>; 2],
-}
-
-impl Reports {
-    pub fn forget_pulls(&mut self) {
-        self.pulled = [None; 2];
-    }
 }
 
 impl Keys {
@@ -57,15 +50,11 @@ impl Keys {
     pub(super) fn archive_reports(&self, cx: &Cx) -> BTreeMap<MachineId, (ConnId, KeyReport)> {
         let (roster, mut found) = (Digest::from(cx.roster.digest()), BTreeMap::new());
         for (conn, open) in cx.conns.archives() {
-            let Some(reports) = self.reports.get(&conn) else { continue };
+            let Some(reports) = self.peers.get(&conn) else { continue };
             let own = reports.received.map(|report| (open.peer, report));
-            for (archive, report) in reports
-                .diallers
-                .clone()
-                .into_iter()
-                .filter(|(archive, _)| only_dials(cx, *archive))
-                .chain(own)
-            {
+            let diallers =
+                reports.diallers.clone().into_iter().filter(|(archive, _)| only_dials(cx, *archive));
+            for (archive, report) in diallers.chain(own) {
                 if report.roster == roster {
                     found.insert(archive, (conn, report));
                 }
@@ -96,19 +85,19 @@ impl Keys {
 
     pub fn on_greeted(&mut self, cx: &mut Cx, conn: ConnId) {
         if cx.conns.get(conn).and_then(|open| open.role).is_some_and(|role| role != Role::Gateway) {
-            self.reports.insert(conn, Reports::default());
+            self.peers.insert(conn, PeerKeys::default());
             self.send_reports(cx);
         }
     }
 
     pub fn send_reports(&mut self, cx: &mut Cx) {
-        if self.reports.is_empty() || !self.are_durable() {
+        if self.peers.is_empty() || !self.are_durable() {
             return;
         }
         let (roster, envelopes) = (cx.roster.digest().into(), self.envelopes.root());
         let report = KeyReport { roster, envelopes, rewraps: self.rewrap_report(cx) };
         let mut untold = Vec::new();
-        for (&conn, reports) in self.reports.iter_mut().filter(|(_, reports)| reports.sent != Some(report)) {
+        for (&conn, reports) in self.peers.iter_mut().filter(|(_, reports)| reports.sent != Some(report)) {
             reports.sent = Some(report);
             untold.push(conn);
         }
@@ -119,7 +108,7 @@ impl Keys {
     pub(super) fn send_diallers(&mut self, cx: &mut Cx) {
         let reports = self.archive_reports(cx).into_iter().filter(|(archive, _)| only_dials(cx, *archive));
         let diallers: BTreeMap<_, _> = reports.map(|(archive, (_, report))| (archive, report)).collect();
-        for (&conn, reports) in &mut self.reports {
+        for (&conn, reports) in &mut self.peers {
             let is_analyst = cx.conns.get(conn).is_some_and(|open| open.role == Some(Role::Analyst));
             if is_analyst && reports.diallers != diallers {
                 reports.diallers = diallers.clone();
@@ -128,24 +117,17 @@ impl Keys {
         }
     }
 
-    pub(super) fn on_diallers(
-        &mut self,
-        cx: &Cx,
-        peer: Peer,
-        reports: BTreeMap<MachineId, KeyReport>,
-    ) -> Handled {
-        if cx.role != Role::Analyst {
-            return Err(Refusal::Unexpected);
+    /// What peers have may be wanted now, though it has not changed.
+    pub(super) fn forget_pulls(&mut self) {
+        for peer in self.peers.values_mut() {
+            peer.pulled = [None; 2];
         }
-        self.reports.entry(peer.conn).or_default().diallers = reports;
-        Ok(())
     }
 
-    pub(super) fn on_report(&mut self, cx: &mut Cx, conn: ConnId, report: KeyReport) -> Handled {
-        self.reports.entry(conn).or_default().received = Some(report);
+    pub(super) fn on_report(&mut self, cx: &mut Cx, conn: ConnId, report: KeyReport) {
+        self.peers.entry(conn).or_default().received = Some(report);
         self.start_pull(cx);
         cx.wake_by(cx.now);
-        Ok(())
     }
 }
 

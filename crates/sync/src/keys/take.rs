@@ -7,7 +7,7 @@ use blindmesh_seal::{Capsule, CapsuleId, MachineId, MeshId, Note, NoteId, Subjec
 use bytes::Bytes;
 
 use super::WRITES;
-use super::report::Reports;
+
 use super::{is_live, slot};
 use crate::cx::Cx;
 use crate::job::Outcome;
@@ -48,8 +48,8 @@ impl Keys {
         if let Some(conn) = cx.conns.to_archive(archive) {
             self.push_notes(cx, &[conn], rewraps);
         } else if let Some(&(conn, _)) = self.archive_reports(cx).get(&archive) {
-            for delivery in rewraps.chunks(NOTES_PER_MESSAGE) {
-                let notes = delivery.iter().map(|note| note.bytes().clone()).collect();
+            for lot in rewraps.chunks(NOTES_PER_MESSAGE) {
+                let notes = lot.iter().map(|note| note.bytes().clone()).collect();
                 cx.send(conn, &Message::Notes(NoteMessage::PassOn { archive, notes }));
             }
         }
@@ -63,9 +63,9 @@ impl Keys {
     }
 
     pub(super) fn push_notes(&mut self, cx: &mut Cx, conns: &[ConnId], notes: &[Note]) {
-        for delivery in notes.chunks(NOTES_PER_MESSAGE) {
-            let delivery = delivery.iter().map(|note| note.bytes().clone()).collect();
-            cx.send_all(conns, &Message::Notes(NoteMessage::Push(delivery)));
+        for lot in notes.chunks(NOTES_PER_MESSAGE) {
+            let lot = lot.iter().map(|note| note.bytes().clone()).collect();
+            cx.send_all(conns, &Message::Notes(NoteMessage::Push(lot)));
         }
     }
 
@@ -101,13 +101,13 @@ impl Keys {
         self.store_notes(cx, notes).unwrap_or_default()
     }
 
-    /// Stores a capsule that a signed batch has named. A stale seal or rewrap that came with it is kept
+    /// Stores, on an archive, a capsule that a signed batch has named. A stale seal or rewrap that came with it is kept
     /// only if nothing else here opens it.
     pub fn take_capsule(&mut self, cx: &mut Cx, capsule: &Capsule, rewraps: Vec<Bytes>) -> Handled {
-        let (id, is_archive) = (capsule.id(), cx.role == Role::Archive);
+        let id = capsule.id();
         let (is_stale, is_missing) = (self.is_stale(cx, capsule.generation()), !cx.store.has_capsule(&id));
         // Nobody rewraps a capsule that is not stale, so there a rewrap could only be a way to drop its seal.
-        let mut rewraps = if is_archive && is_stale {
+        let mut rewraps = if is_stale {
             verify(cx.roster.mesh(), self.sift_notes(cx, rewraps, Some(id))?)?
         } else {
             Vec::new()
@@ -115,7 +115,7 @@ impl Keys {
         rewraps.retain(|note| {
             note.subject() == Subject::Rewrap { capsule: id } && (is_missing || is_live(cx.roster, note))
         });
-        let keeps_seal = is_archive && (is_missing || !is_stale);
+        let keeps_seal = is_missing || !is_stale;
         let capsule = if keeps_seal { capsule.clone() } else { capsule.without_reader_seal() };
         if let Err(error) =
             cx.store.writable(WRITES).put_capsule(&capsule).and_then(|()| self.store_notes(cx, rewraps))
@@ -124,7 +124,7 @@ impl Keys {
         }
         if keeps_seal && is_stale {
             self.review(cx, id);
-            self.reports.values_mut().for_each(Reports::forget_pulls);
+            self.forget_pulls();
         }
         Ok(())
     }
@@ -181,7 +181,7 @@ impl Keys {
                 // What finds no room is pulled again.
                 let room = COLD_WAITERS.saturating_sub(self.unstored.len());
                 if notes.len() > room {
-                    self.reports.values_mut().for_each(Reports::forget_pulls);
+                    self.forget_pulls();
                 }
                 self.unstored.extend(notes.into_iter().take(room));
                 continue;
@@ -242,7 +242,7 @@ pub(super) fn check_to_pass_on(cx: &mut Cx, from: Peer, archive: MachineId, note
     Ok(())
 }
 
-/// Stores a capsule on a gateway, which keeps nothing that opens those of others.
+/// Stores a capsule on any other machine, which keeps nothing that opens those of others.
 pub(crate) fn take_bare_capsule(cx: &mut Cx, capsule: &Capsule) {
     if let Err(error) = cx.store.writable(WRITES).put_capsule(&capsule.without_reader_seal()) {
         tracing::warn!(%error, "the keys that came with some data could not be stored, so that data does not count as a copy here yet");

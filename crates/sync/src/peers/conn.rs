@@ -7,7 +7,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{Heads, MachineId};
 
 use super::Penalties;
-use super::turnstile::Turnstile;
+use super::frames::FrameQueue;
 use crate::limits::{FIRST_WORD, PENALTY, SILENCE};
 use crate::wire::FIRST_VERSION;
 use crate::{ConnId, Now};
@@ -58,7 +58,7 @@ pub(crate) struct Conn {
     /// The heads that we last declared.
     pub our_heads: Heads,
 
-    pub turnstile: Turnstile,
+    pub frames: FrameQueue,
 }
 
 impl Conn {
@@ -86,7 +86,7 @@ impl Conn {
             has_first_version: false,
             their_heads: None,
             our_heads: heads,
-            turnstile: Turnstile::default(),
+            frames: FrameQueue::default(),
         }
     }
 
@@ -231,7 +231,7 @@ impl Conns {
 
     pub fn hold(&mut self, id: ConnId) {
         if let Some(conn) = self.get_mut(id) {
-            conn.turnstile.set_checking(true);
+            conn.frames.set_checking(true);
         }
     }
 }

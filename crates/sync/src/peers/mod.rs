@@ -2,10 +2,10 @@
 
 mod conn;
 mod dial;
+mod frames;
 mod hedge;
 mod lifecycle;
 mod sightings;
-mod turnstile;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;

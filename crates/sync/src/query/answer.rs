@@ -49,10 +49,12 @@ impl Responder {
         }
         let is_bulky = matches!(query, Query::Ranges(_) | Query::Capsules(_) | Query::Batches { .. });
         let queued = self.queued.entry(asker.conn).or_default();
-        match is_bulky {
-            true if queued.len() < QUEUED_QUERIES => queued.push_back((asker, number, query)),
-            true => cx.send(asker.conn, &Message::Reply { number, reply: Reply::Behind }),
-            false => self.answer(cx, view, asker, number, query, cx.now + COLD_WAIT),
+        if !is_bulky {
+            self.answer(cx, view, asker, number, query, cx.now + COLD_WAIT);
+        } else if queued.len() < QUEUED_QUERIES {
+            queued.push_back((asker, number, query));
+        } else {
+            cx.send(asker.conn, &Message::Reply { number, reply: Reply::Behind });
         }
         self.on_sent(cx, view, asker.conn);
         Ok(())
@@ -118,11 +120,14 @@ impl View<'_> {
         // All are asked for before any error is given, so that those that are cold are fetched together.
         let read: Vec<_> = ids.iter().map(|&id| keyed(cx, id, true)).collect();
         for keyed in read {
-            let keyed = keyed
-                .or_else(|it| if matches!(it, Error::Cold | Error::Index) { Err(it) } else { Ok(None) })?;
-            if let Some(keyed) = keyed.filter(|_| bytes < REPLY_BYTES) {
-                bytes += keyed.capsule.len() + keyed.rewraps.iter().map(Bytes::len).sum::<usize>();
-                found.push(keyed);
+            match keyed {
+                Ok(Some(keyed)) if bytes < REPLY_BYTES => {
+                    bytes += keyed.capsule.len() + keyed.rewraps.iter().map(Bytes::len).sum::<usize>();
+                    found.push(keyed);
+                }
+                Err(error @ (Error::Cold | Error::Index)) => return Err(error),
+                // The asker goes to another archive for whatever is left out.
+                Ok(_) | Err(_) => {}
             }
         }
         if found.is_empty() { Err(Error::Missing) } else { Ok(Reply::Capsules(found)) }

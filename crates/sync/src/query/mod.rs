@@ -103,10 +103,15 @@ impl Queries {
 
     /// The best connection over which an analyst can have a query passed on to an archive.
     pub fn go_between(&self, cx: &Cx, follower: &Follower, archive: MachineId) -> Option<ConnId> {
-        let relays = follower.relays_to(cx, archive).into_iter().filter(|_| cx.role == Role::Analyst);
+        if cx.role != Role::Analyst {
+            return None;
+        }
         let is_last_choice =
             |conn| cx.conns.get(conn).is_none_or(|it| follower.claims().is_last_choice(cx, it));
-        relays.min_by_key(|&conn| (is_last_choice(conn), self.on(conn)))
+        follower
+            .go_betweens_to(cx, archive)
+            .into_iter()
+            .min_by_key(|&conn| (is_last_choice(conn), self.on(conn)))
     }
 
     pub fn put(&mut self, cx: &mut Cx, conn: ConnId, asker: Asker, query: Query) -> QueryId {
@@ -137,9 +142,11 @@ impl Queries {
         if !answer::may_ask(Role::Archive, &query) {
             return Err(Refusal::TooMuch);
         }
-        match cx.conns.to_archive(archive).filter(|_| self.passed_on_for(conn) < PASSED_ON_QUERIES) {
-            Some(to) => drop(self.put(cx, to, Asker::Analyst(conn, number), query)),
-            None => cx.send(conn, &Message::Reply { number, reply: Reply::Unreached }),
+        match cx.conns.to_archive(archive) {
+            Some(to) if self.passed_on_for(conn) < PASSED_ON_QUERIES => {
+                self.put(cx, to, Asker::Analyst(conn, number), query);
+            }
+            _ => cx.send(conn, &Message::Reply { number, reply: Reply::Unreached }),
         }
         Ok(())
     }
@@ -153,9 +160,10 @@ impl Queries {
     }
 
     pub fn on_closed(&mut self, cx: &mut Cx, conn: ConnId) {
-        let failed: Vec<_> =
-            self.open.iter().filter(|(_, open)| open.conn == conn).map(|(&number, _)| number).collect();
-        failed.into_iter().for_each(|number| self.end(cx, number, None));
+        let failed = self.open.iter().filter(|(_, open)| open.conn == conn).map(|(&number, _)| number);
+        for number in Vec::from_iter(failed) {
+            self.end(cx, number, None);
+        }
     }
 
     pub fn expire(&mut self, cx: &mut Cx) {

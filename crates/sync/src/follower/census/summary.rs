@@ -8,7 +8,7 @@ use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
 use super::Snapshot;
-use crate::follower::claims::Holder;
+use crate::follower::claims::Claimant;
 use crate::follower::have::length;
 use crate::follower::need::Ours;
 use crate::follower::producers;
@@ -24,7 +24,7 @@ impl Snapshot<'_> {
         let (mut objects, mut bytes) = (0u64, Vec::new());
         // A gateway hears one archive at a time, and cannot tell that the others are dark.
         let is_dark =
-            |holder: &Holder| !holder.is_live && !holder.is_discounted && self.role != Role::Gateway;
+            |holder: &Claimant| !holder.is_live && !holder.is_discounted && self.role != Role::Gateway;
         let dark: Vec<_> = self.claims.iter().filter(|(_, holder)| is_dark(holder)).collect();
         for producer in producers(self.roster) {
             let claimed: Vec<_> =

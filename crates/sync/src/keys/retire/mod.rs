@@ -109,7 +109,8 @@ impl Keys {
         let before = lists.take_rewrapped(capsule);
         if !(is_exposed && is_here && live.is_empty()) {
             lists.due.remove(&capsule);
-        } else if lists.due.insert(capsule) {
+        } else if !lists.due.contains(&capsule) {
+            lists.due.insert(capsule);
             lists.next_number();
         }
         if !is_exposed || live.is_empty() {

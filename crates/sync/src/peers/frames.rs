@@ -5,12 +5,12 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 #[derive(Default)]
-pub(crate) struct Turnstile {
+pub(crate) struct FrameQueue {
     is_checking: bool,
     behind: VecDeque<Bytes>,
 }
 
-impl Turnstile {
+impl FrameQueue {
     /// The frame, if it is its turn. Otherwise it is kept until it is.
     pub fn admit(&mut self, frame: Bytes) -> Option<Bytes> {
         if self.is_checking {
