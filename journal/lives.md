@@ -90,13 +90,23 @@ One number, the position, is an object's identity in the log and its rank. It is
 | Noticing forks, in the reader | Gone | The lack of a proof covers every fork, seen or not. So did the rule that excused a prefix, and its exception for empty files. |
 | An era's parent, where it was heard, and whether it is shared | Gone | Only that reader used them. |
 | Weighing a frontier against the outbox | Gone | The trail answers from memory, so signing no longer waits for the disk. |
-| Forks, in the archives | Stay | A copied disk cannot be kept from signing, and refusing its batches would lose data. |
-| Twins | Stay | A cover signs the same objects again after every removal, whatever the order is. |
-| Adoption | Stays | Without it a crash sends a window of batches twice, and a restored image its whole backlog. It is also why signing needs no fsync. |
-| The frontier | Stays | It is how a disk hears of another. Without it every name would warn for ever after a wipe. |
-| Eras | Stay, as a guess | Lives say nothing of what a wiped disk saved offline, and that write should win. The time alone will not do: two eras may begin in one second, or by a wrong clock. |
-| Shifts | Stay, barely | Only a gateway that boots from a read-only image needs them, and without them archives refuse it after 32 boots. They cost about 100 lines, and two of the [known limits](../docs/KNOWN-LIMITS.md#which-version-is-the-latest). They should be the next to go, if such gateways are not wanted. |
-| Planned ids | Stay | Without them each jump leaves one more run in every have-list, for good. |
+| An era for each stretch of the outbox | Gone | It kept an old backlog below the objects that had overtaken it, and made batches end where eras did. Lives prove that order, so a disk has one era. |
+
+Seven mechanisms are left. Each was [taken out](../experiments/positions/README.md), one at a time, and each is missed. With none taken out, all of these checks pass.
+
+| Taken out | What broke | Why |
+|---|---|---|
+| Forks: archives refuse a second batch at a position | 28 of 100 seeds of the simulator. In 27 a gateway never drained. | A copied disk cannot be kept from signing, and a cover signs the same positions again. |
+| Twins: an object counts once for each batch | 7 of 100 seeds, with wrong counts. | The same. |
+| The frontier: a disk is shown no batch | Of 2,000 histories 712 failed: 486 warned for ever, and 226 read an older version at the end. | It is how a disk hears of another. |
+| Eras: a disk keeps its first, dated by an archive | No rule, but 5,067 of 99,995 reads gave an older version, with a warning, where 2,282 did. | Lives say nothing of what a restored disk saved offline, and that write should win. |
+| Adoption: nothing is asked after a start | No seed of 100. A gateway that restarts sends again what archives have already, which one test catches. | It saves only radio bytes: a window of batches after a crash, and the whole backlog of a restored image. The bytes were not measured. |
+| Planned ids: a jump names no predecessor | Nine tests. One jump left two runs, and eight outages left five, where there was one. | Runs never join afterwards, and a have-list takes 65,536. With a jump a day, 420 gateways would fill it in five months. |
+| Shifts | A gateway that boots from one image stopped being replicated, within the test's 40 boots. | Archives take 32 forks at one position. |
+
+Shifts pay least. They serve only a gateway whose folder is put back at every boot, and they cost about 400 lines, in four crates, and one of the
+[known limits](../docs/KNOWN-LIMITS.md#which-version-is-the-latest). They stay because such a gateway would otherwise lose all that it saves after about 32 boots.
+If it is ever decided that those are not served, nothing else rests on shifts.
 
 Naming an object by its life and link, and giving a batch its height when it is signed, would do away with shifts and plans together. It was not built. An archive
 counts twins by comparing batches that overlap, and would need an index by life instead; and [positions given at publishing](positions.md) lost for that reason.

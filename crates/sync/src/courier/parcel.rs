@@ -69,6 +69,7 @@ impl Parcel {
     }
 
     fn capsule(&self, id: CapsuleId, batch: &Batch, roster: &Roster) -> Result<Capsule, Rejection> {
+        // One that does not parse counts as missing.
         let mut capsules =
             self.capsules.iter().filter_map(|bytes| Capsule::parse(roster.mesh(), bytes.clone()).ok());
         let capsule = capsules

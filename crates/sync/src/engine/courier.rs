@@ -11,7 +11,7 @@ impl Engine {
     /// This machine's letter.
     pub fn letter(&self) -> Letter {
         // A gateway's clock is the likeliest to be wrong.
-        let time = (self.config.clock)().filter(|_| !matches!(self.side, Side::Gateway { .. }));
+        let time = if matches!(self.side, Side::Gateway { .. }) { None } else { (self.config.clock)() };
         Letter::sign(&self.signer, self.side.publisher().map_or(0..0, |it| it.unlanded()), &self.roster, time)
     }
 

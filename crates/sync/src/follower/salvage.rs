@@ -84,7 +84,7 @@ impl Salvage {
         Some((item.id, item.size, self.offset..item.size.min(self.offset + step)))
     }
 
-    /// Takes the next piece, if the proof is good.
+    /// Takes the next piece, if the proof is good and our disk takes it. If not, the batch gets another turn.
     fn take(&mut self, proof: &[u8]) -> bool {
         let Some((id, size, wanted)) = self.piece() else { return false };
         let Ok(bytes) = range::check(id, size, wanted.clone(), proof) else { return false };
@@ -185,6 +185,7 @@ impl Salvager {
             let is_intact = match cx.store.prove(&batch, salvage.index, range) {
                 Ok(proof) => salvage.take(&proof),
                 Err(Error::Cold) => return State::Paused(salvage),
+                // This is the damage that is being mended.
                 Err(_) => false,
             };
             if !is_intact {

@@ -117,11 +117,8 @@ impl Keys {
         });
         let keeps_seal = is_missing || !is_stale;
         let capsule = if keeps_seal { capsule.clone() } else { capsule.without_reader_seal() };
-        if let Err(error) =
-            cx.store.writable(WRITES).put_capsule(&capsule).and_then(|()| self.store_notes(cx, rewraps))
-        {
-            tracing::warn!(%error, "the keys that came with some data could not be stored, so that data does not count as a copy here yet");
-        }
+        let stored = cx.store.writable(WRITES).put_capsule(&capsule);
+        stored.and_then(|()| self.store_notes(cx, rewraps).map(drop)).unwrap_or_else(warn_unstored);
         if keeps_seal && is_stale {
             self.review(cx, id);
             self.forget_pulls();
@@ -244,9 +241,11 @@ pub(super) fn check_to_pass_on(cx: &mut Cx, from: Peer, archive: MachineId, note
 
 /// Stores a capsule on any other machine, which keeps nothing that opens those of others.
 pub(crate) fn take_bare_capsule(cx: &mut Cx, capsule: &Capsule) {
-    if let Err(error) = cx.store.writable(WRITES).put_capsule(&capsule.without_reader_seal()) {
-        tracing::warn!(%error, "the keys that came with some data could not be stored, so that data does not count as a copy here yet");
-    }
+    cx.store.writable(WRITES).put_capsule(&capsule.without_reader_seal()).unwrap_or_else(warn_unstored);
+}
+
+fn warn_unstored(error: blindmesh_store::Error) {
+    tracing::warn!(%error, "the keys that came with some data could not be stored, so that data does not count as a copy here yet");
 }
 
 /// A capsule as it is sent: bare, or with what opens it. Live rewraps come first.

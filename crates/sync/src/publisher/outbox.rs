@@ -53,9 +53,11 @@ impl ShiftedOutbox {
     }
 
     pub fn cut(&self, from: u64, max_bytes: usize) -> Result<Option<Cut>> {
-        let mut cut = self.outbox.cut(from.saturating_sub(self.shift), max_bytes)?;
-        cut.iter_mut().for_each(|cut| cut.draft.first += self.shift);
-        Ok(cut)
+        let Some(mut cut) = self.outbox.cut(from.saturating_sub(self.shift), max_bytes)? else {
+            return Ok(None);
+        };
+        cut.draft.first += self.shift;
+        Ok(Some(cut))
     }
 
     /// What may be sent next, which is nothing that is held.

@@ -81,7 +81,12 @@ pub(super) fn foretell(
 ) -> BatchId {
     let mut draft = cut.draft.clone();
     draft.era = era;
-    draft.id(mesh, producer, before.prev.filter(|_| before.position == draft.first))
+    draft.id(mesh, producer, batch_ending_at(draft.first, before))
+}
+
+/// The batch before a cursor, unless rot has left a gap between that and `position`.
+pub(super) fn batch_ending_at(position: u64, cursor: OutboxCursor) -> Option<BatchId> {
+    if cursor.position == position { cursor.prev } else { None }
 }
 
 /// How many of a cut's objects are not among the newest. The last always is.

@@ -223,6 +223,7 @@ fn prove_all(cx: &mut Cx, ranges: Vec<(BatchRef, u32, Range<u64>)>, deadline: No
     if cx.now < deadline && proofs.iter().any(|proof| matches!(proof, Err(Error::Cold))) {
         return Err(Error::Cold);
     }
+    // An empty proof sends the asker to another archive.
     Ok(Reply::Ranges(proofs.into_iter().map(Result::unwrap_or_default).collect()))
 }
 
