@@ -125,12 +125,13 @@ impl SendRanges {
         let fits =
             ranges.last().is_some_and(|last| last.closed.is_none() && last.landed.position <= outbox.end())
                 && ranges.windows(2).all(|pair| pair[0].end() <= pair[1].landed.position);
-        let is_ours = |(position, id)| position < released.position || outbox.has(position, id);
-        if fits && highest.is_none_or(is_ours) {
-            Self { ranges, highest, ..Self::default() }
-        } else {
-            Self::at(released)
-        }
+        let saved = Self { ranges, highest, ..Self::default() };
+        let is_ours = || match highest {
+            Some((position, id)) => position < released.position || outbox.has(position, id),
+            // No object shows that the positions mean what they did, so none may be passed over.
+            None => saved.front().position == released.position && saved.is_all_unlanded(),
+        };
+        if fits && is_ours() { saved } else { Self::at(released) }
     }
 
     pub fn save(&mut self, cx: &mut Cx) {
