@@ -4,9 +4,10 @@
 
 use blindmesh_store::{OutboxCursor, WriteNumber};
 
-use super::source::Source;
-use super::task::Task;
+use super::outbox::ShiftedOutbox;
+use super::task::{self, Finished};
 use crate::cx::Cx;
+use crate::job::Effort;
 
 /// No outbox numbers this many objects, so a frontier that is further ahead is of another outbox.
 pub(super) const MAX_SHIFT: u64 = 1 << 32;
@@ -45,11 +46,12 @@ impl Shift {
 
     /// The outbox has let go of all before `front`, and nothing after that is signed. If the shift can be made now,
     /// makes it, and says where the objects now begin.
-    pub fn advance(&mut self, cx: &mut Cx, outbox: &mut Source, front: u64) -> Option<OutboxCursor> {
+    pub fn advance(&mut self, cx: &mut Cx, outbox: &mut ShiftedOutbox, front: u64) -> Option<OutboxCursor> {
         match *self {
             Self::Due(to) => {
                 *self = Self::Settling(to);
-                Task::Settle { outbox: outbox.clone() }.start(cx);
+                let outbox = outbox.clone();
+                task::start(cx, Effort::Disk, move || Finished::Settled(outbox.settle()));
             }
             Self::Ready { to, front: durable } => {
                 *self = Self::None;
