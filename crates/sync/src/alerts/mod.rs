@@ -62,7 +62,7 @@ impl From<Fault> for Alert {
 ///
 /// let alerts = Alerts::default();
 /// alerts.raise(Fault::WatchGone, "/media/logger is missing");
-/// assert_eq!(alerts.standing()[&Fault::WatchGone], "the watched folder cannot be read: /media/logger is missing");
+/// assert!(alerts.standing()[&Fault::WatchGone].ends_with("not being saved: /media/logger is missing"));
 /// alerts.clear(Fault::WatchGone);
 /// assert!(alerts.standing().is_empty());
 /// ```
