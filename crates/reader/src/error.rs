@@ -53,6 +53,8 @@ pub enum Error {
     Garbage(ObjectId),
     #[error("the rewrap needs an archive and a usable generation: run `blindmesh sync`, and try again")]
     CannotRewrap,
+    #[error("parts of {0} were retracted or restored while it was being read. Read it again")]
+    Changed(String),
     #[error("the range lies outside the file's {size} bytes")]
     OutOfRange { size: u64 },
     #[error("reading needs an archive: start this node with `blindmesh run`")]

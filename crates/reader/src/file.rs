@@ -7,14 +7,14 @@ use blindmesh_seal::ObjectId;
 use bytes::Bytes;
 use futures_util::future::ready;
 use futures_util::stream::{self, BoxStream};
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Object, is_unsent};
+use crate::catalog::Object;
 use crate::layout::{Layout, fingerprint};
 use crate::object::Located;
 use crate::tasks::ahead;
-use crate::{Doubts, Error, Fingerprint, Reader, Result, Step};
+use crate::{Fingerprint, Reader, Result, Step};
 
 /// What to read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,29 +78,25 @@ impl Stat {
 pub struct File {
     reader: Reader,
     layout: Arc<Layout>,
-    gaps: Vec<Range<u64>>,
 }
 
 impl File {
     /// Whether it may once have read without some of its parts, which were retracted then.
     pub fn may_have_been_cut(&self) -> bool {
-        let Some((_, earlier)) = self.layout.pieces.split_last() else { return false };
-        let retracted = self.reader.0.host.roster().ever_retracted();
-        earlier.iter().filter_map(|piece| piece.object.as_ref()).any(|part| retracted.contains(&part.id))
+        self.layout.was_ever_cut
     }
 
     pub(crate) fn new(reader: &Reader, layout: Layout) -> Self {
-        Self { reader: reader.clone(), gaps: layout.gaps().collect(), layout: layout.into() }
+        Self { reader: reader.clone(), layout: layout.into() }
     }
 
     pub(crate) fn is_same_as(&self, other: &Self) -> bool {
-        self.layout.pieces == other.layout.pieces
+        self.stat().fingerprint == other.stat().fingerprint && self.layout.pieces == other.layout.pieces
     }
 
     /// Whether all of it is still in this machine's outbox.
     pub(crate) fn is_unsent(&self) -> bool {
-        let is_here = |object: &Located| object.places.iter().any(|(batch, _)| is_unsent(batch));
-        self.layout.pieces.iter().all(|piece| piece.object.as_ref().is_some_and(is_here))
+        self.layout.is_unsent
     }
 
     /// Its name, size and time.
@@ -108,20 +104,21 @@ impl File {
         &self.layout.stat
     }
 
-    /// The stretches of it that have not arrived, in order. A read that touches one fails.
+    /// The ranges of it that have not arrived, in order. A read that touches one fails.
     pub fn gaps(&self) -> impl Iterator<Item = Range<u64>> {
-        self.gaps.iter().cloned()
+        self.layout.gaps()
     }
 
     /// The fingerprint and the time that this file had when it was `size` bytes long, if one of its parts ends there.
-    pub fn ending_at(&self, size: u64) -> Option<(Fingerprint, u64)> {
-        self.layout.ending_at(size)
+    pub async fn ending_at(&self, size: u64) -> Result<Option<(Fingerprint, u64)>> {
+        let part = self.layout.part_ending_at(size, &self.reader).await?;
+        Ok(part.map(|part| (self.layout.fingerprint_at(part.id, size), part.time_ns)))
     }
 
     /// Starts to read a range, and fetches nothing beyond the chunks that hold it.
     pub fn read(&self, range: Range<u64>) -> Result<Contents> {
         // So that a range which cannot be read fails here, before any of it is sent.
-        drop(self.clone().objects_in(vec![range.clone()])?);
+        self.layout.pieces_within(&range)?;
         let steps = self.reader.read_many(stream::iter([((), Ok((self.clone(), vec![range])))]));
         Ok(Contents(
             steps
@@ -134,24 +131,16 @@ impl File {
     pub(crate) fn objects_in(
         self,
         ranges: Vec<Range<u64>>,
-    ) -> Result<impl Iterator<Item = (Located, Range<u64>)>> {
-        let size = self.stat().size;
-        if ranges.iter().any(|range| range.start > range.end || range.end > size) {
-            return Err(Error::OutOfRange { size });
+    ) -> Result<impl Stream<Item = Result<(Located, Range<u64>)>>> {
+        let mut wanted = Vec::new();
+        for range in ranges {
+            wanted.extend(self.layout.pieces_within(&range)?.map(|index| (index, range.clone())));
         }
-        let is_touched =
-            |gap: &Range<u64>| ranges.iter().any(|it| it.start.max(gap.start) < it.end.min(gap.end));
-        if let Some(gap) = self.gaps().find(is_touched) {
-            return Err(Error::Incomplete { name: self.stat().name.clone(), gap, doubts: Doubts::default() });
-        }
-        Ok(ranges.into_iter().flat_map(move |range| {
-            let layout = self.layout.clone();
-            let first = layout.pieces.partition_point(|piece| piece.end() <= range.start);
-            (first..layout.pieces.partition_point(|piece| piece.start < range.end)).filter_map(move |index| {
-                let piece = &layout.pieces[index];
-                Some((piece.object.clone()?, piece.clip(&range))).filter(|(_, bytes)| !bytes.is_empty())
-            })
-        }))
+        let objects = stream::iter(wanted).then(move |(index, range)| {
+            let file = self.clone();
+            async move { file.layout.objects_at(index, &range, &file.reader).await }
+        });
+        Ok(objects.map_ok(|objects| stream::iter(objects).map(Ok)).try_flatten())
     }
 }
 

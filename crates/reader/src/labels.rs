@@ -7,7 +7,7 @@
 use blindmesh_seal::{Checksum, Label, ObjectId};
 use futures_util::future::join_all;
 
-use crate::object::{Located, Opened};
+use crate::object::Opened;
 use crate::{Reader, Stat};
 
 /// What was given with an object that was saved through S3.
@@ -58,13 +58,7 @@ impl Reader {
 
     /// Tries once. Why it failed is not told, since every caller has a safe answer without the label.
     pub(crate) async fn open_label(&self, id: ObjectId) -> Option<Opened> {
-        let places = self.query(move |snapshot, _| snapshot.places(&id)).await.ok()?;
-        let located = Located { id, time_ns: 0, places };
-        for place in &located.places {
-            if let Ok(opened) = self.open_at(&located, *place).await {
-                return Some(opened);
-            }
-        }
-        None
+        let located = self.parts.indexer.locate(id).await.ok()?;
+        self.parts.opener.open_once(&located, self.demand()).await.ok()
     }
 }

@@ -1,25 +1,122 @@
 //! One version of a name, as the catalog has it: which bytes of which objects, and in what order.
 
 use std::cell::OnceCell;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use blindmesh_seal::ObjectId;
 
 use crate::catalog::{Object, Snapshot};
 use crate::object::Located;
-use crate::versions::{Piece, Stitched, Stretch, Tips, stitch};
+use crate::versions::{Content, FilePart, Joint, Piece, Stitched, Stitcher, Tips, size_of};
 use crate::visibility::Visibility;
-use crate::{Flaw, Result, Stat};
+use crate::{Error, Flaw, Result, Stat};
+
+/// Differs between any two files that have other bytes. It says nothing of those bytes.
+pub type Fingerprint = [u8; 32];
+
+/// A catalog that can be asked again, once a layout has been made from it.
+pub(crate) trait Lookup {
+    async fn query<R: Send + 'static>(
+        &self,
+        query: impl Fn(&Snapshot, &Visibility) -> Result<R> + Send + Sync + 'static,
+    ) -> Result<R>;
+}
 
 /// The plan by which a file is read.
+#[derive(Clone)]
 pub(crate) struct Layout {
     pub stat: Stat,
     pub pieces: Vec<Piece<Located>>,
-    /// Whether retracted parts are cut out of it.
-    is_cut: bool,
+    /// Whether all of it is still in this machine's outbox.
+    pub is_unsent: bool,
+    /// Whether any part before its last has ever been retracted.
+    pub was_ever_cut: bool,
+    cuts: Vec<(u64, Range<u64>)>,
+    /// Its last part, if it is a file that grew.
+    last: Option<Arc<Object>>,
 }
 
-/// An object, and the parts that lead up to it. They are looked up when they are first needed.
+impl Layout {
+    pub fn whole(stat: Stat, object: Located) -> Self {
+        let is_unsent = object.is_unsent();
+        let pieces = vec![Piece { start: 0, content: Content::Object(object), range: 0..stat.size }];
+        Self { stat, pieces, is_unsent, was_ever_cut: false, cuts: Vec::new(), last: None }
+    }
+
+    pub fn gaps(&self) -> impl Iterator<Item = Range<u64>> {
+        self.pieces.iter().filter(|piece| piece.content == Content::Gap).map(|piece| piece.start..piece.end())
+    }
+
+    /// The indexes of the pieces that hold a range. It fails if that touches a gap.
+    pub fn pieces_within(&self, range: &Range<u64>) -> Result<Range<usize>> {
+        if range.start > range.end || range.end > self.stat.size {
+            return Err(Error::OutOfRange { size: self.stat.size });
+        }
+        if let Some(gap) = self.gaps().find(|gap| range.start.max(gap.start) < range.end.min(gap.end)) {
+            return Err(Error::Incomplete { name: self.stat.name.clone(), gap, doubts: Default::default() });
+        }
+        let first = self.pieces.partition_point(|piece| piece.end() <= range.start);
+        Ok(first..self.pieces.partition_point(|piece| piece.start < range.end))
+    }
+
+    /// The piece at an index or, if that is a page, its parts. It fails if those have been hidden or shown since.
+    pub async fn expand(&self, index: usize, catalog: &impl Lookup) -> Result<Vec<Piece<Located>>> {
+        let Some(piece) = self.pieces.get(index) else { return Ok(Vec::new()) };
+        let (Content::Page(joints), Some(last)) = (&piece.content, &self.last) else {
+            return Ok(vec![piece.clone()]);
+        };
+        let (last, Range { start, end }) = (last.clone(), joints.clone());
+        let page = catalog.query(move |snapshot, visibility| {
+            let parts = Parts::new(Object::clone(&last), snapshot, visibility);
+            parts.between(Stitcher::starting_at(start).without_pages(), start..end)
+        });
+        let is_within = |(_, bytes): &&(u64, Range<u64>)| (start.0..end.0).contains(&bytes.start);
+        let cut_before = self.cuts.iter().filter(is_within).map(|(_, bytes)| bytes);
+        match page.await? {
+            Some(page) if page.cuts.iter().map(|(_, bytes)| bytes).eq(cut_before) => {
+                let placed = |it: Piece<_>| Piece { start: piece.start.saturating_add(it.start), ..it };
+                Ok(page.pieces.into_iter().map(placed).collect())
+            }
+            _ => Err(Error::Changed(self.stat.name.clone())),
+        }
+    }
+
+    /// The objects of the piece at an index that hold some of a range of the file, and which of their bytes.
+    pub async fn objects_at(
+        &self,
+        index: usize,
+        range: &Range<u64>,
+        catalog: &impl Lookup,
+    ) -> Result<Vec<(Located, Range<u64>)>> {
+        let pieces = self.expand(index, catalog).await?.into_iter();
+        let objects = pieces.filter_map(|piece| Some((piece.object()?.clone(), piece.clip(range))));
+        Ok(objects.filter(|(_, bytes)| !bytes.is_empty()).collect())
+    }
+
+    /// The part that ends at this size, if one does.
+    pub async fn part_ending_at(&self, size: u64, catalog: &impl Lookup) -> Result<Option<Located>> {
+        let pieces = self.expand(self.pieces.partition_point(|piece| piece.end() < size), catalog).await?;
+        Ok(pieces.iter().find(|piece| piece.end() == size).and_then(Piece::object).cloned())
+    }
+
+    /// The fingerprint that this file had when it ended with this part, at this size.
+    pub fn fingerprint_at(&self, last: ObjectId, size: u64) -> Fingerprint {
+        fingerprint(last, size, &self.cuts)
+    }
+}
+
+/// A file's last part stands for all of it, but for what is cut out.
+pub(crate) fn fingerprint(last: ObjectId, size: u64, cuts: &[(u64, Range<u64>)]) -> Fingerprint {
+    let mut hasher = blake3::Hasher::new_keyed(last.as_bytes());
+    hasher.update(&size.to_le_bytes());
+    for (_, bytes) in cuts.iter().filter(|(at, _)| *at < size) {
+        hasher.update([bytes.start, bytes.end].map(u64::to_le_bytes).as_flattened());
+    }
+    hasher.finalize().into()
+}
+
+/// An object, and the parts that lead up to it. They are gone through when they are first needed.
 pub(crate) struct Parts<'a> {
     pub last: Object,
     pub snapshot: &'a Snapshot<'a>,
@@ -28,47 +125,9 @@ pub(crate) struct Parts<'a> {
 }
 
 struct Found {
-    file: Stitched<Located>,
-    /// The least offset of a part that was passed over as suspect.
-    first_suspect: Option<u64>,
-    /// The first that was found among the parts. The next is told of once that is decided.
-    lapse: Option<Flaw>,
-}
-
-impl Layout {
-    pub fn whole(stat: Stat, object: Located) -> Self {
-        let pieces = vec![Piece { start: 0, object: Some(object), range: 0..stat.size }];
-        Self { pieces, stat, is_cut: false }
-    }
-
-    pub fn gaps(&self) -> impl Iterator<Item = Range<u64>> {
-        gaps(&self.pieces)
-    }
-
-    /// The fingerprint and the time that this file had when it was `size` bytes long, if a part ends there.
-    pub fn ending_at(&self, size: u64) -> Option<(Fingerprint, u64)> {
-        let pieces = self.pieces.get(..=self.pieces.partition_point(|piece| piece.end() < size))?;
-        let last = pieces.last().filter(|piece| piece.end() == size)?.object.as_ref()?;
-        let kept = if self.is_cut { pieces } else { &[] };
-        gaps(pieces).next().is_none().then(|| (fingerprint(last.id, size, kept), last.time_ns))
-    }
-}
-
-/// Differs between any two files that have other bytes. It says nothing of those bytes.
-pub type Fingerprint = [u8; 32];
-
-/// A file's last part stands for all of it, unless some are cut out. Then it takes those that are `kept` too.
-pub(crate) fn fingerprint(last: ObjectId, size: u64, kept: &[Piece<Located>]) -> Fingerprint {
-    let mut hasher = blake3::Hasher::new_keyed(last.as_bytes());
-    hasher.update(&size.to_le_bytes());
-    for part in kept.iter().filter_map(|piece| piece.object.as_ref()) {
-        hasher.update(part.id.as_bytes());
-    }
-    hasher.finalize().into()
-}
-
-fn gaps(pieces: &[Piece<Located>]) -> impl Iterator<Item = Range<u64>> {
-    pieces.iter().filter(|piece| piece.object.is_none()).map(|piece| piece.start..piece.end())
+    layout: Layout,
+    flaws: Vec<Flaw>,
+    ambiguous: Option<ObjectId>,
 }
 
 impl<'a> Parts<'a> {
@@ -76,80 +135,114 @@ impl<'a> Parts<'a> {
         Self { last, snapshot, visibility, found: OnceCell::new() }
     }
 
-    /// `None` unless the object is a part.
-    fn file(&self) -> Result<Option<&Stitched<Located>>> {
+    pub fn layout(&self) -> Result<&Layout> {
         if let Some(found) = self.found.get() {
-            return Ok(Some(&found.file));
+            return Ok(&found.layout);
         }
-        let Some(end) = stretch(&self.last, locate(&self.last), false) else { return Ok(None) };
-        let found = self.find(&end)?;
-        Ok(Some(&self.found.get_or_init(|| found).file))
+        let found = self.find()?;
+        Ok(&self.found.get_or_init(|| found).layout)
     }
 
-    /// The same, if the parts have been looked up already.
-    pub fn file_if_known(&self) -> Option<&Stitched<Located>> {
-        self.found.get().map(|found| &found.file)
-    }
-
-    /// A suspect part is as good as missing: its marks could join any two histories. A retracted one is cut out.
-    /// Whoever asks for a version that is suspect or retracted gets its parts that are so too.
-    fn find(&self, end: &Stretch<Located>) -> Result<Found> {
-        let Self { last, snapshot, visibility, .. } = self;
-        let (takes_suspect, takes_retracted) = (visibility.is_suspect(last), visibility.is_retracted(last));
-        let (mut parts, mut first_suspect, mut lapse) = (Vec::new(), None::<u64>, None);
-        snapshot.parts_beside(last, |row| {
-            let is_cut = !takes_retracted && visibility.is_retracted(&row);
-            let Some(part) = stretch(&row, locate(&row), is_cut).filter(|_| visibility.counts(&row)) else {
-                return;
-            };
-            if takes_suspect || !visibility.is_suspect(&row) {
-                if lapse.is_none() && part.part.offset < end.part.offset {
-                    lapse = visibility.lapse(&row);
-                }
-                parts.push(part);
-            } else if first_suspect.is_none_or(|first| part.part.offset < first) {
-                first_suspect = Some(part.part.offset);
-            }
-        })?;
-        Ok(Found { file: stitch(parts, end), first_suspect, lapse })
-    }
-
-    pub fn layout(&self) -> Result<Layout> {
-        let (file, stat) = (self.file()?, Stat::of(&self.last));
-        let Some(file) = file else { return Ok(Layout::whole(stat, locate(&self.last))) };
-        let (size, is_cut) = (file.size(), self.is_cut(file));
-        let fingerprint = fingerprint(stat.id, size, if is_cut { &file.pieces } else { &[] });
-        Ok(Layout { stat: Stat { size, fingerprint, ..stat }, pieces: file.pieces.clone(), is_cut })
-    }
-
-    /// It looks the parts up only if some of them could be hidden.
+    /// It goes through the parts only if some of them could be hidden.
     pub fn stat(&self) -> Result<Stat> {
         if self.visibility.may_hide_beside(&self.last) {
-            Ok(self.layout()?.stat)
-        } else {
-            Ok(Stat::of(&self.last))
+            return Ok(self.layout()?.stat.clone());
         }
+        Ok(Stat::of(&self.last))
     }
 
-    fn is_cut(&self, file: &Stitched<Located>) -> bool {
-        self.last.part_end().is_some_and(|end| file.size() < end)
-    }
-
-    /// What is wrong with the last object, and with the parts if they have been looked up.
+    /// What is wrong with the last object, and with the parts if they have been gone through.
     pub fn flaws(&self) -> Vec<Flaw> {
-        let own_lapse = self.visibility.lapse(&self.last);
-        let Some(Found { file, first_suspect, lapse }) = self.found.get() else {
-            return Vec::from_iter(own_lapse);
+        let of_last = || Vec::from_iter(self.visibility.lapse(&self.last));
+        self.found.get().map_or_else(of_last, |found| found.flaws.clone())
+    }
+
+    /// An unmarked part that may be of another history than the rest, if the parts have been gone through.
+    pub fn ambiguous(&self) -> Option<ObjectId> {
+        self.found.get()?.ambiguous
+    }
+
+    /// Whether the file begins with all the bytes up to the end of another of its parts.
+    pub fn descends_from(&self, other: &Object) -> Result<bool> {
+        let Some((start, end)) = end_joint(other).zip(end_joint(&self.last)) else {
+            return Ok(other.part_end() == Some(0));
         };
-        let mut flaws = Vec::from_iter(gaps(&file.pieces).map(Flaw::Gap));
-        flaws.extend(own_lapse.or_else(|| lapse.clone()));
-        if gaps(&file.pieces).any(|gap| first_suspect.is_some_and(|first| first < gap.end)) {
+        Ok(start.0 == 0 || self.between(Stitcher::starting_at(start), start..end)?.is_some())
+    }
+
+    fn between(
+        &self,
+        mut stitcher: Stitcher<Located>,
+        joints: Range<Joint>,
+    ) -> Result<Option<Stitched<Located>>> {
+        self.each_part(joints.start.0..=joints.end.0, |_, part| {
+            if let Some(part) = part {
+                stitcher.add(part);
+            }
+        })?;
+        Ok(stitcher.parts_up_to(joints.end))
+    }
+
+    /// A suspect part is given as `None`: its marks could join any two histories. Whoever asks for a version that is
+    /// suspect or retracted gets its parts that are so too.
+    fn each_part(
+        &self,
+        offsets: RangeInclusive<u64>,
+        mut visit: impl FnMut(&Object, Option<FilePart<Located>>),
+    ) -> Result<()> {
+        let Self { last, snapshot, visibility, .. } = self;
+        let (takes_suspect, takes_retracted) = (visibility.is_suspect(last), visibility.is_retracted(last));
+        snapshot.parts_beside(last, offsets, |row| {
+            if !visibility.counts(&row) {
+                return;
+            }
+            if !takes_suspect && visibility.is_suspect(&row) {
+                return visit(&row, None);
+            }
+            visit(&row, file_part(&row, locate(&row), !takes_retracted && visibility.is_retracted(&row)));
+        })
+    }
+
+    fn find(&self) -> Result<Found> {
+        let Self { last, visibility, .. } = self;
+        let (stat, mut lapse) = (Stat::of(last), visibility.lapse(last));
+        let Some(end) = file_part(last, locate(last), false) else {
+            let layout = Layout::whole(stat, locate(last));
+            return Ok(Found { layout, flaws: Vec::from_iter(lapse), ambiguous: None });
+        };
+        let (mut stitcher, mut first_suspect) = (Stitcher::new(), u64::MAX);
+        let (mut is_unsent, mut was_ever_cut) = (true, false);
+        self.each_part(0..=end.end(), |row, part| {
+            let offset = row.details.part.map_or(0, |part| part.offset);
+            let Some(part) = part else {
+                first_suspect = first_suspect.min(offset);
+                return;
+            };
+            if offset < end.part.offset {
+                // Only the first is told of, and the next once that is decided.
+                if lapse.is_none() {
+                    lapse = visibility.lapse(row);
+                }
+                was_ever_cut |= visibility.roster.was_ever_retracted(&row.key.id);
+            }
+            is_unsent &= row.is_unsent();
+            stitcher.add(part);
+        })?;
+        let Stitched { pieces, cuts, ambiguous } = stitcher.file_up_to(&end);
+        let size = size_of(&pieces);
+        let stat = Stat { size, fingerprint: fingerprint(stat.id, size, &cuts), ..stat };
+        let mut layout =
+            Layout { stat, pieces, is_unsent, was_ever_cut, cuts, last: Some(Arc::new(last.clone())) };
+        let mut flaws = Vec::from_iter(layout.gaps().map(Flaw::Gap));
+        layout.is_unsent &= flaws.is_empty();
+        flaws.extend(lapse);
+        if layout.gaps().any(|gap| first_suspect < gap.end) {
             flaws.push(Flaw::SuspectParts);
         }
-        if self.is_cut(file) {
+        if size < end.end() {
             flaws.push(Flaw::RetractedParts);
         }
-        flaws
+        Ok(Found { layout, flaws, ambiguous: ambiguous.map(|part| part.id) })
     }
 }
 
@@ -167,14 +260,21 @@ pub(crate) fn each_version(
             return Ok(true);
         }
         let tips = if visibility.is_hidden(&object) { &mut hidden } else { &mut shown };
-        let is_version = stretch(&object, (), false).is_none_or(|part| tips.is_tip(&part));
-        if is_version { visit(object) } else { Ok(true) }
+        match file_part(&object, (), false) {
+            Some(part) if !tips.is_tip(&part) => Ok(true),
+            _ => visit(object),
+        }
     })
 }
 
-pub(crate) fn stretch<T>(row: &Object, object: T, is_hidden: bool) -> Option<Stretch<T>> {
+/// Where a marked part ends.
+pub(crate) fn end_joint(row: &Object) -> Option<Joint> {
+    Some(file_part(row, (), false)?.joints()?.end)
+}
+
+fn file_part<T>(row: &Object, object: T, is_retracted: bool) -> Option<FilePart<T>> {
     let (size, time_ns) = (row.details.size, row.details.time_ns);
-    row.details.part.map(|part| Stretch { object, part, size, time_ns, is_hidden })
+    row.details.part.map(|part| FilePart { object, part, size, time_ns, is_retracted })
 }
 
 #[expect(clippy::cast_possible_truncation, reason = "an index in one batch")]

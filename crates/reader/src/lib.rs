@@ -27,15 +27,15 @@
 #![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
 
 mod answer;
-mod canvass;
 mod catalog;
+mod coalesce;
 mod conflict;
 mod error;
 mod file;
 mod flaw;
-mod gather;
+mod hedge;
 mod host;
-mod intake;
+mod indexer;
 mod keys;
 mod labels;
 mod layout;
@@ -44,6 +44,7 @@ mod list;
 pub mod model;
 mod object;
 mod open;
+mod opener;
 mod own;
 mod pins;
 mod pipeline;
@@ -70,7 +71,7 @@ pub use conflict::Conflict;
 pub use error::{Error, Hint, Result};
 pub use file::{Contents, File, Stat, Target};
 pub use flaw::Flaw;
-pub use host::{Host, Replica};
+pub use host::{Host, KeyStore, Logs, Member, Network, Store};
 pub use keys::Rewrapped;
 pub use labels::Attributes;
 pub use layout::Fingerprint;

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot, is_unsent};
-use crate::layout::{Parts, each_version};
+use crate::layout::{Lookup, Parts, each_version};
 use crate::resolve::{Choice, Resolved, Which, resolve};
 use crate::visibility::Visibility;
 use crate::whole::producers_under;
@@ -106,7 +106,7 @@ impl Reader {
 
     /// What names can start with, before their first slash.
     pub fn folders(&self) -> BTreeSet<StationName> {
-        let roster = self.0.host.roster();
+        let roster = self.parts.store.roster();
         producers_under(&roster, "").into_iter().map(|producer| roster.station_of(producer).name).collect()
     }
 
@@ -160,7 +160,7 @@ impl Reader {
             )
             .await;
         }
-        Ok(Answer { value: page, doubts: self.accept(self.rotten_under(&prefix))? })
+        Ok(Answer { value: page, doubts: self.demand().accept(self.parts.indexer.rotten_under(&prefix))? })
     }
 }
 
@@ -168,7 +168,7 @@ impl Listing {
     /// The next few thousand objects, or `None` at the end.
     pub async fn next_page(&mut self) -> Result<Option<Vec<Listed>>> {
         if self.after.is_none() {
-            self.reader.update_catalog(&self.prefix).await?;
+            self.reader.parts.indexer.update(&self.prefix).await?;
         }
         let (reader, prefix) = (self.reader.clone(), self.prefix.clone());
         let after = self.after.clone().unwrap_or_else(|| Key::before(&prefix));
@@ -224,14 +224,16 @@ fn has_opened_twin(
 
 impl Reader {
     fn describe(&self, objects: Vec<Object>, visibility: &Visibility) -> Vec<Listed> {
-        let unreleased = self.0.host.outbox().map_or(0..0, |outbox| outbox.cursor().position..outbox.end());
-        let is_in_outbox =
-            |it: &Object| it.producer() == self.0.signer.id() && unreleased.contains(&it.position());
+        let unreleased =
+            self.parts.store.outbox().map_or(0..0, |outbox| outbox.cursor().position..outbox.end());
+        let is_in_outbox = |it: &Object| {
+            it.producer() == self.parts.indexer.own().id() && unreleased.contains(&it.position())
+        };
         let mut batches = BTreeMap::new();
         let mut holding = |batch: &BatchRef| {
             *batches.entry(*batch).or_insert_with(|| {
-                let host = &self.0.host;
-                (host.is_held(batch), host.copies(batch))
+                let store = &self.parts.store;
+                (store.is_held(batch), store.copies(batch))
             })
         };
         let describe = |object: Object| Listed {

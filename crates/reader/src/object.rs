@@ -1,30 +1,20 @@
-//! Reading one object: its key from a seed, and its bytes from this node or any archive.
+//! One object whose key is known: reading its bytes, from wherever they are.
 
 use std::ops::Range;
-use std::time::Duration;
+use std::sync::Arc;
 
 use blindmesh_seal::object::CHUNK_BYTES;
-use blindmesh_seal::{Batch, BatchRef, Item, Label, MachineId, ObjectId, ObjectKey, saturating_usize};
-use blindmesh_store::LargeFile;
-use blindmesh_unseal::{RangeDecryptor, object_key, open_label};
+use blindmesh_seal::{Batch, BatchRef, Label, MachineId, MeshId, ObjectId, ObjectKey, saturating_usize};
+use blindmesh_store::CutBodies;
+use blindmesh_unseal::{RangeDecryptor, Seed, object_key, open_label};
 use bytes::Bytes;
 use futures_util::future::try_join;
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, sleep};
 
 use crate::catalog::is_unsent;
-use crate::error::Hint;
-use crate::keys::Shut;
-use crate::ranges::Ciphertext;
+use crate::ranges::Ranges;
 use crate::slices::{Shape, Slice};
-use crate::{Demand, Doubts, Error, Reader, Result};
-
-/// How long a read waits for what it needs: for an archive to restart, or for a key to be granted.
-const READ_PATIENCE: Duration = Duration::from_secs(10);
-const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-
-const RECENT_BATCHES: usize = 16;
+use crate::{Demand, Doubts, Error, Hint, Result};
 
 /// An object, and the batches that may hold it, each with its index there.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,11 +25,19 @@ pub(crate) struct Located {
     pub places: Vec<(BatchRef, u32)>,
 }
 
+impl Located {
+    /// Whether it is still in this machine's outbox.
+    pub fn is_unsent(&self) -> bool {
+        self.places.iter().any(|(batch, _)| is_unsent(batch))
+    }
+}
+
 /// An object whose key is known.
 pub(crate) struct Opened {
     pub id: ObjectId,
     pub producer: MachineId,
     pub label: Label,
+    mesh: MeshId,
     /// Of the ciphertext.
     size: u64,
     payload_len: u64,
@@ -52,19 +50,34 @@ pub(crate) struct Opened {
 
 /// Where an object's ciphertext is.
 pub(crate) enum Body {
-    /// In these batches, here or on the archives.
-    Published(Vec<(BatchRef, u32)>),
-    /// Read from the outbox.
-    Small(Bytes),
-    /// In the outbox.
-    Large(LargeFile),
+    /// In its batches, here or on the archives.
+    Published(Located, Arc<Ranges>, Demand),
+    /// In the outbox, or in an archive's folder. Reading it never has to be polled twice.
+    Local(CutBodies),
 }
 
 impl Opened {
-    pub fn new(producer: MachineId, item: &Item, key: ObjectKey, label: Label, body: Body) -> Self {
-        let (size, payload_len) = (item.size, item.payload_len().unwrap_or_default());
+    /// Opens the object at an index of a batch, given the seeds of its capsule and its cover.
+    pub fn new(
+        mesh: MeshId,
+        id: ObjectId,
+        (batch, index): (&Batch, u32),
+        (seed, cover): (&Seed, Option<&Seed>),
+        body: Body,
+    ) -> Result<Self> {
+        let Some(item) = batch.items().nth(index as usize).filter(|item| item.id == id) else {
+            return Err(Error::NotFound {
+                what: id.to_string(),
+                hint: Hint::List,
+                doubts: Doubts::default(),
+            });
+        };
+        let (producer, size, payload_len) =
+            (batch.producer(), item.size, item.payload_len().unwrap_or_default());
+        let key = object_key(batch, index, seed, cover).map_err(|_| Error::Garbage(id))?;
+        let label = open_label(mesh, producer, &key, &item).map_err(|_| Error::Garbage(id))?;
         let (decryptor, tail) = Default::default();
-        Self { id: item.id, producer, label, size, payload_len, key, body, decryptor, tail }
+        Ok(Self { id, producer, label, mesh, size, payload_len, key, body, decryptor, tail })
     }
 
     pub fn plaintext_len(&self) -> u64 {
@@ -75,178 +88,68 @@ impl Opened {
     fn tail_start(&self) -> u64 {
         self.payload_len.saturating_sub(1) / CHUNK_BYTES as u64 * CHUNK_BYTES as u64
     }
-}
 
-impl Reader {
-    /// Finds the object's key, in whichever of its batches will give it up.
-    pub(crate) async fn open_object(&self, located: &Located) -> Result<Opened> {
-        self.patiently(|| async {
-            let mut failure = Error::Unlisted(located.id);
-            for place in &located.places {
-                match self.open_at(located, *place).await {
-                    Ok(opened) => return Ok(opened),
-                    Err(error) => failure = error,
-                }
-            }
-            Err(failure)
-        })
-        .await
-    }
-
-    pub(crate) async fn open_at(&self, located: &Located, (batch, index): (BatchRef, u32)) -> Result<Opened> {
-        let id = located.id;
-        if is_unsent(&batch) {
-            if let Some(opened) = self.open_in_outbox(id, batch.first).await? {
-                return Ok(opened);
-            }
-            let published = self.locate(id).await?;
-            let place =
-                published.places.iter().find(|(batch, _)| !is_unsent(batch)).ok_or(Error::Unlisted(id))?;
-            return Box::pin(self.open_at(&published, *place)).await;
+    /// The slices to fetch for a range of the plaintext.
+    pub async fn plan(&self, range: Range<u64>) -> Result<Vec<Slice>> {
+        let garbage = |_| Error::Garbage(self.id);
+        let shape = Shape::new(self.label.packed, self.payload_len).map_err(garbage)?;
+        let index = shape.index_range(&range);
+        if !index.is_empty() && index.end > self.tail_start() {
+            let fetch = || self.fetch_payload(self.tail_start()..self.payload_len);
+            self.tail.get_or_try_init(fetch).await?;
         }
-        let batch = match self.listed_batch(&batch, id) {
-            Err(Error::Unlisted(_)) => {
-                let folder = self.0.host.roster().station_of(batch.producer).name.prefix();
-                Box::pin(self.check(&folder)).await?;
-                self.listed_batch(&batch, id)?
-            }
-            listed => listed?,
-        };
-        let item = batch.items().nth(index as usize).filter(|item| item.id == id);
-        let item = item.ok_or_else(|| Error::NotFound {
-            what: id.to_string(),
-            hint: Hint::List,
-            doubts: Doubts::default(),
-        })?;
-        let seeds = self.seeds_of(&batch).await;
-        let (seed, cover) = seeds.of(&batch).ok_or_else(|| match seeds.shut(&batch) {
-            Some(Shut::NoKey) => Error::NoKey(id),
-            Some(Shut::Garbage) => Error::Garbage(id),
-            None => Error::Unreachable(id),
-        })?;
-        let key = object_key(&batch, index, seed, cover).map_err(|_| Error::Garbage(id))?;
-        let label = open_label(self.0.mesh, batch.producer(), &key, &item).map_err(|_| Error::Garbage(id))?;
-        let opened =
-            Opened::new(batch.producer(), &item, key, label, Body::Published(located.places.clone()));
-        // Anyone can list another's ciphertext under a label of their own. Its header tells whose it is.
-        if located.places.iter().any(|(other, _)| other.producer != opened.producer) {
-            self.decryptor(&opened).await?;
-        }
-        Ok(opened)
-    }
-
-    fn listed_batch(&self, batch: &BatchRef, id: ObjectId) -> Result<Batch> {
-        use blindmesh_store::Error::{Damaged, Missing};
-        if let Some(recent) = self.0.recent_batches.lock().iter().find(|recent| recent.id() == batch.id) {
-            return Ok(recent.clone());
-        }
-        let batch = match self.0.host.batch(batch) {
-            Err(Damaged | Missing) => return Err(Error::Unlisted(id)),
-            read => read?,
-        };
-        let mut recent = self.0.recent_batches.lock();
-        recent.truncate(RECENT_BATCHES - 1);
-        recent.push_front(batch.clone());
-        Ok(batch)
-    }
-
-    /// The slices to fetch for a stretch of the plaintext.
-    pub(crate) async fn plan(&self, object: &Opened, stretch: Range<u64>) -> Result<Vec<Slice>> {
-        let garbage = |_| Error::Garbage(object.id);
-        let shape = Shape::new(object.label.packed, object.payload_len).map_err(garbage)?;
-        let index = shape.index_range(&stretch);
-        if !index.is_empty() && index.end > object.tail_start() {
-            let fetch = || self.fetch_payload(object, object.tail_start()..object.payload_len);
-            object.tail.get_or_try_init(fetch).await?;
-        }
-        shape.slices(stretch, &self.read_payload(object, index).await?).map_err(garbage)
+        shape.slices(range, &self.read_payload(index).await?).map_err(garbage)
     }
 
     /// Reads a range of the payload whose ciphertext, with the header, fits in one query.
-    pub(crate) async fn read_payload(&self, object: &Opened, range: Range<u64>) -> Result<Bytes> {
-        let at = object.tail_start();
-        let Some(tail) = object.tail.get().filter(|_| range.end > at) else {
-            return self.fetch_payload(object, range).await;
+    pub async fn read_payload(&self, range: Range<u64>) -> Result<Bytes> {
+        let at = self.tail_start();
+        let Some(tail) = self.tail.get().filter(|_| range.end > at) else {
+            return self.fetch_payload(range).await;
         };
-        let before = self.fetch_payload(object, range.start.min(at)..at).await?;
-        Ok([
-            &before,
-            &tail[saturating_usize(range.start.saturating_sub(at))..saturating_usize(range.end - at)],
-        ]
-        .concat()
-        .into())
+        let before = self.fetch_payload(range.start.min(at)..at).await?;
+        let of_tail = saturating_usize(range.start.saturating_sub(at))..saturating_usize(range.end - at);
+        Ok([&before, &tail[of_tail]].concat().into())
     }
 
-    async fn fetch_payload(&self, object: &Opened, range: Range<u64>) -> Result<Bytes> {
+    async fn fetch_payload(&self, range: Range<u64>) -> Result<Bytes> {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        let start_len = RangeDecryptor::start_range(object.size).end;
-        let needed = RangeDecryptor::ciphertext_range(object.size, &range);
+        let start_len = RangeDecryptor::start_range(self.size).end;
+        let needed = RangeDecryptor::ciphertext_range(self.size, &range);
         let (decryptor, ciphertext) = if needed.is_empty() {
-            (self.decryptor(object).await?, Bytes::new())
+            (self.decryptor().await?, Bytes::new())
         } else if needed.start == start_len {
-            let mut chunks = self.fetch(object, 0..needed.end).await?;
+            let mut chunks = self.fetch(0..needed.end).await?;
             let start = chunks.split_to(saturating_usize(start_len));
-            (object.decryptor.get_or_try_init(|| async { self.check_start(object, &start) }).await?, chunks)
+            (self.decryptor.get_or_try_init(|| async { self.check_start(&start) }).await?, chunks)
         } else {
-            try_join(self.decryptor(object), self.fetch(object, needed)).await?
+            try_join(self.decryptor(), self.fetch(needed)).await?
         };
-        Ok(decryptor.decrypt(range, &ciphertext).map_err(|_| Error::Garbage(object.id))?.into())
+        Ok(decryptor.decrypt(range, &ciphertext).map_err(|_| Error::Garbage(self.id))?.into())
     }
 
-    async fn decryptor<'a>(&self, object: &'a Opened) -> Result<&'a RangeDecryptor> {
-        let start = RangeDecryptor::start_range(object.size);
-        let fetch = || async { self.check_start(object, &self.fetch(object, start).await?) };
-        object.decryptor.get_or_try_init(fetch).await
+    pub async fn decryptor(&self) -> Result<&RangeDecryptor> {
+        let start = RangeDecryptor::start_range(self.size);
+        let fetch = || async { self.check_start(&self.fetch(start).await?) };
+        self.decryptor.get_or_try_init(fetch).await
     }
 
-    fn check_start(&self, object: &Opened, start: &[u8]) -> Result<RangeDecryptor> {
-        let decryptor =
-            RangeDecryptor::new(self.0.mesh, object.producer, &object.key, object.size, start).ok();
-        decryptor.filter(|it| it.payload_len() == object.payload_len).ok_or(Error::Garbage(object.id))
+    fn check_start(&self, start: &[u8]) -> Result<RangeDecryptor> {
+        let decryptor = RangeDecryptor::new(self.mesh, self.producer, &self.key, self.size, start).ok();
+        decryptor.filter(|it| it.payload_len() == self.payload_len).ok_or(Error::Garbage(self.id))
     }
 
     /// Returns a range of ciphertext, checked against the object's id.
-    async fn fetch(&self, object: &Opened, range: Range<u64>) -> Result<Bytes> {
+    async fn fetch(&self, range: Range<u64>) -> Result<Bytes> {
         let (start, len) = (range.start, saturating_usize(range.end - range.start));
-        let places = match &object.body {
-            Body::Published(places) => places,
-            Body::Small(bytes) => {
-                return Ok(bytes.slice(saturating_usize(start)..saturating_usize(start) + len));
+        match &self.body {
+            Body::Published(object, ranges, demand) => ranges.read(object, self.size, range, *demand).await,
+            Body::Local(CutBodies::Small(bytes)) => {
+                Ok(bytes.slice(saturating_usize(start)..saturating_usize(range.end)))
             }
-            Body::Large(file) => return Ok(file.read(start, len)?),
-        };
-        self.patiently(|| async {
-            if let Some(bytes) = self.pinned_range(object.id, range.clone()).await {
-                return Ok(bytes);
-            }
-            for &(batch, index) in places {
-                let ciphertext = Ciphertext { id: object.id, size: object.size, batch, index };
-                if let Some(bytes) = self.fetch_from(ciphertext, &range).await {
-                    return Ok(bytes);
-                }
-            }
-            Err(Error::Unreachable(object.id))
-        })
-        .await
-    }
-
-    /// Tries again for a while after any failure that the mesh may mend by itself.
-    async fn patiently<R, F: Future<Output = Result<R>>>(&self, attempt: impl Fn() -> F) -> Result<R> {
-        let (deadline, mut pause) = (Instant::now() + READ_PATIENCE, FIRST_PAUSE);
-        loop {
-            match attempt().await {
-                Err(Error::Unreachable(_)) if !self.0.host.is_online() => return Err(Error::Offline),
-                Err(Error::Unreachable(id)) if self.demand() != Demand::Whole && self.is_offline() => {
-                    return Err(Error::NotHere(id));
-                }
-                Err(Error::Unreachable(_) | Error::NoKey(_) | Error::Unlisted(_))
-                    if Instant::now() < deadline => {}
-                result => return result,
-            }
-            sleep(pause).await;
-            pause = (pause * 2).min(LONGEST_PAUSE);
+            Body::Local(CutBodies::Large(file)) => Ok(file.read(start, len)?),
         }
     }
 }

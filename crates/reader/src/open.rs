@@ -8,8 +8,9 @@ use futures_util::future::{join, join_all};
 
 use crate::catalog::{Details, Snapshot};
 use crate::error::Hint;
-use crate::layout::{Layout, fingerprint};
+use crate::layout::{Layout, Lookup, fingerprint};
 use crate::object::{Located, Opened};
+use crate::own::Unsent;
 use crate::resolve::{Resolved, Which, resolve};
 use crate::visibility::Visibility;
 use crate::whole::producers_under;
@@ -95,22 +96,26 @@ impl Reader {
     }
 
     async fn judge(&self, name: &str, which: Which, found: Found, known: &Doubts) -> Result<Answer<File>> {
-        let rotten = self.rotten_under(name);
+        let rotten = self.parts.indexer.rotten_under(name);
         let Resolved::Found(answer) = found else {
             let mut doubts = known.about(name, None);
             doubts.extend(rotten);
             return Err(match (found, which) {
-                (Resolved::Hidden, _) => self.accept(doubts).err().unwrap_or(Error::Hidden(name.to_owned())),
-                (_, Which::Latest) => self.not_found(name.to_owned(), doubts, self.hint(name).await?),
+                (Resolved::Hidden, _) => {
+                    self.demand().accept(doubts).err().unwrap_or(Error::Hidden(name.to_owned()))
+                }
+                (_, Which::Latest) => {
+                    self.demand().not_found(name.to_owned(), doubts, self.hint(name).await?)
+                }
                 (_, Which::Version(id)) => {
-                    self.not_found(format!("version {id} of {name}"), doubts, Hint::List)
+                    self.demand().not_found(format!("version {id} of {name}"), doubts, Hint::List)
                 }
             });
         };
         let mut answer = answer.without_repeats(self).await;
         if which == Which::Latest {
             answer.doubts.extend(rotten);
-            answer.doubts = self.accept(answer.doubts)?;
+            answer.doubts = self.demand().accept(answer.doubts)?;
         }
         Ok(answer.map(|layout| File::new(self, layout)))
     }
@@ -131,7 +136,7 @@ impl Reader {
     /// What a user may have meant by a name that is not there.
     async fn hint(&self, name: &str) -> Result<Hint> {
         let folder = format!("{}/", name.trim_end_matches('/'));
-        if producers_under(&self.0.host.roster(), &folder).is_empty() {
+        if producers_under(&self.parts.store.roster(), &folder).is_empty() {
             return Ok(Hint::NoStation);
         }
         Ok(if self.next_name(&folder, None).await?.is_some() { Hint::Folder } else { Hint::List })
@@ -142,11 +147,13 @@ impl Reader {
     /// If this process saved it, nothing under our name is later, and no archive is asked. But an older outbox may have
     /// come back from an image, and only the archives can show what this machine went on to save.
     async fn open_unsent(&self, name: &str, which: Which) -> Result<Option<Answer<File>>> {
-        let outbox = self.0.host.outbox().filter(|outbox| outbox.pending() > 0 && self.may_be_own(name));
-        let Some(outbox) = outbox else { return Ok(None) };
-        let is_from_before_start = outbox.end().saturating_sub(outbox.pending()) < self.0.outbox_end_at_start;
+        let own = self.parts.indexer.own();
+        let unsent = own.unsent();
+        if unsent == Unsent::Nothing || !own.may_have(name) {
+            return Ok(None);
+        }
         let answer = self.open_if_unsent(name, which).await?;
-        if answer.is_none() || !is_from_before_start {
+        if answer.is_none() || unsent == Unsent::OfThisProcess {
             return Ok(answer);
         }
         let doubts = self.check(name).await?;
@@ -156,7 +163,7 @@ impl Reader {
     }
 
     async fn open_if_unsent(&self, name: &str, which: Which) -> Result<Option<Answer<File>>> {
-        if self.update_catalog(name).await?.is_some() {
+        if self.parts.indexer.update(name).await?.is_some() {
             return Ok(None);
         }
         // After a failure the name is opened in the usual way, which tells of it.
@@ -166,17 +173,19 @@ impl Reader {
 
     /// An id stands for the same bytes for ever, so the archives are asked only if it is not known.
     async fn open_id(&self, id: ObjectId) -> Result<Answer<File>> {
-        let mut located = self.locate(id).await?;
+        let indexer = &self.parts.indexer;
+        indexer.update("").await?;
+        let mut located = indexer.locate(id).await?;
         if located.places.is_empty() {
             let doubts = self.check("").await?;
-            located = self.locate(id).await?;
+            located = indexer.locate(id).await?;
             if located.places.is_empty() {
                 let doubts =
                     doubts.without(&Absence::Sealed).without(&Absence::Reported).without(&Absence::Lost);
-                return Err(self.not_found(id.to_string(), doubts, Hint::List));
+                return Err(self.demand().not_found(id.to_string(), doubts, Hint::List));
             }
         }
-        let object = self.open_object(&located).await?;
+        let object = self.parts.opener.open(&located, self.demand()).await?;
         let stat = self.stat_of(&object);
         let flaws = self.flaws_of(&object, &located).into_iter();
         let doubts = flaws.map(|flaw| Doubt::Flaw(stat.name.clone(), flaw)).collect();
@@ -184,7 +193,7 @@ impl Reader {
     }
 
     fn flaws_of(&self, object: &Opened, located: &Located) -> Vec<Flaw> {
-        let (visibility, part) = (Visibility::new(&*self.0.host), object.label.part);
+        let (visibility, part) = (Visibility::new(&*self.parts.store), object.label.part);
         let mut flaws = Vec::new();
         if visibility.are_all_suspect(object.producer, located.places.iter().map(|(batch, _)| batch)) {
             flaws.push(Flaw::Suspect);
@@ -199,15 +208,10 @@ impl Reader {
         flaws
     }
 
-    pub(crate) async fn locate(&self, id: ObjectId) -> Result<Located> {
-        self.update_catalog("").await?;
-        Ok(Located { id, time_ns: 0, places: self.query(move |snapshot, _| snapshot.places(&id)).await? })
-    }
-
     fn stat_of(&self, object: &Opened) -> Stat {
         let Details { size, time_ns, media_type, has_attributes, .. } =
             Details::new(object.plaintext_len(), object.label.clone());
-        let name = self.0.host.roster().station_of(object.producer).name.full_name(&object.label.name);
+        let name = self.parts.store.roster().station_of(object.producer).name.full_name(&object.label.name);
         let (id, fingerprint) = (object.id, fingerprint(object.id, size, &[]));
         Stat { name, id, size, fingerprint, time_ns, media_type, has_attributes, file: None }
     }
@@ -227,10 +231,10 @@ impl Reader {
         };
         let found = find(visibility)?;
         let Resolved::Found(latest) = &found else { return Ok(found) };
-        if which != Which::Latest || !known.is_cut_off() || !self.is_meant_to_keep(name)? {
+        if which != Which::Latest || !known.is_cut_off() || !self.parts.pins.is_meant_to_keep(name)? {
             return Ok(found);
         }
-        match find(&Visibility::new(&*self.0.host).among(&|object| self.is_kept(object)))? {
+        match find(&Visibility::new(&*self.parts.store).among(&|object| self.parts.pins.is_kept(object)))? {
             Resolved::Found(mut kept) if kept.value.pieces != latest.value.pieces => {
                 kept.doubts.extend([Doubt::Flaw(name.to_owned(), Flaw::LaterNotKept)]);
                 Ok(Resolved::Found(kept))

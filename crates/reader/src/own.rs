@@ -2,41 +2,68 @@
 //!
 //! It enters the catalog only when a read asks for a name of this machine's.
 
-use blindmesh_seal::{Batch, ObjectId};
-use blindmesh_store::{Cut, CutBodies};
-use blindmesh_unseal::{Seed, object_key, open_label};
+use std::sync::Arc;
+
+use blindmesh_seal::{Batch, MachineId, ObjectId, Signer};
+use blindmesh_store::Cut;
+use blindmesh_unseal::Seed;
 
 use crate::catalog::Writer;
-use crate::intake::describe;
+use crate::indexer::describe;
+use crate::keys::Keyring;
 use crate::object::{Body, Opened};
 use crate::tasks::blocking;
-use crate::{Absence, Absent, Doubt, Error, Reader, Result};
+use crate::{Absence, Absent, Doubt, Error, Result, Store};
 
-impl Reader {
-    /// Brings the catalog up to date with the outbox, and then with the store. Objects move from the one to the
-    /// other, so that order misses none. The doubt is about those that cannot be opened.
-    pub(crate) async fn list_own(&self) -> Result<Option<Doubt>> {
-        let reader = self.clone();
-        let sealed = match self.write(move |writer| reader.add_outbox(writer)).await {
-            // A rebuild ends by adding the outbox.
-            Err(Error::CatalogDamaged) => {
-                self.condemn_catalog();
-                None
-            }
-            added => added.map_err(|error| Error::CatalogStuck(error.to_string()))?,
-        };
-        let released = self.0.host.outbox().map_or(0, |outbox| outbox.cursor().position);
-        self.settle().await?;
-        self.write(move |writer| writer.drop_released(released)).await.map(|()| sealed)
+pub(crate) struct Own {
+    store: Arc<dyn Store>,
+    keyring: Arc<Keyring>,
+    signer: Signer,
+    /// What lies before this position in the outbox was saved by an earlier process.
+    end_at_start: u64,
+}
+
+/// What waits in the outbox.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Unsent {
+    Nothing,
+    OfThisProcess,
+    /// Some of it is older than this process, and so may have come back from an image.
+    Older,
+}
+
+impl Own {
+    pub fn new(store: Arc<dyn Store>, keyring: Arc<Keyring>, signer: Signer) -> Self {
+        Self { end_at_start: store.outbox().map_or(0, |outbox| outbox.end()), store, keyring, signer }
     }
 
-    pub(crate) fn add_outbox(&self, writer: &mut Writer) -> Result<Option<Doubt>> {
-        let Some(outbox) = self.0.host.outbox().filter(|outbox| outbox.pending() > 0) else {
+    pub fn id(&self) -> MachineId {
+        self.signer.id()
+    }
+
+    /// Whether a name that starts with `prefix` could be this machine's.
+    pub fn may_have(&self, prefix: &str) -> bool {
+        self.store.roster().station_of(self.id()).name.may_hold(prefix)
+    }
+
+    pub fn unsent(&self) -> Unsent {
+        match self.store.outbox().filter(|outbox| outbox.pending() > 0) {
+            None => Unsent::Nothing,
+            Some(outbox) if outbox.end().saturating_sub(outbox.pending()) < self.end_at_start => {
+                Unsent::Older
+            }
+            Some(_) => Unsent::OfThisProcess,
+        }
+    }
+
+    /// Adds the outbox to the catalog. The doubt is about the objects that cannot be opened.
+    pub fn add_to(&self, writer: &mut Writer) -> Result<Option<Doubt>> {
+        let Some(outbox) = self.store.outbox().filter(|outbox| outbox.pending() > 0) else {
             return Ok(None);
         };
-        self.refresh_keyring();
-        let (roster, mut from, end) = (self.0.host.roster(), writer.unsent_end(), outbox.end());
-        let mut sealed = Absent::new(&roster, self.0.signer.id(), Absence::Sealed);
+        self.keyring.refresh();
+        let (roster, mut from, end) = (self.store.roster(), writer.unsent_end(), outbox.end());
+        let mut sealed = Absent::new(&roster, self.id(), Absence::Sealed);
         while let Some(cut) = outbox.cut(from, usize::MAX)?.filter(|cut| cut.draft.first < end) {
             let (batch, seed) = self.open_cut(&cut);
             if seed.is_none() {
@@ -52,26 +79,22 @@ impl Reader {
     }
 
     /// `None` if the outbox has let it go.
-    pub(crate) async fn open_in_outbox(&self, id: ObjectId, position: u64) -> Result<Option<Opened>> {
-        let (reader, Some(outbox)) = (self.clone(), self.0.host.outbox()) else { return Ok(None) };
+    pub async fn open(self: &Arc<Self>, id: ObjectId, position: u64) -> Result<Option<Opened>> {
+        let (this, Some(outbox)) = (self.clone(), self.store.outbox()) else { return Ok(None) };
         blocking(move || {
             let Some(cut) = outbox.cut(position, 0)? else { return Ok(None) };
-            let (batch, seed) = reader.open_cut(&cut);
-            let Some(item) = batch.items().next().filter(|item| item.id == id) else { return Ok(None) };
-            let garbage = |_| Error::Garbage(id);
-            let key = object_key(&batch, 0, &seed.ok_or(Error::NoKey(id))?, None).map_err(garbage)?;
-            let label = open_label(reader.0.mesh, batch.producer(), &key, &item).map_err(garbage)?;
-            let body = match cut.bodies {
-                CutBodies::Small(bytes) => Body::Small(bytes),
-                CutBodies::Large(file) => Body::Large(file),
-            };
-            Ok(Some(Opened::new(batch.producer(), &item, key, label, body)))
+            let (batch, seed) = this.open_cut(&cut);
+            if batch.items().next().is_none_or(|item| item.id != id) {
+                return Ok(None);
+            }
+            let seed = seed.ok_or(Error::NoKey(id))?;
+            Opened::new(this.signer.mesh(), id, (&batch, 0), (&seed, None), Body::Local(cut.bodies)).map(Some)
         })
         .await
     }
 
     /// The batch that is signed here only lends its form to the keys, and never leaves.
     fn open_cut(&self, cut: &Cut) -> (Batch, Option<Seed>) {
-        (cut.draft.sign(&self.0.signer, None, None), self.0.keyring.open(&cut.capsule, &[]).ok())
+        (cut.draft.sign(&self.signer, None, None), self.keyring.open(&cut.capsule, &[]).ok())
     }
 }

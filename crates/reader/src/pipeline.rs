@@ -14,7 +14,7 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt};
 
 use crate::object::{Located, Opened};
-use crate::slices::{Joiner, Portion, Slice, stretches};
+use crate::slices::{Joiner, Portion, Slice, plannable};
 use crate::tasks::{ahead, blocking};
 use crate::window::read_ahead;
 use crate::{Error, File, Reader, Result};
@@ -79,12 +79,13 @@ impl Reader {
                 (Failed::default(), file.and_then(|(file, ranges)| file.objects_in(ranges)));
             let objects = objects.map_or_else(
                 |error| Either::Left(stream::iter([Err(error)])),
-                |objects| Either::Right(stream::iter(objects).map(Ok)),
+                |objects| Either::Right(objects.boxed()),
             );
             stream::iter([Step::Begin(mark)])
                 .chain(objects.map(move |object| Step::More((object, failed.clone()))))
         });
-        let (share, opener, fetcher) = (Arc::new(self.0.window.share()), self.clone(), self.clone());
+        let (share, opener, fetcher) =
+            (Arc::new(self.parts.ranges.window().share()), self.clone(), self.clone());
         let limit = move || share.bytes();
         let opening = objects
             .filter(is_wanted)
@@ -105,28 +106,17 @@ impl Reader {
         let open = async move {
             let opened = async {
                 let (located, range) = object?;
-                Ok((reader.open_object(&located).await?, range))
+                Ok((reader.parts.opener.open(&located, reader.demand()).await?, range))
             }
             .await;
             let slices = match opened {
-                Ok((object, range)) => reader.slices(object.into(), range).boxed(),
+                Ok((object, range)) => slices(object.into(), range).boxed(),
                 Err(error) => stream::iter([Err(error)]).boxed(),
             };
             let (first, rest) = slices.into_future().await;
             stream::iter(first).chain(rest).map(move |slice| (slice, failed.clone())).boxed()
         };
         (size.min(OPENING_BYTES), Box::pin(open))
-    }
-
-    fn slices(self, object: Arc<Opened>, range: Range<u64>) -> impl Stream<Item = Planned> {
-        let plans = stream::iter(stretches(range)).then(move |stretch| {
-            let (reader, object) = (self.clone(), object.clone());
-            Box::pin(async move {
-                let slices = reader.plan(&object, stretch).await?;
-                Ok::<_, Error>(stream::iter(slices.into_iter().map(move |slice| Ok((object.clone(), slice)))))
-            })
-        });
-        plans.try_flatten()
     }
 
     fn begin_fetching(
@@ -138,13 +128,24 @@ impl Reader {
             (self.clone(), slice.as_ref().map_or(0, |(_, it)| it.payload.end - it.payload.start));
         let fetch = async move {
             let (object, slice) = slice?;
-            let bytes = reader.read_payload(&object, slice.payload.clone()).await?;
-            reader.0.window.note_delivery(size + OVERHEAD_BYTES);
+            let bytes = object.read_payload(slice.payload.clone()).await?;
+            reader.parts.ranges.window().note_delivery(size + OVERHEAD_BYTES);
             Ok((object.id, slice, bytes))
         };
         let fetch = if size < BRIEF_BYTES { fetch.boxed() } else { ahead(fetch).boxed() };
         (size, fetch.map(|fetched| (fetched, failed)))
     }
+}
+
+fn slices(object: Arc<Opened>, range: Range<u64>) -> impl Stream<Item = Planned> {
+    let plans = stream::iter(plannable(range)).then(move |range| {
+        let object = object.clone();
+        Box::pin(async move {
+            let slices = object.plan(range).await?;
+            Ok::<_, Error>(stream::iter(slices.into_iter().map(move |slice| Ok((object.clone(), slice)))))
+        })
+    });
+    plans.try_flatten()
 }
 
 type Fetched = Result<(ObjectId, Slice, Bytes)>;
@@ -159,7 +160,7 @@ fn unpack_all<M: Send + 'static>(
     let (mut joiner, mut is_broken) = (Joiner::default(), false);
     let portions = slices.flat_map(move |step| {
         if matches!(step, Step::Begin(_)) {
-            (joiner, is_broken) = (Joiner::default(), false);
+            is_broken = false;
         }
         let step = step.map(|(fetched, failed)| {
             let portions = match fetched {

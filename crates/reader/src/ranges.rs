@@ -1,6 +1,9 @@
 //! Fetching ranges of ciphertext, many to a query, each checked against its object's id.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
 use blindmesh_seal::{BatchRef, ObjectId, range};
 use blindmesh_sync::limits::{QUERY_RANGE_BYTES, QUERY_RANGES};
@@ -8,11 +11,20 @@ use blindmesh_sync::{Query, Reply};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use crate::Reader;
-use crate::canvass::Verdict;
-use crate::gather::{Asked, Gatherer};
+use crate::coalesce::{self, Asked, Coalescer};
+use crate::hedge::{Hedger, Verdict};
+use crate::object::Located;
+use crate::pins::Locker;
+use crate::whole::is_offline;
+use crate::window::Window;
+use crate::{Demand, Error, Network, Result, Store};
+
+/// How long a read waits for what it needs: for an archive to restart, or for a key to be granted.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 
 /// An object's bytes, in one of its batches.
 #[derive(Clone, Copy)]
@@ -25,53 +37,111 @@ pub(crate) struct Ciphertext {
 
 type Wanted = Asked<(Ciphertext, Range<u64>), Bytes>;
 
-pub(crate) type Ranges = Gatherer<(Ciphertext, Range<u64>), Bytes>;
-
-impl Ciphertext {
-    fn check(self, range: &Range<u64>, proof: &[u8]) -> Option<Bytes> {
-        range::check(self.id, self.size, range.clone(), proof).ok()
-    }
+pub(crate) struct Ranges {
+    network: Arc<dyn Network>,
+    store: Arc<dyn Store>,
+    hedger: Arc<Hedger>,
+    locker: Arc<Locker>,
+    window: Window,
+    wanted: Coalescer<(Ciphertext, Range<u64>), Bytes>,
 }
 
-impl Reader {
+impl Ranges {
+    pub fn new(
+        network: Arc<dyn Network>,
+        store: Arc<dyn Store>,
+        hedger: Arc<Hedger>,
+        locker: Arc<Locker>,
+    ) -> Self {
+        Self { network, store, hedger, locker, window: Window::default(), wanted: Coalescer::default() }
+    }
+
+    /// Sends the queries that reads are waiting for.
+    pub async fn run(self: &Arc<Self>) {
+        let plan =
+            |lot| in_queries(lot).into_iter().map(|wanted| self.clone().fetch_together(wanted)).collect();
+        self.wanted.serve(|| coalesce::PAUSE, plan).await;
+    }
+
+    pub fn window(&self) -> &Window {
+        &self.window
+    }
+
+    /// A range of an object of this size, from a pin or from any of its batches.
+    pub async fn read(
+        &self,
+        object: &Located,
+        size: u64,
+        range: Range<u64>,
+        demand: Demand,
+    ) -> Result<Bytes> {
+        self.with_retries(demand, || async {
+            if let Some(bytes) = self.locker.range(object.id, range.clone()).await {
+                return Ok(bytes);
+            }
+            for &(batch, index) in &object.places {
+                if let Some(bytes) =
+                    self.fetch(Ciphertext { id: object.id, size, batch, index }, &range).await
+                {
+                    return Ok(bytes);
+                }
+            }
+            Err(Error::Unreachable(object.id))
+        })
+        .await
+    }
+
     /// Tries this node's store, and then each archive once.
-    pub(crate) async fn fetch_from(&self, object: Ciphertext, range: &Range<u64>) -> Option<Bytes> {
-        let Ciphertext { batch, index, .. } = object;
-        let local = self.0.host.is_held(&batch).then(|| self.0.host.prove(&batch, index, range.clone()).ok());
-        match local.flatten().and_then(|proof| object.check(range, &proof)) {
-            Some(bytes) => Some(bytes),
-            None => self.0.ranges.ask((object, range.clone())).await,
+    pub async fn fetch(&self, object: Ciphertext, range: &Range<u64>) -> Option<Bytes> {
+        if self.store.is_held(&object.batch)
+            && let Ok(proof) = self.store.prove(&object.batch, object.index, range.clone())
+            && let Ok(bytes) = range::check(object.id, object.size, range.clone(), &proof)
+        {
+            return Some(bytes);
+        }
+        self.wanted.ask((object, range.clone())).await
+    }
+
+    /// Tries again for a while after any failure that the mesh may mend by itself.
+    pub async fn with_retries<R, F: Future<Output = Result<R>>>(
+        &self,
+        demand: Demand,
+        attempt: impl Fn() -> F,
+    ) -> Result<R> {
+        let (deadline, mut backoff) = (Instant::now() + READ_TIMEOUT, FIRST_BACKOFF);
+        loop {
+            match attempt().await {
+                Err(Error::Unreachable(_)) if !self.network.is_online() => return Err(Error::Offline),
+                Err(Error::Unreachable(id)) if demand != Demand::Whole && is_offline(&*self.network) => {
+                    return Err(Error::NotHere(id));
+                }
+                Err(Error::Unreachable(_) | Error::NoKey(_) | Error::Unlisted(_))
+                    if Instant::now() < deadline => {}
+                result => return result,
+            }
+            sleep(backoff).await;
+            backoff = (backoff * 2).min(LONGEST_BACKOFF);
         }
     }
 
-    pub(crate) async fn fetch_ranges(&self) {
-        let plan =
-            |lot| in_queries(lot).into_iter().map(|wanted| self.clone().fetch_together(wanted)).collect();
-        self.0.ranges.serve(plan).await;
-    }
-
     /// Whatever one archive lacks is asked of the next.
-    async fn fetch_together(self, wanted: Vec<Wanted>) {
-        let (host, Some(((first, _), _))) = (&self.0.host, wanted.first()) else { return };
-        let archives = host.sources(Some(&first.batch));
+    async fn fetch_together(self: Arc<Self>, wanted: Vec<Wanted>) {
+        let archives = self.network.sources(wanted.first().map(|((object, _), _)| &object.batch));
         let bytes = wanted.iter().map(|((_, range), _)| range.end - range.start).sum();
-        let wanted = Mutex::new(Vec::from_iter(wanted.into_iter().map(Some)));
+        let wanted = Mutex::new(BTreeMap::from_iter(wanted.into_iter().enumerate()));
         let ask = |archive| {
-            let wanted = wanted.lock();
-            let open =
-                (0..).zip(wanted.iter()).filter_map(|(slot, wanted)| Some((slot, &wanted.as_ref()?.0)));
-            let (slots, ranges): (Vec<usize>, _) =
-                open.map(|(slot, (it, range))| (slot, (it.batch, it.index, range.clone()))).unzip();
-            let asked_at = Instant::now();
-            host.ask(archive, Query::Ranges(ranges))
-                .map(move |reply| Some((archive, asked_at, slots, reply?)))
+            let (wanted, asked_at) = (wanted.lock(), Instant::now());
+            let slots = Vec::from_iter(wanted.keys().copied());
+            let ranges = wanted.values().map(|((it, range), _)| (it.batch, it.index, range.clone()));
+            let reply = self.network.ask(archive, Query::Ranges(ranges.collect()));
+            reply.map(move |reply| Some((archive, asked_at, slots, reply?)))
         };
         let judge = |(archive, asked_at, slots, reply): (_, Instant, Vec<usize>, _)| {
             let Reply::Ranges(proofs) = reply else { return Verdict::Lacking };
-            self.0.window.note_answer(archive, asked_at.elapsed());
+            self.window.note_answer(archive, asked_at.elapsed());
             hand_over(&mut wanted.lock(), slots.into_iter().zip(proofs))
         };
-        self.0.canvasser.canvass_for_bytes(bytes, archives, ask, judge).await;
+        self.hedger.ask(bytes, archives, ask, judge).await;
     }
 }
 
@@ -93,18 +163,24 @@ fn in_queries(lot: Vec<Wanted>) -> Vec<Vec<Wanted>> {
 }
 
 /// Gives each range whose proof is good to whoever wants it. An empty proof is of a range that the archive lacks.
-fn hand_over(wanted: &mut [Option<Wanted>], proofs: impl Iterator<Item = (usize, Bytes)>) -> Verdict {
+fn hand_over(wanted: &mut BTreeMap<usize, Wanted>, proofs: impl Iterator<Item = (usize, Bytes)>) -> Verdict {
     let mut is_false = false;
     for (slot, proof) in proofs.filter(|(_, proof)| !proof.is_empty()) {
-        let Some(((object, range), answer)) = wanted[slot].take() else { continue };
-        match object.check(&range, &proof) {
-            Some(bytes) => drop(answer.send(bytes)),
-            None => (wanted[slot], is_false) = (Some(((object, range), answer)), true),
+        let Some(((object, range), _)) = wanted.get(&slot) else { continue };
+        let Ok(bytes) = range::check(object.id, object.size, range.clone(), &proof) else {
+            is_false = true;
+            continue;
+        };
+        if let Some((_, answer)) = wanted.remove(&slot) {
+            // A read that has ended wants none.
+            let _ = answer.send(bytes);
         }
     }
-    match (is_false, wanted.iter().flatten().all(|(_, answer)| answer.is_closed())) {
-        (true, _) => Verdict::False,
-        (false, true) => Verdict::Enough,
-        (false, false) => Verdict::Lacking,
+    if is_false {
+        Verdict::False
+    } else if wanted.values().all(|(_, answer)| answer.is_closed()) {
+        Verdict::Enough
+    } else {
+        Verdict::Lacking
     }
 }

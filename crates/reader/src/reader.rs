@@ -1,170 +1,140 @@
-//! The [`Reader`] handle, and what its parts share.
+//! The [`Reader`] handle. It makes the parts, lends each what it needs, and runs them.
 
-use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 
-use blindmesh_seal::{Batch, MeshId, Signer};
-use blindmesh_unseal::OpeningKey;
-use parking_lot::Mutex;
+use blindmesh_seal::Signer;
+use blindmesh_unseal::{OpeningKey, RecoveryKey};
 
-use crate::canvass::Canvasser;
-use crate::catalog::{Catalog, Snapshot};
-use crate::intake::Intake;
-use crate::keys::Keyring;
-use crate::pins::Pins;
+use crate::catalog::Snapshot;
+use crate::hedge::Hedger;
+use crate::indexer::Indexer;
+use crate::keys::{KeyDuties, Keyring};
+use crate::layout::Lookup;
+use crate::opener::Opener;
+use crate::own::Own;
+use crate::pins::{Locker, Pins};
 use crate::ranges::Ranges;
 use crate::repeats::Verdicts;
-use crate::seeds::{SeedCache, WantedSeeds};
-use crate::tasks::blocking;
+use crate::seeds::Capsules;
 use crate::visibility::Visibility;
-use crate::whole::{Fetching, RollCalls};
-use crate::window::Window;
-use crate::{Demand, Error, Host, Result};
+use crate::whole::Checker;
+use crate::{Demand, Doubts, Host, Result, Rewrapped, Store};
 
 /// An analyst's view of the dataset. Clones are cheap, and are the same reader.
 #[derive(Clone)]
-pub struct Reader(pub(crate) Arc<Shared>, Demand);
+pub struct Reader {
+    pub(crate) parts: Arc<Parts>,
+    demand: Demand,
+}
 
-pub(crate) struct Shared {
-    pub host: Box<dyn Host>,
-    pub mesh: MeshId,
-    pub signer: Signer,
-    pub keyring: Keyring,
-    pub seeds: Mutex<SeedCache>,
-    pub canvasser: Canvasser,
-    pub catalog: Catalog,
-    pub ranges: Ranges,
-    pub wanted_seeds: WantedSeeds,
-    pub window: Window,
-    /// The batches that were read last, since neighbouring objects mostly share one.
-    pub recent_batches: Mutex<VecDeque<Batch>>,
+/// Each part's state is private, and it may use only the parts that are listed before it.
+pub(crate) struct Parts {
+    pub store: Arc<dyn Store>,
+    capsules: Arc<Capsules>,
+    pub ranges: Arc<Ranges>,
+    pub indexer: Arc<Indexer>,
+    checker: Arc<Checker>,
+    pub opener: Opener,
+    pub pins: Arc<Pins>,
+    keys: KeyDuties,
     pub verdicts: Verdicts,
-    pub pins: Pins,
-    pub intake: Intake,
-    pub roll_calls: RollCalls,
-    pub fetching: Fetching,
-    /// What lies before this position in the outbox was saved by an earlier process.
-    pub outbox_end_at_start: u64,
 }
 
 impl Reader {
     /// Makes a reader that keeps its catalog and its pins in `folder`. It answers only while [`run`](Self::run) runs.
     pub fn new(host: impl Host, signer: Signer, key: OpeningKey, folder: &Path) -> Self {
-        let shared = Shared {
-            outbox_end_at_start: host.outbox().map_or(0, |outbox| outbox.end()),
-            host: Box::new(host),
-            mesh: signer.mesh(),
-            keyring: Keyring::new(signer.id(), key),
-            signer,
-            seeds: Mutex::default(),
-            canvasser: Canvasser::default(),
-            catalog: Catalog::new(&folder.join("catalog")),
-            pins: Pins::new(&folder.join("pins")),
-            ranges: Ranges::default(),
-            wanted_seeds: WantedSeeds::default(),
-            window: Window::default(),
-            recent_batches: Mutex::default(),
-            verdicts: Verdicts::default(),
-            intake: Intake::default(),
-            roll_calls: RollCalls::default(),
-            fetching: Fetching::default(),
-        };
-        Self(Arc::new(shared), Demand::Whole)
+        let (host, hedger) = (Arc::new(host), Arc::new(Hedger::default()));
+        let locker = Arc::new(Locker::new(&folder.join("pins")));
+        let keyring = Arc::new(Keyring::new(host.clone(), signer.id(), key));
+        let capsules = Arc::new(Capsules::new(host.clone(), hedger.clone(), keyring.clone(), locker.clone()));
+        let ranges = Arc::new(Ranges::new(host.clone(), host.clone(), hedger.clone(), locker.clone()));
+        let own = Own::new(host.clone(), keyring.clone(), signer.clone());
+        let indexer = Arc::new(Indexer::new(host.clone(), capsules.clone(), own, &folder.join("catalog")));
+        let checker =
+            Arc::new(Checker::new(host.clone(), host.clone(), host.clone(), hedger.clone(), indexer.clone()));
+        let opener =
+            Opener::new(host.clone(), capsules.clone(), ranges.clone(), indexer.clone(), checker.clone());
+        let pins = Arc::new(Pins::new(host.clone(), host.clone(), capsules.clone(), ranges.clone(), locker));
+        let keys = KeyDuties::new(host.clone(), host.clone(), hedger, keyring, capsules.clone(), signer);
+        let verdicts = Verdicts::default();
+        let parts = Parts { store: host, capsules, ranges, indexer, checker, opener, pins, keys, verdicts };
+        Self { parts: Arc::new(parts), demand: Demand::Whole }
     }
 
     /// The same reader, for a user who may demand less than it does.
     pub fn demanding(self, demand: Demand) -> Self {
-        Self(self.0, self.1.max(demand))
-    }
-
-    /// The same reader, for a user who will take what is at hand if `is_enough`.
-    pub fn at_hand_if(self, is_enough: bool) -> Self {
-        if is_enough { self.demanding(Demand::AtHand) } else { self }
+        Self { demand: self.demand.max(demand), ..self }
     }
 
     /// What it does about an answer that is not whole.
     pub fn demand(&self) -> Demand {
-        self.1
+        self.demand
     }
 
     /// Does the reader's background work, until the future is dropped.
     pub fn run(&self) -> impl Future<Output = ()> + Send + use<> {
-        let running = Running(self.clone());
+        let running = Running(self.parts.clone());
         async move {
-            let reader = &running.0;
-            tokio::join!(
-                reader.follow_arrivals(),
-                reader.retry_sealed(),
-                reader.forget_seeds(),
-                reader.keep_keys(),
-                reader.fetch_ranges(),
-                reader.fetch_wanted_seeds(),
-                reader.keep_pins()
-            );
+            let Parts { capsules, ranges, indexer, checker, pins, keys, .. } = &*running.0;
+            let keys = keys.run(|| indexer.try_sealed_soon());
+            tokio::join!(capsules.run(), ranges.run(), indexer.run(), checker.run(), pins.run(), keys);
         }
+    }
+
+    /// Brings this node up to date with every name that starts with `prefix`, as far as it can, and says what
+    /// an answer may still lack.
+    pub async fn check(&self, prefix: &str) -> Result<Doubts> {
+        self.parts.checker.check(prefix, self.demand).await
     }
 
     /// Returns once the catalog lists all that the store does, by name wherever the keys are to be had, and
     /// what is pinned has been fetched.
     pub async fn sync(&self) -> Result<()> {
-        self.list_what_is_beyond_reach().await?;
-        self.settle().await?;
-        self.0.intake.retries.request().await?;
-        self.sync_pins().await
+        let Parts { indexer, checker, pins, .. } = &*self.parts;
+        checker.list_what_is_beyond_reach().await?;
+        indexer.catch_up().await?;
+        indexer.try_sealed().await?;
+        for prefix in pins.prefixes()? {
+            self.check(&prefix).await?;
+        }
+        pins.fetch_owed().await
     }
 
     /// Checks the whole catalog and all that is pinned, and mends them. Returns whether they were intact.
     pub async fn verify(&self) -> Result<bool> {
-        Ok(self.verify_catalog().await? & self.verify_pins().await?)
+        let is_catalog_intact = self.parts.indexer.verify().await?;
+        let are_pins_intact = self.parts.pins.verify().await?;
+        Ok(is_catalog_intact && are_pins_intact)
     }
 
-    async fn verify_catalog(&self) -> Result<bool> {
-        self.settle().await?;
-        let reader = self.clone();
-        match blocking(move || reader.0.catalog.read(|snapshot| snapshot.check())).await {
-            Err(Error::CatalogDamaged) => {
-                self.condemn_catalog();
-                self.settle().await.map(|()| false)
-            }
-            checked => checked.map(|()| true),
-        }
+    /// Accepts the losses so far: they stop no read, and no listing warns of them. Returns how many objects they are.
+    pub fn write_off(&self) -> Result<u64> {
+        self.parts.checker.write_off()
     }
 
-    /// Waits until the catalog has every batch that the store has now.
-    pub(crate) async fn settle(&self) -> Result<()> {
-        self.0.intake.arrivals.request().await
+    /// Rewraps every stale capsule from its recovery seal, for when no generation that is left opens it.
+    /// Returns once an archive has the rewraps.
+    pub async fn rewrap_with(&self, recovery: &RecoveryKey) -> Result<Rewrapped> {
+        self.parts.keys.rewrap_with(&*self.parts.store, recovery).await
     }
+}
 
-    /// Runs a query, and runs it again on a rebuilt catalog if it meets damage.
-    pub(crate) async fn query<R: Send + 'static>(
+impl Lookup for Reader {
+    async fn query<R: Send + 'static>(
         &self,
         query: impl Fn(&Snapshot, &Visibility) -> Result<R> + Send + Sync + 'static,
     ) -> Result<R> {
-        let query = Arc::new(query);
-        let run = || {
-            let (reader, query) = (self.clone(), query.clone());
-            blocking(move || {
-                reader.0.catalog.read(|snapshot| query(snapshot, &Visibility::new(&*reader.0.host)))
-            })
-        };
-        match run().await {
-            Err(Error::CatalogDamaged) => self.condemn_catalog(),
-            Err(Error::CatalogRebuilding) => {}
-            result => return result,
-        }
-        self.settle().await?;
-        run().await
+        self.parts.indexer.query(query).await
     }
 }
 
 /// Fails whoever waits for the background work, once that has ended.
-struct Running(Reader);
+struct Running(Arc<Parts>);
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.0.0.intake.arrivals.close();
-        self.0.0.intake.retries.close();
-        self.0.0.pins.rounds.close();
+        self.0.indexer.close();
+        self.0.pins.close();
     }
 }

@@ -9,14 +9,12 @@ use std::ops::Range;
 use blindmesh_seal::ObjectId;
 use parking_lot::Mutex;
 
-use crate::catalog::Snapshot;
 use crate::conflict::{Conflict, MAX_CONFLICTS};
 use crate::labels::Digest;
-use crate::layout::Layout;
+use crate::layout::{Layout, Lookup};
 use crate::resolve::{Which, resolve};
-use crate::versions::Cause;
-use crate::visibility::Visibility;
-use crate::{Answer, Doubt, Doubts, File, Fingerprint, Reader, Result, Version};
+use crate::versions::{Cause, Content};
+use crate::{Answer, Doubt, Doubts, File, Fingerprint, Reader, Version};
 
 /// Up to this much of both versions is fetched, to compare them.
 const MAX_COMPARED_BYTES: u64 = 16 << 20;
@@ -28,9 +26,8 @@ const MAX_VERDICTS: usize = 16_384;
 pub(crate) type Verdicts = Mutex<HashMap<(Fingerprint, ObjectId), bool>>;
 
 /// Where labels and bytes come from. Each question gives `None` if it cannot be answered now, and the conflict then stays.
-pub(crate) trait Evidence {
+pub(crate) trait Evidence: Lookup {
     async fn digest_of(&self, part: ObjectId) -> Option<Digest>;
-    async fn layout_of(&self, name: &str, version: ObjectId) -> Option<Layout>;
     async fn hash_of(&self, file: Layout, range: Range<u64>) -> Option<blake3::Hash>;
 
     /// Where verdicts are remembered, if any name is asked about twice.
@@ -72,8 +69,8 @@ impl Layout {
         if theirs.end >= self.stat.size {
             return Some(evidence.digest_of(self.stat.id).await? == theirs);
         }
-        match self.pieces.iter().find(|piece| piece.end() == theirs.end) {
-            Some(piece) => Some(evidence.digest_of(piece.object.as_ref()?.id).await? == theirs),
+        match self.part_ending_at(theirs.end, evidence).await.ok()? {
+            Some(part) => Some(evidence.digest_of(part.id).await? == theirs),
             None => self.is_known_to_begin_with(version, evidence).await,
         }
     }
@@ -96,13 +93,14 @@ impl Layout {
     /// Compares the bytes, from where the two stop having the same parts to the other's end.
     async fn begins_with(&self, version: ObjectId, evidence: &impl Evidence) -> Option<bool> {
         let name = &self.stat.name;
-        let theirs = evidence.layout_of(name, version).await?;
-        let shared = self.pieces.iter().zip(&theirs.pieces).take_while(|(a, b)| a == b && a.object.is_some());
+        let theirs = layout_of(name, version, evidence).await?;
+        let shared =
+            self.pieces.iter().zip(&theirs.pieces).take_while(|(a, b)| a == b && a.content != Content::Gap);
         let range = shared.last().map_or(0, |(piece, _)| piece.end())..theirs.stat.size;
         if range.end > self.stat.size || range.end.saturating_sub(range.start) > MAX_COMPARED_BYTES {
             return None;
         }
-        let ours = evidence.layout_of(name, self.stat.id).await?;
+        let ours = layout_of(name, self.stat.id, evidence).await?;
         Some(evidence.hash_of(ours, range.clone()).await? == evidence.hash_of(theirs, range).await?)
     }
 }
@@ -128,8 +126,8 @@ impl Reader {
     async fn is_continued(&self, version: &Version, later: &[Version]) -> bool {
         let kind = |it: &Version| (it.stat.file, it.suspect, it.retracted);
         for other in later.iter().filter(|other| other.stat.file.is_some() && kind(other) == kind(version)) {
-            if let Some(layout) = self.layout_of(&other.stat.name, other.stat.id).await
-                && layout.pieces.iter().all(|piece| piece.object.is_some())
+            if let Some(layout) = layout_of(&other.stat.name, other.stat.id, self).await
+                && layout.gaps().count() == 0
                 && layout.has_all_of(version.stat.id, self).await == Some(true)
             {
                 return true;
@@ -140,29 +138,23 @@ impl Reader {
 }
 
 /// How a version is laid out, for comparing it and not for showing it.
-pub(crate) fn layout_in(
-    name: &str,
-    version: ObjectId,
-    snapshot: &Snapshot,
-    visibility: &Visibility,
-) -> Result<Option<Layout>> {
-    let choice = resolve(name, Which::Version(version), snapshot, visibility)?.found();
-    choice.map(|choice| Ok(choice.read(&Doubts::default())?.despite_doubts())).transpose()
+async fn layout_of(name: &str, version: ObjectId, catalog: &impl Lookup) -> Option<Layout> {
+    let name = name.to_owned();
+    let layout = catalog.query(move |snapshot, visibility| {
+        resolve(&name, Which::Version(version), snapshot, visibility)?
+            .try_map(|choice| choice.read(&Doubts::default()))
+    });
+    Some(layout.await.ok()?.found()?.despite_doubts())
 }
 
 impl Evidence for Reader {
     fn verdicts(&self) -> Option<&Verdicts> {
-        Some(&self.0.verdicts)
+        Some(&self.parts.verdicts)
     }
 
     async fn digest_of(&self, part: ObjectId) -> Option<Digest> {
         let part = self.open_label(part).await?;
         Digest::of(&part.label, part.plaintext_len())
-    }
-
-    async fn layout_of(&self, name: &str, version: ObjectId) -> Option<Layout> {
-        let name = name.to_owned();
-        self.query(move |snapshot, visibility| layout_in(&name, version, snapshot, visibility)).await.ok()?
     }
 
     async fn hash_of(&self, file: Layout, range: Range<u64>) -> Option<blake3::Hash> {

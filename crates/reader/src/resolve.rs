@@ -70,7 +70,9 @@ fn latest_shown<'a>(
         }
         if visibility.is_retracted(&object) {
             retracted_files.insert(object.file_id());
-            later_lapse = later_lapse.take().or_else(|| visibility.lapse(&object));
+            if later_lapse.is_none() {
+                later_lapse = visibility.lapse(&object);
+            }
         } else if visibility.is_suspect(&object) {
             has_suspect = true;
         } else {
@@ -83,9 +85,7 @@ fn latest_shown<'a>(
         return Ok(if is_hidden { Resolved::Hidden } else { Resolved::Absent });
     };
     let is_alone = objects_seen == 1;
-    while let Some(later) =
-        (Rivals { latest: &last, file: None, is_alone, snapshot, visibility }).proved_later()?
-    {
+    while let Some(later) = (Rivals { latest: &last, is_alone, snapshot, visibility }).proved_later()? {
         last = later;
     }
     let mut flaws = Vec::from_iter(later_lapse);
@@ -107,7 +107,9 @@ fn version<'a>(
 ) -> Result<Resolved<Choice<'a>>> {
     let mut found = None;
     snapshot.versions(name, |object| {
-        found = Some(object).filter(|object| object.key.id == id && visibility.counts(object));
+        if object.key.id == id && visibility.counts(&object) {
+            found = Some(object);
+        }
         Ok(found.is_none())
     })?;
     let Some(last) = found else { return Ok(Resolved::Absent) };
@@ -159,7 +161,7 @@ impl<'a> Choice<'a> {
 
     /// For a read. `known` are the doubts of a check that covered the name.
     pub fn read(self, known: &Doubts) -> Result<Answer<Layout>> {
-        let layout = self.parts.layout()?;
+        let layout = self.parts.layout()?.clone();
         let mut doubts = self.among(known)?;
         doubts.extend(self.doubts()?);
         Ok(Answer { value: layout, doubts })
@@ -216,9 +218,8 @@ impl<'a> Choice<'a> {
         let Parts { last, snapshot, visibility, .. } = &self.parts;
         let mut doubts = Doubts::default();
         if self.which == Which::Latest {
-            let file = self.parts.file_if_known();
-            let rivals = Rivals { latest: last, file, is_alone: self.is_alone, snapshot, visibility };
-            doubts.extend(rivals.conflicts()?.into_iter().map(Doubt::Conflict));
+            let rivals = Rivals { latest: last, is_alone: self.is_alone, snapshot, visibility };
+            doubts.extend(rivals.conflicts(&self.parts)?.into_iter().map(Doubt::Conflict));
         }
         let unfinished = last.is_unfinished().then_some(Flaw::Unfinished);
         let flaws = self.flaws.iter().cloned().chain(unfinished).chain(self.parts.flaws());

@@ -1,5 +1,7 @@
 //! Waiting for background work to go round once more.
 
+use std::time::Duration;
+
 use tokio::sync::watch;
 
 use crate::{Error, Result};
@@ -64,5 +66,14 @@ impl Rounds {
     /// Fails every request, now and later.
     pub fn close(&self) {
         self.end(Round(u64::MAX), None);
+    }
+}
+
+/// Returns a while after the node has changed, so that changes which come close together share one round.
+pub(crate) async fn after_change(changes: &mut watch::Receiver<u64>, delay: Duration) {
+    match changes.changed().await {
+        Ok(()) => tokio::time::sleep(delay).await,
+        // The node is stopping, and is about to drop the caller.
+        Err(_) => std::future::pending().await,
     }
 }

@@ -1,6 +1,6 @@
 //! Capsules' seeds: fetched when they are needed, and kept briefly, in memory only.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,10 +12,11 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Reader;
-use crate::canvass::Verdict;
-use crate::gather::{Asked, Gatherer};
-use crate::keys::Shut;
+use crate::Network;
+use crate::coalesce::{self, Coalescer};
+use crate::hedge::{Hedger, Verdict};
+use crate::keys::{Keyring, Shut};
+use crate::pins::Locker;
 
 /// Long enough to serve a burst of reads. A laptop that is stolen asleep holds no more than that.
 const SEED_LIFETIME: Duration = Duration::from_secs(30);
@@ -49,14 +50,21 @@ pub(crate) struct Seeds {
 }
 
 impl Seeds {
+    pub fn insert(&mut self, seed: Arc<Seed>) {
+        self.opened.insert(seed.capsule(), Ok(seed));
+    }
+
     pub fn get(&self, capsule: CapsuleId) -> Option<&Seed> {
         self.opened.get(&capsule)?.as_deref().ok()
     }
 
     /// The seeds of the batch's capsule and of its cover, if all that it needs are here.
     pub fn of(&self, batch: &Batch) -> Option<(&Seed, Option<&Seed>)> {
-        let cover = batch.cover().map_or(Some(None), |cover| self.get(cover).map(Some))?;
-        Some((self.get(batch.capsule())?, cover))
+        let seed = self.get(batch.capsule())?;
+        match batch.cover() {
+            Some(cover) => Some((seed, Some(self.get(cover)?))),
+            None => Some((seed, None)),
+        }
     }
 
     /// Why a capsule of the batch stayed shut, if one was fetched and did.
@@ -65,40 +73,52 @@ impl Seeds {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct SeedCache {
-    seeds: BTreeMap<CapsuleId, Arc<Seed>>,
-    oldest_first: VecDeque<(Instant, CapsuleId)>,
-}
-
-impl SeedCache {
-    fn insert(&mut self, seed: Arc<Seed>) {
-        let capsule = seed.capsule();
-        if self.seeds.insert(capsule, seed).is_none() {
-            self.oldest_first.push_back((Instant::now(), capsule));
-        }
-        self.expire();
-    }
-
-    fn expire(&mut self) {
-        while let Some(&(since, capsule)) = self.oldest_first.front()
-            && (since.elapsed() >= SEED_LIFETIME || self.seeds.len() > MAX_CACHED_SEEDS)
-        {
-            self.oldest_first.pop_front();
-            self.seeds.remove(&capsule);
-        }
-    }
-}
-
-/// The batches whose seeds reads are waiting for.
-pub(crate) type WantedSeeds = Gatherer<Batch, Arc<Seeds>>;
-
 /// The capsules that a fetch still lacks, and how many archives have shown each to be beyond our keys.
 type Wanted = BTreeMap<CapsuleId, usize>;
 
-impl Reader {
+/// Opens capsules.
+pub(crate) struct Capsules {
+    network: Arc<dyn Network>,
+    hedger: Arc<Hedger>,
+    keyring: Arc<Keyring>,
+    locker: Arc<Locker>,
+    /// Each with when it was opened.
+    cache: Mutex<BTreeMap<CapsuleId, (Arc<Seed>, Instant)>>,
+    /// The batches whose seeds reads are waiting for.
+    wanted: Coalescer<Batch, Arc<Seeds>>,
+}
+
+impl Capsules {
+    pub fn new(
+        network: Arc<dyn Network>,
+        hedger: Arc<Hedger>,
+        keyring: Arc<Keyring>,
+        locker: Arc<Locker>,
+    ) -> Self {
+        Self { network, hedger, keyring, locker, cache: Mutex::default(), wanted: Coalescer::default() }
+    }
+
+    /// Fetches what reads are waiting for, and wipes seeds as they expire, even if nothing more is read.
+    pub async fn run(self: &Arc<Self>) {
+        let fetch = |batches: Vec<Batch>| {
+            let this = self.clone();
+            async move { Arc::new(this.seeds_for(&batches, Effort::Thorough).await) }
+        };
+        let wipe = async {
+            loop {
+                sleep(SEED_LIFETIME / 6).await;
+                self.cache.lock().retain(|_, (_, since)| since.elapsed() < SEED_LIFETIME);
+            }
+        };
+        tokio::join!(self.wanted.serve_together(|| coalesce::PAUSE, fetch), wipe);
+    }
+
+    pub fn can_fetch(&self) -> bool {
+        self.network.is_online()
+    }
+
     /// The seeds that these batches need, as far as they are to be had now.
-    pub(crate) async fn seeds_for(&self, batches: &[Batch], effort: Effort<'_>) -> Seeds {
+    pub async fn seeds_for(&self, batches: &[Batch], effort: Effort<'_>) -> Seeds {
         let (mut cached, missing) = self.cached_seeds(batches);
         let mut seeds = self.open_afresh(missing, effort).await;
         seeds.opened.append(&mut cached.opened);
@@ -106,88 +126,85 @@ impl Reader {
     }
 
     /// The same for one batch of a read, whose neighbours' are fetched along with it.
-    pub(crate) async fn seeds_of(&self, batch: &Batch) -> Arc<Seeds> {
+    pub async fn seeds_of(&self, batch: &Batch) -> Arc<Seeds> {
         match self.cached_seeds(std::slice::from_ref(batch)) {
             (cached, missing) if missing.is_empty() => Arc::new(cached),
-            _ => self.0.wanted_seeds.ask(batch.clone()).await.unwrap_or_default(),
+            _ => self.wanted.ask(batch.clone()).await.unwrap_or_default(),
         }
-    }
-
-    pub(crate) async fn fetch_wanted_seeds(&self) {
-        let fetch = |lot: Vec<Asked<Batch, Arc<Seeds>>>| {
-            let (reader, (batches, answers)): (_, (Vec<_>, Vec<_>)) = (self.clone(), lot.into_iter().unzip());
-            async move {
-                let seeds = Arc::new(reader.seeds_for(&batches, Effort::Thorough).await);
-                answers.into_iter().for_each(|answer| drop(answer.send(seeds.clone())));
-            }
-        };
-        self.0.wanted_seeds.serve(|lot| vec![fetch(lot)]).await;
     }
 
     /// The seeds that are in memory, and the capsules of the rest.
     fn cached_seeds(&self, batches: &[Batch]) -> (Seeds, BTreeMap<CapsuleId, BatchRef>) {
-        let (mut cached, mut missing, cache) = (Seeds::default(), capsules_of(batches), self.0.seeds.lock());
-        missing.retain(|id, _| {
-            cache.seeds.get(id).map(|seed| cached.opened.insert(*id, Ok(seed.clone()))).is_none()
-        });
+        let (mut cached, mut missing, cache) = (Seeds::default(), BTreeMap::new(), self.cache.lock());
+        for (id, batch) in capsules_of(batches) {
+            if let Some((seed, _)) = cache.get(&id) {
+                cached.insert(seed.clone());
+            } else {
+                missing.insert(id, batch);
+            }
+        }
         (cached, missing)
     }
 
     /// Opens capsules from what a pin has kept, or else from what archives send.
-    pub(crate) async fn open_afresh(
+    pub async fn open_afresh(
         &self,
         mut capsules: BTreeMap<CapsuleId, BatchRef>,
         effort: Effort<'_>,
     ) -> Seeds {
         let (mut seeds, kept) =
-            (Seeds::default(), self.kept_capsules(capsules.keys().copied().collect()).await);
+            (Seeds::default(), self.locker.capsules(capsules.keys().copied().collect()).await);
         if !kept.is_empty() {
-            self.refresh_keyring();
+            self.keyring.refresh();
             let mut wanted = kept.keys().map(|capsule| (*capsule, 0)).collect();
             self.open_capsules(kept.into_values().collect(), effort, &mut wanted, &mut seeds);
             capsules.retain(|capsule, _| seeds.get(*capsule).is_none());
         }
         let missing = Vec::from_iter(capsules);
-        let fetches: Vec<_> =
-            missing.chunks(QUERY_CAPSULES).map(|chunk| self.fetch_seeds(chunk, effort)).collect();
+        let fetch = |lot: &'_ [(CapsuleId, BatchRef)]| {
+            let archives = self.network.sources(lot.last().map(|(_, newest)| newest));
+            self.fetch_from(archives, lot.iter().map(|(capsule, _)| *capsule).collect(), effort)
+        };
+        let fetches: Vec<_> = missing.chunks(QUERY_CAPSULES).map(fetch).collect();
         let mut fetched = stream::iter(fetches).buffer_unordered(PARALLEL_QUERIES);
         while let Some(mut more) = fetched.next().await {
             seeds.opened.append(&mut more.opened);
             seeds.openers.append(&mut more.openers);
         }
-        seeds.opened.values().flatten().for_each(|seed| self.0.seeds.lock().insert(seed.clone()));
+        let mut cache = self.cache.lock();
+        for seed in seeds.opened.values().flatten() {
+            if cache.len() >= MAX_CACHED_SEEDS {
+                // Ids are hashes, so this is as good as one at random.
+                cache.pop_first();
+            }
+            cache.entry(seed.capsule()).or_insert((seed.clone(), Instant::now()));
+        }
         seeds
-    }
-
-    async fn fetch_seeds(&self, capsules: &[(CapsuleId, BatchRef)], effort: Effort<'_>) -> Seeds {
-        let newest = capsules.last().map(|(_, batch)| batch);
-        let archives = self.0.host.sources(newest);
-        self.fetch_seeds_from(archives, capsules.iter().map(|(capsule, _)| *capsule), effort).await
     }
 
     /// Asks for at most [`QUERY_CAPSULES`], and leaves the cache alone. A capsule whose past the roster
     /// lacks is left shut.
-    pub(crate) async fn fetch_seeds_from(
+    pub async fn fetch_from(
         &self,
         archives: Vec<MachineId>,
-        capsules: impl Iterator<Item = CapsuleId>,
+        capsules: Vec<CapsuleId>,
         effort: Effort<'_>,
     ) -> Seeds {
-        self.refresh_keyring();
-        let wanted: Mutex<Wanted> = Mutex::new(capsules.map(|capsule| (capsule, 0)).collect());
+        self.keyring.refresh();
+        let wanted: Mutex<Wanted> = Mutex::new(capsules.into_iter().map(|capsule| (capsule, 0)).collect());
         let mut seeds = Seeds::default();
         let ask =
-            |archive| self.0.host.ask(archive, Query::Capsules(wanted.lock().keys().copied().collect()));
+            |archive| self.network.ask(archive, Query::Capsules(wanted.lock().keys().copied().collect()));
         let judge = |reply| match reply {
             Reply::Capsules(found) => self.open_capsules(found, effort, &mut wanted.lock(), &mut seeds),
             _ => Verdict::Lacking,
         };
-        let patience = match effort {
-            Effort::Hurried => self.0.canvasser.timeout(HURRIED_QUERIES),
+        let limit = match effort {
+            Effort::Hurried => self.hedger.timeout(HURRIED_QUERIES),
             Effort::Thorough | Effort::Recovering(_) => Duration::MAX,
         };
         // Whatever has been opened by then is kept either way.
-        let _ = timeout(patience, self.0.canvasser.canvass(archives, ask, judge)).await;
+        let _ = timeout(limit, self.hedger.ask(0, archives, ask, judge)).await;
         seeds
     }
 
@@ -198,36 +215,34 @@ impl Reader {
         wanted: &mut Wanted,
         seeds: &mut Seeds,
     ) -> Verdict {
-        let parsed = found
-            .into_iter()
-            .map(|keyed| parse_keyed(self.0.mesh, keyed.clone()).map(|(id, parsed)| (id, (parsed, keyed))));
-        let Some(parsed) = parsed.collect::<Option<BTreeMap<_, _>>>() else { return Verdict::False };
-        let roster = self.0.host.roster();
-        for (id, ((capsule, rewraps), keyed)) in parsed {
+        let roster = self.network.roster();
+        let mut seen = BTreeSet::new();
+        for keyed in found {
+            let Some((capsule, rewraps)) = parse_keyed(roster.mesh(), &keyed) else { return Verdict::False };
+            // One archive is one witness, however often it sends a capsule.
+            let id = capsule.id();
+            let is_repeat = !seen.insert(id);
+            if is_repeat {
+                continue;
+            }
             let Some(witnesses) = wanted.get_mut(&id).filter(|_| roster.knows(capsule.heads())) else {
                 continue;
             };
             let opened = match effort {
                 Effort::Recovering(recovery) => recovery.open_capsule(&capsule).or(Err(Shut::Garbage)),
-                _ => self.0.keyring.open(&capsule, &rewraps),
+                _ => self.keyring.open(&capsule, &rewraps),
             };
             // An archive cannot tell garbage from a rewrap, and the next may have kept the seal.
             *witnesses += usize::from(matches!(opened, Err(Shut::NoKey)));
             if opened.is_ok() || *witnesses >= ENOUGH_WITNESSES {
                 wanted.remove(&id);
             }
-            seeds.openers.extend(opened.is_ok().then_some((id, keyed)));
+            if opened.is_ok() {
+                seeds.openers.insert(id, keyed);
+            }
             seeds.opened.insert(id, opened.map(Arc::new));
         }
         if wanted.is_empty() { Verdict::Enough } else { Verdict::Lacking }
-    }
-
-    /// Wipes seeds as they expire, even if nothing more is read.
-    pub(crate) async fn forget_seeds(&self) {
-        loop {
-            sleep(SEED_LIFETIME / 6).await;
-            self.0.seeds.lock().expire();
-        }
     }
 }
 
@@ -237,8 +252,8 @@ pub(crate) fn capsules_of<'a>(batches: impl IntoIterator<Item = &'a Batch>) -> B
 }
 
 /// A rewrap's signature is not checked: the capsule's commitment says all that matters about it.
-fn parse_keyed(mesh: MeshId, keyed: Keyed) -> Option<(CapsuleId, (Capsule, Vec<Note>))> {
-    let capsule = Capsule::parse(mesh, keyed.capsule).ok()?;
-    let rewraps = keyed.rewraps.into_iter().map(|bytes| Note::parse_trusted(mesh, bytes).ok());
-    Some((capsule.id(), (capsule, rewraps.collect::<Option<_>>()?)))
+fn parse_keyed(mesh: MeshId, keyed: &Keyed) -> Option<(Capsule, Vec<Note>)> {
+    let capsule = Capsule::parse(mesh, keyed.capsule.clone()).ok()?;
+    let rewraps = keyed.rewraps.iter().map(|bytes| Note::parse_trusted(mesh, bytes.clone()).ok());
+    Some((capsule, rewraps.collect::<Option<_>>()?))
 }

@@ -13,7 +13,7 @@ use bytes::{Bytes, BytesMut};
 /// The most whole chunks that fit in one query, with their tags and the header.
 const SLICE_BYTES: u64 = 3 * CHUNK_BYTES as u64;
 /// A read is planned this much at a time, which needs no more of the index than one query fetches.
-const STRETCH_BYTES: u64 = 1 << 29;
+const PLANNED_BYTES: u64 = 1 << 29;
 
 /// How an object's plaintext lies in its payload.
 #[derive(Clone, Copy, Debug)]
@@ -24,11 +24,13 @@ pub(crate) struct Slice {
     pub payload: Range<u64>,
     /// If the object is packed: the blocks that end in this slice, and the plaintext that is wanted.
     packed: Option<(Vec<Block>, Range<u64>)>,
+    /// Whether it is the first of its plan, and so goes on from no other.
+    is_first: bool,
 }
 
 /// Cuts a range into those that can be planned at once.
-pub(crate) fn stretches(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    cut(range, STRETCH_BYTES, STRETCH_BYTES)
+pub(crate) fn plannable(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    cut(range, PLANNED_BYTES, PLANNED_BYTES)
 }
 
 impl Shape {
@@ -38,23 +40,29 @@ impl Shape {
     }
 
     /// The part of the payload that [`Shape::slices`] needs. It is often empty.
-    pub fn index_range(self, stretch: &Range<u64>) -> Range<u64> {
-        self.0.map_or(0..0, |layout| layout.index_range(stretch))
+    pub fn index_range(self, range: &Range<u64>) -> Range<u64> {
+        self.0.map_or(0..0, |layout| layout.index_range(range))
     }
 
-    pub fn slices(self, stretch: Range<u64>, index: &[u8]) -> Result<Vec<Slice>, BadPacking> {
+    pub fn slices(self, range: Range<u64>, index: &[u8]) -> Result<Vec<Slice>, BadPacking> {
         let slices = |payload| cut(payload, CHUNK_BYTES as u64, SLICE_BYTES);
         let Some(layout) = self.0 else {
-            return Ok(slices(stretch).map(|payload| Slice { payload, packed: None }).collect());
+            return Ok(slices(range)
+                .map(|payload| Slice { payload, packed: None, is_first: true })
+                .collect());
         };
-        let blocks = layout.blocks(&stretch, index)?;
+        let blocks = layout.blocks(&range, index)?;
         let all = blocks.first().zip(blocks.last()).map_or(0..0, |(a, z)| a.payload.start..z.payload.end);
         let mut blocks = blocks.into_iter().peekable();
         let slice = |payload: Range<u64>| {
             let ending = std::iter::from_fn(|| blocks.next_if(|block| block.payload.end <= payload.end));
-            Slice { packed: Some((ending.collect(), stretch.clone())), payload }
+            Slice {
+                packed: Some((ending.collect(), range.clone())),
+                is_first: payload.start == all.start,
+                payload,
+            }
         };
-        Ok(slices(all).map(slice).collect())
+        Ok(slices(all.clone()).map(slice).collect())
     }
 }
 
@@ -77,12 +85,16 @@ pub(crate) enum Portion {
 }
 
 impl Joiner {
-    /// `bytes` are the slice's range of the payload.
+    /// `bytes` are the slice's range of the payload. If the slice before it was left out, its first block is garbage.
     pub fn push(&mut self, slice: Slice, bytes: Bytes) -> Vec<Portion> {
         let Some((blocks, wanted)) = slice.packed else { return vec![Portion::Plain(bytes)] };
+        if slice.is_first {
+            self.0.clear();
+        }
         self.0.extend_from_slice(&bytes);
         let portion = |block: Block| {
-            let bytes = self.0.split_to(saturating_usize(block.payload.end - block.payload.start)).freeze();
+            let len = saturating_usize(block.payload.end - block.payload.start).min(self.0.len());
+            let bytes = self.0.split_to(len).freeze();
             Portion::Packed { block, bytes, wanted: wanted.clone() }
         };
         blocks.into_iter().map(portion).collect()

@@ -6,6 +6,7 @@ use blindmesh_seal::{BatchId, Dot, MachineId, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot};
+use crate::layout::Lookup;
 use crate::versions::{Follow, Past};
 use crate::{Reader, Result};
 
@@ -128,9 +129,9 @@ impl Reader {
 
     /// Brings the catalog up to date, and returns the prefix of the producer's names.
     async fn prepare_survey(&self, producer: MachineId) -> Result<String> {
-        let prefix = self.0.host.roster().station_of(producer).name.prefix();
+        let prefix = self.parts.store.roster().station_of(producer).name.prefix();
         // A batch that the catalog lacks counts as one that did not open, and is never trusted for that.
-        self.update_catalog(&prefix).await?;
+        self.parts.indexer.update(&prefix).await?;
         Ok(prefix)
     }
 }

@@ -1,6 +1,7 @@
 //! Work that goes on beside its caller.
 
-use tokio::task::JoinError;
+use futures_util::FutureExt;
+use tokio::task::{JoinError, unconstrained};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Starts `work` now, whether or not the result is polled, and ends it if the result is dropped.
@@ -17,6 +18,11 @@ pub(crate) fn blocking<R: Send + 'static>(
 ) -> impl Future<Output = R> + Send {
     let task = tokio::task::spawn_blocking(work);
     async move { outcome(task.await).await }
+}
+
+/// The result of work that is asynchronous only in form, since all that it needs is on this disk.
+pub(crate) fn at_once<R>(work: impl Future<Output = R>) -> R {
+    unconstrained(work).now_or_never().expect("nothing in it waits")
 }
 
 async fn outcome<R>(joined: Result<R, JoinError>) -> R {

@@ -7,7 +7,7 @@ use blindmesh_roster::{Roster, Standing};
 use blindmesh_seal::{BatchRef, MachineId, ObjectId, Part};
 
 use crate::catalog::{Object, is_unsent};
-use crate::{Flaw, Host};
+use crate::{Flaw, Store};
 
 /// The roster's verdicts, for the length of one query.
 pub(crate) struct Visibility<'a> {
@@ -22,8 +22,8 @@ pub(crate) struct Visibility<'a> {
 }
 
 impl<'a> Visibility<'a> {
-    pub fn new(host: &'a dyn Host) -> Self {
-        Self::judging(host.roster(), move |batch| host.is_suspect(batch))
+    pub fn new(store: &'a dyn Store) -> Self {
+        Self::judging(store.roster(), move |batch| store.is_suspect(batch))
     }
 
     /// For a reader that has no engine to say which batches are suspect.

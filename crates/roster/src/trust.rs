@@ -32,6 +32,7 @@ pub(crate) struct Verdicts {
     tips: BTreeMap<MachineId, Vec<(Index, Tip)>>,
     /// In order. There may be hundreds of thousands, and only a reader asks, so they are found then.
     retracted: OnceLock<Vec<ObjectId>>,
+    ever_retracted: OnceLock<BTreeSet<ObjectId>>,
     /// Likewise, the objects that are [undecided](Roster::undecided).
     pub undecided: OnceLock<Vec<ObjectId>>,
     /// Each producer's own allowance, and under `None` that of the rest, with the record that sets it.
@@ -243,15 +244,18 @@ impl Roster {
         self.retracted_objects().iter().copied()
     }
 
-    /// Every object that any record has retracted, whether or not that still holds.
-    pub fn ever_retracted(&self) -> BTreeSet<ObjectId> {
-        let mut retracted = BTreeSet::new();
-        for (_, record) in self.graph().records() {
-            if let Deed::Retract { objects } = record.deed() {
-                retracted.extend(objects);
+    /// Whether any record has retracted an object, whether or not that still holds.
+    pub fn was_ever_retracted(&self, object: &ObjectId) -> bool {
+        let of_all_records = || {
+            let mut retracted = BTreeSet::new();
+            for (_, record) in self.graph().records() {
+                if let Deed::Retract { objects } = record.deed() {
+                    retracted.extend(objects);
+                }
             }
-        }
-        retracted
+            retracted
+        };
+        self.state().verdicts.ever_retracted.get_or_init(of_all_records).contains(object)
     }
 
     fn retracted_objects(&self) -> &[ObjectId] {

@@ -6,6 +6,7 @@ mod files;
 mod flaws;
 mod folders;
 mod keys;
+mod long_files;
 mod offline;
 mod packing;
 

@@ -80,7 +80,7 @@ impl Bucket {
     pub(super) async fn expect_whole(&self, prefix: &str, warnings: &mut Warnings) -> S3Result<()> {
         let reader = self.node.reader().map_err(to_s3)?;
         let doubts = reader.check(prefix).await.map_err(to_s3)?;
-        warnings.warn_of(&reader.accept(doubts).map_err(to_s3)?.for_listing());
+        warnings.warn_of(&reader.demand().accept(doubts).map_err(to_s3)?.for_listing());
         warnings.expect_whole_listing()
     }
 

@@ -6,7 +6,7 @@ use blindmesh_seal::ObjectId;
 
 use super::{AdminError, find_all};
 use crate::threads::blocking;
-use crate::{Node, Result, Target, Warn};
+use crate::{Demand, Node, Result, Target, Warn};
 
 impl Node {
     /// Retracts objects: each by its id, or by a name, which means its latest version. The version
@@ -21,8 +21,12 @@ impl Node {
                 objects.push(id);
                 continue;
             }
-            let file =
-                self.reader()?.at_hand_if(true).open(&Target::from(target.as_str())).await?.tell(admin);
+            let file = self
+                .reader()?
+                .demanding(Demand::AtHand)
+                .open(&Target::from(target.as_str()))
+                .await?
+                .tell(admin);
             objects.push(file.stat().file.unwrap_or(file.stat().id));
         }
         let node = self.clone();

@@ -26,7 +26,7 @@ const COLUMNS: [(&str, &[&str]); 6] = [
         "batches",
         &["producer", "first", "count", "id", "sealed", "era", "life", "link", "may_have_twins", "is_open"],
     ),
-    ("objects", &["name", "tier", "major", "minor", "position", "id", "batch", "file", "details"]),
+    ("objects", &["name", "tier", "major", "minor", "position", "id", "batch", "file", "start", "details"]),
     ("hashes", &["prefix", "batch", "item", "crc"]),
     ("runs", &["level", "entries"]),
 ];
@@ -80,7 +80,7 @@ fn insert(db: &Connection, rows: &Rows) -> Result<BatchRef> {
         (first, count, BATCH.as_bytes()),
     )?;
     let object = params![key.name, major, minor, position, OBJECT.as_bytes(), details];
-    execute(db, "INSERT INTO objects VALUES (?, 1, ?, ?, ?, ?, 1, NULL, ?)", object)?;
+    execute(db, "INSERT INTO objects VALUES (?, 1, ?, ?, ?, ?, 1, NULL, NULL, ?)", object)?;
     hashes::insert(db, vec![Entry { prefix: hashes::prefix(&OBJECT), batch: 1, item: item as u32 }])?;
 
     let columns = COLUMNS.iter().flat_map(|(table, columns)| columns.iter().map(move |it| (table, it)));
@@ -103,7 +103,7 @@ fn query(catalog: &Snapshot, name: &str, batch: &BatchRef, question: u8) -> Resu
         _ if question == u8::MAX => catalog.check(),
         0 => catalog.scan(&Key::before(""), |object| {
             _ = (object.position(), object.era(), object.key.is_named(), object.part_end());
-            catalog.parts_beside(&object, drop).map(|_| true)
+            catalog.parts_beside(&object, 0..=u64::MAX, drop).map(|_| true)
         }),
         1 => catalog.versions(name, |object| twins(&object.batches[0]).map(|()| true)),
         2 => catalog.first_name(name).and_then(|_| catalog.check_beside("")),

@@ -11,9 +11,9 @@ use blindmesh_sync::wire::Serial;
 use blindmesh_sync::{Query, Reply};
 use tokio::time::Instant;
 
+use super::KeyDuties;
 use super::TURN;
 use super::rewrap::Backoff;
-use crate::Reader;
 use crate::seeds::Effort;
 
 /// Each analyst checks its own choice of archives, so that no liar can show them all a good rewrap
@@ -37,13 +37,13 @@ struct Unchecked {
     backoff: Option<Backoff>,
 }
 
-impl Reader {
+impl KeyDuties {
     pub(super) async fn check_rewraps(&self) {
         let mut archives = BTreeMap::<MachineId, Checked>::new();
         loop {
-            let roster = self.next_look().await;
-            let mut reports = self.0.host.rewrap_reports();
-            let me = self.0.signer.id();
+            let roster = self.next_poll().await;
+            let mut reports = self.store.rewrap_reports();
+            let me = self.signer.id();
             reports.sort_by_cached_key(|(archive, _)| {
                 *blake3::keyed_hash(me.as_bytes(), archive.as_bytes()).as_bytes()
             });
@@ -67,7 +67,7 @@ impl Reader {
         for (capsule, rewraps) in rewraps {
             checked.doubts.remove(&capsule);
             // A copy that cannot be read here is as good as none: the archive's is asked for later.
-            let copy = self.0.host.capsule(&capsule).ok().flatten();
+            let copy = self.store.capsule(&capsule).ok().flatten();
             if !copy.is_some_and(|copy| self.is_any_good(&copy, &rewraps)) {
                 checked.doubts.insert(capsule, Unchecked { rewraps, since: Instant::now(), backoff: None });
             }
@@ -107,12 +107,13 @@ impl Reader {
         archive: MachineId,
         after: Serial,
     ) -> Option<(BTreeMap<CapsuleId, Vec<Note>>, Serial)> {
-        let ask = self.0.host.ask(archive, Query::Rewrapped(after));
-        let Reply::Rewrapped { notes, through } = self.0.canvasser.ask_only(archive, ask).await? else {
+        let ask = self.network.ask(archive, Query::Rewrapped(after));
+        let Reply::Rewrapped { notes, through } = self.hedger.ask_only(archive, ask).await? else {
             return None;
         };
         let mut rewraps = BTreeMap::<_, Vec<_>>::new();
-        for note in notes.into_iter().filter_map(|bytes| Note::parse_trusted(self.0.mesh, bytes).ok()) {
+        for note in notes.into_iter().filter_map(|bytes| Note::parse_trusted(self.signer.mesh(), bytes).ok())
+        {
             if let Subject::Rewrap { capsule } = note.subject() {
                 rewraps.entry(capsule).or_default().push(note);
             }
@@ -124,7 +125,7 @@ impl Reader {
     async fn capsules_on(&self, archive: MachineId, ids: &[CapsuleId]) -> Vec<Capsule> {
         let (mut capsules, mut lacking) = (Vec::new(), Vec::new());
         for id in ids {
-            match self.0.host.capsule(id) {
+            match self.store.capsule(id) {
                 Ok(Some(capsule)) => capsules.push(capsule),
                 Ok(None) | Err(_) => lacking.push(*id),
             }
@@ -132,15 +133,17 @@ impl Reader {
         if lacking.is_empty() {
             return capsules;
         }
-        let ask = self.0.host.ask(archive, Query::Capsules(lacking));
-        if let Some(Reply::Capsules(found)) = self.0.canvasser.ask_only(archive, ask).await {
+        let ask = self.network.ask(archive, Query::Capsules(lacking));
+        if let Some(Reply::Capsules(found)) = self.hedger.ask_only(archive, ask).await {
             // One that does not parse stays in doubt, and is asked for again.
-            capsules.extend(found.into_iter().filter_map(|it| Capsule::parse(self.0.mesh, it.capsule).ok()));
+            capsules.extend(
+                found.into_iter().filter_map(|it| Capsule::parse(self.signer.mesh(), it.capsule).ok()),
+            );
         }
         capsules
     }
 
     fn is_any_good(&self, capsule: &Capsule, rewraps: &[Note]) -> bool {
-        self.0.keyring.open(&capsule.without_reader_seal(), rewraps).is_ok()
+        self.keyring.open(&capsule.without_reader_seal(), rewraps).is_ok()
     }
 }

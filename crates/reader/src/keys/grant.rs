@@ -7,8 +7,8 @@ use blindmesh_seal::{GenerationId, MachineId, Note, OsEntropy, SealingKey, Subje
 use blindmesh_sync::Fault;
 use blindmesh_unseal::OpeningKey;
 
+use super::KeyDuties;
 use super::{TURN, Turn};
-use crate::Reader;
 
 /// An envelope that should exist.
 struct Grant {
@@ -17,18 +17,18 @@ struct Grant {
     recipient: (MachineId, SealingKey),
 }
 
-impl Reader {
+impl KeyDuties {
     /// Even the first admin waits a turn, because a heal brings its removals one side at a time.
     pub(super) async fn mint_when_needed(&self) {
         let mut turn = Turn::default();
         loop {
-            let roster = self.next_look().await;
+            let roster = self.next_poll().await;
             // Any record would join the heads of a flood, which peers send each other again until one does.
             let is_wanted = roster.current_generation().is_none() || roster.has_unnamed_heads();
-            let is_needed = is_wanted && roster.is_admin(self.0.signer.id()) && !roster.is_full();
+            let is_needed = is_wanted && roster.is_admin(self.signer.id()) && !roster.is_full();
             if turn.has_come(is_needed, TURN + self.wait(&roster)) {
                 turn = Turn::default();
-                self.0.host.mint().await;
+                self.store.mint().await;
             }
         }
     }
@@ -37,8 +37,8 @@ impl Reader {
     pub(super) async fn grant_when_needed(&self) {
         let (mut turn, mut seen, mut grants) = (Turn::default(), None, Vec::new());
         loop {
-            let roster = self.next_look().await;
-            let state = Some((roster.digest(), self.0.host.envelopes_digest()));
+            let roster = self.next_poll().await;
+            let state = Some((roster.digest(), self.store.envelopes_digest()));
             if seen != state {
                 (seen, grants) = (state, self.missing_grants(&roster));
             }
@@ -51,14 +51,15 @@ impl Reader {
 
     /// An envelope from a machine that is out counts for nothing: only its recipient can tell if it is garbage.
     fn missing_grants(&self, roster: &Roster) -> Vec<Grant> {
-        self.refresh_keyring();
-        let envelopes = self.0.host.envelopes().unwrap_or_default();
+        self.keyring.refresh();
+        // If they cannot be read, all are granted again, which does no harm.
+        let envelopes = self.store.envelopes().unwrap_or_default();
         let is_trusted =
             |note: &&Note| roster.member(note.author()).is_some() || note.author() == roster.recovery_id();
         let granted: BTreeSet<_> =
             envelopes.iter().filter(is_trusted).map(|note| (note.generation(), note.subject())).collect();
         let mut grants = Vec::new();
-        for (generation, secret) in self.0.keyring.keys() {
+        for (generation, secret) in self.keyring.keys() {
             let analysts =
                 roster.analysts().filter_map(|analyst| Some((analyst.id, analyst.sealing_key.as_ref()?)));
             for (recipient, key) in analysts.chain([(roster.recovery_id(), roster.recovery_key())]) {
@@ -78,11 +79,11 @@ impl Reader {
 
     fn grant(&self, roster: &Roster, grants: &[Grant]) {
         let seal = |Grant { generation, secret, recipient: (id, key) }: &Grant| {
-            secret.seal_envelope(&self.0.signer, roster.heads(), *generation, (*id, key), &mut OsEntropy)
+            secret.seal_envelope(&self.signer, roster.heads(), *generation, (*id, key), &mut OsEntropy)
         };
         let envelopes: Vec<_> = grants.iter().map(seal).collect();
-        let added = self.0.host.add_envelopes(&envelopes);
-        if self.0.host.alerts().track_about(Fault::KeysStuck, "granting", added).is_some() {
+        let added = self.store.add_envelopes(&envelopes);
+        if self.store.alerts().track_about(Fault::KeysStuck, "granting", added).is_some() {
             tracing::info!(envelopes = envelopes.len(), "granted generations to those who lacked them");
         }
     }

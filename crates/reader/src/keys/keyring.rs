@@ -1,21 +1,22 @@
 //! The generations whose secrets this analyst has been granted.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use blindmesh_roster::Roster;
 use blindmesh_seal::{Capsule, GenerationId, MachineId, Note, Subject};
 use blindmesh_unseal::{OpeningKey, Seed};
 use parking_lot::{Mutex, RwLock};
 
+use crate::KeyStore;
+
 pub(crate) struct Keyring {
+    store: Arc<dyn KeyStore>,
     analyst: MachineId,
     own: OpeningKey,
     keys: RwLock<BTreeMap<GenerationId, OpeningKey>>,
-    /// Held throughout a refresh, so that nobody goes on with half of its keys.
-    seen: Mutex<Option<Digest>>,
+    /// The digest of the envelopes. It is locked throughout a refresh, so that nobody goes on with half of its keys.
+    seen: Mutex<Option<[u8; 32]>>,
 }
-
-type Digest = [u8; 32];
 
 /// Why a capsule stayed shut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,29 +28,34 @@ pub(crate) enum Shut {
 }
 
 impl Keyring {
-    pub fn new(analyst: MachineId, own: OpeningKey) -> Self {
-        Self { analyst, own, keys: RwLock::default(), seen: Mutex::default() }
+    pub fn new(store: Arc<dyn KeyStore>, analyst: MachineId, own: OpeningKey) -> Self {
+        Self { store, analyst, own, keys: RwLock::default(), seen: Mutex::default() }
     }
 
-    /// Opens new envelopes, and says whether any held a new key. `news` is given the digest of the
-    /// envelopes last seen, and returns them afresh if that has changed.
-    pub fn refresh(&self, news: impl FnOnce(Option<Digest>) -> Option<(Digest, Roster, Vec<Note>)>) -> bool {
-        let mut seen = self.seen.lock();
-        let Some((digest, roster, envelopes)) = news(*seen) else { return false };
-        *seen = Some(digest);
-        let is_ours = |note: &&Note| note.subject() == Subject::Envelope { recipient: self.analyst };
-        let mut grew = false;
-        for note in envelopes.iter().filter(is_ours).filter(|note| self.key(note.generation()).is_none()) {
-            let expected = roster.generation_key(note.generation());
-            if let Some(key) = expected.and_then(|it| self.own.open_envelope(roster.mesh(), note, it).ok()) {
+    /// Opens any envelopes that have arrived since it was last called.
+    pub fn refresh(&self) {
+        let (mut seen, digest) = (self.seen.lock(), Some(self.store.envelopes_digest()));
+        if *seen == digest {
+            return;
+        }
+        // After a failure they are read again next time.
+        let Ok(envelopes) = self.store.envelopes() else { return };
+        *seen = digest;
+        // Taken after the envelopes, it has every generation that they name.
+        let roster = self.store.roster();
+        for note in
+            envelopes.iter().filter(|note| note.subject() == Subject::Envelope { recipient: self.analyst })
+        {
+            if self.key(note.generation()).is_none()
+                && let Some(expected) = roster.generation_key(note.generation())
+                && let Ok(key) = self.own.open_envelope(roster.mesh(), note, expected)
+            {
                 self.keys.write().insert(note.generation(), key);
-                grew = true;
             }
         }
-        grew
     }
 
-    pub fn key(&self, generation: GenerationId) -> Option<OpeningKey> {
+    fn key(&self, generation: GenerationId) -> Option<OpeningKey> {
         self.keys.read().get(&generation).cloned()
     }
 

@@ -12,14 +12,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
+use blindmesh_seal::Signer;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::keyring::{Keyring, Shut};
 pub use self::rewrap::Rewrapped;
-use crate::Reader;
+use crate::hedge::Hedger;
+use crate::seeds::Capsules;
+use crate::{KeyStore, Network};
 
 /// How often each duty looks for work. It asks only this node's own engine.
-const LOOK: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How much longer each analyst waits than the one before it.
 const TURN: Duration = Duration::from_millis(500);
@@ -32,15 +35,40 @@ struct Turn {
 
 impl Turn {
     fn has_come(&mut self, is_needed: bool, wait: Duration) -> bool {
-        self.needed_since = is_needed.then(|| self.needed_since.unwrap_or_else(Instant::now));
-        self.needed_since.is_some_and(|since| since.elapsed() >= wait)
+        if !is_needed {
+            self.needed_since = None;
+            return false;
+        }
+        self.needed_since.get_or_insert_with(Instant::now).elapsed() >= wait
     }
 }
 
-impl Reader {
-    pub(crate) async fn keep_keys(&self) {
+/// The duties of an analyst towards the mesh's keys. Each keeps its state in its own loop.
+pub(crate) struct KeyDuties {
+    network: Arc<dyn Network>,
+    store: Arc<dyn KeyStore>,
+    hedger: Arc<Hedger>,
+    keyring: Arc<Keyring>,
+    capsules: Arc<Capsules>,
+    signer: Signer,
+}
+
+impl KeyDuties {
+    pub fn new(
+        network: Arc<dyn Network>,
+        store: Arc<dyn KeyStore>,
+        hedger: Arc<Hedger>,
+        keyring: Arc<Keyring>,
+        capsules: Arc<Capsules>,
+        signer: Signer,
+    ) -> Self {
+        Self { network, store, hedger, keyring, capsules, signer }
+    }
+
+    /// Calls `may_open_more` at each new key or archive.
+    pub async fn run(&self, may_open_more: impl Fn()) {
         tokio::join!(
-            self.follow_envelopes(),
+            self.follow_envelopes(may_open_more),
             self.mint_when_needed(),
             self.grant_when_needed(),
             self.rewrap_when_needed(),
@@ -49,12 +77,12 @@ impl Reader {
     }
 
     /// Pauses, and then waits until this analyst is a member with a roster known to be fresh.
-    async fn next_look(&self) -> Arc<Roster> {
+    async fn next_poll(&self) -> Arc<Roster> {
         loop {
-            sleep(LOOK).await;
-            let roster = self.0.host.roster();
-            let is_member = roster.member(self.0.signer.id()).is_some();
-            if is_member && self.0.host.is_online() && self.0.host.has_quorum() {
+            sleep(POLL_INTERVAL).await;
+            let roster = self.store.roster();
+            let is_member = roster.member(self.signer.id()).is_some();
+            if is_member && self.network.is_online() && self.store.has_quorum() {
                 return roster;
             }
         }
@@ -63,32 +91,19 @@ impl Reader {
     /// How long a need must have lasted before this analyst meets it.
     #[expect(clippy::cast_possible_truncation, reason = "a count of analysts")]
     fn wait(&self, roster: &Roster) -> Duration {
-        TURN * roster.analysts().take_while(|analyst| analyst.id != self.0.signer.id()).count() as u32
+        TURN * roster.analysts().take_while(|analyst| analyst.id != self.signer.id()).count() as u32
     }
 
-    /// Opens any envelopes that have arrived since it was last called.
-    pub(crate) fn refresh_keyring(&self) {
-        let grew = self.0.keyring.refresh(|seen| {
-            let digest = Some(self.0.host.envelopes_digest()).filter(|digest| Some(*digest) != seen)?;
-            // In this order, the roster has every generation that the envelopes name.
-            let envelopes = self.0.host.envelopes().ok()?;
-            Some((digest, Roster::clone(&self.0.host.roster()), envelopes))
-        });
-        if grew {
-            self.0.intake.retries.nudge();
-        }
-    }
-
-    /// A new key or a new archive may open what stayed sealed.
-    async fn follow_envelopes(&self) {
-        let mut archives = 0;
+    async fn follow_envelopes(&self, may_open_more: impl Fn()) {
+        let (mut keys_before, mut archives_before) = (0, 0);
         loop {
-            self.next_look().await;
-            self.refresh_keyring();
-            let connected = self.0.host.sources(None).len();
-            if std::mem::replace(&mut archives, connected) < connected {
-                self.0.intake.retries.nudge();
+            self.next_poll().await;
+            self.keyring.refresh();
+            let (keys, archives) = (self.keyring.keys().len(), self.network.sources(None).len());
+            if keys > keys_before || archives > archives_before {
+                may_open_more();
             }
+            (keys_before, archives_before) = (keys, archives);
         }
     }
 }

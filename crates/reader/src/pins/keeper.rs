@@ -9,19 +9,20 @@ use std::time::Duration;
 use blindmesh_seal::{Batch, BatchRef, CapsuleId, saturating_usize};
 use blindmesh_sync::{Fault, Keyed};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
-use super::Walk;
 use super::locker::BLOCK_BYTES;
-use crate::intake::describe;
+use super::{Pins, Walk};
+use crate::indexer::describe;
 use crate::ranges::Ciphertext;
+use crate::rounds::after_change;
 use crate::seeds::{Effort, Seeds, capsules_of};
 use crate::tasks::blocking;
 use crate::whole::producers_under;
-use crate::{Error, Reader, Result};
+use crate::{Error, Result};
 
-/// Arrivals that nobody is waiting for gather this long.
-const GATHER: Duration = Duration::from_secs(1);
+/// Arrivals that nobody is waiting for wait this long, and share a round.
+const DELAY: Duration = Duration::from_secs(1);
 /// How often what could not be fetched is tried again, unasked.
 const RETRY: Duration = Duration::from_secs(60);
 
@@ -38,46 +39,42 @@ struct Wanted {
     ciphertext: Ciphertext,
 }
 
-impl Reader {
-    pub(crate) async fn keep_pins(&self) {
-        let (pins, mut changes) = (&self.0.pins, self.0.host.changes());
+impl Pins {
+    pub async fn run(&self) {
+        let mut changes = self.store.changes();
         let (mut tried, mut retry_at) = (Tried::default(), Instant::now() + RETRY);
         loop {
-            let gathered = async {
-                changes.changed().await.ok()?;
-                sleep(GATHER).await;
-                Some(())
-            };
             tokio::select! {
-                () = pins.rounds.wanted() => tried = Tried::default(),
-                () = tokio::time::sleep_until(retry_at) => (tried, retry_at) = (Tried::default(), Instant::now() + RETRY),
-                Some(()) = gathered => {}
+                () = self.rounds.wanted() => tried = Tried::default(),
+                () = sleep_until(retry_at) => (tried, retry_at) = (Tried::default(), Instant::now() + RETRY),
+                () = after_change(&mut changes, DELAY) => {}
             }
             changes.mark_unchanged();
-            let round = pins.rounds.begin();
+            let round = self.rounds.begin();
             let result = tokio::select! {
                 biased;
-                () = pins.changed.notified() => continue,
+                () = self.changed.notified() => continue,
                 result = self.keep_all_owed(&mut tried) => result,
             };
-            if matches!(result, Err(Error::CatalogDamaged)) && self.discard_locker().await.is_ok() {
+            // If it cannot be discarded either, the alert stands, and the next round tries again.
+            if matches!(result, Err(Error::CatalogDamaged)) && self.locker.discard().await.is_ok() {
                 tried = Tried::default();
             }
-            self.0.host.alerts().track(Fault::PinsBehind, result);
-            pins.rounds.end(round, None);
+            self.store.alerts().track(Fault::PinsBehind, result);
+            self.rounds.end(round, None);
         }
     }
 
     async fn keep_all_owed(&self, tried: &mut Tried) -> Result<()> {
         let (prefixes, mut batches) = (self.prefixes()?, 0);
         for (walk, prefixes) in
-            [(Walk::All, Vec::from_iter(self.0.host.keeps_all().then(String::new))), (Walk::Pinned, prefixes)]
+            [(Walk::All, Vec::from_iter(self.store.keeps_all().then(String::new))), (Walk::Pinned, prefixes)]
         {
             if prefixes.is_empty() {
                 continue;
             }
             self.note_arrivals(walk, &prefixes).await?;
-            while self.0.host.is_online()
+            while self.network.is_online()
                 && self.keep_some(walk, &prefixes, &mut tried[walk as usize]).await?
             {}
             self.each_missed(walk, |_| batches += 1).await?;
@@ -89,10 +86,10 @@ impl Reader {
     pub(super) async fn each_missed(&self, walk: Walk, mut visit: impl FnMut(BatchRef)) -> Result<()> {
         let mut after = 0;
         loop {
-            let owed = self.in_locker(move |shelves| shelves.owed(walk, after, ARRIVALS_AT_ONCE)).await?;
+            let owed = self.locker.run(move |shelves| shelves.owed(walk, after, ARRIVALS_AT_ONCE)).await?;
             let Some(&(last, _)) = owed.last() else { return Ok(()) };
             for (_, batch) in owed {
-                if !self.0.host.is_suspect(&batch) {
+                if !self.store.is_suspect(&batch) {
                     visit(batch);
                 }
             }
@@ -101,16 +98,15 @@ impl Reader {
     }
 
     async fn note_arrivals(&self, walk: Walk, prefixes: &[String]) -> Result<()> {
-        let (reader, prefixes) = (self.clone(), prefixes.to_vec());
+        let (store, locker, prefixes) = (self.store.clone(), self.locker.clone(), prefixes.to_vec());
         blocking(move || {
-            let (host, locker) = (&reader.0.host, &reader.0.pins.locker);
             let mut cursor = locker.with(|shelves| shelves.resume(walk, &prefixes))?;
             loop {
-                let (mut batches, next) = host.arrivals(cursor, ARRIVALS_AT_ONCE)?;
+                let (mut batches, next) = store.arrivals(cursor, ARRIVALS_AT_ONCE)?;
                 if batches.is_empty() {
                     return Ok(());
                 }
-                let roster = host.roster();
+                let roster = store.roster();
                 let producers: BTreeSet<_> =
                     prefixes.iter().flat_map(|prefix| producers_under(&roster, prefix)).collect();
                 batches.retain(|batch| producers.contains(&batch.producer));
@@ -124,10 +120,10 @@ impl Reader {
     /// Tries the next few batches that are owed. False if there are none.
     async fn keep_some(&self, walk: Walk, prefixes: &[String], tried: &mut i64) -> Result<bool> {
         let after = *tried;
-        let owed = self.in_locker(move |shelves| shelves.owed(walk, after, BATCHES_AT_ONCE)).await?;
+        let owed = self.locker.run(move |shelves| shelves.owed(walk, after, BATCHES_AT_ONCE)).await?;
         let Some(&(last, _)) = owed.last() else { return Ok(false) };
         let (batches, mut settled) = self.read_owed(owed)?;
-        let seeds = self.open_afresh(capsules_of(batches.values()), Effort::Thorough).await;
+        let seeds = self.capsules.open_afresh(capsules_of(batches.values()), Effort::Thorough).await;
         let mut wanted = Vec::new();
         for (&number, batch) in batches.iter().filter(|(_, batch)| seeds.of(batch).is_some()) {
             let objects =
@@ -136,13 +132,15 @@ impl Reader {
                 self.keep_seals(walk, batch, &seeds.openers, &objects).await?;
             }
             settled.insert(number);
-            let is_held = || self.0.host.is_held(&batch.reference());
-            if !(self.0.host.keeps_all() && is_held()) {
+            let is_held = || self.store.is_held(&batch.reference());
+            if !(self.store.keeps_all() && is_held()) {
                 wanted.extend(objects.into_iter().map(|object| (number, object.ciphertext)));
             }
         }
-        self.keep_blocks(wanted).await?.iter().for_each(|number| _ = settled.remove(number));
-        self.in_locker(move |shelves| settled.into_iter().try_for_each(|number| shelves.settle(number)))
+        let failed = self.keep_blocks(wanted).await?;
+        settled.retain(|number| !failed.contains(number));
+        self.locker
+            .run(move |shelves| settled.into_iter().try_for_each(|number| shelves.settle(number)))
             .await?;
         *tried = last;
         Ok(true)
@@ -154,16 +152,21 @@ impl Reader {
         use blindmesh_store::Error::{Damaged, Missing};
         let (mut batches, mut gone) = (BTreeMap::new(), BTreeSet::new());
         for (number, batch) in owed {
-            match if self.0.host.is_written_off(&batch) { Err(Missing) } else { self.0.host.batch(&batch) } {
-                Err(Damaged | Missing) => _ = gone.insert(number),
-                batch => _ = batches.insert(number, batch?),
+            match self.store.batch(&batch) {
+                Ok(read) if !self.store.is_written_off(&batch) => {
+                    batches.insert(number, read);
+                }
+                Ok(_) | Err(Damaged | Missing) => {
+                    gone.insert(number);
+                }
+                Err(error) => return Err(error.into()),
             }
         }
         Ok((batches, gone))
     }
 
     fn wanted_of(&self, batch: &Batch, seeds: &Seeds, prefixes: &[String]) -> Vec<Wanted> {
-        let arrival = describe(&self.0.host.roster(), batch, seeds.of(batch));
+        let arrival = describe(&self.store.roster(), batch, seeds.of(batch));
         let objects = (0..).zip(batch.items()).zip(arrival.objects).filter_map(|((index, item), object)| {
             let name = arrival.station.name.full_name(&object.label?.name);
             let ciphertext = Ciphertext { id: item.id, size: item.size, batch: arrival.batch, index };
@@ -184,11 +187,12 @@ impl Reader {
         let rows: Vec<_> =
             objects.iter().map(|it| (it.name.clone(), it.ciphertext.id, it.ciphertext.size)).collect();
         let batch = batch.clone();
-        self.in_locker(move |shelves| {
-            capsules.iter().try_for_each(|(id, keyed)| shelves.put_capsule(*id, keyed, walk))?;
-            rows.iter().try_for_each(|(name, id, size)| shelves.put_object(name, *id, *size, &batch))
-        })
-        .await
+        self.locker
+            .run(move |shelves| {
+                capsules.iter().try_for_each(|(id, keyed)| shelves.put_capsule(*id, keyed, walk))?;
+                rows.iter().try_for_each(|(name, id, size)| shelves.put_object(name, *id, *size, &batch))
+            })
+            .await
     }
 
     /// Returns the numbers of the batches of which some block could not be fetched.
@@ -206,13 +210,13 @@ impl Reader {
 
     async fn keep_block(&self, object: Ciphertext, start: u64) -> Result<bool> {
         let id = object.id;
-        if self.in_locker(move |shelves| shelves.has_block(id, start)).await? {
+        if self.locker.run(move |shelves| shelves.has_block(id, start)).await? {
             return Ok(true);
         }
-        let Some(bytes) = self.fetch_from(object, &(start..object.size.min(start + BLOCK_BYTES))).await
+        let Some(bytes) = self.ranges.fetch(object, &(start..object.size.min(start + BLOCK_BYTES))).await
         else {
             return Ok(false);
         };
-        self.in_locker(move |shelves| shelves.put_block(id, start, &bytes)).await.map(|()| true)
+        self.locker.run(move |shelves| shelves.put_block(id, start, &bytes)).await.map(|()| true)
     }
 }

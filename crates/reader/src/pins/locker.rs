@@ -2,10 +2,12 @@
 //!
 //! All of it can be fetched again. So a row that fails its checksum is dropped, and the walks start over.
 
+use std::collections::BTreeMap;
+use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::{fs, io};
 
 use blindmesh_seal::{Batch, BatchRef, CapsuleId, ObjectId, saturating_usize};
 use blindmesh_store::Cursor;
@@ -16,12 +18,14 @@ use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::{Pinned, Walk};
+use crate::catalog::remove_folder;
+use crate::tasks::blocking;
 use crate::{Error, Result};
 
 /// As much as one query fetches.
 pub(super) const BLOCK_BYTES: u64 = QUERY_RANGE_BYTES;
 
-pub(super) struct Locker {
+pub(crate) struct Locker {
     folder: PathBuf,
     exists: AtomicBool,
     db: Mutex<Option<Connection>>,
@@ -35,12 +39,12 @@ impl Locker {
         Self { folder: folder.to_owned(), exists: folder.exists().into(), db: Mutex::default() }
     }
 
-    pub fn exists(&self) -> bool {
+    pub(super) fn exists(&self) -> bool {
         self.exists.load(SeqCst)
     }
 
     /// Does some work in one transaction, creating the file if need be. Blocks.
-    pub fn with<R>(&self, work: impl FnOnce(Shelves<'_>) -> Result<R>) -> Result<R> {
+    pub(super) fn with<R>(&self, work: impl FnOnce(Shelves<'_>) -> Result<R>) -> Result<R> {
         let mut slot = self.db.lock();
         let db = slot.take().map_or_else(|| self.connect(), Ok)?;
         let transaction = slot.insert(db).transaction()?;
@@ -49,20 +53,52 @@ impl Locker {
         Ok(result)
     }
 
-    /// Moves what was deleted out of the write-ahead log too.
-    pub fn scour(&self) -> Result<()> {
-        let db = self.db.lock();
-        Ok(db.as_ref().map_or(Ok(()), |db| db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)"))?)
+    /// The same, on a thread that may block.
+    pub(super) async fn run<R: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(Shelves<'_>) -> Result<R> + Send + 'static,
+    ) -> Result<R> {
+        let this = self.clone();
+        blocking(move || this.with(work)).await
     }
 
-    pub fn discard(&self) -> Result<()> {
-        let mut db = self.db.lock();
-        *db = None;
-        self.exists.store(false, SeqCst);
-        match fs::remove_dir_all(&self.folder) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
-            _ => Ok(()),
+    /// A range of an object's ciphertext, if it is pinned. If it cannot be read here, the archives are asked.
+    pub async fn range(self: &Arc<Self>, id: ObjectId, range: Range<u64>) -> Option<Bytes> {
+        if !self.exists() {
+            return None;
         }
+        self.run(move |shelves| shelves.read(id, range)).await.ok()?
+    }
+
+    /// Those of these capsules that are kept, with what opens them. If they cannot be read here, the archives are asked.
+    pub async fn capsules(self: &Arc<Self>, ids: Vec<CapsuleId>) -> BTreeMap<CapsuleId, Keyed> {
+        if ids.is_empty() || !self.exists() {
+            return BTreeMap::new();
+        }
+        let find = |shelves: Shelves<'_>| {
+            ids.into_iter()
+                .filter_map(|id| Some(shelves.capsule(id).transpose()?.map(|it| (id, it))))
+                .collect()
+        };
+        self.run(find).await.unwrap_or_default()
+    }
+
+    /// Moves what was deleted out of the write-ahead log too.
+    pub(super) async fn scour(self: &Arc<Self>) -> Result<()> {
+        let this = self.clone();
+        let checkpoint = |db: &Connection| db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)");
+        Ok(blocking(move || this.db.lock().as_ref().map_or(Ok(()), checkpoint)).await?)
+    }
+
+    pub(super) async fn discard(self: &Arc<Self>) -> Result<()> {
+        let this = self.clone();
+        blocking(move || {
+            let mut db = this.db.lock();
+            *db = None;
+            this.exists.store(false, SeqCst);
+            remove_folder(&this.folder)
+        })
+        .await
     }
 
     fn connect(&self) -> Result<Connection> {

@@ -6,7 +6,7 @@ use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, EraId, MachineId};
 use blindmesh_store::Run;
 
-use crate::whole::{Hole, doubts_about, holes_of_log};
+use crate::whole::{Fate, Hole, doubts_about, holes_of_log};
 use crate::{Absence, Absent, Doubt, Doubts, Result};
 
 /// What has been seen of each producer's log. It grows with the runs, and not with the batches.
@@ -56,17 +56,15 @@ impl Chains {
 
     /// A folder cannot tell backlog that was still on its gateway from batches that this archive lacks or has lost.
     pub fn doubts(self, roster: &Roster, last_era: impl Fn(&Run) -> Option<EraId>) -> Doubts {
-        let why = |hole: &Hole| if hole.is_loss { Absence::Lost } else { Absence::NotInFolder };
+        let why = |hole: &Hole| if hole.fate == Fate::Lost { Absence::Lost } else { Absence::NotInFolder };
         let mut doubts = Doubts::from_iter((self.damaged > 0).then_some(Doubt::Damaged(self.damaged)));
         for (producer, mut runs) in self.runs {
             runs.sort_unstable();
             let holes = holes_of_log(&runs, roster.member(producer).is_none(), &last_era);
             doubts.extend(doubts_about(roster, producer, &runs, &holes, why));
-            let mut nameless = Absent::new(roster, producer, Absence::NotInFolder);
-            for (_, positions) in self.nameless.iter().filter(|(batch, _)| batch.producer == producer) {
-                positions.iter().for_each(|&position| nameless.add(position..position + 1));
-            }
-            doubts.extend(nameless.located_in(&runs).into_doubt());
+            let nameless = self.nameless.iter().filter(|(batch, _)| batch.producer == producer);
+            let positions = nameless.flat_map(|(_, positions)| positions).map(|&at| at..at + 1);
+            doubts.extend(Absent::doubt(roster, producer, Absence::NotInFolder, positions, &runs));
         }
         doubts
     }

@@ -15,21 +15,22 @@ use std::sync::Arc;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchId, BatchRef, CapsuleId, ObjectId};
-use blindmesh_store::{Disk, Run, scan};
-use blindmesh_unseal::{RangeDecryptor, RecoveryKey, Seed, object_key, open_label};
-use futures_util::FutureExt;
+use blindmesh_store::{CutBodies, Disk, Run, scan};
+use blindmesh_unseal::{RecoveryKey, Seed};
+use bytes::Bytes;
 use tempfile::TempDir;
 
 use self::chains::Chains;
-use self::shelf::{Ciphertext, Shelf};
+use self::shelf::Shelf;
 use crate::catalog::{Catalog, Snapshot};
-use crate::intake::describe;
+use crate::indexer::describe;
 use crate::labels::Digest;
-use crate::layout::{Layout, each_version};
-use crate::object::Located;
-use crate::repeats::{Evidence, layout_in};
+use crate::layout::{Layout, Lookup, each_version};
+use crate::object::{Body, Located, Opened};
+use crate::repeats::Evidence;
 use crate::resolve::{Resolved, Which, resolve};
-use crate::slices::{Joiner, Shape, stretches};
+use crate::slices::{Joiner, plannable};
+use crate::tasks::at_once;
 use crate::visibility::Visibility;
 use crate::{Answer, Doubts, Error, Result, Stat};
 
@@ -79,7 +80,7 @@ pub enum Salvaged<'a> {
 /// A file that can be read from a [`Salvage`].
 pub struct SalvagedFile<'a> {
     salvage: &'a Salvage,
-    layout: Layout,
+    layout: Box<Layout>,
 }
 
 impl Salvage {
@@ -136,14 +137,12 @@ impl Salvage {
     }
 
     fn find(&self, name: &str, which: Which) -> Result<Resolved<Answer<SalvagedFile<'_>>>> {
-        let (visibility, file) = (self.visibility(), |layout| SalvagedFile { salvage: self, layout });
-        self.catalog.read(|snapshot| {
-            resolve(name, which, snapshot, &visibility)?.try_map(|choice| {
-                let evidence = InSnapshot { salvage: self, snapshot };
-                let answer = choice.read(&self.doubts)?.without_repeats(&evidence);
-                Ok(answer.now_or_never().expect("nothing here waits").map(file))
-            })
-        })
+        let visibility = self.visibility();
+        let found = self.catalog.read(|snapshot| {
+            resolve(name, which, snapshot, &visibility)?.try_map(|choice| choice.read(&self.doubts))
+        })?;
+        let file = |layout| SalvagedFile { salvage: self, layout: Box::new(layout) };
+        found.try_map(|answer| Ok(at_once(answer.without_repeats(self)).map(file)))
     }
 
     fn versions(&self, name: &str) -> Result<Vec<Salvaged<'_>>> {
@@ -165,17 +164,6 @@ impl Salvage {
             })
         })?;
         Ok(found)
-    }
-
-    /// Why it cannot be had is not told: the conflict that it might have ended then stands.
-    fn digest_of(&self, id: ObjectId, snapshot: &Snapshot) -> Option<Digest> {
-        let (batch, index) = snapshot.places(&id).ok()?.pop()?;
-        let batch = self.shelf.batch(batch.id).ok()??;
-        let (seed, cover) = self.seeds_of(&batch).ok()??;
-        let item = batch.items().nth(index as usize).filter(|item| item.id == id)?;
-        let key = object_key(&batch, index, &seed, cover.as_deref()).ok()?;
-        let label = open_label(self.roster.mesh(), batch.producer(), &key, &item).ok()?;
-        Digest::of(&label, label.packed.or(item.payload_len())?)
     }
 
     fn visibility(&self) -> Visibility<'_> {
@@ -285,74 +273,65 @@ impl Salvage {
         Ok(seeds.get(&id).cloned())
     }
 
-    fn open_object(&self, object: &Located) -> Result<Intact> {
+    /// Writes a range of an object's plaintext.
+    async fn write_object(&self, object: &Located, range: Range<u64>, out: &mut dyn Write) -> Result<()> {
         let mut intact =
             object.places.iter().filter_map(|(batch, index)| self.shelf.object(batch.id, *index).transpose());
         let (batch, index, ciphertext) = intact.next().ok_or(Error::NotIntact(object.id))??;
-        let (seed, cover) = self.seeds_of(&batch)?.ok_or(Error::NotIntact(object.id))?;
-        let item = batch.items().nth(index as usize).ok_or(Error::NotIntact(object.id))?;
-        let start = ciphertext.read(RangeDecryptor::start_range(item.size))?;
-        let (mesh, producer) = (self.roster.mesh(), batch.producer());
-        let open = || {
-            let key = object_key(&batch, index, &seed, cover.as_deref()).ok()?;
-            let decryptor = RangeDecryptor::new(mesh, producer, &key, item.size, &start).ok()?;
-            let payload_len = item.payload_len().filter(|&len| len == decryptor.payload_len())?;
-            let shape = Shape::new(open_label(mesh, producer, &key, &item).ok()?.packed, payload_len).ok()?;
-            Some(Intact { id: item.id, size: item.size, ciphertext, decryptor, shape })
-        };
-        open().ok_or(Error::NotIntact(object.id))
-    }
-}
-
-/// An object whose key is known, and whose start has matched it.
-struct Intact {
-    id: ObjectId,
-    size: u64,
-    ciphertext: Ciphertext,
-    decryptor: RangeDecryptor,
-    shape: Shape,
-}
-
-impl Intact {
-    /// Writes a range of its plaintext.
-    fn write(&self, range: Range<u64>, out: &mut dyn Write) -> Result<()> {
-        let (mut joiner, garbage) = (Joiner::default(), |_| Error::NotIntact(self.id));
-        for stretch in stretches(range) {
-            let index = self.payload(self.shape.index_range(&stretch))?;
-            for slice in self.shape.slices(stretch, &index).map_err(garbage)? {
-                let bytes = self.payload(slice.payload.clone())?;
-                for portion in joiner.push(slice, bytes.into()) {
-                    out.write_all(&portion.into_plaintext().map_err(garbage)?)?;
+        let (opened, mut joiner) =
+            (self.open_object(object.id, (&batch, index), ciphertext)?, Joiner::default());
+        for range in plannable(range) {
+            for slice in opened.plan(range).await? {
+                let bytes = opened.read_payload(slice.payload.clone()).await?;
+                for portion in joiner.push(slice, bytes) {
+                    out.write_all(&portion.into_plaintext().map_err(|_| Error::Garbage(object.id))?)?;
                 }
             }
         }
         Ok(())
     }
 
-    fn payload(&self, range: Range<u64>) -> Result<Vec<u8>> {
-        let ciphertext = self.ciphertext.read(RangeDecryptor::ciphertext_range(self.size, &range))?;
-        self.decryptor.decrypt(range, &ciphertext).map_err(|_| Error::NotIntact(self.id))
+    fn open_object(
+        &self,
+        id: ObjectId,
+        (batch, index): (&Batch, u32),
+        ciphertext: CutBodies,
+    ) -> Result<Opened> {
+        let (seed, cover) = self.seeds_of(batch)?.ok_or(Error::NotIntact(id))?;
+        Opened::new(
+            self.roster.mesh(),
+            id,
+            (batch, index),
+            (&seed, cover.as_deref()),
+            Body::Local(ciphertext),
+        )
     }
 }
 
-/// A salvage, in the middle of a query.
-struct InSnapshot<'a> {
-    salvage: &'a Salvage,
-    snapshot: &'a Snapshot<'a>,
+impl Lookup for Salvage {
+    async fn query<R: Send + 'static>(
+        &self,
+        query: impl Fn(&Snapshot, &Visibility) -> Result<R> + Send + Sync + 'static,
+    ) -> Result<R> {
+        self.catalog.read(|snapshot| query(snapshot, &self.visibility()))
+    }
 }
 
-impl Evidence for InSnapshot<'_> {
+impl Evidence for Salvage {
     async fn digest_of(&self, part: ObjectId) -> Option<Digest> {
-        self.salvage.digest_of(part, self.snapshot)
-    }
-
-    async fn layout_of(&self, name: &str, version: ObjectId) -> Option<Layout> {
-        layout_in(name, version, self.snapshot, &self.salvage.visibility()).ok()?
+        let (batch, index) = self.catalog.read(|snapshot| snapshot.places(&part)).ok()?.pop()?;
+        let batch = self.shelf.batch(batch.id).ok()??;
+        // Only its label is wanted, so its bytes need not be here.
+        let opened = self.open_object(part, (&batch, index), CutBodies::Small(Bytes::new())).ok()?;
+        Digest::of(&opened.label, opened.plaintext_len())
     }
 
     async fn hash_of(&self, layout: Layout, range: Range<u64>) -> Option<blake3::Hash> {
         let mut hasher = blake3::Hasher::new();
-        SalvagedFile { salvage: self.salvage, layout }.write_range(range, &mut hasher).ok()?;
+        SalvagedFile { salvage: self, layout: Box::new(layout) }
+            .write_range(range, &mut hasher)
+            .await
+            .ok()?;
         Some(hasher.finalize())
     }
 }
@@ -365,19 +344,18 @@ impl SalvagedFile<'_> {
 
     /// Writes its plaintext. After an error, what was written is true but not all of it.
     pub fn write_to(&self, out: &mut dyn Write) -> Result<()> {
-        self.write_range(0..self.stat().size, out)
+        match at_once(self.write_range(0..self.stat().size, out)) {
+            // Here there is no other seal to try, and no other copy.
+            Err(Error::Garbage(id)) => Err(Error::NotIntact(id)),
+            written => written,
+        }
     }
 
-    fn write_range(&self, range: Range<u64>, out: &mut dyn Write) -> Result<()> {
-        for piece in self.layout.pieces.iter().filter(|it| range.start <= it.end() && it.start <= range.end) {
-            let gap = || Error::Incomplete {
-                name: self.stat().name.clone(),
-                gap: piece.start..piece.end(),
-                doubts: Doubts::default(),
-            };
-            self.salvage
-                .open_object(piece.object.as_ref().ok_or_else(gap)?)?
-                .write(piece.clip(&range), out)?;
+    async fn write_range(&self, range: Range<u64>, out: &mut dyn Write) -> Result<()> {
+        for index in self.layout.pieces_within(&range)? {
+            for (object, bytes) in self.layout.objects_at(index, &range, self.salvage).await? {
+                self.salvage.write_object(&object, bytes, out).await?;
+            }
         }
         Ok(())
     }

@@ -1,14 +1,12 @@
 //! Where in an archive's files each batch's bodies lie, and its capsules. There may be too many to keep in memory.
 
 use std::cell::RefCell;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId, MeshId, ObjectId, saturating_usize};
 use blindmesh_store::scan::{Found, FoundBodies};
-use blindmesh_store::{Disk, LargeFile};
-use bytes::Bytes;
+use blindmesh_store::{CutBodies, Disk, LargeFile};
 use rusqlite::{Connection, OptionalExtension, params};
 
 use crate::{Error, Result};
@@ -26,12 +24,6 @@ struct Placed {
     batch: Batch,
     path: String,
     offset: u64,
-}
-
-/// An object's bytes, checked against its id before they are handed over.
-pub(super) enum Ciphertext {
-    Small(Bytes),
-    Large(LargeFile),
 }
 
 impl Shelf {
@@ -77,18 +69,18 @@ impl Shelf {
     }
 
     /// The batch, `index` and the object there, unless its bytes are missing or plainly damaged.
-    pub fn object(&self, id: BatchId, index: u32) -> Result<Option<(Batch, u32, Ciphertext)>> {
+    pub fn object(&self, id: BatchId, index: u32) -> Result<Option<(Batch, u32, CutBodies)>> {
         let Some(Placed { batch, path, offset }) = self.placed(id)? else { return Ok(None) };
         let Some(item) = batch.items().nth(index as usize) else { return Ok(None) };
         let ciphertext = if batch.is_large() {
-            LargeFile::open(&*self.disk, &path, item.id, item.size).ok().map(Ciphertext::Large)
+            LargeFile::open(&*self.disk, &path, item.id, item.size).ok().map(CutBodies::Large)
         } else {
             let before: u64 = batch.items().take(index as usize).map(|earlier| earlier.size).sum();
             let bytes = self
                 .disk
                 .open(&path)
                 .and_then(|file| file.read_at(offset + before, saturating_usize(item.size)));
-            bytes.ok().filter(|bytes| ObjectId::of(bytes) == item.id).map(Ciphertext::Small)
+            bytes.ok().filter(|bytes| ObjectId::of(bytes) == item.id).map(CutBodies::Small)
         };
         Ok(ciphertext.map(|ciphertext| (batch.clone(), index, ciphertext)))
     }
@@ -106,15 +98,5 @@ impl Shelf {
             *last = Some(Placed { batch, path, offset: offset as u64 });
         }
         Ok(last.clone())
-    }
-}
-
-impl Ciphertext {
-    pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
-        match self {
-            _ if range.is_empty() => Ok(Bytes::new()),
-            Self::Small(bytes) => Ok(bytes.slice(saturating_usize(range.start)..saturating_usize(range.end))),
-            Self::Large(file) => Ok(file.read(range.start, saturating_usize(range.end - range.start))?),
-        }
     }
 }

@@ -1,41 +1,46 @@
 //! Putting a file that grew back together from its parts.
 //!
-//! A part's marks stand for all the bytes before it, and all up to its end. So a file is the parts that
-//! lead back from its end, each step matching marks: two histories can never be mixed, and it does no harm
+//! A part's marks stand for all the bytes before it, and all up to its end. So a file is a route of parts from
+//! its start to its end, each step matching marks: two histories can never be mixed, and it does no harm
 //! if bytes were saved twice, or in other cuts.
+//!
+//! A year's file can have half a million parts. So they pass through in order of offset, and a route remembers each
+//! full page of them only by its two ends. A read finds a page's parts again when it gets there.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
+use std::mem;
 use std::ops::Range;
+use std::rc::Rc;
 
 use blindmesh_seal::{Mark, Part};
 
 use super::unmarked;
 
+const PAGE_PARTS: usize = 1024;
+/// A part that was saved twice, with more than this many between, is listed as a version of its own.
+const RECENT_JOINTS: usize = 4096;
+
 /// One part of a file, with what a reader knows of it.
 #[derive(Clone)]
-pub(crate) struct Stretch<T> {
+pub(crate) struct FilePart<T> {
     pub object: T,
     pub part: Part,
     pub size: u64,
     pub time_ns: u64,
-    /// Whether it is retracted.
-    pub is_hidden: bool,
+    pub is_retracted: bool,
 }
 
 /// An offset in one history of a file.
-type Joint = (u64, Mark);
+pub(crate) type Joint = (u64, Mark);
 
-impl<T> Stretch<T> {
+impl<T> FilePart<T> {
     pub fn end(&self) -> u64 {
         self.part.offset.saturating_add(self.size)
     }
 
-    pub fn end_joint(&self) -> Option<Joint> {
-        self.part.marks.map(|marks| (self.end(), marks.after))
-    }
-
-    fn start_joint(&self) -> Option<Joint> {
-        self.part.marks.map(|marks| (self.part.offset, marks.before))
+    /// Its start and its end, unless it is of the first format.
+    pub fn joints(&self) -> Option<Range<Joint>> {
+        self.part.marks.map(|marks| (self.part.offset, marks.before)..(self.end(), marks.after))
     }
 
     fn follows_unmarked(&self) -> bool {
@@ -43,15 +48,23 @@ impl<T> Stretch<T> {
     }
 }
 
-/// A stretch of the file as it is read.
+/// Some bytes of the file as it is read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Piece<T> {
     /// Where it starts in the file.
     pub start: u64,
-    /// `None` for a gap: a part that has not arrived.
-    pub object: Option<T>,
-    /// The bytes of that object.
+    pub content: Content<T>,
+    /// Which bytes of the content.
     pub range: Range<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Content<T> {
+    /// Parts that have not arrived.
+    Gap,
+    Object(T),
+    /// All the parts between two joints.
+    Page(Range<Joint>),
 }
 
 impl<T> Piece<T> {
@@ -59,148 +72,206 @@ impl<T> Piece<T> {
         self.start.saturating_add(self.range.end - self.range.start)
     }
 
-    /// The bytes of the object that fall in this range of the file.
+    pub fn object(&self) -> Option<&T> {
+        if let Content::Object(object) = &self.content { Some(object) } else { None }
+    }
+
+    /// The bytes of the content that fall in this range of the file.
     pub fn clip(&self, file: &Range<u64>) -> Range<u64> {
         let within = |offset: u64| self.range.start + (offset.clamp(self.start, self.end()) - self.start);
         within(file.start)..within(file.end)
     }
 
-    /// Adds a piece where the last one ends.
-    pub(super) fn push(pieces: &mut Vec<Self>, object: Option<T>, range: Range<u64>) {
-        pieces.push(Self { start: pieces.last().map_or(0, Self::end), object, range });
+    /// Adds a piece where the last one ends, unless it is empty.
+    pub(super) fn push(pieces: &mut Vec<Self>, content: Content<T>, range: Range<u64>) {
+        if !range.is_empty() {
+            pieces.push(Self { start: size_of(pieces), content, range });
+        }
     }
 }
 
-/// A file, laid out.
+pub(crate) fn size_of<T>(pieces: &[Piece<T>]) -> u64 {
+    pieces.last().map_or(0, Piece::end)
+}
+
+/// A file, laid out. What only retracted parts hold is cut out, and what no part holds is a gap, never closed silently.
+#[derive(Clone)]
 pub(crate) struct Stitched<T> {
     pub pieces: Vec<Piece<T>>,
+    /// The bytes that were cut out, as they were written, in order. Each has the place at which they would be read.
+    pub cuts: Vec<(u64, Range<u64>)>,
     /// If it goes on from unmarked parts that overlap, and so may be of two histories: one of those.
     pub ambiguous: Option<T>,
-    /// Every place at which a part is known to end inside this very history.
-    joints: HashSet<Joint>,
 }
 
-impl<T> Stitched<T> {
-    pub fn size(&self) -> u64 {
-        self.pieces.last().map_or(0, Piece::end)
-    }
-
-    /// Whether the file begins with all the bytes up to this part's end.
-    pub fn descends_from<U>(&self, other: &Stretch<U>) -> bool {
-        other.end() == 0 || other.end_joint().is_some_and(|joint| self.joints.contains(&joint))
-    }
-}
-
-/// The file that ends with `last`, given all the parts of the same producer and file.
-///
-/// What only hidden parts hold is cut out, and what no part holds is kept as a gap, never closed silently.
-pub(crate) fn stitch<T: Clone>(parts: Vec<Stretch<T>>, last: &Stretch<T>) -> Stitched<T> {
-    let (mut marked, unmarked): (Vec<_>, Vec<_>) = parts.into_iter().partition(|it| it.part.marks.is_some());
-    let Some(end) = last.end_joint() else {
-        let pieces = unmarked::stitch(unmarked, last.end());
-        return Stitched { pieces, ambiguous: None, joints: HashSet::new() };
-    };
-    marked.sort_by_key(|part| (part.end(), part.size == 0));
-    let graph = Graph::new(&marked);
-    let mut joints = HashSet::new();
-    let steps = graph.walk_back(end, &mut joints);
-
-    let (mut pieces, mut ambiguous, mut reached) = (Vec::new(), None, 0);
-    if let Some(first) = steps.last().filter(|first| first.follows_unmarked()) {
-        reached = first.part.offset;
-        ambiguous = unmarked::overlapping(&unmarked, reached);
-        pieces = unmarked::stitch(unmarked, reached);
-    }
-    for step in steps.into_iter().rev() {
-        push_gap(&mut pieces, reached..step.part.offset);
-        if step.size > 0 && !step.is_hidden {
-            Piece::push(&mut pieces, Some(step.object.clone()), 0..step.size);
-        }
-        reached = step.end();
-    }
-    push_gap(&mut pieces, reached..last.end());
-    Stitched { pieces, ambiguous, joints }
-}
-
-fn push_gap<T>(pieces: &mut Vec<Piece<T>>, gap: Range<u64>) {
-    if !gap.is_empty() {
-        Piece::push(pieces, None, 0..gap.end - gap.start);
-    }
-}
-
-/// What is wrong with a way back to the start of the file, worst first.
+/// What is wrong with a route, worst first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Cost {
     missing_bytes: u64,
-    hidden_bytes: u64,
+    retracted_bytes: u64,
     parts: u64,
 }
 
-/// A file's marked parts, in order of their ends, and the best one that ends at each joint.
-struct Graph<'a, T> {
-    parts: &'a [Stretch<T>],
-    best: HashMap<Joint, (Cost, &'a Stretch<T>)>,
+/// Parts that follow each other. Marks prove nothing across a gap, so whatever lies before one is a version of its own.
+#[derive(Clone)]
+struct Route<T> {
+    cost: Cost,
+    /// Where its first part starts, and whether unmarked parts come before that.
+    origin: (u64, bool),
+    file: Stitched<T>,
+    /// Where the page that is being filled starts: its joint, and the index of its first piece.
+    page: (Joint, usize),
 }
 
-impl<'a, T> Graph<'a, T> {
-    fn new(parts: &'a [Stretch<T>]) -> Self {
-        let mut best = HashMap::<_, (Cost, _)>::with_capacity(parts.len());
-        // An empty part leads nowhere, unless to the unmarked ones.
-        for part in parts.iter().filter(|part| part.size > 0 || part.follows_unmarked()) {
-            let before = part.start_joint().filter(|_| !part.follows_unmarked());
-            let unreached = Cost { missing_bytes: before.map_or(0, |(offset, _)| offset), ..Cost::default() };
-            let mut cost = before.and_then(|joint| best.get(&joint)).map_or(unreached, |&(cost, _)| cost);
-            cost.hidden_bytes += if part.is_hidden { part.size } else { 0 };
-            cost.parts += 1;
-            if let Some(end) = part.end_joint().filter(|end| best.get(end).is_none_or(|known| cost < known.0))
+impl<T> Route<T> {
+    fn starting_at(joint: Joint, follows_unmarked: bool) -> Self {
+        let cost = Cost { missing_bytes: if follows_unmarked { 0 } else { joint.0 }, ..Cost::default() };
+        let file = Stitched { pieces: Vec::new(), cuts: Vec::new(), ambiguous: None };
+        Self { cost, origin: (joint.0, follows_unmarked), file, page: (joint, 0) }
+    }
+
+    fn cost_with(&self, part: &FilePart<T>) -> Cost {
+        let retracted_bytes =
+            self.cost.retracted_bytes.saturating_add(if part.is_retracted { part.size } else { 0 });
+        Cost { retracted_bytes, parts: self.cost.parts + 1, ..self.cost }
+    }
+
+    fn push(&mut self, part: FilePart<T>, end: Joint, page_parts: usize) {
+        self.cost = self.cost_with(&part);
+        let Stitched { pieces, cuts, .. } = &mut self.file;
+        if part.is_retracted {
+            cuts.push((size_of(pieces), part.part.offset..part.end()));
+        } else {
+            Piece::push(pieces, Content::Object(part.object), 0..part.size);
+        }
+        let (start, first) = self.page;
+        if pieces.len() - first == page_parts {
+            let bytes = size_of(pieces) - pieces[first].start;
+            pieces.truncate(first);
+            Piece::push(pieces, Content::Page(start..end), 0..bytes);
+            self.page = (end, pieces.len());
+        }
+    }
+}
+
+/// Takes one file's parts in order of offset, the empty ones first, and keeps the best route to each joint.
+pub(crate) struct Stitcher<T> {
+    /// The routes that end at the offset that has been reached.
+    here: BTreeMap<Joint, Rc<Route<T>>>,
+    /// Those that end further on. Each one's last part is added only there, by when it seldom has to be copied.
+    ahead: BTreeMap<Joint, (Rc<Route<T>>, FilePart<T>)>,
+    unmarked: Vec<FilePart<T>>,
+    /// Whether routes start at one joint only.
+    is_anchored: bool,
+    page_parts: usize,
+}
+
+impl<T: Clone> Stitcher<T> {
+    pub fn new() -> Self {
+        let (here, ahead, unmarked) = Default::default();
+        Self { here, ahead, unmarked, is_anchored: false, page_parts: PAGE_PARTS }
+    }
+
+    /// Ignores every part that does not lead on from this joint.
+    pub fn starting_at(joint: Joint) -> Self {
+        let here = BTreeMap::from([(joint, Rc::new(Route::starting_at(joint, false)))]);
+        Self { here, is_anchored: true, ..Self::new() }
+    }
+
+    pub fn without_pages(self) -> Self {
+        Self { page_parts: usize::MAX, ..self }
+    }
+
+    pub fn add(&mut self, part: FilePart<T>) {
+        let Some(Range { start, end }) = part.joints() else { return self.unmarked.push(part) };
+        self.advance_to(start.0);
+        // An empty part leads nowhere, unless from the unmarked ones.
+        if part.size == 0 && !part.follows_unmarked() {
+            return;
+        }
+        let route = match self.here.get(&start) {
+            Some(route) if self.is_anchored || !part.follows_unmarked() => route.clone(),
+            None if self.is_anchored => return,
+            _ => Rc::new(Route::starting_at(start, part.follows_unmarked())),
+        };
+        if self.ahead.get(&end).is_none_or(|(known, last)| route.cost_with(&part) < known.cost_with(last)) {
+            self.ahead.insert(end, (route, part));
+        }
+    }
+
+    fn advance_to(&mut self, offset: u64) {
+        self.here.retain(|joint, _| joint.0 == offset);
+        while let Some(entry) = self.ahead.first_entry().filter(|entry| entry.key().0 <= offset) {
+            let (joint, (mut route, part)) = entry.remove_entry();
+            if joint.0 == offset
+                && self.here.get(&joint).is_none_or(|known| route.cost_with(&part) < known.cost)
             {
-                best.insert(end, (cost, part));
+                Rc::make_mut(&mut route).push(part, joint, self.page_parts);
+                self.here.insert(joint, route);
             }
         }
-        Self { parts, best }
     }
 
-    /// The parts that lead back from `end`, last first, as far as a gap. Marks prove nothing across one, so
-    /// whatever lies before it is a version of its own.
-    fn walk_back(&self, end: Joint, joints: &mut HashSet<Joint>) -> Vec<&'a Stretch<T>> {
-        let (mut steps, mut next) = (Vec::new(), Some(end));
-        while let Some(joint) = next.filter(|&(offset, _)| offset > 0) {
-            joints.insert(joint);
-            let Some(&(_, part)) = self.best.get(&joint) else { break };
-            steps.push(part);
-            next = part.start_joint().filter(|_| !part.follows_unmarked());
-        }
-        self.add_ancestors(joints);
-        steps
+    fn route_to(&mut self, end: Joint) -> Option<Route<T>> {
+        self.advance_to(end.0);
+        self.here.remove(&end).map(Rc::unwrap_or_clone)
     }
 
-    /// Adds the joints on every other way back, such as those of rows that were later saved again as one.
-    fn add_ancestors(&self, joints: &mut HashSet<Joint>) {
-        for part in self.parts.iter().rev() {
-            if part.end_joint().is_some_and(|end| joints.contains(&end)) {
-                joints.extend(part.start_joint());
-            }
+    /// The parts that lead to a joint, if any do.
+    pub fn parts_up_to(mut self, end: Joint) -> Option<Stitched<T>> {
+        Some(self.route_to(end)?.file)
+    }
+
+    /// The whole file that ends with `last`. No part that starts beyond its end may have been added.
+    pub fn file_up_to(mut self, last: &FilePart<T>) -> Stitched<T> {
+        let route = match last.joints() {
+            Some(Range { end, .. }) => self.route_to(end).unwrap_or_else(|| Route::starting_at(end, false)),
+            None => Route::starting_at((last.end(), Mark::default()), true),
+        };
+        let (origin, follows_unmarked) = route.origin;
+        let mut file = Stitched { pieces: Vec::new(), cuts: Vec::new(), ambiguous: None };
+        if follows_unmarked {
+            let retracted = self.unmarked.iter().filter(|it| it.is_retracted && it.part.offset < origin);
+            file.cuts.extend(retracted.map(|it| (0, it.part.offset..it.end())));
+            file.ambiguous = last.part.marks.and_then(|_| unmarked::overlapping(&self.unmarked, origin));
+            file.pieces = unmarked::stitch(self.unmarked, origin);
+        } else {
+            Piece::push(&mut file.pieces, Content::Gap, 0..origin);
         }
+        let before = size_of(&file.pieces);
+        file.cuts.extend(route.file.cuts.into_iter().map(|(at, bytes)| (before.saturating_add(at), bytes)));
+        for piece in route.file.pieces {
+            Piece::push(&mut file.pieces, piece.content, piece.range);
+        }
+        file
     }
 }
 
 /// Picks out the parts that nothing goes on from, when it is shown one name's parts from the latest back.
 #[derive(Default)]
 pub(crate) struct Tips {
-    passed: HashSet<(u64, Joint)>,
+    /// Where parts begin whose predecessors have not been shown yet.
+    awaited: HashSet<(u64, Joint)>,
+    /// Where the latest parts ended, and those before them.
+    recent: [HashSet<(u64, Joint)>; 2],
     unmarked_files: HashSet<u64>,
 }
 
 impl Tips {
-    pub fn is_tip<T>(&mut self, part: &Stretch<T>) -> bool {
+    pub fn is_tip<T>(&mut self, part: &FilePart<T>) -> bool {
         let file = part.part.file;
-        let Some((start, end)) = part.start_joint().zip(part.end_joint()) else {
-            return self.unmarked_files.insert(file);
-        };
-        let is_tip = self.passed.insert((file, end));
-        self.passed.insert((file, start));
-        self.unmarked_files.extend(part.follows_unmarked().then_some(file));
-        is_tip
+        let Some(Range { start, end }) = part.joints() else { return self.unmarked_files.insert(file) };
+        let was_awaited = self.awaited.remove(&(file, end));
+        let is_repeat = self.recent.iter().any(|recent| recent.contains(&(file, end)));
+        if self.recent[0].len() == RECENT_JOINTS {
+            self.recent[1] = mem::take(&mut self.recent[0]);
+        }
+        self.recent[0].insert((file, end));
+        self.awaited.insert((file, start));
+        if part.follows_unmarked() {
+            self.unmarked_files.insert(file);
+        }
+        !was_awaited && !is_repeat
     }
 }
 
@@ -212,13 +283,13 @@ pub(super) mod tests {
 
     use super::*;
 
-    pub type Text = Stretch<&'static str>;
+    pub type Text = FilePart<&'static str>;
 
-    /// A part with no marks. Capitals are hidden.
+    /// A part with no marks. Capitals are retracted.
     pub fn unmarked(offset: u64, text: &'static str, time_ns: u64) -> Text {
-        let (part, is_hidden) =
+        let (part, is_retracted) =
             (Part { file: 1, offset, marks: None, more_follows: false }, text.contains(char::is_uppercase));
-        Stretch { object: text, part, size: text.len() as u64, time_ns, is_hidden }
+        FilePart { object: text, part, size: text.len() as u64, time_ns, is_retracted }
     }
 
     /// `"ab|cd"` is the part `cd`, of a file that begins `abcd`. With `>` it follows unmarked parts.
@@ -239,14 +310,37 @@ pub(super) mod tests {
     pub fn text(pieces: &[Piece<&'static str>], range: Range<u64>) -> String {
         let text = |piece: &Piece<&'static str>| {
             let Range { start, end } = piece.clip(&range);
-            &piece.object.unwrap_or("????????")[start as usize..end as usize]
+            &piece.object().unwrap_or(&"????????")[start as usize..end as usize]
         };
         pieces.iter().map(text).collect()
     }
 
+    fn fed(
+        mut stitcher: Stitcher<&'static str>,
+        parts: &[Text],
+        offsets: Range<u64>,
+    ) -> Stitcher<&'static str> {
+        let mut parts = Vec::from_iter(parts.iter().filter(|it| offsets.contains(&it.part.offset)).cloned());
+        parts.sort_by_key(|it| (it.part.offset, it.size > 0));
+        parts.into_iter().for_each(|part| stitcher.add(part));
+        stitcher
+    }
+
+    /// With pages of two parts, each of which is then looked up again.
     fn ending_with_last(parts: Vec<Text>) -> Stitched<&'static str> {
-        let last = parts.last().unwrap().clone();
-        stitch(parts, &last)
+        let last = parts.last().unwrap();
+        let mut file =
+            fed(Stitcher { page_parts: 2, ..Stitcher::new() }, &parts, 0..last.end() + 1).file_up_to(last);
+        for piece in mem::take(&mut file.pieces) {
+            let mut found = vec![piece.clone()];
+            if let Content::Page(Range { start, end }) = piece.content {
+                let stitcher = fed(Stitcher::starting_at(start), &parts, start.0..end.0);
+                found = stitcher.parts_up_to(end).unwrap().pieces;
+            }
+            found.into_iter().for_each(|it| Piece::push(&mut file.pieces, it.content, it.range));
+            assert_eq!(size_of(&file.pieces), piece.start + piece.range.end - piece.range.start);
+        }
+        file
     }
 
     fn read(stories: &[&'static str]) -> String {
@@ -300,8 +394,12 @@ pub(super) mod tests {
 
     #[test]
     fn a_file_descends_from_every_part_on_any_way_back_and_from_no_other() {
-        let file = ending_with_last(["|a", "a|b", "ab|c", "a|x", "a|bc"].map(part).into());
-        assert_eq!(["|a", "a|b", "a|x"].map(|story| file.descends_from(&part(story))), [true, true, false]);
+        let parts = ["|a", "a|b", "ab|c", "a|x", "a|bc"].map(part);
+        let descends_from = |story| {
+            let (start, end) = (part(story).joints().unwrap().end, parts[4].joints().unwrap().end);
+            fed(Stitcher::starting_at(start), &parts, start.0..end.0).parts_up_to(end).is_some()
+        };
+        assert_eq!(["|a", "a|b", "a|x"].map(descends_from), [true, true, false]);
     }
 
     #[test]

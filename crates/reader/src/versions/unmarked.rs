@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use super::{Piece, Stretch};
+use super::{Content, FilePart, Piece};
 
 /// The file's first `end` bytes.
 ///
 /// A gateway that was restored from an image went on from an old offset, with other rows. So parts can
 /// disagree, and those of one life are read alone wherever they make the whole file.
-pub(super) fn stitch<T>(mut parts: Vec<Stretch<T>>, end: u64) -> Vec<Piece<T>> {
-    parts.sort_by_key(Stretch::end);
+pub(super) fn stitch<T>(mut parts: Vec<FilePart<T>>, end: u64) -> Vec<Piece<T>> {
+    parts.sort_by_key(FilePart::end);
     if let Some(chosen) = unbroken_line(&parts, end) {
         let mut chosen = chosen.into_iter();
         parts.retain(|_| chosen.next() == Some(true));
@@ -20,16 +20,16 @@ pub(super) fn stitch<T>(mut parts: Vec<Stretch<T>>, end: u64) -> Vec<Piece<T>> {
 }
 
 /// A part that has bytes before `end` at the same offsets as another has.
-pub(super) fn overlapping<T: Clone>(parts: &[Stretch<T>], end: u64) -> Option<T> {
+pub(super) fn overlapping<T: Clone>(parts: &[FilePart<T>], end: u64) -> Option<T> {
     let mut parts: Vec<_> = parts.iter().filter(|it| it.size > 0 && it.part.offset < end).collect();
     parts.sort_by_key(|it| it.part.offset);
     parts.windows(2).find(|pair| pair[1].part.offset < pair[0].end()).map(|pair| pair[1].object.clone())
 }
 
 /// For each part, whether it is among those that lead back from `end` to 0, each ending where the next begins.
-fn unbroken_line<T>(parts: &[Stretch<T>], end: u64) -> Option<Vec<bool>> {
+fn unbroken_line<T>(parts: &[FilePart<T>], end: u64) -> Option<Vec<bool>> {
     let mut by_end = BTreeMap::<_, Vec<_>>::new();
-    for (index, part) in parts.iter().enumerate().filter(|(_, part)| part.size > 0 && !part.is_hidden) {
+    for (index, part) in parts.iter().enumerate().filter(|(_, part)| part.size > 0 && !part.is_retracted) {
         by_end.entry(part.end()).or_default().push((index, part));
     }
     let (mut chosen, mut at, mut next_ns) = (vec![false; parts.len()], end, u64::MAX);
@@ -42,7 +42,7 @@ fn unbroken_line<T>(parts: &[Stretch<T>], end: u64) -> Option<Vec<bool>> {
 }
 
 /// Bytes that were sent twice are read once.
-fn lay_out<T>(mut parts: Vec<Stretch<T>>, file_end: u64) -> Vec<Piece<T>> {
+fn lay_out<T>(mut parts: Vec<FilePart<T>>, file_end: u64) -> Vec<Piece<T>> {
     parts.sort_by_key(|it| it.part.offset);
     let mut pieces = Vec::new();
     let (mut read_to, mut known_to, mut missing) = (0, 0, 0);
@@ -50,18 +50,14 @@ fn lay_out<T>(mut parts: Vec<Stretch<T>>, file_end: u64) -> Vec<Piece<T>> {
         let (offset, end) = (part.part.offset, part.end());
         missing += offset.saturating_sub(known_to);
         known_to = end.max(known_to);
-        if part.is_hidden || end <= read_to {
+        if part.is_retracted || end <= read_to {
             continue;
         }
-        if missing > 0 {
-            Piece::push(&mut pieces, None, 0..std::mem::take(&mut missing));
-        }
-        Piece::push(&mut pieces, Some(part.object), read_to.saturating_sub(offset)..part.size);
-        read_to = end;
+        Piece::push(&mut pieces, Content::Gap, 0..missing);
+        Piece::push(&mut pieces, Content::Object(part.object), read_to.saturating_sub(offset)..part.size);
+        (read_to, missing) = (end, 0);
     }
-    if known_to < file_end {
-        Piece::push(&mut pieces, None, 0..file_end - known_to);
-    }
+    Piece::push(&mut pieces, Content::Gap, 0..file_end.saturating_sub(known_to));
     pieces
 }
 
@@ -76,7 +72,7 @@ mod tests {
     fn read(parts: &[(u64, &'static str)], range: Range<u64>) -> String {
         let parts: Vec<_> =
             parts.iter().zip(0..).map(|(part, time)| unmarked(part.0, part.1, time)).collect();
-        let end = parts.iter().map(Stretch::end).max().unwrap();
+        let end = parts.iter().map(FilePart::end).max().unwrap();
         text(&stitch(parts, end), range)
     }
 

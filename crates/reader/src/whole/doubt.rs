@@ -169,6 +169,19 @@ impl Absent {
         }
     }
 
+    /// The doubt about these positions, if there are any. `runs` are as for [`located_in`](Self::located_in).
+    pub(crate) fn doubt(
+        roster: &Roster,
+        producer: MachineId,
+        why: Absence,
+        positions: impl IntoIterator<Item = Range<u64>>,
+        runs: &[Run],
+    ) -> Option<Doubt> {
+        let mut absent = Self::new(roster, producer, why);
+        positions.into_iter().for_each(|positions| absent.add(positions));
+        absent.located_in(runs).into_doubt()
+    }
+
     pub(crate) fn add(&mut self, positions: Range<u64>) {
         self.add_before(positions, None);
     }

@@ -6,30 +6,36 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use blindmesh_roster::Standing;
 use blindmesh_seal::{Batch, MachineId};
 use blindmesh_store::Run;
 use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::{Query, Reply, Unlisted};
+use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::roll_call::Roll;
 use super::{Absence, Absent, Doubt};
-use crate::Reader;
-use crate::canvass::Verdict;
+use crate::hedge::{Hedger, Verdict};
 use crate::tasks::blocking;
+use crate::{Logs, Network};
 
 const PRODUCERS_AT_ONCE: usize = 16;
 
 /// What cannot be replicated yet is worth the time that it takes to pass over this many silent archives.
 const OPTIONAL_QUERIES: u32 = 3;
 
-/// A lock for each producer, so that reads which lack the same batches fetch them once.
-#[derive(Default)]
-pub(crate) struct Fetching(Mutex<BTreeMap<MachineId, Arc<tokio::sync::Mutex<()>>>>);
+pub(super) struct Fetcher {
+    network: Arc<dyn Network>,
+    logs: Arc<dyn Logs>,
+    hedger: Arc<Hedger>,
+    /// A lock for each producer, so that reads which lack the same batches fetch them once.
+    turns: Mutex<BTreeMap<MachineId, Arc<tokio::sync::Mutex<()>>>>,
+}
 
 impl Roll {
     /// The archives that claim a position of a producer's log.
@@ -51,12 +57,16 @@ impl Roll {
     }
 }
 
-impl Reader {
+impl Fetcher {
+    pub fn new(network: Arc<dyn Network>, logs: Arc<dyn Logs>, hedger: Arc<Hedger>) -> Self {
+        Self { network, logs, hedger, turns: Mutex::default() }
+    }
+
     /// Returns a doubt for each producer of which something that matters could not be fetched.
-    pub(super) async fn fetch_unlisted(&self, roll: &Roll, producers: &BTreeSet<MachineId>) -> Vec<Doubt> {
+    pub async fn fetch_unlisted(&self, roll: &Roll, producers: &BTreeSet<MachineId>) -> Vec<Doubt> {
         let claimed = producers.iter().filter_map(|producer| roll.claims.get_key_value(producer));
         let lacks = |(producer, runs): &(&MachineId, &BTreeMap<Run, _>)| {
-            runs.keys().any(|run| self.0.host.last_unlisted(**producer, run).is_some())
+            runs.keys().any(|run| self.logs.last_unlisted(**producer, run).is_some())
         };
         let lacking: Vec<_> = claimed.filter(lacks).map(|(producer, _)| *producer).collect();
         let fetches = stream::iter(lacking).map(|producer| self.fetch_of(roll, producer));
@@ -64,7 +74,7 @@ impl Reader {
     }
 
     async fn fetch_of(&self, roll: &Roll, producer: MachineId) -> Option<Doubt> {
-        let lock = self.0.fetching.0.lock().entry(producer).or_default().clone();
+        let lock = self.turns.lock().entry(producer).or_default().clone();
         let _turn = lock.lock().await;
         let (mut why, mut failed) = (Absence::Unfetched, BTreeSet::new());
         for (run, claimers) in roll.claims.get(&producer)?.iter().rev() {
@@ -74,7 +84,7 @@ impl Reader {
                 Ok(true) => {}
                 Ok(false) => failed.extend(sources),
                 // The batches of a machine that is out are suspect by now, and no name would be read from them.
-                Err(Unlisted::Declined) if self.0.host.roster().standing(producer) != Standing::Member => {
+                Err(Unlisted::Declined) if self.logs.roster().standing(producer) != Standing::Member => {
                     return None;
                 }
                 Err(error) => {
@@ -87,18 +97,14 @@ impl Reader {
     }
 
     fn still_unlisted(&self, roll: &Roll, producer: MachineId, why: Absence) -> Option<Doubt> {
-        let unlisted = roll.claims.get(&producer)?.keys().filter_map(|run| self.last_unlisted(producer, run));
+        let unlisted =
+            roll.claims.get(&producer)?.keys().filter_map(|run| self.logs.last_unlisted(producer, run));
         let matters = |positions: &Range<u64>| {
             why != Absence::Unfetched || roll.may_be_replicated(producer, positions.end - 1)
         };
-        let mut absent = Absent::new(&self.0.host.roster(), producer, why.clone());
-        absent.add(unlisted.filter(matters).max_by_key(|positions| positions.end - positions.start)?);
+        let longest = unlisted.filter(matters).max_by_key(|positions| positions.end - positions.start);
         // They may be the other side of a fork, so where they lie says nothing of when they were written.
-        absent.located_in(&[]).into_doubt()
-    }
-
-    fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>> {
-        self.0.host.last_unlisted(producer, run)
+        Absent::doubt(&self.logs.roster(), producer, why, longest, &[])
     }
 
     /// False if its sources do not hand all of it over.
@@ -110,41 +116,35 @@ impl Reader {
         sources: &[MachineId],
     ) -> Result<bool, Unlisted> {
         let mut sources = sources.to_vec();
-        while let Some(positions) = self.last_unlisted(producer, run) {
+        while let Some(positions) = self.logs.last_unlisted(producer, run) {
             let is_optional = !roll.may_be_replicated(producer, positions.end - 1);
             if is_optional {
-                sources.retain(|archive| !self.0.canvasser.is_penalised(*archive));
+                sources.retain(|archive| !self.hedger.is_penalised(*archive));
             }
             let asking = self.ask_for_batches(
                 &sources,
                 Query::Batches { producer, run: *run, positions: positions.clone() },
             );
-            let patience = if is_optional {
-                self.0.canvasser.timeout(OPTIONAL_QUERIES)
-            } else {
-                std::time::Duration::MAX
+            let limit = if is_optional { self.hedger.timeout(OPTIONAL_QUERIES) } else { Duration::MAX };
+            let Ok(Some((source, batches))) = timeout(limit, asking).await else {
+                sources.iter().for_each(|archive| self.hedger.penalise_as_slow(*archive));
+                return Ok(self.logs.last_unlisted(producer, run).is_none());
             };
-            let Ok(Some((source, batches))) = timeout(patience, asking).await else {
-                sources.iter().for_each(|archive| self.0.canvasser.penalise_as_slow(*archive));
-                return Ok(self.last_unlisted(producer, run).is_none());
-            };
-            let reader = self.clone();
-            let is_sound = blocking(move || reader.list_batches(batches)).await?;
-            if !is_sound || self.last_unlisted(producer, run).is_some_and(|left| left.end >= positions.end) {
+            let logs = self.logs.clone();
+            let is_sound = blocking(move || list_batches(&*logs, batches)).await?;
+            if !is_sound
+                || self.logs.last_unlisted(producer, run).is_some_and(|left| left.end >= positions.end)
+            {
                 sources.retain(|archive| *archive != source);
             }
         }
         Ok(true)
     }
 
-    async fn ask_for_batches(
-        &self,
-        sources: &[MachineId],
-        query: Query,
-    ) -> Option<(MachineId, Vec<bytes::Bytes>)> {
+    async fn ask_for_batches(&self, sources: &[MachineId], query: Query) -> Option<(MachineId, Vec<Bytes>)> {
         let mut found = None;
         let ask = |archive| {
-            let reply = self.0.host.ask(archive, query.clone());
+            let reply = self.network.ask(archive, query.clone());
             async move { Some((archive, reply.await?)) }
         };
         let judge = |(archive, reply)| match reply {
@@ -154,16 +154,17 @@ impl Reader {
             }
             _ => Verdict::Lacking,
         };
-        self.0.canvasser.canvass(sources.to_vec(), ask, judge).await;
+        self.hedger.ask(0, sources.to_vec(), ask, judge).await;
         found
     }
+}
 
-    /// False if one is not a batch with a good signature.
-    fn list_batches(&self, batches: Vec<bytes::Bytes>) -> Result<bool, Unlisted> {
-        for bytes in batches {
-            let Ok(batch) = Batch::verify(self.0.mesh, bytes) else { return Ok(false) };
-            self.0.host.list_batch(&batch)?;
-        }
-        Ok(true)
+/// False if one is not a batch with a good signature.
+fn list_batches(logs: &dyn Logs, batches: Vec<Bytes>) -> Result<bool, Unlisted> {
+    let mesh = logs.roster().mesh();
+    for bytes in batches {
+        let Ok(batch) = Batch::verify(mesh, bytes) else { return Ok(false) };
+        logs.list_batch(&batch)?;
     }
+    Ok(true)
 }

@@ -15,28 +15,32 @@ mod holes;
 mod roll_call;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::MachineId;
-use blindmesh_store::Run;
 use blindmesh_sync::Reach;
 use futures_util::future::join;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 pub use self::doubt::{Absence, Absent, Doubt, Doubts};
-pub(crate) use self::fetch::Fetching;
-pub(crate) use self::holes::{Hole, doubts_about, holes_of_log};
-pub(crate) use self::roll_call::RollCalls;
-use crate::error::Hint;
-use crate::{Error, Reader, Result};
+use self::fetch::Fetcher;
+use self::holes::Losses;
+pub(crate) use self::holes::{Fate, Hole, doubts_about, holes_of_log};
+use self::roll_call::RollCalls;
+pub(crate) use self::roll_call::is_offline;
+use crate::hedge::Hedger;
+use crate::indexer::Indexer;
+use crate::layout::Lookup;
+use crate::{Error, Hint, Logs, Network, Result, Store};
 
 /// How long a user who will take what is at hand is kept waiting for something better.
-const AT_HAND_PATIENCE: Duration = Duration::from_secs(2);
+const AT_HAND_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long a read waits for keys that may be on their way.
-const KEY_PATIENCE: Duration = Duration::from_secs(5);
+const KEY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a reader does about an answer that it knows to lack something. The strictest comes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,175 +54,165 @@ pub enum Demand {
     AtOnce,
 }
 
-impl Reader {
-    /// Brings this node up to date with every name that starts with `prefix`, as far as it can, and says what
-    /// an answer may still lack.
-    pub async fn check(&self, prefix: &str) -> Result<Doubts> {
-        let lost = self.0.host.batches_lost();
-        let doubts = self.check_once(prefix).await?;
-        // The scrub may have taken a batch away after we looked for those that we lack.
-        if self.0.host.batches_lost() == lost { Ok(doubts) } else { self.check_once(prefix).await }
+impl Demand {
+    /// Passes on the doubts about an answer, unless they are more than this demand allows.
+    pub fn accept(self, doubts: Doubts) -> Result<Doubts> {
+        if self == Self::Whole && doubts.any_lack() { Err(Error::NotWhole(doubts)) } else { Ok(doubts) }
     }
 
-    async fn check_once(&self, prefix: &str) -> Result<Doubts> {
-        let done_before = self.done_before(prefix);
-        let mut doubts = self.get_news(prefix).await?;
-        doubts.extend(self.update_catalog(prefix).await?);
-        let producers = producers_under(&self.0.host.roster(), prefix);
+    /// Fails unless this node is sure that `what`, which it did not find, does not exist.
+    pub fn accept_absence(self, what: &str, doubts: &Doubts) -> Result<()> {
+        if doubts.may_hide_replicated() {
+            return Err(self.not_found(what.to_owned(), doubts.clone(), Hint::List));
+        }
+        Ok(())
+    }
+
+    /// The error for something that was not found. Only a node that is sure says that it does not exist.
+    pub(crate) fn not_found(self, what: String, doubts: Doubts, hint: Hint) -> Error {
+        if !doubts.may_hide_replicated() {
+            Error::NotFound { what, hint, doubts: doubts.for_listing() }
+        } else if self == Self::Whole {
+            Error::Behind { what, doubts }
+        } else {
+            Error::NotAtHand(what)
+        }
+    }
+}
+
+/// Takes a read through the four steps.
+pub(crate) struct Checker {
+    network: Arc<dyn Network>,
+    store: Arc<dyn Store>,
+    logs: Arc<dyn Logs>,
+    indexer: Arc<Indexer>,
+    roll_calls: Arc<RollCalls>,
+    fetcher: Fetcher,
+    losses: Losses,
+}
+
+impl Checker {
+    pub fn new(
+        network: Arc<dyn Network>,
+        store: Arc<dyn Store>,
+        logs: Arc<dyn Logs>,
+        hedger: Arc<Hedger>,
+        indexer: Arc<Indexer>,
+    ) -> Self {
+        let roll_calls = Arc::new(RollCalls::new(network.clone(), hedger.clone()));
+        let fetcher = Fetcher::new(network.clone(), logs.clone(), hedger);
+        let losses = Losses::new(store.clone(), logs.clone());
+        Self { network, store, logs, indexer, roll_calls, fetcher, losses }
+    }
+
+    pub async fn run(&self) {
+        self.roll_calls.run().await;
+    }
+
+    pub async fn check(&self, prefix: &str, demand: Demand) -> Result<Doubts> {
+        let lost = self.store.batches_lost();
+        let doubts = self.check_once(prefix, demand).await?;
+        // The scrub may have taken a batch away after we looked for those that we lack.
+        if self.store.batches_lost() == lost { Ok(doubts) } else { self.check_once(prefix, demand).await }
+    }
+
+    async fn check_once(&self, prefix: &str, demand: Demand) -> Result<Doubts> {
+        let done_before = self.losses.done_before(prefix);
+        let mut doubts = self.get_news(prefix, demand).await?;
+        doubts.extend(self.indexer.update(prefix).await?);
+        let producers = producers_under(&self.store.roster(), prefix);
         let mut sealed = self.sealed(&producers).await?;
         if !sealed.is_empty() && !doubts.is_cut_off() {
             self.await_keys(&producers).await?;
             sealed = self.sealed(&producers).await?;
         }
         doubts.extend(sealed);
-        doubts.extend(self.holes(&producers, &done_before));
-        doubts.extend(producers.iter().flat_map(|&producer| self.vanished(producer)));
-        doubts.extend(contest_over(&self.0.host.roster(), prefix));
-        doubts.extend(self.rotten_under(prefix));
+        doubts.extend(self.losses.holes(&producers, &done_before));
+        doubts.extend(producers.iter().flat_map(|&producer| self.losses.vanished(producer)));
+        doubts.extend(contest_over(&self.store.roster(), prefix));
+        doubts.extend(self.indexer.rotten_under(prefix));
         Ok(doubts)
     }
 
     /// Lists what only archives that we cannot dial have. The follower fetches nothing from those.
-    pub(crate) async fn list_what_is_beyond_reach(&self) -> Result<()> {
-        let reach = self.0.host.reach();
-        if [Reach::Followed, Reach::Unfollowed]
-            .iter()
-            .all(|kind| reach.iter().any(|(_, reach)| reach == kind))
-        {
+    pub async fn list_what_is_beyond_reach(&self) -> Result<()> {
+        let reach = self.network.reach();
+        let is_any = |kind| reach.iter().any(|(_, reach)| *reach == kind);
+        if is_any(Reach::Followed) && is_any(Reach::Unfollowed) {
             self.hear_archives("").await?;
         }
         Ok(())
     }
 
-    /// Passes on the doubts about an answer, unless they are more than this reader's user will accept.
-    pub fn accept(&self, doubts: Doubts) -> Result<Doubts> {
-        match self.demand() {
-            Demand::Whole if doubts.any_lack() => Err(Error::NotWhole(doubts)),
-            _ => Ok(doubts),
-        }
+    pub fn write_off(&self) -> Result<u64> {
+        self.indexer.forget_rotten();
+        self.losses.write_off()
     }
 
-    /// Fails unless this node is sure that `what`, which it did not find, does not exist.
-    pub fn accept_absence(&self, what: &str, doubts: &Doubts) -> Result<()> {
-        match doubts.may_hide_replicated() {
-            true => Err(self.not_found(what.to_owned(), doubts.clone(), Hint::List)),
-            false => Ok(()),
-        }
-    }
-
-    /// The error for something that was not found. Only a node that is sure says that it does not exist.
-    pub(crate) fn not_found(&self, what: String, doubts: Doubts, hint: Hint) -> Error {
-        match self.demand() {
-            _ if !doubts.may_hide_replicated() => {
-                Error::NotFound { what, hint, doubts: doubts.for_listing() }
-            }
-            Demand::Whole => Error::Behind { what, doubts },
-            Demand::AtHand | Demand::AtOnce => Error::NotAtHand(what),
-        }
-    }
-
-    async fn get_news(&self, prefix: &str) -> Result<Doubts> {
-        if self.0.host.roster().archives().len() == 0 {
+    async fn get_news(&self, prefix: &str, demand: Demand) -> Result<Doubts> {
+        if self.store.roster().archives().len() == 0 {
             return Ok(Doubts::default());
         }
-        match self.demand() {
-            Demand::Whole => return self.hear_archives(prefix).await,
-            Demand::AtOnce => return Ok(Doubt::Unasked.into()),
-            Demand::AtHand => {}
+        match demand {
+            Demand::Whole => self.hear_archives(prefix).await,
+            Demand::AtHand if is_offline(&*self.network) => Ok(Doubt::Offline.into()),
+            Demand::AtHand => timeout(AT_HAND_TIMEOUT, self.hear_archives(prefix))
+                .await
+                .unwrap_or(Ok(Doubt::Offline.into())),
+            Demand::AtOnce => Ok(Doubt::Unasked.into()),
         }
-        let offline = || Ok(Doubt::Offline.into());
-        if self.is_offline() {
-            return offline();
-        }
-        timeout(AT_HAND_PATIENCE, self.hear_archives(prefix)).await.unwrap_or_else(|_| offline())
     }
 
     async fn hear_archives(&self, prefix: &str) -> Result<Doubts> {
         loop {
-            let asked = producers_under(&self.0.host.roster(), prefix);
+            let asked = producers_under(&self.store.roster(), prefix);
             // The catalog comes before the fetch, since it is in reading a batch that the store finds it rotten.
-            let (roll, settled) = join(self.roll_call(&asked), self.update_catalog(prefix)).await;
-            settled?;
-            let roster = self.0.host.roster();
-            if roster.standing(self.0.signer.id()) != Standing::Member {
+            let (roll, updated) =
+                join(self.roll_calls.call(asked.clone()), self.indexer.update(prefix)).await;
+            updated?;
+            let roster = self.store.roster();
+            if roster.standing(self.indexer.own().id()) != Standing::Member {
                 return Ok(Doubt::Removed.into());
             }
             // The answers may have come behind the admission of a producer that we did not ask about.
             if producers_under(&roster, prefix).is_subset(&asked) {
                 let mut doubts = Doubts::from_iter(roll.doubt(&roster));
-                doubts.extend(self.fetch_unlisted(&roll, &asked).await);
+                doubts.extend(self.fetcher.fetch_unlisted(&roll, &asked).await);
                 return Ok(doubts);
             }
         }
     }
 
-    /// Has the catalog take in all that this machine has under a prefix.
-    pub(crate) async fn update_catalog(&self, prefix: &str) -> Result<Option<Doubt>> {
-        let updated =
-            if self.may_be_own(prefix) { self.list_own().await } else { self.settle().await.map(|()| None) };
-        match updated {
-            Err(Error::CatalogStuck(why)) => Ok(Some(Doubt::Unindexed(why))),
-            updated => updated,
-        }
-    }
-
-    pub(crate) fn may_be_own(&self, prefix: &str) -> bool {
-        self.0.host.roster().station_of(self.0.signer.id()).name.may_hold(prefix)
-    }
-
     /// Tries sealed batches again. If they stay shut, a sync may bring the envelope that opens them.
     async fn await_keys(&self, producers: &BTreeSet<MachineId>) -> Result<()> {
-        let retries = &self.0.intake.retries;
         let opening = async {
-            retries.request().await?;
-            if !self.sealed(producers).await?.is_empty() && self.0.host.sync().await {
-                retries.request().await?;
+            self.indexer.try_sealed().await?;
+            if !self.sealed(producers).await?.is_empty() && self.network.sync().await {
+                self.indexer.try_sealed().await?;
             }
             Ok(())
         };
-        timeout(KEY_PATIENCE, opening).await.unwrap_or(Ok(()))
+        // What is still sealed by then becomes a doubt.
+        timeout(KEY_TIMEOUT, opening).await.unwrap_or(Ok(()))
     }
 
     /// The batches that could not be opened. Those of which no name could be read anyway are left out.
     async fn sealed(&self, producers: &BTreeSet<MachineId>) -> Result<Vec<Doubt>> {
-        let (reader, producers) = (self.clone(), producers.clone());
-        self.query(move |snapshot, visibility| {
+        let (store, logs, producers) = (self.store.clone(), self.logs.clone(), producers.clone());
+        let doubts = self.indexer.query(move |snapshot, visibility| {
             let mut doubts = Vec::new();
             for producer in snapshot.sealed_producers()?.into_iter().filter(|id| producers.contains(id)) {
                 let mut absent = Absent::new(&visibility.roster, producer, Absence::Sealed);
                 snapshot.each_sealed_batch(producer, |batch| {
-                    let is_lost = || reader.0.host.is_written_off(&batch);
-                    if !visibility.is_suspect_batch(&batch) && !is_lost() {
+                    if !visibility.is_suspect_batch(&batch) && !store.is_written_off(&batch) {
                         absent.add(batch.positions());
                     }
                 })?;
-                doubts.extend(absent.located_in(&reader.runs_of(producer)).into_doubt());
+                doubts.extend(absent.located_in(&logs.trusted_runs(producer)).into_doubt());
             }
             Ok(doubts)
-        })
-        .await
-    }
-
-    /// The batches that the catalog had to skip. It may be rebuilt at any time, and so skip one after the check.
-    pub(crate) fn rotten_under(&self, prefix: &str) -> Doubts {
-        let rotten = self.0.intake.rotten.lock().clone();
-        if rotten.is_empty() {
-            return Doubts::default();
-        }
-        let roster = self.0.host.roster();
-        let doubt = |producer| {
-            let mut absent = Absent::new(&roster, producer, Absence::Unfetched);
-            rotten
-                .iter()
-                .filter(|batch| batch.producer == producer)
-                .for_each(|batch| absent.add(batch.positions()));
-            absent.located_in(&[]).into_doubt()
-        };
-        producers_under(&roster, prefix).into_iter().filter_map(doubt).collect()
-    }
-
-    fn runs_of(&self, producer: MachineId) -> Vec<Run> {
-        self.0.host.trusted_runs(producer)
+        });
+        doubts.await
     }
 }
 

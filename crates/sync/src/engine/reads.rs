@@ -30,6 +30,13 @@ pub enum Reach {
     Gone,
 }
 
+impl Reach {
+    /// Whether a query can be put to it now.
+    pub fn can_be_asked(self) -> bool {
+        matches!(self, Self::Followed | Self::Unfollowed | Self::Detour)
+    }
+}
+
 /// Why a batch that an archive sent was not listed.
 #[derive(Debug, thiserror::Error)]
 pub enum Unlisted {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use blindmesh_node::{Answer, Browse, Doubts, Entry, File, Node, ReadError, Reader, Step, Warn};
+use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
 
 use super::folder::{Heading, Mirror, Offer, Reply, Wanted};
@@ -62,7 +63,7 @@ impl Call for Mirror {
         loop {
             changes.mark_unchanged();
             let doubts = source.selection.check(&source.reader).await?;
-            let (verdict, began) = (source.reader.accept(doubts.clone()), Instant::now());
+            let (verdict, began) = (source.reader.demand().accept(doubts.clone()), Instant::now());
             source.warnings.warn_of(&doubts.clone().for_listing());
             if verdict.is_err() && !self.follow {
                 // The failure at the end says these.
@@ -77,7 +78,7 @@ impl Call for Mirror {
             if !self.follow {
                 verdict?;
                 if selected == 0 && self.period.is_all_time() {
-                    source.reader.accept_absence(&self.pattern, &doubts)?;
+                    source.reader.demand().accept_absence(&self.pattern, &doubts)?;
                 }
                 return Ok(());
             }
@@ -172,14 +173,14 @@ impl Source {
             wanted.first()?;
             let files = reader.open_some(wanted.iter().map(|it| it.name.clone()).collect(), &doubts).await;
             let opened = wanted.drain(..files.len()).zip(files);
-            let planned: Vec<_> = opened.map(|(it, file)| plan(&reader, stamper, it, file)).collect();
+            let planned = join_all(opened.map(|(it, file)| plan(&reader, stamper, it, file))).await;
             Some((stream::iter(planned), (reader, stamper, wanted, doubts)))
         });
         some.flatten()
     }
 }
 
-fn plan(
+async fn plan(
     reader: &Reader,
     stamper: Stamper,
     Wanted { name, stamp }: Wanted,
@@ -190,9 +191,10 @@ fn plan(
         Ok(answer) => answer.tell(&mut doubts),
         Err(error) => return ((Heading { name, ..Heading::default() }, doubts), Err(error)),
     };
-    let is_its_start =
-        |copy: &Stamp| stamper.stamp_at(&file, copy.size).is_some_and(|then| copy.matches(then));
-    let at = stamp.filter(is_its_start).map_or(0, |old| old.size);
+    let at = match stamp {
+        Some(copy) if stamper.is_start_of(&file, copy).await => copy.size,
+        _ => 0,
+    };
     let stretches = stretches(reader, &file, at..file.stat().size);
     // With a gap left out it is shorter than the file, and so is fetched again next time.
     let stamp = Stamp { size: at + length(&stretches), ..stamper.stamp(file.stat()) };

@@ -162,7 +162,7 @@ impl Call for List {
         }
         let doubts = selection.check(&reader).await?;
         let (losses, doubts) = (doubts.written_off(), doubts.for_listing());
-        let verdict = reader.accept(self.lacks(&selection, doubts.clone()));
+        let verdict = reader.demand().accept(self.lacks(&selection, doubts.clone()));
         let mut flaws = Flaws::default();
         match self.view {
             View::Names | View::Exact => {

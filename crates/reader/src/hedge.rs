@@ -1,4 +1,5 @@
-//! Getting a true answer from archives of which any may be dead, frozen or lying.
+//! Getting a true answer from archives of which any may be dead, frozen or lying: if one is slow, the request is
+//! *hedged* by asking the next as well.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -36,33 +37,24 @@ pub(crate) enum Verdict {
 }
 
 /// Asks one archive after another, and remembers which to ask last next time.
-pub(crate) struct Canvasser {
+pub(crate) struct Hedger {
     started: Instant,
     penalties: Mutex<Penalties>,
     /// So that a slow link is not made slower.
     usual: Mutex<UsualWait>,
 }
 
-impl Default for Canvasser {
+impl Default for Hedger {
     fn default() -> Self {
         Self { started: Instant::now(), penalties: Mutex::default(), usual: Mutex::default() }
     }
 }
 
-impl Canvasser {
+impl Hedger {
     /// Asks `archives`, best first, until `judge` has had enough. A silent archive is not given up
     /// on: the next is asked as well. False if all have answered or failed without that.
-    pub async fn canvass<A, F: Future<Output = Option<A>>>(
-        &self,
-        archives: Vec<MachineId>,
-        ask: impl FnMut(MachineId) -> F,
-        judge: impl FnMut(A) -> Verdict,
-    ) -> bool {
-        self.canvass_for_bytes(0, archives, ask, judge).await
-    }
-
-    /// The same for an answer that is known to be about this long.
-    pub async fn canvass_for_bytes<A, F: Future<Output = Option<A>>>(
+    /// The answer is expected to be about `bytes` long.
+    pub async fn ask<A, F: Future<Output = Option<A>>>(
         &self,
         bytes: u64,
         mut archives: Vec<MachineId>,
@@ -150,7 +142,7 @@ mod tests {
     const HONEST: MachineId = MachineId::from_bytes([4; 32]);
 
     /// Whether an answer was found, and who was asked.
-    async fn canvass(canvasser: &Canvasser, archives: &[MachineId]) -> (bool, Vec<MachineId>) {
+    async fn ask_in_turn(hedger: &Hedger, archives: &[MachineId]) -> (bool, Vec<MachineId>) {
         let mut asked = Vec::new();
         let ask = |archive| {
             asked.push(archive);
@@ -163,14 +155,14 @@ mod tests {
                 }
             }
         };
-        (canvasser.canvass(archives.to_vec(), ask, |verdict| verdict).await, asked)
+        (hedger.ask(0, archives.to_vec(), ask, |verdict| verdict).await, asked)
     }
 
     #[tokio::test(start_paused = true)]
     async fn frozen_dead_and_lying_archives_are_passed_over_and_then_asked_last() {
-        let (canvasser, all) = (Canvasser::default(), [FROZEN, DEAD, LIAR, HONEST]);
-        assert_eq!(canvass(&canvasser, &all).await, (true, all.to_vec()));
-        assert_eq!(canvass(&canvasser, &all).await, (true, vec![HONEST]));
+        let (hedger, all) = (Hedger::default(), [FROZEN, DEAD, LIAR, HONEST]);
+        assert_eq!(ask_in_turn(&hedger, &all).await, (true, all.to_vec()));
+        assert_eq!(ask_in_turn(&hedger, &all).await, (true, vec![HONEST]));
     }
 
     #[tokio::test(start_paused = true)]
@@ -181,21 +173,21 @@ mod tests {
                 queries += 1;
                 tokio::time::sleep(Duration::from_millis(500)).map(Some)
             };
-            let canvasser = Canvasser::default();
-            canvasser.canvass_for_bytes(bytes, vec![FROZEN, HONEST], ask, |()| Verdict::Enough).await;
+            let hedger = Hedger::default();
+            hedger.ask(bytes, vec![FROZEN, HONEST], ask, |()| Verdict::Enough).await;
             assert_eq!(queries, expected);
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_canvass_ends_once_every_archive_has_failed() {
-        assert_eq!(canvass(&Canvasser::default(), &[DEAD, LIAR]).await, (false, vec![DEAD, LIAR]));
-        assert_eq!(canvass(&Canvasser::default(), &[]).await, (false, vec![]));
+    async fn asking_ends_once_every_archive_has_failed() {
+        assert_eq!(ask_in_turn(&Hedger::default(), &[DEAD, LIAR]).await, (false, vec![DEAD, LIAR]));
+        assert_eq!(ask_in_turn(&Hedger::default(), &[]).await, (false, vec![]));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_link_soon_stops_being_sent_the_same_query_twice() {
-        let canvasser = Canvasser::default();
+        let hedger = Hedger::default();
         let mut queries = 0;
         for _ in 0..5 {
             queries = 0;
@@ -206,7 +198,7 @@ mod tests {
                     Some(())
                 }
             };
-            assert!(canvasser.canvass(vec![FROZEN, LIAR, HONEST], ask, |()| Verdict::Enough).await);
+            assert!(hedger.ask(0, vec![FROZEN, LIAR, HONEST], ask, |()| Verdict::Enough).await);
         }
         assert_eq!(queries, 1);
     }

@@ -5,30 +5,32 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-const GATHER: Duration = Duration::from_millis(1);
+/// The usual pause between two lots.
+pub(crate) const PAUSE: Duration = Duration::from_millis(1);
 
 /// A question, and where its answer goes. To drop that is to say that there is none.
 pub(crate) type Asked<Q, A> = (Q, oneshot::Sender<A>);
 
 /// Its queue is as long as those who ask let it be: each read has a window.
-pub(crate) struct Gatherer<Q, A> {
+pub(crate) struct Coalescer<Q, A> {
     sender: mpsc::UnboundedSender<Asked<Q, A>>,
     receiver: Mutex<Option<mpsc::UnboundedReceiver<Asked<Q, A>>>>,
 }
 
-impl<Q, A> Default for Gatherer<Q, A> {
+impl<Q, A> Default for Coalescer<Q, A> {
     fn default() -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
         Self { sender, receiver: Mutex::new(Some(receiver)) }
     }
 }
 
-impl<Q, A> Gatherer<Q, A> {
+impl<Q, A> Coalescer<Q, A> {
     /// `None` if there is no answer, or the work has stopped.
     pub async fn ask(&self, question: Q) -> Option<A> {
         let (sender, answer) = oneshot::channel();
@@ -36,17 +38,47 @@ impl<Q, A> Gatherer<Q, A> {
         answer.await.ok()
     }
 
+    /// Gives each lot of questions one answer, until this is dropped.
+    pub async fn serve_together<F>(&self, pause: impl Fn() -> Duration, answer: impl Fn(Vec<Q>) -> F)
+    where
+        F: Future<Output = A> + Send + 'static,
+        A: Clone + Send + 'static,
+    {
+        let plan = |lot: Vec<Asked<Q, A>>| {
+            let (questions, mut askers): (Vec<_>, Vec<_>) = lot.into_iter().unzip();
+            let answer = answer(questions);
+            vec![async move {
+                let all_gone = join_all(askers.iter_mut().map(oneshot::Sender::closed));
+                let answer = tokio::select! {
+                    answer = answer => answer,
+                    _ = all_gone => return,
+                };
+                for asker in askers {
+                    // A read that has ended wants none.
+                    let _ = asker.send(answer.clone());
+                }
+            }]
+        };
+        self.serve(pause, plan).await;
+    }
+
     /// Hands `plan` each lot of questions, and runs the work that it returns, until this is dropped.
     pub async fn serve<F: Future<Output = ()> + Send + 'static>(
         &self,
+        pause: impl Fn() -> Duration,
         plan: impl Fn(Vec<Asked<Q, A>>) -> Vec<F>,
     ) {
         let Some(mut receiver) = self.receiver.lock().take() else { return };
         let (mut work, mut lot) = (JoinSet::new(), Vec::new());
         while receiver.recv_many(&mut lot, usize::MAX).await > 0 {
             while work.try_join_next().is_some() {}
-            plan(std::mem::take(&mut lot)).into_iter().for_each(|part| drop(work.spawn(part)));
-            sleep(GATHER).await;
+            for part in plan(std::mem::take(&mut lot)) {
+                work.spawn(part);
+            }
+            let pause = pause();
+            if pause >= PAUSE {
+                sleep(pause).await;
+            }
         }
     }
 }

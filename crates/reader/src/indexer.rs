@@ -1,0 +1,419 @@
+//! Keeping the catalog up with the store.
+//!
+//! One loop follows the store's arrivals: it reads a page of batches, fetches their seeds and opens
+//! their labels while the page before is being written. Another tries again those that stayed sealed.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::{Batch, BatchRef, LabelVersion, ObjectId, life_of};
+use blindmesh_store::Cursor;
+use blindmesh_sync::Fault;
+use blindmesh_unseal::{Seed, object_keys, open_label};
+use futures_util::future::try_join;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::catalog::{Arrival, Catalog, Described, Snapshot, Writer};
+use crate::layout::Lookup;
+use crate::object::Located;
+use crate::own::Own;
+use crate::rounds::{Rounds, after_change};
+use crate::seeds::{Capsules, Effort};
+use crate::tasks::blocking;
+use crate::visibility::Visibility;
+use crate::whole::producers_under;
+use crate::{Absence, Absent, Doubt, Doubts, Error, Result, Store};
+
+/// A page is one transaction. It ends once it has this many objects, or bytes of batches.
+const PAGE_OBJECTS: usize = 1 << 16;
+const PAGE_BYTES: usize = 16 << 20;
+const PAGE_BATCHES: usize = 4096;
+
+/// Read under one hold of the engine's lock.
+const BATCHES_AT_ONCE: usize = 32;
+
+/// Arrivals that nobody is waiting for wait this long, and share a transaction.
+const DELAY: Duration = Duration::from_millis(200);
+
+const FIRST_RETRY: Duration = Duration::from_millis(500);
+const LAST_RETRY: Duration = Duration::from_secs(600);
+
+/// The one way to the catalog, which it keeps up to date.
+pub(crate) struct Indexer {
+    store: Arc<dyn Store>,
+    capsules: Arc<Capsules>,
+    own: Arc<Own>,
+    catalog: Catalog,
+    /// Each round takes in all that the store had when it began.
+    arrivals: Rounds,
+    /// Each round tries every batch that is still sealed.
+    retries: Rounds,
+    /// Batches that had rotted by the time that they were to be taken in, and have not come again.
+    rotten: Mutex<BTreeSet<BatchRef>>,
+    writer: Mutex<Option<Writer>>,
+    is_damaged: AtomicBool,
+}
+
+/// Batches in order of arrival, and where the store's arrivals go on after them.
+struct Page {
+    batches: Vec<Batch>,
+    cursor: Cursor,
+    is_last: bool,
+}
+
+impl Lookup for Arc<Indexer> {
+    /// Runs it again on a rebuilt catalog if it meets damage.
+    async fn query<R: Send + 'static>(
+        &self,
+        query: impl Fn(&Snapshot, &Visibility) -> Result<R> + Send + Sync + 'static,
+    ) -> Result<R> {
+        let query = Arc::new(query);
+        let run = || {
+            let (this, query) = (self.clone(), query.clone());
+            blocking(move || this.catalog.read(|snapshot| query(snapshot, &Visibility::new(&*this.store))))
+        };
+        match run().await {
+            Err(Error::CatalogDamaged) => self.note_damage(),
+            Err(Error::CatalogRebuilding) => {}
+            result => return result,
+        }
+        self.catch_up().await?;
+        run().await
+    }
+}
+
+impl Indexer {
+    pub fn new(store: Arc<dyn Store>, capsules: Arc<Capsules>, own: Own, folder: &Path) -> Self {
+        let (arrivals, retries, rotten, writer, is_damaged) = Default::default();
+        let (own, catalog) = (Arc::new(own), Catalog::new(folder));
+        Self { store, capsules, own, catalog, arrivals, retries, rotten, writer, is_damaged }
+    }
+
+    pub async fn run(self: &Arc<Self>) {
+        tokio::join!(self.follow_arrivals(), self.retry_sealed());
+    }
+
+    /// Fails whoever waits for [`run`](Self::run), now or later.
+    pub fn close(&self) {
+        self.arrivals.close();
+        self.retries.close();
+    }
+
+    pub fn own(&self) -> &Arc<Own> {
+        &self.own
+    }
+
+    /// Waits until the catalog has every batch that the store has now.
+    pub async fn catch_up(&self) -> Result<()> {
+        self.arrivals.request().await
+    }
+
+    /// Tries every batch that is still sealed.
+    pub async fn try_sealed(&self) -> Result<()> {
+        self.retries.request().await
+    }
+
+    pub fn try_sealed_soon(&self) {
+        self.retries.nudge();
+    }
+
+    /// Has the catalog take in all that this machine has under a prefix. The doubt is about what it could not.
+    pub async fn update(self: &Arc<Self>, prefix: &str) -> Result<Option<Doubt>> {
+        let updated = if self.own.may_have(prefix) {
+            self.update_own().await
+        } else {
+            self.catch_up().await.map(|()| None)
+        };
+        match updated {
+            Err(Error::CatalogStuck(why)) => Ok(Some(Doubt::Unindexed(why))),
+            updated => updated,
+        }
+    }
+
+    /// The outbox comes first, and then the store. Objects move from the one to the other, so that order misses none.
+    async fn update_own(self: &Arc<Self>) -> Result<Option<Doubt>> {
+        let sealed = match self.add_outbox().await {
+            // A rebuild adds the outbox too.
+            Err(Error::CatalogDamaged) => {
+                self.note_damage();
+                None
+            }
+            added => added.map_err(|error| Error::CatalogStuck(error.to_string()))?,
+        };
+        let released = self.store.outbox().map_or(0, |outbox| outbox.cursor().position);
+        self.catch_up().await?;
+        self.write(move |writer| writer.drop_released(released)).await.map(|()| sealed)
+    }
+
+    async fn add_outbox(self: &Arc<Self>) -> Result<Option<Doubt>> {
+        let own = self.own.clone();
+        self.write(move |writer| own.add_to(writer)).await
+    }
+
+    pub async fn locate(self: &Arc<Self>, id: ObjectId) -> Result<Located> {
+        Ok(Located { id, time_ns: 0, places: self.query(move |snapshot, _| snapshot.places(&id)).await? })
+    }
+
+    /// Checks the whole catalog, and rebuilds it if need be. Returns whether it was intact.
+    pub async fn verify(self: &Arc<Self>) -> Result<bool> {
+        self.catch_up().await?;
+        let this = self.clone();
+        match blocking(move || this.catalog.read(|snapshot| snapshot.check())).await {
+            Err(Error::CatalogDamaged) => {
+                self.note_damage();
+                self.catch_up().await.map(|()| false)
+            }
+            checked => checked.map(|()| true),
+        }
+    }
+
+    /// The batches that the catalog had to skip. It may be rebuilt at any time, and so skip one after a check.
+    pub fn rotten_under(&self, prefix: &str) -> Doubts {
+        let rotten = self.rotten.lock().clone();
+        if rotten.is_empty() {
+            return Doubts::default();
+        }
+        let roster = self.store.roster();
+        let doubt = |producer| {
+            let positions = rotten.iter().filter(|batch| batch.producer == producer).map(BatchRef::positions);
+            Absent::doubt(&roster, producer, Absence::Unfetched, positions, &[])
+        };
+        producers_under(&roster, prefix).into_iter().filter_map(doubt).collect()
+    }
+
+    pub fn forget_rotten(&self) {
+        self.rotten.lock().clear();
+    }
+
+    /// Has the catalog rebuilt, before anything more is read from it.
+    fn note_damage(&self) {
+        self.is_damaged.store(true, SeqCst);
+        self.arrivals.nudge();
+    }
+
+    async fn follow_arrivals(self: &Arc<Self>) {
+        let (mut changes, mut is_untidy) = (self.store.changes(), true);
+        loop {
+            tokio::select! {
+                () = self.arrivals.wanted() => {}
+                () = after_change(&mut changes, DELAY) => {}
+                () = sleep(DELAY), if is_untidy => {}
+            }
+            changes.mark_unchanged();
+            let round = self.arrivals.begin();
+            let result = self.take_in_or_rebuild().await;
+            self.arrivals.end(round, result.as_ref().err());
+            let is_current = self.store.alerts().track(Fault::CatalogBehind, result).is_some();
+            // Tidying only saves time, and the next round meets any fault that it does.
+            is_untidy = is_current && self.write(Writer::tidy).await.unwrap_or(false);
+        }
+    }
+
+    async fn take_in_or_rebuild(self: &Arc<Self>) -> Result<()> {
+        if self.is_damaged.load(SeqCst) {
+            self.rebuild().await?;
+        } else {
+            match self.take_in_arrivals().await {
+                Err(Error::CatalogDamaged) => self.rebuild().await?,
+                result => result?,
+            }
+        }
+        self.catalog.admit_readers();
+        Ok(())
+    }
+
+    async fn rebuild(self: &Arc<Self>) -> Result<()> {
+        tracing::info!("rebuilding the catalog");
+        let this = self.clone();
+        blocking(move || {
+            let mut writer = this.writer.lock();
+            *writer = None;
+            this.catalog.discard()?;
+            this.is_damaged.store(false, SeqCst);
+            Ok::<_, Error>(())
+        })
+        .await?;
+        self.add_outbox().await?;
+        self.take_in_arrivals().await
+    }
+
+    async fn take_in_arrivals(self: &Arc<Self>) -> Result<()> {
+        let mut saved = self.saved_cursor().await?;
+        let (mut arrivals, mut cursor, mut is_last) = self.open_page(saved).await?;
+        while !is_last {
+            let written = self.add(arrivals, Some(cursor));
+            saved = cursor;
+            ((), (arrivals, cursor, is_last)) = try_join(written, self.open_page(cursor)).await?;
+        }
+        if cursor == saved { Ok(()) } else { self.add(arrivals, Some(cursor)).await }
+    }
+
+    /// Where the catalog got to. It counts as damaged if the roster has since renamed a producer.
+    async fn saved_cursor(self: &Arc<Self>) -> Result<Cursor> {
+        let roster = self.store.roster();
+        let saved = self.write(move |writer| {
+            let renamed =
+                writer.producers().any(|(producer, station)| *station != roster.station_of(producer));
+            if renamed { Err(Error::CatalogDamaged) } else { writer.cursor() }
+        });
+        saved.await
+    }
+
+    async fn open_page(self: &Arc<Self>, after: Cursor) -> Result<(Vec<Arrival>, Cursor, bool)> {
+        let this = self.clone();
+        let Page { batches, cursor, is_last } = blocking(move || this.read_page(after)).await?;
+        Ok((self.open_batches(batches, Effort::Hurried).await, cursor, is_last))
+    }
+
+    fn read_page(&self, after: Cursor) -> Result<Page> {
+        let mut page = Page { batches: Vec::new(), cursor: after, is_last: false };
+        while !page.is_last && !is_full(&page.batches) {
+            // The store has been rolled back, and the catalog lists what it no longer has.
+            if !self.store.is_current(page.cursor) {
+                return Err(Error::CatalogDamaged);
+            }
+            let (arrived, cursor) = self.store.arrivals(page.cursor, BATCHES_AT_ONCE)?;
+            (page.is_last, page.cursor) = (arrived.len() < BATCHES_AT_ONCE, cursor);
+            self.read_batches(&arrived, &mut page.batches)?;
+        }
+        Ok(page)
+    }
+
+    async fn open_batches(&self, batches: Vec<Batch>, effort: Effort<'_>) -> Vec<Arrival> {
+        if batches.is_empty() {
+            return Vec::new();
+        }
+        let (seeds, roster) = (self.capsules.seeds_for(&batches, effort).await, self.store.roster());
+        blocking(move || batches.iter().map(|batch| describe(&roster, batch, seeds.of(batch))).collect())
+            .await
+    }
+
+    async fn add(self: &Arc<Self>, arrivals: Vec<Arrival>, cursor: Option<Cursor>) -> Result<()> {
+        let any_sealed = arrivals.iter().any(|arrival| arrival.sealed);
+        let added: BTreeSet<_> = arrivals.iter().map(|arrival| arrival.batch).collect();
+        self.write(move |writer| writer.add(arrivals, cursor)).await?;
+        self.rotten.lock().retain(|batch| !added.contains(batch));
+        if any_sealed {
+            self.retries.nudge();
+        }
+        Ok(())
+    }
+
+    async fn write<R: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&mut Writer) -> Result<R> + Send + 'static,
+    ) -> Result<R> {
+        let this = self.clone();
+        blocking(move || {
+            let mut slot = this.writer.lock();
+            let writer = slot.take().map_or_else(|| this.catalog.writer(), Ok)?;
+            work(slot.insert(writer))
+        })
+        .await
+    }
+
+    /// Tries sealed batches again when asked, and otherwise less and less often: some never open.
+    async fn retry_sealed(self: &Arc<Self>) {
+        let rounds = &self.retries;
+        let mut backoff = Duration::MAX;
+        loop {
+            let was_asked = timeout(backoff, rounds.wanted()).await.is_ok();
+            let round = rounds.begin();
+            let result = self.open_sealed().await;
+            if matches!(result, Err(Error::CatalogDamaged)) {
+                self.note_damage();
+            }
+            rounds.end(round, None);
+            backoff = match result {
+                Ok(0) => Duration::MAX,
+                _ if was_asked => FIRST_RETRY,
+                _ => backoff.saturating_mul(2).min(LAST_RETRY),
+            };
+        }
+    }
+
+    /// Returns how many batches stay sealed.
+    async fn open_sealed(self: &Arc<Self>) -> Result<usize> {
+        let (mut after, mut still_sealed) = (0, 0);
+        loop {
+            let this = self.clone();
+            let (last, batches) = blocking(move || this.read_sealed(after)).await?;
+            let Some(last) = last else { return Ok(still_sealed) };
+            if !self.capsules.can_fetch() {
+                return Ok(batches.len());
+            }
+            let (sealed, opened) = self
+                .open_batches(batches, Effort::Thorough)
+                .await
+                .into_iter()
+                .partition(|batch| batch.sealed);
+            self.add(opened, None).await?;
+            still_sealed += Vec::len(&sealed);
+            after = last;
+        }
+    }
+
+    /// A page of sealed batches, and the number of the last.
+    fn read_sealed(&self, after: i64) -> Result<(Option<i64>, Vec<Batch>)> {
+        let sealed = self.catalog.read(|snapshot| snapshot.sealed_batches(after, PAGE_BATCHES))?;
+        let (mut last, mut batches) = (None, Vec::new());
+        for chunk in sealed.chunks(BATCHES_AT_ONCE) {
+            let (numbers, references): (Vec<_>, Vec<_>) = chunk.iter().copied().unzip();
+            self.read_batches(&references, &mut batches)?;
+            last = numbers.last().copied();
+            if is_full(&batches) {
+                break;
+            }
+        }
+        Ok((last, batches))
+    }
+
+    /// Skips a batch that has rotted. The store then stops listing it, so it is fetched again, and arrives anew.
+    fn read_batches(&self, references: &[BatchRef], batches: &mut Vec<Batch>) -> Result<()> {
+        for reference in references {
+            match self.store.batch(reference) {
+                Ok(batch) => batches.push(batch),
+                Err(blindmesh_store::Error::Missing) => {}
+                Err(blindmesh_store::Error::Damaged) => {
+                    self.rotten.lock().insert(*reference);
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_full(page: &[Batch]) -> bool {
+    page.len() >= PAGE_BATCHES
+        || page.iter().map(|batch| batch.count() as usize).sum::<usize>() >= PAGE_OBJECTS
+        || page.iter().map(|batch| batch.bytes().len()).sum::<usize>() >= PAGE_BYTES
+}
+
+/// Opens a batch's labels, given the seeds of its capsule and its cover.
+pub(crate) fn describe(roster: &Roster, batch: &Batch, seeds: Option<(&Seed, Option<&Seed>)>) -> Arrival {
+    let producer = batch.producer();
+    let mut keys = seeds.and_then(|(seed, cover)| object_keys(batch, seed, cover).ok()).into_iter().flatten();
+    let objects = batch.items().map(|item| {
+        let label = keys.next().and_then(|key| open_label(roster.mesh(), producer, &key, &item).ok());
+        let size = label.as_ref().map(|label| item.plaintext_len(label)).or(item.payload_len());
+        Described { id: item.id, size: size.unwrap_or_default(), label }
+    });
+    // The first release's capsules name nothing, so its objects are no part of any proof.
+    let has_life = batch.items().all(|item| item.label_version != LabelVersion::One);
+    Arrival {
+        batch: batch.reference(),
+        era: batch.era(),
+        capsule: batch.capsule(),
+        link: has_life.then(|| (life_of(batch.capsule()), batch.first_link())),
+        after: seeds.map_or(Vec::new(), |(seed, _)| seed.after().to_vec()),
+        station: roster.station_of(producer),
+        sealed: seeds.is_none(),
+        objects: objects.collect(),
+    }
+}
