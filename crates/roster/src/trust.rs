@@ -255,7 +255,7 @@ impl Roster {
             }
             retracted
         };
-        self.state().verdicts.ever_retracted.get_or_init(of_all_records).contains(object)
+        self.state().decisions.ever_retracted.get_or_init(of_all_records).contains(object)
     }
 
     fn retracted_objects(&self) -> &[ObjectId] {
