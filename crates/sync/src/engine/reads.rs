@@ -9,6 +9,7 @@ use std::ops::Range;
 use blindmesh_seal::{Batch, BatchRef, MachineId, Note};
 use blindmesh_store::{Bodies, Run, Shelf};
 
+use super::Side;
 use crate::follower::{can_meet, follows};
 use crate::wire::RewrapReport;
 use crate::{Engine, Now, Query, QueryId};
@@ -28,6 +29,13 @@ pub enum Reach {
     Silent,
     /// It is dark, and there is nothing to wait for; or it has failed our audits.
     Gone,
+}
+
+impl Reach {
+    /// Whether a query can be put to it now.
+    pub fn can_be_asked(self) -> bool {
+        matches!(self, Self::Followed | Self::Unfollowed | Self::Detour)
+    }
 }
 
 /// Why a batch that an archive sent was not listed.
@@ -57,7 +65,10 @@ impl Engine {
     /// Stores envelopes that this machine made or was handed, and sends the new ones to the archives.
     pub fn add_notes(&mut self, now: Now, notes: &[Note]) -> blindmesh_store::Result<()> {
         self.now = now;
-        self.side.with_keys(|it| it.add_notes(cx!(self), notes).err()).map_or(Ok(()), Err)
+        match &mut self.side {
+            Side::Analyst { keys, .. } | Side::Archive { keys, .. } => keys.add_notes(cx!(self), notes),
+            Side::Gateway { .. } => Ok(()),
+        }
     }
 
     /// Sends rewraps to one archive, which passes them on. An analyst keeps none.

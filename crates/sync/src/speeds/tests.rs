@@ -19,7 +19,7 @@ impl Archive {
         let (mut kit, mut speeds) = (Kit::new(ARCHIVES[0]), Speeds::default());
         kit.config.uplink_bytes_per_s = declared;
         let peers: Vec<_> = ARCHIVES[1..].iter().map(|name| kit.connect(name)).collect();
-        speeds.start(&kit.cx());
+        speeds.start(&mut kit.cx());
         Self { kit, speeds, peers, empty: Vec::new() }
     }
 

@@ -11,13 +11,15 @@ use std::sync::Arc;
 use blindmesh_seal::ObjectId;
 use blindmesh_store::{Cut, Outbox, OutboxCursor, Result};
 
+use super::task::Next;
+
 #[derive(Clone)]
-pub(crate) struct Source {
+pub(crate) struct ShiftedOutbox {
     outbox: Arc<Outbox>,
     shift: u64,
 }
 
-impl Source {
+impl ShiftedOutbox {
     pub fn new(outbox: Arc<Outbox>) -> Self {
         Self { outbox, shift: 0 }
     }
@@ -51,9 +53,20 @@ impl Source {
     }
 
     pub fn cut(&self, from: u64, max_bytes: usize) -> Result<Option<Cut>> {
-        let mut cut = self.outbox.cut(from.saturating_sub(self.shift), max_bytes)?;
-        cut.iter_mut().for_each(|cut| cut.draft.first += self.shift);
-        Ok(cut)
+        let Some(mut cut) = self.outbox.cut(from.saturating_sub(self.shift), max_bytes)? else {
+            return Ok(None);
+        };
+        cut.draft.first += self.shift;
+        Ok(Some(cut))
+    }
+
+    /// What may be sent next, which is nothing that is held.
+    pub fn next(&self, from: u64, max_bytes: usize) -> Result<Next> {
+        let end = self.held().start;
+        Ok(match self.cut(from, max_bytes)? {
+            Some(cut) if cut.draft.first < end => Next::Objects(cut.ending_by(end).into()),
+            _ => Next::RotUntil(end),
+        })
     }
 
     /// Whether this object is at this position. An outbox that cannot be read has nothing.
