@@ -69,6 +69,34 @@ fn a_gateway_that_checks_in_with_no_data_is_told_of_whatever_its_clock_says() ->
 }
 
 #[test]
+fn a_station_that_sends_daily_is_overdue_after_two_days() -> Result<()> {
+    let mesh = mesh()?;
+    let (laptop, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    laptop.start()?;
+    wait_until_watching(laptop)?;
+    for day in 0..4 {
+        laptop.stop();
+        gateway.put_replicated("level.csv", b"1.42")?;
+        set_clock(laptop, &format!("+{day}d"));
+        laptop.start()?;
+        wait_until("the day's data", || {
+            Ok(station(laptop, "gateway-0")?["data_ago_s"].as_u64().is_some_and(|ago_s| ago_s < 3_600))
+        })?;
+        // This saves what the monitor has seen, which it otherwise does once a minute.
+        expect(laptop, &["gateway-0", "--as-usual"])?;
+    }
+    assert_eq!(
+        station(laptop, "gateway-0")?["limit_s"].as_u64().map(|limit_s| (limit_s + 1_800) / 3_600),
+        Some(48)
+    );
+    laptop.stop();
+    set_clock(laptop, &format!("+{}h", 3 * 24 + 50));
+    laptop.start()?;
+    assert!(wait_for_alert(laptop, "no_data")?.ends_with("gateway-0"));
+    Ok(())
+}
+
+#[test]
 fn a_laptop_that_was_shut_blames_only_the_station_that_sent_nothing_meanwhile() -> Result<()> {
     let (mut mesh, webhook) = (mesh()?, Webhook::http());
     mesh.enrol(Role::Gateway, 1)?;
