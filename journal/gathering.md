@@ -64,8 +64,8 @@ gains nothing unless the flag is longer than that.
 
 ## The card and the battery
 
-One row that leaves at once takes 12 kB of writes (`write_bytes`) and three fsyncs: the outbox's log, its note of how far saves reach,
-and the store's copy. The cursors of [the watcher](watched-folder.md) had already lost theirs.
+One row that leaves at once takes three fsyncs: the outbox's log, its note of how far saves reach, and the store's copy. The cursors of
+[the watcher](watched-folder.md) had already lost theirs. The aim is 16 kB and three fsyncs for a row, and one wake in five seconds when idle.
 
 An idle gateway woke five times a second. It looked at its slow deadlines each second, which asked for a lazy commit, and the runtime
 wakes two or three times on its way to each timer. We could have listed the states in which nothing is pending, but one that was
@@ -75,9 +75,35 @@ and looking starts a job, so it never slept.
 
 Two more timers went: alerts are looked at after each scan, and the roster's spare copy is retried only after a failure.
 
-| The main thread's wakes, in the third and fourth minutes after a save | Before | After |
-|---|--:|--:|
-| Watching no folder | 4.5 a second | 0.3 a second |
-| Scanning every five seconds | 5 a second | 1.1 a second |
+That was first measured on the main thread alone, and with rows that all left at once. `testing/drivers/card_and_battery.py` counts every thread, and
+uses the default settings. It showed that neither aim had been met.
 
-With a folder, those come in one burst for each scan: the runtime's steps towards the timer, and two turns on another thread.
+| | Before, over 4 minutes | After, over 4 minutes | After, over 10 |
+|---|--:|--:|--:|
+| A row every 6 s: kB, and fsyncs | 17.5, 2.9 | 16.3, 3.0 | 16.0, 2.9 |
+| The same, each sent at once | 18.0, 3.0 | 16.7, 3.0 | 16.5, 3.0 |
+| A row every 30 s | 39, 6.0 | **40, 6.0** | **46, 6.2** |
+| A row every 60 s (before, every 80 s) | 34, 5.0 | **18, 3.0** | **21, 3.2** |
+| Wakes in five seconds, watching no folder | 1.83 | 0.94 | 0.35 |
+| The same, with a folder | 8.38 | **2.04** | **1.39** |
+
+Each is one run, on a busy machine, on ext4 with no journal, where `write_bytes` counts the file system's own blocks too. Wakes were counted from one minute after
+the last save, and in the last column from eight. The runs before began 10 s after a sync, and the others 60 s after.
+
+**A row that came alone was held alone.** Each sending begins a new hold, so rows that were 55 to 110 s apart could each fall into the last one's. That made
+them late, and doubled their fsyncs. A row now leaves at once if none has come for as long as a hold lasts.
+
+**A gathering costs nine fsyncs,** and a held row two, so the aim is met only from nine rows a minute. One of the nine could go if the shorter log's reach were noted
+before the rename. But after a power cut there, rot in the last held row would pass for a tear. A lone row dirties five pages: the log, the reach, the store,
+the released position and the watcher's cursor. Not writing the last two would make a killed gateway forget what it had sent.
+
+**The scan.** It took a timer, which costs two or three wakes, two turns on another thread, and a look at the alerts.
+
+| | |
+|---|---|
+| Scan less often while nothing changes | A row would wait longer to be saved, and its logger may truncate the file. Not built. |
+| Let inotify say when to scan | It misses memory maps, hard links and shares, and works only on Linux. Not built. |
+| **Give the watcher a thread, and let it sleep there** | Chosen. A scan that finds nothing is one wake, and the tracker is no longer passed between threads. |
+
+The scans alone are now the whole allowance, so only a longer `--watch-interval` can meet it. The thread is one of the gateway's four. The checks of the budget and of the
+folder lost their timers too, and wait for the engine's next tick.
