@@ -1,4 +1,18 @@
-//! `blindmesh`: the command line of docs/INTERFACE.md.
+//! `blindmesh`: the command line of docs/INTERFACE.md. `commands` has a file for each, and `local` says how one
+//! reaches its node.
+//!
+//! ```
+//! use std::process::ExitCode;
+//!
+//! let laptop = tempfile::tempdir()?;
+//! let blindmesh = |command: &str| {
+//!     let program = ["blindmesh".into(), "--dir".into(), laptop.path().into()];
+//!     blindmesh_cli::main(program.into_iter().chain(command.split(' ').map(Into::into)).collect())
+//! };
+//! assert_eq!(blindmesh("init --name ada"), ExitCode::SUCCESS);
+//! assert_eq!(blindmesh("get ada/never-saved.csv"), ExitCode::FAILURE);
+//! # Ok::<(), std::io::Error>(())
+//! ```
 
 // A size need not fit in 32 bits: see `saturating_usize`.
 #![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
@@ -17,11 +31,11 @@ mod left_out;
 mod local;
 mod logging;
 mod output;
-mod patience;
 mod selection;
 mod settings;
+mod stale;
 
-use std::env;
+use std::ffi::OsString;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -70,9 +84,11 @@ struct Cli {
     command: Command,
 }
 
-/// Runs the command that the arguments give.
-pub fn main() -> ExitCode {
-    let Err(error) = blindmesh_platform::process::on_full_stack(run) else { return ExitCode::SUCCESS };
+/// Runs the command that the arguments give. The first is the program's name.
+pub fn main(arguments: Vec<OsString>) -> ExitCode {
+    let Err(error) = blindmesh_platform::process::on_full_stack(move || run(arguments)) else {
+        return ExitCode::SUCCESS;
+    };
     if error.is::<Unhealthy>() {
         return EXIT_UNHEALTHY.into();
     }
@@ -81,28 +97,29 @@ pub fn main() -> ExitCode {
     }
     // Whoever closed the pipe, as `head` does, has read all that they wanted.
     if error.downcast_ref().map(io::Error::kind) != Some(io::ErrorKind::BrokenPipe) {
+        // If this fails there is nowhere left to say so, and the exit code still tells.
         let _ = writeln!(anstream::stderr(), "{} {}", paint(BAD, "error:"), describe(&error));
     }
     if is_lack(&error) { EXIT_UNHEALTHY } else { EXIT_FAILED }.into()
 }
 
-fn run() -> Result<()> {
-    let matches = Cli::command().try_get_matches()?;
+fn run(arguments: Vec<OsString>) -> Result<()> {
+    let matches = Cli::command().try_get_matches_from(&arguments)?;
     let mut cli = Cli::from_arg_matches(&matches)?;
     let folder = folder::find(cli.dir.take())?;
     if let Some(given) = matches.subcommand_matches("run") {
-        cli = with_config_file(&folder, given)?;
+        cli = with_config_file(&folder, arguments, given)?;
     }
     cli.command.run(&Context { folder, json: cli.json })
 }
 
 /// Parses the command line again, with each flag of `config.toml` that it did not give itself.
-fn with_config_file(folder: &Folder, given: &ArgMatches) -> Result<Cli> {
+fn with_config_file(folder: &Folder, arguments: Vec<OsString>, given: &ArgMatches) -> Result<Cli> {
     // On its own first, so that a mistake in the file is blamed on the file.
     Settings::from_file(folder)?;
     let flags = settings::file_flags(folder)?.into_iter();
     let wanted = flags.filter(|(field, _)| given.value_source(field) != Some(ValueSource::CommandLine));
-    Ok(Cli::try_parse_from(env::args_os().chain(wanted.map(|(_, flag)| flag.into())))?)
+    Ok(Cli::try_parse_from(arguments.into_iter().chain(wanted.map(|(_, flag)| flag.into())))?)
 }
 
 /// Whether a read failed because something that it needs is missing or damaged.

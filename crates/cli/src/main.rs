@@ -4,5 +4,5 @@
 static ALLOCATOR: blindmesh_node::WipingAllocator = blindmesh_node::WipingAllocator;
 
 fn main() -> std::process::ExitCode {
-    blindmesh_cli::main()
+    blindmesh_cli::main(std::env::args_os().collect())
 }

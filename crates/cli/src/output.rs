@@ -37,6 +37,12 @@ pub fn remark(text: impl Display) -> io::Result<()> {
     writeln!(anstream::stderr(), "{} {text}", paint(WARN, "!"))
 }
 
+/// Says that one file of many could not be read or written.
+pub fn failed(name: &str, error: &anyhow::Error) -> io::Result<()> {
+    let said = printable(&format!("{name}: {}", crate::describe(error).replace('\n', " ")));
+    writeln!(anstream::stderr(), "{} {said}", paint(BAD, "failed:"))
+}
+
 /// Standard output for many lines: buffered, and coloured only on a terminal. JSON is left as it is.
 pub fn lines(json: bool) -> impl Write {
     let stream = if json { anstream::AutoStream::always_ansi(io::stdout()) } else { anstream::stdout() };

@@ -1,4 +1,4 @@
-//! Which files a command is about: a prefix or a glob, and a stretch of time.
+//! Which files a command is about: a prefix or a glob, and a period of time.
 
 use std::time::{Duration, SystemTime};
 

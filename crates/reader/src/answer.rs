@@ -19,6 +19,13 @@ pub trait Warn {
     fn warn_of(&mut self, doubts: &Doubts);
 }
 
+/// Keeps them for a caller that will tell of them later.
+impl Warn for Doubts {
+    fn warn_of(&mut self, doubts: &Doubts) {
+        self.extend(doubts.iter().cloned());
+    }
+}
+
 impl<T> Answer<T> {
     /// Tells the user of the doubts, and gives the value.
     pub fn tell(self, user: &mut impl Warn) -> T {

@@ -17,16 +17,24 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("{what} was not found: {hint}{}", below(doubts))]
     NotFound { what: String, hint: Hint, doubts: Doubts },
-    #[error("{what} is not known here, but may exist.\n{doubts}")]
+    #[error(
+        "{what} is not known here, but may exist, because this machine cannot see everything now.\n{doubts}"
+    )]
     Behind { what: String, doubts: Doubts },
-    #[error("{0} is not among what is at hand, though it may exist")]
+    #[error(
+        "{0} is not among what is at hand, though it may exist. Try again when the archives can be reached"
+    )]
     NotAtHand(String),
-    #[error("the answer would not be whole. To take what is at hand, add --stale.\n{0}")]
+    #[error(
+        "the answer would not be whole, for the reasons below. To take what this machine has anyway, add --stale.\n{0}"
+    )]
     NotWhole(Doubts),
-    #[error("this node is behind: its record of {0} has rotted, and no archive has sent it again yet")]
+    #[error(
+        "this machine is behind: its disk damaged its record of {0}, and no archive has sent that again yet. Run `blindmesh sync`"
+    )]
     Unlisted(ObjectId),
     #[error(
-        "{0} is suspect or retracted: `blindmesh ls --versions` shows the id by which it can still be read"
+        "every version of {0} is suspect or retracted. `blindmesh ls --versions` shows the ids by which they can still be read"
     )]
     Hidden(String),
     #[error(
@@ -35,23 +43,33 @@ pub enum Error {
         gap.start, gap.end, gap.end, below(doubts)
     )]
     Incomplete { name: String, gap: Range<u64>, doubts: Doubts },
-    #[error("no archive that can be reached has {0} intact: `blindmesh status` shows which are dark")]
+    #[error(
+        "no archive that can be reached has an undamaged copy of {0}. `blindmesh status` shows how many archives answer"
+    )]
     Unreachable(ObjectId),
-    #[error("there is no archive in reach, and {0} is not kept here: see `blindmesh pin`")]
+    #[error(
+        "there is no archive in reach, and {0} is not kept here. To read files with no link, `blindmesh pin` them beforehand"
+    )]
     NotHere(ObjectId),
-    #[error("{batches} batches have yet to be fetched, or cannot be opened")]
+    #[error(
+        "not all that is pinned is here yet: {batches} batches of it could not be fetched or decrypted. Run `blindmesh sync` to try again"
+    )]
     NotAllPinned { batches: u64 },
     #[error("{0:?} is not pinned: `blindmesh pin` lists what is")]
     NotPinned(String),
-    #[error("this analyst has no key that opens {0} yet: any other analyst grants it once both are running")]
+    #[error(
+        "this analyst has no key that opens {0} yet. Leave `blindmesh run` going here and on another analyst's laptop, which then sends the key"
+    )]
     NoKey(ObjectId),
     #[error("this folder does not hold {0} intact")]
     NotIntact(ObjectId),
     #[error(
-        "{0} cannot be opened: its key was sealed or rewrapped wrongly, and only `blindmesh recover` may help"
+        "{0} cannot be opened, because its key was stored wrongly. An admin who has the recovery phrase can try `blindmesh recover keys`"
     )]
     Garbage(ObjectId),
-    #[error("the rewrap needs an archive and a usable generation: run `blindmesh sync`, and try again")]
+    #[error(
+        "the keys cannot be renewed without an archive and a current key of this laptop's. Run `blindmesh sync`, and try again"
+    )]
     CannotRewrap,
     #[error("parts of {0} were retracted or restored while it was being read. Read it again")]
     Changed(String),
@@ -62,11 +80,11 @@ pub enum Error {
     #[error("the node has stopped")]
     Stopped,
 
-    #[error("the catalog is damaged, and is being rebuilt: try again")]
+    #[error("this machine's catalog of names is damaged, and is being rebuilt. No data is lost: try again")]
     CatalogDamaged,
-    #[error("the catalog is being rebuilt: try again")]
+    #[error("this machine's catalog of names is being rebuilt. No data is lost: try again")]
     CatalogRebuilding,
-    #[error("the catalog cannot be updated: {0}")]
+    #[error("this machine's catalog of names cannot be updated: {0}")]
     CatalogStuck(String),
     #[error("the catalog: {0}")]
     Catalog(rusqlite::Error),
@@ -97,7 +115,7 @@ impl Error {
     /// Adds to the error of a gap whatever else is doubtful about its file, which may say why.
     pub(crate) fn explained_by(mut self, all: &Doubts) -> Self {
         if let Self::Incomplete { doubts, .. } = &mut self {
-            doubts.extend(all.iter().filter(|doubt| !matches!(doubt, Doubt::Flaw(_, Flaw::Gap(_)))).cloned());
+            doubts.extend(all.only(|doubt| !matches!(doubt, Doubt::Flaw(_, Flaw::Gap(_)))));
         }
         self
     }

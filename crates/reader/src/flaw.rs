@@ -58,8 +58,14 @@ impl Flaw {
                 "{name} has a gap: bytes {start} to {end} have not arrived. \
                  `ls --versions {name}` lists what could be read before."
             ),
-            Self::SuspectParts => write!(f, "{name} has suspect parts, which count as missing. {VOUCH}"),
-            Self::RetractedParts => write!(f, "{name} has retracted parts, which were left out."),
+            Self::SuspectParts => write!(
+                f,
+                "{name} has suspect parts: they come from a machine that has been removed, so they count as missing. {VOUCH}"
+            ),
+            Self::RetractedParts => write!(
+                f,
+                "{name} has retracted parts, which were left out. An admin has hidden them as wrong."
+            ),
             Self::LapsedRetraction(id) => write!(
                 f,
                 "{name} has data that was retracted by an admin who has since been removed, so it may be wrong. \
@@ -71,7 +77,10 @@ impl Flaw {
                  An admin can show it with `blindmesh retract --undo {id}`, or keep it hidden with `blindmesh retract {id}`."
             ),
             Self::Unfinished => {
-                write!(f, "{name} is only the start of a longer file, whose rest has not arrived.")
+                write!(
+                    f,
+                    "{name} is only the start of a longer file, whose rest has not arrived. Read it again later."
+                )
             }
             Self::LaterUnfinished(id) => write!(
                 f,
@@ -84,14 +93,19 @@ impl Flaw {
                  Run `blindmesh sync` when there is a link."
             ),
             Self::LaterSuspect => {
-                write!(f, "{name} has a later version that is suspect, and was left out. {VOUCH}")
+                write!(
+                    f,
+                    "{name} has a later version that is suspect, and was left out: it comes from a machine that has been removed. {VOUCH}"
+                )
             }
             Self::Hidden => write!(
                 f,
                 "{name} has only suspect or retracted versions, so it does not read by name: see `ls --versions`."
             ),
             Self::Suspect => write!(f, "This version of {name} is suspect: a thief may have written it."),
-            Self::Retracted => write!(f, "This version of {name} has been retracted."),
+            Self::Retracted => {
+                write!(f, "This version of {name} has been retracted: an admin has hidden it as wrong.")
+            }
             Self::OnePart(id) => write!(
                 f,
                 "This is only one part of {name}. To read the file up to its end: `get {name} --version {id}`."

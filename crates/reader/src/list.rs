@@ -154,11 +154,7 @@ impl Reader {
         let mut doubted =
             Vec::from_iter(page.files.iter_mut().filter(|entry| !entry.answer.doubts.is_empty()));
         for some in doubted.chunks_mut(CONFIRMED_AT_ONCE) {
-            join_all(
-                some.iter_mut()
-                    .map(|Entry { name, answer }| self.confirm_conflicts(name, &mut answer.doubts)),
-            )
-            .await;
+            join_all(some.iter_mut().map(|it| self.confirm_conflicts(&it.name, &mut it.answer.doubts))).await;
         }
         Ok(Answer { value: page, doubts: self.demand().accept(self.parts.indexer.rotten_under(&prefix))? })
     }
@@ -174,12 +170,10 @@ impl Listing {
         let after = self.after.clone().unwrap_or_else(|| Key::before(&prefix));
         let query = move |snapshot: &Snapshot, visibility: &Visibility| {
             let objects = objects_after(snapshot, visibility, &after, &prefix)?;
-            Ok(objects
-                .last()
-                .map(|last| last.key.clone())
-                .map(|last| (last, reader.describe(objects, visibility))))
+            let last = objects.last().map(|last| last.key.clone());
+            Ok((last, reader.describe(objects, visibility)))
         };
-        let Some((last, page)) = self.reader.query(query).await? else { return Ok(None) };
+        let (Some(last), page) = self.reader.query(query).await? else { return Ok(None) };
         self.after = Some(last);
         Ok(Some(page))
     }
@@ -191,35 +185,20 @@ fn objects_after(
     after: &Key,
     prefix: &str,
 ) -> Result<Vec<Object>> {
-    let (mut objects, mut twins) = (Vec::new(), BTreeMap::new());
+    let mut objects = Vec::new();
     snapshot.scan(after, |object| {
         if !object.key.name.starts_with(prefix) {
             return Ok(false);
         }
-        let is_listed = match object.key.is_named() {
-            true => visibility.counts(&object),
-            false => !has_opened_twin(snapshot, &object, &mut twins)?,
-        };
+        // A nameless object is listed under its name instead, if another of its batches did open.
+        let is_listed =
+            if object.key.is_named() { visibility.counts(&object) } else { object.twins.is_empty() };
         if is_listed {
             objects.push(object);
         }
         Ok(objects.len() < OBJECTS_PER_PAGE)
     })?;
     Ok(objects)
-}
-
-/// Whether a nameless object is listed under its name as well, from another batch that did open.
-fn has_opened_twin(
-    snapshot: &Snapshot,
-    object: &Object,
-    twins: &mut BTreeMap<BatchRef, Vec<BatchRef>>,
-) -> Result<bool> {
-    let batch = object.batches[0];
-    let opened = twins.remove(&batch).map_or_else(|| snapshot.opened_twins(&batch), Ok)?;
-    let is_named_in = |(twin, _): &(BatchRef, u32)| opened.contains(twin) && !object.batches.contains(twin);
-    let found = !opened.is_empty() && snapshot.places(&object.key.id)?.iter().any(is_named_in);
-    twins.insert(batch, opened);
-    Ok(found)
 }
 
 impl Reader {
@@ -230,11 +209,9 @@ impl Reader {
             it.producer() == self.parts.indexer.own().id() && unreleased.contains(&it.position())
         };
         let mut batches = BTreeMap::new();
+        let store = &self.parts.store;
         let mut holding = |batch: &BatchRef| {
-            *batches.entry(*batch).or_insert_with(|| {
-                let store = &self.parts.store;
-                (store.is_held(batch), store.copies(batch))
-            })
+            *batches.entry(*batch).or_insert_with(|| (store.is_held(batch), store.copies(batch)))
         };
         let describe = |object: Object| Listed {
             id: object.key.id,

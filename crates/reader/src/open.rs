@@ -180,8 +180,7 @@ impl Reader {
             let doubts = self.check("").await?;
             located = indexer.locate(id).await?;
             if located.places.is_empty() {
-                let doubts =
-                    doubts.without(&Absence::Sealed).without(&Absence::Reported).without(&Absence::Lost);
+                let doubts = doubts.without(&[Absence::Sealed, Absence::Reported, Absence::Lost]);
                 return Err(self.demand().not_found(id.to_string(), doubts, Hint::List));
             }
         }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use blindmesh_seal::ObjectId;
 use bytes::Bytes;
-use futures_util::future::{Either, ready};
+use futures_util::future::{BoxFuture, Ready, ready};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt};
 
@@ -25,7 +25,7 @@ const OVERHEAD_BYTES: u64 = 12 << 10;
 const OPENING_BYTES: u64 = 64 << 10;
 /// Less than this is decrypted, or unpacked, in less time than it takes to hand it to another thread.
 const BRIEF_BYTES: u64 = 16 << 10;
-const BLOCKS_AT_ONCE: usize = 16;
+const BLOCKS_AT_ONCE: u64 = 16;
 
 /// One step of reading several files.
 pub enum Step<M, T = Result<Bytes>> {
@@ -35,38 +35,11 @@ pub enum Step<M, T = Result<Bytes>> {
     More(T),
 }
 
-/// Set once a file has failed, so that the rest of it is not tried.
-type Failed = Arc<AtomicBool>;
+/// A step on its way through the stages, with a flag that is set once its file has failed.
+type Flagged<M, T> = (Step<M, Result<T>>, Arc<AtomicBool>);
 
-type Planned = Result<(Arc<Opened>, Slice)>;
-
-impl<M, T> Step<M, T> {
-    fn map<U>(self, change: impl FnOnce(T) -> U) -> Step<M, U> {
-        match self {
-            Self::Begin(mark) => Step::Begin(mark),
-            Self::More(more) => Step::More(change(more)),
-        }
-    }
-}
-
-impl<M, F: Future> Step<M, (u64, F)> {
-    /// Its size in the window, and what it will be once its work is done.
-    fn when_done(self) -> (u64, impl Future<Output = Step<M, F::Output>>) {
-        match self {
-            Self::Begin(mark) => (1, Either::Left(ready(Step::Begin(mark)))),
-            Self::More((size, work)) => (size + OVERHEAD_BYTES, Either::Right(work.map(Step::More))),
-        }
-    }
-}
-
-impl<M, S: Stream> Step<M, S> {
-    fn spread(self) -> impl Stream<Item = Step<M, S::Item>> {
-        match self {
-            Self::Begin(mark) => Either::Left(stream::iter([Step::Begin(mark)])),
-            Self::More(more) => Either::Right(more.map(Step::More)),
-        }
-    }
-}
+/// What is to be fetched of one object.
+type Slices = BoxStream<'static, Result<(Arc<Opened>, Slice)>>;
 
 impl Reader {
     /// Reads some ranges of each of many files, in order. One file's failure stops no other.
@@ -75,119 +48,111 @@ impl Reader {
         files: impl Stream<Item = (M, Result<(File, Vec<Range<u64>>)>)> + Send + 'static,
     ) -> BoxStream<'static, Step<M>> {
         let objects = files.flat_map(|(mark, file)| {
-            let (failed, objects) =
-                (Failed::default(), file.and_then(|(file, ranges)| file.objects_in(ranges)));
-            let objects = objects.map_or_else(
-                |error| Either::Left(stream::iter([Err(error)])),
-                |objects| Either::Right(objects.boxed()),
-            );
-            stream::iter([Step::Begin(mark)])
-                .chain(objects.map(move |object| Step::More((object, failed.clone()))))
+            let objects =
+                stream::iter([file.and_then(|(file, ranges)| file.objects_in(ranges))]).try_flatten();
+            let steps = stream::iter([Step::Begin(mark)]).chain(objects.map(Step::More));
+            steps.zip(stream::repeat(Arc::default()))
         });
-        let (share, opener, fetcher) =
-            (Arc::new(self.parts.ranges.window().share()), self.clone(), self.clone());
+        let (opener, ranges) = (self.clone(), self.parts.ranges.clone());
+        let share = Arc::new(ranges.window().share());
         let limit = move || share.bytes();
-        let opening = objects
-            .filter(is_wanted)
-            .map(move |step| step.map(|(object, failed)| opener.begin_opening(object, failed)).when_done());
-        let slices = read_ahead(opening, limit.clone()).flat_map(Step::spread).filter(is_wanted);
-        let fetching = slices
-            .map(move |step| step.map(|(slice, failed)| fetcher.begin_fetching(slice, failed)).when_done());
-        unpack_all(read_ahead(fetching, limit).boxed()).boxed()
-    }
-
-    /// Plans the start of its read too, which may need the object's index.
-    fn begin_opening(
-        &self,
-        object: Result<(Located, Range<u64>)>,
-        failed: Failed,
-    ) -> (u64, impl Future<Output = BoxStream<'static, (Planned, Failed)>> + use<>) {
-        let (reader, size) = (self.clone(), object.as_ref().map_or(0, |(_, range)| range.end - range.start));
-        let open = async move {
-            let opened = async {
-                let (located, range) = object?;
-                Ok((reader.parts.opener.open(&located, reader.demand()).await?, range))
-            }
-            .await;
-            let slices = match opened {
-                Ok((object, range)) => slices(object.into(), range).boxed(),
-                Err(error) => stream::iter([Err(error)]).boxed(),
-            };
-            let (first, rest) = slices.into_future().await;
-            stream::iter(first).chain(rest).map(move |slice| (slice, failed.clone())).boxed()
-        };
-        (size.min(OPENING_BYTES), Box::pin(open))
-    }
-
-    fn begin_fetching(
-        &self,
-        slice: Planned,
-        failed: Failed,
-    ) -> (u64, impl Future<Output = (Fetched, Failed)> + use<>) {
-        let (reader, size) =
-            (self.clone(), slice.as_ref().map_or(0, |(_, it)| it.payload.end - it.payload.start));
-        let fetch = async move {
-            let (object, slice) = slice?;
-            let bytes = object.read_payload(slice.payload.clone()).await?;
-            reader.parts.ranges.window().note_delivery(size + OVERHEAD_BYTES);
-            Ok((object.id, slice, bytes))
-        };
-        let fetch = if size < BRIEF_BYTES { fetch.boxed() } else { ahead(fetch).boxed() };
-        (size, fetch.map(|fetched| (fetched, failed)))
-    }
-}
-
-fn slices(object: Arc<Opened>, range: Range<u64>) -> impl Stream<Item = Planned> {
-    let plans = stream::iter(plannable(range)).then(move |range| {
-        let object = object.clone();
-        Box::pin(async move {
-            let slices = object.plan(range).await?;
-            Ok::<_, Error>(stream::iter(slices.into_iter().map(move |slice| Ok((object.clone(), slice)))))
-        })
-    });
-    plans.try_flatten()
-}
-
-type Fetched = Result<(ObjectId, Slice, Bytes)>;
-
-fn is_wanted<M, T>(step: &Step<M, (T, Failed)>) -> impl Future<Output = bool> + use<M, T> {
-    ready(!matches!(step, Step::More((_, failed)) if failed.load(Relaxed)))
-}
-
-fn unpack_all<M: Send + 'static>(
-    slices: BoxStream<'static, Step<M, (Fetched, Failed)>>,
-) -> impl Stream<Item = Step<M>> {
-    let (mut joiner, mut is_broken) = (Joiner::default(), false);
-    let portions = slices.flat_map(move |step| {
-        if matches!(step, Step::Begin(_)) {
-            is_broken = false;
-        }
-        let step = step.map(|(fetched, failed)| {
-            let portions = match fetched {
-                _ if is_broken || failed.load(Relaxed) => Vec::new(),
-                Ok((id, slice, bytes)) => {
-                    joiner.push(slice, bytes).into_iter().map(|it| Ok((id, it))).collect()
-                }
-                Err(error) => vec![Err(error)],
-            };
-            is_broken |= portions.iter().any(Result::is_err);
-            (portions, failed)
+        let slices = stage(objects, limit.clone(), move |(object, range)| {
+            (
+                (range.end - range.start).min(OPENING_BYTES) + OVERHEAD_BYTES,
+                open(opener.clone(), object, range),
+            )
         });
-        step.map(|(portions, failed)| stream::iter(portions).map(move |portion| (portion, failed.clone())))
-            .spread()
-    });
-    let unpacking = portions
-        .map(|step| step.map(|(portion, failed)| (0, unpack(portion).map(|it| (it, failed)))).when_done().1);
-    unpacking
-        .buffered(BLOCKS_AT_ONCE)
-        .filter(is_wanted)
-        .map(|step| step.map(|(bytes, failed)| bytes.inspect_err(|_| failed.store(true, Relaxed))))
+        let fetched = stage(flatten(slices), limit, move |(object, slice)| {
+            let (size, ranges) = (slice.payload.end - slice.payload.start, ranges.clone());
+            let fetch = async move {
+                let bytes = object.read_payload(slice.payload.clone()).await?;
+                ranges.window().note_delivery(size + OVERHEAD_BYTES);
+                Ok((object.id, slice, bytes))
+            };
+            (size + OVERHEAD_BYTES, if size < BRIEF_BYTES { fetch.boxed() } else { ahead(fetch).boxed() })
+        });
+        let mut joiner = Joiner::default();
+        let portions = stage(
+            fetched,
+            || 1,
+            move |(id, slice, bytes)| {
+                let portions = joiner.push(slice, bytes).into_iter().map(move |portion| Ok((id, portion)));
+                (1, ready(Ok(stream::iter(portions))))
+            },
+        );
+        let plaintext = stage(flatten(portions), || BLOCKS_AT_ONCE, |(id, portion)| (1, unpack(id, portion)));
+        let steps = plaintext.filter(is_wanted).map(|(step, has_failed)| {
+            if matches!(step, Step::More(Err(_))) {
+                has_failed.store(true, Relaxed);
+            }
+            step
+        });
+        steps.boxed()
+    }
 }
 
-async fn unpack(portion: Result<(ObjectId, Portion)>) -> Result<Bytes> {
-    let (id, portion) = portion?;
-    let is_brief = !matches!(&portion, Portion::Packed { block, .. } if block.plaintext.end - block.plaintext.start >= BRIEF_BYTES);
-    let plaintext =
-        if is_brief { portion.into_plaintext() } else { blocking(|| portion.into_plaintext()).await };
+/// Keeps the order of the steps, and works on as many at once as `limit` allows. `begin` says what each counts for.
+fn stage<
+    M: Send + 'static,
+    T: Send + 'static,
+    U: Send + 'static,
+    F: Future<Output = Result<U>> + Send + 'static,
+>(
+    steps: impl Stream<Item = Flagged<M, T>> + Send + 'static,
+    limit: impl Fn() -> u64 + Send + 'static,
+    mut begin: impl FnMut(T) -> (u64, F) + Send + 'static,
+) -> BoxStream<'static, Flagged<M, U>> {
+    let work = steps.filter(is_wanted).map(move |(step, has_failed)| match step {
+        Step::Begin(mark) => (1, ready((Step::Begin(mark), has_failed)).left_future()),
+        Step::More(Err(error)) => (OVERHEAD_BYTES, ready((Step::More(Err(error)), has_failed)).left_future()),
+        Step::More(Ok(input)) => {
+            let (size, work) = begin(input);
+            (size, work.map(|output| (Step::More(output), has_failed)).right_future())
+        }
+    });
+    read_ahead(work, limit).boxed()
+}
+
+/// Makes a step of each item that a step holds.
+fn flatten<M, T>(
+    steps: impl Stream<Item = Flagged<M, impl Stream<Item = Result<T>>>>,
+) -> impl Stream<Item = Flagged<M, T>> {
+    steps.flat_map(|(step, has_failed)| {
+        let steps = match step {
+            Step::Begin(mark) => stream::iter([Step::Begin(mark)]).left_stream(),
+            Step::More(items) => stream::iter([items]).try_flatten().map(Step::More).right_stream(),
+        };
+        steps.zip(stream::repeat(has_failed))
+    })
+}
+
+/// The rest of a file that has failed is not.
+fn is_wanted<M, T>((_, has_failed): &Flagged<M, T>) -> Ready<bool> {
+    ready(!has_failed.load(Relaxed))
+}
+
+/// Opens an object, and plans the start of its read, which may need its index.
+fn open(reader: Reader, object: Located, range: Range<u64>) -> BoxFuture<'static, Result<Slices>> {
+    Box::pin(async move {
+        let object = Arc::new(reader.parts.opener.open(&object, reader.demand()).await?);
+        let plans = stream::iter(plannable(range)).then(move |range| {
+            let object = object.clone();
+            async move {
+                let slices = object.plan(range).await?;
+                Ok::<_, Error>(stream::iter(slices).map(move |slice| Ok((object.clone(), slice))))
+            }
+        });
+        let (first, rest) = plans.try_flatten().boxed().into_future().await;
+        Ok(stream::iter(first).chain(rest).boxed())
+    })
+}
+
+async fn unpack(id: ObjectId, portion: Portion) -> Result<Bytes> {
+    let plaintext = match &portion {
+        Portion::Packed { block, .. } if block.plaintext.end - block.plaintext.start >= BRIEF_BYTES => {
+            blocking(|| portion.into_plaintext()).await
+        }
+        _ => portion.into_plaintext(),
+    };
     plaintext.map_err(|_| Error::Garbage(id))
 }

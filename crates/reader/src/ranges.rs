@@ -47,13 +47,9 @@ pub(crate) struct Ranges {
 }
 
 impl Ranges {
-    pub fn new(
-        network: Arc<dyn Network>,
-        store: Arc<dyn Store>,
-        hedger: Arc<Hedger>,
-        locker: Arc<Locker>,
-    ) -> Self {
-        Self { network, store, hedger, locker, window: Window::default(), wanted: Coalescer::default() }
+    pub fn new(host: &Arc<impl Network + Store>, hedger: Arc<Hedger>, locker: Arc<Locker>) -> Self {
+        let (window, wanted) = Default::default();
+        Self { network: host.clone(), store: host.clone(), hedger, locker, window, wanted }
     }
 
     /// Sends the queries that reads are waiting for.

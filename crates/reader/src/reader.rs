@@ -48,15 +48,14 @@ impl Reader {
         let locker = Arc::new(Locker::new(&folder.join("pins")));
         let keyring = Arc::new(Keyring::new(host.clone(), signer.id(), key));
         let capsules = Arc::new(Capsules::new(host.clone(), hedger.clone(), keyring.clone(), locker.clone()));
-        let ranges = Arc::new(Ranges::new(host.clone(), host.clone(), hedger.clone(), locker.clone()));
+        let ranges = Arc::new(Ranges::new(&host, hedger.clone(), locker.clone()));
         let own = Own::new(host.clone(), keyring.clone(), signer.clone());
         let indexer = Arc::new(Indexer::new(host.clone(), capsules.clone(), own, &folder.join("catalog")));
-        let checker =
-            Arc::new(Checker::new(host.clone(), host.clone(), host.clone(), hedger.clone(), indexer.clone()));
+        let checker = Arc::new(Checker::new(&host, hedger.clone(), indexer.clone()));
         let opener =
             Opener::new(host.clone(), capsules.clone(), ranges.clone(), indexer.clone(), checker.clone());
-        let pins = Arc::new(Pins::new(host.clone(), host.clone(), capsules.clone(), ranges.clone(), locker));
-        let keys = KeyDuties::new(host.clone(), host.clone(), hedger, keyring, capsules.clone(), signer);
+        let pins = Arc::new(Pins::new(&host, capsules.clone(), ranges.clone(), locker));
+        let keys = KeyDuties::new(&host, hedger, keyring, capsules.clone(), signer);
         let verdicts = Verdicts::default();
         let parts = Parts { store: host, capsules, ranges, indexer, checker, opener, pins, keys, verdicts };
         Self { parts: Arc::new(parts), demand: Demand::Whole }

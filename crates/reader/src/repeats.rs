@@ -8,13 +8,14 @@ use std::ops::Range;
 
 use blindmesh_seal::ObjectId;
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use crate::conflict::{Conflict, MAX_CONFLICTS};
 use crate::labels::Digest;
 use crate::layout::{Layout, Lookup};
 use crate::resolve::{Which, resolve};
 use crate::versions::{Cause, Content};
-use crate::{Answer, Doubt, Doubts, File, Fingerprint, Reader, Version};
+use crate::{Answer, Doubt, Doubts, File, Fingerprint, Reader, Stat, Version};
 
 /// Up to this much of both versions is fetched, to compare them.
 const MAX_COMPARED_BYTES: u64 = 16 << 20;
@@ -109,31 +110,27 @@ impl Reader {
     /// Leaves out each version that a later one of the same file only continues. A gateway that crashed before it had
     /// noted a part saves those rows again, and that makes no new version. One that cannot be compared now stays.
     pub(crate) async fn leave_out_continued(&self, answer: &mut Answer<Vec<Version>>) {
-        let mut kept: Vec<Version> = Vec::new();
-        for version in std::mem::take(&mut answer.value) {
-            let is_named =
-                |doubt: &Doubt| matches!(doubt, Doubt::Conflict(it) if it.version == version.stat.id);
-            if version.latest
-                || answer.doubts.iter().any(is_named)
-                || !self.is_continued(&version, &kept).await
-            {
-                kept.push(version);
-            }
-        }
-        answer.value = kept;
-    }
-
-    async fn is_continued(&self, version: &Version, later: &[Version]) -> bool {
         let kind = |it: &Version| (it.stat.file, it.suspect, it.retracted);
-        for other in later.iter().filter(|other| other.stat.file.is_some() && kind(other) == kind(version)) {
-            if let Some(layout) = layout_of(&other.stat.name, other.stat.id, self).await
-                && layout.gaps().count() == 0
-                && layout.has_all_of(version.stat.id, self).await == Some(true)
-            {
-                return true;
+        let is_warned_of =
+            |id| answer.doubts.iter().any(|it| matches!(it, Doubt::Conflict(it) if it.version == id));
+        // For each growing file, the versions that are kept. Each is laid out when it is first compared.
+        let mut later = HashMap::<_, Vec<(ObjectId, OnceCell<Option<Layout>>)>>::new();
+        'versions: for version in std::mem::take(&mut answer.value) {
+            let Stat { id, name, file, .. } = &version.stat;
+            if file.is_some() {
+                let later = later.entry(kind(&version)).or_default();
+                for (other, layout) in later.iter().filter(|_| !version.latest && !is_warned_of(*id)) {
+                    if let Some(layout) = layout.get_or_init(|| layout_of(name, *other, self)).await
+                        && layout.gaps().count() == 0
+                        && layout.has_all_of(*id, self).await == Some(true)
+                    {
+                        continue 'versions;
+                    }
+                }
+                later.push((*id, OnceCell::new()));
             }
+            answer.value.push(version);
         }
-        false
     }
 }
 

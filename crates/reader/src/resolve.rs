@@ -180,7 +180,7 @@ impl<'a> Choice<'a> {
     /// archive does not know what has been hidden since.
     fn among(&self, known: &Doubts) -> Result<Doubts> {
         if self.which != Which::Latest {
-            return Ok(known.iter().filter(|doubt| doubt.is_cut_off()).cloned().collect());
+            return Ok(known.only(Doubt::is_cut_off));
         }
         let (last, mut doubts) = (&self.parts.last, Doubts::default());
         for doubt in known.about(&last.key.name, Some((last.producer(), last.position()))) {

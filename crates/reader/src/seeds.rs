@@ -54,6 +54,10 @@ impl Seeds {
         self.opened.insert(seed.capsule(), Ok(seed));
     }
 
+    pub fn len(&self) -> usize {
+        self.opened.len()
+    }
+
     pub fn get(&self, capsule: CapsuleId) -> Option<&Seed> {
         self.opened.get(&capsule)?.as_deref().ok()
     }

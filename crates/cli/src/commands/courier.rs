@@ -3,8 +3,6 @@
 use std::fs::File;
 use std::io::{self, IsTerminal, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc as blocking;
-use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
@@ -18,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{Context, Unhealthy, usage};
-use crate::local::{CHUNK_BYTES, Call, Caller, Client, Sender};
+use crate::local::{CHUNK_BYTES, Call, Caller, Client, Receiver, Sender};
 use crate::output::{self, BAD, COMMAND, GOOD, count, paint, printable, say, say_json, size};
 use crate::settings;
 
@@ -52,7 +50,7 @@ pub struct Pack {
 /// Its input is the file's bytes.
 #[derive(Serialize, Deserialize)]
 pub struct Unpack {
-    patience: Duration,
+    timeout: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -127,37 +125,37 @@ impl Import {
     fn read(&self, client: &Client, path: &Path) -> Result<Imported> {
         let file = if is_standard(path) { stdin_as_file()? } else { File::open(path)? };
         let length = Some(file.metadata()?).filter(|about| about.is_file()).map(|about| about.len());
-        let (sender, mut replies) = client.converse(&Unpack { patience: self.timeout })?;
+        let (sender, mut replies) = client.converse(&Unpack { timeout: self.timeout })?;
         let bar = output::byte_bar("Importing", length);
 
-        // Not joined: if the node fails, this may be waiting on standard input for ever.
-        let (report, reported) = blocking::channel();
         let progress = bar.clone();
-        thread::spawn(move || feed(file, sender, &progress, |error| drop(report.send(error))));
-        let outcome = (|| loop {
-            match replies.next()?.context("the node sent nothing")? {
-                Unpacking::NeedsLink => client.go_online()?,
-                Unpacking::Done(imported) => return Ok(imported),
-            }
-        })();
+        let feeding = sender.feed(move |sender| send_file(file, sender, &progress));
+        let outcome = await_import(client, &mut replies);
         bar.finish_and_clear();
-        reported.try_recv().map_or(outcome, |error: io::Error| Err(error.into()))
+        feeding.explain(outcome)
     }
 }
 
-/// Sends a file to the node. If the node stops listening, its reply says why.
-fn feed(mut file: File, mut sender: Sender, bar: &ProgressBar, report: impl FnOnce(io::Error)) {
-    let mut buffer = vec![0; CHUNK_BYTES];
+fn await_import(client: &Client, replies: &mut Receiver<Unpacking>) -> Result<Imported> {
     loop {
-        match read_past_bad_sectors(&mut file, &mut buffer) {
-            Ok(0) => break drop(sender.end()),
-            Ok(read) if sender.data(&buffer[..read]).is_ok() => bar.inc(read as u64),
-            Ok(_) => break,
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            Err(error) => break report(error),
+        match replies.expect()? {
+            Unpacking::NeedsLink => client.go_online()?,
+            Unpacking::Done(imported) => return Ok(imported),
         }
     }
-    sender.hang_up();
+}
+
+fn send_file(mut file: File, sender: &mut Sender, bar: &ProgressBar) -> Result<()> {
+    let mut buffer = vec![0; CHUNK_BYTES];
+    loop {
+        let read = match read_past_bad_sectors(&mut file, &mut buffer) {
+            Ok(0) => return Ok(sender.end()?),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+            read => read?,
+        };
+        sender.data(&buffer[..read])?;
+        bar.inc(read as u64);
+    }
 }
 
 /// A sector that the stick cannot read comes out as zeros, so that it costs no more than other damage.
@@ -226,7 +224,7 @@ impl Call for Unpack {
     async fn serve(self, node: &Node, Caller { input, output, .. }: &mut Caller) -> Result<()> {
         let (needs_link, link_needed) = oneshot::channel();
         let importing = async {
-            let mut import = node.import(self.patience, needs_link).await;
+            let mut import = node.import(self.timeout, needs_link).await;
             while let Some(bytes) = input.data().await? {
                 import.write(bytes).await?;
             }

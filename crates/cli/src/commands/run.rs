@@ -19,7 +19,7 @@ use crate::settings::Settings;
 use crate::{folder, logging};
 
 /// Time for a short command that has the folder to end.
-const COMMAND_PATIENCE: Duration = Duration::from_secs(30);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 #[command(after_help = "Any flag can also be a line of DIR/config.toml, such as: sync-interval = \"15m\"")]
@@ -50,7 +50,7 @@ impl Args {
 
     async fn run_node(&self, folder: &Folder, claim: &Claim) -> Result<()> {
         let options = Options {
-            lock_patience: COMMAND_PATIENCE,
+            lock_patience: COMMAND_TIMEOUT,
             serves_while_indexing: true,
             ..self.settings.options()
         };

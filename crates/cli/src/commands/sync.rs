@@ -30,7 +30,7 @@ impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
         if !context.json {
-            warn_of_endless_wait(&client.ask_within(&status::Report, self.patience())?)?;
+            warn_of_endless_wait(&client.ask_within(&status::Report, self.reply_timeout())?)?;
         }
         let spinner = output::spinner("Syncing");
         let status = self.wait(&client)?;
@@ -48,10 +48,10 @@ impl Args {
     /// Returns once the node has caught up, and all that it has saved so far is replicated.
     pub fn wait(&self, client: &Client) -> Result<Status> {
         client.go_online()?;
-        client.ask_within(self, self.patience())
+        client.ask_within(self, self.reply_timeout())
     }
 
-    fn patience(&self) -> Option<Duration> {
+    fn reply_timeout(&self) -> Option<Duration> {
         self.timeout.map(|timeout| timeout + GRACE)
     }
 }

@@ -43,7 +43,7 @@ impl Call for Verify {
 
     async fn serve(self, node: &Node, Caller { input, output, .. }: &mut Caller) -> Result<()> {
         let (progress, mut latest) = watch::channel(Verified::default());
-        let mut verifying = std::pin::pin!(node.verify(|so_far| _ = progress.send(so_far)));
+        let mut verifying = std::pin::pin!(node.verify(|so_far| progress.send_modify(|it| *it = so_far)));
         loop {
             tokio::select! {
                 verified = &mut verifying => return output.message(&verified?).await,

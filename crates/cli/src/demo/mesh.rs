@@ -14,7 +14,7 @@ use blindmesh_platform::process::{flag_stop_requests, shield_from_interrupts};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(50);
 
 /// Every machine's folder and process. Dropping it ends the processes, and then deletes the folders.
@@ -112,7 +112,7 @@ impl Mesh {
             if condition(&status) {
                 return Ok(status);
             }
-            ensure!(start.elapsed() < PATIENCE, "{machine} did not {what}: {status}");
+            ensure!(start.elapsed() < TIMEOUT, "{machine} did not {what}: {status}");
             thread::sleep(POLL);
         }
     }
@@ -145,6 +145,7 @@ impl Mesh {
 impl Drop for Mesh {
     fn drop(&mut self) {
         for (_, child) in &mut self.running {
+            // These fail only if it has ended already.
             let _ = child.kill();
             let _ = child.wait();
         }

@@ -2,6 +2,7 @@
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::marker::PhantomData;
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -20,7 +21,7 @@ use crate::output::{printable, remark};
 const BUFFER_BYTES: usize = 64 << 10;
 
 /// How long to wait for a node that is starting, or for another command to let go of the folder.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// A longer wait for another command is explained.
 const SILENT_WAIT: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(5);
@@ -47,7 +48,14 @@ pub struct Failure {
 }
 
 /// The input of a call. Nothing need leave before [`flush`](Self::flush).
-pub struct Sender(BufWriter<Stream>);
+pub struct Sender {
+    socket: BufWriter<Stream>,
+    /// Whether the node has stopped listening. Its reply then says why.
+    is_refused: bool,
+}
+
+/// Input that is being sent from a thread of its own.
+pub struct Feeding(Arc<Mutex<Option<anyhow::Error>>>);
 
 /// The replies to a call.
 pub struct Receiver<R, S = Stream> {
@@ -68,7 +76,7 @@ impl Client {
             folder = crate::folder::unlock(&folder)?;
             match Host::open(&folder) {
                 Err(error) if matches!(error.downcast_ref(), Some(Error::InUse(_))) => ensure!(
-                    start.elapsed() < PATIENCE,
+                    start.elapsed() < TIMEOUT,
                     "another command still has {}: start `blindmesh run` to use several at once",
                     folder.path().display()
                 ),
@@ -90,7 +98,7 @@ impl Client {
         loop {
             match socket.connect().with_context(cannot)? {
                 None if !socket.is_claimed() => return Ok(None),
-                None => ensure!(start.elapsed() < PATIENCE, "the node is still starting: try again soon"),
+                None => ensure!(start.elapsed() < TIMEOUT, "the node is still starting: try again soon"),
                 connected => return Ok(Some(Self(Reach::Running { socket, unused: connected.into() }))),
             }
             thread::sleep(RETRY);
@@ -123,11 +131,11 @@ impl Client {
         self.call(call)?.only()
     }
 
-    /// The same, but gives up on a node that says nothing for as long as `patience`.
-    pub fn ask_within<C: Call>(&self, call: &C, patience: Option<Duration>) -> Result<C::Reply> {
+    /// The same, but gives up on a node that says nothing for as long as `timeout`.
+    pub fn ask_within<C: Call>(&self, call: &C, timeout: Option<Duration>) -> Result<C::Reply> {
         let replies = self.call(call)?;
         // A socket has no timeout of zero.
-        replies.socket.get_ref().set_read_timeout(patience.map(|patience| patience.max(RETRY)))?;
+        replies.socket.get_ref().set_read_timeout(timeout.map(|timeout| timeout.max(RETRY)))?;
         replies.only()
     }
 
@@ -139,7 +147,8 @@ impl Client {
     /// Makes a call that takes input. Feed it from one thread and read from another, or both may stall.
     pub fn converse<C: Call>(&self, call: &C) -> Result<(Sender, Receiver<C::Reply>)> {
         let socket = self.connect()?;
-        let mut sender = Sender(BufWriter::with_capacity(BUFFER_BYTES, socket.try_clone()?));
+        let mut sender =
+            Sender { socket: BufWriter::with_capacity(BUFFER_BYTES, socket.try_clone()?), is_refused: false };
         sender
             .message(&C::NAME)
             .and_then(|()| sender.message(call))
@@ -173,18 +182,39 @@ impl Sender {
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
+        self.socket.flush().inspect_err(|_| self.is_refused = true)
     }
 
-    /// Sends no more. A stream that was not ended is thrown away.
-    pub fn hang_up(&mut self) {
-        // This fails only if the node has stopped reading already.
-        let _ = self.send(Kind::HangUp, &[]).and_then(|()| self.flush());
+    /// Sends input from a thread of its own, and then hangs up. A stream that was not ended is thrown away.
+    ///
+    /// The thread is never joined: if the node fails, it may be waiting on standard input for ever.
+    pub fn feed(mut self, send: impl FnOnce(&mut Self) -> Result<()> + Send + 'static) -> Feeding {
+        let failure = Arc::new(Mutex::new(None));
+        let feeding = Feeding(failure.clone());
+        thread::spawn(move || {
+            // The failure is noted before the node can notice that its input was cut.
+            if let Err(error) = send(&mut self)
+                && !self.is_refused
+            {
+                *failure.lock() = Some(error);
+            }
+            // This fails only if the node has stopped reading already.
+            let _ = self.send(Kind::HangUp, &[]).and_then(|()| self.flush());
+        });
+        feeding
     }
 
     fn send(&mut self, kind: Kind, payload: &[u8]) -> io::Result<()> {
-        self.0.write_all(&frame::header(kind, payload.len())?)?;
-        self.0.write_all(payload)
+        let header = frame::header(kind, payload.len())?;
+        let sent = self.socket.write_all(&header).and_then(|()| self.socket.write_all(payload));
+        sent.inspect_err(|_| self.is_refused = true)
+    }
+}
+
+impl Feeding {
+    /// The call's outcome, unless its input failed. The node then saw only that it was cut short.
+    pub fn explain<T>(self, outcome: Result<T>) -> Result<T> {
+        self.0.lock().take().map_or(outcome, Err)
     }
 }
 
@@ -200,19 +230,19 @@ impl<R: DeserializeOwned, S: Read> Receiver<R, S> {
 
     /// The next reply, or `None` once the call has succeeded.
     pub fn next(&mut self) -> Result<Option<R>> {
-        self.next_json()?.map(parse).transpose()
+        self.frame(Kind::Message)?.map(parse).transpose()
+    }
+
+    /// The next reply, which must come.
+    pub fn expect(&mut self) -> Result<R> {
+        Ok(self.next()?.ok_or_else(frame::out_of_step)?)
     }
 
     /// The one reply, once the call has succeeded.
     pub fn only(mut self) -> Result<R> {
-        let reply = self.next()?.ok_or_else(frame::out_of_step)?;
+        let reply = self.expect()?;
         self.next()?;
         Ok(reply)
-    }
-
-    /// The next reply, unparsed.
-    fn next_json(&mut self) -> Result<Option<&[u8]>> {
-        self.frame(Kind::Message)
     }
 
     /// The next bytes of a stream, or `None` at its end.
@@ -227,7 +257,7 @@ impl<R: DeserializeOwned, S: Read> Receiver<R, S> {
         mut for_people: impl FnMut(R, &mut dyn Write) -> io::Result<()>,
     ) -> Result<()> {
         let mut out = crate::output::lines(json);
-        while let Some(reply) = self.next_json()? {
+        while let Some(reply) = self.frame(Kind::Message)? {
             if json {
                 out.write_all(reply)?;
                 out.write_all(b"\n")?;

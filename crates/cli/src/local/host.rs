@@ -36,6 +36,7 @@ impl Host {
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().spawn(move || {
             runtime.block_on(async {
+                // Nothing is ever sent: the signal is that the sender is dropped.
                 let _ = stopped.await;
                 driven.shutdown().await;
             });
@@ -81,6 +82,7 @@ impl Drop for Host {
     fn drop(&mut self) {
         if let Some((stop, thread)) = self.driver.take() {
             drop(stop);
+            // A panic there has been printed already.
             let _ = thread.join();
         }
     }

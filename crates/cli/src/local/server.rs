@@ -101,6 +101,7 @@ impl<S: AsyncBufRead + Unpin> Input<S> {
 
     /// Returns once the caller has gone. For calls that take no input, and could wait for ever.
     pub async fn hung_up(&mut self) {
+        // An error means that it has gone too.
         let _ = self.socket.fill_buf().await;
     }
 

@@ -12,7 +12,7 @@ use blindmesh_platform::files::{create_private_dir, lacking, open_private};
 use blindmesh_platform::local::{self, ADDRESS_FILE, Listener, Stream};
 
 /// Time for a node that was just killed to let go of its claim, or a command to finish asking about it.
-const CLAIM_PATIENCE: Duration = Duration::from_secs(1);
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
 const CLAIM_RETRY: Duration = Duration::from_millis(5);
 
 /// The place where a folder's node can be reached.
@@ -52,7 +52,7 @@ impl Socket {
                 Ok(()) => {
                     return Ok(Some(Claim { folder: self.folder.clone(), _lock: lock }));
                 }
-                Err(TryLockError::WouldBlock) if start.elapsed() < CLAIM_PATIENCE => {
+                Err(TryLockError::WouldBlock) if start.elapsed() < CLAIM_TIMEOUT => {
                     thread::sleep(CLAIM_RETRY)
                 }
                 Err(TryLockError::WouldBlock) => return Ok(None),

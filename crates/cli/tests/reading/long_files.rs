@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::Range;
 
 use blindmesh_lab::harness::{self, Fleet};
-use blindmesh_node::{Doubts, Marks, Meta, Part, ReadError, Warn};
+use blindmesh_node::{Doubts, Marks, Meta, Part, ReadError};
 use blindmesh_seal::ObjectId;
 
 use crate::files::{adopt, read};
@@ -39,12 +39,6 @@ async fn save_rows(fleet: &Fleet, (name, file): (&str, u64), numbers: Range<u64>
     Ok(ids)
 }
 
-struct Nobody;
-
-impl Warn for Nobody {
-    fn warn_of(&mut self, _: &Doubts) {}
-}
-
 fn run(node: &harness::Node, args: &[&str]) -> Result<String> {
     Ok(String::from_utf8(node.output(node.plain_command(args))?)?)
 }
@@ -69,6 +63,7 @@ async fn an_analysts_memory_does_not_grow_with_a_files_parts() -> Result {
     let peak_after = |name, parts| {
         assert!(run(analyst, &["get", name])? == rows(0..parts));
         assert_eq!(run(analyst, &["ls", "--versions", "--json", name])?.lines().count(), 1);
+        assert_eq!(run(analyst, &["ls", "--objects", "--json", name])?.lines().count() as u64, parts);
         peak_kib(analyst)
     };
     let (short_kib, long_kib) = (peak_after("gateway-0/short", few)?, peak_after("gateway-0/long", many)?);
@@ -117,7 +112,7 @@ async fn a_long_file_whose_part_is_retracted_after_it_was_opened_fails_and_does_
     let reader = analyst.reader()?;
     let file = reader.open(&"gateway-0/log".into()).await?.despite_doubts();
 
-    analyst.retract(&[ids[5].to_string()], &mut Nobody).await?;
+    analyst.retract(&[ids[5].to_string()], &mut Doubts::default()).await?;
     let first = file.read(0..file.stat().size)?.next().await;
     assert!(matches!(first, Err(ReadError::Changed(_))), "{first:?}");
     assert!(read(&reader, "gateway-0/log", None).await? == (rows(0..5) + &rows(6..1500)).as_bytes());

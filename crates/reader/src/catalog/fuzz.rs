@@ -97,7 +97,7 @@ fn execute(db: &Connection, sql: &str, params: impl Params) -> Result<usize> {
 }
 
 fn query(catalog: &Snapshot, name: &str, batch: &BatchRef, question: u8) -> Result<()> {
-    let twins = |batch: &BatchRef| catalog.opened_twins(batch).map(drop);
+    let others = |batch: &BatchRef| catalog.batches_from(batch.producer, batch.first).map(drop);
     match question % 6 {
         // Far slower than the others, so it is asked seldom.
         _ if question == u8::MAX => catalog.check(),
@@ -105,10 +105,10 @@ fn query(catalog: &Snapshot, name: &str, batch: &BatchRef, question: u8) -> Resu
             _ = (object.position(), object.era(), object.key.is_named(), object.part_end());
             catalog.parts_beside(&object, 0..=u64::MAX, drop).map(|_| true)
         }),
-        1 => catalog.versions(name, |object| twins(&object.batches[0]).map(|()| true)),
+        1 => catalog.versions(name, |object| others(&object.batches[0]).map(|()| true)),
         2 => catalog.first_name(name).and_then(|_| catalog.check_beside("")),
-        3 => catalog.places(&OBJECT)?.iter().try_for_each(|(batch, _)| twins(batch)),
-        4 => catalog.sealed_batches(0, batch.count as usize)?.iter().try_for_each(|(_, it)| twins(it)),
+        3 => catalog.places(&OBJECT)?.iter().try_for_each(|(batch, _)| others(batch)),
+        4 => catalog.sealed_batches(0, batch.count as usize)?.iter().try_for_each(|(_, it)| others(it)),
         _ => catalog.sealed_producers().and_then(|_| catalog.history(PRODUCER)).map(drop),
     }
 }

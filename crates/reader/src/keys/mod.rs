@@ -55,14 +55,13 @@ pub(crate) struct KeyDuties {
 
 impl KeyDuties {
     pub fn new(
-        network: Arc<dyn Network>,
-        store: Arc<dyn KeyStore>,
+        host: &Arc<impl Network + KeyStore>,
         hedger: Arc<Hedger>,
         keyring: Arc<Keyring>,
         capsules: Arc<Capsules>,
         signer: Signer,
     ) -> Self {
-        Self { network, store, hedger, keyring, capsules, signer }
+        Self { network: host.clone(), store: host.clone(), hedger, keyring, capsules, signer }
     }
 
     /// Calls `may_open_more` at each new key or archive.

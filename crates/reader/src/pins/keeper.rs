@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use blindmesh_seal::{Batch, BatchRef, CapsuleId, saturating_usize};
 use blindmesh_sync::{Fault, Keyed};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep_until};
 
 use super::locker::BLOCK_BYTES;
@@ -67,9 +67,8 @@ impl Pins {
 
     async fn keep_all_owed(&self, tried: &mut Tried) -> Result<()> {
         let (prefixes, mut batches) = (self.prefixes()?, 0);
-        for (walk, prefixes) in
-            [(Walk::All, Vec::from_iter(self.store.keeps_all().then(String::new))), (Walk::Pinned, prefixes)]
-        {
+        let everything = if self.store.keeps_all() { vec![String::new()] } else { Vec::new() };
+        for (walk, prefixes) in [(Walk::All, everything), (Walk::Pinned, prefixes)] {
             if prefixes.is_empty() {
                 continue;
             }
@@ -200,12 +199,16 @@ impl Pins {
         let blocks = objects.into_iter().flat_map(|(number, object)| {
             (0..object.size).step_by(saturating_usize(BLOCK_BYTES)).map(move |start| (number, object, start))
         });
-        let kept = stream::iter(blocks).map(|(number, object, start)| async move {
-            Ok::<_, Error>((!self.keep_block(object, start).await?).then_some(number))
-        });
-        let failed =
-            kept.boxed().buffer_unordered(BLOCKS_AHEAD).try_filter_map(|failed| async move { Ok(failed) });
-        failed.try_collect().await
+        let keep =
+            |(number, object, start)| self.keep_block(object, start).map_ok(move |is_kept| (number, is_kept));
+        let (mut kept, mut failed) =
+            (stream::iter(blocks).map(keep).boxed().buffer_unordered(BLOCKS_AHEAD), BTreeSet::new());
+        while let Some((number, is_kept)) = kept.try_next().await? {
+            if !is_kept {
+                failed.insert(number);
+            }
+        }
+        Ok(failed)
     }
 
     async fn keep_block(&self, object: Ciphertext, start: u64) -> Result<bool> {

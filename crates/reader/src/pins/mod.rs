@@ -71,8 +71,7 @@ impl Reader {
         let doubts = self.check(prefix).await?;
         pins.fetch_owed().await?;
         // What never left its gateway cannot be kept, and waiting will not bring it. So it only warns.
-        let of_archives =
-            self.demand().accept(doubts.clone().without(&Absence::Lost).without(&Absence::Reported))?;
+        let of_archives = self.demand().accept(doubts.without(&[Absence::Lost, Absence::Reported]))?;
         let mut doubts = doubts.for_listing();
         doubts.extend(pins.without_copy(!of_archives.may_hide_replicated()).await?);
         Ok(Answer { value: (), doubts })
@@ -109,14 +108,22 @@ impl Reader {
 
 impl Pins {
     pub fn new(
-        network: Arc<dyn Network>,
-        store: Arc<dyn Store>,
+        host: &Arc<impl Network + Store>,
         capsules: Arc<Capsules>,
         ranges: Arc<Ranges>,
         locker: Arc<Locker>,
     ) -> Self {
         let (prefixes, changed, rounds) = Default::default();
-        Self { network, store, capsules, ranges, locker, prefixes, changed, rounds }
+        Self {
+            network: host.clone(),
+            store: host.clone(),
+            capsules,
+            ranges,
+            locker,
+            prefixes,
+            changed,
+            rounds,
+        }
     }
 
     /// Tries to fetch all that is owed, and waits for that.

@@ -15,7 +15,7 @@ pub(super) struct Chains {
     runs: BTreeMap<MachineId, Vec<Run>>,
     /// The positions of the objects whose batch is here, and whose names cannot be read.
     nameless: BTreeMap<BatchRef, Vec<u64>>,
-    /// How many stretches of the folder's files cannot be read.
+    /// How many places of the folder's files cannot be read.
     pub damaged: u64,
 }
 

@@ -6,17 +6,17 @@
 mod chains;
 mod shelf;
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::{RefCell, RefMut};
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchId, BatchRef, CapsuleId, ObjectId};
+use blindmesh_seal::{Batch, BatchId, BatchRef, ObjectId};
 use blindmesh_store::{CutBodies, Disk, Run, scan};
-use blindmesh_unseal::{RecoveryKey, Seed};
+use blindmesh_unseal::RecoveryKey;
 use bytes::Bytes;
 use tempfile::TempDir;
 
@@ -29,6 +29,7 @@ use crate::layout::{Layout, Lookup, each_version};
 use crate::object::{Body, Located, Opened};
 use crate::repeats::Evidence;
 use crate::resolve::{Resolved, Which, resolve};
+use crate::seeds::Seeds;
 use crate::slices::{Joiner, plannable};
 use crate::tasks::at_once;
 use crate::visibility::Visibility;
@@ -40,14 +41,11 @@ const PAGE_OBJECTS: usize = 1 << 16;
 /// Opening a capsule takes 0.1 ms, and neighbouring objects mostly share one.
 const CACHED_SEEDS: usize = 4096;
 
-/// Of a batch's capsule, and of its cover if it has one.
-type Seeds = (Arc<Seed>, Option<Arc<Seed>>);
-
 /// An archive's folder, listed and ready to read.
 pub struct Salvage {
     roster: Arc<Roster>,
     recovery: RecoveryKey,
-    seeds: RefCell<BTreeMap<CapsuleId, Arc<Seed>>>,
+    seeds: RefCell<Seeds>,
     shelf: Shelf,
     catalog: Catalog,
     /// The trusted batches of machines that are out; `None` to trust them all.
@@ -183,12 +181,7 @@ impl Salvage {
                 return Ok(());
             };
             if self.shelf.put(&found)? {
-                let seeds = self.seeds_of(&batch)?;
-                let arrival = describe(
-                    &self.roster,
-                    &batch,
-                    seeds.as_ref().map(|(seed, cover)| (&**seed, cover.as_deref())),
-                );
+                let arrival = describe(&self.roster, &batch, self.seeds_for(&batch)?.of(&batch));
                 chains.add(&batch);
                 for (position, _) in
                     (batch.first()..).zip(&arrival.objects).filter(|(_, it)| it.label.is_none())
@@ -253,24 +246,20 @@ impl Salvage {
         Ok(trusted)
     }
 
-    fn seeds_of(&self, batch: &Batch) -> Result<Option<Seeds>> {
-        let cover = match batch.cover().map(|cover| self.seed(cover)).transpose()? {
-            Some(None) => return Ok(None),
-            cover => cover.flatten(),
-        };
-        Ok(self.seed(batch.capsule())?.map(|seed| (seed, cover)))
-    }
-
-    fn seed(&self, id: CapsuleId) -> Result<Option<Arc<Seed>>> {
+    /// The seeds that have been opened lately, with those that this batch needs unless they are missing or damaged.
+    fn seeds_for(&self, batch: &Batch) -> Result<RefMut<'_, Seeds>> {
         let mut seeds = self.seeds.borrow_mut();
-        if !seeds.contains_key(&id) {
-            if seeds.len() >= CACHED_SEEDS {
-                seeds.clear();
-            }
-            let seed = self.shelf.capsule(id)?.and_then(|capsule| self.recovery.open_capsule(&capsule).ok());
-            seeds.extend(seed.map(|seed| (id, Arc::new(seed))));
+        if seeds.len() >= CACHED_SEEDS {
+            *seeds = Seeds::default();
         }
-        Ok(seeds.get(&id).cloned())
+        for id in batch.capsules() {
+            if seeds.get(id).is_none()
+                && let Some(Ok(seed)) = self.shelf.capsule(id)?.map(|it| self.recovery.open_capsule(&it))
+            {
+                seeds.insert(Arc::new(seed));
+            }
+        }
+        Ok(seeds)
     }
 
     /// Writes a range of an object's plaintext.
@@ -297,14 +286,9 @@ impl Salvage {
         (batch, index): (&Batch, u32),
         ciphertext: CutBodies,
     ) -> Result<Opened> {
-        let (seed, cover) = self.seeds_of(batch)?.ok_or(Error::NotIntact(id))?;
-        Opened::new(
-            self.roster.mesh(),
-            id,
-            (batch, index),
-            (&seed, cover.as_deref()),
-            Body::Local(ciphertext),
-        )
+        let seeds = self.seeds_for(batch)?;
+        let seeds = seeds.of(batch).ok_or(Error::NotIntact(id))?;
+        Opened::new(self.roster.mesh(), id, (batch, index), seeds, Body::Local(ciphertext))
     }
 }
 

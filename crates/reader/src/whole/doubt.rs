@@ -4,12 +4,11 @@ use std::fmt::{self, Display};
 use std::ops::Range;
 
 use blindmesh_roster::{Roster, StationName};
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, ONE_OUTBOX};
 use blindmesh_store::Run;
 use blindmesh_sync::limits::COPIES;
 
 use crate::{Conflict, Flaw};
-use blindmesh_seal::ONE_OUTBOX;
 
 /// How many archives, or doubts, a message spells out.
 const SPELLED_OUT: usize = 6;
@@ -40,7 +39,7 @@ pub enum Doubt {
         /// What each machine goes by.
         machines: Vec<String>,
     },
-    /// A store's files have this many stretches that cannot be read, and nothing says what lay there.
+    /// A store's files have this many places that cannot be read, and nothing says what lay there.
     Damaged(u64),
 }
 
@@ -157,16 +156,8 @@ impl Absent {
         let station = roster.station_of(producer);
         let later = roster.station_mates(producer).into_iter().skip(station.place as usize + 1);
         let (folder, successors) = (station.name, later.map(|machine| machine.id).collect());
-        Self {
-            folder,
-            objects: 0,
-            why,
-            producer,
-            successors,
-            spans: Vec::new(),
-            is_located: true,
-            hole_ends: Vec::new(),
-        }
+        let (spans, hole_ends) = Default::default();
+        Self { folder, objects: 0, why, producer, successors, spans, is_located: true, hole_ends }
     }
 
     /// The doubt about these positions, if there are any. `runs` are as for [`located_in`](Self::located_in).
@@ -251,22 +242,25 @@ impl Doubts {
         self.iter().any(Doubt::is_cut_off)
     }
 
-    /// Leaves out those about objects that are absent for this reason.
-    pub fn without(mut self, why: &Absence) -> Self {
-        self.0.retain(|doubt| !matches!(doubt, Doubt::Absent(absent) if absent.why == *why));
-        self
+    /// Those that pass a test.
+    pub fn only(&self, bears: impl Fn(&Doubt) -> bool) -> Self {
+        self.iter().filter(|doubt| bears(doubt)).cloned().collect()
+    }
+
+    /// Leaves out those about objects that are absent for any of these reasons.
+    pub fn without(&self, reasons: &[Absence]) -> Self {
+        self.only(|doubt| !matches!(doubt, Doubt::Absent(absent) if reasons.contains(&absent.why)))
     }
 
     /// Those that a listing tells of. A loss that is written off is told only to whoever reads, or keeps a copy of, a
     /// file that it may have cut short.
-    pub fn for_listing(self) -> Self {
-        self.without(&Absence::WrittenOff)
+    pub fn for_listing(&self) -> Self {
+        self.without(&[Absence::WrittenOff])
     }
 
     /// Just those that [`for_listing`](Self::for_listing) leaves out.
     pub fn written_off(&self) -> Self {
-        let is_it = |doubt: &&Doubt| matches!(doubt, Doubt::Absent(Absent { why: Absence::WrittenOff, .. }));
-        self.iter().filter(is_it).cloned().collect()
+        self.only(|doubt| matches!(doubt, Doubt::Absent(Absent { why: Absence::WrittenOff, .. })))
     }
 
     /// Whether something that was saved for good could exist, and not have been found.
@@ -277,20 +271,16 @@ impl Doubts {
     /// Those that bear on the names that start with any of these prefixes.
     pub fn under(&self, prefixes: &[impl AsRef<str>]) -> Self {
         let is_asked = |folder: &StationName| prefixes.iter().any(|prefix| folder.may_hold(prefix.as_ref()));
-        let bears = |doubt: &&Doubt| !matches!(doubt, Doubt::Absent(absent) if !is_asked(&absent.folder));
-        self.iter().filter(bears).cloned().collect()
+        self.only(|doubt| !matches!(doubt, Doubt::Absent(absent) if !is_asked(&absent.folder)))
     }
 
     /// Those that bear on one name, whose latest known object is at this place in its producer's log.
     pub(crate) fn about(&self, name: &str, place: Option<(MachineId, u64)>) -> Self {
         let folder = name.split_once('/').map_or(name, |(folder, _)| folder);
-        let bears = |doubt: &&Doubt| match doubt {
-            Doubt::Absent(absent) => {
-                absent.folder.as_str() == folder && !place.is_some_and(|at| absent.precedes(at))
-            }
-            _ => true,
+        let bears = |absent: &Absent| {
+            absent.folder.as_str() == folder && !place.is_some_and(|at| absent.precedes(at))
         };
-        self.iter().filter(bears).cloned().collect()
+        self.only(|doubt| !matches!(doubt, Doubt::Absent(absent) if !bears(absent)))
     }
 }
 
@@ -337,22 +327,18 @@ impl Display for Doubts {
 impl Display for Doubt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Removed => {
-                f.write_str("This machine is out of the mesh, and no archive tells it anything.")
-            }
+            Self::Removed => f.write_str("This machine is out of the mesh, so it gets no new data. Ask an admin why."),
             Self::Offline => f.write_str(
-                "There is no archive in reach, so this node may be behind: see `blindmesh status`.",
+                "There is no archive in reach, so this machine may be behind, and lack newer data. See `blindmesh status`.",
             ),
-            Self::Dark(dark) if dark.len() < COPIES => {
-                write!(
-                    f,
-                    "Dark: {}. This node can be behind only on what is not yet replicated.",
-                    spell_out(dark, ", ")
-                )
-            }
+            Self::Dark(dark) if dark.len() < COPIES => write!(
+                f,
+                "Dark (not answering): {}. You still have all that was replicated, and can be behind only on newer data.",
+                spell_out(dark, ", ")
+            ),
             Self::Dark(dark) => write!(
                 f,
-                "{} archives are dark, so this node is behind on anything that only they hold: {}.",
+                "{} archives are dark (not answering): {}. This machine is behind on anything that only they hold, so read again when they are back.",
                 dark.len(),
                 spell_out(dark, ", ")
             ),
@@ -362,10 +348,10 @@ impl Display for Doubt {
             Self::Absent(absent) => absent.fmt(f),
             Self::Conflict(conflict) => conflict.fmt(f),
             Self::Flaw(name, flaw) => flaw.describe(name, f),
-            Self::Unasked => f.write_str("No archive was asked, so this node may be behind."),
+            Self::Unasked => f.write_str("No archive was asked, so this machine may be behind, and lack newer data."),
             Self::Contested { name, machines } => write!(
                 f,
-                "The name {name} is contested. Until an admin settles it, read under {}.",
+                "The name {name} is contested: two machines were given it. Until an admin settles that with `blindmesh keep`, read under {}.",
                 spell_out(machines, " or ")
             ),
             Self::Damaged(places) => write!(
@@ -382,40 +368,43 @@ impl Display for Absent {
         let Self { folder, objects, why, .. } = self;
         let (noun, are) = if *objects == 1 { ("object", "is") } else { ("objects", "are") };
         write!(f, "At least {objects} {noun} of {folder} {are} ")?;
-        match why {
-            Absence::OnTheirWay => f.write_str("still on the way from it."),
-            Absence::Lost | Absence::Reported => f.write_str(
-                "lost, having never left it. Any of its older files may be short, or an old version. \
-                 On an analyst, `blindmesh write-off` accepts that.",
-            ),
-            Absence::Vanished => f.write_str(
-                "lost: three archives had them, and no archive in reach has them now. Its files may be short, or \
-                 an old version. If its gateway cannot send them again, `blindmesh write-off` accepts that.",
-            ),
-            Absence::Abandoned => f.write_str(
-                "lost: it was removed or wiped before it had sent its backlog. \
-                 On an analyst, `blindmesh write-off` accepts that.",
-            ),
-            Absence::NoCopy => f.write_str(
+        f.write_str(match why {
+            Absence::OnTheirWay => "still on the way from it, since it sends its newest data first. Read again later.",
+            Absence::Lost | Absence::Reported => {
+                "lost: its disk damaged them before they were sent. Any of its older files may be short, or an old \
+                 version. To accept that and read them, run `blindmesh write-off` on your laptop."
+            }
+            Absence::Vanished => {
+                "lost: three archives had them, and no archive in reach has them now. Its files may be short, or an \
+                 old version. If its gateway cannot send them again, run `blindmesh write-off` to accept that."
+            }
+            Absence::Abandoned => {
+                "lost: it was removed or wiped before it had sent its backlog. Its older files may be short, or an \
+                 old version. To accept that, run `blindmesh write-off` on your laptop."
+            }
+            Absence::NoCopy => {
                 "not kept yet, because no archive in reach has a copy. The pin will fetch them once their gateway \
-                 has sent them again.",
-            ),
-            Absence::WrittenOff => f.write_str("lost, and written off."),
-            Absence::Unfetched => f.write_str(
-                "missing: this node is behind, and no archive in reach hands that over. See `blindmesh status`.",
-            ),
-            Absence::Unstored(why) => write!(f, "missing: this node is behind, and cannot store more: {why}."),
-            Absence::Sealed => f.write_str(
-                "sealed, and cannot be opened yet: another analyst must grant this one the keys, or an archive \
-                 that has them must return.",
-            ),
-            Absence::NotInFolder => f.write_str("missing or damaged in this folder: try another archive's."),
-        }
+                 has sent them again."
+            }
+            Absence::WrittenOff => "lost, and written off. Its older files may be short, or an old version.",
+            Absence::Unfetched => {
+                "missing: this machine is behind, and no archive in reach sends them. Files may be missing or out \
+                 of date. See `blindmesh status`."
+            }
+            Absence::Unstored(why) => return write!(f, "missing: this machine is behind, and cannot store more: {why}."),
+            Absence::Sealed => {
+                "sealed, and cannot be opened yet. Leave `blindmesh run` going here and on another analyst's laptop, \
+                 which sends the keys. If that does not help, an archive that has them must return."
+            }
+            Absence::NotInFolder => "missing or damaged in this folder: try another archive's.",
+        })
     }
 }
 
 fn spell_out(items: &[impl Display], separator: &str) -> String {
     let mut said: Vec<_> = items.iter().take(SPELLED_OUT).map(ToString::to_string).collect();
-    said.extend((items.len() > SPELLED_OUT).then(|| format!("and {} more", items.len() - SPELLED_OUT)));
+    if items.len() > SPELLED_OUT {
+        said.push(format!("and {} more", items.len() - SPELLED_OUT));
+    }
     said.join(separator)
 }

@@ -92,13 +92,8 @@ pub(crate) struct Checker {
 }
 
 impl Checker {
-    pub fn new(
-        network: Arc<dyn Network>,
-        store: Arc<dyn Store>,
-        logs: Arc<dyn Logs>,
-        hedger: Arc<Hedger>,
-        indexer: Arc<Indexer>,
-    ) -> Self {
+    pub fn new(host: &Arc<impl Network + Store + Logs>, hedger: Arc<Hedger>, indexer: Arc<Indexer>) -> Self {
+        let (network, store, logs) = (host.clone(), host.clone(), host.clone());
         let roll_calls = Arc::new(RollCalls::new(network.clone(), hedger.clone()));
         let fetcher = Fetcher::new(network.clone(), logs.clone(), hedger);
         let losses = Losses::new(store.clone(), logs.clone());

@@ -34,11 +34,10 @@ pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
         writeln!(ending, "  They settled a contested name in favour of {}.", settled.join(", "))?;
     }
     if !ending.is_empty() {
-        let heading = match are_kept {
-            true => "You keep these decisions of theirs, which now count as your own:",
-            false => {
-                "These decisions of theirs end, since a thief may have made any of them. If all are honest, add --keep-deeds:"
-            }
+        let heading = if *are_kept {
+            "You keep these decisions of theirs, which now count as your own:"
+        } else {
+            "These decisions of theirs end, since a thief may have made any of them. If all are honest, add --keep-deeds:"
         };
         writeln!(out, "{heading}")?;
         out.write_all(&ending)?;

@@ -5,7 +5,7 @@ use blindmesh_node::Node;
 use blindmesh_node::admin::{Described, Keeping};
 use serde::{Deserialize, Serialize};
 
-use super::{Consent, Patience, Report, Step, await_consent, show_every_machine};
+use super::{Consent, Report, Step, Syncing, await_consent, show_every_machine};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
 use crate::output::{GOOD, count, paint, say, size};
@@ -22,7 +22,7 @@ pub struct Keep {
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
-    patience: Patience,
+    syncing: Syncing,
 }
 
 #[derive(clap::Args, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub struct Allow {
     #[arg(value_name = "NAME|ID")]
     producers: Vec<String>,
     #[command(flatten)]
-    patience: Patience,
+    syncing: Syncing,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,7 +62,7 @@ impl Keep {
                 machines,
             )
         };
-        let Some(report) = self.consent.obtain(context, self.patience, &self, show)? else { return Ok(()) };
+        let Some(report) = self.consent.obtain(context, self.syncing, &self, show)? else { return Ok(()) };
         report.print(context, |Kept { kept }| {
             say!("{} {}.", paint(GOOD, "Kept"), count(kept.len() as u64, "machine"))
         })
@@ -77,14 +77,14 @@ impl Call for Keep {
         // No sync first: the operator keeps what they could look at, and not what arrives now.
         let plan = node.plan_keeping(&Keeping { machines: self.machines, admitted_by: self.admitted_by })?;
         await_consent(caller, Outline { machines: plan.outline.clone() }, true).await?;
-        let report = self.patience.deliver(node, true, Kept { kept: node.keep(plan).await? }).await;
+        let report = self.syncing.deliver(node, true, Kept { kept: node.keep(plan).await? }).await;
         caller.output.message(&Self::Reply::Done(report)).await
     }
 }
 
 impl Allow {
     pub fn run(self, context: &Context) -> Result<()> {
-        self.patience.client(context)?.ask(&self)?.print(context, |Allowed { monthly_bytes, producers }| {
+        self.syncing.client(context)?.ask(&self)?.print(context, |Allowed { monthly_bytes, producers }| {
             let whom = if producers.is_empty() { "each producer".to_owned() } else { producers.join(", ") };
             say!("{} {whom} {} a month.", paint(GOOD, "Allowed"), size(*monthly_bytes))
         })
@@ -96,12 +96,12 @@ impl Call for Allow {
     type Reply = Report<Allowed>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        let Self { monthly_bytes, producers, patience } = self;
-        let synced = patience.sync(node).await;
+        let Self { monthly_bytes, producers, syncing } = self;
+        let synced = syncing.sync(node).await;
         node.allow(&producers, monthly_bytes).await?;
         caller
             .output
-            .message(&patience.deliver(node, synced, Allowed { monthly_bytes, producers }).await)
+            .message(&syncing.deliver(node, synced, Allowed { monthly_bytes, producers }).await)
             .await
     }
 }

@@ -31,7 +31,7 @@ const SEE_ALL: &str = "... (--dry-run --json lists all)";
 
 /// How long a command may spend on the network.
 #[derive(clap::Args, Clone, Copy, Serialize, Deserialize)]
-pub struct Patience {
+pub struct Syncing {
     /// How long to try to sync, before and after. With 0s, do not touch the network
     #[arg(long, value_name = "TIME", default_value = "5s", value_parser = settings::duration)]
     sync_timeout: Duration,
@@ -66,7 +66,7 @@ pub enum Step<Plan, Outcome> {
     Done(Report<Outcome>),
 }
 
-impl Patience {
+impl Syncing {
     fn client(self, context: &Context) -> Result<crate::local::Client> {
         let client = context.client()?;
         if !self.sync_timeout.is_zero() {
@@ -93,7 +93,7 @@ impl Consent {
     fn obtain<C, Plan, Outcome>(
         self,
         context: &Context,
-        patience: Patience,
+        syncing: Syncing,
         call: &C,
         show: impl FnOnce(&mut dyn Write, &Plan) -> io::Result<()>,
     ) -> Result<Option<Report<Outcome>>>
@@ -107,7 +107,7 @@ impl Consent {
                 "this must be confirmed, and there is no terminal to ask on. Read what it would do with --dry-run, and then add --yes",
             ));
         }
-        let client = patience.client(context)?;
+        let client = syncing.client(context)?;
         let (mut answer, mut steps) = client.converse(call)?;
         let Some(Step::Planned(plan)) = steps.next()? else { bail!("the node sent no plan") };
         if !context.json || self.asks() {
@@ -122,7 +122,10 @@ impl Consent {
             }
         }
         if self.dry_run {
-            return Ok(context.json.then(|| say_json(&plan)).transpose().map(|_| None)?);
+            if context.json {
+                say_json(&plan)?;
+            }
+            return Ok(None);
         }
         if self.asks() && !confirm()? {
             bail!("nothing was changed");

@@ -15,7 +15,7 @@ use zeroize::Zeroizing;
 
 use super::deeds::show_deeds;
 use super::salvage::Read;
-use super::{Consent, Patience, Report, Step, await_consent, pick, show_every_machine, show_machines};
+use super::{Consent, Report, Step, Syncing, await_consent, pick, show_every_machine, show_machines};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
 use crate::output::{COMMAND, GOOD, count, paint, say, say_json, short};
@@ -41,7 +41,7 @@ enum Action {
     /// Say who stays in the mesh, undoing what a stolen admin has done
     Restate(RestateFlags),
     /// Give analysts back the keys to objects that only the phrase can open
-    Keys(Patience),
+    Keys(Syncing),
 }
 
 #[derive(clap::Args)]
@@ -53,7 +53,7 @@ struct Join {
     #[arg(long, value_name = "PATH")]
     from: PathBuf,
     #[command(flatten)]
-    patience: Patience,
+    syncing: Syncing,
 }
 
 #[derive(clap::Args, Clone, Serialize, Deserialize)]
@@ -74,7 +74,7 @@ struct RestateFlags {
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
-    patience: Patience,
+    syncing: Syncing,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,7 +86,7 @@ pub struct Restate {
 #[derive(Serialize, Deserialize)]
 pub struct Keys {
     phrase: Zeroizing<String>,
-    patience: Patience,
+    syncing: Syncing,
 }
 
 impl Recover {
@@ -97,7 +97,7 @@ impl Recover {
             Action::Read(read) => read.run(recovery, context.json),
             Action::Join(join) => join.run(&recovery, context),
             Action::Restate(flags) => Restate { phrase, flags }.run(context),
-            Action::Keys(patience) => Keys { phrase, patience }.run(context),
+            Action::Keys(syncing) => Keys { phrase, syncing }.run(context),
         }
     }
 }
@@ -126,9 +126,9 @@ impl Join {
             recovery,
             self.roster(recovery)?,
         )?;
-        let keys = Keys { phrase: recovery.phrase(), patience: self.patience };
+        let keys = Keys { phrase: recovery.phrase(), syncing: self.syncing };
         // The machine has joined whether or not an archive can be reached just now.
-        let synced = self.patience.client(context)?.ask(&keys).is_ok_and(|report| report.synced);
+        let synced = self.syncing.client(context)?.ask(&keys).is_ok_and(|report| report.synced);
         if context.json {
             return Ok(say_json(&json!({"mesh": joined.mesh, "name": joined.name, "synced": synced}))?);
         }
@@ -157,8 +157,8 @@ impl Join {
 
 impl Restate {
     fn run(&self, context: &Context) -> Result<()> {
-        let RestateFlags { consent, patience, .. } = self.flags;
-        let Some(report) = consent.obtain(context, patience, self, show)? else { return Ok(()) };
+        let RestateFlags { consent, syncing, .. } = self.flags;
+        let Some(report) = consent.obtain(context, syncing, self, show)? else { return Ok(()) };
         report.print(context, |Restated { members, generation }| {
             let members = count(*members as u64, "member");
             say!(
@@ -180,13 +180,13 @@ impl Call for Restate {
     type Reply = Step<RestatementOutline, Restated>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        let RestateFlags { without, keep, undo_removals, keep_deeds, patience, .. } = self.flags;
+        let RestateFlags { without, keep, undo_removals, keep_deeds, syncing, .. } = self.flags;
         let asked = Restatement { without, keep, undo_removals, keep_deeds };
-        let synced = patience.sync(node).await;
+        let synced = syncing.sync(node).await;
         let plan = node.plan_restatement(RecoveryKey::from_phrase(&self.phrase)?, &asked).await?;
         await_consent(caller, &plan.outline, synced).await?;
         // A laptop that was out could not sync before, and can now.
-        let report = patience.deliver(node, true, node.restate(plan).await?).await;
+        let report = syncing.deliver(node, true, node.restate(plan).await?).await;
         caller.output.message(&Self::Reply::Done(report)).await
     }
 }
@@ -219,7 +219,7 @@ fn show(out: &mut dyn Write, outline: &RestatementOutline) -> io::Result<()> {
 
 impl Keys {
     fn run(&self, context: &Context) -> Result<()> {
-        self.patience.client(context)?.ask(self)?.print(
+        self.syncing.client(context)?.ask(self)?.print(
             context,
             |Recovered { generations, capsules, .. }| {
                 let (generations, capsules) =
@@ -235,7 +235,7 @@ impl Call for Keys {
     type Reply = Report<Recovered>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        let synced = self.patience.sync(node).await;
+        let synced = self.syncing.sync(node).await;
         let recovered = node.recover_keys(&RecoveryKey::from_phrase(&self.phrase)?).await?;
         if recovered.missed > 0 {
             let warning = format!(
@@ -245,6 +245,6 @@ impl Call for Keys {
             );
             caller.output.warn(&warning).await?;
         }
-        caller.output.message(&self.patience.deliver(node, synced, recovered).await).await
+        caller.output.message(&self.syncing.deliver(node, synced, recovered).await).await
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::deeds::show_deeds;
 use super::trust::{CutoffFlags, show_suspect_files};
-use super::{Consent, Patience, Report, Step, await_consent, pick, show_machines};
+use super::{Consent, Report, Step, Syncing, await_consent, pick, show_machines};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
 use crate::output::{BOLD, COMMAND, GOOD, count, number, paint, say, short};
@@ -37,7 +37,7 @@ pub struct Remove {
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
-    patience: Patience,
+    syncing: Syncing,
 }
 
 #[derive(clap::Args, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ pub struct Readmit {
     #[arg(long)]
     admin: bool,
     #[command(flatten)]
-    patience: Patience,
+    syncing: Syncing,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,7 +62,7 @@ pub struct Readmitted {
 
 impl Remove {
     pub fn run(self, context: &Context) -> Result<()> {
-        let Some(report) = self.consent.obtain(context, self.patience, &self, show)? else { return Ok(()) };
+        let Some(report) = self.consent.obtain(context, self.syncing, &self, show)? else { return Ok(()) };
         report.print(context, |Removed { removed, generation }| {
             if removed.is_empty() {
                 return say!("{} their decisions. The machines themselves had been removed already.", paint(GOOD, "Kept"));
@@ -86,14 +86,14 @@ impl Call for Remove {
             admitted_by: self.admitted_by,
             keep: self.keep,
             keep_deeds: self.keep_deeds,
-            patience: self.patience.sync_timeout,
+            patience: self.syncing.sync_timeout,
             cutoff: self.cutoff.cutoff(),
             force: self.force,
         };
-        let synced = self.patience.sync(node).await;
+        let synced = self.syncing.sync(node).await;
         let plan = node.plan_removal(&removal).await?;
         await_consent(caller, &plan.outline, synced).await?;
-        let report = self.patience.deliver(node, synced, node.remove(plan).await?).await;
+        let report = self.syncing.deliver(node, synced, node.remove(plan).await?).await;
         caller.output.message(&Self::Reply::Done(report)).await
     }
 }
@@ -133,7 +133,7 @@ fn show_tallies(out: &mut dyn Write, heading: &str, tallies: &[Tally], all: &[De
 
 impl Readmit {
     pub fn run(self, context: &Context) -> Result<()> {
-        self.patience.client(context)?.ask(&self)?.print(context, |Readmitted { admitted }| {
+        self.syncing.client(context)?.ask(&self)?.print(context, |Readmitted { admitted }| {
             if admitted.is_empty() {
                 return say!("No machine needs to be admitted again.");
             }
@@ -149,6 +149,6 @@ impl Call for Readmit {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         // No sync first: `--all` must mean those that the operator has seen listed.
         let admitted = node.readmit((!self.all).then_some(self.machines), self.admin).await?;
-        caller.output.message(&self.patience.deliver(node, true, Readmitted { admitted }).await).await
+        caller.output.message(&self.syncing.deliver(node, true, Readmitted { admitted }).await).await
     }
 }

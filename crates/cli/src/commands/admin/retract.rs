@@ -4,7 +4,7 @@ use anyhow::Result;
 use blindmesh_node::{Node, ObjectId};
 use serde::{Deserialize, Serialize};
 
-use super::{Patience, Report};
+use super::{Report, Syncing};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
 use crate::output::{COMMAND, GOOD, count, paint, say};
@@ -22,7 +22,7 @@ pub struct Retract {
     #[arg(long, value_name = "ADMIN", conflicts_with_all = ["objects", "undo"])]
     dismiss: Option<String>,
     #[command(flatten)]
-    patience: Patience,
+    syncing: Syncing,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,7 +33,7 @@ pub struct Changed {
 
 impl Retract {
     pub fn run(self, context: &Context) -> Result<()> {
-        self.patience.client(context)?.ask(&self)?.print(context, |Changed { ids, retracted }| {
+        self.syncing.client(context)?.ask(&self)?.print(context, |Changed { ids, retracted }| {
             if let Some(admin) = &self.dismiss {
                 let objects = count(ids.len() as u64, "object");
                 return say!(
@@ -67,7 +67,7 @@ impl Call for Retract {
         } else {
             (node.retract(&self.objects, &mut caller.output).await?, true)
         };
-        let report = self.patience.deliver(node, true, Changed { ids, retracted }).await;
+        let report = self.syncing.deliver(node, true, Changed { ids, retracted }).await;
         caller.output.message(&report).await
     }
 }

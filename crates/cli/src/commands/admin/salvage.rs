@@ -1,17 +1,16 @@
 //! `recover read`: the dataset from one archive's folder, with no node and no network.
 
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use blindmesh_node::admin::{self, Including, RecoveryKey, Salvaged, SalvagedFile};
-use blindmesh_node::{Answer, Doubt, Doubts, Folder, Warn};
+use blindmesh_node::{Answer, Doubt, Doubts, Folder};
 use indicatif::ProgressBar;
 use serde_json::json;
 
 use crate::destination::{Destination, Stamp};
 use crate::local::Failure;
-use crate::output::{self, BAD, count, paint, printable, remark, say, say_json, short, size};
+use crate::output::{self, count, printable, remark, say, say_json, short, size};
 
 #[derive(clap::Args)]
 pub struct Read {
@@ -49,15 +48,6 @@ struct Rescue<'a> {
     is_damaged: bool,
 }
 
-#[derive(Default)]
-struct FileDoubts(Doubts);
-
-impl Warn for FileDoubts {
-    fn warn_of(&mut self, doubts: &Doubts) {
-        self.0.extend(doubts.iter().cloned());
-    }
-}
-
 impl Read {
     /// Writes all that it can, even what may be out of date: this folder may be all that is left.
     pub fn run(&self, recovery: RecoveryKey, json: bool) -> Result<()> {
@@ -68,17 +58,9 @@ impl Read {
 
         let (destination, bar) = (Destination::new(&self.output), output::byte_bar("Reading", None));
         let doubts = salvage.check(&self.prefix);
-        let mut rescue = Rescue {
-            destination,
-            bar,
-            json,
-            of_folder: &doubts,
-            files: 0,
-            bytes: 0,
-            hidden: 0,
-            failed: 0,
-            is_damaged: false,
-        };
+        let (files, bytes, hidden, failed, is_damaged) = Default::default();
+        let mut rescue =
+            Rescue { destination, bar, json, of_folder: &doubts, files, bytes, hidden, failed, is_damaged };
         let mut earlier = 0;
         salvage.each_name(&self.prefix, |name, found| match found {
             Salvaged::File(file) => rescue.write(name, file),
@@ -127,9 +109,9 @@ impl Read {
 impl Rescue<'_> {
     /// One file's failure stops no other.
     fn write(&mut self, name: &str, file: Answer<SalvagedFile<'_>>) -> Result<()> {
-        let mut doubts = FileDoubts::default();
+        let mut doubts = Doubts::default();
         let file = file.tell(&mut doubts);
-        for doubt in doubts.0.iter().filter(|doubt| !self.of_folder.iter().any(|told| told == *doubt)) {
+        for doubt in doubts.iter().filter(|doubt| !self.of_folder.iter().any(|told| told == *doubt)) {
             self.bar.suspend(|| remark(printable(&doubt.to_string())))?;
         }
         let size = file.stat().size;
@@ -137,15 +119,14 @@ impl Rescue<'_> {
             Ok(file.write_to(&mut self.bar.wrap_write(out))?)
         });
         if let Err(error) = written {
-            (self.failed, self.is_damaged) = (self.failed + 1, self.is_damaged || crate::is_lack(&error));
-            let said = printable(&format!("{name}: {}", crate::describe(&error)));
-            return Ok(self
-                .bar
-                .suspend(|| writeln!(anstream::stderr(), "{} {said}", paint(BAD, "failed:")))?);
+            self.failed += 1;
+            self.is_damaged |= crate::is_lack(&error);
+            return Ok(self.bar.suspend(|| output::failed(name, &error))?);
         }
-        (self.files, self.bytes) = (self.files + 1, self.bytes + size);
+        self.files += 1;
+        self.bytes += size;
         if self.json {
-            let doubts: Vec<_> = doubts.0.iter().map(Doubt::code).collect();
+            let doubts: Vec<_> = doubts.iter().map(Doubt::code).collect();
             say_json(&json!({"name": name, "size": size, "id": file.stat().id, "doubts": doubts}))?;
         }
         Ok(())

@@ -8,7 +8,7 @@ use blindmesh_node::admin::{Cutoff, SuspectFile, Tally};
 use blindmesh_node::{BatchId, Node, ObjectId};
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_NAMES_SHOWN, Patience, Report};
+use super::{MAX_NAMES_SHOWN, Report, Syncing};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
 use crate::output::{GOOD, count, number, paint, printable, say};
@@ -40,21 +40,24 @@ pub struct Vouch {
     #[command(flatten)]
     cutoff: CutoffFlags,
     #[command(flatten)]
-    patience: Patience,
+    syncing: Syncing,
 }
 
 impl CutoffFlags {
     pub fn cutoff(&self) -> Cutoff {
-        let before = self.trust_before.map(|time_ns| Cutoff::Before { time_ns });
-        let nothing = self.trust_nothing.then_some(Cutoff::Nothing);
-        let batches = (!self.trust_batch.is_empty()).then(|| Cutoff::Batches(self.trust_batch.clone()));
-        before.or(self.trust_through.map(Cutoff::Through)).or(batches).or(nothing).unwrap_or_default()
+        match *self {
+            Self { trust_before: Some(time_ns), .. } => Cutoff::Before { time_ns },
+            Self { trust_through: Some(id), .. } => Cutoff::Through(id),
+            Self { trust_nothing: true, .. } => Cutoff::Nothing,
+            _ if self.trust_batch.is_empty() => Cutoff::default(),
+            _ => Cutoff::Batches(self.trust_batch.clone()),
+        }
     }
 }
 
 impl Vouch {
     pub fn run(self, context: &Context) -> Result<()> {
-        self.patience.client(context)?.ask(&self)?.print(
+        self.syncing.client(context)?.ask(&self)?.print(
             context,
             |tally @ Tally { name, trusted, suspect, .. }| {
                 let (trusted, suspect) = (count(*trusted, "object"), number(*suspect));
@@ -72,7 +75,7 @@ impl Call for Vouch {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         // No sync first: the operator vouches for what they could look at, not for what arrives now.
         let tally = node.vouch(&self.machine, &self.cutoff.cutoff()).await?;
-        caller.output.message(&self.patience.deliver(node, true, tally).await).await
+        caller.output.message(&self.syncing.deliver(node, true, tally).await).await
     }
 }
 

@@ -20,7 +20,7 @@ use serde_json::json;
 use super::copy;
 use crate::destination::{Change, Destination, Stamp};
 use crate::local::{Client, Failure, Receiver, Sender};
-use crate::output::{self, BAD, count, paint, printable, remark, say, say_json, size};
+use crate::output::{self, count, printable, remark, say, say_json, size};
 use crate::selection::Period;
 
 #[derive(Serialize, Deserialize)]
@@ -183,10 +183,10 @@ impl<'a> Pass<'a> {
             let _ = copy(replies, &mut io::sink(), &self.bar);
         }
         self.is_lack |= crate::is_lack(&error);
-        if self.failed.insert(name.to_owned()) && last.is_none_or(|last| !last.failed.contains(name)) {
-            let said = printable(&format!("{name}: {}", crate::describe(&error).replace('\n', " ")));
-            self.bar.suspend(|| writeln!(anstream::stderr(), "{} {said}", paint(BAD, "failed:")))?;
+        if !self.failed.contains(name) && last.is_none_or(|last| !last.failed.contains(name)) {
+            self.bar.suspend(|| output::failed(name, &error))?;
         }
+        self.failed.insert(name.clone());
         Ok(())
     }
 

@@ -20,8 +20,8 @@ use super::{Context, usage};
 use crate::byte_range::ByteRange;
 use crate::local::{Call, Caller, Client, Receiver};
 use crate::output;
-use crate::patience::Patience;
 use crate::selection::{Period, Selection};
+use crate::stale::StaleFlags;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,7 +40,7 @@ pub struct Args {
     #[arg(short, long, requires = "recursive")]
     follow: bool,
     #[command(flatten)]
-    patience: Patience,
+    stale: StaleFlags,
     /// Only these bytes, counted from 0: FIRST-LAST, FIRST- or, for the end of the file, -COUNT
     #[arg(long, value_name = "BYTES", allow_hyphen_values = true, conflicts_with_all = ["recursive", "raw"])]
     range: Option<ByteRange>,
@@ -71,15 +71,13 @@ pub struct Heading {
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let output = self.output.as_deref().filter(|path| path.as_os_str() != "-");
-        match (self.recursive, output) {
-            (true, None) if self.output.is_some() => return Err(usage("-r writes into a folder")),
-            (true, _) => {
-                drop(Selection::new(&self.target, self.period).map_err(|error| usage(&error.to_string()))?)
+        if self.recursive {
+            if output.is_none() && self.output.is_some() {
+                return Err(usage("-r writes into a folder"));
             }
-            (false, _) if !self.period.is_all_time() => {
-                return Err(usage("--since and --until choose files, so they need -r"));
-            }
-            (false, _) => {}
+            Selection::new(&self.target, self.period).map_err(|error| usage(&error.to_string()))?;
+        } else if !self.period.is_all_time() {
+            return Err(usage("--since and --until choose files, so they need -r"));
         }
         let mut client = context.client()?;
         if !self.raw && context.folder.role()? == Role::Analyst {
@@ -94,7 +92,7 @@ impl Args {
         let mirror = Mirror {
             pattern: self.target.clone(),
             period: self.period,
-            demand: self.patience.demand(),
+            demand: self.stale.demand(),
             follow: self.follow,
         };
         mirror.run(&client, output.unwrap_or(Path::new(".")), context.json)
@@ -104,11 +102,11 @@ impl Args {
         let mut replies = client.call(&Read {
             target: self.target.clone(),
             raw: self.raw,
-            demand: self.patience.demand(),
+            demand: self.stale.demand(),
             range: self.range,
             version: self.version,
         })?;
-        let heading = replies.next()?.context("the node sent nothing")?;
+        let heading = replies.expect()?;
         let Some(path) = path else {
             return copy(&mut replies, &mut io::stdout().lock(), &ProgressBar::hidden());
         };
@@ -152,11 +150,11 @@ impl Call for Read {
         };
         let wanted =
             |file: &File| self.range.map_or(0..file.stat().size, |range| range.within(file.stat().size));
-        let choose = |file: &File| stretches(&reader, file, wanted(file)).into_iter().next();
+        let choose = |file: &File| ranges_to_read(&reader, file, wanted(file)).into_iter().next();
         let (file, first) = reader.read(&target, choose).await?.tell(output);
-        let stretches = stretches(&reader, &file, wanted(&file));
-        output.message(&Heading { name: self.target, size: length(&stretches) }).await?;
-        let later = stretches.into_iter().skip(1).map(|stretch| file.read(stretch));
+        let ranges = ranges_to_read(&reader, &file, wanted(&file));
+        output.message(&Heading { name: self.target, size: length(&ranges) }).await?;
+        let later = ranges.into_iter().skip(1).map(|range| file.read(range));
         for contents in first.map(Ok).into_iter().chain(later) {
             let mut contents = contents?;
             while let Some(bytes) = contents.next().await? {
@@ -168,16 +166,17 @@ impl Call for Read {
 }
 
 /// The range, less the file's gaps for a user who will take what is at hand.
-fn stretches(reader: &Reader, file: &File, wanted: Range<u64>) -> Vec<Range<u64>> {
-    let (mut stretches, mut from) = (Vec::new(), wanted.start);
+fn ranges_to_read(reader: &Reader, file: &File, wanted: Range<u64>) -> Vec<Range<u64>> {
+    let (mut ranges, mut from) = (Vec::new(), wanted.start);
     for gap in file.gaps().filter(|gap| reader.demand() != Demand::Whole && gap.start < wanted.end) {
-        stretches.extend((from < gap.start).then_some(from..gap.start));
+        ranges.push(from..gap.start);
         from = from.max(gap.end);
     }
-    stretches.extend((from < wanted.end).then_some(from..wanted.end));
-    stretches
+    ranges.push(from..wanted.end);
+    ranges.retain(|range| !range.is_empty());
+    ranges
 }
 
-fn length(stretches: &[Range<u64>]) -> u64 {
-    stretches.iter().map(|stretch| stretch.end - stretch.start).sum()
+fn length(ranges: &[Range<u64>]) -> u64 {
+    ranges.iter().map(|range| range.end - range.start).sum()
 }

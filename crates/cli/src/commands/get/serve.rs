@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
 
 use super::folder::{Heading, Mirror, Offer, Reply, Wanted};
-use super::{length, stretches};
+use super::{length, ranges_to_read};
 use crate::destination::{Stamp, Stamper};
 use crate::local::{Call, Caller, Output};
 use crate::selection::Selection;
@@ -40,12 +40,8 @@ struct Warnings {
     unsaid: Vec<String>,
 }
 
-/// The doubts about a file that has been opened, on their way to the moment at which it is sent.
-#[derive(Default)]
-struct Carried(Doubts);
-
-/// What goes before a file's bytes, and which bytes those are.
-type Planned = ((Heading, Carried), Result<(File, Vec<Range<u64>>), ReadError>);
+/// What goes before a file's bytes, with the doubts that are told then; and which bytes those are.
+type Planned = ((Heading, Doubts), Result<(File, Vec<Range<u64>>), ReadError>);
 
 impl Call for Mirror {
     const NAME: &str = "get-all";
@@ -64,7 +60,7 @@ impl Call for Mirror {
             changes.mark_unchanged();
             let doubts = source.selection.check(&source.reader).await?;
             let (verdict, began) = (source.reader.demand().accept(doubts.clone()), Instant::now());
-            source.warnings.warn_of(&doubts.clone().for_listing());
+            source.warnings.warn_of(&doubts.for_listing());
             if verdict.is_err() && !self.follow {
                 // The failure at the end says these.
                 source.warnings.unsaid.clear();
@@ -148,7 +144,7 @@ impl Source {
         let (mut steps, mut is_open) = (self.reader.read_many(self.open_all(wanted, doubts.clone())), false);
         while let Some(step) = output.flush_unless_ready(steps.next()).await? {
             match step {
-                Step::Begin((heading, Carried(doubts))) => {
+                Step::Begin((heading, doubts)) => {
                     if is_open {
                         output.end(Ok(())).await?;
                     }
@@ -186,7 +182,7 @@ async fn plan(
     Wanted { name, stamp }: Wanted,
     file: Result<Answer<File>, ReadError>,
 ) -> Planned {
-    let mut doubts = Carried::default();
+    let mut doubts = Doubts::default();
     let file = match file {
         Ok(answer) => answer.tell(&mut doubts),
         Err(error) => return ((Heading { name, ..Heading::default() }, doubts), Err(error)),
@@ -195,16 +191,10 @@ async fn plan(
         Some(copy) if stamper.is_start_of(&file, copy).await => copy.size,
         _ => 0,
     };
-    let stretches = stretches(reader, &file, at..file.stat().size);
+    let ranges = ranges_to_read(reader, &file, at..file.stat().size);
     // With a gap left out it is shorter than the file, and so is fetched again next time.
-    let stamp = Stamp { size: at + length(&stretches), ..stamper.stamp(file.stat()) };
-    ((Heading { name, at, stamp, is_watched: file.stat().file.is_some() }, doubts), Ok((file, stretches)))
-}
-
-impl Warn for Carried {
-    fn warn_of(&mut self, doubts: &Doubts) {
-        self.0.extend(doubts.iter().cloned());
-    }
+    let stamp = Stamp { size: at + length(&ranges), ..stamper.stamp(file.stat()) };
+    ((Heading { name, at, stamp, is_watched: file.stat().file.is_some() }, doubts), Ok((file, ranges)))
 }
 
 impl Warn for Warnings {

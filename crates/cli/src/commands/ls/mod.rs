@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use super::{Context, usage};
 use crate::local::{Call, Caller, Receiver};
 use crate::output::{DIM, count, paint, remark};
-use crate::patience::Patience;
 use crate::selection::{Period, Selection};
+use crate::stale::StaleFlags;
 
 const FLAWS_SPELLED_OUT: usize = 20;
 
@@ -43,7 +43,7 @@ pub struct Args {
     #[arg(long, group = "view")]
     objects: bool,
     #[command(flatten)]
-    patience: Patience,
+    stale: StaleFlags,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,16 +75,20 @@ struct Flaws {
 
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
-        let Self { pattern, period, patience, .. } = self;
+        let Self { pattern, period, stale, .. } = self;
         let is_analyst = context.folder.role()? == Role::Analyst;
-        let view = match (self.versions, self.names || is_analyst && !context.json && !self.objects) {
-            _ if self.shallow => View::Shallow,
-            _ if self.exact => View::Exact,
-            (true, _) => View::Versions,
-            (false, true) => View::Names,
-            (false, false) => View::Objects,
+        let view = if self.shallow {
+            View::Shallow
+        } else if self.exact {
+            View::Exact
+        } else if self.versions {
+            View::Versions
+        } else if self.names || is_analyst && !context.json && !self.objects {
+            View::Names
+        } else {
+            View::Objects
         };
-        let list = List { pattern, period, view, demand: patience.demand(), is_for_people: !context.json };
+        let list = List { pattern, period, view, demand: stale.demand(), is_for_people: !context.json };
         list.selection().map_err(|error| usage(&error.to_string()))?;
         let client = context.client()?;
         if is_analyst {
@@ -137,10 +141,8 @@ impl List {
     fn lacks(&self, selection: &Selection, doubts: Doubts) -> Doubts {
         let has_whole_folders = !selection.needs_names() && !self.pattern.trim_end_matches('/').contains('/');
         match self.view {
-            View::Objects if has_whole_folders => {
-                doubts.without(&Absence::Reported).without(&Absence::Sealed)
-            }
-            View::Objects => doubts.without(&Absence::Reported),
+            View::Objects if has_whole_folders => doubts.without(&[Absence::Reported, Absence::Sealed]),
+            View::Objects => doubts.without(&[Absence::Reported]),
             _ => doubts,
         }
     }
@@ -165,11 +167,9 @@ impl Call for List {
         let verdict = reader.demand().accept(self.lacks(&selection, doubts.clone()));
         let mut flaws = Flaws::default();
         match self.view {
-            View::Names | View::Exact => {
-                names::list(&reader, &mut selection, None, &losses, &mut flaws, output).await?
-            }
-            View::Shallow => {
-                names::list(&reader, &mut selection, Some("/"), &losses, &mut flaws, output).await?
+            View::Names | View::Exact | View::Shallow => {
+                let delimiter = (self.view == View::Shallow).then_some("/");
+                names::list(&reader, &mut selection, delimiter, &losses, &mut flaws, output).await?
             }
             View::Versions => versions::list(&reader, &mut selection, &mut flaws, output).await?,
             View::Objects => objects::list_named(node, &reader, &mut selection, output).await?,
@@ -190,7 +190,7 @@ impl Call for List {
 
 impl Warn for Flaws {
     fn warn_of(&mut self, doubts: &Doubts) {
-        for doubt in doubts.clone().for_listing() {
+        for doubt in doubts.for_listing() {
             if self.first.len() < FLAWS_SPELLED_OUT {
                 self.first.push(doubt.to_string());
             } else {

@@ -32,21 +32,16 @@ pub enum Source {
     },
 }
 
-/// The node has stopped listening, and will say why itself.
-#[derive(Debug, thiserror::Error)]
-#[error("the node takes no more")]
-struct Refused;
-
-struct Feed<'a> {
-    sender: &'a RefCell<Sender>,
+struct Feed<'a, 'b> {
+    sender: &'a RefCell<&'b mut Sender>,
     progress: &'a ProgressBar,
     chunk: Vec<u8>,
 }
 
 /// A stream that may go quiet. All that was sent so far leaves before each wait for more.
-struct Live<'a, R> {
+struct Live<'a, 'b, R> {
     stream: R,
-    sender: &'a RefCell<Sender>,
+    sender: &'a RefCell<&'b mut Sender>,
 }
 
 impl Source {
@@ -87,19 +82,15 @@ pub fn check_names(sources: &[Source]) -> Result<()> {
     Ok(())
 }
 
-/// Sends every source. A failure is reported before the node can notice that its input was cut.
-pub fn all(sources: &[Source], sender: Sender, progress: &ProgressBar, report: impl FnOnce(anyhow::Error)) {
+/// Sends every source.
+pub fn all(sources: &[Source], sender: &mut Sender, progress: &ProgressBar) -> Result<()> {
     let sender = RefCell::new(sender);
     let mut feed = Feed { sender: &sender, progress, chunk: vec![0; CHUNK_BYTES] };
-    match sources.iter().try_for_each(|source| feed.source(source)) {
-        Ok(()) => drop(feed.send(Sender::end)),
-        Err(error) if error.is::<Refused>() => {}
-        Err(error) => report(error),
-    }
-    sender.into_inner().hang_up();
+    sources.iter().try_for_each(|source| feed.source(source))?;
+    Ok(sender.into_inner().end()?)
 }
 
-impl Feed<'_> {
+impl Feed<'_, '_> {
     fn source(&mut self, source: &Source) -> Result<()> {
         let within = |path: &Path| path.display().to_string();
         match source {
@@ -158,7 +149,7 @@ impl Feed<'_> {
     ) -> Result<()> {
         // Programs that make tar streams give 0 for no time at all.
         let written_ns = written.and_then(|time| time.as_nanos().try_into().ok()).filter(|&ns| ns > 0);
-        self.send(|sender| sender.message(&Heading { name: name.to_owned(), written_ns }))?;
+        self.sender.borrow_mut().message(&Heading { name: name.to_owned(), written_ns })?;
         let mut size = 0;
         loop {
             let len = match bytes.read(&mut self.chunk) {
@@ -166,7 +157,7 @@ impl Feed<'_> {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 read => read?,
             };
-            self.send(|sender| sender.data(&self.chunk[..len]))?;
+            self.sender.borrow_mut().data(&self.chunk[..len])?;
             self.progress.inc(len as u64);
             size += len as u64;
         }
@@ -174,20 +165,17 @@ impl Feed<'_> {
             expected_size.is_none_or(|expected| size == expected),
             "it ends inside {name:?}, which is not saved"
         );
-        self.send(Sender::end)
-    }
-
-    fn send(&self, send: impl FnOnce(&mut Sender) -> io::Result<()>) -> Result<()> {
-        Ok(send(&mut self.sender.borrow_mut()).map_err(|_| Refused)?)
+        Ok(self.sender.borrow_mut().end()?)
     }
 
     fn skip(&self, path: &Path) {
         let warning = format!("{} {path:?} is not a plain file\n", paint(WARN, "skipped:"));
+        // That the terminal has gone is no reason to leave the other files unsaved.
         let _ = self.progress.suspend(|| anstream::stderr().write_all(warning.as_bytes()));
     }
 }
 
-impl<R: Read> Read for Live<'_, R> {
+impl<R: Read> Read for Live<'_, '_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         // If the node has gone, the next send finds that out.
         let _ = self.sender.borrow_mut().flush();

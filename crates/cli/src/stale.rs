@@ -3,7 +3,7 @@
 use blindmesh_node::Demand;
 
 #[derive(clap::Args, Clone, Copy)]
-pub struct Patience {
+pub struct StaleFlags {
     /// Take what there is, with a warning, even if it may be incomplete or out of date. `get` leaves out a growing file's gaps
     #[arg(long)]
     stale: bool,
@@ -12,12 +12,14 @@ pub struct Patience {
     no_wait: bool,
 }
 
-impl Patience {
+impl StaleFlags {
     pub fn demand(self) -> Demand {
-        match (self.stale, self.no_wait) {
-            (false, _) => Demand::Whole,
-            (true, false) => Demand::AtHand,
-            (true, true) => Demand::AtOnce,
+        if self.no_wait {
+            Demand::AtOnce
+        } else if self.stale {
+            Demand::AtHand
+        } else {
+            Demand::Whole
         }
     }
 }
