@@ -332,7 +332,13 @@ def a_file_with_a_retracted_part_or_a_suspect_successor_fails_every_client_until
         assert "VersionId" not in analyst.head_object(Bucket=BUCKET, Key=key)
         assert refusal(analyst.get_object, Key=key, Range="bytes=0-1") == "DoubtfulFile"
         assert analyst.get_object(Bucket=BUCKET, Key=key, VersionId=version)["Body"].read() == data
+
+    def marked_latest(analyst):
+        return doubtful.keys() & {it["Key"] for it in analyst.list_object_versions(Bucket=BUCKET)["Versions"] if it["IsLatest"]}
+
+    assert marked_latest(analyst) == set()
     with restarted_analyst("--s3-despite=retracted") as analyst:
+        assert marked_latest(analyst) == {"gateway-1/level.csv"}
         reply = analyst.get_object(Bucket=BUCKET, Key="gateway-1/level.csv")
         assert (reply["Body"].read(), doubt(reply)) == (b"1.42\n", "retracted")
         assert refusal(analyst.get_object, Key="gateway-0/rain") == "DoubtfulFile"

@@ -26,8 +26,7 @@ pub(super) struct Warnings {
 impl Warn for Warnings {
     fn warn_of(&mut self, doubts: &Doubts) {
         self.codes.extend(doubts.iter().map(Doubt::code));
-        let is_accepted = |doubt: &Doubt| self.accepted.iter().any(|code| code == doubt.code());
-        self.grave.extend(doubts.iter().filter(|doubt| is_grave(doubt) && !is_accepted(doubt)).cloned());
+        self.grave.extend(doubts.only(|doubt| self.refuses(doubt)));
     }
 }
 
@@ -45,6 +44,11 @@ impl Warnings {
     /// `accepted` are the kinds of doubt that go only into the header.
     pub fn new(accepted: &[String]) -> Self {
         Self { codes: BTreeSet::new(), accepted: accepted.to_vec(), grave: Doubts::default() }
+    }
+
+    /// Whether a read by name is refused for this doubt.
+    pub fn refuses(&self, doubt: &Doubt) -> bool {
+        is_grave(doubt) && !self.accepted.iter().any(|code| code == doubt.code())
     }
 
     /// The refusal of a read by name, if the client could take this file for whole and last when it may not be.

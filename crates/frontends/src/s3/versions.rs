@@ -1,6 +1,6 @@
 //! `ListObjectVersions`.
 
-use blindmesh_node::{Browse, Page, Reader, Version};
+use blindmesh_node::{Browse, Doubts, Page, Reader, Version, Warn};
 use s3s::dto::*;
 use s3s::{S3Response, S3Result, s3_error};
 
@@ -123,9 +123,15 @@ impl Bucket {
     }
 }
 
-/// Newest first.
+/// Newest first. If a read by name would be refused, none is marked as the latest: a read by its id would not be.
 async fn versions_of(reader: &Reader, name: &str, warnings: &mut Warnings) -> S3Result<Vec<Version>> {
-    Ok(reader.versions(name).await.map_err(to_s3)?.tell(warnings))
+    let mut doubts = Doubts::default();
+    let mut versions = reader.versions(name).await.map_err(to_s3)?.tell(&mut doubts);
+    warnings.warn_of(&doubts);
+    if doubts.iter().any(|doubt| warnings.refuses(doubt)) {
+        versions.iter_mut().for_each(|version| version.latest = false);
+    }
+    Ok(versions)
 }
 
 /// S3 has no way to mark a version as suspect or retracted, so those are left out.
