@@ -50,12 +50,16 @@ impl Receipt {
         declared: &Heads,
     ) -> Option<VerifiedReceipt> {
         let heads = self.heads.as_ref().unwrap_or(declared);
-        let is_signed = key_prefix(signer) == self.signer
-            && self
-                .signature
-                .verify(mesh, signer, Domain::Receipt, &with_heads(batch.as_bytes(), heads))
-                .is_ok();
+        let is_signed = self.is_by(signer, mesh, Domain::Receipt, || with_heads(batch.as_bytes(), heads));
         is_signed.then(|| VerifiedReceipt { signer, heads: heads.clone(), signature: self.signature })
+    }
+
+    fn new(signer: MachineId, signature: Signature, heads: &Heads, declared: &Heads) -> Self {
+        Self { signer: key_prefix(signer), signature, heads: (heads != declared).then(|| heads.clone()) }
+    }
+
+    fn is_by(&self, signer: MachineId, mesh: MeshId, domain: Domain, signed: impl Fn() -> Vec<u8>) -> bool {
+        key_prefix(signer) == self.signer && self.signature.verify(mesh, signer, domain, &signed()).is_ok()
     }
 }
 
@@ -75,8 +79,7 @@ impl VerifiedReceipt {
 
     /// The wire form, for a peer to whom we last declared these heads.
     pub fn to_wire(&self, declared: &Heads) -> Receipt {
-        let heads = (self.heads != *declared).then(|| self.heads.clone());
-        Receipt { signer: key_prefix(self.signer), signature: self.signature, heads }
+        Receipt::new(self.signer, self.signature, &self.heads, declared)
     }
 }
 
@@ -100,17 +103,10 @@ pub struct Answer {
     pub list: Option<[u8; 32]>,
 }
 
-/// An [`Answer`] on its way to a publisher, without what the publisher knows.
+/// An [`Answer`] on its way to a publisher, without what the publisher knows. That leaves the fields of a receipt.
 #[derive(Clone, Debug, Encode, Decode)]
-pub struct BriefAnswer {
-    #[n(0)]
-    signer: u32,
-    #[n(1)]
-    signature: Signature,
-    /// The signer's heads, unless they are those that the sender last declared.
-    #[n(2)]
-    heads: Option<Heads>,
-}
+#[cbor(transparent)]
+pub struct BriefAnswer(Receipt);
 
 impl BriefAnswer {
     /// Finds the archive, member or not, that gave this answer to `nonce`, and the heads that it signed.
@@ -120,21 +116,18 @@ impl BriefAnswer {
         declared: &Heads,
         roster: &Roster,
     ) -> Option<(MachineId, Heads)> {
-        let heads = self.heads.unwrap_or_else(|| declared.clone());
-        let signed = Answer::signed_bytes(nonce, &heads, None);
-        let mut candidates =
-            roster.machines().filter(|it| it.role == Role::Archive && key_prefix(it.id) == self.signer);
-        let signer = candidates
-            .find(|it| self.signature.verify(roster.mesh(), it.id, Domain::Answer, &signed).is_ok());
-        signer.map(|signer| (signer.id, heads))
+        let heads = self.0.heads.as_ref().unwrap_or(declared);
+        let signed = || Answer::signed_bytes(nonce, heads, None);
+        let mut archives = roster.machines().filter(|it| it.role == Role::Archive);
+        let signer = archives.find(|it| self.0.is_by(it.id, roster.mesh(), Domain::Answer, signed))?;
+        Some((signer.id, heads.clone()))
     }
 }
 
 impl Answer {
     /// The form for a publisher to whom we last declared these heads.
     pub fn in_brief(self, declared: &Heads) -> BriefAnswer {
-        let heads = Some(self.heads).filter(|heads| heads != declared);
-        BriefAnswer { signer: key_prefix(self.signer), signature: self.signature, heads }
+        BriefAnswer(Receipt::new(self.signer, self.signature, &self.heads, declared))
     }
 
     pub(crate) fn sign(signer: &Signer, nonce: Nonce, heads: &Heads, list: Option<[u8; 32]>) -> Self {

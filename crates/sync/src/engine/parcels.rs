@@ -85,17 +85,16 @@ impl Engine {
         challenge: Option<Challenge>,
         mut known: Known,
         progress_ms: u16,
-    ) -> Handled {
+    ) {
         known.runs.retain(|run| run.start < run.end);
         known.runs.truncate(RUNS_PER_PRODUCER);
         let runs = known.runs.clone();
-        let Some(open) = self.conns.get(visitor.conn) else { return Ok(()) };
+        let Some(open) = self.conns.get(visitor.conn) else { return };
         let heads = open.their_heads.clone().unwrap_or_default();
         self.sightings.sight(cx!(self), visitor.id, heads);
         self.side.with_holder(|it| it.on_visit(cx!(self), visitor.conn, challenge, known, progress_ms));
         self.follower.on_offer(cx!(self), visitor.conn, runs);
         self.welcome_visitors();
-        Ok(())
     }
 
     pub(super) fn welcome_visitors(&mut self) {

@@ -88,11 +88,10 @@ impl Engine {
         self.sightings.sight(cx!(self), peer, heads);
     }
 
-    pub(super) fn on_challenge(&mut self, conn: ConnId, nonce: Nonce, with_list: bool) -> Handled {
+    pub(super) fn on_challenge(&mut self, conn: ConnId, nonce: Nonce, with_list: bool) {
         let list = with_list.then(|| self.follower.announced_digest(cx!(self), conn));
         let answer = Answer::sign(&self.signer, nonce, self.roster.heads(), list);
         cx!(self).send(conn, &Message::Answer(answer));
-        Ok(())
     }
 
     /// Hands an answer to whichever part asked.

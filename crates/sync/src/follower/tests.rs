@@ -110,7 +110,7 @@ fn archives_that_have_queues_are_asked_only_once_the_others_have_failed_us() {
     (0..3).for_each(|peer| scene.follower.on_queue(scene.peers[peer], 10));
     let (peer, number) = scene.request();
     assert_eq!(peer, 3);
-    scene.follower.on_served(&mut scene.kit.cx(), &NothingArrives, scene.peers[peer], number).unwrap();
+    scene.follower.on_served(&mut scene.kit.cx(), &NothingArrives, scene.peers[peer], number);
     let (peer, _) = scene.request();
     assert_ne!(peer, 3);
     assert!(!scene.run_for(4 * STEP).iter().any(|(_, message)| matches!(message, Message::Withdraw(_))));
@@ -252,7 +252,7 @@ fn a_heartbeat_follows_every_change_to_our_list_even_between_announcements() {
     scene.run_for(STEP);
     (1..=3)
         .for_each(|end| scene.follower.on_committed(&mut scene.kit.cx(), vec![(id(GATEWAYS[0]), runs(end))]));
-    scene.follower.on_ping(&mut scene.kit.cx(), conn, 7).unwrap();
+    scene.follower.on_ping(&mut scene.kit.cx(), conn, 7);
     let sent = scene.kit.sent(conn);
     assert!(
         matches!(&sent[..], [Message::Have { changes, .. }, Message::Pong(7)] if changes[0].runs == runs(3))
@@ -325,7 +325,7 @@ fn what_others_heard_of_a_dark_archives_backlog_adds_to_what_we_did_and_leaves_t
     scene.lose(0);
     scene.run_for(LIVE_FOR);
     for (heard, known) in [(30, 40), (20, 40)] {
-        scene.follower.on_stranded(&mut scene.kit.cx(), id(ARCHIVES[1]), with_backlog(heard)).unwrap();
+        scene.follower.on_stranded(&mut scene.kit.cx(), id(ARCHIVES[1]), with_backlog(heard));
         let summary = summary(&mut scene);
         assert_eq!((summary.objects, summary.digest), (known, empty.digest));
     }

@@ -9,7 +9,6 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{Heads, MachineId};
 
 use crate::cx::Cx;
-use crate::refusal::Handled;
 use crate::wire::{self, Message};
 use crate::{ConnId, Now};
 
@@ -62,7 +61,7 @@ impl Sightings {
         self.seen.insert(machine, sighting);
     }
 
-    pub fn on_sightings(&mut self, cx: &Cx, sightings: Vec<wire::Sighting>) -> Handled {
+    pub fn on_sightings(&mut self, cx: &Cx, sightings: Vec<wire::Sighting>) {
         for wire::Sighting { machine, age_s, heads } in sightings {
             let age_then = Duration::from_secs(age_s.into());
             let is_news = self.of(machine, cx.now).is_none_or(|(age, old)| {
@@ -73,7 +72,6 @@ impl Sightings {
                     .insert(machine, Sighting { learned_at: cx.now, age_then, heads, reported_at: None });
             }
         }
-        Ok(())
     }
 
     pub fn tick(&mut self, cx: &mut Cx, followers: &[ConnId]) {
@@ -127,7 +125,7 @@ mod tests {
         let (mut kit, mut sightings) = (Kit::new(ADMIN), Sightings::default());
         let (machine, heads) = (id(GATEWAYS[0]), kit.roster.heads().clone());
         let told = [5, 60].map(|age_s| wire::Sighting { machine, age_s, heads: heads.clone() });
-        sightings.on_sightings(&kit.cx(), told.into()).unwrap();
+        sightings.on_sightings(&kit.cx(), told.into());
         assert_eq!(sightings.of(machine, kit.now), Some((Duration::from_secs(5), &heads)));
     }
 }

@@ -151,12 +151,11 @@ impl Queries {
         Ok(())
     }
 
-    pub fn on_reply(&mut self, cx: &mut Cx, conn: ConnId, number: u64, reply: Reply) -> Handled {
+    pub fn on_reply(&mut self, cx: &mut Cx, conn: ConnId, number: u64, reply: Reply) {
         if self.open.get(&number).is_some_and(|open| open.conn == conn) {
             *self.replies.entry(conn).or_default() += 1;
             self.end(cx, number, Some(reply).filter(|reply| !matches!(reply, Reply::Unreached)));
         }
-        Ok(())
     }
 
     pub fn on_closed(&mut self, cx: &mut Cx, conn: ConnId) {
@@ -206,8 +205,8 @@ mod tests {
         let conns = [0, 1, 2].map(|n| kit.connect(ARCHIVES[n]));
         let asked =
             [0, 1, 2].map(|n| queries.ask(&mut kit.cx(), &follower, id(ARCHIVES[n]), Query::Due(None)));
-        queries.on_reply(&mut kit.cx(), conns[0], asked[1].0, Reply::Missing).unwrap();
-        queries.on_reply(&mut kit.cx(), conns[0], asked[0].0, Reply::Behind).unwrap();
+        queries.on_reply(&mut kit.cx(), conns[0], asked[1].0, Reply::Missing);
+        queries.on_reply(&mut kit.cx(), conns[0], asked[0].0, Reply::Behind);
         queries.on_closed(&mut kit.cx(), conns[1]);
         kit.advance(2 * QUERY_SILENCE);
         queries.expire(&mut kit.cx());

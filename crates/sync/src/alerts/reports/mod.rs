@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Fault, Faults};
 use crate::cx::Cx;
-use crate::refusal::Handled;
 use crate::wire::{Backlog, Message, RelayedReport, Report};
 use crate::{ConnId, Now};
 
@@ -139,7 +138,7 @@ impl Reports {
         self.unrelayed.insert(gateway);
     }
 
-    pub fn on_relayed(&mut self, cx: &Cx, relayed: Vec<RelayedReport>) -> Handled {
+    pub fn on_relayed(&mut self, cx: &Cx, relayed: Vec<RelayedReport>) {
         // A liar must not leave a stamp that no later one can pass. This bound grows faster than stamps do.
         let greatest_ms = CLOCK_LIMIT_MS + 2 * clock_ms(cx);
         for visit in relayed {
@@ -147,7 +146,6 @@ impl Reports {
                 self.take(cx.now, visit);
             }
         }
-        Ok(())
     }
 
     /// A change of alerts or losses is passed on by everyone, since not every node reaches every archive.

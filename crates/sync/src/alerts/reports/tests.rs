@@ -44,7 +44,7 @@ impl Node {
     }
 
     fn hear(&mut self, relayed: Vec<RelayedReport>) {
-        self.reports.on_relayed(&self.kit.cx(), relayed).unwrap();
+        self.reports.on_relayed(&self.kit.cx(), relayed);
     }
 
     fn restart(&mut self) {

@@ -22,10 +22,8 @@ impl Gateway {
             for message in upload.messages.drain(..) {
                 let cx = &mut self.kit.cx();
                 match message {
-                    Message::Query { number, .. } => {
-                        self.publisher.on_reply(cx, number, Reply::Missing).unwrap()
-                    }
-                    Message::Attest(batch) => self.publisher.on_lack(cx, conn, batch.id).unwrap(),
+                    Message::Query { number, .. } => self.publisher.on_reply(cx, number, Reply::Missing),
+                    Message::Attest(batch) => self.publisher.on_lack(cx, conn, batch.id),
                     _ => {}
                 }
             }

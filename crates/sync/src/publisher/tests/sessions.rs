@@ -57,7 +57,7 @@ fn a_removal_recalls_a_page_from_the_socket_and_it_leaves_again_under_a_cover() 
     gateway.hang_up(conn);
     let conn = gateway.check_in(ARCHIVES[0]);
     gateway.upload(conn);
-    gateway.publisher.on_lack(&mut gateway.kit.cx(), conn, first.id()).unwrap();
+    gateway.publisher.on_lack(&mut gateway.kit.cx(), conn, first.id());
     assert_eq!(gateway.upload(conn).batches[0].capsules().count(), 2);
 }
 
@@ -88,7 +88,7 @@ fn a_restart_adopts_what_was_published_and_sends_the_rest() {
         let (0, Some(&Message::Query { number, .. })) = (asked.body_bytes, asked.messages.last()) else {
             panic!("something was sent unasked");
         };
-        gateway.publisher.on_reply(&mut gateway.kit.cx(), number, reply).unwrap();
+        gateway.publisher.on_reply(&mut gateway.kit.cx(), number, reply);
     }
     assert_eq!(gateway.upload(conn).batches[0].prev(), Some(batch.id()));
     assert_eq!(gateway.receipts(conn, &batch, &ARCHIVES[..3]), [published]);
@@ -131,7 +131,7 @@ fn an_archive_that_talks_is_left_over_whatever_it_fails_to_give() {
         gateway.save(100);
         let conn = stall(&mut gateway);
         gateway.upload(conn);
-        gateway.publisher.on_progress(&mut gateway.kit.cx(), conn, u64::MAX).unwrap();
+        gateway.publisher.on_progress(&mut gateway.kit.cx(), conn, u64::MAX);
         assert!(!closes(&gateway.wait(RECEIPTS_DUE, Some(conn))));
         assert!(closes(&gateway.wait(RECEIPTS_DUE, Some(conn))));
     }
