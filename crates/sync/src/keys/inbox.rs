@@ -31,10 +31,18 @@ pub(super) struct Inbox {
     queues: BTreeMap<ConnId, Queue>,
     /// Peers take turns, so that one cannot keep out the others.
     last_served: Option<ConnId>,
-    /// Never, while a step is being checked.
-    step_at: Now,
+    step: Step,
     /// When a note from here was last new.
     progress_at: Option<Now>,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Step {
+    #[default]
+    Due,
+    /// A job is checking its signatures.
+    Checking,
+    PausedUntil(Now),
 }
 
 #[derive(Default)]
@@ -63,6 +71,14 @@ impl Inbox {
 
     pub fn forget(&mut self, conn: ConnId) {
         self.queues.remove(&conn);
+    }
+
+    fn is_due(&self, cx: &mut Cx) -> bool {
+        match self.step {
+            Step::Due => true,
+            Step::Checking => false,
+            Step::PausedUntil(until) => cx.is_due(until),
+        }
     }
 
     /// The next few notes, and whose they are. Their lot stays first in its queue.
@@ -106,17 +122,19 @@ impl Keys {
             let queue = queues.entry(conn).or_default();
             queue.bytes += bytes;
             queue.lots.push_back(Lot { notes, bytes, pull, has_news: false });
-            cx.wake_by(self.inbox.step_at);
+            if self.inbox.is_due(cx) {
+                cx.wake_by(cx.now);
+            }
         }
         Ok(())
     }
 
     pub(super) fn tick_inbox(&mut self, cx: &mut Cx) {
-        if self.inbox.is_empty() || !cx.is_due(self.inbox.step_at) {
+        if self.inbox.is_empty() || !self.inbox.is_due(cx) {
             return;
         }
         let Some((conn, notes)) = self.inbox.next() else { return };
-        self.inbox.step_at = Now::MAX;
+        self.inbox.step = Step::Checking;
         let (mesh, sifted) = (cx.roster.mesh(), self.sift_notes(cx, notes, None));
         cx.run(Effort::Brief, move || {
             Outcome::VerifiedNotes(NoteSource::Inbox(conn), sifted.and_then(|notes| verify(mesh, notes)))
@@ -124,8 +142,9 @@ impl Keys {
     }
 
     pub(super) fn end_inbox_step(&mut self, cx: &mut Cx, conn: ConnId, notes: Result<Vec<Note>, Refusal>) {
-        self.inbox.step_at = cx.now + cx.lateness.rest().clamp(STEP_PAUSE, LONGEST_STEP_PAUSE);
-        cx.wake_by(self.inbox.step_at);
+        let until = cx.now + cx.lateness.rest().clamp(STEP_PAUSE, LONGEST_STEP_PAUSE);
+        self.inbox.step = Step::PausedUntil(until);
+        cx.wake_by(until);
         let had_news = match notes {
             Ok(notes) => !self.store_live_notes(cx, notes).is_empty(),
             Err(reason) => return cx.refuse(conn, reason),
