@@ -104,7 +104,7 @@ Seven mechanisms are left. Each was [taken out](../experiments/positions/README.
 | Planned ids: a jump names no predecessor | Nine tests. One jump left two runs, and eight outages left five, where there was one. | Runs never join afterwards, and a have-list takes 65,536. With a jump a day, 420 gateways would fill it in five months. |
 | Shifts | A gateway that boots from one image stopped being replicated, within the test's 40 boots. | Archives take 32 forks at one position. |
 
-Shifts pay least. They serve only a gateway whose folder is put back at every boot, and they cost about 400 lines, in four crates, and one of the
+Shifts pay least. They serve only a gateway whose folder is put back at every boot, and with their tests they take some 400 lines in five crates, and cause one of the
 [known limits](../docs/KNOWN-LIMITS.md#which-version-is-the-latest). They stay because such a gateway would otherwise lose all that it saves after about 32 boots.
 If it is ever decided that those are not served, nothing else rests on shifts.
 
