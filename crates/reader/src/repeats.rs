@@ -8,15 +8,14 @@ use std::ops::Range;
 
 use blindmesh_seal::ObjectId;
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
-use crate::catalog::Snapshot;
 use crate::conflict::{Conflict, MAX_CONFLICTS};
 use crate::labels::Digest;
-use crate::layout::Layout;
+use crate::layout::{Layout, Lookup};
 use crate::resolve::{Which, resolve};
-use crate::versions::Cause;
-use crate::visibility::Visibility;
-use crate::{Answer, Doubt, Doubts, File, Fingerprint, Reader, Result, Version};
+use crate::versions::{Cause, Content};
+use crate::{Answer, Doubt, Doubts, File, Fingerprint, Reader, Stat, Version};
 
 /// Up to this much of both versions is fetched, to compare them.
 const MAX_COMPARED_BYTES: u64 = 16 << 20;
@@ -28,9 +27,8 @@ const MAX_VERDICTS: usize = 16_384;
 pub(crate) type Verdicts = Mutex<HashMap<(Fingerprint, ObjectId), bool>>;
 
 /// Where labels and bytes come from. Each question gives `None` if it cannot be answered now, and the conflict then stays.
-pub(crate) trait Evidence {
+pub(crate) trait Evidence: Lookup {
     async fn digest_of(&self, part: ObjectId) -> Option<Digest>;
-    async fn layout_of(&self, name: &str, version: ObjectId) -> Option<Layout>;
     async fn hash_of(&self, file: Layout, range: Range<u64>) -> Option<blake3::Hash>;
 
     /// Where verdicts are remembered, if any name is asked about twice.
@@ -72,8 +70,8 @@ impl Layout {
         if theirs.end >= self.stat.size {
             return Some(evidence.digest_of(self.stat.id).await? == theirs);
         }
-        match self.pieces.iter().find(|piece| piece.end() == theirs.end) {
-            Some(piece) => Some(evidence.digest_of(piece.object.as_ref()?.id).await? == theirs),
+        match self.part_ending_at(theirs.end, evidence).await.ok()? {
+            Some(part) => Some(evidence.digest_of(part.id).await? == theirs),
             None => self.is_known_to_begin_with(version, evidence).await,
         }
     }
@@ -96,13 +94,14 @@ impl Layout {
     /// Compares the bytes, from where the two stop having the same parts to the other's end.
     async fn begins_with(&self, version: ObjectId, evidence: &impl Evidence) -> Option<bool> {
         let name = &self.stat.name;
-        let theirs = evidence.layout_of(name, version).await?;
-        let shared = self.pieces.iter().zip(&theirs.pieces).take_while(|(a, b)| a == b && a.object.is_some());
+        let theirs = layout_of(name, version, evidence).await?;
+        let shared =
+            self.pieces.iter().zip(&theirs.pieces).take_while(|(a, b)| a == b && a.content != Content::Gap);
         let range = shared.last().map_or(0, |(piece, _)| piece.end())..theirs.stat.size;
         if range.end > self.stat.size || range.end.saturating_sub(range.start) > MAX_COMPARED_BYTES {
             return None;
         }
-        let ours = evidence.layout_of(name, self.stat.id).await?;
+        let ours = layout_of(name, self.stat.id, evidence).await?;
         Some(evidence.hash_of(ours, range.clone()).await? == evidence.hash_of(theirs, range).await?)
     }
 }
@@ -111,58 +110,48 @@ impl Reader {
     /// Leaves out each version that a later one of the same file only continues. A gateway that crashed before it had
     /// noted a part saves those rows again, and that makes no new version. One that cannot be compared now stays.
     pub(crate) async fn leave_out_continued(&self, answer: &mut Answer<Vec<Version>>) {
-        let mut kept: Vec<Version> = Vec::new();
-        for version in std::mem::take(&mut answer.value) {
-            let is_named =
-                |doubt: &Doubt| matches!(doubt, Doubt::Conflict(it) if it.version == version.stat.id);
-            if version.latest
-                || answer.doubts.iter().any(is_named)
-                || !self.is_continued(&version, &kept).await
-            {
-                kept.push(version);
-            }
-        }
-        answer.value = kept;
-    }
-
-    async fn is_continued(&self, version: &Version, later: &[Version]) -> bool {
         let kind = |it: &Version| (it.stat.file, it.suspect, it.retracted);
-        for other in later.iter().filter(|other| other.stat.file.is_some() && kind(other) == kind(version)) {
-            if let Some(layout) = self.layout_of(&other.stat.name, other.stat.id).await
-                && layout.pieces.iter().all(|piece| piece.object.is_some())
-                && layout.has_all_of(version.stat.id, self).await == Some(true)
-            {
-                return true;
+        let is_warned_of =
+            |id| answer.doubts.iter().any(|it| matches!(it, Doubt::Conflict(it) if it.version == id));
+        // For each growing file, the versions that are kept. Each is laid out when it is first compared.
+        let mut later = HashMap::<_, Vec<(ObjectId, OnceCell<Option<Layout>>)>>::new();
+        'versions: for version in std::mem::take(&mut answer.value) {
+            let Stat { id, name, file, .. } = &version.stat;
+            if file.is_some() {
+                let later = later.entry(kind(&version)).or_default();
+                for (other, layout) in later.iter().filter(|_| !version.latest && !is_warned_of(*id)) {
+                    if let Some(layout) = layout.get_or_init(|| layout_of(name, *other, self)).await
+                        && layout.gaps().count() == 0
+                        && layout.has_all_of(*id, self).await == Some(true)
+                    {
+                        continue 'versions;
+                    }
+                }
+                later.push((*id, OnceCell::new()));
             }
+            answer.value.push(version);
         }
-        false
     }
 }
 
 /// How a version is laid out, for comparing it and not for showing it.
-pub(crate) fn layout_in(
-    name: &str,
-    version: ObjectId,
-    snapshot: &Snapshot,
-    visibility: &Visibility,
-) -> Result<Option<Layout>> {
-    let choice = resolve(name, Which::Version(version), snapshot, visibility)?.found();
-    choice.map(|choice| Ok(choice.read(&Doubts::default())?.despite_doubts())).transpose()
+async fn layout_of(name: &str, version: ObjectId, catalog: &impl Lookup) -> Option<Layout> {
+    let name = name.to_owned();
+    let layout = catalog.query(move |snapshot, visibility| {
+        resolve(&name, Which::Version(version), snapshot, visibility)?
+            .try_map(|choice| choice.read(&Doubts::default()))
+    });
+    Some(layout.await.ok()?.found()?.despite_doubts())
 }
 
 impl Evidence for Reader {
     fn verdicts(&self) -> Option<&Verdicts> {
-        Some(&self.0.verdicts)
+        Some(&self.parts.verdicts)
     }
 
     async fn digest_of(&self, part: ObjectId) -> Option<Digest> {
         let part = self.open_label(part).await?;
         Digest::of(&part.label, part.plaintext_len())
-    }
-
-    async fn layout_of(&self, name: &str, version: ObjectId) -> Option<Layout> {
-        let name = name.to_owned();
-        self.query(move |snapshot, visibility| layout_in(&name, version, snapshot, visibility)).await.ok()?
     }
 
     async fn hash_of(&self, file: Layout, range: Range<u64>) -> Option<blake3::Hash> {

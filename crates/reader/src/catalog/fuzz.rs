@@ -26,7 +26,7 @@ const COLUMNS: [(&str, &[&str]); 6] = [
         "batches",
         &["producer", "first", "count", "id", "sealed", "era", "life", "link", "may_have_twins", "is_open"],
     ),
-    ("objects", &["name", "tier", "major", "minor", "position", "id", "batch", "file", "details"]),
+    ("objects", &["name", "tier", "major", "minor", "position", "id", "batch", "file", "start", "details"]),
     ("hashes", &["prefix", "batch", "item", "crc"]),
     ("runs", &["level", "entries"]),
 ];
@@ -80,7 +80,7 @@ fn insert(db: &Connection, rows: &Rows) -> Result<BatchRef> {
         (first, count, BATCH.as_bytes()),
     )?;
     let object = params![key.name, major, minor, position, OBJECT.as_bytes(), details];
-    execute(db, "INSERT INTO objects VALUES (?, 1, ?, ?, ?, ?, 1, NULL, ?)", object)?;
+    execute(db, "INSERT INTO objects VALUES (?, 1, ?, ?, ?, ?, 1, NULL, NULL, ?)", object)?;
     hashes::insert(db, vec![Entry { prefix: hashes::prefix(&OBJECT), batch: 1, item: item as u32 }])?;
 
     let columns = COLUMNS.iter().flat_map(|(table, columns)| columns.iter().map(move |it| (table, it)));
@@ -97,18 +97,18 @@ fn execute(db: &Connection, sql: &str, params: impl Params) -> Result<usize> {
 }
 
 fn query(catalog: &Snapshot, name: &str, batch: &BatchRef, question: u8) -> Result<()> {
-    let twins = |batch: &BatchRef| catalog.opened_twins(batch).map(drop);
+    let others = |batch: &BatchRef| catalog.batches_from(batch.producer, batch.first).map(drop);
     match question % 6 {
         // Far slower than the others, so it is asked seldom.
         _ if question == u8::MAX => catalog.check(),
         0 => catalog.scan(&Key::before(""), |object| {
             _ = (object.position(), object.era(), object.key.is_named(), object.part_end());
-            catalog.parts_beside(&object, drop).map(|_| true)
+            catalog.parts_beside(&object, 0..=u64::MAX, drop).map(|_| true)
         }),
-        1 => catalog.versions(name, |object| twins(&object.batches[0]).map(|()| true)),
+        1 => catalog.versions(name, |object| others(&object.batches[0]).map(|()| true)),
         2 => catalog.first_name(name).and_then(|_| catalog.check_beside("")),
-        3 => catalog.places(&OBJECT)?.iter().try_for_each(|(batch, _)| twins(batch)),
-        4 => catalog.sealed_batches(0, batch.count as usize)?.iter().try_for_each(|(_, it)| twins(it)),
+        3 => catalog.places(&OBJECT)?.iter().try_for_each(|(batch, _)| others(batch)),
+        4 => catalog.sealed_batches(0, batch.count as usize)?.iter().try_for_each(|(_, it)| others(it)),
         _ => catalog.sealed_producers().and_then(|_| catalog.history(PRODUCER)).map(drop),
     }
 }
