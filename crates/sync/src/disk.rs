@@ -8,7 +8,7 @@ use std::time::Duration;
 use blindmesh_store::{Committed, Error};
 
 use crate::cx::Cx;
-use crate::job::Work;
+use crate::job::{Effort, Outcome};
 use crate::limits::{UNWRITTEN_PAUSE, UNWRITTEN_PAUSE_BYTES};
 use crate::news::News;
 use crate::{Event, Now};
@@ -47,13 +47,13 @@ impl DiskJobs {
             && let Some(commit) = cx.store.writable(WRITES).begin_commit()
         {
             self.committing_since = Some(cx.now);
-            cx.run(Work::Commit(commit));
+            cx.run(Effort::Disk, || Outcome::Committed(commit.run()));
         }
         if self.io_since.is_none()
             && let Some(io) = cx.store.queued_io()
         {
             self.io_since = Some(cx.now);
-            cx.run(Work::QueuedIo(io));
+            cx.run(Effort::Disk, move || Outcome::IoDone(io.run()));
         }
         self.pace_input(cx);
     }
@@ -63,9 +63,10 @@ impl DiskJobs {
     fn pace_input(&mut self, cx: &mut Cx) {
         let is_pausing = cx.store.queued_bytes() > UNWRITTEN_PAUSE_BYTES
             && self.io_since.is_some_and(|since| !cx.is_due(since + UNWRITTEN_PAUSE));
-        if std::mem::replace(&mut self.is_pausing, is_pausing) && !is_pausing {
+        if self.is_pausing && !is_pausing {
             cx.conns.iter().for_each(|(conn, _)| cx.wake(conn));
         }
+        self.is_pausing = is_pausing;
     }
 
     pub fn keep_house(&mut self, cx: &mut Cx) {
@@ -95,7 +96,7 @@ impl DiskJobs {
             // The store says so itself that it is full. Housekeeping tries the commit again.
             Err(Error::Full) => cx.tell(News::CommitFailed),
             Err(error) => {
-                tracing::error!(%error, "a commit failed, and nothing that it covered will be acknowledged");
+                tracing::error!(%error, "a write to this disk failed, so this node confirms nothing that it covered; check the disk, and restart the node");
                 cx.tell(News::CommitFailed);
             }
         }
@@ -106,9 +107,9 @@ impl DiskJobs {
         let is_indexing = cx.store.is_indexing();
         if is_indexing {
             cx.commit_now();
-        }
-        if std::mem::replace(&mut self.was_indexing, is_indexing) && !is_indexing {
+        } else if self.was_indexing {
             cx.tell(News::Indexed);
         }
+        self.was_indexing = is_indexing;
     }
 }

@@ -11,7 +11,7 @@ use super::files;
 const NAMED: usize = 3;
 
 /// The faults of one round.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Trouble {
     /// Why the folder itself cannot be read.
     pub gone: Option<String>,
@@ -24,7 +24,9 @@ impl Trouble {
     /// Notes why one file, or the cursors, could not be saved.
     pub fn note(&mut self, subject: &str, error: impl Display) {
         self.count += 1;
-        self.faults.extend((self.count <= NAMED).then(|| format!("{subject}: {error}")));
+        if self.count <= NAMED {
+            self.faults.push(format!("{subject}: {error}"));
+        }
     }
 
     /// Notes why one file is left for the next scan. It is no fault if it has been renamed or deleted.

@@ -6,30 +6,32 @@
 mod chains;
 mod shelf;
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::{RefCell, RefMut};
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchId, BatchRef, CapsuleId, ObjectId};
-use blindmesh_store::{Disk, Run, scan};
-use blindmesh_unseal::{RangeDecryptor, RecoveryKey, Seed, object_key, open_label};
-use futures_util::FutureExt;
+use blindmesh_seal::{Batch, BatchId, BatchRef, ObjectId};
+use blindmesh_store::{CutBodies, Disk, Run, scan};
+use blindmesh_unseal::RecoveryKey;
+use bytes::Bytes;
 use tempfile::TempDir;
 
 use self::chains::Chains;
-use self::shelf::{Ciphertext, Shelf};
+use self::shelf::Shelf;
 use crate::catalog::{Catalog, Snapshot};
-use crate::intake::describe;
+use crate::indexer::describe;
 use crate::labels::Digest;
-use crate::layout::{Layout, each_version};
-use crate::object::Located;
-use crate::repeats::{Evidence, layout_in};
+use crate::layout::{Layout, Lookup, each_version};
+use crate::object::{Body, Located, Opened};
+use crate::repeats::Evidence;
 use crate::resolve::{Resolved, Which, resolve};
-use crate::slices::{Joiner, Shape, stretches};
+use crate::seeds::Seeds;
+use crate::slices::{Joiner, plannable};
+use crate::tasks::at_once;
 use crate::visibility::Visibility;
 use crate::{Answer, Doubts, Error, Result, Stat};
 
@@ -39,14 +41,11 @@ const PAGE_OBJECTS: usize = 1 << 16;
 /// Opening a capsule takes 0.1 ms, and neighbouring objects mostly share one.
 const CACHED_SEEDS: usize = 4096;
 
-/// Of a batch's capsule, and of its cover if it has one.
-type Seeds = (Arc<Seed>, Option<Arc<Seed>>);
-
 /// An archive's folder, listed and ready to read.
 pub struct Salvage {
     roster: Arc<Roster>,
     recovery: RecoveryKey,
-    seeds: RefCell<BTreeMap<CapsuleId, Arc<Seed>>>,
+    seeds: RefCell<Seeds>,
     shelf: Shelf,
     catalog: Catalog,
     /// The trusted batches of machines that are out; `None` to trust them all.
@@ -79,7 +78,7 @@ pub enum Salvaged<'a> {
 /// A file that can be read from a [`Salvage`].
 pub struct SalvagedFile<'a> {
     salvage: &'a Salvage,
-    layout: Layout,
+    layout: Box<Layout>,
 }
 
 impl Salvage {
@@ -136,14 +135,12 @@ impl Salvage {
     }
 
     fn find(&self, name: &str, which: Which) -> Result<Resolved<Answer<SalvagedFile<'_>>>> {
-        let (visibility, file) = (self.visibility(), |layout| SalvagedFile { salvage: self, layout });
-        self.catalog.read(|snapshot| {
-            resolve(name, which, snapshot, &visibility)?.try_map(|choice| {
-                let evidence = InSnapshot { salvage: self, snapshot };
-                let answer = choice.read(&self.doubts)?.without_repeats(&evidence);
-                Ok(answer.now_or_never().expect("nothing here waits").map(file))
-            })
-        })
+        let visibility = self.visibility();
+        let found = self.catalog.read(|snapshot| {
+            resolve(name, which, snapshot, &visibility)?.try_map(|choice| choice.read(&self.doubts))
+        })?;
+        let file = |layout| SalvagedFile { salvage: self, layout: Box::new(layout) };
+        found.try_map(|answer| Ok(at_once(answer.without_repeats(self)).map(file)))
     }
 
     fn versions(&self, name: &str) -> Result<Vec<Salvaged<'_>>> {
@@ -167,17 +164,6 @@ impl Salvage {
         Ok(found)
     }
 
-    /// Why it cannot be had is not told: the conflict that it might have ended then stands.
-    fn digest_of(&self, id: ObjectId, snapshot: &Snapshot) -> Option<Digest> {
-        let (batch, index) = snapshot.places(&id).ok()?.pop()?;
-        let batch = self.shelf.batch(batch.id).ok()??;
-        let (seed, cover) = self.seeds_of(&batch).ok()??;
-        let item = batch.items().nth(index as usize).filter(|item| item.id == id)?;
-        let key = object_key(&batch, index, &seed, cover.as_deref()).ok()?;
-        let label = open_label(self.roster.mesh(), batch.producer(), &key, &item).ok()?;
-        Digest::of(&label, label.packed.or(item.payload_len())?)
-    }
-
     fn visibility(&self) -> Visibility<'_> {
         let is_suspect =
             |batch: &BatchRef| self.trusted.as_ref().is_some_and(|trusted| !trusted.contains(&batch.id));
@@ -195,12 +181,7 @@ impl Salvage {
                 return Ok(());
             };
             if self.shelf.put(&found)? {
-                let seeds = self.seeds_of(&batch)?;
-                let arrival = describe(
-                    &self.roster,
-                    &batch,
-                    seeds.as_ref().map(|(seed, cover)| (&**seed, cover.as_deref())),
-                );
+                let arrival = describe(&self.roster, &batch, self.seeds_for(&batch)?.of(&batch));
                 chains.add(&batch);
                 for (position, _) in
                     (batch.first()..).zip(&arrival.objects).filter(|(_, it)| it.label.is_none())
@@ -265,94 +246,76 @@ impl Salvage {
         Ok(trusted)
     }
 
-    fn seeds_of(&self, batch: &Batch) -> Result<Option<Seeds>> {
-        let cover = match batch.cover().map(|cover| self.seed(cover)).transpose()? {
-            Some(None) => return Ok(None),
-            cover => cover.flatten(),
-        };
-        Ok(self.seed(batch.capsule())?.map(|seed| (seed, cover)))
-    }
-
-    fn seed(&self, id: CapsuleId) -> Result<Option<Arc<Seed>>> {
+    /// The seeds that have been opened lately, with those that this batch needs unless they are missing or damaged.
+    fn seeds_for(&self, batch: &Batch) -> Result<RefMut<'_, Seeds>> {
         let mut seeds = self.seeds.borrow_mut();
-        if !seeds.contains_key(&id) {
-            if seeds.len() >= CACHED_SEEDS {
-                seeds.clear();
-            }
-            let seed = self.shelf.capsule(id)?.and_then(|capsule| self.recovery.open_capsule(&capsule).ok());
-            seeds.extend(seed.map(|seed| (id, Arc::new(seed))));
+        if seeds.len() >= CACHED_SEEDS {
+            *seeds = Seeds::default();
         }
-        Ok(seeds.get(&id).cloned())
+        for id in batch.capsules() {
+            if seeds.get(id).is_none()
+                && let Some(Ok(seed)) = self.shelf.capsule(id)?.map(|it| self.recovery.open_capsule(&it))
+            {
+                seeds.insert(Arc::new(seed));
+            }
+        }
+        Ok(seeds)
     }
 
-    fn open_object(&self, object: &Located) -> Result<Intact> {
+    /// Writes a range of an object's plaintext.
+    async fn write_object(&self, object: &Located, range: Range<u64>, out: &mut dyn Write) -> Result<()> {
         let mut intact =
             object.places.iter().filter_map(|(batch, index)| self.shelf.object(batch.id, *index).transpose());
         let (batch, index, ciphertext) = intact.next().ok_or(Error::NotIntact(object.id))??;
-        let (seed, cover) = self.seeds_of(&batch)?.ok_or(Error::NotIntact(object.id))?;
-        let item = batch.items().nth(index as usize).ok_or(Error::NotIntact(object.id))?;
-        let start = ciphertext.read(RangeDecryptor::start_range(item.size))?;
-        let (mesh, producer) = (self.roster.mesh(), batch.producer());
-        let open = || {
-            let key = object_key(&batch, index, &seed, cover.as_deref()).ok()?;
-            let decryptor = RangeDecryptor::new(mesh, producer, &key, item.size, &start).ok()?;
-            let payload_len = item.payload_len().filter(|&len| len == decryptor.payload_len())?;
-            let shape = Shape::new(open_label(mesh, producer, &key, &item).ok()?.packed, payload_len).ok()?;
-            Some(Intact { id: item.id, size: item.size, ciphertext, decryptor, shape })
-        };
-        open().ok_or(Error::NotIntact(object.id))
-    }
-}
-
-/// An object whose key is known, and whose start has matched it.
-struct Intact {
-    id: ObjectId,
-    size: u64,
-    ciphertext: Ciphertext,
-    decryptor: RangeDecryptor,
-    shape: Shape,
-}
-
-impl Intact {
-    /// Writes a range of its plaintext.
-    fn write(&self, range: Range<u64>, out: &mut dyn Write) -> Result<()> {
-        let (mut joiner, garbage) = (Joiner::default(), |_| Error::NotIntact(self.id));
-        for stretch in stretches(range) {
-            let index = self.payload(self.shape.index_range(&stretch))?;
-            for slice in self.shape.slices(stretch, &index).map_err(garbage)? {
-                let bytes = self.payload(slice.payload.clone())?;
-                for portion in joiner.push(slice, bytes.into()) {
-                    out.write_all(&portion.into_plaintext().map_err(garbage)?)?;
+        let (opened, mut joiner) =
+            (self.open_object(object.id, (&batch, index), ciphertext)?, Joiner::default());
+        for range in plannable(range) {
+            for slice in opened.plan(range).await? {
+                let bytes = opened.read_payload(slice.payload.clone()).await?;
+                for portion in joiner.push(slice, bytes) {
+                    out.write_all(&portion.into_plaintext().map_err(|_| Error::Garbage(object.id))?)?;
                 }
             }
         }
         Ok(())
     }
 
-    fn payload(&self, range: Range<u64>) -> Result<Vec<u8>> {
-        let ciphertext = self.ciphertext.read(RangeDecryptor::ciphertext_range(self.size, &range))?;
-        self.decryptor.decrypt(range, &ciphertext).map_err(|_| Error::NotIntact(self.id))
+    fn open_object(
+        &self,
+        id: ObjectId,
+        (batch, index): (&Batch, u32),
+        ciphertext: CutBodies,
+    ) -> Result<Opened> {
+        let seeds = self.seeds_for(batch)?;
+        let seeds = seeds.of(batch).ok_or(Error::NotIntact(id))?;
+        Opened::new(self.roster.mesh(), id, (batch, index), seeds, Body::Local(ciphertext))
     }
 }
 
-/// A salvage, in the middle of a query.
-struct InSnapshot<'a> {
-    salvage: &'a Salvage,
-    snapshot: &'a Snapshot<'a>,
+impl Lookup for Salvage {
+    async fn query<R: Send + 'static>(
+        &self,
+        query: impl Fn(&Snapshot, &Visibility) -> Result<R> + Send + Sync + 'static,
+    ) -> Result<R> {
+        self.catalog.read(|snapshot| query(snapshot, &self.visibility()))
+    }
 }
 
-impl Evidence for InSnapshot<'_> {
+impl Evidence for Salvage {
     async fn digest_of(&self, part: ObjectId) -> Option<Digest> {
-        self.salvage.digest_of(part, self.snapshot)
-    }
-
-    async fn layout_of(&self, name: &str, version: ObjectId) -> Option<Layout> {
-        layout_in(name, version, self.snapshot, &self.salvage.visibility()).ok()?
+        let (batch, index) = self.catalog.read(|snapshot| snapshot.places(&part)).ok()?.pop()?;
+        let batch = self.shelf.batch(batch.id).ok()??;
+        // Only its label is wanted, so its bytes need not be here.
+        let opened = self.open_object(part, (&batch, index), CutBodies::Small(Bytes::new())).ok()?;
+        Digest::of(&opened.label, opened.plaintext_len())
     }
 
     async fn hash_of(&self, layout: Layout, range: Range<u64>) -> Option<blake3::Hash> {
         let mut hasher = blake3::Hasher::new();
-        SalvagedFile { salvage: self.salvage, layout }.write_range(range, &mut hasher).ok()?;
+        SalvagedFile { salvage: self, layout: Box::new(layout) }
+            .write_range(range, &mut hasher)
+            .await
+            .ok()?;
         Some(hasher.finalize())
     }
 }
@@ -365,19 +328,18 @@ impl SalvagedFile<'_> {
 
     /// Writes its plaintext. After an error, what was written is true but not all of it.
     pub fn write_to(&self, out: &mut dyn Write) -> Result<()> {
-        self.write_range(0..self.stat().size, out)
+        match at_once(self.write_range(0..self.stat().size, out)) {
+            // Here there is no other seal to try, and no other copy.
+            Err(Error::Garbage(id)) => Err(Error::NotIntact(id)),
+            written => written,
+        }
     }
 
-    fn write_range(&self, range: Range<u64>, out: &mut dyn Write) -> Result<()> {
-        for piece in self.layout.pieces.iter().filter(|it| range.start <= it.end() && it.start <= range.end) {
-            let gap = || Error::Incomplete {
-                name: self.stat().name.clone(),
-                gap: piece.start..piece.end(),
-                doubts: Doubts::default(),
-            };
-            self.salvage
-                .open_object(piece.object.as_ref().ok_or_else(gap)?)?
-                .write(piece.clip(&range), out)?;
+    async fn write_range(&self, range: Range<u64>, out: &mut dyn Write) -> Result<()> {
+        for index in self.layout.pieces_within(&range)? {
+            for (object, bytes) in self.layout.objects_at(index, &range, self.salvage).await? {
+                self.salvage.write_object(&object, bytes, out).await?;
+            }
         }
         Ok(())
     }

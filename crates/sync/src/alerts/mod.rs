@@ -10,7 +10,7 @@
 mod fault;
 mod reporter;
 mod reports;
-mod rooms;
+
 mod setbacks;
 
 use std::collections::BTreeMap;
@@ -22,7 +22,7 @@ pub use reporter::LinkCosts;
 pub(crate) use reporter::Reporter;
 pub use reports::GatewayReport;
 pub(crate) use reports::Reports;
-pub(crate) use rooms::Rooms;
+
 use serde::{Deserialize, Serialize};
 pub(crate) use setbacks::Setbacks;
 
@@ -62,7 +62,7 @@ impl From<Fault> for Alert {
 ///
 /// let alerts = Alerts::default();
 /// alerts.raise(Fault::WatchGone, "/media/logger is missing");
-/// assert_eq!(alerts.standing()[&Fault::WatchGone], "the watched folder cannot be read: /media/logger is missing");
+/// assert!(alerts.standing()[&Fault::WatchGone].ends_with("not being saved: /media/logger is missing"));
 /// alerts.clear(Fault::WatchGone);
 /// assert!(alerts.standing().is_empty());
 /// ```

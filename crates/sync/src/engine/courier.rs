@@ -11,7 +11,7 @@ impl Engine {
     /// This machine's letter.
     pub fn letter(&self) -> Letter {
         // A gateway's clock is the likeliest to be wrong.
-        let time = (self.config.clock)().filter(|_| !matches!(self.side, Side::Gateway { .. }));
+        let time = if matches!(self.side, Side::Gateway { .. }) { None } else { (self.config.clock)() };
         Letter::sign(&self.signer, self.side.publisher().map_or(0..0, |it| it.unlanded()), &self.roster, time)
     }
 
@@ -20,7 +20,7 @@ impl Engine {
         self.begin_activity(now);
         self.change_roster(|roster| letter.merge_into(roster))?;
         if let Some(time) = letter.time {
-            self.side.with_publisher(|it| it.take_time(cx!(self), time));
+            self.side.with_publisher(|it| it.on_time(cx!(self), time));
         }
         Ok(())
     }
@@ -95,6 +95,7 @@ impl Engine {
         }
     }
 
+    /// `None` if it is not stored. The delivery then yields no proof, and the producer keeps its objects.
     fn store_carried(
         &mut self,
         CheckedParcel { batch, capsule, cover, bodies }: CheckedParcel,
@@ -108,7 +109,7 @@ impl Engine {
             CutBodies::Large(file) => Bodies::Large(file.into_verified()),
         };
         let stored = self.store.put_afresh(&batch, &bodies);
-        stored.inspect_err(|error| tracing::warn!(%error, "a batch could not be stored")).ok()?;
+        stored.inspect_err(|error| tracing::warn!(%error, "data from a courier's file could not be stored on this disk; make room, and import the file again")).ok()?;
         self.follower.pay(batch.producer(), cost);
         batch.capsules().all(|id| self.store.has_capsule(&id)).then_some(())
     }

@@ -21,14 +21,13 @@ const STRANDED_FILE: &str = "stranded";
 type Stranded = BTreeMap<MachineId, Vec<ProducerRuns>>;
 
 #[derive(Default)]
-pub(super) struct Darkness {
+pub(super) struct DarkArchives {
     /// As our followers last heard them.
     unreachable: Vec<MachineId>,
     stranded: Stranded,
-    saved: Stranded,
 }
 
-impl Darkness {
+impl DarkArchives {
     pub fn load(cx: &mut Cx, claims: &mut Claims) {
         for (archive, runs) in cx.load_state::<Stranded>(STRANDED_FILE) {
             Self::on_stranded(cx, claims, archive, runs);
@@ -71,10 +70,7 @@ impl Darkness {
         }
         // Those that are live now may be dark by our next start, so what we save does not count on them.
         let saved = find_stranded(cx, claims, |_| RangeSet::new());
-        if saved != self.saved {
-            cx.save_state(STRANDED_FILE, &saved);
-            self.saved = saved;
-        }
+        cx.save_state_if_changed(STRANDED_FILE, &saved);
         let live =
             |producer| claims.live_runs(producer).flat_map(|(_, runs)| runs).map(Run::positions).collect();
         let stranded = find_stranded(cx, claims, live);

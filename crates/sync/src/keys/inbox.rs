@@ -11,9 +11,9 @@ use std::time::Duration;
 use blindmesh_seal::Note;
 use bytes::Bytes;
 
-use super::take::{Source, VerifyNotes};
+use super::take::{NoteSource, verify};
 use crate::cx::Cx;
-use crate::job::Work;
+use crate::job::{Effort, Outcome};
 use crate::keys::Keys;
 use crate::limits::{HEDGE, NOTES_PER_MESSAGE, WAITING_NOTE_BYTES};
 use crate::refusal::Handled;
@@ -31,19 +31,27 @@ pub(super) struct Inbox {
     queues: BTreeMap<ConnId, Queue>,
     /// Peers take turns, so that one cannot keep out the others.
     last_served: Option<ConnId>,
-    /// Never, while a step is being checked.
-    step_at: Now,
+    step: Step,
     /// When a note from here was last new.
     progress_at: Option<Now>,
 }
 
+#[derive(Clone, Copy, Default)]
+enum Step {
+    #[default]
+    Due,
+    /// A job is checking its signatures.
+    Checking,
+    PausedUntil(Now),
+}
+
 #[derive(Default)]
 struct Queue {
-    deliveries: VecDeque<Delivery>,
+    lots: VecDeque<Lot>,
     bytes: usize,
 }
 
-struct Delivery {
+struct Lot {
     notes: Vec<Bytes>,
     bytes: usize,
     /// The step of the pull that asked for them, which goes on once they are taken.
@@ -65,25 +73,33 @@ impl Inbox {
         self.queues.remove(&conn);
     }
 
-    /// The next few notes, and whose they are. Their delivery stays first in its queue.
+    fn is_due(&self, cx: &mut Cx) -> bool {
+        match self.step {
+            Step::Due => true,
+            Step::Checking => false,
+            Step::PausedUntil(until) => cx.is_due(until),
+        }
+    }
+
+    /// The next few notes, and whose they are. Their lot stays first in its queue.
     fn next(&mut self) -> Option<(ConnId, Vec<Bytes>)> {
         let later = self.queues.range((self.last_served.map_or(Unbounded, Excluded), Unbounded));
         let conn = *later.chain(&self.queues).next()?.0;
         self.last_served = Some(conn);
-        let notes = &mut self.queues.get_mut(&conn)?.deliveries.front_mut()?.notes;
+        let notes = &mut self.queues.get_mut(&conn)?.lots.front_mut()?.notes;
         Some((conn, notes.split_off(notes.len().saturating_sub(STEP_NOTES))))
     }
 
-    /// Ends a step. Returns its delivery, if that is finished.
-    fn end_step(&mut self, conn: ConnId, had_news: bool) -> Option<Delivery> {
+    /// Ends a step. Returns its lot, if that is finished.
+    fn end_step(&mut self, conn: ConnId, had_news: bool) -> Option<Lot> {
         let queue = self.queues.get_mut(&conn)?;
-        queue.deliveries.front_mut()?.has_news |= had_news;
-        let delivery = queue.deliveries.pop_front_if(|delivery| delivery.notes.is_empty())?;
-        queue.bytes -= delivery.bytes;
-        if queue.deliveries.is_empty() {
+        queue.lots.front_mut()?.has_news |= had_news;
+        let lot = queue.lots.pop_front_if(|lot| lot.notes.is_empty())?;
+        queue.bytes -= lot.bytes;
+        if queue.lots.is_empty() {
             self.forget(conn);
         }
-        Some(delivery)
+        Some(lot)
     }
 }
 
@@ -98,33 +114,37 @@ impl Keys {
         if notes.len() > NOTES_PER_MESSAGE {
             return Err(Refusal::TooMuch);
         }
-        let bytes =
-            size_of::<Delivery>() + notes.iter().map(|it| it.len() + size_of::<Bytes>()).sum::<usize>();
+        let bytes = size_of::<Lot>() + notes.iter().map(|it| it.len() + size_of::<Bytes>()).sum::<usize>();
         let queues = &mut self.inbox.queues;
         if queues.get(&conn).map_or(0, |queue| queue.bytes) + bytes <= WAITING_NOTE_BYTES {
             // Copied, since a slice would keep the whole of a buffer that it came in.
             let notes = notes.iter().map(|note| Bytes::copy_from_slice(note)).collect();
             let queue = queues.entry(conn).or_default();
             queue.bytes += bytes;
-            queue.deliveries.push_back(Delivery { notes, bytes, pull, has_news: false });
-            cx.wake_by(self.inbox.step_at);
+            queue.lots.push_back(Lot { notes, bytes, pull, has_news: false });
+            if self.inbox.is_due(cx) {
+                cx.wake_by(cx.now);
+            }
         }
         Ok(())
     }
 
     pub(super) fn tick_inbox(&mut self, cx: &mut Cx) {
-        if self.inbox.is_empty() || !cx.is_due(self.inbox.step_at) {
+        if self.inbox.is_empty() || !self.inbox.is_due(cx) {
             return;
         }
         let Some((conn, notes)) = self.inbox.next() else { return };
-        self.inbox.step_at = Now::MAX;
-        let sifted = self.sift_notes(cx, notes, None);
-        cx.run(Work::VerifyNotes(VerifyNotes { source: Source::Inbox(conn), sifted }));
+        self.inbox.step = Step::Checking;
+        let (mesh, sifted) = (cx.roster.mesh(), self.sift_notes(cx, notes, None));
+        cx.run(Effort::Brief, move || {
+            Outcome::VerifiedNotes(NoteSource::Inbox(conn), sifted.and_then(|notes| verify(mesh, notes)))
+        });
     }
 
     pub(super) fn end_inbox_step(&mut self, cx: &mut Cx, conn: ConnId, notes: Result<Vec<Note>, Refusal>) {
-        self.inbox.step_at = cx.now + cx.lateness.rest().clamp(STEP_PAUSE, LONGEST_STEP_PAUSE);
-        cx.wake_by(self.inbox.step_at);
+        let until = cx.now + cx.lateness.rest().clamp(STEP_PAUSE, LONGEST_STEP_PAUSE);
+        self.inbox.step = Step::PausedUntil(until);
+        cx.wake_by(until);
         let had_news = match notes {
             Ok(notes) => !self.store_live_notes(cx, notes).is_empty(),
             Err(reason) => return cx.refuse(conn, reason),
@@ -132,7 +152,7 @@ impl Keys {
         if had_news {
             self.inbox.progress_at = Some(cx.now);
         }
-        if let Some(Delivery { pull: Some(step), has_news, .. }) = self.inbox.end_step(conn, had_news) {
+        if let Some(Lot { pull: Some(step), has_news, .. }) = self.inbox.end_step(conn, had_news) {
             self.after_given_notes(cx, conn, step, has_news);
         }
         if self.inbox.is_empty() && !self.are_durable() {

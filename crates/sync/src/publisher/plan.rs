@@ -10,7 +10,7 @@ use blindmesh_seal::{BatchId, Era, MachineId, MeshId};
 use blindmesh_store::{Cut, OutboxCursor, Result};
 
 use super::flight::cost_of;
-use super::source::Source;
+use super::outbox::ShiftedOutbox;
 
 /// The newest objects go alone in a batch of about this size, so that they wait for little.
 const NEWEST_BYTES: u64 = 8 << 10;
@@ -28,7 +28,7 @@ pub(crate) struct Plan {
 
 /// Takes a plan further.
 pub(crate) struct Planning {
-    pub outbox: Source,
+    pub outbox: ShiftedOutbox,
     pub plan: Plan,
     /// The newest objects are those just before this position.
     pub end: u64,
@@ -81,7 +81,12 @@ pub(super) fn foretell(
 ) -> BatchId {
     let mut draft = cut.draft.clone();
     draft.era = era;
-    draft.id(mesh, producer, before.prev.filter(|_| before.position == draft.first))
+    draft.id(mesh, producer, batch_ending_at(draft.first, before))
+}
+
+/// The batch before a cursor, unless rot has left a gap between that and `position`.
+pub(super) fn batch_ending_at(position: u64, cursor: OutboxCursor) -> Option<BatchId> {
+    if cursor.position == position { cursor.prev } else { None }
 }
 
 /// How many of a cut's objects are not among the newest. The last always is.

@@ -24,11 +24,7 @@ pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
     show_objects(&mut ending, "brought back", "hidden again, with a warning", restored, *are_kept)?;
     for Retrusted { with, without } in trust {
         let (theirs, others) = (count(with.trusted, "object"), number(without.trusted));
-        writeln!(
-            ending,
-            "  They had trusted {theirs} of {}. Without their word, the number trusted is {others}.",
-            with.name
-        )?;
+        writeln!(ending, "  They trusted {theirs} of {}. Without their word, it is {others}.", with.name)?;
     }
     for (producer, monthly_bytes) in allowances {
         let whom = producer.as_deref().unwrap_or("every other machine");
@@ -38,11 +34,10 @@ pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
         writeln!(ending, "  They settled a contested name in favour of {}.", settled.join(", "))?;
     }
     if !ending.is_empty() {
-        let heading = match are_kept {
-            true => "You keep these decisions of theirs, which now count as your own:",
-            false => {
-                "These decisions of theirs end, since a thief may have made any of them. If all are honest, add --keep-deeds:"
-            }
+        let heading = if *are_kept {
+            "You keep these decisions of theirs, which now count as your own:"
+        } else {
+            "These decisions of theirs end, since a thief may have made any of them. If all are honest, add --keep-deeds:"
         };
         writeln!(out, "{heading}")?;
         out.write_all(&ending)?;

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Fault, Faults};
 use crate::cx::Cx;
-use crate::refusal::Handled;
 use crate::wire::{Backlog, Message, RelayedReport, Report};
 use crate::{ConnId, Now};
 
@@ -116,7 +115,7 @@ impl Visits {
 
 impl Reports {
     /// Takes up what was known when an alert last began or ended.
-    pub fn start(&mut self, cx: &Cx) {
+    pub fn start(&mut self, cx: &mut Cx) {
         for visit in cx.load_state::<Vec<RelayedReport>>(REPORTS_FILE) {
             self.take(cx.now, RelayedReport { age_ms: None, ..visit });
         }
@@ -139,7 +138,7 @@ impl Reports {
         self.unrelayed.insert(gateway);
     }
 
-    pub fn on_relayed(&mut self, cx: &Cx, relayed: Vec<RelayedReport>) -> Handled {
+    pub fn on_relayed(&mut self, cx: &Cx, relayed: Vec<RelayedReport>) {
         // A liar must not leave a stamp that no later one can pass. This bound grows faster than stamps do.
         let greatest_ms = CLOCK_LIMIT_MS + 2 * clock_ms(cx);
         for visit in relayed {
@@ -147,7 +146,6 @@ impl Reports {
                 self.take(cx.now, visit);
             }
         }
-        Ok(())
     }
 
     /// A change of alerts or losses is passed on by everyone, since not every node reaches every archive.

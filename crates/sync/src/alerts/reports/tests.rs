@@ -44,13 +44,13 @@ impl Node {
     }
 
     fn hear(&mut self, relayed: Vec<RelayedReport>) {
-        self.reports.on_relayed(&self.kit.cx(), relayed).unwrap();
+        self.reports.on_relayed(&self.kit.cx(), relayed);
     }
 
     fn restart(&mut self) {
         self.reports.save(&mut self.kit.cx());
         self.reports = Reports::default();
-        self.reports.start(&self.kit.cx());
+        self.reports.start(&mut self.kit.cx());
     }
 
     fn is_ailing(&self) -> bool {
