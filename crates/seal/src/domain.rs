@@ -35,8 +35,8 @@ pub enum Domain {
 impl Domain {
     /// The hash of `bytes` for this purpose in this mesh. It is both their id and what gets signed.
     pub fn digest(self, mesh: MeshId, bytes: &[u8]) -> [u8; 32] {
-        let mut hasher = blake3::Hasher::new_derive_key(self.label());
-        hasher.update(&[VERSION, SUITE]).update(mesh.as_bytes()).update(bytes).finalize().into()
+        // Joined first, since BLAKE3 hashes more chunks side by side when it is given them all at once.
+        blake3::derive_key(self.label(), &[&[VERSION, SUITE], &mesh.as_bytes()[..], bytes].concat())
     }
 
     fn label(self) -> &'static str {
