@@ -75,7 +75,7 @@ impl Snapshot<'_> {
                 .map(|range| range.end - range.start)
                 .fold(self.lost_objects(producer), u64::saturating_add)
         };
-        producers(self.roster).into_iter().map(of).fold(0, u64::saturating_add)
+        producers(self.roster).map(of).fold(0, u64::saturating_add)
     }
 
     /// The listed parts that nobody has, and that are not written off yet.

@@ -82,7 +82,7 @@ pub(super) fn take(cx: &mut Cx, claims: &Claims, lost: &Lost) -> Census {
         let stretches = listed.into_iter().map(|(_, stretch)| stretch).chain(unlisted).collect();
         (producer, Tally { stretches })
     };
-    producers.into_iter().map(tally).collect()
+    producers.map(tally).collect()
 }
 
 impl<'a> Snapshot<'a> {
@@ -112,7 +112,7 @@ impl<'a> Snapshot<'a> {
             }
             (producer, at_risk)
         };
-        producers(self.roster).into_iter().map(at_risk).filter(|(_, at_risk)| !at_risk.is_empty()).collect()
+        producers(self.roster).map(at_risk).filter(|(_, at_risk)| !at_risk.is_empty()).collect()
     }
 
     /// The parts of our listed runs that lie behind a run's tip, newest first. None, if we lack that tip.

@@ -103,11 +103,12 @@ impl Fetcher {
             view.claims.live_runs(producer).flat_map(|(_, runs)| runs).map(Run::positions).collect();
         let parts: Vec<_> = gaps.take(64).flat_map(|gap| depths(gap, live.iter().cloned())).collect();
         let scarce = || parts.iter().filter(|(_, copies)| *copies < COPIES);
-        let (now, grace) = (cx.now, self.grace_for_relays(cx, view));
+        let now = cx.now;
         let noticed = &mut self.pending.get_mut(&producer)?.scarce;
         noticed.take_if(|(end, _)| scarce().all(|(part, _)| part.start >= *end));
         *noticed = noticed.or(scarce().map(|(part, _)| (part.end, now)).next_back());
-        let overdue_end = noticed.filter(|&(_, since)| now >= since + grace).map_or(0, |(end, _)| end);
+        let overdue = noticed.filter(|&(_, since)| now >= since + self.grace_for_relays(cx, view));
+        let overdue_end = overdue.map_or(0, |(end, _)| end);
         if let Some((part, copies)) =
             scarce().filter(|(part, _)| part.start < overdue_end).min_by_key(|(_, copies)| *copies)
         {
