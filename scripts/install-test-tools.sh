@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the real clients and tools that the tests drive, on Debian. Does nothing if they are there.
-# Python packages, from scripts/requirements.txt, and promtool go into .venv.
+# Python packages, from scripts/requirements.txt, promtool and nextest go into .venv.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -58,9 +58,15 @@ install_promtool() {
     rm .venv/"$package"_*.deb
 }
 
+install_nextest() {
+    PATH="$PATH:.venv/bin" command -v cargo-nextest >/dev/null && return
+    cargo install --quiet --locked --root .venv cargo-nextest@0.9.143
+}
+
 command -v cargo >/dev/null || { echo "Install Rust first: https://rustup.rs" >&2; exit 1; }
 install_debian_packages
 install_python_packages
 install_promtool
+install_nextest
 cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 cargo clippy --version >/dev/null 2>&1 || rustup component add clippy

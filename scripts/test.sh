@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs what the tests need, then checks formatting, lints, and runs every test.
-# Arguments go to `cargo test`: `scripts/test.sh --test demo` runs one file.
+# Arguments go to `cargo nextest run`: `scripts/test.sh --test demo` runs one file.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -17,11 +17,12 @@ cargo clippy -p blindmesh --no-default-features --locked -- -D warnings
 RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked
 scripts/build-planted.py
 export BLINDMESH_PLANTED_IS_BUILT=1
-cargo test --workspace --locked --no-fail-fast "$@"
+cargo nextest run --workspace --locked --test-threads="$RUST_TEST_THREADS" "$@"
 
-# The driver for separate machines, the reader written from FORMAT.md, the wheel, the independent check of the promises,
-# and a few histories of every feature together, on the programs that were just built.
+# The doctests, the driver for separate machines, the reader written from FORMAT.md, the wheel, the independent check of
+# the promises, and a few histories of every feature together, on the programs that were just built.
 if [ $# = 0 ]; then
+    cargo test --workspace --locked --doc
     export BLINDMESH_PROGRAMS="${CARGO_TARGET_DIR:-target}/debug"
     python3 -m unittest discover --start-directory testing/drivers
     python3 -m unittest discover --start-directory tools/reader
