@@ -1,9 +1,12 @@
 //! The roster's rules, through its public interface.
 
+mod bounds;
 mod cast;
+mod copies;
 mod deeds;
 mod first_release;
 mod input;
+mod lapsed;
 mod model;
 mod names;
 mod order;

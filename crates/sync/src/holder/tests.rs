@@ -231,3 +231,32 @@ fn a_visit_is_not_answered_before_we_have_a_quorum() {
         scene.call(|holder, cx, view| assert_eq!(holder.greet(cx, view), has_quorum));
     }
 }
+
+#[test]
+fn no_other_member_can_take_the_receipts_that_a_producer_waits_for() {
+    let mut scene = Scene::new();
+    scene.store_from(scene.gateway);
+    let (other, batch) = (scene.kit.peer(GATEWAYS[1]).conn, scene.sample.batch.reference());
+    scene.call(|holder, cx, view| holder.on_publisher_attest(cx, view, other, batch).unwrap());
+    assert!(matches!(scene.kit.sent(other)[..], [Message::Decline { takes_others: true, .. }]));
+    assert!(scene.holder.owes_receipts(scene.gateway.conn));
+
+    let redialled = scene.kit.peer(GATEWAYS[0]).conn;
+    scene.call(|holder, cx, view| holder.on_publisher_attest(cx, view, redialled, batch).unwrap());
+    assert!(scene.holder.owes_receipts(redialled) && !scene.holder.owes_receipts(scene.gateway.conn));
+}
+
+#[test]
+fn only_the_push_to_a_partner_that_was_too_late_is_withdrawn() {
+    let mut scene = Scene::new();
+    scene.store_from(scene.gateway);
+    scene.commit();
+    let [prompt, late] = scene.pushed()[..] else { panic!("two partners are asked") };
+    scene.hear_receipt(prompt);
+    scene.kit.advance(2 * HEDGE);
+    scene.call(|holder, cx, view| holder.housekeeping(cx, view));
+    let third = scene.pushed()[0];
+    scene.hear_receipt(third);
+    let withdrawn = |news| if let News::Unpush { conn, .. } = news { Some(conn) } else { None };
+    assert_eq!(Vec::from_iter(scene.kit.news().into_iter().filter_map(withdrawn)), [late]);
+}

@@ -2,6 +2,7 @@
 //! pinned one by one in the frozen vectors.
 
 mod batches;
+mod bounds;
 mod capsules;
 mod mesh;
 mod objects;

@@ -71,6 +71,16 @@ fn part() -> impl Strategy<Value = Part> {
     )
 }
 
+fn checksum() -> impl Strategy<Value = Checksum> {
+    prop_oneof![
+        any::<[u8; 4]>().prop_map(Checksum::Crc32),
+        any::<[u8; 4]>().prop_map(Checksum::Crc32c),
+        any::<[u8; 8]>().prop_map(Checksum::Crc64Nvme),
+        any::<[u8; 20]>().prop_map(Checksum::Sha1),
+        any::<[u8; 32]>().prop_map(Checksum::Sha256),
+    ]
+}
+
 prop_compose! {
     fn label()(
         name in "[a-zé ]{1,100}(/[a-z0-9]{1,100}){0,7}",
@@ -81,7 +91,7 @@ prop_compose! {
         digest in any::<Option<u64>>(),
         md5 in any::<Option<[u8; 16]>>(),
         packed in prop::option::of(0..1u64 << 44),
-        checksum in prop::option::of(any::<[u8; 20]>().prop_map(Checksum::Sha1)),
+        checksum in prop::option::of(checksum()),
         headers in prop::collection::vec(("[a-z-]{1,200}", "[ -~é]{0,200}"), 0..6),
     ) -> Label {
         let (time_ns, written_ns) = (time_ms * 1_000_000, written_ms.map(|ms| ms * 1_000_000));

@@ -1,0 +1,117 @@
+//! What makes a receipt or an answer good, whoever brings it.
+
+use blindmesh_seal::{BatchId, Heads, RecordId};
+
+use super::*;
+use crate::Receipt;
+use crate::courier::{Rejection, check_receipts};
+use crate::kit::Sample;
+
+const BATCH: BatchId = BatchId::from_bytes([1; 32]);
+const NONCE: Nonce = Nonce([1; 16]);
+
+fn unknown_heads() -> Heads {
+    Heads::new([RecordId::from_bytes([9; 32])])
+}
+
+fn receipt(archive: &str, batch: BatchId, signed: &Heads, declared: &Heads) -> Receipt {
+    VerifiedReceipt::sign(&kit::signer(archive), batch, signed).to_wire(declared)
+}
+
+#[test]
+fn a_receipt_holds_only_for_the_batch_the_heads_and_the_signer_that_it_names() {
+    let roster = Kit::new(ME).roster;
+    let (heads, other) = (roster.heads(), &unknown_heads());
+    let good = receipt(ARCHIVES[0], BATCH, heads, heads);
+    assert_eq!(good.heads, None, "heads that were declared cost no radio bytes");
+    assert_eq!(good.clone().verify(BATCH, heads, &roster).unwrap().signer(), kit::id(ARCHIVES[0]));
+
+    assert!(good.clone().verify(BatchId::from_bytes([2; 32]), heads, &roster).is_none());
+    assert!(good.clone().verify(BATCH, other, &roster).is_none());
+    let renamed = Receipt { signer: receipt(ARCHIVES[1], BATCH, heads, heads).signer, ..good };
+    assert!(renamed.verify(BATCH, heads, &roster).is_none());
+}
+
+#[test]
+fn the_archive_that_passes_a_receipt_on_cannot_hide_its_signers_heads() {
+    let roster = Kit::new(ME).roster;
+    let (declared, newer) = (roster.heads(), &unknown_heads());
+    let passed_on = receipt(ARCHIVES[0], BATCH, newer, declared);
+    assert_eq!(passed_on.clone().verify(BATCH, declared, &roster).unwrap().heads(), newer);
+    assert!(Receipt { heads: None, ..passed_on }.verify(BATCH, declared, &roster).is_none());
+}
+
+#[test]
+fn an_answer_holds_only_for_its_challenge_its_heads_and_its_list() {
+    let roster = Kit::new(ME).roster;
+    let good = Answer::sign(&kit::signer(ARCHIVES[0]), NONCE, roster.heads(), Some([3; 32]));
+    assert!(good.is_signed(roster.mesh()));
+    for altered in [
+        Answer { nonce: Nonce([2; 16]), ..good.clone() },
+        Answer { heads: unknown_heads(), ..good.clone() },
+        Answer { list: None, ..good.clone() },
+        Answer { signer: kit::id(ARCHIVES[1]), ..good },
+    ] {
+        assert!(!altered.is_signed(roster.mesh()), "{altered:?}");
+    }
+}
+
+#[test]
+fn a_brief_answer_counts_only_from_an_archive_and_keeps_its_heads() {
+    let roster = Kit::new(ME).roster;
+    let (declared, newer) = (roster.heads(), unknown_heads());
+    let from = |name| Answer::sign(&kit::signer(name), NONCE, &newer, None).in_brief(declared);
+    let verified = from(ARCHIVES[0]).verify(NONCE, declared, &roster);
+    assert_eq!(verified, Some((kit::id(ARCHIVES[0]), newer.clone())));
+    assert_eq!(from(ARCHIVES[0]).verify(Nonce([2; 16]), declared, &roster), None);
+    assert_eq!(from(ADMIN).verify(NONCE, declared, &roster), None);
+}
+
+#[test]
+fn a_courier_must_bring_three_archives_receipts_and_all_the_roster_that_they_name() {
+    let (roster, batch) = (Kit::new(ME).roster, Sample::new(ME, 0, 10).batch);
+    let check = |names: &[&str], heads: &Heads| {
+        let receipts = names.iter().map(|name| receipt(name, batch.id(), heads, &Heads::default()));
+        check_receipts(&roster, &batch, receipts.collect()).map(|good| good.len())
+    };
+    let [a, b, c, ..] = ARCHIVES;
+    assert_eq!(check(&[a, b, c], roster.heads()), Ok(3));
+    assert_eq!(check(&[a, b, a, ADMIN], roster.heads()), Err(Rejection::TooFewReceipts));
+    assert_eq!(check(&[a, b, c], &unknown_heads()), Err(Rejection::Withheld));
+
+    assert_eq!(check(&[a, a, a, a, b, c], roster.heads()), Ok(3));
+    assert_eq!(
+        check(&[a, a, a, a, a, b, c], roster.heads()),
+        Err(Rejection::TooFewReceipts),
+        "too much work"
+    );
+}
+
+#[test]
+fn the_receipt_of_an_archive_that_is_removed_before_the_third_does_not_count() {
+    let mut gateway = Gateway::new();
+    gateway.save(100);
+    let cut = gateway.outbox.cut(gateway.outbox.end() - 1, 0).unwrap().unwrap();
+    let mut flight = flight::Flight::new(cut, true);
+    let by = |name| VerifiedReceipt::sign(&kit::signer(name), BATCH, &Heads::default());
+    assert!(!flight.add_receipts(&gateway.kit.roster, vec![by(ARCHIVES[0]), by(ARCHIVES[4])]));
+    gateway.remove_an_archive();
+    assert!(!flight.add_receipts(&gateway.kit.roster, vec![by(ARCHIVES[1])]));
+    assert!(flight.add_receipts(&gateway.kit.roster, vec![by(ARCHIVES[2])]));
+}
+
+#[test]
+fn a_sync_is_over_only_once_the_outbox_has_let_go_and_that_is_begun_only_once() {
+    let (mut kit, at) = (Kit::new(ME), |position| blindmesh_store::OutboxCursor { position, prev: None });
+    let mut landed = landed::Landed::at(at(10));
+    assert!(landed.through(&mut kit.cx(), 10).is_some() && !landed.is_unreleased());
+    landed.move_to(&mut kit.cx(), at(12));
+    landed.shift(100, None);
+    assert_eq!((landed.cursor(), landed.through(&mut kit.cx(), 111)), (at(112), None));
+    assert!(landed.through(&mut kit.cx(), 110).is_some());
+
+    assert_eq!(landed.begin_release(&kit.store), Some(at(112)));
+    assert_eq!(landed.begin_release(&kit.store), None);
+    landed.on_released(at(112));
+    assert!(landed.through(&mut kit.cx(), 112).is_some() && landed.through(&mut kit.cx(), 113).is_none());
+}
