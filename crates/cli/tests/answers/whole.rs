@@ -322,7 +322,10 @@ fn the_end_of_a_backlog_that_rots_after_it_was_overtaken_is_lost_and_not_on_its_
     gateway.start()?;
     wait_until("the newest", || Ok(analyst.get("gateway-0/newest").is_ok()))?;
     gateway.stop();
-    spoil(&outbox_log(gateway), length(&outbox_log(gateway)) - 50_000, 16)?;
+    // The newest may have a short log to itself.
+    let logs = files_under(&gateway.data_dir().join("outbox")).into_iter();
+    let log = logs.filter(|file| length(file) > 50_000).max().expect("the photos are in a log");
+    spoil(&log, length(&log) - 50_000, 16)?;
 
     gateway.set_flags([""; 0]);
     assert_eq!(exit_code(gateway, &["sync"])?, 1);
