@@ -64,12 +64,13 @@ def await_scans(mesh, gateway, scans):
 
 def compare_all_ways(mesh, reads, dice):
     for station in mesh.stations:
-        while not _compare_while_at_rest(mesh, reads, dice, station):
+        reader = dice.choice(mesh.analysts)
+        while not _compare_while_at_rest(mesh, reads, dice, reader, station):
             mesh.tell(f"a write of a lost disk of {station.name} arrived between two reads", depth=2)
             _learn_what_arrived(mesh)
 
 
-def _compare_while_at_rest(mesh, reads, dice, station):
+def _compare_while_at_rest(mesh, reads, dice, reader, station):
     """A killed gateway's last bytes can still be on a slow link when the digests agree, and nothing shows that.
 
     So two ways may differ only if the station has such a write, and the mesh has gained an object meanwhile. Then this
@@ -77,7 +78,7 @@ def _compare_while_at_rest(mesh, reads, dice, station):
     """
     before = _object_ids(mesh.archives)
     try:
-        _compare(mesh, reads, dice, station)
+        _compare(mesh, reads, dice, reader, station)
     except Failure as failure:
         if failure.kind != "ways disagree" or not station.abandoned:
             raise
@@ -95,8 +96,7 @@ def _object_ids(machines):
     return {(line["station"], line["id"]) for lines in listings for line in lines}
 
 
-def _compare(mesh, reads, dice, station):
-    reader = dice.choice(mesh.analysts)
+def _compare(mesh, reads, dice, reader, station):
     if station.abandoned and dice.random() < 0.5:
         _write_off(mesh, station)
     sizes = reads.listing(reader, station, dice)

@@ -41,9 +41,7 @@ fn erasure_leaves_a_way_in_and_nothing_for_a_thief() {
 
 #[test]
 fn the_handbook_ends_every_theft() {
-    // These found a removed key that kept a name contested for ever, and a stolen one that lost its name.
-    let once_failed = [720, 1024, 1157, 9163, 32943];
-    for seed in once_failed.into_iter().chain(2_000..4_000) {
+    for seed in [720, 1024, 1157, 9163, 32943].into_iter().chain(2_000..4_000) {
         if let Err(violation) = blindmesh_sim::run_theft(seed, false) {
             panic!("seed {seed}: {violation}\nreplay it with --theft --replay {seed}");
         }

@@ -224,6 +224,14 @@ pub fn tap(node: &Node) {
     node.set_env("BLINDMESH_PLANT", "wiretap");
 }
 
+/// How many batches a tapped node sent before it had seen any removal.
+pub fn batches_sent_before_removal(node: &Node) -> usize {
+    let mut sent = BytesMut::from(&fs::read(node.dir().join("wiretap")).unwrap()[..]);
+    let frames = std::iter::from_fn(|| wire::split_frame(&mut sent).unwrap());
+    let (mesh, mut listener) = (roster_of(node).mesh(), wire::Listener::default());
+    frames.filter_map(|frame| listener.hear(mesh, &Frame::decode(frame).unwrap())).count()
+}
+
 pub fn roster_of(node: &Node) -> Roster {
     let folder = Folder::new(node.dir());
     let bytes = folder.read_identity(IdentityFile::Roster).unwrap().unwrap();

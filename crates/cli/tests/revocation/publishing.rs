@@ -3,7 +3,7 @@
 use blindmesh_lab::harness::{Result, Role, State, wait_until};
 use blindmesh_links::Link;
 
-use crate::attacker::{Attacker, tap};
+use crate::attacker::{Attacker, batches_sent_before_removal, tap};
 use crate::mesh::*;
 
 const LARGE_BYTES: u64 = 4 << 20;
@@ -61,9 +61,15 @@ fn an_object_whose_batch_was_lost_with_its_link_is_sealed_again_after_a_removal(
     })?;
     mesh["analyst-0"].remove("analyst-1", &[])?;
     mesh.await_roster_of("analyst-0", "archive-0 archive-1 archive-2")?;
+    let sent_before = batches_sent_before_removal(gateway);
     radio.connect();
     mesh.converge()?;
 
+    assert_eq!(
+        batches_sent_before_removal(gateway),
+        sent_before,
+        "it published before it asked for the roster"
+    );
     assert!(listener.opens(&lost, archive), "the batch that was lost must be one that the thief could open");
     assert_closed_since_the_removal(&mesh, std::slice::from_ref(&lost));
     await_reads(&mesh["analyst-0"], [&lost])
