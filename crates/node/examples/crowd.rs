@@ -63,7 +63,7 @@ async fn enrol(founder: &Node, role: Role, count: usize) -> Result<Vec<Folder>> 
         requests += &format!("{}\n", admin::request(&folder, role, &name, address, None)?);
         folders.push(folder);
     }
-    let ticket = founder.admit(admin::Admission::of(requests, role)).await?.ticket;
+    let ticket = founder.admin().admit(admin::Admission::of(requests, role)).await?.ticket;
     folders.iter().try_for_each(|folder| admin::join(folder, &ticket).map(drop))?;
     Ok(folders)
 }

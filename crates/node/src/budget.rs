@@ -2,8 +2,8 @@
 //!
 //! The count is of TCP payload, both ways. A carrier also counts packet headers, which add about 5%.
 
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use blindmesh_sync::LinkCosts;
@@ -11,8 +11,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::folder::replace_file;
-use crate::{Fault, Folder, Node};
+use crate::context::Context;
+use crate::driver::Driver;
+use crate::net::Meter;
+use crate::{Fault, LinkStatus, replace_file};
 
 /// How often the calendar is looked at, and a save that failed is tried again.
 const CHECK_EVERY: Duration = Duration::from_secs(20);
@@ -54,11 +56,13 @@ impl Spending {
 }
 
 pub(crate) struct Budget {
-    path: PathBuf,
+    /// Set once the node is started.
+    meter: OnceLock<Arc<Meter>>,
     account: Mutex<Account>,
     /// What the file says. Held while that is written.
     saved: Mutex<Spending>,
     has_save_failed: AtomicBool,
+    cx: Arc<Context>,
 }
 
 struct Account {
@@ -68,51 +72,61 @@ struct Account {
 }
 
 impl Budget {
-    pub fn load(folder: &Folder) -> Self {
-        let path = folder.data_dir().join(FILE);
-        let saved = std::fs::read(&path).ok().and_then(|json| serde_json::from_slice(&json).ok());
-        let spending: Spending = saved.unwrap_or_default();
+    pub fn load(cx: Arc<Context>) -> Self {
+        // A count that cannot be read starts again, which must not stop a gateway.
+        let json = std::fs::read(cx.folder.data_dir().join(FILE)).unwrap_or_default();
+        let spending: Spending = serde_json::from_slice(&json).unwrap_or_default();
         let account = Mutex::new(Account { spending: spending.clone(), counted_bytes: 0 });
-        Self { path, account, saved: Mutex::new(spending), has_save_failed: false.into() }
+        Self {
+            meter: OnceLock::new(),
+            account,
+            saved: Mutex::new(spending),
+            has_save_failed: false.into(),
+            cx,
+        }
     }
-}
 
-impl Node {
-    /// What the link has cost this month, across restarts.
+    /// Call it before the engine can use the link.
+    pub fn start(&self, meter: Arc<Meter>, monthly_bytes: Option<u64>, driver: &Arc<Driver>) {
+        self.meter.get_or_init(|| meter);
+        self.account.lock().spending.budget = monthly_bytes;
+        self.enforce(driver);
+    }
+
     pub fn spending(&self) -> Spending {
-        let mut account = self.0.budget.account.lock();
-        let total = self.0.network.get().map_or(0, |network| network.meter.total());
-        let new_bytes = total - std::mem::replace(&mut account.counted_bytes, total);
-        account.spending.add(month_of(SystemTime::now()), new_bytes);
-        account.spending.clone()
+        let Account { spending, counted_bytes } = &mut *self.account.lock();
+        let total = self.meter.get().map_or(0, |meter| meter.total());
+        spending.add(month_of(SystemTime::now()), total - *counted_bytes);
+        *counted_bytes = total;
+        spending.clone()
     }
 
-    pub(crate) fn set_budget(&self, monthly_bytes: Option<u64>) {
-        self.0.budget.account.lock().spending.budget = monthly_bytes;
-        self.enforce_budget();
+    pub fn link_status(&self, refused: u64) -> LinkStatus {
+        let (sent, received) = self.meter.get().map_or((0, 0), |meter| (meter.sent(), meter.received()));
+        LinkStatus { sent, received, refused, spending: self.spending() }
     }
 
     /// Wakes when there is enough new spending to save, or to end the budget.
-    pub(crate) async fn keep_budget(self) {
-        let meter = &self.network().await.meter;
+    pub async fn keep(self: Arc<Self>, driver: Arc<Driver>) {
+        let meter = &driver.network().await.meter;
         loop {
             let total = meter.total();
-            let step = match self.enforce_budget() {
+            let step = match self.enforce(&driver) {
                 Spending { spent, budget: Some(budget), .. } if spent < budget => {
                     (budget - spent).min(budget.div_ceil(SAVES_PER_BUDGET))
                 }
                 _ => u64::MAX,
             };
-            let node = self.clone();
-            self.spawn_blocking(move || node.save_spending());
+            let budget = self.clone();
+            driver.cx().tasks.spawn_blocking(move || budget.save());
             let save_at = Instant::now() + SAVE_EVERY;
             while Instant::now() < save_at {
                 tokio::select! {
                     () = meter.reaches(total.saturating_add(step)) => break,
-                    () = self.tick_after(CHECK_EVERY) => {}
+                    () = driver.tick_after(CHECK_EVERY) => {}
                 }
-                self.enforce_budget();
-                if self.0.budget.has_save_failed.swap(false, Relaxed) {
+                self.enforce(&driver);
+                if self.has_save_failed.swap(false, Relaxed) {
                     break;
                 }
             }
@@ -120,31 +134,31 @@ impl Node {
     }
 
     /// Counts what compression has spared the link on one object.
-    pub(crate) fn note_spared(&self, bytes: u64) {
-        let spending = &mut self.0.budget.account.lock().spending;
+    pub fn note_spared(&self, bytes: u64) {
+        let spending = &mut self.account.lock().spending;
         // A new month begins first, or it would wipe this out.
         spending.add(month_of(SystemTime::now()), 0);
         spending.spared = spending.spared.saturating_add(bytes);
     }
 
-    pub(crate) fn save_spending(&self) {
-        let mut saved = self.0.budget.saved.lock();
+    pub fn save(&self) {
+        let mut saved = self.saved.lock();
         let spending = self.spending();
         if (spending.spent, spending.budget, spending.spared) == (saved.spent, saved.budget, saved.spared) {
             return;
         }
         let json = serde_json::to_vec(&spending).map_err(std::io::Error::from);
-        let written = json.and_then(|json| replace_file(&self.0.budget.path, &json));
-        self.0.budget.has_save_failed.store(written.is_err(), Relaxed);
-        if self.alerts().track_about(Fault::DiskErrors, FILE, written).is_some() {
+        let written = json.and_then(|json| replace_file(&self.cx.folder.data_dir().join(FILE), &json));
+        self.has_save_failed.store(written.is_err(), Relaxed);
+        if self.cx.alerts.track_about(Fault::DiskErrors, FILE, written).is_some() {
             *saved = spending;
         }
     }
 
-    fn enforce_budget(&self) -> Spending {
+    fn enforce(&self, driver: &Arc<Driver>) -> Spending {
         let spending = self.spending();
         let Spending { spent, budget, spared, .. } = spending;
-        self.with_engine(|engine, now| {
+        driver.with_engine(|engine, now| {
             engine.set_link_costs(LinkCosts { spent, budget, spared });
             engine.set_frugal(now, spending.is_exhausted());
         });

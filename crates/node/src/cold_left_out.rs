@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use blindmesh_roster::Role;
-use blindmesh_seal::MachineId;
 use blindmesh_store::{Disk, FsDisk};
 
-use crate::{Alert, Error, Folder, Node, Result};
+use crate::context::Context;
+use crate::driver::Driver;
+use crate::{Alert, Error, Folder, Result};
 
 /// Where the full build remembers a folder's bucket.
 const BUCKET_SETTINGS: &str = "cold";
@@ -15,17 +15,26 @@ const BUCKET_SETTINGS: &str = "cold";
 #[derive(Clone, Debug)]
 pub enum ColdStore {}
 
-pub(crate) enum TieredDisk {}
+#[derive(Clone)]
+pub(crate) struct Bucket;
 
-/// A folder's data, all of which is on its own disk.
-pub(crate) struct Data {
-    pub disk: Arc<dyn Disk>,
-    pub tier: Option<Arc<TieredDisk>>,
-}
+impl Bucket {
+    pub fn open(
+        local: impl Disk + 'static,
+        _: &Context,
+        _: Option<&ColdStore>,
+    ) -> Result<(Arc<dyn Disk>, Self)> {
+        Ok((without_bucket(local)?, Self))
+    }
 
-impl Data {
-    pub fn open(local: impl Disk + 'static, _: Role, _: MachineId, _: Option<&ColdStore>) -> Result<Self> {
-        Ok(Self { disk: without_bucket(local)?, tier: None })
+    pub fn is_some(&self) -> bool {
+        false
+    }
+
+    pub async fn follow(self, _: Arc<Driver>) {}
+
+    pub fn alert(&self) -> Option<Alert> {
+        None
     }
 }
 
@@ -42,13 +51,5 @@ impl Folder {
     pub fn data(&self) -> Result<Arc<dyn Disk>> {
         self.check_version()?;
         without_bucket(FsDisk::for_reading(self.data_dir()))
-    }
-}
-
-impl Node {
-    pub(crate) async fn follow_bucket(self) {}
-
-    pub(crate) fn bucket_alert(&self) -> Option<Alert> {
-        None
     }
 }

@@ -13,13 +13,15 @@ use blindmesh_store::disk::{Disk, File, Gone};
 use blindmesh_sync::Engine;
 use bytes::Bytes;
 
+use crate::driver::Driver;
 use crate::threads::blocking;
-use crate::{Alerts, Fault, Node};
+use crate::{Alerts, Fault};
 
 /// How often an idle node makes sure of its folder. Any write does so too.
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 /// A gateway may run on a battery, and nobody counts on its copies.
 const GATEWAY_CHECK_EVERY: Duration = Duration::from_secs(60);
+const REPORT_ROOM_EVERY: Duration = Duration::from_secs(600);
 
 /// A disk whose errors are alerts, until the same kind of work next succeeds in the same folder.
 #[derive(Clone)]
@@ -39,35 +41,37 @@ struct AlertingFile {
     watch: Arc<Watch>,
 }
 
-impl Node {
-    /// Has a gateway tell at once of alerts that began or ended. An idle one would not look for minutes.
-    pub fn look_at_alerts(&self) {
-        self.with_engine(Engine::look_at_alerts);
-    }
-
-    /// An archive whose folder has gone hangs up, so that the others stop counting its copies. A gateway
-    /// stays in touch, to tell of it.
-    pub(crate) async fn watch_folder(self) {
-        let pause = if self.role() == Role::Gateway { GATEWAY_CHECK_EVERY } else { CHECK_EVERY };
-        while !self.0.disk.is_gone() {
-            self.tick_after(pause).await;
-            let disk = self.0.disk.clone();
-            blocking(move || disk.check_in_place().ok()).await;
-            self.look_at_alerts();
-        }
-        if self.role() == Role::Archive {
-            self.hang_up_for_good();
-        }
-    }
-}
-
 impl AlertingDisk {
     pub fn new(disk: impl Disk + 'static, alerts: Alerts) -> Self {
         Self(Arc::new(Watch { disk: Box::new(disk), alerts, has_erred: false.into(), is_gone: false.into() }))
     }
 
-    fn is_gone(&self) -> bool {
-        self.0.is_gone.load(Relaxed)
+    /// An archive whose folder has gone hangs up, so that the others stop counting its copies. A gateway
+    /// stays in touch, to tell of it.
+    pub async fn watch(self, role: Role, driver: Arc<Driver>) {
+        let pause = if role == Role::Gateway { GATEWAY_CHECK_EVERY } else { CHECK_EVERY };
+        while !self.0.is_gone.load(Relaxed) {
+            driver.tick_after(pause).await;
+            let disk = self.clone();
+            // A failure raises its own alert.
+            blocking(move || disk.check_in_place().ok()).await;
+            driver.with_engine(Engine::look_at_alerts);
+        }
+        if role == Role::Archive {
+            driver.hang_up_for_good();
+        }
+    }
+
+    /// Keeps an archive's followers told of the room on its disk.
+    pub async fn report_room(self, driver: Arc<Driver>) {
+        loop {
+            let disk = self.clone();
+            // A disk that cannot say is shown as not having said.
+            if let Ok(free_bytes) = blocking(move || disk.free_bytes()).await {
+                driver.with_engine(|engine, now| engine.set_room(now, free_bytes));
+            }
+            tokio::time::sleep(REPORT_ROOM_EVERY).await;
+        }
     }
 
     fn watched(&self, path: &str, file: Arc<dyn File>) -> Arc<dyn File> {

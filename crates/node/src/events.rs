@@ -1,15 +1,15 @@
 //! Telling those who follow a node what happens, without ever waiting for them.
 
-use std::collections::VecDeque;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 use blindmesh_seal::ObjectId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-/// A follower may fall this far behind, which is a quarter of a million replicated objects.
-const MAX_BACKLOG_BYTES: usize = 8 << 20;
+/// A subscriber may fall this far behind, which is a quarter of a million replicated objects.
+const MAX_UNREAD_BYTES: usize = 8 << 20;
 
 /// Something that happened. Machines are given by name, or by id if they have none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,99 +28,80 @@ pub enum Event {
     Refused { peer: String, reason: String },
     /// This many stored records were found to have rotted.
     Damaged { records: u64 },
-    /// The follower was too slow, and this many events were dropped here.
+    /// The subscriber was too slow, and this many events were dropped here.
     Missed { events: u64 },
 }
 
 /// The events of a node, from the moment at which they were asked for.
 #[derive(Debug)]
 pub struct Events {
-    mailbox: Arc<Mailbox>,
+    queue: UnboundedReceiver<Event>,
+    unread: Arc<Unread>,
 }
 
 /// All who follow a node.
 #[derive(Debug, Default)]
-pub(crate) struct Followers {
-    mailboxes: Mutex<Vec<Weak<Mailbox>>>,
-}
-
-#[derive(Debug, Default)]
-struct Mailbox {
-    unread: Mutex<Unread>,
-    arrived: Notify,
-}
+pub(crate) struct Subscribers(Mutex<Vec<(UnboundedSender<Event>, Arc<Unread>)>>);
 
 #[derive(Debug, Default)]
 struct Unread {
-    events: VecDeque<Event>,
-    bytes: usize,
-    ended: bool,
+    bytes: AtomicUsize,
+    /// While this is not zero, a `Missed` is queued. It is given the count when it is read.
+    missed: AtomicU64,
 }
 
 impl Events {
     /// The next event, or `None` once the node has stopped. Cancelling it loses nothing.
     pub async fn next(&mut self) -> Option<Event> {
-        loop {
-            {
-                let mut unread = self.mailbox.unread.lock();
-                if unread.ended || !unread.events.is_empty() {
-                    return unread.pop();
-                }
-            }
-            self.mailbox.arrived.notified().await;
-        }
+        let event = self.queue.recv().await?;
+        Some(self.mark_read(event))
     }
 
     /// The next event, if it has already happened.
     pub fn try_next(&mut self) -> Option<Event> {
-        self.mailbox.unread.lock().pop()
+        let event = self.queue.try_recv().ok()?;
+        Some(self.mark_read(event))
+    }
+
+    fn mark_read(&self, event: Event) -> Event {
+        if let Event::Missed { .. } = event {
+            return Event::Missed { events: self.unread.missed.swap(0, SeqCst) };
+        }
+        self.unread.bytes.fetch_sub(event.weight_bytes(), SeqCst);
+        event
     }
 }
 
-impl Followers {
-    pub fn follow(&self) -> Events {
-        let mailbox = Arc::default();
-        let mut mailboxes = self.mailboxes.lock();
-        mailboxes.retain(|mailbox| mailbox.strong_count() > 0);
-        mailboxes.push(Arc::downgrade(&mailbox));
-        Events { mailbox }
+impl Subscribers {
+    pub fn subscribe(&self) -> Events {
+        let ((sender, queue), unread) = (unbounded_channel(), Arc::<Unread>::default());
+        let mut subscribers = self.0.lock();
+        subscribers.retain(|(sender, _)| !sender.is_closed());
+        subscribers.push((sender, unread.clone()));
+        Events { queue, unread }
     }
 
-    pub fn tell(&self, event: &Event) {
-        self.each(|unread| unread.push(event));
+    pub fn tell(&self, event: Event) {
+        event.log();
+        // Sending fails only if the subscriber has gone.
+        for (sender, unread) in self.0.lock().iter() {
+            if unread.bytes.load(SeqCst) < MAX_UNREAD_BYTES {
+                unread.bytes.fetch_add(event.weight_bytes(), SeqCst);
+                sender.send(event.clone()).ok();
+            } else if unread.missed.fetch_add(1, SeqCst) == 0 {
+                sender.send(Event::Missed { events: 0 }).ok();
+            }
+        }
     }
 
     pub fn end(&self) {
-        self.each(|unread| unread.ended = true);
-    }
-
-    fn each(&self, change: impl Fn(&mut Unread)) {
-        for mailbox in self.mailboxes.lock().iter().filter_map(Weak::upgrade) {
-            change(&mut mailbox.unread.lock());
-            mailbox.arrived.notify_one();
-        }
-    }
-}
-
-impl Unread {
-    fn push(&mut self, event: &Event) {
-        let event = match self.events.back_mut() {
-            _ if self.bytes < MAX_BACKLOG_BYTES => event.clone(),
-            Some(Event::Missed { events }) => return *events += 1,
-            _ => Event::Missed { events: 1 },
-        };
-        self.bytes += event.weight_bytes();
-        self.events.push_back(event);
-    }
-
-    fn pop(&mut self) -> Option<Event> {
-        self.events.pop_front().inspect(|event| self.bytes -= event.weight_bytes())
+        self.0.lock().clear();
     }
 }
 
 impl Event {
     /// Strangers can cause refusals at will, and a storm brings many connections, so those are quiet.
-    pub(crate) fn log(&self) {
+    fn log(&self) {
         match self {
             Self::Replicated { ids, holders } => tracing::debug!(objects = ids.len(), ?holders, "replicated"),
             Self::Roster { members } => tracing::info!(members, "the roster changed"),
@@ -147,11 +128,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_slow_follower_is_told_how_much_it_missed() {
-        let followers = Followers::default();
-        let mut events = followers.follow();
+    fn a_slow_subscriber_is_told_how_much_it_missed() {
+        let subscribers = Subscribers::default();
+        let mut events = subscribers.subscribe();
         let event = Event::Replicated { ids: vec![ObjectId::from_bytes([1; 32]); 1024], holders: vec![] };
-        (0..1000).for_each(|_| followers.tell(&event));
+        (0..1000).for_each(|_| subscribers.tell(event.clone()));
 
         let mut heard: Vec<_> = std::iter::from_fn(|| events.try_next()).collect();
         let Some(Event::Missed { events: missed }) = heard.pop() else { panic!("the gap was silent") };

@@ -105,8 +105,8 @@ impl Folder {
         self.root.join("data")
     }
 
-    /// Takes the lock, making the folder if need be. Blocks for up to `patience` while another has it.
-    pub fn lock(&self, patience: Duration) -> Result<FolderLock> {
+    /// Takes the lock, making the folder if need be. Blocks for up to `timeout` while another has it.
+    pub fn lock(&self, timeout: Duration) -> Result<FolderLock> {
         create_private_dir(&self.root)?;
         let path = self.root.join("lock");
         let file = open_private(&path).map_err(Error::at(&path))?;
@@ -114,7 +114,7 @@ impl Folder {
         loop {
             match file.try_lock() {
                 Ok(()) => return check_locked(&path).map(|()| FolderLock { file }),
-                Err(TryLockError::WouldBlock) if started.elapsed() < patience => {
+                Err(TryLockError::WouldBlock) if started.elapsed() < timeout => {
                     std::thread::sleep(LOCK_RETRY)
                 }
                 Err(TryLockError::WouldBlock) => return Err(Error::InUse(self.root.clone())),

@@ -3,8 +3,8 @@
 use futures_util::FutureExt;
 use tokio_socks::tcp::Socks5Stream;
 
-use crate::admin::{admit, keys};
-use crate::courier::pouch;
+use crate::admin::{admit, authority};
+use crate::courier::dir;
 use crate::net::tls;
 use crate::passphrase::{FileKey, split_salt};
 use crate::{IdentityFile, MeshId, Profile, Role, Spending};
@@ -18,9 +18,9 @@ pub fn files(mesh: MeshId, bytes: &[u8]) -> usize {
         serde_json::from_slice::<Profile>(bytes).is_ok(),
         serde_json::from_slice::<Spending>(bytes).is_ok(),
         split_salt(bytes).map(|(_, sealed)| open(sealed)).is_some(),
-        !keys::parse_envelopes(mesh, bytes).is_empty(),
+        !authority::parse_envelopes(mesh, bytes).is_empty(),
         admit::parse_requests(&text, Role::Gateway).is_ok(),
-        pouch::parse(&text).is_some(),
+        dir::parse(&text).is_some(),
     ];
     taken.into_iter().filter(|&taken| taken).count()
 }

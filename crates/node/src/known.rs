@@ -1,15 +1,18 @@
 //! Listing the objects that a node knows of, as a machine that reads no names sees them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, Item, MachineId, ObjectId};
 use blindmesh_store::{self as store, Cut, Holdings, Shelf};
 use serde::{Deserialize, Serialize};
 
-use crate::walk::{OutboxWalk, StoreWalk, if_intact, positions_of};
-use crate::{MachineName, Node, Result, StationName};
+use crate::driver::Driver;
+use crate::local_store::LocalStore;
+use crate::walk::{OutboxWalk, StoreWalk, if_intact};
+use crate::{MachineName, Result, StationName};
 
 /// An object in a listing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,24 +35,31 @@ pub struct KnownObject {
 
 /// A listing that is under way. Objects move from the outbox to the store, so it goes the same way.
 pub struct Known {
-    node: Node,
+    store: LocalStore,
+    driver: Arc<Driver>,
+    me: MachineId,
     outbox: Option<OutboxWalk>,
     /// The positions that were listed from the outbox.
     from_outbox: Vec<Range<u64>>,
-    store: Option<StoreWalk>,
+    batches: Option<StoreWalk>,
     /// Whose batches are being listed, and what has been listed of those that may have twins.
     with_twins: (Option<MachineId>, BTreeSet<ObjectId>),
 }
 
-impl Node {
-    /// Lists each object in the outbox and the store, once.
-    pub fn known(&self) -> Known {
-        let (node, outbox) = (self.clone(), OutboxWalk::new(self));
-        Known { node, outbox, from_outbox: Vec::new(), store: None, with_twins: Default::default() }
-    }
-}
-
 impl Known {
+    pub(crate) fn new(store: LocalStore, driver: Arc<Driver>, me: MachineId) -> Self {
+        let outbox = store.walk_outbox(0..u64::MAX);
+        Self {
+            store,
+            driver,
+            me,
+            outbox,
+            from_outbox: Vec::new(),
+            batches: None,
+            with_twins: Default::default(),
+        }
+    }
+
     /// Some more objects, possibly none, or `None` at the end.
     pub async fn next_page(&mut self) -> Result<Option<Vec<KnownObject>>> {
         if let Some(outbox) = &mut self.outbox
@@ -57,8 +67,8 @@ impl Known {
         {
             return Ok(Some(self.list_cut(&cut)));
         }
-        let store = self.store.get_or_insert_with(|| StoreWalk::new(&self.node));
-        let Some(batches) = store.next(&self.node).await? else { return Ok(None) };
+        let walk = self.batches.get_or_insert_with(|| StoreWalk::new(&self.store));
+        let Some(batches) = walk.next(&self.store).await? else { return Ok(None) };
         let mut page = Vec::new();
         for batch in batches {
             page.extend(self.list_batch(&batch).await?);
@@ -67,18 +77,17 @@ impl Known {
     }
 
     async fn list_batch(&mut self, batch: &Batch) -> Result<Vec<KnownObject>> {
-        let (node, reference, producer) = (&self.node, batch.reference(), batch.producer());
+        let (reference, producer) = (batch.reference(), batch.producer());
         if self.with_twins.0 != Some(producer) {
             self.with_twins = (Some(producer), BTreeSet::new());
         }
-        let held_in_twins = node.read_store(|store| held_in_twins(store, &reference)).await?;
-        let from_outbox = if producer == node.id() { &self.from_outbox[..] } else { &[] };
-        let from_outbox = listed_from_outbox(node, from_outbox, batch).await?;
-        let (held, copies, suspect) = node.with_engine(|engine, now| {
+        let held_in_twins = self.store.read(|store| held_in_twins(store, &reference)).await?;
+        let from_outbox = self.listed_from_outbox(batch).await?;
+        let (held, copies, suspect) = self.driver.with_engine(|engine, now| {
             let held = engine.holdings().contains(Shelf::Held, &reference);
             (held, engine.copies(now, &reference), engine.is_suspect(&reference))
         });
-        let (roster, mut objects) = (node.roster(), Vec::new());
+        let (roster, mut objects) = (self.driver.roster(), Vec::new());
         for (position, item) in (batch.first()..).zip(batch.items()) {
             let is_repeat = held_in_twins.is_some() && !self.with_twins.1.insert(item.id);
             if !is_repeat && !from_outbox.contains(&position) {
@@ -94,13 +103,37 @@ impl Known {
         Ok(objects)
     }
 
+    /// A position that was listed from the outbox is the same object, unless the outbox shows a fork.
+    async fn listed_from_outbox(&self, batch: &Batch) -> Result<BTreeSet<u64>> {
+        if batch.producer() != self.me {
+            return Ok(BTreeSet::new());
+        }
+        let shift = self.driver.with_engine(|engine, _| engine.outbox_shift());
+        let positions = batch.first().saturating_sub(shift)..batch.end().saturating_sub(shift);
+        let is_listed = |at: &u64| self.from_outbox.iter().any(|run| run.contains(at));
+        let mut listed: BTreeSet<_> = positions.clone().filter(is_listed).map(|at| at + shift).collect();
+        if !listed.is_empty()
+            && let Some(mut outbox) = self.store.walk_outbox(positions)
+        {
+            let in_batch: BTreeSet<_> = (batch.first()..).zip(batch.items().map(|item| item.id)).collect();
+            while let Some(cut) = outbox.next().await? {
+                for (position, item) in cut.positions().map(|at| at + shift).zip(&cut.draft.items) {
+                    if !in_batch.contains(&(position, item.id)) {
+                        listed.remove(&position);
+                    }
+                }
+            }
+        }
+        Ok(listed)
+    }
+
     fn list_cut(&mut self, cut: &Cut) -> Vec<KnownObject> {
-        let positions = positions_of(cut);
+        let positions = cut.positions();
         match self.from_outbox.last_mut() {
             Some(last) if last.end == positions.start => last.end = positions.end,
             _ => self.from_outbox.push(positions),
         }
-        let (roster, producer) = (self.node.roster(), self.node.id());
+        let (roster, producer) = (self.driver.roster(), self.me);
         let list = |item| KnownObject { held: true, ..KnownObject::new(item, &roster, producer) };
         cut.draft.items.iter().map(|item| list(item.as_item())).collect()
     }
@@ -125,28 +158,4 @@ fn held_in_twins(store: &mut Holdings, batch: &BatchRef) -> store::Result<Option
         }
     }
     Ok((!twins.is_empty()).then_some(ids))
-}
-
-/// A position that was listed from the outbox is the same object, unless the outbox shows a fork.
-async fn listed_from_outbox(node: &Node, listed: &[Range<u64>], batch: &Batch) -> Result<BTreeSet<u64>> {
-    let shift = node.with_engine(|engine, _| engine.outbox_shift());
-    let positions = batch.first().saturating_sub(shift)..batch.end().saturating_sub(shift);
-    let is_listed = |at: &u64| listed.iter().any(|run| run.contains(at));
-    let mut twins: BTreeSet<_> = positions.clone().filter(is_listed).map(|at| at + shift).collect();
-    let Some(mut outbox) = OutboxWalk::over(node, positions).filter(|_| !twins.is_empty()) else {
-        return Ok(twins);
-    };
-    let ids = ids_by_position(batch);
-    while let Some(cut) = outbox.next().await? {
-        for (position, item) in positions_of(&cut).map(|at| at + shift).zip(&cut.draft.items) {
-            if ids.get(&position) != Some(&item.id) {
-                twins.remove(&position);
-            }
-        }
-    }
-    Ok(twins)
-}
-
-fn ids_by_position(batch: &Batch) -> BTreeMap<u64, ObjectId> {
-    (batch.first()..).zip(batch.items().map(|item| item.id)).collect()
 }

@@ -6,9 +6,10 @@ use blindmesh_seal::{Batch, BatchRef, ObjectId};
 use blindmesh_store::{Cut, CutBodies, LargeFile, Shelf};
 use bytes::Bytes;
 
+use crate::Result;
+use crate::local_store::LocalStore;
 use crate::threads::blocking;
-use crate::walk::{OutboxWalk, StoreWalk, if_intact};
-use crate::{Error, Node, Result};
+use crate::walk::{StoreWalk, if_intact};
 
 const PIECE_BYTES: usize = 256 << 10;
 
@@ -22,33 +23,29 @@ pub struct Raw {
 enum Source {
     Small(Bytes),
     LargeInOutbox(LargeFile),
-    LargeInStore(Node, BatchRef),
-}
-
-impl Node {
-    /// Finds an object that this node holds.
-    pub async fn raw(&self, id: ObjectId) -> Result<Raw> {
-        let is_behind = self.with_engine(|engine, _| !engine.is_caught_up());
-        if let Some(mut outbox) = OutboxWalk::new(self) {
-            while let Some(cut) = outbox.next().await? {
-                if let Some(raw) = Raw::from_cut(cut, id) {
-                    return Ok(raw);
-                }
-            }
-        }
-        let mut store = StoreWalk::new(self);
-        while let Some(batches) = store.next(self).await? {
-            for batch in batches {
-                if let Some(raw) = Raw::from_store(self, &batch, id).await? {
-                    return Ok(raw);
-                }
-            }
-        }
-        Err(if is_behind { Error::NotHeldYet(id) } else { Error::NotHeld(id) })
-    }
+    LargeInStore(LocalStore, BatchRef),
 }
 
 impl Raw {
+    pub(crate) async fn find(store: &LocalStore, id: ObjectId) -> Result<Option<Self>> {
+        if let Some(mut outbox) = store.walk_outbox(0..u64::MAX) {
+            while let Some(cut) = outbox.next().await? {
+                if let Some(raw) = Self::from_cut(cut, id) {
+                    return Ok(Some(raw));
+                }
+            }
+        }
+        let mut walk = StoreWalk::new(store);
+        while let Some(batches) = walk.next(store).await? {
+            for batch in batches {
+                if let Some(raw) = Self::from_store(store, &batch, id).await? {
+                    return Ok(Some(raw));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Its length.
     pub fn size(&self) -> u64 {
         self.size
@@ -64,9 +61,9 @@ impl Raw {
                 let file = file.clone();
                 blocking(move || file.read(offset, PIECE_BYTES)).await?
             }
-            Source::LargeInStore(node, batch) => {
+            Source::LargeInStore(store, batch) => {
                 tokio::task::yield_now().await;
-                node.read_store(|store| store.bodies(batch, offset, PIECE_BYTES)).await?
+                store.read(|store| store.bodies(batch, offset, PIECE_BYTES)).await?
             }
         };
         self.offset += piece.len() as u64;
@@ -86,17 +83,17 @@ impl Raw {
         Some(Self { source, size, offset: 0 })
     }
 
-    async fn from_store(node: &Node, batch: &Batch, id: ObjectId) -> Result<Option<Self>> {
+    async fn from_store(store: &LocalStore, batch: &Batch, id: ObjectId) -> Result<Option<Self>> {
         let Some((index, item)) = (0..).zip(batch.items()).find(|(_, item)| item.id == id) else {
             return Ok(None);
         };
         let reference = batch.reference();
-        let source = node.read_store(|store| match batch.is_large() {
-            true => Ok(store
-                .contains(Shelf::Held, &reference)
-                .then(|| Source::LargeInStore(node.clone(), reference))),
-            false => Ok(if_intact(store.object(&reference, index))?.map(Source::Small)),
-        });
-        Ok(source.await?.map(|source| Self { source, size: item.size, offset: 0 }))
+        let source = if batch.is_large() {
+            let is_held = store.read(|store| Ok(store.contains(Shelf::Held, &reference))).await?;
+            is_held.then(|| Source::LargeInStore(store.clone(), reference))
+        } else {
+            store.read(|store| if_intact(store.object(&reference, index))).await?.map(Source::Small)
+        };
+        Ok(source.map(|source| Self { source, size: item.size, offset: 0 }))
     }
 }

@@ -1,32 +1,49 @@
-//! Lending an analyst's node to the reader, which keeps its catalog and its keys.
+//! An analyst's reader, which keeps its catalog and its keys. It is started when it is first needed.
 
 use blindmesh_reader::{Demand, Reader};
-use blindmesh_roster::Role;
+use parking_lot::Mutex;
 
-use crate::replica::Lent;
-use crate::{Error, Node, Result};
+use crate::context::Context;
+use crate::replica::ReaderHost;
+use crate::{Error, Result, Role};
 
-impl Node {
-    /// Lists and reads by name, on an analyst. It is started when it is first needed.
-    pub fn reader(&self) -> Result<Reader> {
-        if self.role() != Role::Analyst {
-            return Err(Error::CannotRead);
-        }
-        let mut slot = self.0.reader.lock();
-        if self.is_stopped() {
-            return Err(Error::Stopped);
-        }
-        if let Some(reader) = &*slot {
-            return Ok(reader.clone());
-        }
-        let (key, data) = (self.folder().opening_key()?, self.folder().data_dir());
-        let demand = if self.0.reads_stale { Demand::AtHand } else { Demand::Whole };
-        let reader = Reader::new(Lent(self.clone()), self.0.signer.clone(), key, &data).demanding(demand);
-        self.spawn(reader.run());
-        Ok(slot.insert(reader).clone())
+pub(crate) struct LazyReader {
+    started: Mutex<Option<Reader>>,
+    demand: Demand,
+    host: ReaderHost,
+}
+
+impl LazyReader {
+    pub fn new(host: ReaderHost, demand: Demand) -> Self {
+        Self { started: Mutex::default(), demand, host }
     }
 
-    pub(crate) fn reader_if_analyst(&self) -> Result<Option<Reader>> {
-        (self.role() == Role::Analyst).then(|| self.reader()).transpose()
+    pub fn get(&self) -> Result<Reader> {
+        let Context { role, folder, signer, tasks, .. } = &**self.host.driver.cx();
+        if *role != Role::Analyst {
+            return Err(Error::CannotRead);
+        }
+        let mut started = self.started.lock();
+        if tasks.is_stopped() {
+            return Err(Error::Stopped);
+        }
+        if let Some(reader) = &*started {
+            return Ok(reader.clone());
+        }
+        let reader =
+            Reader::new(self.host.clone(), signer.clone(), folder.opening_key()?, &folder.data_dir());
+        let reader = reader.demanding(self.demand);
+        tasks.spawn(reader.run());
+        *started = Some(reader.clone());
+        Ok(reader)
+    }
+
+    pub fn if_analyst(&self) -> Result<Option<Reader>> {
+        if self.host.driver.cx().role == Role::Analyst { self.get().map(Some) } else { Ok(None) }
+    }
+
+    /// Closes the catalog, once nobody else has the reader.
+    pub fn close(&self) {
+        *self.started.lock() = None;
     }
 }

@@ -4,22 +4,17 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use blindmesh_seal::{Batch, MachineId};
 use blindmesh_store::{self as store, Cut, Holdings, Outbox, Run, Shelf};
-use tokio::time::{Instant, timeout};
 
+use crate::Result;
+use crate::local_store::LocalStore;
 use crate::threads::blocking;
-use crate::{Node, Result};
 
 /// One step reads at most this many batches, and stops sooner if they come to this many positions.
 const STEP_BATCHES: usize = 64;
 const STEP_POSITIONS: u64 = 4096;
-
-/// How bytes that are on their way from the disk or object storage, or an index that is being rebuilt, are waited for.
-const COLD_RETRY: Duration = Duration::from_millis(20);
-const COLD_PATIENCE: Duration = Duration::from_secs(60);
 
 /// The listed batches, producer by producer and run by run.
 pub(crate) struct StoreWalk {
@@ -43,8 +38,8 @@ pub(crate) struct OutboxWalk {
 }
 
 impl StoreWalk {
-    pub fn new(node: &Node) -> Self {
-        Self { producers: node.with_holdings(|store| store.producers().collect()), current: None }
+    pub fn new(store: &LocalStore) -> Self {
+        Self { producers: store.look(|store| store.producers().collect()), current: None }
     }
 
     /// Only one producer's.
@@ -53,14 +48,16 @@ impl StoreWalk {
     }
 
     /// Some batches of one run.
-    pub async fn next(&mut self, node: &Node) -> Result<Option<Vec<Batch>>> {
+    pub async fn next(&mut self, store: &LocalStore) -> Result<Option<Vec<Batch>>> {
         tokio::task::yield_now().await;
-        Ok(node.read_store(|store| self.step(store)).await?)
+        Ok(store.read(|store| self.step(store)).await?)
     }
 
     fn step(&mut self, store: &mut Holdings) -> store::Result<Option<Vec<Batch>>> {
         loop {
-            if let Some(batches) = self.current.as_mut().map_or(Ok(None), |walk| walk.step(store))? {
+            if let Some(walk) = &mut self.current
+                && let Some(batches) = walk.step(store)?
+            {
                 return Ok(Some(batches));
             }
             let Some(producer) = self.producers.pop() else { return Ok(None) };
@@ -88,14 +85,8 @@ impl ProducerWalk {
 }
 
 impl OutboxWalk {
-    /// `None` on an archive, which has no outbox.
-    pub fn new(node: &Node) -> Option<Self> {
-        Self::over(node, 0..u64::MAX)
-    }
-
-    pub fn over(node: &Node, positions: Range<u64>) -> Option<Self> {
-        let outbox = node.0.saver.as_ref()?.outbox.clone();
-        Some(Self { positions: positions.start..positions.end.min(outbox.end()), outbox })
+    pub fn new(outbox: Arc<Outbox>, positions: Range<u64>) -> Self {
+        Self { positions: positions.start..positions.end.min(outbox.end()), outbox }
     }
 
     pub fn outbox(&self) -> &Arc<Outbox> {
@@ -109,62 +100,9 @@ impl OutboxWalk {
         let (outbox, from) = (self.outbox.clone(), self.positions.start);
         let (cut, end) = (blocking(move || outbox.cut(from, usize::MAX)).await?, self.positions.end);
         let cut = cut.filter(|cut| cut.draft.first < end).map(|cut| cut.ending_by(end));
-        self.positions.start = cut.as_ref().map_or(u64::MAX, |cut| positions_of(cut).end);
+        self.positions.start = cut.as_ref().map_or(u64::MAX, |cut| cut.positions().end);
         Ok(cut)
     }
-}
-
-impl Node {
-    /// Reads the store under the engine's lock, and again for as long as the bytes are on their way.
-    pub(crate) async fn read_store<T>(
-        &self,
-        mut read: impl FnMut(&mut Holdings) -> store::Result<T>,
-    ) -> store::Result<T> {
-        let mut deadline = Instant::now() + COLD_PATIENCE;
-        let mut unread_bytes = None;
-        loop {
-            let warmed = self.0.driver.warmed.notified();
-            let (outcome, unread) = self.with_engine(|engine, _| {
-                let store = &mut engine.holdings();
-                (
-                    if store.is_indexing() { Err(store::Error::Index) } else { read(store) },
-                    store.unread_bytes(),
-                )
-            });
-            if unread_bytes.replace(unread) != Some(unread) {
-                deadline = Instant::now() + COLD_PATIENCE;
-            }
-            match outcome {
-                Err(store::Error::Cold | store::Error::Index) if Instant::now() < deadline => {}
-                outcome => return outcome,
-            }
-            // The store mends its index as it commits, which a node that is not started does only when told.
-            if !self.is_started() {
-                self.with_engine(|engine, _| engine.flush());
-            }
-            // Either way, it is time to try again.
-            timeout(COLD_RETRY, warmed).await.ok();
-        }
-    }
-
-    /// Returns once the store has committed all that it was given so far, for a command that is about to say so.
-    pub async fn wait_for_commit(&self) -> crate::Result<()> {
-        if !self.is_started() {
-            self.with_engine(|engine, _| engine.flush());
-        }
-        let (mark, deadline) = (self.with_holdings(|store| store.written()), Instant::now() + COLD_PATIENCE);
-        while self.with_holdings(|store| store.durable() < mark) {
-            if Instant::now() >= deadline {
-                return Err(store::Error::Failed.into());
-            }
-            tokio::time::sleep(COLD_RETRY).await;
-        }
-        Ok(())
-    }
-}
-
-pub(crate) fn positions_of(cut: &Cut) -> Range<u64> {
-    cut.draft.first..cut.draft.first + cut.draft.items.len() as u64
 }
 
 /// What has rotted, or has been dropped since the walk began, is simply no longer there.

@@ -210,7 +210,7 @@ impl Call for Pack {
             }
             anyhow::Ok(())
         };
-        let exporting = async { Ok(node.export(file, self.enough_bytes).await?) };
+        let exporting = async { Ok(node.courier().export(file, self.enough_bytes).await?) };
         let (exported, ()) = tokio::try_join!(exporting, passing_on)?;
         output.end(Ok(())).await?;
         output.message(&exported).await
@@ -224,7 +224,7 @@ impl Call for Unpack {
     async fn serve(self, node: &Node, Caller { input, output, .. }: &mut Caller) -> Result<()> {
         let (needs_link, link_needed) = oneshot::channel();
         let importing = async {
-            let mut import = node.import(self.timeout, needs_link).await;
+            let mut import = node.courier().import(self.timeout, needs_link).await;
             while let Some(bytes) = input.data().await? {
                 import.write(bytes).await?;
             }

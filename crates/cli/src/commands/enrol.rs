@@ -166,8 +166,8 @@ impl Call for Admission {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         // It is no error to be offline: a name that is then given twice is contested, and raises an alert.
-        let _ = tokio::time::timeout(self.sync_timeout, node.catch_up_on_roster()).await;
-        let admitted = node.admit(self.asked).await?;
+        let _ = tokio::time::timeout(self.sync_timeout, node.admin().catch_up_on_roster()).await;
+        let admitted = node.admin().admit(self.asked).await?;
         caller.output.message(&Admitted { names: admitted.admitted, ticket: admitted.ticket }).await
     }
 }

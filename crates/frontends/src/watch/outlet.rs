@@ -58,7 +58,8 @@ impl Outlet for Node {
             let Ok(part) = upload.seal(piece.meta(&self.digest_key())).await else { return false };
             parts.push(part);
         }
-        Node::replace_held(self, held, parts).await.is_ok()
+        let Ok(saver) = self.saver() else { return false };
+        saver.replace_held(held, parts).await.is_ok()
     }
 
     async fn verify(&self, positions: Range<u64>, trouble: &mut Trouble) -> bool {
@@ -67,14 +68,17 @@ impl Outlet for Node {
     }
 
     async fn let_go(&self) {
-        self.let_held_go().await;
+        if let Ok(saver) = self.saver() {
+            saver.let_held_go().await;
+        }
     }
 }
 
 async fn queue(node: &Node, piece: &Piece, hold: bool) -> Result<Option<Saving>, Error> {
     let Some(upload) = read(node, piece).await? else { return Ok(None) };
     let part = upload.seal(piece.meta(&node.digest_key())).await?;
-    Ok(Some(if hold { node.queue_held(part).await? } else { node.queue(part).await? }))
+    let saver = node.saver()?;
+    Ok(Some(if hold { saver.queue_held(part).await? } else { saver.queue(part).await? }))
 }
 
 /// `None` if the file was rotated or rewritten since the scan, which the next scan will sort out.

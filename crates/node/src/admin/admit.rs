@@ -1,13 +1,11 @@
 //! Admitting machines, and readmitting those whose admission became void.
 
-use blindmesh_roster::{Request, Role, Roster, Standing, Ticket, Trust};
-use blindmesh_seal::{MachineId, Note};
+use blindmesh_roster::{Request, Role, Standing, Ticket, Trust};
 use blindmesh_sync::{Engine, Reach};
 use serde::{Deserialize, Serialize};
 
-use super::{AdminError, LOOK, find_all, keys, names_of};
-use crate::threads::blocking;
-use crate::{Node, Result};
+use super::{Admin, AdminError, LOOK, find_all, names_of};
+use crate::Result;
 
 /// What an operator asks for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,28 +36,27 @@ pub struct Admitted {
     pub ticket: String,
 }
 
-impl Node {
+impl Admin {
     /// Admits every request, or none of them. New analysts are granted every generation
     /// that this machine holds.
     pub async fn admit(&self, admission: Admission) -> Result<Admitted> {
-        let node = self.clone();
-        blocking(move || {
-            let mut roster = node.roster_as_admin()?;
+        self.run(move |this| {
+            let mut roster = this.authority.roster()?;
             let requests = parse_requests(&admission.requests, admission.role)?;
             match (&admission.replaces, &requests[..]) {
-                (None, _) => roster.admit(&node.0.signer, &requests, admission.admin)?,
+                (None, _) => roster.admit(&this.cx.signer, &requests, admission.admin)?,
                 (Some(old), [request]) => {
                     let old = roster.identify(old)?;
                     let mates: Vec<_> = roster.station_mates(old).iter().map(|mate| mate.id).collect();
                     for machine in mates.into_iter().filter(|&mate| mate != request.id()) {
-                        roster.date(&node.0.signer, Trust { machine, tips: node.listed_tips(machine) })?;
+                        roster.date(&this.cx.signer, Trust { machine, tips: this.listed_tips(machine) })?;
                     }
-                    roster.replace(&node.0.signer, request, old)?
+                    roster.replace(&this.cx.signer, request, old)?
                 }
                 (Some(_), _) => return Err(AdminError::ReplacingMany.into()),
             };
-            node.enact(&roster)?;
-            let envelopes = node.grant_all(&roster, requests.iter().map(Request::id))?;
+            this.authority.enact(&roster)?;
+            let envelopes = this.authority.grant_all(&roster, requests.iter().map(Request::id))?;
             let admitted = requests.iter().map(|request| request.name().to_owned()).collect();
             Ok(Admitted { admitted, ticket: Ticket { roster, envelopes }.to_string() })
         })
@@ -71,7 +68,7 @@ impl Node {
         let is_over = |engine: &mut Engine, now| {
             engine.has_quorum() || engine.reach(now).iter().all(|(_, reach)| *reach != Reach::Expected)
         };
-        while self.is_started() && !self.with_engine(is_over) {
+        while self.driver.is_started() && !self.driver.with_engine(is_over) {
             tokio::time::sleep(LOOK).await;
         }
     }
@@ -79,36 +76,23 @@ impl Node {
     /// Admits void machines again: those named, or else all. They need no new ticket, and learn of it
     /// when they next connect. Returns their names.
     pub async fn readmit(&self, names: Option<Vec<String>>, admin: bool) -> Result<Vec<String>> {
-        let node = self.clone();
-        blocking(move || {
-            let mut roster = node.roster_as_admin()?;
+        self.run(move |this| {
+            let mut roster = this.authority.roster()?;
             let machines = match names {
                 Some(names) => find_all(&roster, &names)?,
                 None => {
                     // Somebody removed those, so each takes a decision of its own.
-                    let doubted = roster.doubted(node.id());
+                    let doubted = roster.doubted(this.id());
                     let void = roster.with_standing(Standing::Void).map(|machine| machine.id);
                     void.filter(|id| !doubted.contains(id)).collect()
                 }
             };
-            roster.readmit(&node.0.signer, &machines, admin)?;
-            node.enact(&roster)?;
-            node.grant_all(&roster, machines.iter().copied())?;
+            roster.readmit(&this.cx.signer, &machines, admin)?;
+            this.authority.enact(&roster)?;
+            this.authority.grant_all(&roster, machines.iter().copied())?;
             Ok(names_of(&roster, machines))
         })
         .await
-    }
-
-    pub(super) fn grant_all(
-        &self,
-        roster: &Roster,
-        machines: impl Iterator<Item = MachineId>,
-    ) -> Result<Vec<Note>> {
-        let secrets = self.secrets_of(self.id(), &self.folder().opening_key()?)?;
-        let envelopes =
-            keys::grant(roster, &self.0.signer, &secrets, machines.filter_map(|id| roster.member(id)));
-        self.post(&envelopes)?;
-        Ok(envelopes)
     }
 }
 

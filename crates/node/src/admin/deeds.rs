@@ -4,8 +4,8 @@ use blindmesh_roster::{Deeds, Roster, TrustChange};
 use blindmesh_seal::ObjectId;
 use serde::{Deserialize, Serialize};
 
-use super::{Tally, names_of};
-use crate::{MachineName, Node, Result, StationName};
+use super::{Admin, Tally, names_of};
+use crate::{MachineName, Result, StationName};
 
 /// Names are looked up for this many objects of a list. A thief can retract a hundred thousand.
 const MAX_OBJECTS_NAMED: usize = 20;
@@ -51,7 +51,7 @@ pub struct Retrusted {
     pub without: Tally,
 }
 
-impl Node {
+impl Admin {
     pub(super) async fn outline_deeds(
         &self,
         roster: &Roster,
@@ -104,7 +104,7 @@ impl Node {
             return Ok(Vec::new());
         }
         let mut names =
-            self.reader()?.names_of(ids.iter().copied().take(MAX_OBJECTS_NAMED).collect()).await?;
+            self.reader.get()?.names_of(ids.iter().copied().take(MAX_OBJECTS_NAMED).collect()).await?;
         Ok(ids.iter().map(|&id| NamedObject { id, name: names.remove(&id) }).collect())
     }
 }

@@ -9,7 +9,7 @@ use blindmesh_seal::{MachineId, MachineKey, MeshId, OsEntropy};
 use blindmesh_unseal::{OpeningKey, RecoveryKey};
 use zeroize::Zeroizing;
 
-use super::{AdminError, keys};
+use super::{AdminError, authority};
 use crate::{Error, Folder, IdentityFile, Profile, Result};
 
 /// A new mesh.
@@ -37,7 +37,7 @@ pub fn init(folder: &Folder, name: &str) -> Result<Founded> {
     let request = first_request(folder, name)?;
     let recovery = RecoveryKey::generate(&mut OsEntropy);
     let mut roster = Roster::found(&recovery.signer(), recovery.sealing_key(), &request)?;
-    let (_, envelopes) = keys::mint(&mut roster, &recovery.signer())?;
+    let (_, envelopes) = authority::mint(&mut roster, &recovery.signer())?;
     let Joined { mesh, .. } = settle(folder, Ticket { roster, envelopes })?;
     Ok(Founded { mesh, id: request.id(), recovery_phrase: recovery.phrase() })
 }
@@ -129,7 +129,7 @@ pub(super) fn settle(folder: &Folder, Ticket { mut roster, envelopes }: Ticket) 
         roster.absorb(&known)?;
     }
     if profile.role == Role::Analyst {
-        keys::keep_envelopes(folder, &roster, id, &envelopes)?;
+        authority::keep_envelopes(folder, &roster, id, &envelopes)?;
     }
     folder.write_identity(IdentityFile::Roster, &roster.to_bytes())?;
     folder.save_profile(&Profile { mesh: Some(mesh), ..profile })?;

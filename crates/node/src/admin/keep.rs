@@ -4,9 +4,8 @@ use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::MachineId;
 use serde::{Deserialize, Serialize};
 
-use super::{AdminError, Described, describe, find_all, names_of};
-use crate::threads::blocking;
-use crate::{Node, Result};
+use super::{Admin, AdminError, Described, describe, find_all, names_of};
+use crate::Result;
 
 /// What an operator asks for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,10 +27,10 @@ pub struct KeepingPlan {
     given_names: Vec<MachineId>,
 }
 
-impl Node {
+impl Admin {
     /// Works out whom a keeping names, and changes nothing.
     pub fn plan_keeping(&self, keeping: &Keeping) -> Result<KeepingPlan> {
-        let roster = self.roster_as_admin()?;
+        let roster = self.authority.roster()?;
         let (named, doubted) = (find_all(&roster, &keeping.machines)?, roster.doubted(self.id()));
         let disputed: Vec<_> = roster.disputed_names().flat_map(|(_, _, machines)| machines).collect();
         let given_names: Vec<_> = named.iter().copied().filter(|id| disputed.contains(id)).collect();
@@ -39,7 +38,7 @@ impl Node {
             .into_iter()
             .partition(|id| roster.standing(*id) == Standing::Member || doubted.contains(id));
         if let Some(&machine) = out.iter().find(|id| !given_names.contains(id)) {
-            return Err(AdminError::NotKeepable(self.name_of(machine)).into());
+            return Err(AdminError::NotKeepable(roster.name_of(machine)).into());
         }
         admitted_again.extend(self.left_by(&roster, &keeping.admitted_by)?);
         let outline = describe(&roster, [&admitted_again[..], &out].concat());
@@ -48,14 +47,13 @@ impl Node {
 
     /// Signs a keeping, and returns the names that the machines then have.
     pub async fn keep(&self, plan: KeepingPlan) -> Result<Vec<String>> {
-        let node = self.clone();
-        blocking(move || {
+        self.run(move |this| {
             let KeepingPlan { outline, mut roster, admitted_again, given_names } = plan;
-            roster.keep(&node.0.signer, &admitted_again)?;
-            roster.settle(&node.0.signer, &given_names)?;
-            node.enact(&roster)?;
+            roster.keep(&this.cx.signer, &admitted_again)?;
+            roster.settle(&this.cx.signer, &given_names)?;
+            this.authority.enact(&roster)?;
             let is_analyst = |machine: &&Described| machine.role == Role::Analyst;
-            node.grant_all(&roster, outline.iter().filter(is_analyst).map(|machine| machine.id))?;
+            this.authority.grant_all(&roster, outline.iter().filter(is_analyst).map(|machine| machine.id))?;
             Ok(names_of(&roster, outline.iter().map(|machine| machine.id)))
         })
         .await
@@ -64,10 +62,9 @@ impl Node {
     /// Sets how many bytes a month the archives take from these producers or, if none is named, from
     /// each that has no allowance of its own.
     pub async fn allow(&self, producers: &[String], monthly_bytes: u64) -> Result<()> {
-        let mut roster = self.roster_as_admin()?;
-        roster.allow(&self.0.signer, &find_all(&roster, producers)?, monthly_bytes)?;
-        let node = self.clone();
-        blocking(move || node.enact(&roster)).await
+        let roster = self.authority.roster()?;
+        let producers = find_all(&roster, producers)?;
+        self.sign(roster, |roster, signer| roster.allow(signer, &producers, monthly_bytes)).await
     }
 
     /// The gateways and archives that owe their place only to these admins.

@@ -4,11 +4,11 @@
 //! and then travels as any record does.
 
 pub(crate) mod admit;
+pub(crate) mod authority;
 mod deeds;
 mod enrol;
 mod error;
 mod keep;
-pub(crate) mod keys;
 mod log;
 mod recover;
 mod remove;
@@ -16,12 +16,14 @@ mod restate;
 mod retract;
 mod trust;
 
+use std::sync::Arc;
+
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, Signer};
 use serde::{Deserialize, Serialize};
-use tokio::runtime::Handle;
 
 pub use admit::{Admission, Admitted};
+pub(crate) use authority::Authority;
 pub use blindmesh_reader::{Including, Salvage, Salvaged, SalvagedFile, SuspectFile, SuspectFiles};
 pub use blindmesh_unseal::RecoveryKey;
 pub use deeds::{DeedsOutline, NamedObject, Retrusted};
@@ -34,7 +36,11 @@ pub use remove::{Removal, RemovalOutline, RemovalPlan, Removed};
 pub use restate::{Restated, Restatement, RestatementOutline, RestatementPlan};
 pub use trust::{Cutoff, Tally};
 
-use crate::{Node, Result};
+use crate::context::Context;
+use crate::driver::Driver;
+use crate::local_store::LocalStore;
+use crate::read::LazyReader;
+use crate::{Result, blocking};
 
 /// How often a command that waits for the archives looks again.
 const LOOK: std::time::Duration = std::time::Duration::from_millis(20);
@@ -52,21 +58,42 @@ pub struct Described {
     pub admitted_by: String,
 }
 
-impl Node {
-    /// A copy of the roster to sign on, if this machine has the right.
-    fn roster_as_admin(&self) -> Result<Roster> {
-        let roster = Roster::clone(&self.roster());
-        if !roster.is_admin(self.id()) {
-            return Err(AdminError::NotAdmin(self.name().to_owned()).into());
-        }
-        Ok(roster)
+/// Makes an operator's changes to the roster.
+#[derive(Clone)]
+pub struct Admin {
+    reader: Arc<LazyReader>,
+    store: LocalStore,
+    driver: Arc<Driver>,
+    authority: Authority,
+    cx: Arc<Context>,
+}
+
+impl Admin {
+    pub(crate) fn new(reader: Arc<LazyReader>, store: LocalStore, driver: Arc<Driver>) -> Self {
+        Self { reader, store, authority: Authority::new(driver.clone()), cx: driver.cx().clone(), driver }
     }
 
-    /// Takes all that this machine has signed on a copy of its roster, and tells its peers. It blocks until
-    /// that is durable.
-    fn enact(&self, signed: &Roster) -> Result<()> {
-        self.with_engine(|engine, now| engine.add_roster(now, signed))?;
-        Handle::current().block_on(self.roster_is_stored())
+    fn id(&self) -> MachineId {
+        self.cx.signer.id()
+    }
+
+    /// Does work that waits for the disk. Once it has begun, it ends even if the caller has gone.
+    async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let this = self.clone();
+        blocking(move || work(&this)).await
+    }
+
+    /// Signs a change on a copy of the roster, and enacts it.
+    async fn sign<T>(
+        &self,
+        mut roster: Roster,
+        change: impl FnOnce(&mut Roster, &Signer) -> Result<T, blindmesh_roster::Error>,
+    ) -> Result<()> {
+        change(&mut roster, &self.cx.signer)?;
+        self.run(move |this| this.authority.enact(&roster)).await
     }
 }
 

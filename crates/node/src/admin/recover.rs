@@ -9,11 +9,10 @@ use blindmesh_roster::{Role, Roster, Ticket};
 use blindmesh_unseal::RecoveryKey;
 use serde::{Deserialize, Serialize};
 
-use super::{AdminError, Joined, enrol, keys};
-use crate::threads::blocking;
-use crate::{Error, Folder, Node, Result};
+use super::{Admin, AdminError, Joined, authority, enrol};
+use crate::{Error, Folder, Result};
 
-/// What [`Node::recover_keys`] gave back to the analysts.
+/// What [`Admin::recover_keys`] gave back to the analysts.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Recovered {
     /// Generations that this analyst lacked.
@@ -48,7 +47,7 @@ pub fn salvage(
 }
 
 /// Makes an empty folder an admin analyst, on the recovery key's authority. Any roster of the mesh
-/// will do that still names one archive. [`Node::recover_keys`] then lets it read the history.
+/// will do that still names one archive. [`Admin::recover_keys`] then lets it read the history.
 pub fn rejoin(folder: &Folder, name: &str, recovery: &RecoveryKey, mut roster: Roster) -> Result<Joined> {
     if roster.mesh() != recovery.mesh_id() {
         return Err(AdminError::WrongPhrase.into());
@@ -58,45 +57,45 @@ pub fn rejoin(folder: &Folder, name: &str, recovery: &RecoveryKey, mut roster: R
     enrol::settle(folder, Ticket { roster, envelopes: Vec::new() })
 }
 
-impl Node {
+impl Admin {
     /// Lets analysts open again whatever only the recovery key can. The envelopes and capsules come
     /// from the archives, so sync first.
     pub async fn recover_keys(&self, recovery: &RecoveryKey) -> Result<Recovered> {
         self.check_recovery(recovery)?;
-        let (node, key) = (self.clone(), recovery.clone());
-        let generations = blocking(move || node.recover_generations(&key)).await?;
-        let Rewrapped { capsules, missed } = self.reader()?.rewrap_with(recovery).await?;
+        let key = recovery.clone();
+        let generations = self.run(move |this| this.recover_generations(&key)).await?;
+        let Rewrapped { capsules, missed } = self.reader.get()?.rewrap_with(recovery).await?;
         Ok(Recovered { generations, capsules, missed })
     }
 
     /// Grants this analyst the generations that it lacks. It then grants them to the others, unasked.
     fn recover_generations(&self, recovery: &RecoveryKey) -> Result<u64> {
-        let roster = self.roster();
+        let roster = self.driver.roster();
         let me = roster.member(self.id()).ok_or(Error::Removed)?;
-        let held = self.secrets_of(self.id(), &self.folder().opening_key()?)?;
-        let mut lacking = self.secrets_of(recovery.id(), recovery.opening_key())?;
+        let held = self.authority.own_secrets()?;
+        let mut lacking = self.authority.secrets_of(recovery.id(), recovery.opening_key())?;
         lacking.retain(|generation, _| !held.contains_key(generation));
-        let envelopes = keys::grant(&roster, &self.0.signer, &lacking, [me].into_iter());
-        keys::keep_envelopes(self.folder(), &roster, self.id(), &envelopes)?;
-        self.post(&envelopes)?;
+        let envelopes = authority::grant(&roster, &self.cx.signer, &lacking, [me].into_iter());
+        authority::keep_envelopes(&self.cx.folder, &roster, self.id(), &envelopes)?;
+        self.authority.post(&envelopes)?;
         // The rewrap needs a usable generation, and the last admin may have left none.
         let is_held = |generation| held.contains_key(&generation) || lacking.contains_key(&generation);
         if !roster
             .generations()
             .any(|(generation, _)| roster.is_usable_generation(generation) && is_held(generation))
         {
-            self.mint_on(Roster::clone(&roster), &recovery.signer())?;
+            self.authority.mint_on(Roster::clone(&roster), &recovery.signer())?;
         }
         Ok(lacking.len() as u64)
     }
 
     /// Whether this machine can use this recovery key.
     pub(super) fn check_recovery(&self, recovery: &RecoveryKey) -> Result<(), AdminError> {
-        if recovery.mesh_id() != self.mesh() {
+        if recovery.mesh_id() != self.cx.signer.mesh() {
             return Err(AdminError::WrongPhrase);
         }
-        if self.role() != Role::Analyst {
-            return Err(AdminError::NotAnalyst(self.name().to_owned()));
+        if self.cx.role != Role::Analyst {
+            return Err(AdminError::NotAnalyst(self.cx.name.clone()));
         }
         Ok(())
     }

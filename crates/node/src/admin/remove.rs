@@ -8,9 +8,8 @@ use blindmesh_sync::limits::COPIES;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::{AdminError, Cutoff, DeedsOutline, Described, LOOK, Tally, describe, find_all, names_of};
-use crate::threads::blocking;
-use crate::{Error, Node, Result};
+use super::{Admin, AdminError, Cutoff, DeedsOutline, Described, LOOK, Tally, describe, find_all, names_of};
+use crate::{Error, Result};
 
 /// What an operator asks for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,7 +27,7 @@ pub struct Removal {
     /// Go ahead even if no admin, fewer than three archives, or too few copies would be left.
     pub force: bool,
     /// How long to wait for objects that are on their way to the archives that stay.
-    pub patience: Duration,
+    pub timeout: Duration,
 }
 
 /// What a removal would do.
@@ -66,10 +65,10 @@ pub struct Removed {
     pub generation: Option<GenerationId>,
 }
 
-impl Node {
+impl Admin {
     /// Works out what a removal would do, and changes nothing.
     pub async fn plan_removal(&self, removal: &Removal) -> Result<RemovalPlan> {
-        let roster = self.roster_as_admin()?;
+        let roster = self.authority.roster()?;
         let named =
             [find_all(&roster, &removal.targets)?, self.left_by(&roster, &removal.admitted_by)?].concat();
         let whom = roster.plan_removal(self.id(), &named, &find_all(&roster, &removal.keep)?);
@@ -86,7 +85,7 @@ impl Node {
         }
         if !removal.force {
             check_what_is_left(&roster, &leaving)?;
-            self.check_copies(&roster, &leaving, removal.patience).await?;
+            self.check_copies(&roster, &leaving, removal.timeout).await?;
         }
 
         let deeds = roster.deeds_of(&admins);
@@ -118,25 +117,28 @@ impl Node {
     }
 
     /// Refuses to take an object below three copies. New objects always have few for a moment, so only those
-    /// count that were at risk when it began, and still are after `patience`.
-    async fn check_copies(&self, roster: &Roster, leaving: &[MachineId], patience: Duration) -> Result<()> {
+    /// count that were at risk when it began, and still are after `timeout`.
+    async fn check_copies(&self, roster: &Roster, leaving: &[MachineId], timeout: Duration) -> Result<()> {
         let archives: Vec<_> =
             roster.archives().map(|archive| archive.id).filter(|id| leaving.contains(id)).collect();
-        let count = || self.with_engine(|engine, now| engine.resting_on(now, &archives));
-        let Some(mut at_risk) = (!archives.is_empty()).then(count).flatten() else {
+        if archives.is_empty() {
+            return Ok(());
+        }
+        let count = || self.driver.with_engine(|engine, now| engine.resting_on(now, &archives));
+        let Some(mut at_risk) = count() else {
             return if archives.len() < COPIES { Ok(()) } else { Err(AdminError::UncountedCopies.into()) };
         };
-        let deadline = Instant::now() + patience;
+        let deadline = Instant::now() + timeout;
         while !at_risk.is_empty() && Instant::now() < deadline {
             sleep(10 * LOOK).await;
             let Some(now) = count() else { break };
-            at_risk.retain(|producer, positions| {
+            for (producer, positions) in &mut at_risk {
                 *positions = now
                     .get(producer)
                     .map(|still| positions.intersection(still).collect())
                     .unwrap_or_default();
-                !positions.is_empty()
-            });
+            }
+            at_risk.retain(|_, positions| !positions.is_empty());
         }
         match at_risk.values().flat_map(|positions| positions.iter()).map(|it| it.end - it.start).sum() {
             0 => Ok(()),
@@ -146,22 +148,22 @@ impl Node {
 
     /// Signs the removal, and mints the generation that comes with it.
     pub async fn remove(&self, plan: RemovalPlan) -> Result<Removed> {
-        let node = self.clone();
-        blocking(move || {
+        self.run(move |this| {
             let RemovalPlan { mut roster, whom, trusted, kept_deeds, .. } = plan;
             let removed = names_of(&roster, trusted.iter().map(|trust| trust.machine));
             // Signed on the roster that the operator was shown. Whomever a thief has admitted
             // since is then unseen, and so void.
-            roster.remove_as_planned(&node.0.signer, &whom, trusted)?;
+            roster.remove_as_planned(&this.cx.signer, &whom, trusted)?;
             if let Some(deeds) = kept_deeds {
-                roster.adopt(&node.0.signer, &deeds)?;
+                roster.adopt(&this.cx.signer, &deeds)?;
             }
-            roster.absorb(&node.roster())?;
+            roster.absorb(&this.driver.roster())?;
             // Both records travel together, so that no gateway is left without a generation in between.
-            let generation = if roster.is_admin(node.id()) {
-                Some(node.mint_on(roster, &node.0.signer)?)
+            let generation = if roster.is_admin(this.id()) {
+                Some(this.authority.mint_on(roster, &this.cx.signer)?)
             } else {
-                node.enact(&roster).map(|()| None)?
+                this.authority.enact(&roster)?;
+                None
             };
             Ok(Removed { removed, generation })
         })

@@ -5,9 +5,8 @@ use blindmesh_seal::{GenerationId, MachineId};
 use blindmesh_unseal::RecoveryKey;
 use serde::{Deserialize, Serialize};
 
-use super::{AdminError, DeedsOutline, Described, describe, find_all, names_of};
-use crate::threads::blocking;
-use crate::{Node, Result};
+use super::{Admin, AdminError, DeedsOutline, Described, describe, find_all, names_of};
+use crate::Result;
 
 /// What an operator asks for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -63,7 +62,7 @@ pub struct Restated {
     pub generation: GenerationId,
 }
 
-impl Node {
+impl Admin {
     /// Works out what a restatement would do, and changes nothing. This analyst need not be an
     /// admin, nor even still a member.
     pub async fn plan_restatement(
@@ -72,11 +71,11 @@ impl Node {
         asked: &Restatement,
     ) -> Result<RestatementPlan> {
         self.check_recovery(&recovery)?;
-        let roster = Roster::clone(&self.roster());
+        let roster = Roster::clone(&self.driver.roster());
         let without = find_all(&roster, &asked.without)?;
         let keep = [find_all(&roster, &asked.keep)?, vec![self.id()]].concat();
         if let Some(&both) = without.iter().find(|machine| keep.contains(machine)) {
-            return Err(AdminError::KeptAndLeftOut(self.name_of(both)).into());
+            return Err(AdminError::KeptAndLeftOut(roster.name_of(both)).into());
         }
         let whom = roster.plan_restatement(self.id(), &without, &keep);
         if !asked.undo_removals && !whom.returning.is_empty() {
@@ -107,16 +106,15 @@ impl Node {
 
     /// Signs the restatement, makes this machine an admin, and mints a generation.
     pub async fn restate(&self, plan: RestatementPlan) -> Result<Restated> {
-        let node = self.clone();
-        blocking(move || {
+        self.run(move |this| {
             let RestatementPlan { recovery, mut roster, whom, trusted, kept_deeds, .. } = plan;
             let signer = recovery.signer();
             roster.restate_as_planned(&signer, &whom, trusted)?;
             if let Some(deeds) = kept_deeds {
                 roster.adopt(&signer, &deeds)?;
             }
-            let generation = node.mint_on(roster, &signer)?;
-            Ok(Restated { members: node.roster().members().count(), generation })
+            let generation = this.authority.mint_on(roster, &signer)?;
+            Ok(Restated { members: this.driver.roster().members().count(), generation })
         })
         .await
     }

@@ -7,10 +7,9 @@ use blindmesh_store::{Run, Shelf};
 use serde::{Deserialize, Serialize};
 
 use super::log::{Batches, Entry, Log, Place, Unclear};
-use super::{AdminError, find_all};
-use crate::threads::blocking;
+use super::{Admin, AdminError};
 use crate::walk::StoreWalk;
-use crate::{Error, Node, Result};
+use crate::{Error, Result};
 
 /// How much of a machine's log to trust, of what this laptop has listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,22 +44,18 @@ pub struct Tally {
     pub suspect_files: Option<SuspectFiles>,
 }
 
-impl Node {
+impl Admin {
     /// Trusts batches of a machine that is out, so that their objects can be read by name again.
     pub async fn vouch(&self, name: &str, cutoff: &Cutoff) -> Result<Tally> {
-        let mut roster = self.roster_as_admin()?;
-        let machine = find_all(&roster, &[name.to_owned()])?[0];
+        let roster = self.authority.roster()?;
+        let machine = roster.identify(name)?;
         if roster.trusted(machine).is_none() {
             return Err(AdminError::StillMember(name.to_owned()).into());
         }
         // Even a run that is trusted already is signed for, since that may rest on another admin's word.
-        let (node, tips) = (self.clone(), self.tips(machine, cutoff).await?);
-        blocking(move || {
-            roster.vouch(&node.0.signer, vec![Trust { machine, tips }])?;
-            node.enact(&roster)
-        })
-        .await?;
-        Ok(self.tally(machine, &self.roster().trusted(machine).unwrap_or_default()).await)
+        let tips = self.tips(machine, cutoff).await?;
+        self.sign(roster, |roster, signer| roster.vouch(signer, vec![Trust { machine, tips }])).await?;
+        Ok(self.tally(machine, &self.driver.roster().trusted(machine).unwrap_or_default()).await)
     }
 
     /// The runs of `producer` that the cutoff trusts. The roster names them by hash, never by time.
@@ -76,7 +71,11 @@ impl Node {
             Cutoff::Batches(batches) => {
                 let (log, _) = self.read_log(producer, None).await?;
                 if let Some(&batch) = batches.iter().find(|&&batch| log.get(batch).is_none()) {
-                    return Err(AdminError::NotItsBatch { batch, name: self.name_of(producer) }.into());
+                    return Err(AdminError::NotItsBatch {
+                        batch,
+                        name: self.driver.roster().name_of(producer),
+                    }
+                    .into());
                 }
                 let chains = batches.iter().flat_map(|&batch| log.chain(batch));
                 Ok(log.tips(&chains.map(|entry| entry.batch.id).collect()))
@@ -87,14 +86,15 @@ impl Node {
     async fn tips_through(&self, producer: MachineId, object: ObjectId) -> Result<Vec<Tip>> {
         let (log, places) = self.read_log(producer, Some(object)).await?;
         if places.is_empty() {
-            let (name, station) = (self.name_of(producer), self.station_of(producer));
+            let (name, station) =
+                (self.driver.roster().name_of(producer), self.driver.roster().station_of(producer).name);
             return Err(AdminError::NotItsObject { object, name, station }.into());
         }
         let proved = self.proved_by(producer, &log, &places).await?;
         let unclear = |why: Unclear| self.unclear(producer, why.with_proof(&log, &proved));
         let last = log.batch_ending_at(&places).map_err(unclear)?;
         let line = log.line_to(last, &proved).map_err(unclear)?;
-        let wanting = self.reader()?.left_out(producer, line.clone()).await?.batches;
+        let wanting = self.reader.get()?.left_out(producer, line.clone()).await?.batches;
         log.check_nothing_earlier(last, &line, &proved, &wanting).map_err(unclear)?;
         Ok(log.tips(&line))
     }
@@ -103,7 +103,7 @@ impl Node {
     async fn proved_by(&self, producer: MachineId, log: &Log, places: &[Place]) -> Result<Batches> {
         let Some(last) = log.dot_at(places) else { return Ok(Batches::new()) };
         let (ids, dots): (Vec<_>, _) = log.true_dots().unzip();
-        let were_saved = self.reader()?.were_saved_by(producer, last, dots).await?;
+        let were_saved = self.reader.get()?.were_saved_by(producer, last, dots).await?;
         Ok(ids.into_iter().zip(were_saved).filter(|&(_, was_saved)| was_saved).map(|(id, _)| id).collect())
     }
 
@@ -122,7 +122,7 @@ impl Node {
             [] => Batches::new(),
             _ => self.read_log(producer, None).await?.0.behind(tips),
         };
-        Ok(self.reader()?.left_out(producer, trusted).await?.files)
+        Ok(self.reader.get()?.left_out(producer, trusted).await?.files)
     }
 
     /// The same without the names. It reads no batch, so it is quick for however many machines a thief has removed.
@@ -131,7 +131,7 @@ impl Node {
         let mut covered = vec![Vec::new(); runs.len()];
         for tip in tips {
             let claim = Run { start: tip.start, end: tip.end, base: None, tip: tip.id };
-            let parts = self.with_holdings(|store| store.cover(Shelf::Listed, producer, &claim));
+            let parts = self.store.look(|store| store.cover(Shelf::Listed, producer, &claim));
             for (run, positions) in parts.into_iter().flatten() {
                 if let Some(parts) = covered.get_mut(run) {
                     parts.push(positions);
@@ -140,7 +140,7 @@ impl Node {
         }
         let trusted = covered.into_iter().map(union_len).sum();
         let suspect = runs.iter().map(|run| run.end - run.start).sum::<u64>().saturating_sub(trusted);
-        Tally { name: self.name_of(producer).to_string(), trusted, suspect, suspect_files: None }
+        Tally { name: self.driver.name_of(producer), trusted, suspect, suspect_files: None }
     }
 
     /// What is trusted of a machine that goes, if the operator does not say. A gateway that only a former admin put in
@@ -161,20 +161,20 @@ impl Node {
     }
 
     fn listed_runs(&self, producer: MachineId) -> Vec<Run> {
-        self.with_holdings(|store| store.runs(Shelf::Listed, producer).to_vec())
+        self.store.look(|store| store.runs(Shelf::Listed, producer).to_vec())
     }
 
     /// A producer's batches, and each batch and position at which they have the `wanted` object.
     async fn read_log(&self, producer: MachineId, wanted: Option<ObjectId>) -> Result<(Log, Vec<Place>)> {
         let (mut walk, mut entries, mut places) = (StoreWalk::of(producer), Vec::new(), Vec::new());
-        while let Some(batches) = walk.next(self).await? {
+        while let Some(batches) = walk.next(&self.store).await? {
             for batch in batches {
                 let found = (batch.first()..).zip(batch.items()).filter(|(_, item)| Some(item.id) == wanted);
                 places.extend(found.map(|(position, _)| Place { batch: batch.id(), position }));
                 entries.push(Entry::new(&batch));
             }
         }
-        let mut labels = self.reader()?.labels_by_batch(producer).await?;
+        let mut labels = self.reader.get()?.labels_by_batch(producer).await?;
         for entry in &mut entries {
             entry.labels = labels.remove(&entry.batch.id).unwrap_or_default();
         }
@@ -182,7 +182,7 @@ impl Node {
     }
 
     fn unclear(&self, producer: MachineId, why: Unclear) -> Error {
-        AdminError::Unclear { name: self.name_of(producer), why }.into()
+        AdminError::Unclear { name: self.driver.roster().name_of(producer), why }.into()
     }
 }
 

@@ -1,13 +1,16 @@
 //! Waiting for an import's batches to reach three archives, for as long as they are getting anywhere.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_sync::courier::{CheckedParcel, Underway};
 use tokio::sync::{OwnedMutexGuard, oneshot};
 use tokio::time::{Instant, timeout};
 
-use super::pouch::Pouch;
-use crate::{Node, Result};
+use super::Courier;
+use super::dir::CourierDir;
+use crate::Result;
+use crate::driver::Driver;
 
 /// Room and progress come with no event of their own.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -16,9 +19,9 @@ const ARCHIVE_BYTES_PER_MS: u64 = 2_000;
 
 /// One import's deliveries. Dropping it abandons those that are open.
 pub(super) struct Deliverer {
-    node: Node,
-    pouch: Pouch,
-    patience: Duration,
+    driver: Arc<Driver>,
+    dir: CourierDir,
+    stall_timeout: Duration,
     needs_link: Option<oneshot::Sender<()>>,
     has_given_up: bool,
     /// How many objects have three receipts.
@@ -28,12 +31,12 @@ pub(super) struct Deliverer {
 
 impl Deliverer {
     /// Waits for any other import to end.
-    pub async fn new(node: &Node, patience: Duration, needs_link: oneshot::Sender<()>) -> Self {
+    pub async fn new(courier: &Courier, stall_timeout: Duration, needs_link: oneshot::Sender<()>) -> Self {
         Self {
-            _turn: node.0.importing.clone().lock_owned().await,
-            node: node.clone(),
-            pouch: Pouch::of(node),
-            patience,
+            _turn: courier.importing.clone().lock_owned().await,
+            driver: courier.driver.clone(),
+            dir: courier.dir.clone(),
+            stall_timeout,
             needs_link: Some(needs_link),
             has_given_up: false,
             delivered: 0,
@@ -43,15 +46,16 @@ impl Deliverer {
     /// Waits until another delivery may begin. False once the archives have been given up on.
     pub async fn make_room(&mut self) -> Result<bool> {
         if let Some(needs_link) = self.needs_link.take() {
+            // A caller that does not listen has a started node.
             needs_link.send(()).ok();
             // An operator who imports expects the link to be tried now, whatever failed before.
-            self.node.with_engine(|engine, now| engine.sync(now));
+            self.driver.with_engine(|engine, now| engine.sync(now));
         }
         self.wait_until(|underway| underway.has_room).await
     }
 
     pub fn deliver(&mut self, parcel: CheckedParcel) {
-        self.node.with_engine(|engine, now| engine.deliver(now, parcel));
+        self.driver.with_engine(|engine, now| engine.deliver(now, parcel));
     }
 
     pub async fn finish(&mut self) -> Result<()> {
@@ -59,22 +63,23 @@ impl Deliverer {
     }
 
     async fn wait_until(&mut self, is_enough: impl Fn(&Underway) -> bool) -> Result<bool> {
-        let (mut changes, mut moved_at, mut most_sent) = (self.node.changes(), Instant::now(), 0);
+        let (mut changes, mut moved_at, mut most_sent) = (self.driver.changes(), Instant::now(), 0);
         while !self.has_given_up {
-            let mut underway = self.node.with_engine(|engine, _| engine.underway());
+            let mut underway = self.driver.with_engine(|engine, _| engine.underway());
             if !underway.proofs.is_empty() || underway.sent > most_sent {
                 (moved_at, most_sent) = (Instant::now(), underway.sent);
             }
             for (batch, proof) in underway.proofs.drain(..) {
-                self.pouch.run(move |pouch| pouch.keep(&batch, proof)).await?;
+                self.dir.run(move |dir| dir.keep(&batch, proof)).await?;
                 self.delivered += u64::from(batch.count);
             }
             if is_enough(&underway) {
                 return Ok(true);
             }
             let copying = Duration::from_millis(underway.bytes / ARCHIVE_BYTES_PER_MS);
-            self.has_given_up = moved_at.elapsed() > self.patience.saturating_add(copying);
-            self.node.until_stopped(timeout(LOOK_EVERY, changes.changed())).await?.ok();
+            self.has_given_up = moved_at.elapsed() > self.stall_timeout.saturating_add(copying);
+            // Either way, it is time to look again.
+            self.driver.cx().tasks.until_stopped(timeout(LOOK_EVERY, changes.changed())).await?.ok();
         }
         Ok(false)
     }
@@ -82,7 +87,8 @@ impl Deliverer {
 
 impl Drop for Deliverer {
     fn drop(&mut self) {
-        self.node.with_engine(|engine, now| engine.abandon_deliveries(now));
-        self.pouch.drop_large().ok();
+        self.driver.with_engine(|engine, now| engine.abandon_deliveries(now));
+        // If this fails, the next large object deletes it.
+        self.dir.drop_large().ok();
     }
 }

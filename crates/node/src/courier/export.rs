@@ -6,10 +6,11 @@ use blindmesh_sync::{Embargo, Engine, Now};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use super::pouch::Pouch;
+use super::Courier;
+use super::dir::CourierDir;
 use crate::threads::blocking;
-use crate::walk::{OutboxWalk, if_intact, positions_of};
-use crate::{Error, Node, Result};
+use crate::walk::{OutboxWalk, if_intact};
+use crate::{Error, Result};
 
 const PIECE_BYTES: usize = 256 << 10;
 
@@ -27,20 +28,22 @@ pub struct Exported {
 }
 
 struct Export<'a> {
-    node: &'a Node,
+    courier: &'a Courier,
     file: mpsc::Sender<Vec<u8>>,
     done: Exported,
 }
 
-impl Node {
+impl Courier {
     /// Sends a courier's file, a part at a time. This publishes, under the roster that the node has now.
     ///
     /// No batch is begun once the file has `enough_bytes`. The objects stay here until their receipts come.
     pub async fn export(&self, file: mpsc::Sender<Vec<u8>>, enough_bytes: u64) -> Result<Exported> {
-        self.gather().await;
+        if let Some(saver) = &self.saver {
+            saver.gather().await;
+        }
         let (cursor, letter) =
             self.unless_embargoed(|engine, now| (engine.begin_export(now), engine.letter())).await?;
-        let mut export = Export { node: self, file, done: Exported::default() };
+        let mut export = Export { courier: self, file, done: Exported::default() };
         // Twice, since nothing else in the file matters as much.
         let letter = Entry::Letter(letter);
         export.write(&letter).await?;
@@ -49,16 +52,19 @@ impl Node {
         export.write_frontiers().await?;
         export.write_outbox(cursor, enough_bytes).await?;
         export.write(&Entry::End { objects: export.done.objects }).await?;
-        let lost = self.0.saver.as_ref().map_or(0, |saver| saver.outbox.lost_not_written_off());
+        let lost = self.store.outbox().map_or(0, |outbox| outbox.lost_not_written_off());
         Ok(Exported { lost, ..export.done })
     }
 
     /// Takes a step of an export, once any removal is on the disk.
     async fn unless_embargoed<T>(&self, step: impl Fn(&mut Engine, Now) -> T) -> Result<T> {
         loop {
-            match self.with_engine(|engine, now| engine.embargo().map_or_else(|| Ok(step(engine, now)), Err))
-            {
-                Err(Embargo::Storing) => self.roster_is_stored().await?,
+            let outcome = self.driver.with_engine(|engine, now| match engine.embargo() {
+                Some(embargo) => Err(embargo),
+                None => Ok(step(engine, now)),
+            });
+            match outcome {
+                Err(Embargo::Storing) => self.driver.roster_is_stored().await?,
                 outcome => return outcome.map_err(Error::Embargo),
             }
         }
@@ -73,12 +79,12 @@ impl Export<'_> {
     }
 
     async fn write_frontiers(&mut self) -> Result<()> {
-        let node = self.node;
-        let roster = node.roster();
+        let Courier { store, driver, .. } = self.courier;
+        let roster = driver.roster();
         let members = roster.machines().map(|machine| machine.id).filter(|&id| roster.member(id).is_some());
-        for producer in Vec::from_iter(members.filter(|&id| id != node.id())) {
+        for producer in Vec::from_iter(members.filter(|&id| id != driver.cx().signer.id())) {
             // If they cannot be read now, the file goes without. That can cost a warning, and no data.
-            for batch in node.read_store_here(|store| last_batches(store, producer)).unwrap_or_default() {
+            for batch in store.read_here(|store| last_batches(store, producer)).unwrap_or_default() {
                 self.write(&Entry::Proof(Proof { batch: batch.bytes().clone(), receipts: Vec::new() }))
                     .await?;
             }
@@ -87,9 +93,9 @@ impl Export<'_> {
     }
 
     async fn write_proofs(&mut self) -> Result<()> {
-        let pouch = Pouch::of(self.node);
-        for name in pouch.run(Pouch::names).await? {
-            if let Some(proof) = pouch.run(move |pouch| pouch.read(&name)).await {
+        let dir = &self.courier.dir;
+        for name in dir.run(CourierDir::names).await? {
+            if let Some(proof) = dir.run(move |dir| dir.read(&name)).await {
                 self.write(&proof).await?;
                 self.done.receipts += 1;
             }
@@ -98,20 +104,21 @@ impl Export<'_> {
     }
 
     async fn write_outbox(&mut self, mut cursor: OutboxCursor, enough_bytes: u64) -> Result<()> {
-        let unheld_end = self.node.outbox_marks().held().start;
-        let Some(mut walk) = OutboxWalk::over(self.node, cursor.position..unheld_end) else { return Ok(()) };
+        let Some(outbox) = self.courier.store.outbox() else { return Ok(()) };
+        let mut walk = OutboxWalk::new(outbox.clone(), cursor.position..outbox.held().start);
         while self.done.bytes < enough_bytes
             && let Some(cut) = walk.next().await?
         {
-            let positions = positions_of(&cut);
+            let positions = cut.positions();
             if let CutBodies::Large(file) = &cut.bodies
                 && !self.write_pieces(file).await?
             {
-                walk.outbox().note_lost(positions.start);
+                outbox.note_lost(positions.start);
                 continue;
             }
             let prev = cursor.prev.filter(|_| cursor.position == positions.start);
-            let signed = self.node.unless_embargoed(|engine, _| engine.sign_for_export(&cut, prev)).await?;
+            let signed =
+                self.courier.unless_embargoed(|engine, _| engine.sign_for_export(&cut, prev)).await?;
             let Some((batch, parcel)) = signed else { break };
             self.write(&Entry::Parcel(parcel)).await?;
             self.done.objects += positions.end - positions.start;

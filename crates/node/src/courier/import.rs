@@ -8,34 +8,32 @@ use blindmesh_sync::courier::{Entry, Found, Letter, Parcel, Proof, Rejection, Sc
 use bytes::Bytes;
 use tokio::sync::oneshot;
 
+use super::Courier;
 use super::deliver::Deliverer;
-use super::pouch::Pouch;
 use super::report::{Imported, Tally};
 use crate::threads::blocking;
-use crate::{Error, Node, Result};
+use crate::{Error, Result};
 
 /// An import that is under way.
 pub struct Import {
-    node: Node,
+    courier: Courier,
     scanner: Scanner,
-    pouch: Pouch,
     deliverer: Deliverer,
     /// The pieces of a large object, for as long as none is missing.
     large: Option<LargeWriter>,
     tally: Tally,
 }
 
-impl Node {
+impl Courier {
     /// Begins to import a courier's file.
     ///
     /// If it has objects for the archives, `needs_link` is told, and the node must then be started. They
-    /// are given up on once nothing has moved for as long as `patience`.
-    pub async fn import(&self, patience: Duration, needs_link: oneshot::Sender<()>) -> Import {
+    /// are given up on once nothing has moved for as long as `stall_timeout`.
+    pub async fn import(&self, stall_timeout: Duration, needs_link: oneshot::Sender<()>) -> Import {
         Import {
-            deliverer: Deliverer::new(self, patience, needs_link).await,
-            node: self.clone(),
+            deliverer: Deliverer::new(self, stall_timeout, needs_link).await,
+            courier: self.clone(),
             scanner: Scanner::default(),
-            pouch: Pouch::of(self),
             large: None,
             tally: Tally::default(),
         }
@@ -54,7 +52,8 @@ impl Import {
         self.scanner.end();
         self.take_entries().await?;
         self.deliverer.finish().await?;
-        self.tally.report(self.deliverer.delivered, self.node.status().objects.unreplicated)
+        let status = self.courier.driver.with_engine(|engine, now| engine.status(now));
+        self.tally.report(self.deliverer.delivered, status.objects.unreplicated)
     }
 
     async fn take_entries(&mut self) -> Result<()> {
@@ -77,20 +76,20 @@ impl Import {
         if self.tally.has_roster() {
             return Ok(());
         }
-        if letter.author == self.node.id() {
+        if letter.author == self.courier.driver.cx().signer.id() {
             return Err(Error::OwnCourierFile);
         }
-        let records = || self.node.roster().ids().count() as u64;
+        let records = || self.courier.driver.roster().record_count() as u64;
         let before = records();
-        let taken = self.node.with_engine(|engine, now| engine.take_letter(now, &letter));
+        let taken = self.courier.driver.with_engine(|engine, now| engine.take_letter(now, &letter));
         if taken == Err(Rejection::OtherMesh) {
             return Err(Error::ForeignCourierFile);
         }
-        self.node.roster_is_stored().await?;
-        let author = letter.is_signed().then(|| self.node.name_of(letter.author).to_string());
+        self.courier.driver.roster_is_stored().await?;
+        let author = letter.is_signed().then(|| self.courier.driver.name_of(letter.author));
         self.tally.note_letter(author, records() - before, taken);
         if letter.is_signed() {
-            self.pouch.run(move |pouch| pouch.drop_before(letter.author, letter.waiting.start)).await?;
+            self.courier.dir.run(move |dir| dir.drop_before(letter.author, letter.waiting.start)).await?;
         }
         Ok(())
     }
@@ -98,7 +97,7 @@ impl Import {
     async fn take_piece(&mut self, size: u64, offset: u64, bytes: Bytes) -> Result<()> {
         let mut large = self.large.take().filter(|large| large.size() == offset);
         if offset == 0 && self.deliverer.make_room().await? {
-            large = Some(self.pouch.run(move |pouch| pouch.begin_large(size)).await?);
+            large = Some(self.courier.dir.run(move |dir| dir.begin_large(size)).await?);
         }
         if let Some(mut large) = large.filter(|_| offset + bytes.len() as u64 <= size) {
             self.large = Some(blocking(move || large.append(&bytes).map(|()| large)).await?);
@@ -107,7 +106,7 @@ impl Import {
     }
 
     async fn take_parcel(&mut self, parcel: Parcel) -> Result<()> {
-        let roster = self.node.roster();
+        let roster = self.courier.driver.roster();
         let batch = match parcel.batch(&roster) {
             Ok(batch) => batch,
             Err(Rejection::OtherVersion(version)) => return Err(Error::CourierFileVersion(version)),
@@ -119,7 +118,7 @@ impl Import {
             self.tally.for_archives += objects;
             return Ok(());
         }
-        let producer = self.node.name_of(batch.producer()).to_string();
+        let producer = self.courier.driver.name_of(batch.producer());
         match parcel.check(batch, self.finish_large().await?, &roster) {
             Ok(parcel) => {
                 self.deliverer.deliver(parcel);
@@ -132,22 +131,22 @@ impl Import {
 
     async fn finish_large(&mut self) -> Result<Option<LargeFile>> {
         let Some(large) = self.large.take() else { return Ok(None) };
-        let _turn = self.node.long_turn().await;
-        Ok(Some(blocking(move || large.finish()).await?))
+        Ok(Some(self.courier.driver.cx().tasks.long_job(move || large.finish()).await?))
     }
 
     /// A file has batches of many machines, so the signature is checked only on our own.
     fn if_own(&self, batch: Bytes) -> Option<Batch> {
-        let parsed = Batch::parse_trusted(self.node.mesh(), batch.clone()).ok()?;
-        if parsed.producer() == self.node.id() { Batch::verify(self.node.mesh(), batch).ok() } else { None }
+        let me = &self.courier.driver.cx().signer;
+        let parsed = Batch::parse_trusted(me.mesh(), batch.clone()).ok()?;
+        if parsed.producer() == me.id() { Batch::verify(me.mesh(), batch).ok() } else { None }
     }
 
     fn take_proof(&mut self, Proof { batch, receipts }: Proof) {
         let Some(batch) = self.if_own(batch) else { return };
         if receipts.is_empty() {
-            return self.node.with_engine(|engine, now| engine.take_frontier(now, &batch));
+            return self.courier.driver.with_engine(|engine, now| engine.take_frontier(now, &batch));
         }
-        match self.node.with_engine(|engine, now| engine.take_receipts(now, &batch, receipts)) {
+        match self.courier.driver.with_engine(|engine, now| engine.take_receipts(now, &batch, receipts)) {
             Ok(objects) => self.tally.replicated += objects,
             Err(Rejection::OutOfTurn) => self.tally.out_of_turn += u64::from(batch.count()),
             Err(rejection) => self.tally.doubt(batch.count().into(), rejection),

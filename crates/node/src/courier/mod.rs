@@ -1,11 +1,34 @@
 //! Writing and reading a courier's file. `blindmesh_sync::courier` has the format and the rules.
 
 mod deliver;
+pub(crate) mod dir;
 mod export;
 mod import;
-pub(crate) mod pouch;
 mod report;
+
+use std::sync::Arc;
 
 pub use export::Exported;
 pub use import::Import;
 pub use report::{Imported, Problem};
+
+use crate::Saver;
+use crate::driver::Driver;
+use crate::local_store::LocalStore;
+
+/// A node's side of the courier's trip.
+#[derive(Clone)]
+pub struct Courier {
+    /// Held by the import that is under way.
+    importing: Arc<tokio::sync::Mutex<()>>,
+    dir: dir::CourierDir,
+    saver: Option<Arc<Saver>>,
+    store: LocalStore,
+    driver: Arc<Driver>,
+}
+
+impl Courier {
+    pub(crate) fn new(saver: Option<Arc<Saver>>, store: LocalStore, driver: Arc<Driver>) -> Self {
+        Self { importing: Arc::default(), dir: dir::CourierDir::of(&store), saver, store, driver }
+    }
+}

@@ -132,11 +132,9 @@ impl Tally {
         let mut problems = Vec::new();
         let mut add = |code: &str, objects: u64, what: &str| {
             let message = format!("{objects} {} {what}", if objects == 1 { "object" } else { "objects" });
-            problems.extend((objects > 0).then(|| Problem {
-                code: code.into(),
-                objects: Some(objects),
-                message,
-            }));
+            if objects > 0 {
+                problems.push(Problem { code: code.into(), objects: Some(objects), message });
+            }
         };
         let found = self.for_archives + self.refused.values().sum::<u64>();
         add(

@@ -32,10 +32,12 @@ use tokio_socks::tcp::Socks5Stream;
 pub use connection::Bell;
 use intake::Intake;
 use link::Link;
-use meter::{Meter, Metered};
+pub use meter::Meter;
+use meter::Metered;
 use tls::Tls;
 
-use crate::{Error, Fault, NetOptions, Node, Result, Role};
+use crate::driver::Driver;
+use crate::{Error, Fault, NetOptions, Result, Role};
 
 /// Long enough for a few lost packets on a satellite link.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -95,19 +97,19 @@ impl Network {
 }
 
 /// Dials `peer`, as soon as the node has a network, and tells the engine how that went.
-pub async fn dial(node: Node, dial: DialId, peer: MachineId, address: String) {
-    let network = node.network().await;
-    match in_time(network.connect(peer, &address, || node.dial_answered(dial))).await {
+pub async fn dial(driver: Arc<Driver>, dial: DialId, peer: MachineId, address: String) {
+    let network = driver.network().await;
+    match in_time(network.connect(peer, &address, || driver.dial_answered(dial))).await {
         Ok((link, _)) => {
             network.unreachable.lock().remove(&peer);
-            connection::serve(node, link, peer, Some(dial)).await;
+            connection::serve(driver, link, peer, Some(dial)).await;
         }
         Err(error) => {
             if network.unreachable.lock().insert(peer) {
                 let proxy = network.proxy.as_deref();
-                tracing::info!(peer = node.name_of(peer).as_str(), address, proxy, %error, "cannot dial, and will keep trying");
+                tracing::info!(peer = driver.name_of(peer), address, proxy, %error, "cannot dial, and will keep trying");
             }
-            node.dial_failed(dial);
+            driver.dial_failed(dial);
         }
     }
 }
@@ -117,33 +119,35 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
 }
 
 /// Accepts connections for as long as the node runs.
-pub async fn accept(node: Node, listener: TcpListener) {
+pub async fn accept(driver: Arc<Driver>, listener: TcpListener) {
     let capacity = file_limit().saturating_sub(RESERVED_FILES).clamp(64, MAX_ACCEPTED) as usize;
     let places = Arc::new(Semaphore::new(capacity));
     let mut handshakes = Handshakes { tasks: VecDeque::new(), max: MAX_HANDSHAKES.min(capacity / 2) };
     while let Ok(place) = places.clone().acquire_owned().await {
-        match node.alerts().track_about(Fault::CannotAccept, "a peer", listener.accept().await) {
-            Some((stream, from)) => handshakes.add(node.spawn(answer(node.clone(), stream, from, place))),
+        match driver.cx().alerts.track_about(Fault::CannotAccept, "a peer", listener.accept().await) {
+            Some((stream, from)) => {
+                handshakes.add(driver.cx().tasks.spawn(answer(driver.clone(), stream, from, place)))
+            }
             None => sleep(ACCEPT_RETRY).await,
         }
     }
 }
 
-async fn answer(node: Node, stream: TcpStream, from: SocketAddr, place: OwnedSemaphorePermit) {
-    let network = node.network().await;
+async fn answer(driver: Arc<Driver>, stream: TcpStream, from: SocketAddr, place: OwnedSemaphorePermit) {
+    let network = driver.network().await;
     match in_time(network.answer(stream)).await {
         Ok((mut link, peer)) => {
             // The others are few, and what they bring, such as a removal, must not queue behind a storm.
-            if node.roster().member(peer).is_some_and(|member| member.role == Role::Gateway) {
+            if driver.roster().member(peer).is_some_and(|member| member.role == Role::Gateway) {
                 link.share = Some(network.intake.share());
             }
             // In a task of its own, which no newer handshake can push out.
-            node.clone().spawn(async move {
-                connection::serve(node, link, peer, None).await;
+            driver.clone().cx().tasks.spawn(async move {
+                connection::serve(driver, link, peer, None).await;
                 drop(place);
             });
         }
-        Err(error) if error.kind() == ErrorKind::InvalidData => node.refused(from.to_string(), &error),
+        Err(error) if error.kind() == ErrorKind::InvalidData => driver.refused(from.to_string(), &error),
         Err(error) => tracing::debug!(%from, %error, "a handshake did not finish"),
     }
 }
@@ -165,7 +169,7 @@ impl Handshakes {
             self.tasks.retain(|task| !task.is_finished());
         }
         if self.tasks.len() >= self.max {
-            self.tasks.pop_front().inspect(AbortHandle::abort);
+            self.tasks.drain(..1).for_each(|oldest| oldest.abort());
         }
         self.tasks.push_back(task);
     }

@@ -4,23 +4,20 @@
 //! it under one fsync. Neither touches the network, nor the engine's lock.
 
 mod held;
+mod marks;
 mod packer;
 mod saver;
 #[cfg(test)]
 mod tests;
 mod upload;
 
-use std::sync::Arc;
-
 use blindmesh_seal::{ObjectId, Part};
 use serde::{Deserialize, Serialize};
 
 pub use held::Gatherer;
-pub(crate) use saver::Saver;
-pub use saver::{Saving, Unsaved};
+pub use marks::OutboxMarks;
+pub use saver::{Saver, Saving, Unsaved};
 pub use upload::Upload;
-
-use crate::{Error, Node, Result};
 
 /// What is said of an object. It is sealed with the object, and the node adds the time.
 #[derive(Clone, Debug, Default)]
@@ -33,7 +30,7 @@ pub struct Meta {
     pub media_type: Option<String>,
     /// Set if the object is a piece of a file that grows.
     pub part: Option<Part>,
-    /// Of a part: a hash of its file up to the part's end, under [`Node::digest_key`].
+    /// Of a part: a hash of its file up to the part's end, under [`Node::digest_key`](crate::Node::digest_key).
     pub digest: Option<u64>,
     /// The plaintext's MD5, for S3 clients.
     pub md5: Option<[u8; 16]>,
@@ -62,42 +59,5 @@ impl Meta {
     /// A name, and nothing else.
     pub fn named(name: impl Into<String>) -> Self {
         Self { name: name.into(), ..Self::default() }
-    }
-}
-
-impl Node {
-    /// Saves one object, and returns once it is durable.
-    pub async fn save(&self, meta: Meta, plaintext: &[u8]) -> Result<Saved> {
-        let mut upload = self.upload()?;
-        upload.write(plaintext).await?;
-        upload.finish(meta).await?.await
-    }
-
-    /// Begins an object of any size. Dropping it unfinished leaves nothing behind.
-    pub fn upload(&self) -> Result<Upload> {
-        Ok(Upload::new(self.clone(), self.saver()?))
-    }
-
-    /// Queues an object for the disk, after any that are held. It is saved once what this returns says so.
-    pub async fn queue(&self, object: Unsaved) -> Result<Saving> {
-        self.gather().await;
-        self.saver()?.queue(self, object, false).await
-    }
-
-    fn saver(&self) -> Result<Arc<Saver>> {
-        self.0.saver.clone().ok_or(Error::CannotWrite)
-    }
-
-    /// The secret under which this machine's growing files are hashed. It outlasts a wiped disk.
-    pub fn digest_key(&self) -> [u8; 32] {
-        blake3::derive_key("blindmesh/3 digests", &*self.0.signer.key().to_seed())
-    }
-
-    /// Waits until something has been saved since it last returned.
-    pub(crate) async fn grew_outbox(&self) {
-        match &self.0.saver {
-            Some(saver) => saver.grew.notified().await,
-            None => std::future::pending().await,
-        }
     }
 }

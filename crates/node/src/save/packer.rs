@@ -3,8 +3,7 @@
 use blindmesh_pack::{BLOCK_BYTES, Effort, Index, looks_packable, pack_block};
 use blindmesh_seal::leaving_no_plaintext;
 
-use crate::Node;
-use crate::threads::blocking;
+use crate::tasks::Tasks;
 
 /// Even thorough packing takes only a millisecond or two for this much, so it need not wait for a thread.
 const BRIEF_BYTES: usize = 2 << 10;
@@ -30,9 +29,9 @@ impl Packer {
     }
 
     /// Ends the present block, and hands its payload to `take`.
-    pub async fn end_block(&mut self, node: &Node, take: impl FnOnce(&[u8])) {
+    pub async fn end_block(&mut self, tasks: &Tasks, take: impl FnOnce(&[u8])) {
         if !self.block.is_empty() {
-            let packed = self.pack(node).await;
+            let packed = self.pack(tasks).await;
             take(self.index.add(&self.block, packed.as_deref()));
             self.block.clear();
         }
@@ -43,17 +42,16 @@ impl Packer {
         self.index.finish()
     }
 
-    async fn pack(&mut self, node: &Node) -> Option<Vec<u8>> {
+    async fn pack(&mut self, tasks: &Tasks) -> Option<Vec<u8>> {
         let effort = self.effort.filter(|_| looks_packable(&self.block))?;
         if effort == Effort::Quick || self.block.len() <= BRIEF_BYTES {
             return leaving_no_plaintext(|| pack_block(&self.block, effort));
         }
         // Taking turns bounds the memory too: a block needs several megabytes.
-        let _turn = node.long_turn().await;
         let block = std::mem::take(&mut self.block);
         let packed;
         (packed, self.block) =
-            blocking(move || (leaving_no_plaintext(|| pack_block(&block, effort)), block)).await;
+            tasks.long_job(move || (leaving_no_plaintext(|| pack_block(&block, effort)), block)).await;
         packed
     }
 }

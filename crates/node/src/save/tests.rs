@@ -6,7 +6,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::walk::OutboxWalk;
-use crate::{Folder, Options, Role, admin};
+use crate::{Error, Folder, Node, Options, Role, admin};
 
 async fn founder() -> (Node, TempDir) {
     let dir = tempfile::tempdir().unwrap();
@@ -19,7 +19,7 @@ async fn restart(node: Node) -> Node {
     let folder = node.folder().clone();
     node.shutdown().await;
     drop(node);
-    let options = Options { lock_patience: std::time::Duration::from_secs(60), ..Options::default() };
+    let options = Options { lock_timeout: std::time::Duration::from_secs(60), ..Options::default() };
     Node::open(&folder, options).await.unwrap()
 }
 
@@ -36,7 +36,8 @@ async fn save_many(node: &Node, count: u32) -> Vec<Saved> {
 }
 
 async fn capsules(node: &Node) -> BTreeSet<CapsuleId> {
-    let (mut walk, mut capsules) = (OutboxWalk::new(node).unwrap(), BTreeSet::new());
+    let (mut walk, mut capsules) =
+        (OutboxWalk::new(node.saver().unwrap().outbox().clone(), 0..u64::MAX), BTreeSet::new());
     while let Some(cut) = walk.next().await.unwrap() {
         capsules.insert(cut.capsule.id());
     }
@@ -59,9 +60,9 @@ async fn a_chain_ends_at_a_restart_when_spent_and_at_a_removal() {
     let elsewhere = tempfile::tempdir().unwrap();
     let request =
         admin::request(&Folder::new(elsewhere.path()), Role::Gateway, "stolen", None, None).unwrap();
-    node.admit(admin::Admission::of(request.to_string(), Role::Gateway)).await.unwrap();
+    node.admin().admit(admin::Admission::of(request.to_string(), Role::Gateway)).await.unwrap();
     let removal = admin::Removal { targets: vec!["stolen".into()], force: true, ..Default::default() };
-    node.remove(node.plan_removal(&removal).await.unwrap()).await.unwrap();
+    node.admin().remove(node.admin().plan_removal(&removal).await.unwrap()).await.unwrap();
     save_many(&node, 1).await;
     assert_eq!(capsules(&node).await.len(), 4);
 }

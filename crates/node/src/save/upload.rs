@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use blindmesh_pack::BLOCK_BYTES;
-use blindmesh_seal::{Encryptor, LARGE_OBJECT_BYTES, Label, OsEntropy};
+use blindmesh_seal::{Encryptor, LARGE_OBJECT_BYTES, Label};
 use blindmesh_store::outbox::{SavedBody, StagedWriter};
 use tokio::task::JoinHandle;
 
 use super::packer::Packer;
 use super::{Meta, Saved, Saver, Saving, Unsaved};
-use crate::threads::{blocking, joined};
-use crate::{Error, Node, Result};
+use crate::threads::joined;
+use crate::{Error, Result};
 
 /// A large object goes to its file in pieces of this size, one being written while the next is encrypted.
 const SPILL_BYTES: usize = 512 << 10;
@@ -19,7 +19,6 @@ const _: () = assert!(SPILL_BYTES as u64 > LARGE_OBJECT_BYTES);
 
 /// An object that is being written.
 pub struct Upload {
-    node: Node,
     saver: Arc<Saver>,
     packer: Packer,
     encryptor: Encryptor,
@@ -35,11 +34,10 @@ pub struct Upload {
 struct Spill(Option<JoinHandle<blindmesh_store::Result<StagedWriter>>>);
 
 impl Upload {
-    pub(super) fn new(node: Node, saver: Arc<Saver>) -> Self {
+    pub(super) fn new(saver: Arc<Saver>, packer: Packer, encryptor: Encryptor) -> Self {
         Self {
-            packer: Packer::new(node.0.packing),
-            encryptor: Encryptor::new(node.mesh(), node.id(), &mut OsEntropy),
-            node,
+            packer,
+            encryptor,
             saver,
             size: 0,
             ciphertext: Vec::new(),
@@ -64,18 +62,21 @@ impl Upload {
     ///
     /// This waits only while the queue is full, so that a stream of small objects can share fsyncs.
     pub async fn finish(self, meta: Meta) -> Result<Saving> {
-        let node = self.node.clone();
-        node.queue(self.seal(meta).await?).await
+        let saver = self.saver.clone();
+        saver.queue(self.seal(meta).await?).await
     }
 
     /// Ends the object, and leaves it to the caller to have it saved.
     pub async fn seal(mut self, meta: Meta) -> Result<Unsaved> {
         self.begin_writing()?;
         self.end_block().await?;
-        let Self { node, saver, packer, mut encryptor, size, mut ciphertext, mut file, .. } = self;
-        let index = packer.finish().inspect(|index| encryptor.update(index, &mut ciphertext));
+        let Self { saver, packer, mut encryptor, size, mut ciphertext, mut file, .. } = self;
+        let mut packed = None;
+        if let Some(index) = packer.finish() {
+            encryptor.update(&index, &mut ciphertext);
+            packed = Some(size);
+        }
         let Meta { name, written_ns, media_type, part, digest, md5, checksum, headers } = meta;
-        let packed = index.map(|_| size);
         let label = Label {
             name,
             time_ns: now_ns(),
@@ -89,12 +90,13 @@ impl Upload {
             headers,
         };
         let sealed = encryptor.finish(&label, &mut ciphertext)?;
-        node.note_spared(size.saturating_sub(sealed.item.size));
+        saver.budget().note_spared(size.saturating_sub(sealed.item.size));
         let body = if sealed.item.size > LARGE_OBJECT_BYTES {
             file.append(&saver, ciphertext).await?;
             let writer = file.take().await?.ok_or(Error::Unfinished)?;
-            let _turn = node.long_turn().await;
-            SavedBody::Large(blocking(move || writer.finish()).await.map_err(Error::not_saved)?)
+            SavedBody::Large(
+                saver.cx().tasks.long_job(move || writer.finish()).await.map_err(Error::not_saved)?,
+            )
         } else {
             SavedBody::Small(ciphertext.into_boxed_slice().into())
         };
@@ -103,12 +105,16 @@ impl Upload {
     }
 
     fn begin_writing(&mut self) -> Result<()> {
-        if std::mem::replace(&mut self.is_writing, true) { Err(Error::Unfinished) } else { Ok(()) }
+        if self.is_writing {
+            return Err(Error::Unfinished);
+        }
+        self.is_writing = true;
+        Ok(())
     }
 
     async fn end_block(&mut self) -> Result<()> {
         self.packer
-            .end_block(&self.node, |payload| self.encryptor.update(payload, &mut self.ciphertext))
+            .end_block(&self.saver.cx().tasks, |payload| self.encryptor.update(payload, &mut self.ciphertext))
             .await;
         if self.ciphertext.len() >= SPILL_BYTES {
             // With all its room at once, since a gateway copies and wipes a buffer each time that it grows.
@@ -127,7 +133,7 @@ fn now_ns() -> u64 {
 
 impl Spill {
     async fn append(&mut self, saver: &Saver, ciphertext: Vec<u8>) -> Result<()> {
-        let (writer, outbox) = (self.take().await?, saver.outbox.clone());
+        let (writer, outbox) = (self.take().await?, saver.outbox().clone());
         self.0 = Some(tokio::task::spawn_blocking(move || {
             let mut writer = writer.map_or_else(|| outbox.large_writer(), Ok)?;
             writer.append(&ciphertext)?;

@@ -75,9 +75,10 @@ impl Call for Keep {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         // No sync first: the operator keeps what they could look at, and not what arrives now.
-        let plan = node.plan_keeping(&Keeping { machines: self.machines, admitted_by: self.admitted_by })?;
+        let plan =
+            node.admin().plan_keeping(&Keeping { machines: self.machines, admitted_by: self.admitted_by })?;
         await_consent(caller, Outline { machines: plan.outline.clone() }, true).await?;
-        let report = self.syncing.deliver(node, true, Kept { kept: node.keep(plan).await? }).await;
+        let report = self.syncing.deliver(node, true, Kept { kept: node.admin().keep(plan).await? }).await;
         caller.output.message(&Self::Reply::Done(report)).await
     }
 }
@@ -98,7 +99,7 @@ impl Call for Allow {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let Self { monthly_bytes, producers, syncing } = self;
         let synced = syncing.sync(node).await;
-        node.allow(&producers, monthly_bytes).await?;
+        node.admin().allow(&producers, monthly_bytes).await?;
         caller
             .output
             .message(&syncing.deliver(node, synced, Allowed { monthly_bytes, producers }).await)

@@ -183,10 +183,10 @@ impl Call for Restate {
         let RestateFlags { without, keep, undo_removals, keep_deeds, syncing, .. } = self.flags;
         let asked = Restatement { without, keep, undo_removals, keep_deeds };
         let synced = syncing.sync(node).await;
-        let plan = node.plan_restatement(RecoveryKey::from_phrase(&self.phrase)?, &asked).await?;
+        let plan = node.admin().plan_restatement(RecoveryKey::from_phrase(&self.phrase)?, &asked).await?;
         await_consent(caller, &plan.outline, synced).await?;
         // A laptop that was out could not sync before, and can now.
-        let report = syncing.deliver(node, true, node.restate(plan).await?).await;
+        let report = syncing.deliver(node, true, node.admin().restate(plan).await?).await;
         caller.output.message(&Self::Reply::Done(report)).await
     }
 }
@@ -236,7 +236,7 @@ impl Call for Keys {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let synced = self.syncing.sync(node).await;
-        let recovered = node.recover_keys(&RecoveryKey::from_phrase(&self.phrase)?).await?;
+        let recovered = node.admin().recover_keys(&RecoveryKey::from_phrase(&self.phrase)?).await?;
         if recovered.missed > 0 {
             let warning = format!(
                 "The keys in {} could not be recovered, so the objects under them may still be unreadable. Run this \

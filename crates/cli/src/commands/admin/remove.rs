@@ -86,14 +86,14 @@ impl Call for Remove {
             admitted_by: self.admitted_by,
             keep: self.keep,
             keep_deeds: self.keep_deeds,
-            patience: self.syncing.sync_timeout,
+            timeout: self.syncing.sync_timeout,
             cutoff: self.cutoff.cutoff(),
             force: self.force,
         };
         let synced = self.syncing.sync(node).await;
-        let plan = node.plan_removal(&removal).await?;
+        let plan = node.admin().plan_removal(&removal).await?;
         await_consent(caller, &plan.outline, synced).await?;
-        let report = self.syncing.deliver(node, synced, node.remove(plan).await?).await;
+        let report = self.syncing.deliver(node, synced, node.admin().remove(plan).await?).await;
         caller.output.message(&Self::Reply::Done(report)).await
     }
 }
@@ -148,7 +148,7 @@ impl Call for Readmit {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         // No sync first: `--all` must mean those that the operator has seen listed.
-        let admitted = node.readmit((!self.all).then_some(self.machines), self.admin).await?;
+        let admitted = node.admin().readmit((!self.all).then_some(self.machines), self.admin).await?;
         caller.output.message(&self.syncing.deliver(node, true, Readmitted { admitted }).await).await
     }
 }

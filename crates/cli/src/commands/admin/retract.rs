@@ -61,11 +61,11 @@ impl Call for Retract {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let (ids, retracted) = if let Some(admin) = &self.dismiss {
-            (node.dismiss(admin).await?, false)
+            (node.admin().dismiss(admin).await?, false)
         } else if self.undo {
-            (node.restore(&self.objects).await?, false)
+            (node.admin().restore(&self.objects).await?, false)
         } else {
-            (node.retract(&self.objects, &mut caller.output).await?, true)
+            (node.admin().retract(&self.objects, &mut caller.output).await?, true)
         };
         let report = self.syncing.deliver(node, true, Changed { ids, retracted }).await;
         caller.output.message(&report).await

@@ -8,7 +8,7 @@ use blindmesh_sync::wire::{self, Contents, Lane, Message};
 use tempfile::TempDir;
 
 use crate::net::*;
-use crate::{Event, Folder, Options, Role, admin};
+use crate::{Event, Folder, Node, Options, Role, admin};
 
 /// Ends a hung test. It is no speed limit.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -35,7 +35,8 @@ impl Scene {
         let analyst = Node::open(&analyst, Options::default()).await.unwrap();
         for (folder, role) in [(&gateway, Role::Gateway), (&archive, Role::Archive)] {
             let request = admin::request(folder, role, &role.to_string(), None, None).unwrap();
-            let ticket = analyst.admit(admin::Admission::of(request.to_string(), role)).await.unwrap().ticket;
+            let ticket =
+                analyst.admin().admit(admin::Admission::of(request.to_string(), role)).await.unwrap().ticket;
             admin::join(folder, &ticket).unwrap();
         }
         let archive = Node::open(&archive, Options::default()).await.unwrap();

@@ -9,8 +9,9 @@ use blindmesh_store::{Disk, LargeWriter, QueuedIo};
 use blindmesh_sync::courier::{Entry, Found, Proof, Scanner};
 use blindmesh_sync::limits::COURIER_ENTRY_BYTES;
 
+use crate::Result;
+use crate::local_store::LocalStore;
 use crate::threads::blocking;
-use crate::{Node, Result};
 
 const DIR: &str = "courier";
 const LARGE_PATH: &str = "courier/large";
@@ -19,16 +20,16 @@ const SPARE_BYTES: u64 = 32 << 20;
 
 /// Its methods block, so call them through [`run`](Self::run).
 #[derive(Clone)]
-pub(super) struct Pouch(Arc<dyn Disk>, QueuedIo);
+pub(super) struct CourierDir(Arc<dyn Disk>, QueuedIo);
 
-impl Pouch {
-    pub fn of(node: &Node) -> Self {
-        Self(node.0.data.clone(), node.0.queued_io.clone())
+impl CourierDir {
+    pub fn of(store: &LocalStore) -> Self {
+        Self(store.disk().clone(), store.queued_io().clone())
     }
 
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce(&Self) -> T + Send + 'static) -> T {
-        let pouch = self.clone();
-        blocking(move || work(&pouch)).await
+        let dir = self.clone();
+        blocking(move || work(&dir)).await
     }
 
     pub fn keep(&self, batch: &BatchRef, proof: Proof) -> Result<()> {

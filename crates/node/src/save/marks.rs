@@ -1,10 +1,8 @@
-//! This machine's own objects that rotted in its outbox, and the operator's word that they are known of.
+//! How far the outbox has come, for a maker of objects that keeps its own cursors.
 
 use std::ops::Range;
 
 use blindmesh_store::Outbox;
-
-use crate::{Node, Result, blocking};
 
 /// How far the outbox has come, and what it has lost on the way.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,23 +36,5 @@ impl OutboxMarks {
     /// The positions of the objects that are held.
     pub fn held(&self) -> Range<u64> {
         self.end - self.held_count..self.end
-    }
-}
-
-impl Node {
-    /// All zero on an archive, which saves nothing.
-    pub fn outbox_marks(&self) -> OutboxMarks {
-        self.0.saver.as_ref().map_or_else(OutboxMarks::default, |saver| OutboxMarks::of(&saver.outbox))
-    }
-
-    /// Ends the `cloned` alert, until the next sign of a clone. Returns whether it stood.
-    pub fn write_off_clone(&self) -> bool {
-        self.with_engine(|engine, _| engine.write_off_clone())
-    }
-
-    /// Ends the `saved_lost` alert, until the next loss. Returns how many objects that writes off.
-    pub async fn write_off_saved(&self) -> Result<u64> {
-        let Some(outbox) = self.0.saver.as_ref().map(|saver| saver.outbox.clone()) else { return Ok(0) };
-        Ok(blocking(move || outbox.write_off()).await?)
     }
 }

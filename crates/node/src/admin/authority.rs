@@ -1,18 +1,23 @@
-//! An admin's part in generations: minting them, granting them, and never losing one.
+//! What an admin's key does: it enacts records, and mints and grants generations without ever losing one.
 //!
 //! A generation's secret is only ever stored inside envelopes. Those that this machine makes or is
 //! handed are copied to `identity/`, because until it has synced they may be the only ones there are.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use blindmesh_roster::{Member, Record, Roster};
 use blindmesh_seal::{GenerationId, MachineId, MeshId, Note, OsEntropy, Signer, Subject};
 use blindmesh_unseal::OpeningKey;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 
+use super::AdminError;
+use crate::context::Context;
+use crate::driver::Driver;
 use crate::threads::blocking;
-use crate::{Fault, Folder, IdentityFile, Node, Result};
+use crate::{Fault, Folder, IdentityFile, Result};
 
 /// The secrets of some generations.
 pub(super) type Secrets = BTreeMap<GenerationId, OpeningKey>;
@@ -20,18 +25,47 @@ pub(super) type Secrets = BTreeMap<GenerationId, OpeningKey>;
 /// Held while the file of envelopes is read and replaced.
 static REWRITING: Mutex<()> = Mutex::new(());
 
-impl Node {
-    /// Adds a generation, and grants it to every analyst and the recovery key.
-    pub(crate) async fn mint(&self) -> Result<GenerationId> {
-        let node = self.clone();
-        blocking(move || node.mint_on(node.roster_as_admin()?, &node.0.signer)).await
+#[derive(Clone)]
+pub(crate) struct Authority {
+    driver: Arc<Driver>,
+    cx: Arc<Context>,
+}
+
+impl Authority {
+    pub fn new(driver: Arc<Driver>) -> Self {
+        Self { cx: driver.cx().clone(), driver }
+    }
+
+    /// A copy of the roster to sign on, if this machine has the right.
+    pub(super) fn roster(&self) -> Result<Roster> {
+        let roster = self.driver.roster();
+        if !roster.is_admin(self.cx.signer.id()) {
+            return Err(AdminError::NotAdmin(self.cx.name.clone()).into());
+        }
+        Ok(Roster::clone(&roster))
+    }
+
+    /// Takes all that this machine has signed on a copy of its roster, and tells its peers. It blocks until
+    /// that is durable.
+    pub(super) fn enact(&self, signed: &Roster) -> Result<()> {
+        self.driver.with_engine(|engine, now| engine.add_roster(now, signed))?;
+        Handle::current().block_on(self.driver.roster_is_stored())
+    }
+
+    /// Adds a generation, and grants it to every analyst and the recovery key. A failure is an alert.
+    pub async fn mint(self) {
+        let cx = self.cx.clone();
+        let minted = blocking(move || self.mint_on(self.roster()?, &self.cx.signer)).await;
+        if let Some(generation) = cx.alerts.track_about(Fault::KeysStuck, "minting", minted) {
+            tracing::info!(%generation, "minted a generation, since none was usable");
+        }
     }
 
     /// Enacts what was signed on `roster`, together with a new generation.
     pub(super) fn mint_on(&self, mut roster: Roster, signer: &Signer) -> Result<GenerationId> {
         let (generation, envelopes) = mint(&mut roster, signer)?;
         // The secret first: after a crash in between, gateways would seal to a key that nobody has.
-        keep_envelopes(self.folder(), &roster, self.id(), &envelopes)?;
+        keep_envelopes(&self.cx.folder, &roster, self.cx.signer.id(), &envelopes)?;
         // For the same reason they leave first. But a full disk must not hold up a removal.
         let posted = self.post(&envelopes);
         self.enact(&roster)?;
@@ -39,26 +73,42 @@ impl Node {
         Ok(generation.id())
     }
 
+    /// Grants each of these machines that is an analyst every generation that this one holds.
+    pub(super) fn grant_all(
+        &self,
+        roster: &Roster,
+        machines: impl Iterator<Item = MachineId>,
+    ) -> Result<Vec<Note>> {
+        let secrets = self.own_secrets()?;
+        let envelopes = grant(roster, &self.cx.signer, &secrets, machines.filter_map(|id| roster.member(id)));
+        self.post(&envelopes)?;
+        Ok(envelopes)
+    }
+
     /// Hands the store the envelopes in `identity/`, in case it is new or had not committed them.
-    pub(crate) fn restore_envelopes(&self) -> Result<()> {
-        let roster = self.roster();
-        let mut envelopes = kept_envelopes(self.folder(), self.mesh())?;
+    pub fn restore_envelopes(&self) -> Result<()> {
+        let roster = self.driver.roster();
+        let mut envelopes = kept_envelopes(&self.cx.folder, self.cx.signer.mesh())?;
         envelopes.retain(|envelope| roster.may_sign(envelope));
         // A full disk must not stop the node from opening, and the next start tries again.
-        self.alerts().track_about(Fault::KeysStuck, "storing envelopes", self.post(&envelopes));
+        self.cx.alerts.track_about(Fault::KeysStuck, "storing envelopes", self.post(&envelopes));
         Ok(())
     }
 
     /// Stores envelopes, and passes them on to the archives.
     pub(super) fn post(&self, envelopes: &[Note]) -> Result<()> {
-        Ok(self.with_engine(|engine, now| engine.add_notes(now, envelopes))?)
+        Ok(self.driver.with_engine(|engine, now| engine.add_notes(now, envelopes))?)
+    }
+
+    pub(super) fn own_secrets(&self) -> Result<Secrets> {
+        self.secrets_of(self.cx.signer.id(), &self.cx.folder.opening_key()?)
     }
 
     /// Every generation that `key` has been granted, as `holder`.
     pub(super) fn secrets_of(&self, holder: MachineId, key: &OpeningKey) -> Result<Secrets> {
-        let mut envelopes = self.with_holdings(|store| store.envelopes())?;
-        envelopes.extend(kept_envelopes(self.folder(), self.mesh())?);
-        Ok(open_envelopes(&self.roster(), &envelopes, holder, key))
+        let mut envelopes = self.driver.with_engine(|engine, _| engine.holdings().envelopes())?;
+        envelopes.extend(kept_envelopes(&self.cx.folder, self.cx.signer.mesh())?);
+        Ok(open_envelopes(&self.driver.roster(), &envelopes, holder, key))
     }
 }
 
@@ -96,12 +146,7 @@ pub(super) fn grant<'a>(
 }
 
 /// What opens, among the envelopes addressed to `holder`. Any of them may be garbage.
-pub(super) fn open_envelopes(
-    roster: &Roster,
-    envelopes: &[Note],
-    holder: MachineId,
-    key: &OpeningKey,
-) -> Secrets {
+fn open_envelopes(roster: &Roster, envelopes: &[Note], holder: MachineId, key: &OpeningKey) -> Secrets {
     let open = |envelope: &Note| {
         let expected = roster.generation_key(envelope.generation())?;
         Some((envelope.generation(), key.open_envelope(roster.mesh(), envelope, expected).ok()?))
