@@ -1,7 +1,8 @@
 //! Fetching the batches that archives claim and this node does not list, ahead of the follower.
 //!
 //! The follower works forwards, and this backwards, so little comes twice. Only the batches come, which have
-//! the names, and not the bodies.
+//! the names, and not the bodies. A read cannot just wait for the follower, which fetches nothing under `--keep own`,
+//! and nothing from an archive that only dials.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -16,9 +17,9 @@ use blindmesh_sync::{Query, Reply, Unlisted};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::roll_call::Roll;
+use super::roll_call::{POLL_INTERVAL, Roll};
 use super::{Absence, Absent, Doubt};
 use crate::hedge::{Hedger, Verdict};
 use crate::tasks::blocking;
@@ -64,13 +65,27 @@ impl Fetcher {
 
     /// Returns a doubt for each producer of which something that matters could not be fetched.
     pub async fn fetch_unlisted(&self, roll: &Roll, producers: &BTreeSet<MachineId>) -> Vec<Doubt> {
-        let claimed = producers.iter().filter_map(|producer| roll.claims.get_key_value(producer));
-        let lacks = |(producer, runs): &(&MachineId, &BTreeMap<Run, _>)| {
-            runs.keys().any(|run| self.logs.last_unlisted(**producer, run).is_some())
-        };
-        let lacking: Vec<_> = claimed.filter(lacks).map(|(producer, _)| *producer).collect();
-        let fetches = stream::iter(lacking).map(|producer| self.fetch_of(roll, producer));
+        let lacking: Vec<_> =
+            producers.iter().copied().filter(|&producer| self.lacks(roll, producer)).collect();
+        let fetches = stream::iter(lacking).map(|producer| async move {
+            tokio::select! {
+                doubt = self.fetch_of(roll, producer) => doubt,
+                () = self.until_listed(roll, producer) => None,
+            }
+        });
         fetches.buffer_unordered(PRODUCERS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten().collect()
+    }
+
+    fn lacks(&self, roll: &Roll, producer: MachineId) -> bool {
+        let mut claimed = roll.claims.get(&producer).into_iter().flat_map(BTreeMap::keys);
+        claimed.any(|run| self.logs.last_unlisted(producer, run).is_some())
+    }
+
+    /// Just after a write, the follower has mostly asked for it already, and so gets there first.
+    async fn until_listed(&self, roll: &Roll, producer: MachineId) {
+        while self.lacks(roll, producer) {
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     async fn fetch_of(&self, roll: &Roll, producer: MachineId) -> Option<Doubt> {
