@@ -28,7 +28,7 @@ pub enum AdminError {
     WrongRole { name: String, asked: Role, expected: Role },
 
     #[error(
-        "that would leave no admin, so that only the recovery phrase could change the roster: admit another first, or add --force"
+        "that would leave no admin, so that only the recovery phrase could change the list of members: admit another first, or add --force"
     )]
     LastAdmin,
     #[error(
@@ -43,7 +43,7 @@ pub enum AdminError {
         "no archive can be reached, so copies cannot be counted, and these could have all three: remove at most two, or add --force"
     )]
     UncountedCopies,
-    #[error("no gateway or archive owes its place to that admin alone")]
+    #[error("no gateway or archive owes its place to that admin alone, so there is nothing to remove")]
     NothingLeft,
     #[error("only one gateway can replace another: admit it on its own")]
     ReplacingMany,
@@ -59,7 +59,7 @@ pub enum AdminError {
         "this laptop knows no object {object} from {name}: `blindmesh ls --objects {station}/` lists them"
     )]
     NotItsObject { object: ObjectId, name: MachineName, station: StationName },
-    #[error("this laptop knows no batch {batch} from {name}")]
+    #[error("this laptop knows no batch {batch} from {name}: run `blindmesh sync`, and copy the whole of the id")]
     NotItsBatch { batch: BatchId, name: MachineName },
     #[error("it is not clear what to trust of {name}: {why}")]
     Unclear { name: MachineName, why: Unclear },
@@ -68,13 +68,13 @@ pub enum AdminError {
     #[error("{0} is not retracted: `blindmesh ls --versions` marks what is")]
     NotRetracted(String),
 
-    #[error("that is the recovery phrase of another mesh")]
+    #[error("that is the recovery phrase of another mesh, so nothing was changed: check the words")]
     WrongPhrase,
     #[error("{} holds no roster of this phrase's mesh: check the folder, and the phrase", .0.display())]
     NoRosterIn(PathBuf),
     #[error("{0} is not an analyst: run this on a laptop, or make one with `blindmesh recover join`")]
     NotAnalyst(String),
-    #[error("{0} cannot be both kept and left out")]
+    #[error("{0} cannot be both kept and left out: give it to --keep or to --without")]
     KeptAndLeftOut(MachineName),
     #[error(
         "the machines that you leave out removed these, perhaps rightly and before the theft: {}. Add a --without for each that must stay out, and --undo-removals to bring back the rest",
