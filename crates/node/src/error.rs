@@ -34,11 +34,15 @@ pub enum Error {
     InUse(PathBuf),
     #[error("{0}: this file system ignores locks: put the folder on a local disk, with one such as ext4")]
     LocksIgnored(PathBuf),
-    #[error("this machine's keys are protected by a passphrase, and none was given: run this at a terminal, which will ask for it")]
+    #[error(
+        "this machine's keys are protected by a passphrase, and none was given: run this at a terminal, which will ask for it"
+    )]
     Locked,
     #[error("that is not the passphrase; if it is lost, an admin must enrol this machine again")]
     WrongPassphrase,
-    #[error("a disk budget works only on a gateway or an analyst with `--keep own`, since any other machine would fetch again what it had dropped: leave the budget out")]
+    #[error(
+        "a disk budget works only on a gateway or an analyst with `--keep own`, since any other machine would fetch again what it had dropped: leave the budget out"
+    )]
     BudgetWhileKeeping,
     #[error("only an archive can have a cold store: leave out --cold-store on this machine")]
     ColdStoreOffArchive,
@@ -53,13 +57,17 @@ pub enum Error {
     CannotRead,
     #[error("not saved: {0}")]
     NotSaved(Arc<blindmesh_store::Error>),
-    #[error("not saved: an earlier part of it could not be written. Look at `blindmesh status`, and save it again")]
+    #[error(
+        "not saved: an earlier part of it could not be written. Look at `blindmesh status`, and save it again"
+    )]
     Unfinished,
     #[error("this node does not hold {0}")]
     NotHeld(ObjectId),
     #[error("this node is still catching up, and does not hold {0} yet: run `blindmesh sync`, and try again")]
     NotHeldYet(ObjectId),
-    #[error("nothing in it was written by `blindmesh export`, so nothing was imported: check the file's name")]
+    #[error(
+        "nothing in it was written by `blindmesh export`, so nothing was imported: check the file's name"
+    )]
     NotCourierFile,
     #[error("it was exported from another mesh, so nothing was imported: import it on a machine of that one")]
     ForeignCourierFile,
@@ -81,9 +89,13 @@ pub enum Error {
         "this machine has been removed from the mesh: enrol it again in an empty folder, under a new name; or, if `blindmesh members` calls it void, have an admin readmit it"
     )]
     Removed,
-    #[error("the node has stopped before this was finished. Nothing that was saved is lost: run the command again")]
+    #[error(
+        "the node has stopped before this was finished. Nothing that was saved is lost: run the command again"
+    )]
     Stopped,
-    #[error("cannot listen on {address}: {source}. Stop whatever has that port, or choose another with --listen")]
+    #[error(
+        "cannot listen on {address}: {source}. Stop whatever has that port, or choose another with --listen"
+    )]
     Listen { address: SocketAddr, source: io::Error },
     #[error("cannot set up TLS: {0}")]
     Tls(#[from] rustls::Error),

@@ -113,10 +113,22 @@ pub fn watch(gateway: &Node, folder: &Path, flags: &[&str]) -> Result<()> {
 }
 
 pub fn log(gateway: &Node, path: &Path, rows: &str) -> Result<()> {
-    let before = gateway.ls()?;
+    let before = objects_with_bytes(gateway)?;
     File::options().create(true).append(true).open(path)?.write_all(rows.as_bytes())?;
-    let is_new = |id| before.iter().all(|object| object.id != id);
-    wait_until("the rows to be saved", || Ok(gateway.ls()?.iter().any(|object| is_new(object.id))))
+    wait_until("the rows to be saved", || {
+        Ok(objects_with_bytes(gateway)?.iter().any(|id| !before.contains(id)))
+    })
+}
+
+/// The kernel dates a write before it adds the bytes. A scan in between saves an empty part, which is not the rows.
+fn objects_with_bytes(gateway: &Node) -> Result<Vec<serde_json::Value>> {
+    let mut ids = Vec::new();
+    gateway.each_line(&["ls"], |object: serde_json::Value| {
+        if object["size"] != 0 {
+            ids.push(object["id"].clone());
+        }
+    })?;
+    Ok(ids)
 }
 
 fn text(bytes: Vec<u8>) -> String {

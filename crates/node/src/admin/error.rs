@@ -59,7 +59,9 @@ pub enum AdminError {
         "this laptop knows no object {object} from {name}: `blindmesh ls --objects {station}/` lists them"
     )]
     NotItsObject { object: ObjectId, name: MachineName, station: StationName },
-    #[error("this laptop knows no batch {batch} from {name}: run `blindmesh sync`, and copy the whole of the id")]
+    #[error(
+        "this laptop knows no batch {batch} from {name}: run `blindmesh sync`, and copy the whole of the id"
+    )]
     NotItsBatch { batch: BatchId, name: MachineName },
     #[error("it is not clear what to trust of {name}: {why}")]
     Unclear { name: MachineName, why: Unclear },
