@@ -103,17 +103,11 @@ pub fn progress(_: &TcpStream) -> Option<Progress> {
 /// What the kernel has taken, and the other host has yet to acknowledge.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "no crate of ours asks the kernel this")]
-pub fn unacknowledged_bytes(stream: &TcpStream) -> Option<u64> {
+fn unacknowledged_bytes(stream: &TcpStream) -> Option<u64> {
     let (fd, mut bytes) = (std::os::fd::AsRawFd::as_raw_fd(stream), 0u32);
     // SAFETY: the descriptor is open, and the call writes one `int`.
     let failed = unsafe { libc::ioctl(fd, libc::TIOCOUTQ, &raw mut bytes) < 0 };
     (!failed).then_some(bytes.into())
-}
-
-/// Only Linux says.
-#[cfg(not(target_os = "linux"))]
-pub fn unacknowledged_bytes(_: &TcpStream) -> Option<u64> {
-    None
 }
 
 /// Makes BBR forget what it has measured. The kernel starts it afresh only if another has run in between.

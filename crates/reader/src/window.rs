@@ -9,6 +9,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use blindmesh_seal::MachineId;
+use blindmesh_sync::Gauge;
 use futures_util::stream::{self, FuturesOrdered};
 use futures_util::{Stream, StreamExt};
 use parking_lot::Mutex;
@@ -20,12 +21,10 @@ const MIN_BYTES: u64 = 2 << 20;
 /// pauses, and the heap can keep as much again in holes.
 const MAX_BYTES: u64 = 16 << 20;
 /// The window is this many round trips' worth.
-const GAIN: f64 = 3.0;
+const GAIN: u32 = 3;
 
 /// A shorter round trip than this says more about the scheduler than about the link.
 const SHORTEST_TRIP: Duration = Duration::from_millis(10);
-/// The rate is the best of late, so that one stall does not close the window. This much of it is left after each round trip.
-const MEMORY: f64 = 0.9;
 /// After this many round trips with nothing delivered, and no read under way, the link may be another.
 const IDLE_TRIPS: u32 = 100;
 
@@ -40,9 +39,9 @@ struct Link {
     quickest: BTreeMap<MachineId, Duration>,
     /// The average of those, over the archives that are answering.
     trip: Duration,
-    bytes_per_s: f64,
-    /// What has been delivered since when.
-    sample: Option<(Instant, u64)>,
+    gauge: Gauge,
+    /// When the first delivery came, and the last.
+    delivered_at: Option<(Instant, Instant)>,
 }
 
 /// One read's share of the window, for as long as it is kept.
@@ -51,7 +50,9 @@ pub(crate) struct Share(Window);
 impl Window {
     pub fn share(&self) -> Share {
         let mut link = self.0.lock();
-        if link.reads == 0 && link.sample.is_some_and(|(since, _)| since.elapsed() > link.trip * IDLE_TRIPS) {
+        if link.reads == 0
+            && link.delivered_at.is_some_and(|(_, last)| last.elapsed() > link.trip * IDLE_TRIPS)
+        {
             *link = Link::default();
         }
         link.reads += 1;
@@ -68,23 +69,21 @@ impl Window {
     pub fn note_delivery(&self, bytes: u64) {
         let (mut link, now) = (self.0.lock(), Instant::now());
         let trip = link.trip.max(SHORTEST_TRIP);
-        let (since, delivered) = link.sample.get_or_insert((now, 0));
-        *delivered += bytes;
-        let (elapsed, delivered) = (now - *since, *delivered);
-        // Even part of a round trip shows that at least so much comes in one.
-        let rate = delivered as f64 / elapsed.max(trip).as_secs_f64();
-        if elapsed >= trip {
-            (link.sample, link.bytes_per_s) = (Some((now, 0)), link.bytes_per_s * MEMORY);
-        }
-        link.bytes_per_s = link.bytes_per_s.max(rate);
+        let (first, last) = link.delivered_at.unwrap_or((now, now));
+        link.delivered_at = Some((first, now));
+        link.gauge.set_span(trip);
+        // Even a lone delivery shows that at least so much comes in a round trip.
+        link.gauge.count(now - first, 0);
+        link.gauge.count(now - first, bytes);
+        // One stall must not close the window.
+        link.gauge.note_wanted(trip.min(now - last));
     }
 }
 
 impl Share {
-    #[expect(clippy::cast_possible_truncation, reason = "only a fraction of a byte is lost")]
     pub fn bytes(&self) -> u64 {
         let link = self.0.0.lock();
-        let all = (link.bytes_per_s * link.trip.max(SHORTEST_TRIP).as_secs_f64() * GAIN) as u64;
+        let all = link.gauge.bytes_in(link.trip * GAIN);
         (all.min(MAX_BYTES) / link.reads).max(MIN_BYTES)
     }
 }

@@ -7,7 +7,7 @@ use blindmesh_attack::*;
 use blindmesh_roster::{Request, Role};
 use blindmesh_seal::{BatchId, Chain, MachineKey, Note, SeededEntropy, Subject};
 use blindmesh_store::{Run, Shelf};
-use blindmesh_sync::limits::{NOTES_PER_MESSAGE, PROGRESS, WAITING_NOTE_BYTES, WANTS_PER_CONN};
+use blindmesh_sync::limits::{NOTES_PER_MESSAGE, PROGRESS, RECEIPTS_DUE, WAITING_NOTE_BYTES, WANTS_PER_CONN};
 use blindmesh_sync::wire::{Lane, Message, NoteMessage, ProducerRuns};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -152,8 +152,9 @@ fn rewraps_from_archives_are_taken_a_few_at_a_time_in_turns_and_a_flood_is_dropp
     assert_eq!(stored, [NOTES_PER_MESSAGE, NOTES_PER_MESSAGE, 0]);
 }
 
-/// How long the archive takes to fetch thousands of tiny batches that this many others have.
-fn catch_up_time(holders: usize, has_live_writes: bool) -> Duration {
+/// How long the archive takes to fetch thousands of tiny batches that this many others have, while it is sent
+/// eight first copies a second, if they have a size.
+fn catch_up_time(holders: usize, first_copy_bytes: Option<usize>) -> Duration {
     const BATCHES: u64 = 4_000;
     let mut ring = Ring::of(ARCHIVES[..=holders].to_vec(), |_| {});
     let (mut history, mut parcels, mut prev) = (Thief::of(STOLEN_GATEWAY), Vec::new(), None);
@@ -169,9 +170,9 @@ fn catch_up_time(holders: usize, has_live_writes: bool) -> Duration {
     let (line, mut live, start) = (ring.break_in(GATEWAY, ARCHIVE), Thief::of(GATEWAY), ring.now);
     let (producer, mut position) = (CAST.signers[STOLEN_GATEWAY].id(), 0);
     while ring.engine(ARCHIVE).holdings().objects(Shelf::Held, producer) < BATCHES {
-        assert!(ring.now < start + 20 * SECOND);
-        if has_live_writes {
-            ring.write(line, &live.forge(position, None, 1).parcel(Lane::Urgent));
+        assert!(ring.now < start + 30 * SECOND);
+        if let Some(bytes) = first_copy_bytes {
+            ring.write(line, &live.forge(position, None, bytes).parcel(Lane::Urgent));
             position += 1;
         }
         ring.run_for(SECOND / 8);
@@ -181,6 +182,12 @@ fn catch_up_time(holders: usize, has_live_writes: bool) -> Duration {
 
 #[test]
 fn a_catch_up_slows_down_for_live_writes_unless_copies_are_short() {
-    assert!(catch_up_time(3, true) > 2 * catch_up_time(3, false));
-    assert!(catch_up_time(2, true) < catch_up_time(2, false) + SECOND);
+    assert!((2 * catch_up_time(3, None)..20 * SECOND).contains(&catch_up_time(3, Some(1))));
+    assert!(catch_up_time(2, Some(1)) < catch_up_time(2, None) + SECOND);
+}
+
+#[test]
+fn a_catch_up_waits_for_an_upload_for_twenty_seconds_and_a_repair_only_until_relays_are_due() {
+    assert!(catch_up_time(3, Some(8_000)) > 20 * SECOND);
+    assert!(catch_up_time(2, Some(8_000)) < catch_up_time(2, None) + RECEIPTS_DUE);
 }

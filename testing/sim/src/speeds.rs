@@ -45,11 +45,14 @@ fn uplink(world: &mut World, archive: usize) -> Option<UplinkStatus> {
 
 /// Every gateway starts, and publishes one small object. Gives the archive that each ends with.
 fn sync(world: &mut World) -> Result<Vec<usize>, Violation> {
+    publish(world, &[vec![0; 1_000]])
+}
+
+fn publish(world: &mut World, plaintexts: &[Vec<u8>]) -> Result<Vec<usize>, Violation> {
     for gateway in GATEWAYS {
         world.stop(gateway, false)?;
         world.start(gateway);
-        let plaintexts = [vec![0; 1_000]];
-        let saved = world.machines[gateway].save(&plaintexts, &mut world.dice).expect("the disk is sound");
+        let saved = world.machines[gateway].save(plaintexts, &mut world.dice).expect("the disk is sound");
         saved.into_iter().for_each(|id| world.ledger.save(id, gateway, &plaintexts[0], world.now));
         world.nudge(gateway)?;
     }
@@ -111,6 +114,19 @@ fn an_archive_that_boasts_gets_one_share_of_the_gateways_and_loses_those_referre
     world.liar = Some(Liar { machine: boaster, lie: Lie::SwallowsReceipts });
     sync(&mut world)?;
     world.liar = None;
+    assert!(count(&sync(&mut world)?, boaster..boaster + 1) <= by_affinity);
+    Ok(())
+}
+
+#[test]
+fn an_archive_that_boasts_and_then_does_its_best_loses_those_referred_in_its_first_storm()
+-> Result<(), Violation> {
+    let boaster = THIN.start;
+    let mut world = mesh(Some(boaster))?;
+    let by_affinity = count(&sync(&mut world)?, boaster..boaster + 1);
+    assert!(count(&sync(&mut world)?, boaster..boaster + 1) > by_affinity);
+
+    publish(&mut world, &vec![vec![0; 25_000]; 24])?;
     assert!(count(&sync(&mut world)?, boaster..boaster + 1) <= by_affinity);
     Ok(())
 }

@@ -84,7 +84,8 @@ impl Link {
     /// About how much of what was queued the other host has yet to acknowledge.
     pub fn unacknowledged_bytes(&mut self) -> u64 {
         // Where the kernel cannot say, what it has taken counts as gone, and TCP alone shares out the line.
-        self.unsent_bytes as u64 + tcp::unacknowledged_bytes(self.socket.stream()).unwrap_or(0)
+        self.unsent_bytes as u64
+            + tcp::progress(self.socket.stream()).map_or(0, |it| it.written.saturating_sub(it.arrived))
     }
 
     /// Encrypts a lot, in records as full as it allows, to be sent.

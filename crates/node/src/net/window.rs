@@ -5,9 +5,9 @@
 //! flight what the link has been seen to carry in a round trip, and a little more. Loss plays no part,
 //! since on a radio it says nothing of congestion.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
+use blindmesh_sync::Gauge;
 use tokio::time::Instant;
 
 /// Queued on top of the round trip's worth. It is two packets, which any modem has room for.
@@ -16,12 +16,12 @@ const HEADROOM_BYTES: f64 = 3072.0;
 const GAIN: f64 = 1.25;
 /// The most that a guess may put in the first round trip. The kernel would send no more.
 const FIRST_FLIGHT_BYTES: f64 = 14_480.0;
-/// The length of a spell. The best sample stands for its own spell and the next.
-const SPELL_ROUND_TRIPS: u32 = 5;
-/// A spell is poor if the link carried less than this share of what it has been seen to.
+/// The length of the gauge's period. It has to outlast a fade.
+const PERIOD_ROUND_TRIPS: u32 = 5;
+/// A period is poor if the link carried less than this share of what it has been seen to.
 const POOR_SHARE: f64 = 0.7;
-/// One poor spell may be the start, or a fade. This many in a row are the link's nature.
-const POOR_SPELLS: u8 = 3;
+/// One poor period may be the start, or a fade. This many in a row are the link's nature.
+const POOR_PERIODS: u8 = 3;
 
 /// The window of one connection. Its rates are in bytes a second.
 pub struct Window {
@@ -30,14 +30,14 @@ pub struct Window {
     idle_at: Instant,
     /// When the sender was last kept waiting.
     full_at: Instant,
-    /// The latest moments at which more was found to have arrived.
-    arrivals: VecDeque<Sample>,
-    /// The start of this spell, a stretch of time all through which the sender has had more to send.
-    spell: Sample,
-    /// The best samples of the last spell and of this one.
-    rates: [f64; 2],
-    best_spell_rate: f64,
-    poor_spells: u8,
+    began: Instant,
+    arrived: u64,
+    /// Its span is half a round trip, so that a window which is too small shows as a quick bunch of arrivals.
+    gauge: Gauge,
+    /// The start of this period, a stretch of time all through which the sender has had more to send.
+    period: Sample,
+    best_period_rate: f64,
+    poor_periods: u8,
 }
 
 /// How much had arrived in all, at some moment.
@@ -48,17 +48,21 @@ struct Sample {
 }
 
 impl Window {
-    /// The `guess` at the rate stands for one spell.
+    /// The `guess` at the rate stands for one period.
     pub fn new(now: Instant, round_trip: Duration, guess: f64) -> Self {
         Self {
             round_trip,
             idle_at: now,
             full_at: now,
-            arrivals: VecDeque::new(),
-            spell: Sample { at: now, arrived: 0 },
-            rates: [guess.min(FIRST_FLIGHT_BYTES / round_trip.as_secs_f64()), 0.0],
-            best_spell_rate: 0.0,
-            poor_spells: 0,
+            began: now,
+            arrived: 0,
+            gauge: Gauge::new(
+                round_trip / 2,
+                guess.min(FIRST_FLIGHT_BYTES / round_trip.as_secs_f64()) as u64,
+            ),
+            period: Sample { at: now, arrived: 0 },
+            best_period_rate: 0.0,
+            poor_periods: 0,
         }
     }
 
@@ -75,19 +79,20 @@ impl Window {
     pub fn room(&mut self, now: Instant, sent: u64, arrived: u64) -> u64 {
         let (mark, in_flight) = (Sample { at: now, arrived }, sent.saturating_sub(arrived));
         if in_flight == 0 {
-            (self.idle_at, self.arrivals) = (now, VecDeque::new());
-        } else if self.arrivals.back().is_none_or(|last| arrived > last.arrived) {
-            self.take_sample(mark);
+            self.idle_at = now;
+        }
+        if arrived > self.arrived {
+            self.gauge.count(now - self.began, arrived - self.arrived);
+            self.arrived = arrived;
         }
         if now > self.full_at + self.round_trip / 4 {
-            self.spell = mark;
-        } else if now >= self.spell.at + self.round_trip * SPELL_ROUND_TRIPS {
-            self.end_spell(mark);
+            self.period = mark;
+        } else if now >= self.period.at + self.round_trip * PERIOD_ROUND_TRIPS {
+            self.end_period(mark);
         }
         // It opens over one round trip, since all at once it would have to fit in the queue.
         let open_for = self.round_trip.min(now - self.idle_at);
-        let rate = self.rates[0].max(self.rates[1]);
-        let room = HEADROOM_BYTES + GAIN * rate * open_for.as_secs_f64() - in_flight as f64;
+        let room = HEADROOM_BYTES + GAIN * self.gauge.bytes_in(open_for) as f64 - in_flight as f64;
         if room < HEADROOM_BYTES / 2.0 {
             self.full_at = now;
         }
@@ -97,32 +102,24 @@ impl Window {
     /// Whether the window, and not the link, seems to be the limit. It is sized for the least round trip, so
     /// it would starve where that varies widely, or where others fill the queue.
     pub fn is_unsuited(&self) -> bool {
-        self.poor_spells >= POOR_SPELLS
+        self.poor_periods >= POOR_PERIODS
     }
 
-    /// A sample spans less than a round trip, so that a window which is too small shows as a quick bunch of
-    /// arrivals and grows. It counts as at least half of one, so that a late look cannot inflate it by much.
-    fn take_sample(&mut self, mark: Sample) {
-        while self.arrivals.pop_front_if(|old| mark.at - old.at > self.round_trip * 3 / 4).is_some() {}
-        if let Some(old) = self.arrivals.front() {
-            let span = (mark.at - old.at).max(self.round_trip / 2);
-            self.rates[1] = self.rates[1].max((mark.arrived - old.arrived) as f64 / span.as_secs_f64());
-        }
-        self.arrivals.push_back(mark);
-    }
-
-    fn end_spell(&mut self, mark: Sample) {
-        let rate =
-            mark.arrived.saturating_sub(self.spell.arrived) as f64 / (mark.at - self.spell.at).as_secs_f64();
-        self.best_spell_rate = self.best_spell_rate.max(rate);
-        let is_poor = rate < POOR_SHARE * self.rates[1].max(self.best_spell_rate);
-        self.poor_spells = if is_poor { self.poor_spells.saturating_add(1) } else { 0 };
-        (self.spell, self.rates) = (mark, [self.rates[1], 0.0]);
+    fn end_period(&mut self, mark: Sample) {
+        let rate = mark.arrived.saturating_sub(self.period.arrived) as f64
+            / (mark.at - self.period.at).as_secs_f64();
+        self.best_period_rate = self.best_period_rate.max(rate);
+        self.gauge.end_period();
+        let is_poor = rate < POOR_SHARE * self.best_period_rate.max(self.gauge.bytes_per_s() as f64);
+        self.poor_periods = if is_poor { self.poor_periods.saturating_add(1) } else { 0 };
+        self.period = mark;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
     const PACKET_BYTES: u64 = 1448;

@@ -72,9 +72,8 @@ impl Engine {
     pub(super) fn on_stored(&mut self, stored: Stored) {
         self.follower.pay(stored.batch.producer, stored.cost);
         if stored.lane == Lane::Bulk {
-            self.follower.on_fetched(cx!(self));
+            self.follower.on_fetched(self.now);
         } else {
-            self.follower.on_first_copy(cx!(self), stored.size);
             self.side.with_holder(|it| it.on_stored(cx!(self), holder_view!(self), stored));
         }
     }

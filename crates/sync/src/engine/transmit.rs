@@ -21,10 +21,7 @@ impl Engine {
         self.route_news();
         let start = out.len();
         match self.conns.peer(conn) {
-            Some(peer) if self.role == Role::Archive => {
-                self.transmit_in_turn(peer, out);
-                self.speeds.transmit(conn, out);
-            }
+            Some(peer) if self.role == Role::Archive => self.transmit_in_turn(peer, out),
             peer => {
                 self.take_control(conn, out, usize::MAX);
                 // On a slow radio, a TLS record takes seconds, and none of it can be read before its end.
@@ -58,16 +55,24 @@ impl Engine {
         if self.out.queued_bytes(conn) <= SMALL_TALK_BYTES || !peer.is_archive() {
             self.take_control(conn, out, usize::MAX);
         }
-        let has_control = self.out.queued_bytes(conn) > 0;
-        let Some(priority) = has_control.then_some(Priority::Control).or(self.transfer.priority(conn)) else {
-            return self.uplink.end_turn(cx!(self), conn, 0);
-        };
+        let Some(priority) = self.priority(conn) else { return self.uplink.end_turn(cx!(self), conn, 0) };
         let (start, turn_bytes) = (out.len(), self.uplink.begin_turn(cx!(self), conn, priority));
         if turn_bytes > 0 {
             self.take_control(conn, out, turn_bytes);
-            self.transfer.transmit(cx!(self), peer, priority, out, start + turn_bytes);
+            match priority {
+                Priority::Padding => self.speeds.transmit(out, turn_bytes),
+                _ => self.transfer.transmit(cx!(self), peer, priority, out, start + turn_bytes),
+            }
             self.uplink.end_turn(cx!(self), conn, out.len() - start);
         }
+    }
+
+    /// That of what a connection has to send next, if it has anything.
+    fn priority(&self, conn: ConnId) -> Option<Priority> {
+        if self.out.queued_bytes(conn) > 0 {
+            return Some(Priority::Control);
+        }
+        self.transfer.priority(conn).or(self.speeds.has_padding_for(conn).then_some(Priority::Padding))
     }
 
     /// A connection that was closed with a flush still has its last messages here.

@@ -79,7 +79,7 @@ impl Scene {
         let (end, uplink, mut sent) = (self.kit.now + time, Uplink::default(), Vec::new());
         while self.kit.now < end {
             self.kit.advance(STEP);
-            self.follower.keep_house(&mut self.kit.cx(), Duration::ZERO);
+            self.follower.keep_house(&mut self.kit.cx());
             self.follower.tick(&mut self.kit.cx(), &NothingArrives, &uplink);
             for (peer, &conn) in self.peers.iter().enumerate() {
                 for message in self.kit.sent(conn) {

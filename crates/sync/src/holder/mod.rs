@@ -68,10 +68,6 @@ enum Asker {
 }
 
 impl Holder {
-    pub fn usual_wait(&self) -> Duration {
-        self.usual_wait.get()
-    }
-
     /// A first copy has been written: a publisher's is relayed, and a partner's is signed for.
     pub fn on_stored(&mut self, cx: &mut Cx, view: View, Stored { sender, batch, size, .. }: Stored) {
         if sender.is_archive() {

@@ -151,9 +151,8 @@ impl Holder {
         let visitors = &self.visits.visitors;
         let uncleared = visitors.values().filter(|visitor| visitor.lacks_quorum()).count();
         let wait = QUEUE_STEP * (self.relays.len() + uncleared) as u32;
-        // A queue is worth waiting in only if it can move, and would be as long elsewhere.
-        let is_worth_waiting =
-            cx.has_quorum && cx.conns.archives().count() >= COPIES - 1 && !view.load.is_lagging();
+        // A queue is worth waiting in only if it can move.
+        let is_worth_waiting = cx.has_quorum && cx.conns.archives().count() >= COPIES - 1;
         let wait = if is_worth_waiting && wait > SHORT_WAIT { wait } else { Duration::ZERO };
         let is_active = |conn, visitor: &Visitor| {
             cx.conns.get(conn).is_some_and(|open| visitor.is_active(view, conn, open))

@@ -4,44 +4,33 @@
 
 use std::time::Duration;
 
-use super::gauge::{Average, Gauge};
+use super::{FIRST_BYTES_PER_S, Gauge, LEAST_BYTES_PER_S};
 use crate::Now;
+use crate::limits::HOUSEKEEPING;
 
 /// Open requests may bring what the line carries in this long.
-pub const ASKED_AHEAD: Duration = Duration::from_secs(1);
-/// First copies at this rate are a drain.
-const DRAIN_BYTES_PER_S: f64 = 100e3;
+const ASKED_AHEAD: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
-pub(crate) struct Downlink {
-    all: Gauge,
-    first_copies: Average,
+pub(crate) struct Downlink(Gauge);
+
+impl Default for Downlink {
+    fn default() -> Self {
+        Self(Gauge::new(ASKED_AHEAD / 2, FIRST_BYTES_PER_S))
+    }
 }
 
 impl Downlink {
     pub fn count(&mut self, now: Now, bytes: u64) {
-        self.all.count(now, bytes);
+        self.0.count(now, bytes);
     }
 
-    /// Bytes that have been counted were those of a first copy.
-    pub fn note_first_copy(&mut self, now: Now, bytes: u64) {
-        self.first_copies.count(now, bytes);
-    }
-
-    pub fn note_spent(&mut self, now: Now) {
-        self.all.note_spent(now);
-    }
-
-    pub fn first_copy_bytes_per_s(&self, now: Now) -> f64 {
-        self.first_copies.bytes_per_s(now)
-    }
-
-    pub fn is_draining(&self, now: Now) -> bool {
-        self.first_copy_bytes_per_s(now) > DRAIN_BYTES_PER_S
+    /// Housekeeping has found the budget spent.
+    pub fn note_spent(&mut self) {
+        self.0.note_wanted(HOUSEKEEPING);
     }
 
     /// How much open requests may bring in all.
     pub fn budget_bytes(&self) -> u64 {
-        self.all.bytes_in(ASKED_AHEAD)
+        self.0.bytes_in(ASKED_AHEAD).max(LEAST_BYTES_PER_S)
     }
 }

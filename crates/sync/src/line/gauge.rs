@@ -1,79 +1,94 @@
-//! What one direction of the line carries, from the bytes that have crossed it.
+//! The one estimator of what a link carries: the best rate that it has lately reached.
+//!
+//! A *sample* is what has arrived over the last `span`. The best sample stands for its own *period* and the next.
+//! A period runs only while the link is wanted, since only then does a lower rate show that it carries less.
+//! So a longer span is slower to rise and less easily inflated, and a longer period is slower to fall.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::Now;
 
-/// What a line is taken to carry at first. Its budget multiplies each second in which it is all used, so a
-/// low guess costs little. A high one puts seconds of bytes ahead of a thin line's heartbeats.
-const FIRST_BYTES_PER_S: f64 = 200e3;
-/// The time over which bytes are averaged.
-const MEMORY: Duration = Duration::from_millis(500);
-/// A line is never taken to carry less than this.
-const LEAST_BYTES_PER_S: f64 = 4e3;
-/// What is left of the best rate after a round of housekeeping in which it was wanted and not reached.
-const DECAY: f64 = 0.85;
-/// A line is full while it carries this share of its best rate.
-const FULL_SHARE: f64 = 0.75;
+const SPANS_PER_PERIOD: u32 = 4;
+/// Arrivals that are closer together than this part of a span share a mark.
+const MARKS_PER_SPAN: u32 = 16;
 
-/// A rate, averaged over the last [`MEMORY`].
-#[derive(Default)]
-pub(super) struct Average {
-    bytes_per_s: f64,
-    as_of: Now,
-}
-
-impl Average {
-    pub fn count(&mut self, now: Now, bytes: u64) {
-        self.bytes_per_s = self.bytes_per_s(now) + bytes as f64 / MEMORY.as_secs_f64();
-        self.as_of = now;
-    }
-
-    pub fn bytes_per_s(&self, now: Now) -> f64 {
-        self.bytes_per_s * (-(now - self.as_of).div_duration_f64(MEMORY)).exp()
-    }
-}
-
-/// The best rate that the line has lately reached.
-pub(super) struct Gauge {
-    recent: Average,
-    best_bytes_per_s: f64,
-}
-
-impl Default for Gauge {
-    fn default() -> Self {
-        Self { recent: Average::default(), best_bytes_per_s: FIRST_BYTES_PER_S }
-    }
+/// Estimates a link's rate from the bytes that have crossed it.
+///
+/// ```
+/// # use std::time::Duration;
+/// let second = Duration::from_secs(1);
+/// let mut gauge = blindmesh_sync::Gauge::new(second, 0);
+/// (0..10).for_each(|n| gauge.count(n * second, 5_000));
+/// assert_eq!(gauge.bytes_per_s(), 5_000);
+/// ```
+#[derive(Clone, Debug, Default)]
+pub struct Gauge {
+    span: Duration,
+    total_bytes: u64,
+    /// Recent moments, each with the total by then.
+    marks: VecDeque<(Now, u64)>,
+    /// The best samples of the last period and of this one.
+    best_bytes_per_s: [u64; 2],
+    period_so_far: Duration,
 }
 
 impl Gauge {
+    /// The guess stands for one period.
+    pub fn new(span: Duration, guess_bytes_per_s: u64) -> Self {
+        Self { span, best_bytes_per_s: [guess_bytes_per_s, 0], ..Self::default() }
+    }
+
+    /// For a link whose round trip is found on the way.
+    pub fn set_span(&mut self, span: Duration) {
+        self.span = span;
+    }
+
+    /// The estimate.
     pub fn bytes_per_s(&self) -> u64 {
-        self.best_bytes_per_s as u64
+        self.best_bytes_per_s[0].max(self.best_bytes_per_s[1])
     }
 
-    /// What the line carries in this long.
+    /// What the link carries in this long.
     pub fn bytes_in(&self, time: Duration) -> u64 {
-        (self.best_bytes_per_s * time.as_secs_f64()) as u64
+        (self.bytes_per_s() as f64 * time.as_secs_f64()) as u64
     }
 
-    pub fn is_full(&self, now: Now) -> bool {
-        self.recent.bytes_per_s(now) > FULL_SHARE * self.best_bytes_per_s
+    /// The present sample. It runs from an earlier arrival, so that large packets do not inflate it, and counts
+    /// as at least a span long, so that a bunch of them does not.
+    pub fn recent_bytes_per_s(&self, now: Now) -> u64 {
+        let Some(&(at, bytes)) = self.marks.get(self.count_old_marks(now)) else { return 0 };
+        let time = now.saturating_sub(at).max(self.span);
+        ((self.total_bytes - bytes) as f64 / time.as_secs_f64()) as u64
     }
 
-    /// The line has been measured by other means.
-    pub fn set(&mut self, bytes_per_s: u64) {
-        self.best_bytes_per_s = LEAST_BYTES_PER_S.max(bytes_per_s as f64);
-    }
-
-    /// These bytes have crossed the line.
+    /// These bytes have crossed the link. With none, it only says that a sample may begin here.
     pub fn count(&mut self, now: Now, bytes: u64) {
-        self.recent.count(now, bytes);
-        self.best_bytes_per_s = self.best_bytes_per_s.max(self.recent.bytes_per_s);
+        self.total_bytes += bytes;
+        self.marks.drain(..self.count_old_marks(now));
+        if self.marks.back().is_none_or(|&(at, _)| now > at + self.span / MARKS_PER_SPAN) {
+            self.marks.push_back((now, self.total_bytes));
+        }
+        if bytes > 0 {
+            self.best_bytes_per_s[1] = self.best_bytes_per_s[1].max(self.recent_bytes_per_s(now));
+        }
     }
 
-    /// Housekeeping has found the budget spent. Only then does a lower rate show that the line is thinner.
-    pub fn note_spent(&mut self, now: Now) {
-        let reached = self.recent.bytes_per_s(now).max(LEAST_BYTES_PER_S);
-        self.best_bytes_per_s = reached.max(self.best_bytes_per_s * DECAY);
+    /// The link has had as much as it could take for this long.
+    pub fn note_wanted(&mut self, time: Duration) {
+        self.period_so_far += time;
+        if self.period_so_far >= self.span * SPANS_PER_PERIOD {
+            self.end_period();
+        }
+    }
+
+    /// Forgets all but this period's best sample.
+    pub fn end_period(&mut self) {
+        self.best_bytes_per_s = [self.best_bytes_per_s[1], 0];
+        self.period_so_far = Duration::ZERO;
+    }
+
+    fn count_old_marks(&self, now: Now) -> usize {
+        self.marks.partition_point(|&(at, _)| at + self.span * 3 / 2 < now)
     }
 }

@@ -12,5 +12,12 @@ mod gauge;
 mod tests;
 mod uplink;
 
-pub(crate) use downlink::{ASKED_AHEAD, Downlink};
+pub(crate) use downlink::Downlink;
+pub use gauge::Gauge;
 pub(crate) use uplink::{Priority, Uplink};
+
+/// What a line is taken to carry at first. A budget multiplies with each round trip in which it is all used, so a
+/// low guess costs little. A high one puts seconds of bytes ahead of a thin line's heartbeats.
+const FIRST_BYTES_PER_S: u64 = 200_000;
+/// A line is never taken to carry less than this.
+const LEAST_BYTES_PER_S: u64 = 4_000;

@@ -7,9 +7,9 @@
 
 use std::time::Duration;
 
-use super::gauge::Gauge;
+use super::{FIRST_BYTES_PER_S, Gauge, LEAST_BYTES_PER_S};
 use crate::cx::Cx;
-use crate::limits::{SILENCE, TRANSMIT_BYTES};
+use crate::limits::{HOUSEKEEPING, SILENCE, TRANSMIT_BYTES};
 use crate::peers::Conn;
 use crate::{ConnId, Now};
 
@@ -35,13 +35,14 @@ pub(crate) enum Priority {
     Urgent,
     /// Further copies.
     Bulk,
+    /// What is sent only to measure the line.
+    Padding,
 }
 
 impl Priority {
-    const ALL: [Self; 3] = [Self::Control, Self::Urgent, Self::Bulk];
+    const ALL: [Self; 4] = [Self::Control, Self::Urgent, Self::Bulk, Self::Padding];
 }
 
-#[derive(Default)]
 pub(crate) struct Uplink {
     gauge: Gauge,
     /// The connections that have something to send or in flight, in the order in which they came.
@@ -117,18 +118,30 @@ impl Flow {
     }
 }
 
+impl Default for Uplink {
+    fn default() -> Self {
+        Self::new(None)
+    }
+}
+
 impl Uplink {
-    pub fn bytes_per_s(&self) -> u64 {
-        self.gauge.bytes_per_s()
+    /// It starts from the speed that was declared or last measured, if there is one.
+    pub fn new(bytes_per_s: Option<u64>) -> Self {
+        let gauge = Gauge::new(IN_FLIGHT, bytes_per_s.unwrap_or(FIRST_BYTES_PER_S));
+        let (queue, handed_over_bytes, wait, waited_at, has_run_low) = Default::default();
+        Self { gauge, queue, handed_over_bytes, wait, waited_at, has_run_low }
     }
 
-    /// The line has been measured, or its operator has declared it.
-    pub fn set_bytes_per_s(&mut self, bytes_per_s: u64) {
-        self.gauge.set(bytes_per_s);
+    pub fn bytes_per_s(&self) -> u64 {
+        self.gauge.bytes_per_s().max(LEAST_BYTES_PER_S)
     }
 
     pub fn budget_bytes(&self) -> u64 {
-        self.gauge.bytes_in(IN_FLIGHT)
+        self.bytes_in(IN_FLIGHT)
+    }
+
+    fn bytes_in(&self, time: Duration) -> u64 {
+        (self.bytes_per_s() as f64 * time.as_secs_f64()) as u64
     }
 
     /// How long connections have lately had to wait for the line. Zero, unless that was long.
@@ -182,11 +195,12 @@ impl Uplink {
         }
         self.gauge.count(cx.now, arrived_bytes);
         let stalls_at = self.stalls_at(cx.now);
+        let place_bytes = self.bytes_in(LONGEST_PLACE).min(TRANSMIT_BYTES as u64);
         let flow = &mut self.queue[index];
         (flow.unacknowledged_bytes, flow.stalls_at) = (bytes, stalls_at);
         flow.arrived_bytes += arrived_bytes;
         // It keeps its place for about a parcel, which is of no use to anybody until it is whole.
-        if flow.arrived_bytes >= self.gauge.bytes_in(LONGEST_PLACE).min(TRANSMIT_BYTES as u64) {
+        if flow.arrived_bytes >= place_bytes {
             (flow.since, flow.arrived_bytes) = (cx.now, 0);
             self.queue[index..].rotate_left(1);
             self.handed_over_bytes = self.moving(cx.now).map(Flow::cost_bytes).sum();
@@ -197,12 +211,13 @@ impl Uplink {
     pub fn housekeeping(&mut self, cx: &mut Cx) {
         self.advance(cx);
         let now = cx.now;
-        let waiting = self.moving(now).filter(|flow| flow.state == State::Waiting);
+        let is_padding = |flow: &Flow| flow.priority == Priority::Padding;
+        let waiting = self.moving(now).filter(|flow| flow.state == State::Waiting && !is_padding(flow));
         let longest = waiting.map(|flow| now - flow.since).max();
         // If connections wait only for our processor, all is acknowledged by the time that we look.
         let was_full = !std::mem::take(&mut self.has_run_low);
-        if was_full {
-            self.gauge.note_spent(now);
+        if was_full || self.moving(now).any(is_padding) {
+            self.gauge.note_wanted(HOUSEKEEPING);
         }
         // Whatever its cause, a peer has to be told of a wait before it takes that for silence.
         if let Some(longest) = longest.filter(|&longest| was_full || longest > SILENCE / 2) {
@@ -276,14 +291,10 @@ impl Uplink {
         if is_first && (has_taken_over || equals_bytes < self.handed_over_bytes) {
             return true;
         }
-        // Nobody waits for a lower priority.
-        let rivals = self.moving(now).filter(|flow| flow.priority <= next.priority).map(Flow::cost_bytes);
-        if self.gauge.is_full(now) {
-            // One more parcel would slow down those that have begun, so it waits until they are nearly done.
-            rivals.sum::<u64>() < if next.has_begun() { budget_bytes } else { budget_bytes / 2 }
-        } else {
-            // The bytes may be waiting for a slow peer, and not for our line, so none counts for more than half.
-            rivals.map(|bytes| bytes.min(budget_bytes.div_ceil(2))).sum::<u64>() < budget_bytes
-        }
+        // Nobody waits for a lower priority. Bytes may be waiting for a slow peer, so none counts for more than half.
+        let rivals = self.moving(now).filter(|flow| flow.priority <= next.priority);
+        let rivals_bytes: u64 = rivals.map(|flow| flow.cost_bytes().min(budget_bytes.div_ceil(2))).sum();
+        // One more parcel would slow down those that have begun, so it needs more room.
+        rivals_bytes < if next.has_begun() { budget_bytes } else { budget_bytes * 3 / 4 }
     }
 }

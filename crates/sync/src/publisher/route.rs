@@ -21,8 +21,6 @@ use crate::{ConnId, Now};
 /// This many failures in a row are retried at once. They are what a storm looks like.
 const FREE_FAILURES: u32 = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
-/// How many archives in a row may send us elsewhere. They might all be behind.
-const MOVES: u32 = 2;
 /// A gateway hears nothing of an archive that it has left, so it has no reason to go back soon.
 const PENALTY: Duration = Duration::from_secs(365 * 24 * 3600);
 const HOME_FILE: &str = "home";
@@ -51,7 +49,7 @@ pub(super) struct Route {
     unconvincing: BTreeSet<MachineId>,
 
     referral: Referral,
-    /// The last archive to have said that its own line is thin.
+    /// The last archive to have said that its own line is thin, or to have shown it.
     thin: Option<MachineId>,
 
     dials: Dials,
@@ -62,9 +60,10 @@ pub(super) struct Route {
     failures: u32,
     /// The sessions among those. Dials fail whenever the link is down, which says nothing against home.
     hangups: u32,
-    /// How often we left an archive for being slow: by our own judgement, and by its.
+    /// How often we left an archive for being slow.
     crawls: u32,
-    moves: u32,
+    /// We have left a thin archive for this backlog. If the next is thin too, no fast one is in reach.
+    has_moved: bool,
 }
 
 /// The line.
@@ -169,6 +168,14 @@ impl Route {
         self.thin = self.home.filter(|_| is_home_thin);
     }
 
+    /// Home makes us wait. If it was called fast, that was not so.
+    pub fn on_queue(&mut self, cx: &mut Cx) {
+        if let Some(home) = self.home.filter(|&home| self.referral.names(home)) {
+            self.referral.strike_out(cx, home);
+            self.thin = Some(home);
+        }
+    }
+
     /// Home has nothing that was cut short, so if its line is thin, the next session begins elsewhere.
     pub fn give_up_thin_home(&mut self) {
         if self.home == self.thin {
@@ -178,13 +185,12 @@ impl Route {
 
     /// Whether to heed an archive that sends us elsewhere.
     pub fn may_move(&mut self) -> bool {
-        self.moves = self.moves.saturating_add(1);
-        self.moves <= MOVES
+        !std::mem::replace(&mut self.has_moved, true)
     }
 
     /// There is nothing to publish.
     pub fn on_idle(&mut self) {
-        self.moves = 0;
+        self.has_moved = false;
     }
 
     pub fn on_session_ended(&mut self, cx: &mut Cx, was_waiting: bool, next_visit: Now) {

@@ -107,7 +107,7 @@ impl Upload<'_> {
     fn offer(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) -> bool {
         let lane = if self.flights.get_mut(index).is_large() { Lane::UrgentLarge } else { small_lane };
         let is_taken = self.flights.iter().any(|it| matches!(it.stage, Stage::Sending(_)) && it.lane == lane);
-        let (departure, flight) = (self.flights.pace().depart(cx.now), self.flights.get_mut(index));
+        let flight = self.flights.get_mut(index);
         // Bodies give nothing away, so new ones fill the round trip that the roster check takes.
         if is_taken || !flight.is_new && !self.session.is_welcomed() {
             return false;
@@ -115,7 +115,7 @@ impl Upload<'_> {
         let (contents, offset) = (flight.contents(), self.session.resume_at(flight.contents()));
         tracing::debug!(first = flight.positions().start, size = contents.size(), offset, "offering a batch");
         wire::put_message(self.out, &Message::Offer { lane, contents, offset, producer: None });
-        (flight.lane, flight.departure) = (lane, (offset == 0).then_some(departure));
+        (flight.lane, flight.departure) = (lane, (offset == 0).then_some(cx.now));
         if flight.begin_attempt(offset) {
             self.route.on_success();
         }

@@ -1,7 +1,7 @@
 //! How fast each archive's uplink is, and which are too thin to take first copies while others can.
 //!
 //! A first archive sends on twice what it is sent, so it is the upward speed that counts. Each archive
-//! measures its own in a `trial`, unless its operator has declared it, and tells the others. None passes on
+//! reads its own gauge after a `trial`, unless its operator has declared it, and tells the others. None passes on
 //! another's, so none can slander another to the rest. A thin archive is the last choice as a partner or a
 //! standby, and gateways are *referred* to fast ones.
 
@@ -17,6 +17,7 @@ use blindmesh_seal::MachineId;
 use self::trial::Trial;
 use crate::cx::Cx;
 use crate::limits::COPIES;
+use crate::line::Uplink;
 use crate::peers::succession;
 use crate::refusal::Handled;
 use crate::statement::key_prefix;
@@ -39,32 +40,24 @@ const FILE: &str = "uplink";
 #[derive(Default)]
 pub(crate) struct Speeds {
     ours: Option<u64>,
-    /// Whether the uplink's budget has yet to be told of it.
-    is_news: bool,
     /// What the connected archives have said of themselves.
     theirs: BTreeMap<ConnId, u64>,
     /// A line that is no faster than this is thin.
     thin_up_to: Option<u64>,
-    /// `None` if the speed is declared, or this is no archive.
     trial: Option<Trial>,
+    /// `None` if the speed is declared, or this is no archive.
+    next_trial: Option<Now>,
     /// The archives with which it may be made, each from this time on.
     peers: BTreeMap<ConnId, Now>,
-    /// What the last trial found, or zero if there has been none since the start.
-    last_result: u64,
 }
 
 impl Speeds {
-    /// An archive goes by what it remembers until its first trial is over.
-    pub fn start(&mut self, cx: &mut Cx) {
+    /// An archive goes by what it remembers until its first trial is over. Gives that speed.
+    pub fn start(&mut self, cx: &mut Cx) -> Option<u64> {
         let declared = cx.config.uplink_bytes_per_s.map(believed);
         self.ours = declared.or(cx.load_state(FILE));
-        self.is_news = true;
-        self.trial = declared.is_none().then(|| Trial::starting_at(cx.now));
-    }
-
-    /// Our speed, if that has changed since the last call.
-    pub fn take_news(&mut self) -> Option<u64> {
-        if std::mem::take(&mut self.is_news) { self.ours } else { None }
+        self.next_trial = declared.is_none().then_some(cx.now);
+        self.ours
     }
 
     pub fn status(&self) -> Option<UplinkStatus> {
@@ -109,30 +102,31 @@ impl Speeds {
         Ok(())
     }
 
-    pub fn on_padding_received(&mut self, cx: &mut Cx, archive: ConnId, burst: u64) -> Handled {
-        if let Some(trial) = &mut self.trial {
-            trial.on_acknowledged(cx.now, archive, burst);
-        }
-        self.advance_trial(cx);
-        Ok(())
-    }
-
     pub fn on_closed(&mut self, conn: ConnId) {
         self.theirs.remove(&conn);
         self.peers.remove(&conn);
     }
 
-    /// Appends any padding for a connection. It has to be outside the line's budget, or it would measure that.
-    pub fn transmit(&mut self, conn: ConnId, out: &mut Vec<u8>) {
+    pub fn has_padding_for(&self, conn: ConnId) -> bool {
+        self.trial.as_ref().is_some_and(|trial| trial.has_padding_for(conn))
+    }
+
+    /// Appends padding, for a turn on the line.
+    pub fn transmit(&mut self, out: &mut Vec<u8>, turn_bytes: usize) {
         if let Some(trial) = &mut self.trial {
-            trial.transmit(conn, out);
+            trial.transmit(out, turn_bytes);
         }
     }
 
     /// `objects_of` gives how many objects an archive claims, if it is live.
-    pub fn keep_house(&mut self, cx: &mut Cx, objects_of: impl Fn(MachineId) -> Option<u64>) {
+    pub fn keep_house(
+        &mut self,
+        cx: &mut Cx,
+        uplink: &Uplink,
+        objects_of: impl Fn(MachineId) -> Option<u64>,
+    ) {
         self.note_peers(cx, objects_of);
-        self.advance_trial(cx);
+        self.advance_trial(cx, uplink);
         let mut speeds: Vec<_> = self.dialable(cx).map(|(_, speed)| speed).collect();
         speeds.extend(self.ours.filter(|_| listens(cx, cx.me())));
         speeds.sort_unstable_by(|a, b| b.cmp(a));
@@ -159,30 +153,21 @@ impl Speeds {
         }
     }
 
-    fn advance_trial(&mut self, cx: &mut Cx) {
-        let Some(mut trial) = self.trial.take() else { return };
+    fn advance_trial(&mut self, cx: &mut Cx, uplink: &Uplink) {
         let now = cx.now;
-        trial.advance(
-            cx,
-            self.peers.iter().filter(|&(_, &usable_at)| usable_at <= now).map(|(&conn, _)| conn),
-        );
-        if let Some(result) = trial.result() {
-            // One trial may have met a storm, so it takes two in a row to lower what this process has measured.
-            self.set_ours(cx, result.max(self.last_result));
-            self.last_result = result;
-            trial = Trial::starting_at(cx.now + TRIAL_EVERY);
-        } else if let Some(estimate) = trial.estimate().filter(|&estimate| Some(estimate) > self.ours) {
-            self.set_ours(cx, estimate);
+        if self.trial.take_if(|trial| trial.is_over(now)).is_some() {
+            self.next_trial = Some(now + TRIAL_EVERY);
+            self.set_ours(cx, believed(uplink.bytes_per_s()));
+        } else if self.trial.is_none() && self.next_trial.is_some_and(|at| now >= at) {
+            let peers = self.peers.iter().filter(|&(_, &usable_at)| usable_at <= now);
+            self.trial = Trial::begin(cx, peers.map(|(&conn, _)| conn).collect());
         }
-        self.trial = Some(trial);
     }
 
     fn set_ours(&mut self, cx: &mut Cx, speed: u64) {
-        let speed = believed(speed);
-        // If nothing at all was acknowledged, that is more likely the peers' doing.
-        if speed > 0 && self.ours != Some(speed) {
+        if self.ours != Some(speed) {
             tracing::info!(bytes_per_s = speed, "the uplink carries at least this much");
-            (self.ours, self.is_news) = (Some(speed), true);
+            self.ours = Some(speed);
             cx.save_state(FILE, &self.ours);
             cx.send_all(&cx.conns.archive_ids(), &Message::Speed(speed));
         }

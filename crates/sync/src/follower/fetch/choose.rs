@@ -13,7 +13,7 @@ use crate::ConnId;
 use crate::cx::Cx;
 use crate::follower::Claims;
 use crate::follower::need::{Need, Ours, depths};
-use crate::limits::{ALARM_GRACE, COPIES, RELAY_GRACE};
+use crate::limits::{ALARM_GRACE, COPIES, RECEIPTS_DUE, RELAY_GRACE};
 use crate::wire::Lane;
 
 /// How long an offer waits for the claims of the archives that have just signed for it.
@@ -132,7 +132,10 @@ impl Fetcher {
                 ALARM_GRACE
             }
             // What an archive had before we met is not being relayed to us, and safe objects would take the line.
-            Role::Archive if cx.now >= self.met_at + RELAY_GRACE => RELAY_GRACE,
+            Role::Archive if cx.now < self.met_at + RELAY_GRACE => Duration::ZERO,
+            // In a storm relays are slow, and have-lists late. If all asked, relays would be slower still.
+            Role::Archive if self.pause.is_upload_arriving(cx.now) => RECEIPTS_DUE,
+            Role::Archive => RELAY_GRACE,
             _ => Duration::ZERO,
         }
     }

@@ -5,13 +5,13 @@
 //! is a long gap cut into stripes, for several archives at once. No two overlap: each byte comes once.
 //!
 //! `schedule` gives a producer its turn, `choose` says what to ask for and `source` whom, and `request` sees
-//! it through. No more is asked for than our line carries, and `throttle` may set a slower pace still.
+//! it through. No more is asked for than our line carries, and `pause` lets first copies go first.
 
 mod choose;
+mod pause;
 mod request;
 mod schedule;
 mod source;
-mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -19,9 +19,9 @@ use std::time::Duration;
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 
+use self::pause::Pause;
 use self::request::{ObjectSize, Request};
 use self::source::Source;
-use self::throttle::Throttle;
 use super::need::{Need, Ours};
 use super::{Arrivals, Claims, Load, SuspectBytes};
 use crate::cx::Cx;
@@ -46,7 +46,7 @@ pub(crate) struct Fetcher {
     /// By producer and number.
     open: BTreeMap<(MachineId, u64), Request>,
     object_size: ObjectSize,
-    throttle: Throttle,
+    pause: Pause,
     sources: BTreeMap<ConnId, Source>,
     /// What each connected publisher could send again, and when it said so.
     offers: BTreeMap<ConnId, (Vec<Run>, Now)>,
@@ -190,6 +190,15 @@ impl Fetcher {
     pub fn reconsider_all_claims(&mut self, cx: &mut Cx) {
         self.next_reconsidering = cx.now;
         self.fetch_soon(cx);
+    }
+
+    /// Part of a batch has arrived on its way to three archives.
+    pub fn on_first_copy(&mut self, now: Now, bytes: usize) {
+        self.pause.note_first_copy(now, bytes);
+    }
+
+    pub fn on_fetched(&mut self, now: Now) {
+        self.pause.note_fetching(now);
     }
 
     pub fn fetch_soon(&self, cx: &mut Cx) {

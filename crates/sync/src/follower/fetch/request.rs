@@ -103,9 +103,6 @@ impl Fetcher {
         let request = self.take_request(conn, number);
         let (source, received) = (self.sources.entry(conn).or_default(), view.arrivals.bulk_bytes(conn));
         let bytes = received - std::mem::replace(&mut source.served_bytes, received);
-        if let Some((_, request)) = &request {
-            source.note_answer(cx.now, request.asked_at);
-        }
         source.served_at = cx.now;
         let declined = source.declined.take();
         let Some((producer, request)) = request else { return };

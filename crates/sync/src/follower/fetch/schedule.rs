@@ -3,8 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindmesh_seal::MachineId;
-
 use super::{Choice, Fetcher, SHARES, View};
 use crate::cx::Cx;
 use crate::follower::{Load, follows, producers};
@@ -39,31 +37,36 @@ impl Fetcher {
         if (self.ranked.is_empty() || is_stale) && self.can_fetch(cx, view) && cx.is_due(self.next_ranking) {
             self.rank_producers(cx, view);
         }
+        self.ask_in_turn(cx, view);
+        if self.ranked.is_empty() && self.open.is_empty() {
+            self.pause.note_idle(cx.now);
+        }
+    }
+
+    fn ask_in_turn(&mut self, cx: &mut Cx, view: &View) {
         while self.can_fetch(cx, view)
-            && !self.must_rest(cx, view)
             && let Some(producer) = self.ranked.pop()
         {
-            while self.can_fetch(cx, view) && self.fetch(cx, view, producer).is_some() {}
+            let Some(Choice { need, sources, copies }) = self.choose(cx, view, producer) else { continue };
+            // What is short of copies never waits, if we would be one.
+            let is_urgent = copies < COPIES && cx.config.keep == Keep::All;
+            if !is_urgent && !cx.is_due(self.pause.ends_at()) {
+                return self.ranked.push(producer);
+            }
+            let Some(source) = self.pick_source(cx, view, sources) else {
+                self.passed_over.push_back(producer);
+                continue;
+            };
+            self.ask(cx, view, producer, source, need, copies);
+            // A refill takes no rests.
+            if view.is_caught_up {
+                self.pause.note_fetching(cx.now);
+                self.pause.rest_for(cx.now, cx.lateness.rest());
+            }
+            if self.spare_requests(producer) > 0 {
+                self.ranked.push(producer);
+            }
         }
-        if self.ranked.is_empty() && self.open.is_empty() {
-            self.throttle.note_idle(cx.now);
-        }
-    }
-
-    /// Counts a request, or a batch that it brought. A refill is not held back, nor is a drain's spreading.
-    pub fn note_fetching(&mut self, cx: &Cx, load: &Load, is_caught_up: bool) {
-        if load.is_trickling(cx.now) && is_caught_up {
-            self.throttle.charge(cx.now);
-        }
-    }
-
-    /// Whether the producer whose turn it is has to wait. What is short of copies never does, if we would be one.
-    fn must_rest(&mut self, cx: &mut Cx, view: &View) -> bool {
-        let (rest, next) = (self.throttle.rest(cx.now), self.ranked.last().copied());
-        let Some((until, producer)) = rest.zip(next) else { return false };
-        cx.wake_by(until);
-        let keeps_copies = cx.config.keep == Keep::All;
-        !keeps_copies || self.choose(cx, view, producer).is_some_and(|choice| choice.copies >= COPIES)
     }
 
     /// Whether the open requests take up the downlink's budget. One that waits in a queue takes none of it, and
@@ -90,36 +93,17 @@ impl Fetcher {
     /// Fewest copies first, and among equals whoever has waited longest. Each node shuffles that order a
     /// little, so that they do not all ask a lone holder for the same, and can then serve each other.
     fn rank_producers(&mut self, cx: &mut Cx, view: &View) {
-        let is_yielding = view.load.is_yielding(cx.now);
         let idle = self.pending.iter().filter(|&(&producer, _)| self.spare_requests(producer) > 0);
         let idle: Vec<_> = idle.map(|(&producer, pending)| (producer, pending.since)).collect();
         let mut ranked = Vec::new();
         for &(producer, since) in &idle {
             let Some(Choice { copies, .. }) = self.choose(cx, view, producer) else { continue };
-            if copies < COPIES || !is_yielding {
-                let place = since + cx.random_time(SHUFFLE);
-                ranked.push((copies.min(COPIES), place, producer));
-            }
+            ranked.push((copies.min(COPIES), since + cx.random_time(SHUFFLE), producer));
         }
         ranked.sort_unstable_by(|a, b| b.cmp(a));
         self.passed_over.clear();
         self.ranked = ranked.into_iter().map(|(.., producer)| producer).collect();
         self.next_ranking =
             cx.now + RANK_EVERY.max(RANK_PAUSE_PER_PRODUCER * idle.len().try_into().unwrap_or(u32::MAX));
-    }
-
-    /// `None` if there is nothing to ask for, or nobody to ask.
-    fn fetch(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Option<()> {
-        let Choice { need, sources, copies } = self.choose(cx, view, producer)?;
-        let Some(source) = self.pick_source(cx, view, sources) else {
-            self.passed_over.push_back(producer);
-            return None;
-        };
-        self.ask(cx, view, producer, source, need, copies);
-        self.note_fetching(cx, view.load, view.is_caught_up);
-        if view.is_caught_up {
-            self.throttle.rest_for(cx.now, cx.lateness.rest());
-        }
-        Some(())
     }
 }

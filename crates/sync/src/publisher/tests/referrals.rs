@@ -46,7 +46,7 @@ fn a_large_backlog_leaves_a_thin_archive_at_once_and_a_small_one_at_the_next_dia
         let conn = gateway.check_in(thin);
         gateway.upload(conn);
         gateway.refer(conn, &[fast]);
-        assert_eq!(gateway.dialled(2 * SECOND).first() == Some(&kit::id(fast)), is_moved);
+        assert_eq!(gateway.kit.news().iter().any(|news| matches!(news, News::Close { .. })), is_moved);
 
         gateway.hang_up(conn);
         gateway.publisher.on_nudge(&mut gateway.kit.cx());
