@@ -196,6 +196,19 @@ mod tests {
     }
 
     #[test]
+    fn the_window_grows_even_if_each_acknowledgement_covers_all_that_is_in_flight() {
+        let (start, round_trip) = (Instant::now(), Duration::from_millis(150));
+        let (mut window, mut sent, mut arrived) = (Window::new(start, round_trip, 0.0), 0, 0);
+        for look in 0..40 * 8 {
+            if look % 8 == 0 {
+                arrived = sent;
+            }
+            sent += window.room(start + round_trip * look / 8, sent, arrived) / PACKET_BYTES * PACKET_BYTES;
+        }
+        assert!(sent - arrived > 20 * PACKET_BYTES, "{}", sent - arrived);
+    }
+
+    #[test]
     fn a_pause_is_not_taken_for_a_slow_link_nor_followed_by_a_burst() {
         let mut upload = Upload::new(600, 0.0);
         upload.play(32_000.0, 20);
