@@ -19,7 +19,6 @@ use crate::cx::Cx;
 use crate::limits::COPIES;
 use crate::line::Uplink;
 use crate::peers::succession;
-use crate::refusal::Handled;
 use crate::statement::key_prefix;
 use crate::wire::Message;
 use crate::{ConnId, Now, UplinkStatus};
@@ -97,9 +96,8 @@ impl Speeds {
         }
     }
 
-    pub fn on_speed(&mut self, archive: ConnId, speed: u64) -> Handled {
+    pub fn on_speed(&mut self, archive: ConnId, speed: u64) {
         self.theirs.insert(archive, believed(speed));
-        Ok(())
     }
 
     pub fn on_closed(&mut self, conn: ConnId) {

@@ -29,7 +29,7 @@ impl Archive {
 
     fn hear(&mut self, theirs: [u64; 4]) {
         for (&conn, speed) in self.peers.iter().zip(theirs) {
-            self.speeds.on_speed(conn, speed).unwrap();
+            self.speeds.on_speed(conn, speed);
         }
         self.keep_house();
     }
