@@ -13,6 +13,6 @@ class AddProgram(BuildHookInterface):
             raise RuntimeError("build this wheel with scripts/build-wheel.sh")
         program = Path(os.environ["BLINDMESH_WHEEL_PROGRAM"])
         here = sysconfig.get_platform().replace("-", "_").replace(".", "_")
-        build_data["shared_scripts"][str(program)] = "blindmesh"
+        build_data["shared_scripts"][str(program)] = "blindmesh.exe" if program.suffix == ".exe" else "blindmesh"
         build_data["pure_python"] = False
         build_data["tag"] = f"py3-none-{os.environ.get('BLINDMESH_WHEEL_PLATFORM') or here}"

@@ -29,6 +29,7 @@ export RUSTC="$tools/rust/usr/bin/rustc" LD_LIBRARY_PATH="$tools/rust/usr/lib/$(
 export RUSTC_BOOTSTRAP=1 RUSTFLAGS=-Clink-self-contained=no CARGO_UNSTABLE_BUILD_STD=std,panic_abort,panic_unwind
 END
 else
-    rustup target add {x86_64,aarch64}-unknown-linux-musl armv7-unknown-linux-musleabihf aarch64-apple-darwin
+    rustup target add {x86_64,aarch64}-unknown-linux-musl armv7-unknown-linux-musleabihf \
+        x86_64-pc-windows-gnullvm aarch64-apple-darwin
 fi
 mv env.new env

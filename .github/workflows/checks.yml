@@ -24,9 +24,14 @@ jobs:
       - uses: actions/checkout@v4
       - run: scripts/check-dependencies.sh
 
-  macos:
-    runs-on: macos-latest
+  # The tests of whole meshes need Linux. The demo is a mesh too, and fails if a byte reads back wrong.
+  laptops:
+    strategy:
+      fail-fast: false
+      matrix:
+        system: [macos-latest, windows-latest]
+    runs-on: ${{ matrix.system }}
     steps:
       - uses: actions/checkout@v4
-      - run: cargo build --locked -p blindmesh
-      - run: cargo test --locked -p blindmesh-vectors
+      - run: cargo test --locked -p blindmesh-platform -p blindmesh-vectors
+      - run: cargo run --locked -p blindmesh -- demo
