@@ -8,15 +8,19 @@ import subprocess
 import tempfile
 import time
 import unittest
-from pathlib import Path
+from pathlib import Path, PureWindowsPath
 
 # Emulated cryptography is some fifty times slower than the real thing.
-PATIENCE_S = 3600
+TIMEOUT_S = 3600
+RELEASE = Path(os.environ["BLINDMESH_RELEASE"])
+WINE = Path(__file__).resolve().with_name("wine.sh")
 
 
 def command(build):
-    """What runs one of the programs of scripts/build-release.sh: "armv7", say, or "gateway-armv7"."""
-    program = Path(os.environ["BLINDMESH_RELEASE"]) / f"blindmesh-{build}"
+    """What runs one of the programs of scripts/build-release.sh: "armv7", say, "gateway-armv7" or "windows"."""
+    if build == "windows":
+        return [str(WINE), str(RELEASE / "blindmesh.exe")]
+    program = RELEASE / f"blindmesh-{build}"
     architecture = build.rsplit("-", 1)[-1]
     if architecture == platform.machine():
         return [str(program)]
@@ -31,40 +35,55 @@ def free_port():
 
 class Machine:
     def __init__(self, build, name, folder):
-        self.name = name
-        self.command = [*command(build), "--dir", str(folder / name)]
+        self.build, self.name, self.dir = build, name, folder / name
         self.log = folder / f"{name}.log"
         self.node = None
+        self.commands_used = set()
+
+    def command(self, *arguments):
+        return [*command(self.build), *map(self.spell, ["--dir", self.dir, *arguments])]
+
+    def spell(self, argument):
+        """As this machine's user would type it. wine has all our files on drive Z."""
+        if self.build == "windows" and isinstance(argument, Path):
+            return str(PureWindowsPath("Z:", argument))
+        return str(argument)
 
     def attempt(self, *arguments, **options):
-        return subprocess.run([*self.command, *map(str, arguments)], capture_output=True, timeout=PATIENCE_S, **options)
+        return subprocess.run(self.command(*arguments), capture_output=True, timeout=TIMEOUT_S, **options)
 
     def run(self, *arguments, **options):
         done = self.attempt(*arguments, **options)
         assert done.returncode == 0, f"{self.name}: {arguments}: exit {done.returncode}: {done.stderr.decode()}"
+        self.commands_used.add(arguments[0])
         return done.stdout
 
     def json(self, *arguments, **options):
-        return [json.loads(line) for line in self.run("--json", *arguments, **options).splitlines()]
+        return [json.loads(line) for line in self.run(*arguments, "--json", **options).splitlines()]
 
     def start(self, *flags):
         with self.log.open("wb") as log:
-            arguments = [*self.command, "run", "--until-stdin-closes", *map(str, flags)]
+            arguments = self.command("run", "--until-stdin-closes", *flags)
             self.node = subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=log, stderr=log)
         wait_until(lambda: "running" in self.log.read_text() or self.node.poll() is not None)
         assert self.node.poll() is None, self.log.read_text()
+
+    def kill(self):
+        node, self.node = self.node, None
+        node.kill()
+        node.communicate()
 
     def stop(self):
         if self.node is None:
             return
         node, self.node = self.node, None
-        node.communicate(timeout=PATIENCE_S)
+        node.communicate(timeout=TIMEOUT_S)
         log = self.log.read_text()
-        assert node.returncode == 0 and "panicked" not in log, f"{self.name}: {log}"
+        assert node.returncode == 0 and "panicked" not in log, f"{self.name}: exit {node.returncode}: {log}"
 
 
 def wait_until(condition):
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not condition():
         assert time.monotonic() < deadline, "it never happened"
         time.sleep(0.2)
@@ -77,7 +96,7 @@ class MeshTest(unittest.TestCase):
         self.addCleanup(scratch.cleanup)
         self.folder = Path(scratch.name)
         self.analyst = self.machine(analyst, "ada")
-        self.analyst.run("init", "--name", "ada")
+        self.phrase = self.analyst.json("init", "--name", "ada")[0]["recovery_phrase"]
         self.archives = self.enrol("archive", archives)
         self.gateways = self.enrol("gateway", gateways)
         for archive in self.archives:
@@ -88,14 +107,14 @@ class MeshTest(unittest.TestCase):
         self.addCleanup(machine.stop)
         return machine
 
-    def enrol(self, role, builds):
-        machines = [self.machine(build, f"{role}-{number}") for number, build in enumerate(builds)]
+    def enrol(self, role, builds, *flags, admin=None, prefix=None):
+        machines = [self.machine(build, f"{prefix or role}-{number}") for number, build in enumerate(builds)]
         requests, ticket = self.folder / f"{role}.requests", self.folder / f"{role}.ticket"
         with requests.open("wb") as file:
             for machine in machines:
                 address = ["--address", f"127.0.0.1:{free_port()}"] if role == "archive" else []
                 file.write(machine.run("request", "--role", role, "--name", machine.name, *address))
-        self.analyst.run("admit", "--role", role, "--out", ticket, requests)
+        (admin or self.analyst).run("admit", "--role", role, *flags, "--out", ticket, requests)
         for machine in machines:
             machine.run("join", ticket)
         return machines

@@ -1,8 +1,9 @@
-"""One mesh of every kind of Linux machine, through a save, a drain, a read and a removal."""
+"""One mesh of every kind of machine, through a save, a drain, a read and a removal."""
 
 import random
+import subprocess
 
-from .machines import MeshTest, wait_until
+from .machines import TIMEOUT_S, MeshTest, wait_until
 
 LEFT_OUT = [
     ["demo"],
@@ -27,8 +28,8 @@ def samples():
 
 class MixedMesh(MeshTest):
     def test_what_any_gateway_saves_reads_back_on_any_analyst_until_it_is_removed(self):
-        self.found("x86_64", ["x86_64", "aarch64", "armv7"], ["gateway-armv7", "gateway-aarch64", "x86_64"])
-        analysts = [self.analyst, *self.enrol("analyst", ["armv7", "aarch64"])]
+        self.found("windows", ["x86_64", "aarch64", "armv7"], ["gateway-armv7", "gateway-aarch64", "x86_64"])
+        analysts = [self.analyst, *self.enrol("analyst", ["x86_64", "armv7", "aarch64"])]
         self.analyst.start()
         self.analyst.run("sync")
         for gateway in self.gateways:
@@ -46,6 +47,7 @@ class MixedMesh(MeshTest):
                     self.assertEqual(analyst.run("get", f"{gateway.name}/{name}"), contents)
         for archive in self.archives:
             archive.run("verify")
+        self.assert_all_compressed_alike()
 
         stolen, kept, _ = self.gateways
         self.analyst.run("remove", "--yes", stolen.name)
@@ -60,8 +62,26 @@ class MixedMesh(MeshTest):
             self.assertEqual(analyst.run("get", f"{stolen.name}/row.csv"), b"1.42\n")
             self.assertNotEqual(analyst.attempt("get", f"{stolen.name}/forged").returncode, 0)
 
+    def assert_all_compressed_alike(self):
+        """An archive knows only the size that an object was compressed to."""
+        self.archives[0].run("sync")
+        objects = self.archives[0].json("ls")
+        first, *others = (sorted(it["size"] for it in objects if it["station"] == each.name) for each in self.gateways)
+        self.assertEqual(others, [first] * len(others))
+        self.assertEqual(len(first), len(samples()))
+        self.assertLess(first[-2] * 4, len(samples()["rows.csv"]))
+
     def has_removed(self, archive, machine):
         return any(it["name"] == machine.name and it["removed"] for it in archive.json("members"))
+
+    def test_a_file_system_without_locks_or_fsync_is_refused_in_plain_words(self):
+        self.found("x86_64", ["x86_64"], ["x86_64", "gateway-armv7"])
+        for gateway in self.gateways:
+            for fault, words in [("flock:error=ENOLCK", b"no locks"), ("fsync,fdatasync:error=EINVAL", b"no fsync")]:
+                strace = ["strace", "-f", "-o", "/dev/null", "-e", f"inject={fault}"]
+                done = subprocess.run([*strace, *gateway.command("run")], capture_output=True, timeout=TIMEOUT_S)
+                self.assertEqual(done.returncode, 1)
+                self.assertIn(b"this file system has " + words, done.stderr)
 
     def test_the_gateway_build_says_what_it_leaves_out(self):
         self.found("x86_64", ["x86_64"], ["gateway-armv7"])

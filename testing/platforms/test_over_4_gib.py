@@ -2,7 +2,7 @@
 
 import subprocess
 
-from .machines import PATIENCE_S, MeshTest, wait_until
+from .machines import TIMEOUT_S, MeshTest, wait_until
 
 EDGE = 1 << 32
 MIB = 1 << 20
@@ -61,6 +61,6 @@ class Over4GiB(MeshTest):
         # The 32-bit archive is then the only one that can serve it.
         for archive in self.archives[1:]:
             archive.stop()
-        with subprocess.Popen([*self.analyst.command, "get", name], stdout=subprocess.PIPE) as get:
-            subprocess.run(["cmp", "-", self.file], stdin=get.stdout, check=True, timeout=PATIENCE_S)
+        with subprocess.Popen(self.analyst.command("get", name), stdout=subprocess.PIPE) as get:
+            subprocess.run(["cmp", "-", self.file], stdin=get.stdout, check=True, timeout=TIMEOUT_S)
         self.assertEqual(get.returncode, 0)

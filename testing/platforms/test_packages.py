@@ -1,6 +1,5 @@
 """Each package of a release has the program for the machine that it names."""
 
-import os
 import platform
 import subprocess
 import sys
@@ -8,7 +7,8 @@ import tempfile
 import unittest
 from pathlib import Path
 
-RELEASE = Path(os.environ["BLINDMESH_RELEASE"])
+from .machines import RELEASE
+
 # What a build is called by Debian, by pip and by OCI.
 NAMES = {
     "x86_64": ("amd64", "x86_64", "amd64"),
@@ -34,9 +34,14 @@ class Packages(unittest.TestCase):
             run("dpkg-deb", "--extract", package, self.folder / build)
             run("cmp", self.folder / build / "usr/bin/blindmesh", RELEASE / f"blindmesh-{build}")
 
+    def test_the_armv7_gateway_is_under_8_mb(self):
+        self.assertLess((RELEASE / "blindmesh-gateway-armv7").stat().st_size, 8_000_000)
+
     def test_pip_picks_the_right_wheel(self):
+        pip = [sys.executable, "-m", "pip", "install", "--quiet", "--no-deps", "--no-index", "--find-links", RELEASE]
+        run(*pip, "--platform", "win_amd64", "--target", self.folder / "windows", "blindmesh")
+        run("cmp", self.folder / "windows/bin/blindmesh.exe", RELEASE / "blindmesh.exe")
         for build, (_, machine, _) in NAMES.items():
-            pip = [sys.executable, "-m", "pip", "install", "--quiet", "--no-deps", "--no-index", "--find-links", RELEASE]
             run(*pip, "--platform", f"manylinux_2_17_{machine}", "--target", self.folder / build, "blindmesh")
             run("cmp", self.folder / build / "bin/blindmesh", RELEASE / f"blindmesh-{build}")
 

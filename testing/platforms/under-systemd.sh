@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Boots a small Debian with no network, and there starts one package, kills it, and upgrades it to another. Needs root.
-# usage: testing/platforms/under-systemd.sh OLD.deb NEW.deb
+# Boots a small Debian with no network, and there starts the first release, kills it, and upgrades it to this package.
+# Needs root.
+# usage: testing/platforms/under-systemd.sh PACKAGE.deb
 set -euo pipefail
 here=$(realpath "$(dirname "$0")")
 base=$(realpath "${BLINDMESH_CROSS:-$here/../../target/cross}")/debian
@@ -14,8 +15,10 @@ fi
 root=$(mktemp -d "$base.XXXX")
 trap 'rm -rf --one-file-system "$root"' EXIT
 cp -a "$base/." "$root"
-cp "$1" "$root/old.deb"
-cp "$2" "$root/new.deb"
+old=${BLINDMESH_OLD:-$("$here/../../scripts/build-first-release.sh")}
+old=$("$here/../../scripts/build-deb.sh" "$root" "$old")
+mv "$old" "$root/old.deb"
+cp "$1" "$root/new.deb"
 cp "$here/inside-systemd.sh" "$root/"
 cat >"$root/etc/systemd/system/trial.service" <<END
 [Unit]
