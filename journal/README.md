@@ -94,4 +94,4 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Every feature together](together.md) | One test of real nodes against one model, and how many known bugs it finds by itself |
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |
 | [S3's other calls](s3-calls.md) | Metadata, copies and versions with no coordinator, and what is refused |
-| [Other machines](platforms.md) | 32 bits, a 7 MB gateway, and what a 4 GiB object showed |
+| [Other machines](platforms.md) | 32 bits, a 7 MB gateway, Windows, and what a 4 GiB object showed |

@@ -39,3 +39,26 @@ Abort is bearable because nothing catches a panic in order to go on, and a folde
 `build-deb.sh` needed only qemu to run a foreign program for its man pages, so `cargo-deb` would have been more change and not less.
 Zig compiles the C and links for every target, and comes from PyPI. The first wheels installed a program called `blindmesh-x86_64`;
 `test_packages.py` caught that.
+
+## Windows
+
+Four crates asked the system for things in their own ways. Now `platform` does, with the same items in `unix/` and `windows/`. A trait would have checked
+that the two agree, but so does compiling each, and there is never a choice to make while running.
+
+**Reaching the running node.** Loopback TCP lets in any user of the machine, unless we invent a secret and a handshake. Windows has Unix sockets, but
+tokio does not offer them there. So it is a named pipe. Pipes are in no folder, and anyone can make one of any name, so ours has a
+random name and an access list of one, and a command checks its owner before it sends anything. A pipe cannot be closed one way, so the end of a command's input is now a frame.
+
+**Names.** Refusing `12:30.csv` would have made ordinary loggers' files unreadable, and replacing `:` with `_` lets two names meet. Percent escapes keep
+names apart, and change a `%` only where it looks like an escape. Case is different: an escape that depends on which other names exist would move a file
+between runs, and escaping every capital would spoil every name. So the later name is refused. The check that a run does not write one file twice was not enough,
+since a second run starts afresh. Windows is now asked how the name on the disk is spelt.
+
+**Telling a current copy.** NTFS keeps time in steps of 100 ns, so the six digits that carry a copy's version would have been rounded, and every file
+fetched each time. They now span 100 ms there. An alternate data stream could hold the whole fingerprint, but wine could not have tested it.
+
+**The target** is `x86_64-pc-windows-gnullvm`. The `-gnu` one needs MinGW and two start-up objects that building the standard library from source does not make.
+This one links with the Zig that we had, and needs only libraries that come with Windows 10.
+
+One node under wine logged that it had stopped, and then did not exit with 0. The test did not yet print the code. It has not happened again, in 389 starts
+and stops on a host with five times as much work as cores. wine kills a process that takes half a second to vanish after it has ended, which would explain it, but that was not shown.
