@@ -19,6 +19,9 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+// A size need not fit in 32 bits: see `saturating_usize`.
+#![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
+
 #[cfg(feature = "full")]
 mod accept;
 #[cfg(feature = "full")]

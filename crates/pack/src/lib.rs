@@ -15,6 +15,9 @@
 //! # Ok::<(), blindmesh_pack::BadPacking>(())
 //! ```
 
+// A size need not fit in 32 bits.
+#![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
+
 mod block;
 mod columns;
 mod payload;

@@ -19,6 +19,7 @@ impl Index {
     pub fn add<'a>(&mut self, block: &'a [u8], packed: Option<&'a [u8]>) -> &'a [u8] {
         let bytes = packed.unwrap_or(block);
         self.is_packed |= packed.is_some();
+        #[expect(clippy::cast_possible_truncation, reason = "a block has at most `BLOCK_BYTES`")]
         self.lens.push(bytes.len() as u32);
         bytes
     }
@@ -93,6 +94,7 @@ impl Layout {
 impl Block {
     /// Its plaintext, given its bytes of the payload.
     pub fn unpack(&self, packed: &[u8]) -> Result<Vec<u8>> {
+        #[expect(clippy::cast_possible_truncation, reason = "a block has at most `BLOCK_BYTES`")]
         unpack_block(packed, (self.plaintext.end - self.plaintext.start) as usize)
     }
 }
@@ -111,6 +113,7 @@ pub fn pack(plaintext: &[u8], effort: Effort) -> Option<Vec<u8>> {
 /// Unpacks a whole payload into memory. The caller must be willing to hold `size` bytes.
 pub fn unpack(payload: &[u8], size: u64) -> Result<Vec<u8>> {
     let layout = Layout::new(size, payload.len() as u64)?;
+    #[expect(clippy::cast_possible_truncation, reason = "the layout keeps every range within the payload")]
     let at = |range: Range<u64>| &payload[range.start as usize..range.end as usize];
     let mut plaintext = Vec::new();
     for block in layout.blocks(&(0..size), at(layout.index_range(&(0..size))))? {

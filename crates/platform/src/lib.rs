@@ -2,6 +2,9 @@
 //!
 //! `unix/` and `windows/` offer the same items. What each is for is said in `unix/`.
 
+// A size need not fit in 32 bits.
+#![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
+
 pub mod files;
 pub mod names;
 pub mod tcp;

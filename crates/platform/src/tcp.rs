@@ -78,6 +78,7 @@ pub fn progress(stream: &TcpStream) -> Option<Progress> {
     let fd = std::os::fd::AsRawFd::as_raw_fd(stream);
     // SAFETY: `tcp_info` holds only integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    #[expect(clippy::cast_possible_truncation, reason = "it has a few hundred bytes")]
     let mut len = size_of_val(&info) as libc::socklen_t;
     // SAFETY: the descriptor is open. The call writes at most `len` bytes.
     let failed = unsafe {

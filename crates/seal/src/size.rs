@@ -8,3 +8,8 @@
 pub fn saturating_usize(size: u64) -> usize {
     usize::try_from(size).unwrap_or(usize::MAX)
 }
+
+/// A count or a length in memory, for a field or a call that takes 32 bits. What does not fit stays large.
+pub fn saturating_u32(count: usize) -> u32 {
+    u32::try_from(count).unwrap_or(u32::MAX)
+}

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use blindmesh_seal::ObjectId;
 use blindmesh_seal::range::{self, ProveError};
+use blindmesh_seal::{ObjectId, saturating_usize};
 use bytes::Bytes;
 
 use crate::{Disk, Error, File, Result};
@@ -54,7 +54,7 @@ impl LargeWriter {
     /// Reads back what was written, unchecked.
     pub fn read(&self, offset: u64, max: usize) -> Result<Bytes> {
         let range = clamp(offset, max, self.size);
-        Ok(self.file.read_at(offset, (range.end - range.start) as usize)?)
+        Ok(self.file.read_at(offset, saturating_usize(range.end - range.start))?)
     }
 
     /// Hashes the object, adds its outboard, and syncs the file, but not its folder. Blocks.

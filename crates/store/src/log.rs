@@ -15,13 +15,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::{fmt, io};
 
+use blindmesh_seal::{saturating_u32, saturating_usize};
 use bytes::{Buf, Bytes};
 use minicbor::{Decode, Encode};
 
 use crate::{Disk, Error, File, Result};
 
 /// What a record adds to its payload.
-pub const HEADER_BYTES: u64 = 21;
+pub const HEADER_BYTES: u64 = HEADER_LEN as u64;
+const HEADER_LEN: usize = 21;
 /// The longest payload.
 pub(crate) const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 /// How much a [`Reader`] reads at a time.
@@ -139,7 +141,7 @@ impl Log {
         if size - offset < HEADER_BYTES {
             return Ok(true);
         }
-        let header = match self.file.read_at(offset, HEADER_BYTES as usize).map_err(Error::from) {
+        let header = match self.file.read_at(offset, HEADER_LEN).map_err(Error::from) {
             Err(Error::Damaged) => None,
             bytes => Header::decode(&bytes?, self.name.marker, offset),
         };
@@ -151,15 +153,17 @@ impl Log {
     pub fn has_blank_sector(&self, offsets: Range<u64>) -> Result<bool> {
         let bytes = match self
             .file
-            .read_at(offsets.start, (offsets.end - offsets.start) as usize)
+            .read_at(offsets.start, saturating_usize(offsets.end - offsets.start))
             .map_err(Error::from)
         {
             Err(Error::Damaged) => return Ok(false),
             bytes => bytes?,
         };
         let to_boundary = offsets.start.next_multiple_of(LEAST_SECTOR_BYTES) - offsets.start;
-        let later = bytes.get(to_boundary as usize..).unwrap_or_default();
-        Ok(later.chunks(LEAST_SECTOR_BYTES as usize).any(|sector| sector.iter().all(|&byte| byte == 0)))
+        let later = bytes.get(saturating_usize(to_boundary)..).unwrap_or_default();
+        Ok(later
+            .chunks(saturating_usize(LEAST_SECTOR_BYTES))
+            .any(|sector| sector.iter().all(|&byte| byte == 0)))
     }
 
     /// Writes `(kind, payload)` records at `offset`, in one call and without copying them, and
@@ -171,7 +175,7 @@ impl Log {
             if payload.len() > MAX_PAYLOAD_BYTES {
                 return Err(Error::Invalid("a record is too long"));
             }
-            let header = Header { kind, len: payload.len() as u32, crc: crc32fast::hash(payload) };
+            let header = Header { kind, len: saturating_u32(payload.len()), crc: crc32fast::hash(payload) };
             headers.push(header.encode(self.name.marker, end));
             end += HEADER_BYTES + payload.len() as u64;
         }
@@ -187,13 +191,13 @@ impl Log {
     /// Overwrites the record at `offset`, whose payload is `len` bytes, with a record of zeros.
     pub fn blank(&self, offset: u64, len: usize, kind: u8) -> Result<()> {
         let zeros = vec![0; len];
-        let header = Header { kind, len: len as u32, crc: crc32fast::hash(&zeros) };
+        let header = Header { kind, len: saturating_u32(len), crc: crc32fast::hash(&zeros) };
         Ok(self.file.write_at(offset, &[&header.encode(self.name.marker, offset), &zeros])?)
     }
 
     /// Zeroes what a [`Reader`] stepped over, except for what looks like a record of the `spared` kind.
     pub fn wipe(&self, gap: Range<u64>, spared: u8) -> Result<()> {
-        let bytes = self.file.read_at(gap.start, (gap.end - gap.start) as usize)?;
+        let bytes = self.file.read_at(gap.start, saturating_usize(gap.end - gap.start))?;
         let mut rest = &bytes[..];
         while !rest.is_empty() {
             let offset = gap.start + (bytes.len() - rest.len()) as u64;
@@ -202,7 +206,7 @@ impl Log {
             // One that is intact could only not be read a moment ago.
             let is_kept = |it: &Header| it.kind == spared || self.read(offset, it.len as usize).is_ok();
             if let Some(header) = Header::unchecked(rest).filter(is_kept) {
-                len = len.min((header.len as usize).saturating_add(HEADER_BYTES as usize));
+                len = len.min((header.len as usize).saturating_add(HEADER_LEN));
             } else if rest[..len].iter().any(|&byte| byte != 0) {
                 self.file.write_at(offset, &[&vec![0; len]])?;
             }
@@ -213,10 +217,10 @@ impl Log {
 
     /// Reads and checks the record at `offset`, whose payload is known to be `len` bytes.
     pub fn read(&self, offset: u64, len: usize) -> Result<Record> {
-        let total = HEADER_BYTES as usize + len.min(MAX_PAYLOAD_BYTES);
+        let total = HEADER_LEN + len.min(MAX_PAYLOAD_BYTES);
         let bytes = self.file.read_at(offset, total)?;
         let header = Header::decode(&bytes, self.name.marker, offset).ok_or(Error::Damaged)?;
-        let payload = bytes.slice(HEADER_BYTES as usize..);
+        let payload = bytes.slice(HEADER_LEN..);
         if !header.matches(&payload) {
             return Err(Error::Damaged);
         }
@@ -249,8 +253,8 @@ struct Header {
 }
 
 impl Header {
-    fn encode(&self, marker: u64, offset: u64) -> [u8; HEADER_BYTES as usize] {
-        let mut bytes = [0; HEADER_BYTES as usize];
+    fn encode(&self, marker: u64, offset: u64) -> [u8; HEADER_LEN] {
+        let mut bytes = [0; HEADER_LEN];
         bytes[..8].copy_from_slice(&marker.to_le_bytes());
         bytes[8] = self.kind;
         bytes[9..13].copy_from_slice(&self.len.to_le_bytes());
@@ -263,7 +267,7 @@ impl Header {
     }
 
     fn unchecked(bytes: &[u8]) -> Option<Self> {
-        let mut fields = bytes.get(8..HEADER_BYTES as usize)?;
+        let mut fields = bytes.get(8..HEADER_LEN)?;
         Some(Self { kind: fields.get_u8(), len: fields.get_u32_le(), crc: fields.get_u32_le() })
     }
 
@@ -302,7 +306,7 @@ impl Reader {
                     self.advance(record.end() - self.offset);
                     return Ok(Some(record));
                 }
-                Err(Error::Damaged) if self.window.len() < HEADER_BYTES as usize => {
+                Err(Error::Damaged) if self.window.len() < HEADER_LEN => {
                     self.advance(SECTOR_BYTES - self.offset % SECTOR_BYTES);
                 }
                 Ok(None) | Err(Error::Damaged) => self.advance(self.distance_to_marker()),
@@ -313,13 +317,13 @@ impl Reader {
     }
 
     fn record_here(&mut self) -> Result<Option<Record>> {
-        self.fill(HEADER_BYTES as usize)?;
+        self.fill(HEADER_LEN)?;
         let Some(header) = Header::decode(&self.window, self.log.name.marker, self.offset) else {
             return Ok(None);
         };
-        let total = HEADER_BYTES as usize + header.len as usize;
+        let total = HEADER_LEN + header.len as usize;
         self.fill(total)?;
-        let payload = self.window.slice(HEADER_BYTES as usize..total.min(self.window.len()));
+        let payload = self.window.slice(HEADER_LEN..total.min(self.window.len()));
         Ok(header.matches(&payload).then_some(Record { offset: self.offset, kind: header.kind, payload }))
     }
 
@@ -353,7 +357,7 @@ impl Reader {
     fn advance(&mut self, bytes: u64) {
         let bytes = bytes.min(self.to - self.offset);
         self.offset += bytes;
-        self.window.advance(self.window.len().min(bytes as usize));
+        self.window.advance(self.window.len().min(saturating_usize(bytes)));
     }
 }
 

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use blindmesh_seal::{Batch, Capsule, CapsuleId, MeshId, Note, ObjectId};
+use blindmesh_seal::{Batch, Capsule, CapsuleId, MeshId, Note, ObjectId, saturating_usize};
 use bytes::Bytes;
 
 use crate::key_record::{KEYS, KeyRecord};
@@ -160,7 +160,7 @@ fn found(disk: &dyn Disk, log: &Log, Entry { place, batch, contents, .. }: Entry
         Contents::Small(bytes) => Ok(FoundBodies::Small(bytes)),
         Contents::Torn | Contents::Rotten => log
             .file()
-            .read_at(offset, batch.body_bytes() as usize)
+            .read_at(offset, saturating_usize(batch.body_bytes()))
             .map(FoundBodies::Rotten)
             .map_err(Error::from),
         Contents::Large => {

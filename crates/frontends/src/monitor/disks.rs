@@ -54,6 +54,7 @@ impl Disks {
     /// The pace is that of the middle day, so that a first fill, or a disk that was enlarged, does not count.
     pub fn forecast(&self, archive: &str, free_bytes: u64) -> Forecast {
         let Some(readings) = self.0.get(archive) else { return Forecast::Unknown };
+        #[expect(clippy::cast_possible_truncation, reason = "only a fraction of a byte is lost")]
         let daily_loss = |(before, after): (&Reading, &Reading)| {
             let days = after.at.saturating_sub(before.at) as f64 / DAY_S as f64;
             (before.free_bytes.saturating_sub(after.free_bytes) as f64 / days) as u64

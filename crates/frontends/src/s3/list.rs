@@ -10,7 +10,7 @@ use super::details::Details;
 use super::doubt::Warnings;
 use super::error::to_s3;
 use super::key::{key_of, key_of_prefix, name_of, name_of_prefix};
-use super::read::{modified, signed};
+use super::read::{modified, signed, signed_count};
 
 const MAX_KEYS: i32 = 1000;
 
@@ -65,8 +65,8 @@ impl Bucket {
             start_after: input.start_after.map(|after| encoding.apply(after)),
             continuation_token: input.continuation_token,
             encoding_type: input.encoding_type,
-            max_keys: Some(limit as i32),
-            key_count: Some((files.len() + folders.len()) as i32),
+            max_keys: Some(signed_count(limit)),
+            key_count: Some(signed_count(files.len() + folders.len())),
             is_truncated: Some(next.is_some()),
             next_continuation_token: next.map(hex::encode),
             contents: Some(files.into_iter().zip(attributes).map(describe).collect()),

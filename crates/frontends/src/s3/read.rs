@@ -275,10 +275,10 @@ fn list_parts(
     let mut rest = (1..).zip(all).filter(|&(number, _)| number > after).map(describe);
     let parts: Vec<_> = rest.by_ref().take(limit).collect();
     Ok(Some(GetObjectAttributesParts {
-        total_parts_count: Some(all.len() as i32),
+        total_parts_count: Some(signed_count(all.len())),
         part_number_marker: Some(after),
         next_part_number_marker: parts.last().and_then(|part| part.part_number),
-        max_parts: Some(limit as i32),
+        max_parts: Some(signed_count(limit)),
         is_truncated: Some(rest.next().is_some()),
         parts: Some(parts),
     }))
@@ -322,4 +322,9 @@ pub(super) fn modified(stat: &Stat) -> Timestamp {
 
 pub(super) fn signed(size: u64) -> i64 {
     size.try_into().unwrap_or(i64::MAX)
+}
+
+/// The same for a number of things, which S3 gives 32 bits.
+pub(super) fn signed_count(count: usize) -> i32 {
+    i32::try_from(count).unwrap_or(i32::MAX)
 }

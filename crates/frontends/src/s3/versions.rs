@@ -10,7 +10,7 @@ use super::doubt::Warnings;
 use super::error::to_s3;
 use super::key::{key_of, key_of_prefix};
 use super::list::{Encoding, browse_request, owner_of, page_size};
-use super::read::{modified, signed};
+use super::read::{modified, signed, signed_count};
 
 /// One entry of the listing.
 enum Entry {
@@ -61,7 +61,7 @@ impl Bucket {
             key_marker: encode(input.key_marker.or(Some(String::new()))),
             version_id_marker: input.version_id_marker.or(Some(String::new())),
             encoding_type: input.encoding_type,
-            max_keys: Some(limit as i32),
+            max_keys: Some(signed_count(limit)),
             ..Default::default()
         }))
     }

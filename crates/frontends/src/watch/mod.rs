@@ -6,9 +6,6 @@
 //!
 //! The folder is polled, since loggers write to cards and shares that send no notifications.
 
-// A size need not fit in 32 bits: see `saturating_usize`.
-#![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
-
 mod cursors;
 mod files;
 mod fingerprint;

@@ -7,6 +7,11 @@
 //!
 //! Nothing here knows of lines, delimiters or dates. Only [`find`] does, and it can change freely.
 
+#![expect(
+    clippy::cast_possible_truncation,
+    reason = "all here lies within one block, and narrows on purpose"
+)]
+
 mod ans;
 mod find;
 mod form;

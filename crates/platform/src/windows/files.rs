@@ -19,8 +19,8 @@ use windows_sys::Win32::Storage::FileSystem::{
     GetFileInformationByHandle, GetFileInformationByHandleEx, OPEN_ALWAYS,
 };
 
-use super::check;
 use super::security::with_private_attributes;
+use super::{check, size_for_windows};
 use crate::files::{FileId, Stat};
 
 pub const TIME_STEP_NS: u64 = 100;
@@ -73,7 +73,7 @@ impl Stat {
         // SAFETY: the handle is open, and each call writes one structure of the kind that it is given.
         unsafe {
             check(GetFileInformationByHandle(file.as_raw_handle(), &mut about))?;
-            let size = size_of_val(&times) as u32;
+            let size = size_for_windows(&times);
             check(GetFileInformationByHandleEx(
                 file.as_raw_handle(),
                 FileBasicInfo,

@@ -16,3 +16,8 @@ pub use spelling::is_spelt_otherwise;
 fn check(returned: i32) -> io::Result<()> {
     if returned == 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
+
+/// The size of a structure, as a call takes it.
+fn size_for_windows<T>(structure: &T) -> u32 {
+    u32::try_from(size_of_val(structure)).unwrap_or(u32::MAX)
+}

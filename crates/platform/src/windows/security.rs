@@ -16,7 +16,7 @@ use windows_sys::Win32::Security::{
 };
 use windows_sys::Win32::System::Threading::{GetCurrentProcess, OpenProcessToken};
 
-use super::check;
+use super::{check, size_for_windows};
 
 /// Memory that Windows has allocated for us to free.
 struct Allocated(*mut c_void);
@@ -54,7 +54,7 @@ pub fn with_attributes<T>(
         )
     })?;
     create(&mut SECURITY_ATTRIBUTES {
-        nLength: size_of::<SECURITY_ATTRIBUTES>() as u32,
+        nLength: size_for_windows(&SECURITY_ATTRIBUTES::default()),
         lpSecurityDescriptor: descriptor.0,
         bInheritHandle: 0,
     })
@@ -91,7 +91,7 @@ fn this_user() -> io::Result<String> {
     unsafe {
         check(OpenProcessToken(GetCurrentProcess(), TOKEN_QUERY, &mut token))?;
         let token = OwnedHandle::from_raw_handle(token);
-        let size = size_of_val(&answer) as u32;
+        let size = size_for_windows(&answer);
         check(GetTokenInformation(
             token.as_raw_handle(),
             TokenUser,

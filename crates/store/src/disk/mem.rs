@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use blindmesh_seal::saturating_usize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
@@ -372,7 +373,7 @@ impl File for MemFile {
 
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes> {
         let read = |inode: &mut Inode, ()| {
-            let rest = inode.bytes.get(offset as usize..).unwrap_or_default();
+            let rest = inode.bytes.get(saturating_usize(offset)..).unwrap_or_default();
             match inode.unreadable {
                 Some((from, kind)) if offset.saturating_add(len as u64) > from => Err(kind.into()),
                 _ => Ok(Bytes::copy_from_slice(&rest[..len.min(rest.len())])),
@@ -383,17 +384,17 @@ impl File for MemFile {
 
     fn read_if_cached(&self, offset: u64, len: usize) -> Option<Bytes> {
         let read = |inode: &mut Inode, is_uncached: bool| {
-            let bytes = inode.bytes.get(offset as usize..)?.get(..len)?;
+            let bytes = inode.bytes.get(saturating_usize(offset)..)?.get(..len)?;
             (!is_uncached && inode.unreadable.is_none()).then(|| Bytes::copy_from_slice(bytes))
         };
         self.with(|state| Ok(state.is_uncached), read).ok()?
     }
 
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
-        let (data, start) = (parts.concat(), offset as usize);
+        let (data, start) = (parts.concat(), saturating_usize(offset));
         let write = |inode: &mut Inode, free: u64| {
             let limit = (inode.bytes.len() as u64).saturating_add(free);
-            let end = (offset + data.len() as u64).min(limit) as usize;
+            let end = saturating_usize((offset + data.len() as u64).min(limit));
             if end > start {
                 inode.touch(start, end);
                 inode.bytes.resize(inode.bytes.len().max(end), 0);
@@ -406,8 +407,8 @@ impl File for MemFile {
 
     fn truncate(&self, len: u64) -> io::Result<()> {
         self.with(State::change, |inode, ()| {
-            inode.touch(len as usize, inode.bytes.len());
-            inode.bytes.resize(len as usize, 0);
+            inode.touch(saturating_usize(len), inode.bytes.len());
+            inode.bytes.resize(saturating_usize(len), 0);
         })
     }
 

@@ -6,6 +6,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use blindmesh_seal::saturating_u32;
 use parking_lot::Mutex;
 use rusqlite::{Connection, ErrorCode, params};
 
@@ -109,7 +110,7 @@ impl Link {
     }
 
     fn checksum(&self) -> u32 {
-        let mut hasher = crc32fast::Hasher::new_with_initial(self.key.len() as u32);
+        let mut hasher = crc32fast::Hasher::new_with_initial(saturating_u32(self.key.len()));
         hasher.update(&self.key);
         hasher.update(&self.value);
         hasher.update(&self.next.map_or(u64::MAX, u64::from).to_le_bytes());

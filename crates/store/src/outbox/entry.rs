@@ -83,6 +83,7 @@ pub fn encode(position: u64, capsule: CapsulePlace, Saved { item, link, record, 
     out.put_u64_le(item.size);
     out.put_slice(record.as_bytes());
     let version = if item.label_version == LabelVersion::One { 0 } else { NEW_LABEL };
+    #[expect(clippy::cast_possible_truncation, reason = "a longer label does not fit a batch")]
     out.put_u16_le(item.label.len() as u16 | version);
     out.put_slice(&item.label);
     out.put_slice(body.inline());

@@ -1,6 +1,6 @@
 //! The writing end of the outbox.
 
-use blindmesh_seal::{Capsule, CapsuleId, MAX_POSITION};
+use blindmesh_seal::{Capsule, CapsuleId, MAX_POSITION, saturating_u32};
 
 use super::entry::{self, CAPSULE, COMMIT, CapsulePlace, HOLD, LEAST_OBJECT_BYTES, OBJECT};
 use super::notes::Reach;
@@ -220,7 +220,7 @@ impl OpenLog {
                 let bytes = capsule.to_bytes();
                 records.push(CAPSULE, bytes.to_vec())?;
                 records.push(CAPSULE, bytes.to_vec())?;
-                CapsulePlace { offset: self.len, len: bytes.len() as u32 }
+                CapsulePlace { offset: self.len, len: saturating_u32(bytes.len()) }
             }
         };
         for (position, object) in (first..).zip(objects) {

@@ -103,6 +103,10 @@ impl Trail {
     pub(super) fn encode(&self) -> Vec<u8> {
         let mut bytes = self.shown.to_le_bytes().to_vec();
         for dots in [&self.dots, &self.news] {
+            #[expect(
+                clippy::cast_possible_truncation,
+                reason = "there are at most `MAX_DOTS` and one, or `MAX_NEWS`"
+            )]
             bytes.put_u8(dots.len() as u8);
             for dot in dots {
                 bytes.put_u64_le(dot.life);

@@ -3,7 +3,7 @@
 use std::borrow::Borrow;
 use std::sync::atomic::Ordering::Relaxed;
 
-use blindmesh_seal::{Batch, VerifiedBodies};
+use blindmesh_seal::{Batch, VerifiedBodies, saturating_u32};
 
 use super::{Store, WriteNumber};
 use crate::index::rows::{Condition, Filed, Place, Row};
@@ -140,7 +140,7 @@ impl Store {
             count: batch.count(),
             prev: batch.prev(),
             place,
-            batch_bytes: batch.bytes().len() as u32,
+            batch_bytes: saturating_u32(batch.bytes().len()),
             body_bytes: batch.body_bytes(),
             large: batch.is_large(),
             bodies,

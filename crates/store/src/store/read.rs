@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use blindmesh_seal::{Batch, BatchRef, ObjectId, range};
+use blindmesh_seal::{Batch, BatchRef, ObjectId, range, saturating_usize};
 use bytes::Bytes;
 
 use super::Store;
@@ -59,9 +59,12 @@ impl Store {
             return self.read_large(row, |file| file.read(offset, max));
         }
         let at = bodies_offset(place.offset, batch_bytes as usize);
-        let record = self.segments.log(place.log).and_then(|log| log.read(at, body_bytes as usize));
+        let record = self.segments.log(place.log).and_then(|log| log.read(at, saturating_usize(body_bytes)));
         let wanted = clamp(offset, max, body_bytes);
-        Ok(self.noting_rot(row, record)?.payload.slice(wanted.start as usize..wanted.end as usize))
+        Ok(self
+            .noting_rot(row, record)?
+            .payload
+            .slice(saturating_usize(wanted.start)..saturating_usize(wanted.end)))
     }
 
     /// Reads back a batch that is held, and its bodies if they are small. A large object is left for another
@@ -99,7 +102,7 @@ impl Store {
         let before: u64 = batch.items().take(index as usize).map(|item| item.size).sum();
         let at = bodies_offset(row.filed.place.offset, batch.bytes().len()) + HEADER_BYTES + before;
         let read = self.segments.log(row.filed.place.log).and_then(|log| {
-            let object = log.file().read_at(at, item.size as usize)?;
+            let object = log.file().read_at(at, saturating_usize(item.size))?;
             if ObjectId::of(&object) == item.id { Ok((item.id, object)) } else { Err(Error::Damaged) }
         });
         self.noting_rot(row, read)

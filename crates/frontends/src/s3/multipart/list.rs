@@ -9,7 +9,7 @@ use super::Uploads;
 use crate::s3::checksum::{copy_checksums, fields};
 use crate::s3::details::md5_tag;
 use crate::s3::list::{Encoding, page_size};
-use crate::s3::read::signed;
+use crate::s3::read::{signed, signed_count};
 
 impl Uploads {
     pub fn list(&self, input: ListMultipartUploadsInput) -> S3Result<ListMultipartUploadsOutput> {
@@ -34,7 +34,7 @@ impl Uploads {
 
         let mut output = ListMultipartUploadsOutput {
             is_truncated: Some(entries.len() > limit && limit > 0),
-            max_uploads: Some(limit as i32),
+            max_uploads: Some(signed_count(limit)),
             ..Default::default()
         };
         for ((key, id), begun) in entries.into_iter().take(limit) {
@@ -84,7 +84,7 @@ impl Uploads {
             is_truncated: Some(rest.next().is_some() && limit > 0),
             next_part_number_marker: parts.last().and_then(|part| part.part_number),
             part_number_marker: Some(after),
-            max_parts: Some(limit as i32),
+            max_parts: Some(signed_count(limit)),
             parts: Some(parts),
             storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
             bucket: Some(input.bucket),

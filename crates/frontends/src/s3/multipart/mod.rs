@@ -26,6 +26,7 @@ use super::bucket::Bucket;
 use super::checksum::{Algorithm, copy_checksums, fields};
 use super::details::{KeptHeaders, MAX_PARTS, md5_tag};
 use super::error::to_s3;
+use super::read::signed_count;
 use super::write::Heading;
 
 const MAX_UPLOADS: usize = 256;
@@ -133,7 +134,7 @@ impl Bucket {
         number: PartNumber,
         mut body: Body,
     ) -> S3Result<Arc<Part>> {
-        if !(1..=MAX_PARTS as PartNumber).contains(&number) {
+        if !(1..=signed_count(MAX_PARTS)).contains(&number) {
             return Err(s3_error!(InvalidArgument, "Parts are numbered from 1 to {MAX_PARTS}."));
         }
         let wanted = self.uploads.with(id, key, |upload| upload.checksum)?;

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use blindmesh_seal::saturating_usize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
@@ -115,7 +116,7 @@ impl Facts {
         }
         let stored = match from.saturating_sub(offset) {
             0 => Bytes::new(),
-            missing => self.file.as_ref()?.read_if_cached(offset, missing as usize)?,
+            missing => self.file.as_ref()?.read_if_cached(offset, saturating_usize(missing))?,
         };
         Some(self.overlay(stored, offset, len))
     }
@@ -131,9 +132,9 @@ impl Facts {
         let mut read = Vec::from(stored);
         for (at, bytes) in writes {
             let (from, to) = (offset.max(*at), end.min(at + bytes.len() as u64));
-            read.resize(read.len().max((to - offset) as usize), 0);
-            read[(from - offset) as usize..(to - offset) as usize]
-                .copy_from_slice(&bytes[(from - at) as usize..(to - at) as usize]);
+            read.resize(read.len().max(saturating_usize(to - offset)), 0);
+            read[saturating_usize(from - offset)..saturating_usize(to - offset)]
+                .copy_from_slice(&bytes[saturating_usize(from - at)..saturating_usize(to - at)]);
         }
         read.into()
     }
