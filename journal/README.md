@@ -91,6 +91,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |
 | [The simulator](simulation.md) | A seed replays a run; what 100,000 of them found |
+| [Mutants](mutants.md) | Two thousand small changes to `seal`, `roster` and receipts, and which of them no test noticed |
 | [Histories of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
 | [Every feature together](together.md) | One test of real nodes against one model, and how many known bugs it finds by itself |
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |

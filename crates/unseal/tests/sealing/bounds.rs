@@ -72,6 +72,23 @@ fn the_longest_header_and_each_item_take_the_bytes_that_are_planned_for() {
 }
 
 #[test]
+fn a_batch_says_whether_its_disk_has_returned() {
+    for is_return in [false, true] {
+        let heard = Heard { frontier: Point { era: EraId::default(), end: 1 }, eras: 1, is_return };
+        let era = Era { heard: Some(heard), ..Era::default() };
+        assert_eq!(sign(Draft { era, ..draft(&[(100, 40)]) }).unwrap().era(), Some(era));
+    }
+}
+
+#[test]
+fn a_capsule_without_its_reader_seal_is_not_equal_to_one_that_has_it() {
+    let mut mesh = Mesh::new();
+    let generation = mesh.generation(1);
+    let chain = mesh.chain(&generation);
+    assert_ne!(&chain.capsule().without_reader_seal(), chain.capsule());
+}
+
+#[test]
 fn a_label_takes_the_greatest_offset_size_and_headers_and_no_more() {
     let label = Label::new("level.csv", 0);
     let at = |offset| Some(Part { file: 0, offset, marks: None, more_follows: false });
