@@ -2,7 +2,7 @@
 //!
 //! Only an analyst keeps an index by hash, so this searches. It is for checks and for emergencies.
 
-use blindmesh_seal::{Batch, BatchRef, ObjectId};
+use blindmesh_seal::{Batch, BatchRef, ObjectId, saturating_usize};
 use blindmesh_store::{Cut, CutBodies, LargeFile, Shelf};
 use bytes::Bytes;
 
@@ -77,7 +77,7 @@ impl Raw {
             CutBodies::Large(file) => Source::LargeInOutbox(file),
             CutBodies::Small(bodies) => {
                 let start: u64 = draft.items[..index].iter().map(|item| item.size).sum();
-                Source::Small(bodies.slice(start as usize..(start + size) as usize))
+                Source::Small(bodies.slice(saturating_usize(start)..saturating_usize(start + size)))
             }
         };
         Some(Self { source, size, offset: 0 })

@@ -200,6 +200,7 @@ impl Log {
     }
 
     /// The dot of an object, if every batch in which it opens gives the same.
+    #[expect(clippy::cast_possible_truncation, reason = "an index in one batch")]
     pub fn dot_at(&self, places: &[Place]) -> Option<Dot> {
         let mut dots = places.iter().filter_map(|place| {
             let entry = self.get(place.batch).filter(|entry| entry.is_open())?;

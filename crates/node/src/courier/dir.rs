@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use blindmesh_seal::{BatchRef, MachineId};
+use blindmesh_seal::{BatchRef, MachineId, saturating_usize};
 use blindmesh_store::{Disk, LargeWriter, QueuedIo};
 use blindmesh_sync::courier::{Entry, Found, Proof, Scanner};
 use blindmesh_sync::limits::COURIER_ENTRY_BYTES;
@@ -47,7 +47,9 @@ impl CourierDir {
     pub fn read(&self, name: &str) -> Option<Entry> {
         let file = self.0.open(&format!("{DIR}/{name}")).ok()?;
         let mut scanner = Scanner::default();
-        scanner.push(&file.read_at(0, file.size().ok()?.min(COURIER_ENTRY_BYTES as u64) as usize).ok()?);
+        scanner.push(
+            &file.read_at(0, saturating_usize(file.size().ok()?.min(COURIER_ENTRY_BYTES as u64))).ok()?,
+        );
         if let Found::Entry(entry) = scanner.scan()? { Some(entry) } else { None }
     }
 

@@ -89,6 +89,7 @@ impl Lane {
         if pause.is_some() || free_at > Instant::now() {
             ready!(pause.get_or_insert_with(|| Box::pin(sleep_until(free_at))).as_mut().poll(cx));
         }
+        #[expect(clippy::cast_possible_truncation, reason = "a cast from a float saturates")]
         Poll::Ready(((rate as f64 * BURST.as_secs_f64()) as usize).max(MIN_BURST_BYTES))
     }
 

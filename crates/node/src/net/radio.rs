@@ -5,6 +5,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use blindmesh_platform::tcp;
+use blindmesh_seal::saturating_usize;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -60,7 +61,7 @@ impl Radio {
                 self.restarted_at = now;
                 tcp::restart_bbr(stream);
             }
-            let room = self.window.room(now, progress.written, progress.arrived) as usize;
+            let room = saturating_usize(self.window.room(now, progress.written, progress.arrived));
             self.packet_bytes = packet_bytes(&progress);
             if room >= self.packet_bytes {
                 // While we are sending, an ACK can ride on the next packet.

@@ -72,6 +72,7 @@ impl Window {
     }
 
     /// How much more may be sent now, when of all that was `sent` so much has `arrived`.
+    #[expect(clippy::cast_possible_truncation, reason = "only a fraction of a byte is lost")]
     pub fn room(&mut self, now: Instant, sent: u64, arrived: u64) -> u64 {
         let (mark, in_flight) = (Sample { at: now, arrived }, sent.saturating_sub(arrived));
         if in_flight == 0 {

@@ -127,6 +127,7 @@ impl Upload {
 
 /// The clock as it is, right or wrong, in the whole milliseconds that a label keeps.
 fn now_ns() -> u64 {
+    #[expect(clippy::cast_possible_truncation, reason = "64 bits of milliseconds last 500 million years")]
     let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
     time_ms.saturating_mul(1_000_000)
 }
