@@ -95,7 +95,8 @@ impl Flaw {
             Self::LaterSuspect => {
                 write!(
                     f,
-                    "{name} has a later version that is suspect, and was left out: it comes from a machine that has been removed. {VOUCH}"
+                    "{name} has a later version that is suspect, and was left out: it comes from a machine that has been removed. {VOUCH} \
+                     If it is false, `blindmesh retract ID` ends this warning; `ls --versions {name}` gives the id."
                 )
             }
             Self::Hidden => write!(

@@ -39,6 +39,6 @@ pub enum Error {
     #[error("an object's name {0}")]
     BadName(&'static str),
     /// The text is not an id.
-    #[error("an id is 64 hexadecimal digits")]
+    #[error("an id is 64 hexadecimal digits, and must be given in full")]
     BadId,
 }

@@ -79,8 +79,9 @@ pub fn test_notify(context: &Context) -> Result<()> {
 fn print(Listing { mut stations, is_watching }: Listing, json: bool) -> Result<()> {
     if !is_watching {
         remark(
-            "This machine is not watching the stations now, so this may be out of date. \
-             A running analyst does, and so does an archive with --notify or --http.",
+            "This machine is not watching the stations, so it may show \"none seen\" for one that has sent data. \
+             Ask a laptop on which `blindmesh run` is going, or an archive with `notify` or `http` in its config.toml. \
+             `blindmesh ls` shows what data there is.",
         )?;
     }
     stations.sort_by(|a, b| a.state.cmp(&b.state).then_with(|| in_order(&a.station, &b.station)));

@@ -32,7 +32,7 @@ pub enum AdminError {
     )]
     LastAdmin,
     #[error(
-        "that would leave only {0} of the three archives that replicating anything takes: admit another first, or add --force"
+        "that would leave only {0} of the three archives that new data needs to be safe, so nothing was removed. Admit another first, or add --force if this one is a thief's"
     )]
     TooFewArchives(usize),
     #[error(

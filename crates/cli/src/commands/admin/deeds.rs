@@ -48,7 +48,7 @@ pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
             (paint(COMMAND, "blindmesh vouch NAME"), paint(COMMAND, "blindmesh recover restate --keep NAME"));
         writeln!(
             out,
-            "They removed these machines, which stay removed. If a thief did that, {restate} brings a machine back, and {vouch} only makes its data readable again:"
+            "They removed these machines, which stay removed. To bring back one that a thief removed, run {restate}, which asks for the recovery phrase. To leave it out but read its data again, run {vouch}:"
         )?;
     }
     for Tally { name, trusted, suspect, .. } in removed {
@@ -58,7 +58,7 @@ pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
         let remove = paint(COMMAND, format!("blindmesh remove {name}"));
         writeln!(
             out,
-            "They made {name} the gateway of {station}/, so its versions are read as the latest there, with a warning until it is kept. If it is not yours: {remove}"
+            "They made {name} the gateway of {station}/, so its files are read as that station's latest. If it is yours, run `blindmesh keep {name}`. If it is not: {remove}"
         )?;
     }
     if !altered.is_empty() {

@@ -61,10 +61,10 @@ struct RestateFlags {
     /// Leave out this stolen or lost machine and the analysts that it admitted
     #[arg(long, value_name = "NAME")]
     without: Vec<String>,
-    /// List this machine whatever else is true of it, even if it was removed
+    /// Keep this machine in the mesh, or bring it back if it was removed
     #[arg(long, value_name = "NAME")]
     keep: Vec<String>,
-    /// Bring back the machines that those left out had removed, even before the theft
+    /// Bring back the machines that those left out had removed, even before the theft. If that admin has been removed already, use --keep instead
     #[arg(long)]
     undo_removals: bool,
     /// Keep what the admins left out retracted, brought back, trusted, allowed and settled. It ends otherwise
@@ -162,7 +162,7 @@ impl Restate {
         report.print(context, |Restated { members, generation }| {
             let members = count(*members as u64, "member");
             say!(
-                "{} the roster: {members}, and the new generation {}.",
+                "{} the roster: {members}, and the new key {}.",
                 paint(GOOD, "Restated"),
                 short(generation)
             )?;

@@ -107,7 +107,8 @@ fn show(out: &mut dyn Write, outline: &RemovalOutline) -> io::Result<()> {
     show_machines(out, heading, &pick(machines, staying))?;
     writeln!(
         out,
-        "Anything else that they wrote becomes suspect. It is kept, but reads leave it out until you run `blindmesh vouch`."
+        "What is counted as trusted is read as usual. If a thief may have written some of it, use --trust-through, --trust-before or --trust-nothing.\n\
+         Anything else that they wrote becomes suspect. It is kept, but reads leave it out until you run `blindmesh vouch`."
     )?;
     show_deeds(out, deeds)
 }

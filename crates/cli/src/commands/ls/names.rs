@@ -12,7 +12,7 @@ use crate::local::Output;
 use crate::output::{BAD, paint, printable, size, time};
 use crate::selection::Selection;
 
-pub const HEADING: &str = "      SIZE  SAVED (UTC)          NAME";
+pub const HEADING: &str = "      SIZE  WRITTEN (UTC)        NAME";
 
 const PAGE_FILES: usize = 4096;
 

@@ -12,7 +12,7 @@ use crate::output::{BAD, DIM, paint, printable, size, time};
 use crate::selection::Selection;
 
 pub const HEADING: &str =
-    "VERSION                                                                 SIZE  SAVED (UTC)          NAME";
+    "VERSION                                                                 SIZE  WRITTEN (UTC)        NAME";
 
 #[derive(Serialize, Deserialize)]
 pub struct Line {
