@@ -72,6 +72,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
 | [One answer](one-answer.md) | One function decides what a name reads as, and its doubts cannot be left behind |
 | [Reading fast](reading-speed.md) | Shared queries, and a window that follows the link |
+| [The reader's parts](reader-parts.md) | Private state; why a read does not just wait for the follower; long files, a page at a time |
 | [Folders](folders.md) | Knowing that a copy is current, with no record beside it |
 | [Pins](pins.md) | Reading with no link, and what a thief gains by it |
 | [Gathering rows](gathering.md) | Hold them at the end of the outbox, and replace them with one rename; for a minute if the link is up |
@@ -91,8 +92,9 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |
 | [The simulator](simulation.md) | A seed replays a run; what 100,000 of them found |
+| [Mutants](mutants.md) | Two thousand small changes to `seal`, `roster` and receipts, and which of them no test noticed |
 | [Histories of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
 | [Every feature together](together.md) | One test of real nodes against one model, and how many known bugs it finds by itself |
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |
 | [S3's other calls](s3-calls.md) | Metadata, copies and versions with no coordinator, and what is refused |
-| [Other machines](platforms.md) | 32 bits, a 7 MB gateway, and what a 4 GiB object showed |
+| [Other machines](platforms.md) | 32 bits, a 7 MB gateway, Windows, and what a 4 GiB object showed |

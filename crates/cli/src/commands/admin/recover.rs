@@ -61,10 +61,10 @@ struct RestateFlags {
     /// Leave out this stolen or lost machine and the analysts that it admitted
     #[arg(long, value_name = "NAME")]
     without: Vec<String>,
-    /// List this machine whatever else is true of it, even if it was removed
+    /// Keep this machine in the mesh, or bring it back if it was removed
     #[arg(long, value_name = "NAME")]
     keep: Vec<String>,
-    /// Bring back the machines that those left out had removed, even before the theft
+    /// Bring back the machines that those left out had removed, even before the theft. If that admin has been removed already, use --keep instead
     #[arg(long)]
     undo_removals: bool,
     /// Keep what the admins left out retracted, brought back, trusted, allowed and settled. It ends otherwise
@@ -162,7 +162,7 @@ impl Restate {
         report.print(context, |Restated { members, generation }| {
             let members = count(*members as u64, "member");
             say!(
-                "{} the roster: {members}, and the new generation {}.",
+                "{} the roster: {members}, and the new key {}.",
                 paint(GOOD, "Restated"),
                 short(generation)
             )?;
@@ -183,10 +183,10 @@ impl Call for Restate {
         let RestateFlags { without, keep, undo_removals, keep_deeds, syncing, .. } = self.flags;
         let asked = Restatement { without, keep, undo_removals, keep_deeds };
         let synced = syncing.sync(node).await;
-        let plan = node.plan_restatement(RecoveryKey::from_phrase(&self.phrase)?, &asked).await?;
+        let plan = node.admin().plan_restatement(RecoveryKey::from_phrase(&self.phrase)?, &asked).await?;
         await_consent(caller, &plan.outline, synced).await?;
         // A laptop that was out could not sync before, and can now.
-        let report = syncing.deliver(node, true, node.restate(plan).await?).await;
+        let report = syncing.deliver(node, true, node.admin().restate(plan).await?).await;
         caller.output.message(&Self::Reply::Done(report)).await
     }
 }
@@ -236,7 +236,7 @@ impl Call for Keys {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let synced = self.syncing.sync(node).await;
-        let recovered = node.recover_keys(&RecoveryKey::from_phrase(&self.phrase)?).await?;
+        let recovered = node.admin().recover_keys(&RecoveryKey::from_phrase(&self.phrase)?).await?;
         if recovered.missed > 0 {
             let warning = format!(
                 "The keys in {} could not be recovered, so the objects under them may still be unreadable. Run this \
