@@ -62,6 +62,8 @@ That is one run each, in a network namespace with an MTU of 1,500, counting the 
 kilobyte besides its rows, so a logger that writes less than that in a minute still pays more than its bytes. A row every 15 minutes
 gains nothing unless the flag is longer than that.
 
+A later run, with rows of random digits that compress less, cost 19,836 B in 102 packets, headers included.
+
 ## The card and the battery
 
 One row that leaves at once takes three fsyncs: the outbox's log, its note of how far saves reach, and the store's copy. The cursors of

@@ -33,6 +33,7 @@ The two commits take turns at going first. Each is measured by its own lab, sinc
 
 `294150e` against itself: nothing was worse. The two took 21 and 18.5 minutes. Six or seven of those went to the puts of 30 s, so
 that loop is now bounded by time, and not by count.
+With that, two later commits took 19.6 minutes, on a machine that had about three times as much other work as cores.
 
 ## What it misses
 

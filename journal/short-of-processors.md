@@ -75,3 +75,42 @@ in one run each. The target of 100 ms needs a roster that is appended to. Puttin
 - Lookups in the index were a tenth of the samples during a rewrap, and 2 to 3% otherwise. They were left as they are. These runs had it all in the
   page cache, so they say nothing of a cold disk.
 - The lab's own `status`, five times a second, was 14% of the samples during a rewrap, since each takes a census.
+
+## A second look
+
+We sampled `thousand`, `flood`, `storm` and a heal again, with call stacks. No function of ours has a tenth of the samples. What the waits follow is the
+one disk that the whole fleet shares.
+
+- **The storm's worst gateway** had sent everything on time, and its receipts came in bunches, up to 1.7 s late, behind the fsyncs of further copies. Holding those
+  back took it from 2.16 to 1.54, in one run each. That rule has taken the place of `Busy`.
+- **A gateway's first sync takes 13 fsyncs, where the first release's took 5.** The other eight replace small files: the witnesses twice, the era and the ranges.
+  In `thousand`, 962 gateways do so in the same two seconds. Sharing the folder's fsync would spare two at most, so it was not built.
+- **In the first second after a heal,** saves stall on all gateways at once. A gateway then spends a quarter of its time making the roster's files, and a fifth
+  merging. The roster is only 43 kB, so it is the number of files and fsyncs that costs, and not their bytes.
+- **A gateway took 32.3 to 33.3 MiB** in `flood`, of which about 19 are code. Its window is now at most 2 MiB, and not 4. That holds a publisher of small objects
+  to about 13 MB a second if receipts take 150 ms. A large object counts for 64 KiB of it, and is not held back.
+
+| Release builds, 32 cores, stream links. Each cell has every run | `bdbcb7d` | Before | After |
+|---|---|---|---|
+| `flood`: p99 wait, s | 2.84 | 2.56 | 2.41† |
+| CPU a copy, µs | 2.94 | 2.82 | 2.93† |
+| Most MiB of a gateway | 27.2 | 32.4 | 27.4† |
+| `thousand`: p99 wait, s | 2.91 | 3.49 | **3.43** |
+| Most MiB of a gateway | 27.0 | 31.6 | 29.1 |
+| `revocation`: live p99 during the rewrap, ms | | 202, with its writes ending at 45 s | **753** |
+| `put --wait` in a loop, ms | 9.2 | | 9.5 |
+| A refill, s | 0.62 | | 0.27 |
+| `ls` of 50,000 names, s | 0.22 | | **0.28** |
+
+The last three rows are medians of runs in turn. In the others, "After" is from another machine of the same kind, and the lab's checks were skipped.
+† With the command line, the front ends and the node built for size. The whole `storm` on packet links gave a p99 wait of 28.8 s, a worst gateway of 1.21, and 1.085 link bytes.
+
+| Tried, and not kept | |
+|---|---|
+| Planning a long backlog in 128 batches, and not in a radio's 64 KiB | `thousand` took 3.86 s with it and 3.43 without. At 0.3 on 8 cores: 5.2 and 4.9 with it, 4.8 and 5.4 without. All the other runs under "After" had it. |
+| Taking every link for a near one, as a bound on what the newest first costs | 2.96 s, against 2.99. |
+| Not resting while ticks come late | 4.14 s, against 2.99. |
+| Building those three crates for size | It spares a gateway 1.6 MiB, which it does not need yet. Its cost to `ls` and `put` was not measured. |
+
+**Measure on a real file system.** tmpfs cannot say that a read is cached, so every read there is cold. Each cold read of bodies hashed the next eight batches again, and
+serving took 16% of an archive's time, against 5% on ext4, in one run each. It no longer does that. The gain from this, and from hashing a batch in one piece, was not measured alone.
