@@ -182,8 +182,10 @@ fn catch_up_time(holders: usize, first_copy_bytes: Option<usize>) -> Duration {
 
 #[test]
 fn a_catch_up_slows_down_for_live_writes_unless_copies_are_short() {
-    assert!((2 * catch_up_time(3, None)..20 * SECOND).contains(&catch_up_time(3, Some(1))));
-    assert!(catch_up_time(2, Some(1)) < catch_up_time(2, None) + SECOND);
+    let among_writes = catch_up_time(3, Some(1));
+    assert!(among_writes > 2 * catch_up_time(3, None) && among_writes < 20 * SECOND);
+    let (alone, among_writes) = (catch_up_time(2, None), catch_up_time(2, Some(1)));
+    assert!(among_writes < alone + SECOND && alone.max(among_writes) < 20 * SECOND);
 }
 
 #[test]

@@ -21,6 +21,17 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// Every archive has had its trial, and no gateway has yet run. `boaster` declares a line that it has not.
 fn mesh(boaster: Option<usize>) -> Result<World, Violation> {
+    let mut world = stopped_mesh(boaster)?;
+    start_archives(&mut world)?;
+    Ok(world)
+}
+
+fn start_archives(world: &mut World) -> Result<(), Violation> {
+    (0..GATEWAYS.start).for_each(|n| world.start(n));
+    world.run_for(20 * SECOND)
+}
+
+fn stopped_mesh(boaster: Option<usize>) -> Result<World, Violation> {
     let cast = Cast { analysts: 1, archives: FAST.len() + THIN.len(), gateways: GATEWAYS.len() };
     let mut world = World::of(cast, Rng::with_seed(1), false);
     for n in 0..world.machines.len() {
@@ -34,8 +45,6 @@ fn mesh(boaster: Option<usize>) -> Result<World, Violation> {
         };
         world.stop(n, false)?;
     }
-    (0..GATEWAYS.start).for_each(|n| world.start(n));
-    world.run_for(20 * SECOND)?;
     Ok(world)
 }
 
@@ -78,6 +87,30 @@ fn archives_learn_their_lines_with_no_data_to_carry_and_remember_them() -> Resul
         world.stop(archive, false)?;
         world.start(archive);
         assert_eq!(uplink(&mut world, archive).unwrap().bytes_per_s, found.bytes_per_s);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_trial_takes_three_seconds_of_a_thin_line_or_six_megabytes_of_a_fast_one() -> Result<(), Violation> {
+    let world = mesh(None)?;
+    for archive in FAST.chain(THIN) {
+        let padding_bytes = if THIN.contains(&archive) { 3 * 4 * MBIT } else { 6_000_000 };
+        // Headers, handshakes and the last round of housekeeping come on top.
+        let sent_bytes = world.machines[archive].line.up.carried_bytes;
+        assert!(sent_bytes < padding_bytes * 11 / 10 + 300_000, "{archive}: {sent_bytes}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_near_peer_that_takes_next_to_nothing_cannot_make_a_line_look_thin() -> Result<(), Violation> {
+    let mut world = stopped_mesh(None)?;
+    world.machines[THIN.start].line = Line::new(2, MBIT / 2, 4 * MBIT);
+    start_archives(&mut world)?;
+    for archive in FAST {
+        let found = uplink(&mut world, archive).unwrap();
+        assert!(!found.thin && found.bytes_per_s > 20 * MBIT, "{archive}: {found:?}");
     }
     Ok(())
 }
