@@ -54,23 +54,22 @@ impl Gauge {
         (self.bytes_per_s() as f64 * time.as_secs_f64()) as u64
     }
 
-    /// The present sample. It runs from an earlier arrival, so that large packets do not inflate it, and counts
-    /// as at least a span long, so that a bunch of them does not.
-    pub fn recent_bytes_per_s(&self, now: Now) -> u64 {
-        let Some(&(at, bytes)) = self.marks.get(self.count_old_marks(now)) else { return 0 };
-        let time = now.saturating_sub(at).max(self.span);
-        ((self.total_bytes - bytes) as f64 / time.as_secs_f64()) as u64
-    }
-
     /// These bytes have crossed the link. With none, it only says that a sample may begin here.
     pub fn count(&mut self, now: Now, bytes: u64) {
         self.total_bytes += bytes;
-        self.marks.drain(..self.count_old_marks(now));
+        let old_marks = self.marks.partition_point(|&(at, _)| at + self.span * 3 / 2 < now);
+        // A sample runs from an earlier arrival, even a long past one, so that large packets do not inflate it.
+        // It counts as at least a span long, so that a bunch of them does not.
+        if let Some(&(at, bytes_then)) = self.marks.get(old_marks).or(self.marks.back())
+            && bytes > 0
+        {
+            let time = now.saturating_sub(at).max(self.span);
+            let sample = ((self.total_bytes - bytes_then) as f64 / time.as_secs_f64()) as u64;
+            self.best_bytes_per_s[1] = self.best_bytes_per_s[1].max(sample);
+        }
+        self.marks.drain(..old_marks);
         if self.marks.back().is_none_or(|&(at, _)| now > at + self.span / MARKS_PER_SPAN) {
             self.marks.push_back((now, self.total_bytes));
-        }
-        if bytes > 0 {
-            self.best_bytes_per_s[1] = self.best_bytes_per_s[1].max(self.recent_bytes_per_s(now));
         }
     }
 
@@ -86,9 +85,5 @@ impl Gauge {
     pub fn end_period(&mut self) {
         self.best_bytes_per_s = [self.best_bytes_per_s[1], 0];
         self.period_so_far = Duration::ZERO;
-    }
-
-    fn count_old_marks(&self, now: Now) -> usize {
-        self.marks.partition_point(|&(at, _)| at + self.span * 3 / 2 < now)
     }
 }
