@@ -9,7 +9,7 @@ use std::os::windows::io::AsSocket;
 use std::time::Duration;
 
 use socket2::SockRef;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// In a storm every gateway dials at once, and a dropped SYN costs its sender a second.
 const BACKLOG: u32 = 4096;
@@ -30,10 +30,10 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(listener)
 }
 
-/// Tries each address of a `HOST:PORT` in turn.
-pub async fn connect(host_and_port: &str) -> io::Result<TcpStream> {
+/// Tries each address in turn.
+pub async fn connect(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
     let mut outcome = Err(io::Error::new(io::ErrorKind::NotFound, "the name has no address"));
-    for address in lookup_host(host_and_port).await? {
+    for &address in addresses {
         outcome = connect_to(address).await;
         if outcome.is_ok() {
             break;

@@ -15,6 +15,7 @@ mod floods;
 mod forger;
 mod full_disks;
 mod guesses;
+mod lookups;
 mod memory;
 mod mesh;
 mod names;

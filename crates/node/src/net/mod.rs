@@ -7,6 +7,7 @@ mod link;
 mod meter;
 mod radio;
 mod records;
+mod resolver;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tls;
@@ -34,6 +35,7 @@ use intake::Intake;
 use link::Link;
 pub use meter::Meter;
 use meter::Metered;
+use resolver::{Queue, Resolver};
 use tls::Tls;
 
 use crate::driver::Driver;
@@ -53,6 +55,7 @@ pub struct Network {
     role: Role,
     tls: Tls,
     proxy: Option<String>,
+    resolver: Resolver,
     pub meter: Arc<Meter>,
     intake: Arc<Intake>,
     /// Archives whose last dial failed. Only the first failure in a row is worth a line in the log.
@@ -63,8 +66,16 @@ impl Network {
     pub fn new(key: &MachineKey, role: Role, options: &NetOptions) -> Result<Self> {
         raise_file_limit();
         let meter = Arc::new(Meter::new(options.bytes_per_s));
-        let (intake, unreachable) = Default::default();
-        Ok(Self { role, tls: Tls::new(key)?, proxy: options.proxy.clone(), meter, intake, unreachable })
+        let (resolver, intake, unreachable) = Default::default();
+        Ok(Self {
+            role,
+            tls: Tls::new(key)?,
+            proxy: options.proxy.clone(),
+            resolver,
+            meter,
+            intake,
+            unreachable,
+        })
     }
 
     /// Calls `on_answer` when the other host has answered, and its handshake has yet to begin.
@@ -72,9 +83,12 @@ impl Network {
         &self,
         peer: MachineId,
         address: &str,
+        queue: Queue,
         on_answer: impl FnOnce(),
     ) -> io::Result<(Link, MachineId)> {
-        let mut stream = tcp::connect(self.proxy.as_deref().unwrap_or(address)).await?;
+        let (first_hop, queue) =
+            self.proxy.as_deref().map_or((address, queue), |proxy| (proxy, Queue::Senior));
+        let mut stream = tcp::connect(&self.resolver.resolve(first_hop, queue).await?).await?;
         if self.proxy.is_some() {
             // The proxy resolves names.
             Socks5Stream::connect_with_socket(&mut stream, address).await.map_err(io::Error::other)?;
@@ -99,7 +113,8 @@ impl Network {
 /// Dials `peer`, as soon as the node has a network, and tells the engine how that went.
 pub async fn dial(driver: Arc<Driver>, dial: DialId, peer: MachineId, address: String) {
     let network = driver.network().await;
-    match in_time(network.connect(peer, &address, || driver.dial_answered(dial))).await {
+    let queue = Queue::of(&driver.roster(), peer, &address);
+    match in_time(network.connect(peer, &address, queue, || driver.dial_answered(dial))).await {
         Ok((link, _)) => {
             network.unreachable.lock().remove(&peer);
             connection::serve(driver, link, peer, Some(dial)).await;

@@ -90,8 +90,10 @@ impl Scene {
 
     async fn send(&self, sender: &Signer, bytes: &[u8]) -> Link {
         let network = Network::new(sender.key(), Role::Gateway, &NetOptions::default()).unwrap();
-        let (mut link, _) =
-            network.connect(self.archive.id(), &self.address.to_string(), || {}).await.unwrap();
+        let (mut link, _) = network
+            .connect(self.archive.id(), &self.address.to_string(), Queue::Senior, || {})
+            .await
+            .unwrap();
         link.queue(bytes).unwrap();
         link.flush().await.ok();
         link

@@ -23,7 +23,8 @@ fn the_first_flight_fits_a_thin_links_queue_and_the_rest_follows() {
     let upload: Vec<u8> = (0..6_000u32).flat_map(u32::to_le_bytes).collect();
 
     let send = async {
-        let (mut link, _) = gateway.connect(theirs.id(), &far.address().to_string(), || {}).await.unwrap();
+        let (mut link, _) =
+            gateway.connect(theirs.id(), &far.address().to_string(), Queue::Senior, || {}).await.unwrap();
         link.queue(&upload).unwrap();
         link.flush().await.unwrap();
         link
@@ -56,7 +57,8 @@ fn a_word_that_waits_behind_a_lost_one_is_heard_before_it_can_be_read() {
     let archive = Network::new(&theirs, Role::Archive, &NetOptions::default()).unwrap();
 
     let dial = async {
-        let (mut link, _) = gateway.connect(theirs.id(), &far.address().to_string(), || {}).await.unwrap();
+        let (mut link, _) =
+            gateway.connect(theirs.id(), &far.address().to_string(), Queue::Senior, || {}).await.unwrap();
         link.flush().await.unwrap();
         link
     };
@@ -93,7 +95,8 @@ fn the_end_of_a_long_lot_waits_for_the_next_and_leaves_even_if_that_is_empty() {
     let (lot, packet_bytes) = ([7; 2_000], 1_448);
 
     let send = async {
-        let (mut link, _) = gateway.connect(theirs.id(), &far.address().to_string(), || {}).await.unwrap();
+        let (mut link, _) =
+            gateway.connect(theirs.id(), &far.address().to_string(), Queue::Senior, || {}).await.unwrap();
         let before = gateway.meter.sent();
         for _ in 0..2 {
             link.queue(&lot).unwrap();

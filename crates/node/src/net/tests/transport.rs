@@ -22,8 +22,10 @@ impl Pair {
     }
 
     async fn send(&self, expected: MachineId, message: &[u8]) -> io::Result<Link> {
-        let (mut link, _) =
-            self.client.connect(expected, &self.listener.local_addr()?.to_string(), || {}).await?;
+        let (mut link, _) = self
+            .client
+            .connect(expected, &self.listener.local_addr()?.to_string(), Queue::Senior, || {})
+            .await?;
         link.queue(message)?;
         link.flush().await?;
         Ok(link)
