@@ -72,6 +72,10 @@ impl Heard {
         self.visit.report.map(|report| report.faults).unwrap_or_default()
     }
 
+    fn troubles(&self) -> (Faults, Option<u64>) {
+        (self.faults(), self.visit.report.and_then(|report| report.done_before))
+    }
+
     /// Of two with one stamp, the one with more alerts wins, and then the one whose age is known.
     fn rank(&self) -> (u64, Faults, bool) {
         (self.visit.stamp_ms, self.faults(), self.visit.age_ms.is_some())
@@ -120,6 +124,22 @@ impl Reports {
             self.take(cx.now, RelayedReport { age_ms: None, ..visit });
         }
         (self.unrelayed, self.unsaved_since) = Default::default();
+        self.on_roster_changed(cx);
+    }
+
+    /// A laptop tells no archive of its stamps, so none would ever run on from one that a liar told it alone. It takes
+    /// them back to its own clock, and the lie then ends with the first report after the liar's removal.
+    pub fn on_roster_changed(&mut self, cx: &Cx) {
+        if cx.role != Role::Analyst || (cx.config.clock)().is_none() {
+            return;
+        }
+        for visits in self.gateways.values_mut() {
+            let ahead_ms = visits.latest().map_or(0, |it| it.visit.stamp_ms.saturating_sub(clock_ms(cx)));
+            for heard in visits.reported.iter_mut().chain(&mut visits.silent).filter(|_| ahead_ms > 0) {
+                heard.visit.stamp_ms = heard.visit.stamp_ms.saturating_sub(ahead_ms);
+                self.unsaved_since.get_or_insert(cx.now);
+            }
+        }
     }
 
     /// A gateway has checked in with us.
@@ -149,13 +169,15 @@ impl Reports {
     }
 
     /// A change of alerts or losses is passed on by everyone, since not every node reaches every archive.
-    /// So is what we have, if somebody tells us of an alert that has ended.
+    /// So is what we have, if somebody tells us otherwise under a lesser stamp. Later stamps then run on from ours.
     fn take(&mut self, now: Now, visit: RelayedReport) {
         let (heard, visits) =
             (Heard { visit, learned_at: now }, self.gateways.entry(visit.gateway).or_default());
         let (faults, done_before) = (visits.faults(), visits.done_before());
         let kept = if visit.report.is_some() { &mut visits.reported } else { &mut visits.silent };
         let is_news = kept.is_none_or(|kept| kept.rank() < heard.rank());
+        let is_overruled =
+            kept.is_some_and(|kept| kept.rank() > heard.rank() && kept.troubles() != heard.troubles());
         if is_news {
             *kept = Some(heard);
         }
@@ -163,7 +185,7 @@ impl Reports {
             self.next_relay = now;
             self.unsaved_since.get_or_insert(now);
             self.unrelayed.insert(visit.gateway);
-        } else if is_news && heard.faults() != faults {
+        } else if is_news && heard.faults() != faults || is_overruled {
             self.unrelayed.insert(visit.gateway);
         }
     }

@@ -135,3 +135,47 @@ fn a_report_with_no_backlog_gives_up_no_position() {
         assert_eq!(archive.reports.done_before(id(GATEWAYS[0])), done_before);
     }
 }
+
+/// A lie that no honest stamp will ever pass, unless it runs on from this one.
+fn lie(report: Report) -> Vec<RelayedReport> {
+    let (gateway, report) = (id(GATEWAYS[0]), Some(report));
+    vec![RelayedReport { gateway, report, age_ms: Some(0), stamp_ms: CLOCK_LIMIT_MS }]
+}
+
+fn after_a_loss() -> Report {
+    Report { done_before: Some(7), ..Report::default() }
+}
+
+#[test]
+fn what_a_liar_told_only_a_laptop_ends_at_the_first_report_after_its_removal() {
+    for (untrue, truth) in [(after_a_loss(), Report::default()), (Report::default(), after_a_loss())] {
+        for is_running in [true, false] {
+            let mut analyst = Node::new(ADMIN).with_clock(|| Some(100));
+            let mut archive = Node::new(ARCHIVES[0]).with_clock(|| Some(200));
+            analyst.hear(lie(untrue));
+            if is_running {
+                analyst.reports.on_roster_changed(&analyst.kit.cx());
+            } else {
+                analyst.restart();
+            }
+            archive.visit(Some(truth));
+            analyst.hear(archive.news());
+            assert_eq!(analyst.reports.done_before(id(GATEWAYS[0])), truth.done_before);
+        }
+    }
+}
+
+#[test]
+fn what_a_liar_told_only_one_archive_hides_no_loss_that_is_reported_again() {
+    let [mut visited, mut misled] =
+        [ARCHIVES[0], ARCHIVES[1]].map(|it| Node::new(it).with_clock(|| Some(100)));
+    misled.hear(lie(Report::default()));
+    for _ in 0..2 {
+        visited.visit(Some(after_a_loss()));
+        misled.hear(visited.news());
+        visited.hear(misled.news());
+    }
+    assert_eq!(misled.reports.done_before(id(GATEWAYS[0])), Some(7));
+    misled.hear(visited.news());
+    assert_eq!((visited.news().len(), misled.news().len()), (0, 0));
+}
