@@ -25,12 +25,14 @@ impl Engine {
         from: ResumePoint,
     ) -> Handled {
         if let Contents::Large { id, size } = contents
-            && lane != Lane::Bulk
             && !sender.is_archive()
-            && !self.follower.make_room_for_upload(cx!(self), sender.id, id, size)
         {
-            self.close(sender.conn, true);
-            return Ok(());
+            let open_bytes = self.transfer.other_uploads_bytes(cx!(self), sender, lane, id);
+            let bytes = size.saturating_add(open_bytes);
+            if !self.follower.make_room_for_upload(cx!(self), sender.id, lane, id, bytes) {
+                self.close(sender.conn, true);
+                return Ok(());
+            }
         }
         self.transfer.on_offer(cx!(self), sender, lane, contents, from)
     }

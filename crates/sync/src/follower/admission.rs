@@ -6,8 +6,10 @@ use blindmesh_store::Shelf;
 
 use super::Follower;
 use super::WRITES;
+use super::allowance::most_at_once;
 use super::suspect::counts_as_suspect;
 use crate::cx::Cx;
+use crate::wire::Lane;
 
 /// What storing a batch will cost its producer. It is worked out beforehand, since storing changes the
 /// runs that it is judged by, and [paid](Follower::pay) only if the batch is stored, and was not before.
@@ -59,18 +61,21 @@ impl Follower {
         }
     }
 
-    /// Whether a producer's allowance has room for a large object.
+    /// Whether a producer's allowance has room for a large object, which with the others that it is sending has this `size`.
     ///
-    /// Its unfinished ones give way if need be. They cannot count against it, since any archive may have
+    /// In the bulk lane it may be mending what was charged long ago, so there it need only fit an unused allowance.
+    /// Its idle spools give way if need be. They cannot count against it, since any archive may have
     /// put them there in its name.
     pub fn make_room_for_upload(
         &mut self,
         cx: &mut Cx,
         producer: MachineId,
+        lane: Lane,
         id: ObjectId,
         size: u64,
     ) -> bool {
-        if !self.allowances.has_room_for(cx, producer, size) {
+        let may_be_repair = lane == Lane::Bulk && size <= most_at_once(cx, producer);
+        if !may_be_repair && !self.allowances.has_room_for(cx, producer, size) {
             return false;
         }
         let mut others = cx.store.spools();

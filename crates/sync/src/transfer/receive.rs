@@ -80,6 +80,23 @@ impl Transfer {
         matches!(staged, Some(Staged { contents: Contents::Large { .. }, .. }))
     }
 
+    /// The whole size of the large objects that a sender has open on any connection, which a new offer does not replace.
+    pub fn other_uploads_bytes(&self, cx: &Cx, sender: Peer, lane: Lane, object: ObjectId) -> u64 {
+        let mut bytes = 0_u64;
+        for (conn, _) in cx.conns.of_peer(sender.id) {
+            let Some(inbound) = self.inbound.get(&conn) else { continue };
+            for (other_lane, staged) in Lane::ALL.into_iter().zip(&inbound.lanes) {
+                if let Some(Staged { contents: Contents::Large { id, size }, .. }) = *staged
+                    && id != object
+                    && (conn, other_lane) != (sender.conn, lane)
+                {
+                    bytes = bytes.saturating_add(size);
+                }
+            }
+        }
+        bytes
+    }
+
     /// All the bytes of bodies and batches that a connection has brought.
     pub fn received_bytes(&self, conn: ConnId) -> u64 {
         self.inbound.get(&conn).map_or(0, |inbound| inbound.received)

@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use blindmesh_attack::*;
 use blindmesh_seal::ObjectId;
-use blindmesh_sync::limits::{DATA_FRAME_BYTES, PASSED_ON_QUERIES, QUEUED_QUERIES, REREADS};
-use blindmesh_sync::wire::{self, Lane, Message, VERSION};
+use blindmesh_sync::limits::{CONNS_PER_PEER, DATA_FRAME_BYTES, PASSED_ON_QUERIES, QUEUED_QUERIES, REREADS};
+use blindmesh_sync::wire::{self, Contents, Lane, Message, VERSION};
 use blindmesh_sync::{Nonce, Query};
 
 use crate::{SECOND, archives, runs};
@@ -84,6 +84,34 @@ fn what_an_archive_forwards_in_a_gateways_name_does_not_spend_its_allowance() {
         ring.hang_up(line);
     }
     assert_gateway_replicates(&mut ring, MB);
+}
+
+/// Sends all but the end of a large object, and says how much of that the archive took.
+fn begin_upload(ring: &mut Ring, line: Line, lane: Lane, size: usize) -> usize {
+    let id = ObjectId::of(format!("{line:?} {lane:?}").as_bytes());
+    let contents = Contents::Large { id, size: size as u64 + 1 };
+    ring.say(line, &Message::Offer { lane, contents, offset: 0, producer: None });
+    for chunk in vec![0; size].chunks(DATA_FRAME_BYTES) {
+        let mut frame = Vec::new();
+        wire::put_data(&mut frame, lane, chunk);
+        ring.write(line, &frame);
+        ring.settle();
+    }
+    if ring.lines().contains(&line) { size } else { 0 }
+}
+
+#[test]
+fn a_stolen_gateways_unfinished_uploads_stay_within_its_allowance_in_any_lane_and_however_many() {
+    let mut ring = with_small_allowance(&ARCHIVES[..3]);
+    for lane in Lane::ALL {
+        let line = ring.break_in(STOLEN_GATEWAY, ARCHIVES[0]);
+        assert_eq!(begin_upload(&mut ring, line, lane, 10 * MB), 0, "{lane:?}");
+    }
+    let lines = [(); CONNS_PER_PEER].map(|()| ring.break_in(STOLEN_GATEWAY, ARCHIVES[0]));
+    let taken =
+        lines.into_iter().zip(Lane::ALL).map(|(line, lane)| begin_upload(&mut ring, line, lane, 2 * MB));
+    assert_eq!(taken.sum::<usize>(), 2 * MB);
+    assert_gateway_replicates(&mut ring, 2 * MB);
 }
 
 #[test]
