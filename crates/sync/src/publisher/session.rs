@@ -40,6 +40,7 @@ pub(super) struct Session {
     next_visit: Now,
     /// What the latest welcome said.
     has_room: Option<bool>,
+    was_referred: bool,
 
     /// Bytes of bodies and batches: those that we sent, and those that the archive admits to.
     sent: u64,
@@ -67,6 +68,7 @@ impl Session {
             visits: VecDeque::new(),
             next_visit: cx.now,
             has_room: None,
+            was_referred: false,
             sent: 0,
             received: 0,
             lead: 0,
@@ -132,6 +134,11 @@ impl Session {
 
     pub fn is_welcomed(&self) -> bool {
         self.has_room == Some(true)
+    }
+
+    /// Says whether this referral is the session's first. Each is written to the disk, so no other counts.
+    pub fn on_referral(&mut self) -> bool {
+        !std::mem::replace(&mut self.was_referred, true)
     }
 
     pub fn is_full(&self) -> bool {

@@ -99,3 +99,13 @@ fn an_archive_that_was_called_fast_and_lets_the_gateway_down_loses_its_place_bey
     gateway.refer(conn, &[liar, fast]);
     assert_eq!(gateway.first_choice_after_restart(), kit::id(fast));
 }
+
+/// Each would cost the card an fsync.
+#[test]
+fn only_the_first_referral_of_a_session_is_written_down() {
+    let (mut gateway, [liar, .., first, second]) = cast();
+    let conn = gateway.check_in(liar);
+    gateway.refer(conn, &[first]);
+    gateway.refer(conn, &[second]);
+    assert_eq!(gateway.first_choice_after_restart(), kit::id(first));
+}

@@ -271,3 +271,14 @@ fn a_sync_that_needs_another_visit_dials_though_the_last_session_ended_well() {
     gateway.publisher.tick(&mut gateway.kit.cx());
     assert!(gateway.kit.news().iter().any(|news| matches!(news, News::Dial(_))));
 }
+
+#[test]
+fn a_flood_of_news_about_other_disks_queues_one_write() {
+    let mut gateway = Gateway::new();
+    gateway.check_in(ARCHIVES[0]);
+    for _ in 0..2 {
+        gateway.kit.run_jobs();
+        (0..10_000).for_each(|digest| gateway.publisher.on_shown(&mut gateway.kit.cx(), digest));
+        assert_eq!(gateway.kit.run_jobs().len(), 1);
+    }
+}
