@@ -151,9 +151,8 @@ impl Roster {
 
     /// Names these runs, unless a record does already, so that a replacement is proved to come after them.
     pub fn date(&mut self, signer: &Signer, mut runs: Trust) -> Result<Vec<Record>, Error> {
-        let named = self.records().flat_map(|record| record.deed().runs());
-        let named: BTreeSet<_> =
-            named.filter(|it| it.machine == runs.machine).flat_map(|it| &it.tips).collect();
+        let dated = self.dated_runs(&[runs.machine].into());
+        let named: BTreeSet<_> = dated.iter().flat_map(|(_, it)| &it.tips).collect();
         runs.tips.retain(|tip| !named.contains(tip));
         self.sign_all(signer, in_parts(&[runs]).map(|part| Deed::Date { runs: vec![part] }).collect())
     }

@@ -65,7 +65,7 @@ impl Roster {
                 }
                 Deed::Settle { machines } => deeds.settled.extend(machines),
                 Deed::Admit { machines, .. } => admitted.extend(machines.iter().map(|machine| machine.id)),
-                // A hash proves that a batch was there, whoever signed it.
+                // It ends, which can only add a warning.
                 Deed::Date { .. } => {}
                 // Rule 4 retires it.
                 Deed::Generation { .. } => {}

@@ -209,14 +209,28 @@ impl Roster {
         if predecessors.is_empty() {
             return Vec::new();
         }
-        let (graph, mut named) = (self.graph(), Vec::new());
-        for (index, record) in graph.records() {
-            for runs in record.deed().runs().iter().filter(|runs| predecessors.contains(&runs.machine)) {
-                let is_late = graph.grants_to(successor).any(|grant| !graph.saw(grant.record, index));
-                named.push(NamedRuns { runs, late_record: is_late.then(|| record.id()) });
+        let graph = self.graph();
+        let named = |(index, runs)| {
+            let is_late = graph.grants_to(successor).any(|grant| !graph.saw(grant.record, index));
+            NamedRuns { runs, late_record: is_late.then(|| graph.record(index).id()) }
+        };
+        self.dated_runs(&predecessors).into_iter().map(named).collect()
+    }
+
+    /// The runs of these machines that records name, each with its record, parents first. A thief can make a run up,
+    /// so a former admin's count only while all of them are trusted.
+    pub(crate) fn dated_runs(&self, machines: &Machines) -> Vec<(Index, &Trust)> {
+        let (view, decisions, mut dated) = (self.view(), &self.state().decisions, Vec::new());
+        for (index, record) in self.graph().records() {
+            for runs in record.deed().runs().iter().filter(|runs| machines.contains(&runs.machine)) {
+                let is_in_force = decisions.heeded.contains(&record.author()) && view.is_authorised(index);
+                let trusted = decisions.trusted(runs.machine);
+                if is_in_force || runs.tips.iter().all(|tip| trusted.binary_search(tip).is_ok()) {
+                    dated.push((index, runs));
+                }
             }
         }
-        named
+        dated
     }
 
     /// Whether only former admins have admitted a machine, or said what is trusted of it. It may then be a thief's.

@@ -144,7 +144,12 @@ class State:
             for record in self.records
             if is_named(record.id) or all(self.seen(it, record) for it in self.grants[successor])
         )
-        return {tip for record in earlier for tip in record.trusts.get(machine, [])}
+        trusted, tips = self.tips(machine), set()
+        for record in earlier:
+            named = set(record.trusts.get(machine, []))
+            if self._is_in_force(record) or named <= trusted:
+                tips |= named
+        return tips
 
     def _agreed_by_former_admins(self, machine):
         removals = self._standing_removals(machine)

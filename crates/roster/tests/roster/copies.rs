@@ -136,6 +136,18 @@ fn a_replacement_learns_of_its_predecessors_runs_and_of_which_were_named_after_i
     );
 }
 
+/// Whatever lies within such a run passes for older than the replacement's versions, with no warning.
+#[test]
+fn a_run_that_a_thief_made_up_dates_nothing_once_it_is_removed() {
+    let mut roster = founded().enrols("a", Role::Gateway, "old");
+    roster.remove(&signer("b"), trust("old", &[5])).unwrap();
+    roster.date(&signer("b"), trust("old", &[1 << 62]).remove(0)).unwrap();
+    let mut roster = roster.removes("a", "b");
+    roster.replace(&signer("a"), &request("new", Role::Gateway), id("old")).unwrap();
+    let named = roster.runs_of_predecessors(id("new"));
+    assert_eq!(Vec::from_iter(named.iter().map(|it| it.runs.tips[0].end)), [5]);
+}
+
 #[test]
 fn a_removals_plan_names_who_goes_and_who_stays_and_nobody_twice() {
     let roster = founded().enrols("b", Role::Gateway, "gauge").admits("b", "mole");
