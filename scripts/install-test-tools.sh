@@ -9,6 +9,7 @@ tools=(
     "cc build-essential"
     "python3 python3"
     "ip iproute2"
+    "iptables-restore iptables"
     "mkfs.ext4 e2fsprogs"
     "strace strace"
     "faketime faketime"

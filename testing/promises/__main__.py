@@ -7,7 +7,7 @@ from collections import Counter
 from math import inf
 
 from .history import History
-from .judge import closed_to, judge, short_files, short_listings, stale_reads
+from .judge import closed_to, judge, lost_to_rot, replaced_files, short_files, short_listings, stale_reads
 from .options import parse_options
 from .play import play
 from .record import load
@@ -26,6 +26,7 @@ def tally(entries):
     thieves = [name for name in history.removed if name.startswith("analyst-")]
     stolen = [ids for disk in history.final_disks for ids in disk.get("stolen", {}).values()]
     large = [saved for saved in history.objects.values() if "/large-" in saved.name]
+    outdated = stale_reads, short_listings, short_files, replaced_files
     return {
         "commands": Counter(entry["kind"] for entry in entries if "error" in entry),
         "faults": Counter(fault["what"] for fault in history.all("fault")),
@@ -34,12 +35,14 @@ def tally(entries):
         "large objects over slow links": len(large),
         "of them, struck on their way": sum(was_struck(history, saved) for saved in large),
         "lost unreplicated with their producer": len(history.objects.keys() - history.survivors),
+        "of them, to rot": len(list(lost_to_rot(history))),
+        "puts that a full disk refused": len(history.all("status", was_refused=True)),
         "reads that gave bytes": len(history.all("get", code=0)),
         "reads by name, by exit code": Counter(get["code"] for get in history.all("get", by="name")),
         "listings, by exit code": Counter(ls["code"] for ls in history.all("ls")),
         "reads of watched files, by exit code": Counter(get["code"] for get in history.all("get watched")),
         "ranges that gave bytes": sum(get["size"] > 0 for get in history.all("get range", code=0)),
-        "answers that were out of date": sum(len(list(f(history))) for f in (stale_reads, short_listings, short_files)),
+        "answers that were out of date": sum(len(list(f(history))) for f in outdated),
         "writes by loggers": len(history.all("rows")),
         "objects in backlogs": sum("/backlog-" in saved.name for saved in history.objects.values()),
         "disks read": len(history.all("disk")),

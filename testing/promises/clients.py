@@ -1,13 +1,16 @@
 """The commands that users run. Each notes what it sent and got back, and judges nothing."""
 
 import itertools
+import time
 
 from blake3 import blake3
 
 from ..nodes.samples import rows, tar
+from .record import has_alert
 
 MARK = "for-analysts-only"
 LATEST = f"{MARK}/latest"
+_ALERT_S = 5
 
 
 class Clients:
@@ -48,6 +51,18 @@ class Clients:
         backlog = {f"{MARK}/backlog-{next(self._serial)}": _noise(dice, 15_000) for _ in range(dice.randint(60, 200))}
         self._put(machine, {LATEST: _contents(dice), **backlog}, wait=False)
         self.overwrite(machine, dice, wait=False)
+
+    def put_on_a_full_disk(self, machine, dice):
+        """If it is refused, waits for the alert. The last status is asked for once the time for that has passed."""
+        if not self._put(machine, {f"{MARK}/{next(self._serial)}": _noise(dice, 200_000)}, wait=False):
+            deadline = time.monotonic() + _ALERT_S
+            while time.monotonic() < deadline and not has_alert(self.status(machine), "disk_full"):
+                time.sleep(0.25)
+            self.status(machine, was_refused=True)
+
+    def write_off(self, machine):
+        if answer := machine.ask("write-off"):
+            self._record.note("write-off", machine=machine.name, **answer.facts())
 
     def overwrite(self, machine, dice, wait=True):
         """Gives the ids that were saved."""

@@ -5,6 +5,7 @@ import os
 import struct
 import subprocess
 import time
+from contextlib import contextmanager, suppress
 
 _SHUTDOWN, _WITHOUT_FLUSHING = 0x8004587D, 2
 
@@ -31,6 +32,19 @@ class Disk:
             os.utime(self._path)
         except OSError:
             self._move_to_new_image()
+
+    @contextmanager
+    def full(self):
+        """Takes every free block. None is written, so that costs the host nothing."""
+        filler = self._path / "filler"
+        with open(filler, "wb") as file:
+            for step in (64 << 20, 1 << 20, 4 << 10):
+                with suppress(OSError):
+                    while True:  # Until there is no room.
+                        os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, step)
+        yield
+        filler.unlink()
+        _run("sync", "--file-system", self._path)
 
     def discard(self):
         subprocess.run(["umount", "--lazy", self._path], capture_output=True)

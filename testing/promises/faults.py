@@ -2,8 +2,10 @@
 
 import shutil
 import subprocess
+import time
 from contextlib import ExitStack, contextmanager
 
+from . import clocks
 from .fleet import each
 from .machine import Machine
 
@@ -122,6 +124,68 @@ class Faults:
         yield
         names = [machine.name for machine in machines]
         self._record.note("fault", what=what, machines=names, began=began, loses_since=loses_since)
+
+
+class HarshFaults(Faults):
+    """Adds those that need packet links, or that a short run has no time to recover from."""
+
+    def __init__(self, fleet, unlucky, over, clients):
+        super().__init__(fleet, unlucky, over)
+        self._clients = clients
+
+    def _open_to(self, machine):
+        faults = super()._open_to(machine) + [self.throttle, self.starve]
+        # A laptop whose clock jumps ahead rightly finds every station overdue, so laptops keep the error that they have.
+        faults += [self.set_clock] if machine.role != "analyst" else []
+        return faults + ([self.fill] * 2 if machine.disk else [])
+
+    def throttle(self, machine, dice):
+        """The line carries far less than is offered to it, in one direction or in both."""
+        rates = dice.choice([(64, None), (None, 64), (256, 256)])
+        with self._fault("throttle", [machine]):
+            self._fleet.links.throttle(machine.address, *rates)
+            self._over.wait(dice.choice([1, 3, 12]))
+            self._fleet.links.throttle(machine.address)
+
+    def starve(self, machine, dice):
+        """The node gets a twentieth of the time, as on a machine that is overloaded."""
+        deadline = time.monotonic() + dice.choice([1, 3, 12])
+        with self._fault("starve", [machine]):
+            while time.monotonic() < deadline and not self._over.wait(0.02):
+                machine.pause()
+                self._over.wait(0.38)
+                machine.resume()
+
+    def set_clock(self, machine, dice):
+        with self._fault("clock", [machine]):
+            machine.switch_off()
+            machine.clock_offset_s = dice.choice([0, clocks.wrong_offset_s(dice), clocks.wrong_offset_s(dice)])
+            machine.start()
+
+    def fill(self, machine, dice):
+        with self._fault("full", [machine]), machine.disk.full():
+            if machine.role == "gateway":
+                self._clients.put_on_a_full_disk(machine, dice)
+            if dice.random() < 0.3:
+                machine.start()
+            self._over.wait(dice.choice([0.3, 1, 3, 12]))
+
+    def rot_backlog(self, dice):
+        """A gateway's card damages what it has yet to send, whether its node is running or not."""
+        gateway = dice.choice(self._fleet.rotting)
+        with gateway.fault_lock, self._fault("backlog rot", [gateway], loses_since=0):
+            away = [gateway]
+            self._fleet.cut_off(away)
+            for _ in range(3):
+                self._clients.put(gateway, dice)
+            if is_stopped := dice.random() < 0.5:
+                gateway.switch_off()
+            files = [path for path in gateway.folder.glob("data/outbox/**/*") if path.is_file()]
+            for path in dice.sample(files, min(2, len(files))):
+                _flip_a_bit(path, dice)
+            if is_stopped:
+                gateway.start()
+            self._fleet.rejoin(away)
 
 
 def _sync(machine):

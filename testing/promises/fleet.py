@@ -1,22 +1,27 @@
-"""A mesh of real processes on loopback, enrolled as docs/OPERATIONS.md says."""
+"""A mesh of real processes, enrolled as docs/OPERATIONS.md says."""
 
 import json
 import os
 import random
-import socket
 import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 
-from ..nodes import proxy
+from . import clocks
 from .disk import Disk, can_mount
 from .machine import Machine
+from .packets import Line, PacketLinks
+from .streams import StreamLinks
 
 ROOT = Path(__file__).parents[2]
 ARCHIVE_PORT = 7411
+
+SERVER, LOPSIDED, THIN = Line(1_000_000, 1_000_000), Line(2_000, 100_000), Line(20_000, 20_000)
+LAPTOP = Line(10_000, 50_000)
+# Those that send large objects and backlogs have the first.
+RADIOS = [Line(2_000, 4_000, 100, 0.002), Line(1_000, 2_000, 200, 0.01), Line(256, 1_000, 600, 0.03)]
 
 
 def each(work, items, at_once=16):
@@ -29,13 +34,19 @@ class Fleet:
         self.root, self.record, self.removed = root, record, set()
         counts = {"analyst": options.analysts, "archive": options.archives, "gateway": options.gateways}
         names = [f"{role}-{n}" for role, count in counts.items() for n in range(count)]
-        self._claim, addresses = _claim_addresses(len(names))
-        self.machines = [Machine(options.program, root, name, at, record) for name, at in zip(names, addresses)]
+        self.machines = [Machine(options.program, root, name, record) for name in names]
         self.analysts, self.archives, self.gateways = ([m for m in self.machines if m.role == r] for r in counts)
         self.admins, self.slow = self.analysts[:2], self.gateways[:-1:20]
         self.logging = [*self.gateways[:-1:8], *self.gateways[2:-1:40], self.gateways[-1]]
         self._cuts, self._cuts_lock = [], threading.Lock()
-        self._proxy = proxy.Proxy([machine.address for machine in self.machines])
+        self.links = self._link_by_streams() if options.mild else self._link_by_packets()
+        for machine in self.machines:
+            machine.link_prefix = self.links.prefix(machine.address)
+        self.rotting = [] if options.mild else [*self.gateways[3:-1:10], *self.gateways[8:-1:48]]
+        if not options.mild:
+            dice = random.Random(f"clocks {options.seed}")
+            for machine in self.machines[1::4]:
+                machine.clock_offset_s = clocks.wrong_offset_s(dice)
 
     def members(self, machines=None):
         return [machine for machine in machines or self.machines if machine.name not in self.removed]
@@ -51,7 +62,8 @@ class Fleet:
         self._admit(self.gateways)
         for machine in self.machines:
             with open(machine.folder / "config.toml", "w") as config:
-                print(f'proxy = "socks5://{machine.address}:{proxy.PORT}"', file=config)
+                for key, value in self.links.settings(machine.address).items():
+                    print(f'{key} = "{value}"', file=config)
                 if machine in self.archives[:-1]:
                     print(f'listen = "{machine.address}:{ARCHIVE_PORT}"', file=config)
                 if machine in self.logging:
@@ -81,9 +93,23 @@ class Fleet:
 
     def close(self):
         each(Machine.switch_off, self.machines)
-        self._proxy.close()
+        self.links.close()
         each(Disk.discard, [machine.disk for machine in self.machines if machine.disk])
-        self._claim.close()
+
+    def _link_by_streams(self):
+        links = StreamLinks(len(self.machines))
+        for machine, address in zip(self.machines, links.addresses):
+            machine.address = address
+        links.slow = [gateway.address for gateway in self.slow]
+        return links
+
+    def _link_by_packets(self):
+        for number, machine in enumerate(self.machines):
+            machine.address = PacketLinks.address(number, has_radio=machine.role == "gateway")
+        lines = dict.fromkeys(self.analysts, LAPTOP) | dict.fromkeys(self.archives, SERVER)
+        lines |= dict.fromkeys(self.archives[2::10], THIN) | dict.fromkeys(self.archives[::-6], LOPSIDED)
+        lines |= {gateway: RADIOS[n % 3] for n, gateway in enumerate(self.gateways)} | dict.fromkeys(self.slow, RADIOS[0])
+        return PacketLinks({machine.address: line for machine, line in lines.items()})
 
     def _admit(self, machines, *flags):
         ticket, requests = self.root / "ticket", self.root / "requests"
@@ -99,22 +125,7 @@ class Fleet:
         return machine.must("request", "--role", machine.role, "--name", machine.name, *where, *site)["request"]
 
     def _arrange(self):
-        cuts = [set(cut) for cut in self._cuts]
-        sides = {m.address: sum(1 << n for n, cut in enumerate(cuts) if m in cut) for m in self.machines}
-        self._proxy.arrange(sides, slow=[gateway.address for gateway in self.slow])
-
-
-def _claim_addresses(count):
-    """A loopback address of its own keeps each machine's ports free across restarts.
-
-    Gives a socket, which keeps other runs out of this block of addresses while it is open, and the addresses.
-    """
-    claim = socket.socket()
-    while True:
-        second, third = random.randrange(1, 240), 16 * random.randrange(16)
-        with suppress(OSError):
-            claim.bind((f"127.{second}.{third}.254", ARCHIVE_PORT))
-            return claim, [f"127.{second}.{third + number // 250}.{1 + number % 250}" for number in range(count)]
+        self.links.part([{machine.address for machine in cut} for cut in self._cuts])
 
 
 def _give_disk(machine):

@@ -44,8 +44,9 @@ class History:
     def all(self, kind, **wanted):
         return [entry for entry in self._by_kind[kind] if wanted.items() <= entry.items()]
 
-    def faults(self, machine, since, until):
-        return [fault for fault in self._faults[machine] if since <= fault["t"] and fault["began"] <= until]
+    def faults(self, machine, since, until, what=None):
+        faults = (fault for fault in self._faults[machine] if what in (None, fault["what"]))
+        return [fault for fault in faults if since <= fault["t"] and fault["began"] <= until]
 
     def lost_disk(self, machine, since, until=inf):
         return any(fault["loses_since"] is not None for fault in self.faults(machine, since, until))

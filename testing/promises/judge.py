@@ -5,7 +5,8 @@ from collections import Counter, defaultdict
 from math import inf
 
 from .history import History
-from .loggers import STEADY
+from .loggers import REWRITTEN, STEADY
+from .record import has_alert
 
 # Heartbeats expire within 30 s. The rest allows for the node's next look at its clock.
 NOTICE_S = 32
@@ -33,12 +34,43 @@ def saved_objects_reach_the_archives(history):
             yield f"{saved} is on no archive"
 
 
+def lost_to_rot(history):
+    """The objects that no archive has, and whose gateway's card rotted under them and was not replaced."""
+    for saved in history.objects.values():
+        if saved.id not in history.survivors and saved.machine not in history.removed:
+            losses = (fault for fault in history.faults(saved.machine, saved.began, inf) if fault["loses_since"] is not None)
+            if {fault["what"] for fault in losses} == {"backlog rot"}:
+                yield saved
+
+
+@check
+def rot_on_a_gateway_is_never_silent(history):
+    alerted_at = {entry["machine"]: entry["t"] for entry in history.all("status") if has_alert(entry["status"], "saved_lost")}
+    for saved in lost_to_rot(history):
+        if alerted_at.get(saved.machine, -inf) < saved.began:
+            yield f"{saved} is on no archive, and its gateway never said so"
+
+
+@check
+def only_a_damaged_card_reports_a_loss(history):
+    for entry in history.all("status"):
+        if has_alert(entry["status"], "saved_lost") and not history.faults(entry["machine"], 0, entry["t"], "backlog rot"):
+            yield f"{entry['machine']} says at {entry['t']:.1f} s: {entry['status']['alerts']}"
+
+
+@check
+def a_full_disk_is_reported(history):
+    for entry in history.all("status", was_refused=True):
+        if not has_alert(entry["status"], "disk_full"):
+            yield f"{entry['machine']} refused a put, and then said: {entry['status'] or entry['error']}"
+
+
 @check
 def saving_needs_no_network(history):
     for put in history.all("put", wait=False):
         faults = {fault["what"] for fault in history.faults(put["machine"], put["began"], put["t"])}
         is_whole = put["code"] == 0 and len(put["saved"]) == len(put["sent"])
-        if not is_whole and faults <= {"cut", "partition"} and put["machine"] not in history.removed:
+        if not is_whole and faults <= {"cut", "partition", "throttle"} and put["machine"] not in history.removed:
             yield f"a put on {put['machine']} at {put['began']:.1f} s ended with {put['code']}: {put['error']}"
 
 
@@ -219,13 +251,30 @@ def short_listings(history):
             yield ls, missing
 
 
+def replicated_parts(history):
+    """Each part of a watched file that was reported replicated: when, and its name, hash and place in the file."""
+    parts = {id: part for disk in history.final_disks for id, part in disk.get("recovered", {}).items() if part[2]}
+    for event in history.all("replicated"):
+        yield from ((event["t"], *parts[id]) for id in event["ids"] if id in parts)
+
+
+def replaced_files(history):
+    """The reads of a rewritten file that gave earlier contents, though later ones were replicated before they began."""
+    reached = defaultdict(list)
+    for told_at, name, hash, span in replicated_parts(history):
+        if name.endswith(REWRITTEN) and (life := history.watched.life_with(name, *span, hash)) is not None:
+            reached[name].append((told_at, life))
+    for get in (get for get in history.all("get watched", code=0) if get["name"] in reached):
+        life = history.watched.life_with(get["name"], 0, get["size"], get["got"])
+        if life is not None and any(told_at < get["began"] and life < later for told_at, later in reached[get["name"]]):
+            yield get
+
+
 def short_files(history):
     """The reads of a file that only grows, which succeeded without a part that was replicated before they began."""
-    parts = {id: part for disk in history.final_disks for id, part in disk.get("recovered", {}).items() if part[2]}
     reached = defaultdict(list)
-    for event in history.all("replicated"):
-        for name, _, (_, end) in (parts[id] for id in event["ids"] if id in parts):
-            reached[name].append((event["t"], end))
+    for told_at, name, _, (_, end) in replicated_parts(history):
+        reached[name].append((told_at, end))
     for get in (get for get in history.all("get watched") if get["name"].endswith(STEADY)):
         least = max((end for told_at, end in reached[get["name"]] if told_at < get["began"]), default=0)
         if get["size"] < least and (get["code"] == 0 or says_missing(get)):
@@ -288,6 +337,11 @@ def ranges_read_as_they_were_written(history):
 @check
 def watched_files_are_fresh(history):
     yield from (f"{least} bytes were replicated, but {get}" for get, least in short_files(history) if not was_warned(get))
+
+
+@check
+def rewritten_files_are_fresh(history):
+    yield from (f"stale: {get}" for get in replaced_files(history) if not was_warned(get))
 
 
 @check

@@ -5,17 +5,18 @@ import threading
 from ..nodes.samples import rows
 from .clients import MARK
 
-STEADY, ROTATED = f"{MARK}/steady.csv", f"{MARK}/rotated.csv"
+STEADY, ROTATED, REWRITTEN = (f"{MARK}/{name}.csv" for name in ("steady", "rotated", "rewritten"))
 
 
 class Logger:
-    """Writes two files: one that only grows, and one that is now and then renamed and begun again."""
+    """Writes a file that only grows, one that is now and then renamed and begun again, and one that is rewritten."""
 
     def __init__(self, gateway, record):
         self.gateway, self.names = gateway, []
         # Where analysts keep their copies of its files.
         self.copies, self.copies_lock = gateway.watched.with_suffix(".copies"), threading.Lock()
         self._record, self._lock, self._lives = record, threading.Lock(), {STEADY: 0, ROTATED: 1}
+        self._lives[REWRITTEN] = -1
         (gateway.watched / MARK).mkdir(parents=True)
 
     def act(self, dice):
@@ -23,6 +24,15 @@ class Logger:
             if dice.random() < 0.05 and (self.gateway.watched / ROTATED).exists():
                 self._rotate()
             self._append(dice.choice([STEADY, ROTATED]), rows(dice, dice.choices([1, 20, 4000], [70, 29, 1])[0], MARK))
+
+    def rewrite(self, dice):
+        """Adds rows to the third file. It may first empty that, or delete it."""
+        path = self.gateway.watched / REWRITTEN
+        with self._lock:
+            if dice.random() < 0.3 and path.exists():
+                dice.choice([path.unlink, lambda: path.write_text("")])()
+                self._lives[REWRITTEN] -= 1
+            self._append(REWRITTEN, rows(dice, dice.choice([1, 20]), MARK))
 
     def _append(self, name, text):
         self._note(name, self._lives[name], text)

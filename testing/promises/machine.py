@@ -9,6 +9,8 @@ from pathlib import Path
 from subprocess import DEVNULL, PIPE
 from typing import NamedTuple
 
+from . import clocks
+
 PATIENCE_S = 90
 
 
@@ -27,13 +29,14 @@ class Answer(NamedTuple):
 
 
 class Machine:
-    def __init__(self, program, root, name, address, record):
-        self.name, self.role, self.address = name, name.split("-")[0], address
+    def __init__(self, program, root, name, record):
+        self.name, self.role = name, name.split("-")[0]
+        self.address, self.link_prefix, self.clock_offset_s = None, [], 0
         self.mount, self.log, self.image = root / name, root / f"{name}.log", root / f"{name}.image"
         self.folder, self.watched, self.disk = self.mount / "node", root / f"{name}.watched", None
         self.mount.mkdir()
         self.fault_lock = threading.Lock()
-        self._prefix, self._record = [program, "--json", "--dir", self.folder], record
+        self._program, self._record = [program, "--json", "--dir", self.folder], record
         self._node, self._commands, self._is_off, self._lock = None, set(), False, threading.Lock()
 
     def ask(self, *arguments, send=b"", patience_s=PATIENCE_S):
@@ -42,12 +45,13 @@ class Machine:
             if self._is_off:
                 return None
             began = self._record.now()
-            command = subprocess.Popen([*self._prefix, *arguments], stdin=PIPE, stdout=PIPE, stderr=PIPE)
+            command = subprocess.Popen(self._command(*arguments), stdin=PIPE, stdout=PIPE, stderr=PIPE)
             self._commands.add(command)
         timer = threading.Timer(patience_s, command.kill)
         timer.start()
         out, error = command.communicate(send)
         timer.cancel()
+        clocks.tidy_after(command)
         with self._lock:
             self._commands.discard(command)
         return Answer(command.returncode, out, error.decode(errors="replace"), began)
@@ -62,7 +66,7 @@ class Machine:
         """Starts the node, and follows its events. No command runs meanwhile, to take the folder from it."""
         self.switch_off()
         with open(self.log, "ab") as log:
-            self._node = subprocess.Popen([*self._prefix, "run"], stdin=DEVNULL, stdout=log, stderr=log)
+            self._node = subprocess.Popen(self._command("run"), stdin=DEVNULL, stdout=log, stderr=log)
         deadline = time.monotonic() + PATIENCE_S
         while self._node.poll() is None and time.monotonic() < deadline and not self._follow():
             time.sleep(0.05)
@@ -79,6 +83,7 @@ class Machine:
             self._record.note("threads", machine=self.name, count=threads)
             node.kill()
             node.wait()
+            clocks.tidy_after(node)
 
     def switch_off(self):
         """Kills the node and every command, and allows no more until the next start."""
@@ -95,8 +100,11 @@ class Machine:
     def resume(self):
         self._node.send_signal(signal.SIGCONT)
 
+    def _command(self, *arguments):
+        return [*self.link_prefix, *clocks.prefix(self.clock_offset_s), *self._program, *arguments]
+
     def _follow(self):
-        follower = subprocess.Popen([*self._prefix, "events"], stdin=DEVNULL, stdout=PIPE, stderr=DEVNULL)
+        follower = subprocess.Popen([*self._program, "events"], stdin=DEVNULL, stdout=PIPE, stderr=DEVNULL)
         is_following = bool(follower.stdout.readline())
         threading.Thread(target=self._note_events, args=[follower], daemon=True).start()
         return is_following

@@ -1,7 +1,7 @@
 """Records what clients send and get back while a real mesh fails around them, and judges the record.
 
 The seed fixes every choice that the driver makes, but not how they interleave.
-Power cuts need root, and are left out without it. Exits 1 if a promise was broken.
+It needs root, unless it is --mild, which then leaves out the power cuts. Exits 1 if a promise was broken.
 """
 
 import argparse
@@ -17,6 +17,11 @@ def parse_options(arguments=None):
     parser.add_argument("--analysts", type=int, default=8, help="at least 3")
     parser.add_argument("--seconds", type=float, default=90, help="of load and faults")
     parser.add_argument("--patience", type=float, default=180, help="seconds for the healed mesh to converge")
+    parser.add_argument(
+        "--mild",
+        action="store_true",
+        help="no packet links, overload, wrong clocks, full disks, rot on gateways or rewritten files",
+    )
     parser.add_argument("--record", type=Path, help="keep the record in this file")
     parser.add_argument("--rejudge", type=Path, metavar="RECORD", help="only judge a record that was kept")
     return parser.parse_args(arguments)

@@ -12,12 +12,12 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from .clients import LATEST, Clients
-from .faults import Faults
+from .faults import Faults, HarshFaults
 from .fleet import Fleet, each
 from .judge import NOTICE_S, disagreements, judge
 from .loggers import Logger
 from .machine import Machine
-from .record import Record
+from .record import Record, has_alert
 
 
 def play(options):
@@ -53,7 +53,8 @@ class Run:
         self.options, self.fleet, self.record = options, fleet, fleet.record
         self.dice, self.over, self.clients = random.Random(options.seed), threading.Event(), Clients(fleet)
         self.unlucky = self.dice.sample(fleet.archives, 2)
-        self.faults = Faults(fleet, self.unlucky, self.over)
+        aims = fleet, self.unlucky, self.over
+        self.faults = Faults(*aims) if options.mild else HarshFaults(*aims, self.clients)
         # These save a backlog with no link, and first connect when the archives know of every removal.
         self.offline = fleet.gateways[-max(1, len(fleet.gateways) // 20) :]
         self.loggers = [Logger(gateway, self.record) for gateway in fleet.logging]
@@ -83,6 +84,8 @@ class Run:
         loops += [(self._send_large, 0.5)] * (1 + size // 75) + [(self.faults.decay, 6)]
         loops += [(self._drain_backlog, 2)] * (1 + size // 150) + [(self._log, 0.05)] * (1 + size // 150)
         loops += [(self._read_watched, 0.2)] * (1 + size // 100) + [(self._strike_logger, 1)] * (1 + size // 150)
+        if not self.options.mild:
+            loops += [(self._rewrite, 0.3), (self.faults.rot_backlog, 3)] * (1 + size // 150) + [(self._crowd, seconds / 5)]
         with ThreadPoolExecutor(len(loops) + 2) as pool:
             jobs = [pool.submit(self._repeat, *loop, random.Random(self.dice.random())) for loop in loops]
             jobs += [pool.submit(self._remove_machines), pool.submit(self._black_out)]
@@ -105,6 +108,9 @@ class Run:
     def read_back(self):
         fleet, clients = self.fleet, self.clients
         readers = fleet.members(fleet.analysts)
+        if fleet.rotting:
+            # Until then, reads of a station that has lost something are refused.
+            each(clients.write_off, readers)
         each(lambda machine: clients.ls(machine, final=True), readers + fleet.members(fleet.archives)[:2], at_once=4)
         gets = [(self.dice.choice(readers), target, "id") for target in clients.sample(self.dice, 3 * len(fleet.machines))]
         gets += [(reader, (None, f"{g.name}/{LATEST}"), "name") for g in fleet.gateways[::4] for reader in readers]
@@ -116,8 +122,9 @@ class Run:
     def read_in_the_dark(self):
         """A laptop misses a write, and comes back when two of the archives that signed for it have gone."""
         fleet = self.fleet
+        sound = [gateway for gateway in fleet.gateways if gateway not in fleet.rotting]
         for _ in range(1 + len(fleet.machines) // 25):
-            writer, analyst = (self.dice.choice(fleet.members(pool)) for pool in (fleet.gateways, fleet.analysts))
+            writer, analyst = (self.dice.choice(fleet.members(pool)) for pool in (sound, fleet.analysts))
             away = [analyst]
             fleet.cut_off(away)
             dark = self.dice.sample(self._await_signers(*self.clients.overwrite(writer, self.dice, wait=False)), 2)
@@ -181,6 +188,20 @@ class Run:
             self.faults.strike(gateway, dice)
         self.clients.sync(gateway, "10s")
 
+    def _crowd(self, dice):
+        """A third of the gateways save with no link, and then all reconnect at once."""
+        crowd = [gateway for gateway in self.fleet.gateways if dice.random() < 1 / 3]
+        seeds = {gateway: dice.random() for gateway in crowd}
+        began = self.record.now()
+        self.fleet.cut_off(crowd)
+        each(lambda gateway: self.clients.put(gateway, random.Random(seeds[gateway])), crowd)
+        self.fleet.rejoin(crowd)
+        self.record.note("fault", what="cut", machines=[gateway.name for gateway in crowd], began=began, loses_since=None)
+        each(lambda gateway: self.clients.sync(gateway, "1s"), crowd, at_once=150)
+
+    def _rewrite(self, dice):
+        dice.choice(self.loggers).rewrite(dice)
+
     def _log(self, dice):
         dice.choice(self.loggers).act(dice)
 
@@ -237,6 +258,9 @@ class Run:
         while True:
             each(lambda machine: self.clients.sync(machine, "3s"), machines, at_once=48)
             statuses = dict(zip((machine.name for machine in machines), each(self.clients.status, machines)))
+            for gateway in set(machines).intersection(self.fleet.rotting):
+                if has_alert(statuses[gateway.name], "saved_lost"):
+                    self.clients.write_off(gateway)
             if time.monotonic() > deadline or not any(disagreements(statuses, self.fleet.removed)):
                 return self.record.note("settled", who=who, statuses=statuses)
             time.sleep(0.5)

@@ -28,3 +28,7 @@ class Record:
 def load(path):
     with open(path) as file:
         return [json.loads(line) for line in file]
+
+
+def has_alert(status, code):
+    return bool(status) and any(alert["code"] == code for alert in status["alerts"])

@@ -3,6 +3,7 @@
 import copy
 import os
 import subprocess
+import sys
 import tempfile
 import unittest
 from pathlib import Path
@@ -12,12 +13,13 @@ from blake3 import blake3
 from .disk import Disk, can_mount
 from .history import History
 from .judge import CHECKS, NO_MATCH, NOT_FOUND, judge
-from .loggers import STEADY
+from .loggers import REWRITTEN, STEADY
 from .options import parse_options
+from .packets import Line, PacketLinks
 from .play import play
 
 PROGRAM = Path(os.environ.get("BLINDMESH_PROGRAMS", "target/debug"), "blindmesh").resolve()
-SMALL_RUN = f"--program {PROGRAM} --seed 2 --gateways 8 --archives 5 --analysts 4 --seconds 6"
+SMALL_RUN = f"--program {PROGRAM} --mild --seed 2 --gateways 8 --archives 5 --analysts 4 --seconds 6"
 
 
 class Forgery:
@@ -46,6 +48,15 @@ class Forgery:
 
     def saved_objects_reach_the_archives(self):
         pass
+
+    def rot_on_a_gateway_is_never_silent(self):
+        self.add("fault", what="backlog rot", machines=["gateway-x"], began=1, loses_since=0)
+
+    def only_a_damaged_card_reports_a_loss(self):
+        self.add("status", machine="gateway-x", status={"alerts": [{"code": "saved_lost"}]})
+
+    def a_full_disk_is_reported(self):
+        self.add("status", machine="gateway-x", status={"alerts": []}, was_refused=True)
 
     def saving_needs_no_network(self):
         self.put["code"] = 1
@@ -115,6 +126,14 @@ class Forgery:
         self.add("replicated", machine="gateway-x", ids=["part"], holders=["archive-0", "archive-1", "archive-2"])
         self.add_read_of_rows(b"1\n")
 
+    def rewritten_files_are_fresh(self):
+        name = f"gateway-x/{REWRITTEN}"
+        self.add("rows", machine="gateway-x", name=name, life=-1, text="1\n")
+        self.add("rows", machine="gateway-x", name=name, life=-2, text="2\n")
+        self.disk["recovered"]["part"] = [name, blake3(b"2\n").hexdigest(), [0, 2]]
+        self.add("replicated", machine="gateway-x", ids=["part"], holders=["archive-0", "archive-1", "archive-2"])
+        self.add("get watched", name=name, began=2, code=0, error="", got=blake3(b"1\n").hexdigest(), size=2)
+
     def watched_files_lose_no_row(self):
         self.add_read_of_rows(b"1\n", final=True)
 
@@ -151,6 +170,38 @@ class SmallRun(unittest.TestCase):
                 forgery = Forgery(self.entries)
                 getattr(forgery, check.__name__)()
                 self.assertTrue(list(check(History(forgery.entries))))
+
+
+class Packets(unittest.TestCase):
+    # Nothing listens, so a dial that gets through is refused after one round trip.
+    DIAL = """
+import errno, socket, sys, time
+dialler, began = socket.socket(), time.monotonic()
+dialler.settimeout(float(sys.argv[2]))
+print(dialler.connect_ex((sys.argv[1], 1)) == errno.ECONNREFUSED, time.monotonic() - began)
+"""
+
+    def test_a_radio_delays_and_loses_packets_and_a_cut_drops_those_that_cross_it(self):
+        far, deaf = (PacketLinks.address(number, has_radio=True) for number in range(2))
+        near, other = (PacketLinks.address(number, has_radio=False) for number in range(2))
+        lines = {far: Line(256, 256, 200), deaf: Line(256, 256, 2, loss=1), near: Line(256, 256), other: Line(256, 256)}
+        try:
+            self.links = PacketLinks(lines)
+        except PermissionError:
+            self.skipTest("no network namespace can be made here")
+        self.addCleanup(self.links.close)
+        self.assertGreater(self.round_trip_s(far, near, 30), 0.2)
+        self.assertIsNone(self.round_trip_s(deaf, near, 0.5))
+        self.links.part([{far, near}])
+        self.assertIsNotNone(self.round_trip_s(near, far, 30))
+        self.assertIsNone(self.round_trip_s(near, other, 0.5))
+        self.links.part([])
+        self.assertIsNotNone(self.round_trip_s(near, other, 30))
+
+    def round_trip_s(self, source, target, timeout_s):
+        command = [*self.links.prefix(source), sys.executable, "-c", self.DIAL, target, str(timeout_s)]
+        was_answered, seconds = subprocess.check_output(command, text=True).split()
+        return float(seconds) if was_answered == "True" else None
 
 
 class PowerCuts(unittest.TestCase):

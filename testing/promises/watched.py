@@ -26,6 +26,11 @@ class Watched:
         matches = (data for data in lives if blake3(data[start:end]).hexdigest() == hash)
         return any(is_range or _is_line_end(data, end) for data in matches)
 
+    def life_with(self, name, start, end, hash):
+        """Which of the files that have had this name, counted from 0, had these bytes there. Any has no bytes."""
+        lives = (self._bytes[life] for life in self._lives[name])
+        return next((n for n, data in enumerate(lives) if end > start and blake3(data[start:end]).hexdigest() == hash), None)
+
     def is_left(self, name):
         """Whether a file has this name at the end. One that was renamed has all its rows under the new name only."""
         return name in self._last_names.values()
