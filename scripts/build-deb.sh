@@ -31,6 +31,7 @@ version=$("${program[@]}" --version | cut -d' ' -f2)
 
 install -D "$binary" "$root/usr/bin/blindmesh"
 install -D -m644 packaging/debian/blindmesh.service -t "$root/lib/systemd/system"
+install -D -m644 packaging/debian/30-blindmesh.conf -t "$root/usr/lib/sysctl.d"
 libraries=
 if [[ $(readelf --dynamic "$binary") == *NEEDED* ]]; then
     strip "$root/usr/bin/blindmesh"

@@ -5,6 +5,8 @@
 // A size need not fit in 32 bits.
 #![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
 
+#[cfg(target_os = "linux")]
+mod fast_open;
 pub mod files;
 pub mod names;
 pub mod tcp;

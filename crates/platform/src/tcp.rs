@@ -9,7 +9,11 @@ use std::os::windows::io::AsSocket;
 use std::time::Duration;
 
 use socket2::SockRef;
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+#[cfg(target_os = "linux")]
+use crate::fast_open;
 
 /// In a storm every gateway dials at once, and a dropped SYN costs its sender a second.
 const BACKLOG: u32 = 4096;
@@ -25,16 +29,18 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     // On Windows this would let two programs share the port, and is not needed after a restart.
     socket.set_reuseaddr(cfg!(unix))?;
     socket.bind(address)?;
+    #[cfg(target_os = "linux")]
+    fast_open::allow(&socket);
     let listener = socket.listen(BACKLOG)?;
     delay_acks(&listener);
     Ok(listener)
 }
 
-/// Tries each address in turn.
-pub async fn connect(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+/// Tries each address in turn, and sends `first_bytes`: with the SYN, if it can.
+pub async fn connect(addresses: &[SocketAddr], first_bytes: &[u8]) -> io::Result<TcpStream> {
     let mut outcome = Err(io::Error::new(io::ErrorKind::NotFound, "the name has no address"));
     for &address in addresses {
-        outcome = connect_to(address).await;
+        outcome = connect_to(address, first_bytes).await;
         if outcome.is_ok() {
             break;
         }
@@ -42,11 +48,19 @@ pub async fn connect(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
     outcome
 }
 
-async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
+async fn connect_to(address: SocketAddr, first_bytes: &[u8]) -> io::Result<TcpStream> {
     let socket = socket_for(address)?;
     delay_acks(&socket);
-    let stream = socket.connect(address).await?;
+    #[cfg(target_os = "linux")]
+    if let Some(sent) = fast_open::begin(&socket, address, first_bytes) {
+        return send_rest(fast_open::finish(socket).await?, &first_bytes[sent..]).await;
+    }
+    send_rest(socket.connect(address).await?, first_bytes).await
+}
+
+async fn send_rest(mut stream: TcpStream, rest: &[u8]) -> io::Result<TcpStream> {
     delay_acks(&stream);
+    stream.write_all(rest).await?;
     Ok(stream)
 }
 
@@ -69,6 +83,8 @@ pub struct Progress {
     pub least_round_trip: Duration,
     /// How many of the peer's packets have arrived behind a hole. Linux before 5.4 says none.
     pub packets_out_of_order: u32,
+    /// Whether the other host took the bytes that came with the SYN.
+    pub is_fast_open: bool,
 }
 
 /// `None` until the kernel knows.
@@ -92,6 +108,7 @@ pub fn progress(stream: &TcpStream) -> Option<Progress> {
         packet_bytes: info.tcpi_snd_mss as usize,
         least_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
         packets_out_of_order: info.tcpi_rcv_ooopack,
+        is_fast_open: info.tcpi_options & fast_open::TCPI_OPT_SYN_DATA != 0,
     })
 }
 

@@ -30,6 +30,8 @@ pub enum Action {
         peer: MachineId,
         /// Its `host:port`.
         address: String,
+        /// Whether to try TCP Fast Open, which saves a round trip or wastes the bytes of a hello.
+        fast_open: bool,
     },
     /// Give up on a dial. No answer is needed.
     CancelDial(DialId),

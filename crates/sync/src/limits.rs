@@ -85,6 +85,8 @@ pub const PROGRESS: Duration = millis(1_000);
 pub fn progress_in_queue(wait: Duration) -> Duration {
     (wait / 4).min(4 * PROGRESS)
 }
+/// To how many archives an upload is forwarded as it arrives. As a rule they are the partners that get it anyway.
+pub const STANDBYS: usize = COPIES - 1;
 /// How long three receipts may take once an archive has the whole batch.
 pub const RECEIPTS_DUE: Duration = millis(6_000);
 /// What an archive is allowed on top of that, for each batch or visit in its queue.

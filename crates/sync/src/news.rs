@@ -42,7 +42,10 @@ pub(crate) enum News {
     QuorumReached,
     EmbargoLifted,
     // From the publisher.
-    Dial(MachineId),
+    Dial {
+        archive: MachineId,
+        fast_open: bool,
+    },
     CancelDial(MachineId),
     /// Its session has shown it the roster of three archives.
     RosterIsFresh,

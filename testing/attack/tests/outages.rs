@@ -131,8 +131,8 @@ fn what_was_forwarded_is_not_relayed_again() {
     ring.hang_up(line_of_gateway(&ring));
     ring.run_for(5 * SECOND);
     assert!(ring.replicated.contains(&object));
-    // Two archives need all of it, and the heir a quarter.
-    assert!((2 * SIZE..2 * SIZE + SIZE / 2).contains(&moved.get()), "{}", moved.get());
+    // Each of the two standbys needs a quarter, and the last archive all of it.
+    assert!((SIZE * 3 / 2..SIZE * 7 / 4).contains(&moved.get()), "{}", moved.get());
 }
 
 #[test]

@@ -35,6 +35,9 @@ struct Run {
     /// How traffic is carried
     #[arg(long, value_enum, default_value = "stream")]
     links: Links,
+    /// On packet links, the hosts take TCP Fast Open, as they do once the Debian package is installed
+    #[arg(long)]
+    fast_open: bool,
     /// Also draws the drain against its floor, as SVG
     #[arg(long, value_name = "FILE")]
     plot: Option<PathBuf>,
@@ -107,6 +110,7 @@ impl Run {
                 Links::Stream => Kind::Stream,
                 Links::Packet => Kind::Packet,
             },
+            fast_open: self.fast_open,
             work_dir: self.work_dir.clone().unwrap_or_else(std::env::temp_dir),
             keep_files: self.keep,
             quiet_spell: self.quiet_spell,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use crate::error::during;
 use crate::fabric::Fabric;
 use crate::packet::{Namespace, Switch};
 use crate::port::Port;
@@ -121,6 +122,13 @@ impl Node {
             Access::Stream(_) => Ok(spawn()),
             Access::Packet(namespace, _) => namespace.enter(spawn),
         }
+    }
+
+    /// Lets the node's listeners take TCP Fast Open, which a host does not by default. On stream links it does nothing.
+    pub fn allow_fast_open(&self) -> Result<(), Error> {
+        let Access::Packet(namespace, _) = &*self.access else { return Ok(()) };
+        let written = namespace.enter(|| std::fs::write("/proc/sys/net/ipv4/tcp_fastopen", "3"))?;
+        written.map_err(during("allow TCP Fast Open"))
     }
 
     /// Changes the link, for open connections too.

@@ -218,7 +218,7 @@ impl World {
     pub fn carry_out(&mut self, process: Process) -> Result<(), Violation> {
         while let Some(action) = self.call(process, Engine::poll) {
             match action {
-                Action::Dial { dial, peer, address } => self.dial(process, dial, peer, &address),
+                Action::Dial { dial, peer, address, .. } => self.dial(process, dial, peer, &address),
                 Action::CancelDial(dial) => _ = self.network.dials.remove(&(process, dial)),
                 Action::Gather => unreachable!("nothing here holds objects"),
                 Action::Wake(conn) => self.wake(process, conn),

@@ -8,7 +8,6 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use blindmesh_platform::tcp;
 use blindmesh_seal::MachineId;
@@ -18,6 +17,7 @@ use tokio::io::AsyncWriteExt;
 use super::holes::Holes;
 use super::intake::Share;
 use super::meter::Metered;
+use super::radio::Handshake;
 use super::records::Records;
 use super::tls;
 
@@ -76,9 +76,9 @@ impl Link {
         Ok((link, peer))
     }
 
-    /// If the handshake, which `took` this long, shows a radio, sends only what that can carry from now on.
-    pub fn look_for_radio(&mut self, took: Duration) {
-        self.holes = self.socket.look_for_radio(took).map(Holes::new);
+    /// If the handshake shows a radio, sends only what that can carry from now on.
+    pub fn look_for_radio(&mut self, handshake: Handshake) {
+        self.holes = self.socket.look_for_radio(handshake).map(Holes::new);
     }
 
     /// About how much of what was queued the other host has yet to acknowledge.

@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use super::radio::Radio;
+use super::radio::{Handshake, Radio};
 
 /// A paced link moves this much time's worth of bytes at once.
 const BURST: Duration = Duration::from_millis(50);
@@ -72,6 +72,11 @@ impl Meter {
         }
     }
 
+    /// Counts bytes that are sent before there is a connection to meter.
+    pub fn count_sent(&self, bytes: usize) {
+        self.count(&self.sent, bytes);
+    }
+
     fn count(&self, lane: &Lane, bytes: usize) {
         lane.charge(bytes);
         if self.total() >= self.alarm_at_bytes.load(Relaxed) {
@@ -109,8 +114,8 @@ impl Metered {
     }
 
     /// Gives the radio's round trip, if there is one.
-    pub fn look_for_radio(&mut self, hellos: Duration) -> Option<Duration> {
-        self.radio = Radio::detect(&self.stream, hellos).map(Box::new);
+    pub fn look_for_radio(&mut self, handshake: Handshake) -> Option<Duration> {
+        self.radio = Radio::detect(&self.stream, handshake).map(Box::new);
         self.radio.as_ref().map(|radio| radio.round_trip())
     }
 

@@ -35,6 +35,7 @@ use intake::Intake;
 use link::Link;
 pub use meter::Meter;
 use meter::Metered;
+use radio::Handshake;
 use resolver::{Queue, Resolver};
 use tls::Tls;
 
@@ -78,28 +79,35 @@ impl Network {
         })
     }
 
-    /// Calls `on_answer` when the other host has answered, and its handshake has yet to begin.
+    /// Calls `on_answer` when the other host has answered, and the handshake has yet to end.
     async fn connect(
         &self,
         peer: MachineId,
         address: &str,
         queue: Queue,
+        fast_open: bool,
         on_answer: impl FnOnce(),
     ) -> io::Result<(Link, MachineId)> {
         let (first_hop, queue) =
             self.proxy.as_deref().map_or((address, queue), |proxy| (proxy, Queue::Senior));
-        let mut stream = tcp::connect(&self.resolver.resolve(first_hop, queue).await?).await?;
+        let addresses = self.resolver.resolve(first_hop, queue).await?;
+        let mut tls = self.tls.client(peer).map_err(io::Error::other)?;
+        let mut hello = Vec::new();
+        if fast_open && self.proxy.is_none() {
+            tls.write_tls(&mut hello)?;
+            self.meter.count_sent(hello.len());
+        }
+        let mut stream = tcp::connect(&addresses, &hello).await?;
         if self.proxy.is_some() {
             // The proxy resolves names.
             Socks5Stream::connect_with_socket(&mut stream, address).await.map_err(io::Error::other)?;
         }
         on_answer();
-        let tls = self.tls.client(peer).map_err(io::Error::other)?;
         let began = Instant::now();
         let (mut link, peer) = Link::handshake(Metered::new(stream, self.meter.clone()), tls).await?;
         // Any other machine has many connections on its line, and no one of them can judge it.
         if self.role == Role::Gateway {
-            link.look_for_radio(began.elapsed());
+            link.look_for_radio(Handshake { took: began.elapsed(), was_hello_in_syn: !hello.is_empty() });
         }
         Ok((link, peer))
     }
@@ -111,10 +119,10 @@ impl Network {
 }
 
 /// Dials `peer`, as soon as the node has a network, and tells the engine how that went.
-pub async fn dial(driver: Arc<Driver>, dial: DialId, peer: MachineId, address: String) {
+pub async fn dial(driver: Arc<Driver>, dial: DialId, peer: MachineId, address: String, fast_open: bool) {
     let network = driver.network().await;
     let queue = Queue::of(&driver.roster(), peer, &address);
-    match in_time(network.connect(peer, &address, queue, || driver.dial_answered(dial))).await {
+    match in_time(network.connect(peer, &address, queue, fast_open, || driver.dial_answered(dial))).await {
         Ok((link, _)) => {
             network.unreachable.lock().remove(&peer);
             connection::serve(driver, link, peer, Some(dial)).await;

@@ -13,8 +13,9 @@ use super::window::Window;
 
 /// With a shorter round trip the kernel's mistakes are soon mended, and looking would cost more CPU.
 const LEAST_ROUND_TRIP: Duration = Duration::from_millis(100);
-/// By how much the two hellos of TLS are longer than the two of TCP.
-const HELLO_BYTES: f64 = 520.0;
+/// By how much each side's hello of TLS is longer than its SYN.
+const OUR_HELLO_BYTES: f64 = 160.0;
+const THEIR_HELLO_BYTES: f64 = 360.0;
 const LARGEST_PACKET_BYTES: usize = 1460;
 /// Every ten seconds BBR all but stops for a round trip, to drain a queue that the window keeps short
 /// anyway. That idles a radio for 4% of its time, unless BBR has been started afresh meanwhile.
@@ -28,14 +29,32 @@ pub struct Radio {
     next_look: Pin<Box<Sleep>>,
 }
 
+/// What a dial has shown of the link.
+#[derive(Clone, Copy)]
+pub struct Handshake {
+    /// From the answer to our SYN until the other side's hello had arrived.
+    pub took: Duration,
+    /// Whether our hello was in the SYN, though the other host may have ignored it.
+    pub was_hello_in_syn: bool,
+}
+
+impl Handshake {
+    /// A first guess at the link's rate. What the handshake took beyond waiting is the time to carry its longer packets.
+    fn bytes_per_s(self, progress: &tcp::Progress) -> f64 {
+        let waiting = if progress.is_fast_open { Duration::ZERO } else { progress.least_round_trip };
+        // A hello in the SYN has been counted in the round trip.
+        let bytes = THEIR_HELLO_BYTES + if self.was_hello_in_syn { 0.0 } else { OUR_HELLO_BYTES };
+        bytes / self.took.saturating_sub(waiting).as_secs_f64()
+    }
+}
+
 impl Radio {
-    /// `None` if the link is no radio, or the kernel cannot say. `hellos` is how long the TLS handshake took.
-    pub fn detect(stream: &TcpStream, hellos: Duration) -> Option<Self> {
+    /// `None` if the link is no radio, or the kernel cannot say.
+    pub fn detect(stream: &TcpStream, handshake: Handshake) -> Option<Self> {
         let progress = tcp::progress(stream)?;
         let (round_trip, packet_bytes) = (progress.least_round_trip, packet_bytes(&progress));
         (round_trip >= LEAST_ROUND_TRIP).then(|| {
-            // Both handshakes took one round trip, so the difference is the time to send the longer packets.
-            let guess = HELLO_BYTES / hellos.saturating_sub(round_trip).as_secs_f64();
+            let guess = handshake.bytes_per_s(&progress);
             let now = Instant::now();
             let next_look = Box::pin(sleep(Duration::ZERO));
             Self { window: Window::new(now, round_trip, guess), packet_bytes, restarted_at: now, next_look }

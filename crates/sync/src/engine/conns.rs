@@ -13,7 +13,7 @@ impl Engine {
     /// A dial has reached the peer's host, and the handshake comes next. A driver that cannot tell need not.
     pub fn dial_answered(&mut self, now: Now, dial: DialId) {
         self.now = now;
-        if let Some(peer) = self.dialler.peer_of(dial) {
+        if let Some(peer) = self.dialler.on_answered(now, dial) {
             self.side.with_publisher(|it| it.on_dial_answered(cx!(self), peer));
         }
     }
@@ -62,10 +62,10 @@ impl Engine {
         if let Some(dial) = dial
             && let Some(dial_time) = self.side.with_publisher(|it| it.on_witness_reached(cx!(self), dial, id))
         {
-            return Conn { is_witness: true, ..Conn::new(peer, None, heads, Some(dial_time), self.now) };
+            return Conn { is_witness: true, ..Conn::new(peer, None, heads, Some(dial_time / 2), self.now) };
         }
-        let dial_time = dial.map(|dial| self.dialler.on_succeeded(cx!(self), dial, peer));
-        Conn::new(peer, role_of(cx!(self), peer), heads, dial_time, self.now)
+        let dial_rtt = dial.map(|dial| self.dialler.on_succeeded(cx!(self), dial, peer));
+        Conn::new(peer, role_of(cx!(self), peer), heads, dial_rtt, self.now)
     }
 
     /// Closes whatever a new connection replaces. False if it is the new one that has to go.

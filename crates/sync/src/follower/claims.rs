@@ -159,7 +159,7 @@ impl Claims {
 
     /// Whether an archive has let us down lately, is dark, or has failed our audits.
     pub fn is_last_choice(&self, cx: &Cx, conn: &Conn) -> bool {
-        cx.conns.is_suspect(conn, cx.now) || !self.counts(conn.peer)
+        cx.conns.is_unreliable(conn, cx.now) || !self.counts(conn.peer)
     }
 
     pub fn live(&self) -> usize {

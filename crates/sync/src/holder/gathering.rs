@@ -142,7 +142,7 @@ impl Gathering {
         ranked.sort_by_cached_key(|(_, open)| {
             (
                 !self.is_witness(open.peer),
-                cx.conns.is_suspect(open, cx.now),
+                cx.conns.is_unreliable(open, cx.now),
                 affinity(visitor.peer, open.peer),
             )
         });

@@ -72,6 +72,8 @@ impl Holder {
     pub fn on_stored(&mut self, cx: &mut Cx, view: View, Stored { sender, batch, size, .. }: Stored) {
         if sender.is_archive() {
             self.sign_when_durable(cx, batch, Asker::Partner(sender.conn));
+            // It may be what a relay of ours has pulled.
+            self.advance(cx, view, batch.id);
         } else {
             self.start_relay(cx, view, Some(sender.conn), batch, size);
         }

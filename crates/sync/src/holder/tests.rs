@@ -172,7 +172,7 @@ fn a_silent_partner_is_replaced_sooner_than_one_that_talks_and_the_others_are_ch
 }
 
 #[test]
-fn a_silent_archive_is_pinged_once_and_is_suspect_until_it_is_heard() {
+fn a_silent_archive_is_pinged_once_and_is_unreliable_until_it_is_heard() {
     let Scene { mut kit, partners, .. } = Scene::new();
     let (talking, silent) = (partners[0].0.conn, partners[1].0.conn);
     kit.advance(HEDGE);
@@ -181,31 +181,48 @@ fn a_silent_archive_is_pinged_once_and_is_suspect_until_it_is_heard() {
     assert!(pinged.contains(&silent) && !pinged.contains(&talking));
     assert_eq!(kit.conns.begin_checks(kit.now, kit.now), []);
 
-    let is_suspect = |kit: &Kit, conn| kit.conns.is_suspect(kit.conns.get(conn).unwrap(), kit.now);
-    assert!(is_suspect(&kit, silent) && !is_suspect(&kit, talking));
+    let is_unreliable = |kit: &Kit, conn| kit.conns.is_unreliable(kit.conns.get(conn).unwrap(), kit.now);
+    assert!(is_unreliable(&kit, silent) && !is_unreliable(&kit, talking));
     kit.conns.get_mut(silent).unwrap().heard_at = kit.now;
-    assert!(!is_suspect(&kit, silent));
+    assert!(!is_unreliable(&kit, silent));
 }
 
 #[test]
-fn small_objects_that_too_few_hold_are_soon_asked_for_again_and_a_large_one_is_not() {
-    for count in [1, 2] {
-        let mut scene = Scene::new();
-        scene.sample = Sample::new(GATEWAYS[0], 7, 1_000);
-        let batch = blindmesh_seal::BatchRef { count, ..scene.sample.batch.reference() };
-        let (gateway, partner) = (scene.gateway.conn, scene.partners[0].0);
-        let run = blindmesh_store::Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
-        scene.claims.set_archives(&scene.kit.roster, crate::kit::id(ARCHIVES[0]), scene.kit.now);
-        scene.claims.list_mut(partner.id).unwrap().set(batch.producer, vec![run]);
-        scene.call(|holder, cx, view| holder.on_publisher_attest(cx, view, gateway, batch).unwrap());
-        scene.hear_receipt(partner.conn);
-        assert!(scene.kit.sent(gateway).is_empty(), "it may yet spread");
+fn a_batch_that_too_few_hold_is_pulled_from_the_first_signer_and_not_from_the_publisher() {
+    let mut scene = Scene::new();
+    scene.sample = Sample::new(GATEWAYS[0], 7, 1_000);
+    let (batch, gateway, partner) = (scene.sample.batch.reference(), scene.gateway.conn, scene.partners[0].0);
+    let run = blindmesh_store::Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
+    scene.claims.set_archives(&scene.kit.roster, crate::kit::id(ARCHIVES[0]), scene.kit.now);
+    scene.claims.list_mut(partner.id).unwrap().set(batch.producer, vec![run]);
+    scene.call(|holder, cx, view| holder.on_publisher_attest(cx, view, gateway, batch).unwrap());
+    scene.hear_receipt(partner.conn);
+    assert!(
+        matches!(scene.kit.sent(partner.conn)[..], [Message::Attest(_), Message::Pull(it)] if it == batch)
+    );
 
-        scene.kit.advance(3 * HEDGE);
-        scene.call(|holder, cx, view| holder.housekeeping(cx, view));
-        let sent = scene.kit.sent(gateway);
-        assert!(matches!(sent[0], Message::Receipts { .. }));
-        assert_eq!(sent.iter().any(|it| matches!(it, Message::Lack(_))), count > 1);
+    scene.sample.put(&mut scene.kit.store);
+    scene.store_from(partner);
+    let is_attest = |sent: &[Message]| matches!(sent, [Message::Attest(_)]);
+    let mut others = scene.partners.iter().map(|(other, _)| other.conn);
+    let third = others.find(|&conn| is_attest(&scene.kit.sent(conn))).unwrap();
+    scene.call(|holder, cx, view| holder.on_partner_lack(cx, view, third, batch.id).unwrap());
+    assert_eq!(scene.pushed(), [third]);
+    scene.hear_receipt(third);
+    scene.commit();
+    assert!(
+        matches!(&scene.kit.sent(gateway)[..], [Message::Receipts { receipts, .. }] if receipts.len() == 3)
+    );
+}
+
+#[test]
+fn a_partner_that_lacks_what_it_was_sent_is_sent_it_once_more_and_then_replaced() {
+    let mut scene = Scene::new();
+    scene.store_from(scene.gateway);
+    let (partner, id) = (scene.pushed()[0], scene.sample.batch.id());
+    for is_sent_again in [true, false] {
+        scene.call(|holder, cx, view| holder.on_partner_lack(cx, view, partner, id).unwrap());
+        assert!(matches!(scene.pushed()[..], [next] if (next == partner) == is_sent_again));
     }
 }
 

@@ -14,6 +14,8 @@ use crate::{ConnId, Now};
 
 /// Stands for the round trip of a peer that has yet to answer a heartbeat.
 const UNMEASURED: Duration = Duration::from_secs(3600);
+/// An archive that is this little farther away than the nearest is as good a partner.
+const AS_NEAR: Duration = Duration::from_millis(10);
 
 /// The member at the far end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,24 +64,24 @@ pub(crate) struct Conn {
 }
 
 impl Conn {
+    /// `dial_rtt` is the round trip that our dial showed, or `None` if the peer dialled.
     pub fn new(
         peer: MachineId,
         role: Option<Role>,
         heads: Heads,
-        dial_time: Option<Duration>,
+        dial_rtt: Option<Duration>,
         now: Now,
     ) -> Self {
         Self {
             peer,
             role,
-            dialled: dial_time.is_some(),
+            dialled: dial_rtt.is_some(),
             is_witness: false,
             opened_at: now,
             heard_at: now,
             framed_at: now,
             sent_at: now,
-            // A dial takes one round trip for TCP, and one for TLS.
-            rtt: dial_time.map_or(Duration::from_millis(500), |time| time / 2),
+            rtt: dial_rtt.unwrap_or(Duration::from_millis(500)),
             least_rtt: UNMEASURED,
             checked_at: Now::ZERO,
             is_thin: false,
@@ -164,6 +166,12 @@ impl Conns {
         self.archives.values().map(|&id| (id, &self.open[&id]))
     }
 
+    /// The longest round trip at which an archive counts as near.
+    pub fn near_rtt(&self) -> Duration {
+        let nearest = self.archives().map(|(_, conn)| conn.least_rtt).min().unwrap_or_default();
+        nearest + nearest / 8 + AS_NEAR
+    }
+
     pub fn archive_ids(&self) -> Vec<ConnId> {
         self.archives.values().copied().collect()
     }
@@ -215,7 +223,7 @@ impl Conns {
     }
 
     /// Whether a peer is the last choice for anything: it has a penalty, or may have failed.
-    pub fn is_suspect(&self, conn: &Conn, now: Now) -> bool {
+    pub fn is_unreliable(&self, conn: &Conn, now: Now) -> bool {
         self.penalties.has(conn.peer, now) || conn.is_being_checked()
     }
 

@@ -29,6 +29,7 @@ pub(crate) struct Dialler {
 struct Dial {
     peer: MachineId,
     began: Now,
+    answered_after: Option<Duration>,
     /// The peer's other addresses, to be tried if this one fails or is slow.
     untried: Vec<String>,
 }
@@ -41,9 +42,11 @@ struct Redial {
 }
 
 impl Dialler {
-    /// Whom a dial is to, unless it has been called off.
-    pub fn peer_of(&self, dial: DialId) -> Option<MachineId> {
-        self.dials.get(&dial).map(|dial| dial.peer)
+    /// A host has answered. Says whom the dial is to, unless it has been called off.
+    pub fn on_answered(&mut self, now: Now, dial: DialId) -> Option<MachineId> {
+        let dial = self.dials.get_mut(&dial)?;
+        dial.answered_after = Some(now - dial.began);
+        Some(dial.peer)
     }
 
     /// Whether a dial to this archive has failed outright since `since`.
@@ -57,26 +60,26 @@ impl Dialler {
         redial.failures = redial.failures.saturating_add(1);
     }
 
-    pub fn dial(&mut self, cx: &mut Cx, peer: MachineId) {
+    pub fn dial(&mut self, cx: &mut Cx, peer: MachineId, fast_open: bool) {
         let addresses = self.dialable.get(&peer).cloned().unwrap_or_default();
-        self.dial_last_of(cx, peer, addresses);
+        self.dial_last_of(cx, peer, addresses, fast_open);
     }
 
-    fn dial_last_of(&mut self, cx: &mut Cx, peer: MachineId, mut untried: Vec<String>) {
+    fn dial_last_of(&mut self, cx: &mut Cx, peer: MachineId, mut untried: Vec<String>, fast_open: bool) {
         let Some(address) = untried.pop() else { return };
         if !untried.is_empty() {
             cx.wake_by(cx.now + DIAL_STAGGER);
         }
         let dial = DialId(cx.next_number());
-        self.dials.insert(dial, Dial { peer, began: cx.now, untried });
-        cx.act(Action::Dial { dial, peer, address });
+        self.dials.insert(dial, Dial { peer, began: cx.now, answered_after: None, untried });
+        cx.act(Action::Dial { dial, peer, address, fast_open });
     }
 
     /// Says whom the dial was to, unless it had been called off, or there is another address to try.
     pub fn on_failed(&mut self, cx: &mut Cx, dial: DialId) -> Option<MachineId> {
         let Dial { peer, untried, .. } = self.dials.remove(&dial)?;
         if !untried.is_empty() {
-            self.dial_last_of(cx, peer, untried);
+            self.dial_last_of(cx, peer, untried, false);
             return None;
         }
         if cx.role != Role::Gateway && role_of(cx, peer).is_some() {
@@ -87,11 +90,13 @@ impl Dialler {
         Some(peer)
     }
 
-    /// Calls off the dials that this one makes needless, and says how long it took.
+    /// Calls off the dials that this one makes needless, and says what round trip it showed.
     pub fn on_succeeded(&mut self, cx: &mut Cx, dial: DialId, peer: MachineId) -> Duration {
-        let began = self.dials.remove(&dial).map_or(cx.now, |dial| dial.began);
+        let dial = self.dials.remove(&dial);
         self.cancel(cx, |to, _| to == peer);
-        cx.now - began
+        let Some(Dial { began, answered_after, .. }) = dial else { return Duration::ZERO };
+        // TCP takes one round trip. TLS takes another, unless Fast Open worked.
+        answered_after.unwrap_or_default().max((cx.now - began) / 2)
     }
 
     pub fn cancel(&mut self, cx: &mut Cx, is_needless: impl Fn(MachineId, Now) -> bool) {
@@ -147,14 +152,14 @@ impl Dialler {
                 slow.push((dial.peer, std::mem::take(&mut dial.untried)));
             }
         }
-        slow.into_iter().for_each(|(peer, untried)| self.dial_last_of(cx, peer, untried));
+        slow.into_iter().for_each(|(peer, untried)| self.dial_last_of(cx, peer, untried, false));
         let unconnected = |id: &MachineId| cx.role != Role::Gateway && cx.conns.of_peer(*id).next().is_none();
         for archive in self.dialable.keys().copied().filter(unconnected).collect::<Vec<_>>() {
             let redial = self.schedule.entry(archive).or_default();
             if cx.is_due(redial.at) {
                 // A dial into a partition hangs, so the next one does not wait for it to fail.
                 redial.at = now + if role_of(cx, archive).is_some() { DIAL_STAGGER } else { REDIAL_OUT };
-                self.dial(cx, archive);
+                self.dial(cx, archive, false);
             }
         }
     }

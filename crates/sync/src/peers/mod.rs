@@ -28,7 +28,7 @@ pub fn affinity(producer: MachineId, archive: MachineId) -> u64 {
 }
 
 /// Ranks the archives that a producer would turn to if it lost `first`, lowest first. Those at another site
-/// come first, since a site may be lost whole. The best is the *standby*.
+/// come first, since a site may be lost whole. The best are the *standbys*.
 pub(crate) fn succession(
     roster: &Roster,
     producer: MachineId,

@@ -11,7 +11,7 @@ use blindmesh_seal::MachineId;
 
 use crate::Now;
 use crate::cx::Cx;
-use crate::limits::DIAL_STAGGER;
+use crate::limits::{DIAL_STAGGER, STANDBYS};
 use crate::news::News;
 
 /// Between dials, before we know the round trip.
@@ -76,7 +76,7 @@ impl Dials {
     }
 
     /// Dials the next archive. After trouble, others may have failed too, so several go in one round trip.
-    pub fn dial_next(&mut self, cx: &mut Cx, is_after_trouble: bool) {
+    pub fn dial_next(&mut self, cx: &mut Cx, is_after_trouble: bool, may_fast_open: bool) {
         self.is_after_trouble = is_after_trouble;
         let is_hurried = is_after_trouble || !self.pending.is_empty();
         let stagger =
@@ -86,11 +86,19 @@ impl Dials {
         cx.wake_by(self.next_at);
         while let Some(archive) = self.round.pop_front() {
             if self.pending.get(&archive).is_none_or(|dial| cx.now >= dial.began + REDIAL_AFTER) {
+                let fast_open = may_fast_open && self.is_among_first_dials(archive);
                 self.pending.insert(archive, Dial { began: cx.now, handshake_due: None });
                 tracing::debug!(archive = cx.name_of(archive), "dialling");
-                return cx.tell(News::Dial(archive));
+                return cx.tell(News::Dial { archive, fast_open });
             }
         }
+    }
+
+    /// Whether a dial is one of those that are likely to win. Until we know the round trip, only the very first is.
+    /// The others go without Fast Open, so they cost less, and get past a carrier that it upsets.
+    fn is_among_first_dials(&self, archive: MachineId) -> bool {
+        let first_dials = if self.rtt.is_some() { 1 + STANDBYS } else { 1 };
+        self.pending.len() < first_dials && !self.pending.contains_key(&archive)
     }
 
     /// A host has answered. Its process may be frozen all the same, so later dials keep their turns.

@@ -1,4 +1,16 @@
-//! Acting on what `watch` finds: waiting, dialling a rival, or leaving.
+//! Failing over: acting on what `watch` finds, by waiting, dialling a rival, or leaving.
+//!
+//! 1. While a gateway waits for its archive, the archive sends `Progress` every round trip or two.
+//! 2. When one is late (`watch`), the gateway *hedges*. It goes on sending, and dials *rivals* (`dials`) in the
+//!    order that `route` gives. If its archive speaks first, the dials are called off.
+//! 3. If a rival's handshake ends first, the silent archive gets a penalty, and a new `session` begins.
+//! 4. The first rivals are the *standbys*, to which the old archive forwarded the upload as it arrived
+//!    (`transfer/forward.rs`). The new archive says in a `Resume` how much it has, and the gateway sends the rest.
+//! 5. For batches that had left whole, the gateway only asks for receipts (`Attest`). The new archive gets them from
+//!    those that have the batch (`holder/relay.rs`). Only if none has is it sent again.
+//!
+//! An archive that talks and does not deliver is left at a timeout instead. When several sessions in a row come to
+//! nothing, no one archive is to blame, so every timeout backs off.
 
 use blindmesh_roster::Role;
 
@@ -23,7 +35,7 @@ impl Publisher {
             Verdict::Recovered => {
                 tracing::debug!("the archive has spoken");
                 self.route.call_off_dials(cx);
-                cx.wake_by(cx.now);
+                self.stir(cx);
             }
             Verdict::Hedge(hedge) => self.dial_rival(cx, hedge),
             // No rival has answered either, so it is the link that is down, and home stays home.
@@ -93,18 +105,23 @@ impl Publisher {
             }
             self.visit_if_alive(cx, 0);
         }
-        let Some(session) = &self.session else {
-            if self.route.is_visit_due(cx) || has_work || self.witnesses.awaits_link() {
-                self.route.dial(cx, Wanted::Home);
-            }
-            return;
-        };
-        // The connection may be all that has died, and home has whatever was cut short.
-        let is_home_better = session.is_probing() || self.flights.has_half_sent_object();
-        match session.hedge(cx) {
-            None => {}
-            Some(Hedge::Slow) => self.route.dial(cx, Wanted::Another),
-            Some(Hedge::Silent(_)) => self.route.dial(cx, Wanted::Any { is_home_better }),
+        if let Some(wanted) = self.wanted_archive(cx, has_work) {
+            self.route.dial(cx, wanted, self.outbox().pending_bytes());
         }
+    }
+
+    /// Whom a gateway should be dialling, if anyone.
+    fn wanted_archive(&self, cx: &mut Cx, has_work: bool) -> Option<Wanted> {
+        let Some(session) = &self.session else {
+            let needs_session = self.route.is_visit_due(cx) || has_work || self.witnesses.awaits_link();
+            return needs_session.then_some(Wanted::Home);
+        };
+        Some(match session.hedge(cx)? {
+            Hedge::Slow => Wanted::Another,
+            // The connection may be all that has died, and home has whatever was cut short.
+            Hedge::Silent(_) => {
+                Wanted::Any { is_home_better: session.is_probing() || self.flights.has_half_sent_object() }
+            }
+        })
     }
 }

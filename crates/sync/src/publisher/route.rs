@@ -14,7 +14,7 @@ use super::dials::Dials;
 use super::referral::Referral;
 use super::watch::Backoff;
 use crate::cx::Cx;
-use crate::limits::{COPIES, DIAL_STAGGER, GATEWAY_BACKOFF, JUNIORS_PER_SYNC, SENIOR_ADDRESSES};
+use crate::limits::{COPIES, DIAL_STAGGER, GATEWAY_BACKOFF, JUNIORS_PER_SYNC, SENIOR_ADDRESSES, STANDBYS};
 use crate::peers::{Penalties, affinity, role_of, succession};
 use crate::{ConnId, Now};
 
@@ -23,6 +23,8 @@ const FREE_FAILURES: u32 = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 /// A gateway hears nothing of an archive that it has left, so it has no reason to go back soon.
 const PENALTY: Duration = Duration::from_secs(365 * 24 * 3600);
+/// Fast Open wastes 200 bytes on an archive that does not take it. That is 1% of a backlog of this size.
+const FAST_OPEN_BYTES: u64 = 20_000;
 const HOME_FILE: &str = "home";
 
 /// Whom a round of dials is for.
@@ -87,10 +89,6 @@ impl Route {
         }
     }
 
-    pub fn home(&self) -> Option<MachineId> {
-        self.home
-    }
-
     /// Lower is better.
     fn rank(&self, cx: &Cx, archive: MachineId) -> impl Ord + use<> {
         let place = match self.home.or(self.penalties.worst()) {
@@ -102,12 +100,12 @@ impl Route {
         (is_out, self.home != Some(archive), penalty, !self.referral.names(archive), place)
     }
 
-    /// Whether an archive is home, or the standby to which home forwards a large object as it arrives.
+    /// Whether an archive is home, or a standby to which home forwards an upload as it arrives.
     fn may_have_start_of_upload(&self, cx: &Cx, archive: MachineId) -> bool {
         let Some(home) = self.home.filter(|&home| home != archive) else { return true };
         let others = cx.roster.archives().filter(|it| it.id != home && it.address.is_some());
-        let rank = |&id: &MachineId| (!self.referral.names(id), succession(cx.roster, cx.me(), home, id));
-        others.map(|it| it.id).min_by_key(rank) == Some(archive)
+        let rank = |id| (!self.referral.names(id), succession(cx.roster, cx.me(), home, id));
+        others.filter(|other| rank(other.id) < rank(archive)).count() < STANDBYS
     }
 
     /// The best connected archive, which becomes home.
@@ -152,7 +150,12 @@ impl Route {
 /// Learning from how sessions go.
 impl Route {
     pub fn backoff(&self) -> Backoff {
-        Backoff { answers: 1 << (self.failures / 2).min(4), slowness: 1 << self.crawls.min(10) }
+        Backoff { answers: 1 << (self.failures / FREE_FAILURES).min(4), slowness: 1 << self.crawls.min(10) }
+    }
+
+    /// Whether the last session, or the last round of dials, came to nothing.
+    pub fn is_after_failure(&self) -> bool {
+        self.failures > 0
     }
 
     pub fn on_success(&mut self) {
@@ -271,7 +274,7 @@ impl Route {
     }
 
     /// Dials the next archive of the round, if it is time.
-    pub fn dial(&mut self, cx: &mut Cx, wanted: Wanted) {
+    pub fn dial(&mut self, cx: &mut Cx, wanted: Wanted, backlog_bytes: u64) {
         if !self.dials.is_due(cx) {
             return;
         }
@@ -281,16 +284,20 @@ impl Route {
         }
         // The one that last let us down may be much the nearest, and would then win every race. A nudge
         // forgives it, or frequent ones would keep it waiting for ever.
-        let suspect = self.penalties.worst().filter(|&last| self.failures > 0 && self.is_penalised(cx, last));
+        let suspect =
+            self.penalties.worst().filter(|&last| self.is_after_failure() && self.is_penalised(cx, last));
         if suspect.is_some_and(|last| self.dials.would_race(cx, last)) {
             return;
         }
         let is_after_trouble = match wanted {
-            Wanted::Home => self.failures > 0,
+            Wanted::Home => self.is_after_failure(),
             Wanted::Any { is_home_better } => !is_home_better,
             Wanted::Another => true,
         };
-        self.dials.dial_next(cx, is_after_trouble);
+        // A carrier that upsets Fast Open may be why dials have failed.
+        let may_fast_open =
+            (is_after_trouble || backlog_bytes >= FAST_OPEN_BYTES) && self.failures < FREE_FAILURES;
+        self.dials.dial_next(cx, is_after_trouble, may_fast_open);
     }
 
     /// Archives that are out come last. They are there for their records, so that no split is permanent.

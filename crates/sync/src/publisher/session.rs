@@ -8,7 +8,7 @@ use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId, Point};
 use blindmesh_store::Shelf;
 
 use super::pace::Pace;
-use super::watch::{Backoff, Hedge, Pending, Verdict, Watch, progress_interval};
+use super::watch::{Backoff, Hedge, Pending, Verdict, Watch};
 use crate::cx::Cx;
 use crate::limits::{PROGRESS, REMEMBERED_CAPSULES, RESUME_HINTS, RUNS_PER_PRODUCER, WITNESSES};
 use crate::membership::Quorum;
@@ -56,12 +56,19 @@ pub(super) struct Session {
 
 impl Session {
     /// A session with an archive that is taken to have these `capsules`.
-    pub fn new(cx: &mut Cx, conn: ConnId, archive: MachineId, capsules: &[CapsuleId]) -> Self {
+    pub fn new(
+        cx: &mut Cx,
+        conn: ConnId,
+        archive: MachineId,
+        capsules: &[CapsuleId],
+        is_after_failure: bool,
+    ) -> Self {
+        let rtt = cx.conns.get(conn).map_or(Duration::ZERO, |open| open.rtt);
         Self {
             conn,
             archive,
-            rtt: cx.conns.get(conn).map_or(Duration::ZERO, |open| open.rtt),
-            watch: Watch::new(cx.now),
+            rtt,
+            watch: Watch::new(cx.now, rtt, is_after_failure),
             nonce: Nonce([0; 16]),
             quorum: Quorum::default(),
             withheld: Heads::default(),
@@ -113,7 +120,7 @@ impl Session {
         let can_mend = cx.role == Role::Gateway && cx.config.keep != crate::Keep::All;
         let held = if can_mend { cx.store.runs(Shelf::Held, cx.me()) } else { &[] };
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
-        let progress_ms = progress_interval(self.rtt).as_millis() as u16;
+        let progress_ms = self.watch.progress_interval().as_millis() as u16;
         cx.send(self.conn, &Message::Visit { challenge, runs, progress_ms, report, tip, shown, witnesses });
         cx.wake_by(cx.now);
     }

@@ -112,7 +112,8 @@ impl Upload<'_> {
         if is_taken || !flight.is_new && !self.session.is_welcomed() {
             return false;
         }
-        let (contents, offset) = (flight.contents(), self.session.resume_at(flight.contents()));
+        let contents = flight.contents();
+        let offset = flight.choose_start(self.session.resume_at(contents));
         tracing::debug!(first = flight.positions().start, size = contents.size(), offset, "offering a batch");
         wire::put_message(self.out, &Message::Offer { lane, contents, offset, producer: None });
         (flight.lane, flight.departure) = (lane, (offset == 0).then_some(cx.now));

@@ -27,11 +27,6 @@ const CRAWL_WINDOW: Duration = Duration::from_secs(60);
 /// Slower than any link that we expect. It is there for an archive that drips on purpose.
 const CRAWL_BYTES_PER_S: u64 = 100;
 
-/// How often we want word from the archive. Each costs two packets, which counts on a slow radio.
-pub(super) fn progress_interval(rtt: Duration) -> Duration {
-    (2 * rtt).clamp(PROGRESS, 4 * PROGRESS)
-}
-
 /// What we are waiting for. Its time runs for as long as it stays the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Pending {
@@ -100,6 +95,8 @@ pub(super) enum Verdict {
 
 #[derive(Default)]
 pub(super) struct Watch {
+    /// How often we have asked the archive to send `Progress` while we wait.
+    progress_interval: Duration,
     /// Since when we have been waiting for anything at all.
     waiting_since: Option<Now>,
     /// What we wait for first, and since when.
@@ -114,8 +111,16 @@ pub(super) struct Watch {
 }
 
 impl Watch {
-    pub fn new(now: Now) -> Self {
-        Self { waiting_since: Some(now), ..Self::default() }
+    /// Each `Progress` costs two packets, which counts on a slow radio. But archives often fail together, so after
+    /// one has we ask twice as often.
+    pub fn new(now: Now, rtt: Duration, is_after_failure: bool) -> Self {
+        let interval = if is_after_failure { rtt } else { 2 * rtt };
+        let progress_interval = interval.clamp(PROGRESS, 4 * PROGRESS);
+        Self { progress_interval, waiting_since: Some(now), ..Self::default() }
+    }
+
+    pub fn progress_interval(&self) -> Duration {
+        self.progress_interval
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -209,7 +214,7 @@ impl Watch {
             Some((_, allowed)) => allowed,
             // An archive that has been quiet for an interval speaks as soon as it has our first bytes.
             None => {
-                let interval = progress_interval(open.rtt).max(progress_in_queue(self.queue_wait));
+                let interval = self.progress_interval.max(progress_in_queue(self.queue_wait));
                 let until_next_word = (open.heard_at + interval).saturating_sub(since);
                 until_next_word.max(open.rtt) + open.rtt / 3 + WORD_SLACK
             }

@@ -247,7 +247,12 @@ impl Witnesses {
         for address in round.unheard.extract_if(.., is_next) {
             tracing::debug!(witness = %address.archive, "dialling a witness");
             let dial = DialId(cx.next_number());
-            cx.act(Action::Dial { dial, peer: address.archive, address: address.host_and_port.clone() });
+            cx.act(Action::Dial {
+                dial,
+                peer: address.archive,
+                address: address.host_and_port.clone(),
+                fast_open: false,
+            });
             let was_link_up = cx.now < link.heard_at + SILENCE;
             round.calls.insert(dial, Call { address, dialled_at: cx.now, conn: None, was_link_up });
         }

@@ -118,8 +118,7 @@ impl Transfer {
     /// Stops some of the archives that are sending an object, and keeps what they had sent.
     fn stop_copies(&mut self, cx: &mut Cx, id: ObjectId, is_chosen: impl Fn(&Staged) -> bool) {
         for (conn, _) in cx.conns.archives() {
-            if self.inbound.get_mut(&conn).and_then(|it| it.spooling(id)).is_some_and(|(_, it)| is_chosen(it))
-            {
+            if self.inbound.get_mut(&conn).and_then(|it| it.spooling(id)).is_some_and(|it| is_chosen(it)) {
                 self.stop_copy(cx, conn, id);
             }
         }
@@ -128,7 +127,8 @@ impl Transfer {
     /// Takes no more of an object from a connection. If its sender proposed it, it is told to stop.
     pub(super) fn stop_copy(&mut self, cx: &mut Cx, conn: ConnId, id: ObjectId) {
         let Some(inbound) = self.inbound.get_mut(&conn) else { return };
-        let Some((lane, staged)) = inbound.spooling(id) else { return };
+        let Some(staged) = inbound.spooling(id) else { return };
+        let lane = staged.lane;
         let place = std::mem::replace(&mut staged.place, Place::Nowhere);
         self.staging.keep(Staged { place, ..*staged });
         if let Some(proposed) = inbound.proposed.get(&id) {
@@ -136,12 +136,9 @@ impl Transfer {
         }
     }
 
-    /// Whether the large object that a publisher is sending has been proposed, so that some archive has it whole.
-    pub(super) fn is_proposed(&self, publisher: ConnId) -> bool {
-        self.arriving(publisher).any(|staged| match staged.contents {
-            Contents::Large { id, .. } => self.inbound.values().any(|it| it.proposed.contains_key(&id)),
-            Contents::Small { .. } => false,
-        })
+    /// Whether an object has been proposed, so that some archive has it whole.
+    pub(super) fn is_proposed(&self, id: ObjectId) -> bool {
+        self.inbound.values().any(|inbound| inbound.proposed.contains_key(&id))
     }
 
     /// An object is whole, so any other copy has lost the race.

@@ -1,43 +1,69 @@
-//! Passing a large object on while it is still arriving.
+//! Passing an upload on while it is still arriving.
 //!
-//! Twelve megabytes take minutes on a radio, and would all be sent again if the archive died meanwhile.
-//! So the bytes also go, unchecked, to a *standby*: the archive that the gateway would try next. To the
-//! standby they are an upload that was cut, which the gateway, or the relay of the whole object, resumes.
+//! A batch takes seconds on a radio, and a large object minutes. All of it would be sent again if the archive failed
+//! meanwhile. So the bytes also go, unchecked, to the *standbys*: the archives that the gateway would try next. To a
+//! standby they are an upload that was cut, which the gateway, or the relay of the whole batch, resumes.
 
-use blindmesh_seal::{LARGE_OBJECT_BYTES, MachineId, ObjectId};
+use std::time::Duration;
+
+use blindmesh_seal::{MachineId, ObjectId};
 use blindmesh_store::Error;
+use bytes::Bytes;
 
 use super::WRITES;
 use super::staging::{Place, Staged};
 use super::{ResumePoint, Transfer};
-use crate::Refusal;
 use crate::cx::Cx;
-use crate::limits::{DATA_FRAME_BYTES, LANE_BATCHES};
+use crate::limits::{DATA_FRAME_BYTES, LANE_BATCHES, STANDBYS};
 use crate::peers::{Peer, succession};
 use crate::refusal::Handled;
-use crate::wire::{self, Contents, Lane, Message};
+use crate::wire::{self, Contents, Forward, Lane, Message};
+use crate::{ConnId, Refusal};
 
-/// An upload earns a frame for each of these, so a standby that is behind catches up, and one that keeps
-/// nothing costs little.
-const TURN_BYTES: u64 = DATA_FRAME_BYTES as u64 / 2;
+/// Small objects that arrive sooner than this are cheap to send again, and are not forwarded.
+const SLOW_UPLOAD: Duration = Duration::from_millis(500);
+
+/// The most that one `Forward` holds. An upload earns one for each half of that, so a standby that is behind
+/// catches up, and one that keeps nothing costs little.
+fn frame_bytes(contents: Contents) -> usize {
+    match contents {
+        Contents::Small { .. } => DATA_FRAME_BYTES / 4,
+        Contents::Large { .. } => DATA_FRAME_BYTES,
+    }
+}
+
+/// The archives that a gateway would try after this one. Small objects are not worth a copy of their own, so they
+/// go only to those that are near enough to be our partners.
+fn standbys_for(cx: &Cx, gateway: MachineId, contents: Contents) -> Vec<ConnId> {
+    let listens = |archive| cx.roster.member(archive).is_some_and(|it| it.address.is_some());
+    let mut dialable: Vec<_> = cx.conns.archives().filter(|(_, conn)| listens(conn.peer)).collect();
+    dialable.sort_by_cached_key(|(_, conn)| {
+        (conn.is_being_checked(), conn.is_thin, succession(cx.roster, gateway, cx.me(), conn.peer))
+    });
+    dialable.truncate(STANDBYS);
+    if let Contents::Small { .. } = contents {
+        let near_rtt = cx.conns.near_rtt();
+        dialable.retain(|(_, conn)| conn.least_rtt <= near_rtt);
+    }
+    dialable.into_iter().map(|(id, _)| id).collect()
+}
 
 impl Transfer {
-    /// A publisher's large object has grown from `before` bytes to `after`.
-    pub(super) fn forward_soon(&mut self, cx: &mut Cx, publisher: Peer, before: u64, after: u64) {
-        let earned = (after / TURN_BYTES - before / TURN_BYTES) as usize;
-        let listens = |archive| cx.roster.member(archive).is_some_and(|it| it.address.is_some());
-        let dialable = cx.conns.archives().filter(|(_, conn)| listens(conn.peer));
-        let standby = || {
-            dialable.min_by_key(|(_, conn)| {
-                (conn.is_thin, succession(cx.roster, publisher.id, cx.me(), conn.peer))
-            })
+    /// A publisher's upload has grown by this many bytes.
+    pub(super) fn forward_soon(&mut self, cx: &mut Cx, publisher: Peer, lane: Lane, bytes: u64) {
+        let Some(staged) = self.staged(publisher.conn, lane) else { return };
+        let turn_bytes = frame_bytes(staged.contents) as u64 / 2;
+        let earned = (staged.offset / turn_bytes - (staged.offset - bytes) / turn_bytes) as usize;
+        let is_worth_it = match staged.contents {
+            Contents::Small { .. } => cx.now >= staged.offered_at + SLOW_UPLOAD,
+            Contents::Large { id, .. } => !self.is_proposed(id),
         };
-        if earned > 0
-            && !self.is_proposed(publisher.conn)
-            && let Some((standby, _)) = standby()
-        {
+        if earned == 0 || !is_worth_it {
+            return;
+        }
+        for standby in standbys_for(cx, publisher.id, staged.contents) {
             let turns = &mut self.outbound.entry(standby).or_default().turns;
-            turns.extend(std::iter::repeat_n(publisher.conn, earned.min(LANE_BATCHES - turns.len())));
+            turns.extend(std::iter::repeat_n((publisher.conn, lane), earned.min(LANE_BATCHES - turns.len())));
             cx.wake(standby);
         }
     }
@@ -47,69 +73,74 @@ impl Transfer {
     pub(super) fn transmit_forwards(&mut self, cx: &Cx, standby: Peer, out: &mut Vec<u8>, limit: usize) {
         let Some(outbound) = self.outbound.get_mut(&standby.conn) else { return };
         while out.len() < limit
-            && let Some(upload) = outbound.turns.pop_front()
+            && let Some((upload, lane)) = outbound.turns.pop_front()
         {
-            let staged =
-                self.inbound.get(&upload).and_then(|it| it.lanes[Lane::UrgentLarge as usize].as_ref());
-            let Some(&Staged { producer, contents, place: Place::Spool(ref spool), .. }) = staged else {
-                continue;
-            };
+            let staged = self.inbound.get(&upload).and_then(|it| it.lanes[lane as usize].as_ref());
+            let Some(&Staged { producer, contents, ref place, .. }) = staged else { continue };
             let offset = outbound.hinted(contents, producer);
-            match (contents, spool.read(offset, DATA_FRAME_BYTES)) {
-                (Contents::Large { id, size }, Ok(bytes)) if !bytes.is_empty() => {
+            match place.read(offset, frame_bytes(contents)) {
+                Ok(bytes) if !bytes.is_empty() => {
                     let point = ResumePoint { offset: offset + bytes.len() as u64, owner: Some(producer) };
                     outbound.hint(standby, contents, point, cx.now);
-                    wire::put_message(out, &Message::Forward { producer, id, size, offset, bytes });
+                    wire::put_message(
+                        out,
+                        &Message::Forward(Forward { producer, lane, contents, offset, bytes }),
+                    );
                 }
-                (_, Err(Error::Cold)) => return outbound.turns.push_front(upload),
-                // What cannot be read goes later, with the whole object.
+                Err(Error::Cold) => return outbound.turns.push_front((upload, lane)),
+                // What cannot be read goes later, with the whole batch.
                 _ => {}
             }
         }
     }
 
-    pub fn on_forward(
-        &mut self,
-        cx: &mut Cx,
-        sender: Peer,
-        producer: MachineId,
-        (id, size): (ObjectId, u64),
-        offset: u64,
-        bytes: &[u8],
-    ) -> Handled {
-        let end =
-            offset.checked_add(bytes.len() as u64).filter(|&end| end <= size && size > LARGE_OBJECT_BYTES);
-        let end = end.ok_or(Refusal::Malformed)?;
-        let kept = self.keep_forwarded(cx, sender.id, producer, (id, size), offset, bytes).unwrap_or(0);
-        if kept != end {
-            let contents = Contents::Large { id, size };
-            cx.send(sender.conn, &Message::Resume { contents, offset: kept, owner: Some(producer) });
+    pub fn on_forward(&mut self, cx: &mut Cx, sender: Peer, forward: Forward) -> Handled {
+        let Forward { producer, lane, contents, offset, ref bytes } = forward;
+        let end = offset.checked_add(bytes.len() as u64).filter(|&end| end <= contents.size());
+        let end = end.filter(|_| contents.is_well_formed()).ok_or(Refusal::Malformed)?;
+        let kept = match contents {
+            _ if !cx.is_writer(producer) => None,
+            Contents::Small { .. } => self.staging.extend_cut_short(producer, lane, contents, offset, bytes),
+            Contents::Large { id, size } => self.spool_forwarded(cx, sender.id, (id, size), &forward),
+        };
+        let offset = kept.unwrap_or(0);
+        if offset != end {
+            cx.send(sender.conn, &Message::Resume { contents, offset, owner: Some(producer) });
         }
         Ok(())
     }
 
     /// How much of the object we have now. `None` if there is no room, or somebody else is writing it.
-    fn keep_forwarded(
+    fn spool_forwarded(
         &mut self,
         cx: &mut Cx,
         sender: MachineId,
-        producer: MachineId,
-        (id, size): (ObjectId, u64),
-        offset: u64,
-        bytes: &[u8],
+        object: (ObjectId, u64),
+        forward: &Forward,
     ) -> Option<u64> {
-        let mut spool = cx
-            .is_writer(producer)
-            .then(|| self.spooler.open(cx.store.writable(WRITES), sender, producer, (id, size)))?
-            .ok()?;
-        if let Some(news) =
-            spool.len().checked_sub(offset).and_then(|held| bytes.get(usize::try_from(held).ok()?..))
-        {
-            spool.append(news).ok()?;
+        let mut spool =
+            self.spooler.open(cx.store.writable(WRITES), sender, forward.producer, object).ok()?;
+        spool.append(beyond(spool.len(), forward.offset, &forward.bytes)).ok()?;
+        self.staging.keep_spool(forward.producer, object.0, &spool);
+        Some(spool.len())
+    }
+}
+
+/// The part of `bytes`, which belong at `offset`, that follows on from the first `held`. It is empty if there is a gap.
+pub(super) fn beyond(held: u64, offset: u64, bytes: &[u8]) -> &[u8] {
+    let overlap = held.checked_sub(offset).and_then(|overlap| usize::try_from(overlap).ok());
+    overlap.and_then(|overlap| bytes.get(overlap..)).unwrap_or_default()
+}
+
+impl Place {
+    fn read(&self, offset: u64, max_bytes: usize) -> Result<Bytes, Error> {
+        match self {
+            Self::Memory(buffer) => {
+                let rest = beyond(offset, 0, &buffer.bytes);
+                Ok(Bytes::copy_from_slice(&rest[..rest.len().min(max_bytes)]))
+            }
+            Self::Spool(spool) => spool.read(offset, max_bytes),
+            Self::Nowhere => Ok(Bytes::new()),
         }
-        let (offset, contents) = (spool.len(), Contents::Large { id, size });
-        let place = Place::Spool(spool);
-        self.staging.keep(Staged { sender, producer, contents, offset, place, is_inherited: true });
-        Some(offset)
     }
 }

@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 
 use accept::Arrival;
 pub(crate) use accept::{Hashed, Stored, VerifiedParcel};
-use blindmesh_seal::Batch;
+use blindmesh_seal::{Batch, LARGE_OBJECT_BYTES};
 use blindmesh_store::Bodies;
 use receive::Inbound;
 use send::Outbound;
@@ -63,8 +63,7 @@ impl Transfer {
     /// Keeps what had arrived of the connection's parcels, for their senders to resume from.
     pub fn on_closed(&mut self, conn: ConnId) {
         let lanes = self.inbound.remove(&conn).into_iter().flat_map(|inbound| inbound.lanes);
-        // Of two small parcels only the last is kept, and the backlog's is the larger.
-        lanes.rev().flatten().for_each(|staged| self.staging.keep(staged));
+        lanes.flatten().for_each(|staged| self.staging.keep(staged));
         self.outbound.remove(&conn);
     }
 }
@@ -80,6 +79,11 @@ impl Contents {
     pub(crate) fn size(self) -> u64 {
         let (Self::Small { size, .. } | Self::Large { size, .. }) = self;
         size
+    }
+
+    /// Whether its size suits its kind.
+    fn is_well_formed(self) -> bool {
+        matches!(self, Self::Large { .. }) == (self.size() > LARGE_OBJECT_BYTES)
     }
 
     /// What a `Resume` calls it.

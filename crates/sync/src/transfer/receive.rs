@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Capsule, LARGE_OBJECT_BYTES, MachineId, ObjectId};
+use blindmesh_seal::{Capsule, MachineId, ObjectId};
 use bytes::Bytes;
 
 use super::WRITES;
@@ -46,10 +46,8 @@ impl Inbound {
         }
     }
 
-    pub fn spooling(&mut self, wanted: ObjectId) -> Option<(Lane, &mut Staged)> {
-        let mut parcels =
-            Lane::ALL.into_iter().zip(&mut self.lanes).filter_map(|(lane, it)| Some((lane, it.as_mut()?)));
-        parcels.find(|(_, staged)| {
+    pub fn spooling(&mut self, wanted: ObjectId) -> Option<&mut Staged> {
+        self.lanes.iter_mut().flatten().find(|staged| {
             matches!((staged.contents, &staged.place), (Contents::Large { id, .. }, Place::Spool(_)) if id == wanted)
         })
     }
@@ -71,13 +69,16 @@ impl Transfer {
         self.inbound.get(&conn).into_iter().flat_map(|inbound| inbound.lanes.iter().flatten())
     }
 
+    pub(super) fn staged(&self, conn: ConnId, lane: Lane) -> Option<&Staged> {
+        self.inbound.get(&conn)?.lanes[lane as usize].as_ref()
+    }
+
     pub fn is_receiving(&self, conn: ConnId) -> bool {
         self.arriving(conn).next().is_some()
     }
 
     pub fn is_receiving_large(&self, conn: ConnId, lane: Lane) -> bool {
-        let staged = self.inbound.get(&conn).and_then(|inbound| inbound.lanes[lane as usize].as_ref());
-        matches!(staged, Some(Staged { contents: Contents::Large { .. }, .. }))
+        matches!(self.staged(conn, lane), Some(Staged { contents: Contents::Large { .. }, .. }))
     }
 
     /// The whole size of the large objects that a sender has open on any connection, which a new offer does not replace.
@@ -129,16 +130,19 @@ impl Transfer {
             // We never ask for bodies, so these could only be meant to fill our disk.
             return Err(Refusal::Unexpected);
         }
-        if offset > contents.size()
-            || matches!(contents, Contents::Large { .. }) != (contents.size() > LARGE_OBJECT_BYTES)
-        {
+        if offset > contents.size() || !contents.is_well_formed() {
             return Err(Refusal::Malformed);
         }
         self.on_abort(sender.conn, lane)?;
         // What a cut leaves is kept by name, so made-up names must not each get a place.
         let mut producer = owner.filter(|&owner| cx.roster.machine(owner).is_some()).unwrap_or(sender.id);
         let place = match contents {
-            Contents::Small { .. } => self.staging.buffer(producer, contents, offset).map(Place::Memory),
+            Contents::Small { .. } if offset == 0 => self.staging.new_buffer(contents).map(Place::Memory),
+            Contents::Small { .. } => match self.staging.resume_buffer(producer, contents, offset) {
+                Some(buffer) => Some(Place::Memory(buffer)),
+                // Any archive can replace what was forwarded, so this must not cost a producer its connection.
+                None => cx.is_writer(producer).then_some(Place::Nowhere),
+            },
             Contents::Large { id, size } => {
                 if let Some(proposed) =
                     self.inbound.get_mut(&sender.conn).and_then(|it| it.proposed.get_mut(&id))
@@ -153,15 +157,23 @@ impl Transfer {
                 self.place_large(cx, sender, producer, (id, size), offset)
             }
         };
-        match place {
-            Some(place) => {
-                let is_inherited = matches!(&place, Place::Spool(spool) if !spool.is_empty());
-                self.inbound.entry(sender.conn).or_default().lanes[lane as usize] =
-                    Some(Staged { sender: sender.id, producer, contents, offset, place, is_inherited })
-            }
+        let Some(place) = place else {
             // We are out of memory, or have lost what it would resume from. Hanging up wastes the fewest bytes.
-            None => cx.close(sender.conn, true),
-        }
+            cx.close(sender.conn, true);
+            return Ok(());
+        };
+        let is_inherited = offset > 0 || matches!(&place, Place::Spool(spool) if !spool.is_empty());
+        let offered_at = cx.now;
+        self.inbound.entry(sender.conn).or_default().lanes[lane as usize] = Some(Staged {
+            sender: sender.id,
+            producer,
+            lane,
+            contents,
+            offered_at,
+            offset,
+            place,
+            is_inherited,
+        });
         Ok(())
     }
 
@@ -196,9 +208,9 @@ impl Transfer {
     fn claim_spool(&mut self, cx: &mut Cx, sender: Peer, producer: MachineId, id: ObjectId) -> bool {
         for (rival, open) in cx.conns.archives().chain(cx.conns.of_peer(producer)) {
             let has_stalled =
-                cx.conns.is_suspect(open, cx.now) || cx.now > open.heard_at + open.silence_timeout();
+                cx.conns.is_unreliable(open, cx.now) || cx.now > open.heard_at + open.silence_timeout();
             let staged = self.inbound.get_mut(&rival).and_then(|inbound| inbound.spooling(id));
-            match staged.filter(|(_, staged)| staged.producer == producer) {
+            match staged.filter(|staged| staged.producer == producer) {
                 Some(_) if sender.id == producer || has_stalled => self.stop_copy(cx, rival, id),
                 Some(_) => return false,
                 None => {}
@@ -211,8 +223,7 @@ impl Transfer {
         let inbound = self.inbound.entry(sender.conn).or_default();
         inbound.count(lane, bytes.len(), cx.now);
         let staged = inbound.lanes[lane as usize].as_mut().ok_or(Refusal::Unexpected)?;
-        let before = staged.offset;
-        if bytes.len() as u64 > staged.contents.size() - before {
+        if bytes.len() as u64 > staged.contents.size() - staged.offset {
             return Err(Refusal::TooMuch);
         }
         if let Err(error) = staged.append(bytes) {
@@ -221,8 +232,8 @@ impl Transfer {
             if !sender.is_archive() {
                 cx.close(sender.conn, true);
             }
-        } else if lane == Lane::UrgentLarge && !sender.is_archive() {
-            self.forward_soon(cx, sender, before, before + bytes.len() as u64);
+        } else if lane != Lane::Bulk && !sender.is_archive() {
+            self.forward_soon(cx, sender, lane, bytes.len() as u64);
         }
         Ok(())
     }
@@ -255,7 +266,7 @@ impl crate::follower::Arrivals for Transfer {
     }
 
     fn is_receiving(&self, conn: ConnId, lane: Lane) -> bool {
-        self.inbound.get(&conn).is_some_and(|inbound| inbound.lanes[lane as usize].is_some())
+        self.staged(conn, lane).is_some()
     }
 
     fn is_receiving_large(&self, conn: ConnId, lane: Lane) -> bool {

@@ -1,6 +1,7 @@
 //! Bodies that have arrived without their batch, and what a cut leaves of them.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -10,10 +11,11 @@ use bytes::Bytes;
 
 use super::Transfer;
 use super::WRITES;
-use crate::ConnId;
+use super::forward::beyond;
 use crate::cx::Cx;
 use crate::limits::{CUT_SHORT_BYTES, RESUME_HINTS, STAGED_BYTES};
-use crate::wire::{Contents, Message};
+use crate::wire::{Contents, Lane, Message};
+use crate::{ConnId, Now};
 
 /// What a parcel that was cut short counts for at least, so that there are never many.
 const LEAST_WEIGHT_BYTES: usize = 16 << 10;
@@ -24,11 +26,13 @@ const SPOOL_BYTES: usize = 4 << 10;
 pub(super) struct Staged {
     pub sender: MachineId,
     pub producer: MachineId,
+    pub lane: Lane,
     pub contents: Contents,
+    pub offered_at: Now,
     /// Where the next byte belongs.
     pub offset: u64,
     pub place: Place,
-    /// Its spool was begun earlier, perhaps by somebody else.
+    /// It was begun earlier, perhaps by somebody else.
     pub is_inherited: bool,
 }
 
@@ -85,8 +89,8 @@ impl Drop for Buffer {
 
 pub(super) struct Staging {
     reserved: Arc<AtomicUsize>,
-    /// The last small parcel of each producer that was cut short.
-    cut_short: BTreeMap<MachineId, (Contents, Buffer)>,
+    /// The last small parcel in each of a producer's lanes that was cut short, or forwarded.
+    cut_short: BTreeMap<(MachineId, Lane), (Contents, Buffer)>,
     /// The length of each spool that nobody is writing to.
     idle_spools: BTreeMap<(MachineId, ObjectId), u64>,
     /// The large objects that are being hashed.
@@ -103,13 +107,38 @@ impl Staging {
         Self { reserved, cut_short, idle_spools, finishing }
     }
 
-    /// A buffer that has the first `offset` bytes of a parcel already, if there is one and room for it.
-    pub fn buffer(&mut self, producer: MachineId, contents: Contents, offset: u64) -> Option<Buffer> {
-        if offset > 0 {
-            let (cut, mut buffer) = self.cut_short.remove(&producer)?;
-            buffer.bytes.truncate(offset as usize);
-            return (cut == contents && buffer.bytes.len() as u64 == offset).then_some(buffer);
+    /// The first `offset` bytes of a small parcel, if we have kept them.
+    pub fn resume_buffer(&mut self, producer: MachineId, contents: Contents, offset: u64) -> Option<Buffer> {
+        let mut buffer = self.take_cut_short(producer, contents)?;
+        buffer.bytes.truncate(offset as usize);
+        (buffer.bytes.len() as u64 == offset).then_some(buffer)
+    }
+
+    pub fn take_cut_short(&mut self, producer: MachineId, contents: Contents) -> Option<Buffer> {
+        let mut found = self.cut_short.extract_if(lanes_of(producer), |_, (kept, _)| *kept == contents);
+        found.next().map(|(_, (_, buffer))| buffer)
+    }
+
+    /// Adds forwarded bytes to a small parcel, and says how much we have of it. `None` if that is nothing.
+    pub fn extend_cut_short(
+        &mut self,
+        producer: MachineId,
+        lane: Lane,
+        contents: Contents,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Option<u64> {
+        if offset == 0 {
+            let buffer = self.new_buffer(contents)?;
+            self.keep_buffer(producer, lane, contents, buffer);
         }
+        let (_, buffer) = self.cut_short.get_mut(&(producer, lane)).filter(|(kept, _)| *kept == contents)?;
+        buffer.bytes.extend_from_slice(beyond(buffer.bytes.len() as u64, offset, bytes));
+        Some(buffer.bytes.len() as u64)
+    }
+
+    /// Memory for a small parcel, if there is room for it.
+    pub fn new_buffer(&mut self, contents: Contents) -> Option<Buffer> {
         let size = contents.size() as usize;
         while self.reserved.load(Relaxed) + size > STAGED_BYTES {
             self.cut_short.pop_first()?;
@@ -140,25 +169,31 @@ impl Staging {
     /// Keeps what arrived, for the sender to resume from.
     pub fn keep(&mut self, staged: Staged) {
         match (staged.place, staged.contents) {
-            // A lying archive could leave wrong bytes again and again, and the gateway would be refused for them.
+            // Nobody tells an archive where to resume small bodies, so they would only displace the producer's.
             (Place::Memory(buffer), contents)
                 if !buffer.bytes.is_empty() && staged.sender == staged.producer =>
             {
-                self.cut_short.insert(staged.producer, (contents, buffer));
-                let weight = |(_, buffer): &(Contents, Buffer)| buffer.reserved.max(LEAST_WEIGHT_BYTES);
-                let mut kept: usize = self.cut_short.values().map(weight).sum();
-                while kept > CUT_SHORT_BYTES
-                    && let Some((_, dropped)) = self.cut_short.pop_first()
-                {
-                    kept -= weight(&dropped);
-                }
+                self.keep_buffer(staged.producer, staged.lane, contents, buffer);
             }
-            (Place::Spool(spool), Contents::Large { id, .. })
-                if !spool.is_empty() && self.spools_of(staged.producer).count() < RESUME_HINTS =>
-            {
-                self.idle_spools.insert((staged.producer, id), spool.len());
-            }
+            (Place::Spool(spool), Contents::Large { id, .. }) => self.keep_spool(staged.producer, id, &spool),
             _ => {}
+        }
+    }
+
+    fn keep_buffer(&mut self, producer: MachineId, lane: Lane, contents: Contents, buffer: Buffer) {
+        self.cut_short.insert((producer, lane), (contents, buffer));
+        let weight = |(_, buffer): &(Contents, Buffer)| buffer.reserved.max(LEAST_WEIGHT_BYTES);
+        let mut kept: usize = self.cut_short.values().map(weight).sum();
+        while kept > CUT_SHORT_BYTES
+            && let Some((_, dropped)) = self.cut_short.pop_first()
+        {
+            kept -= weight(&dropped);
+        }
+    }
+
+    pub fn keep_spool(&mut self, owner: MachineId, id: ObjectId, spool: &Spool) {
+        if !spool.is_empty() && self.spools_of(owner).count() < RESUME_HINTS {
+            self.idle_spools.insert((owner, id), spool.len());
         }
     }
 
@@ -175,6 +210,11 @@ impl Staging {
         let (first, last) = (ObjectId::from_bytes([0; 32]), ObjectId::from_bytes([0xff; 32]));
         self.idle_spools.range((producer, first)..=(producer, last))
     }
+}
+
+fn lanes_of(producer: MachineId) -> RangeInclusive<(MachineId, Lane)> {
+    let [first, .., last] = Lane::ALL;
+    (producer, first)..=(producer, last)
 }
 
 impl Transfer {
@@ -214,7 +254,7 @@ impl Transfer {
         let Some(producer) = cx.conns.get(conn).map(|open| open.peer) else { return };
         self.hint_spools(cx, conn, Some(producer));
         self.hint_open_spools(cx, conn);
-        if let Some((contents, kept)) = self.staging.cut_short.get(&producer) {
+        for (_, (contents, kept)) in self.staging.cut_short.range(lanes_of(producer)) {
             let offset = kept.bytes.len() as u64;
             cx.send(conn, &Message::Resume { contents: *contents, offset, owner: None });
         }

@@ -7,7 +7,7 @@ use crate::kit::{ARCHIVES, GATEWAYS, Kit, Sample, frames};
 use crate::news::News;
 use crate::peers::Peer;
 use crate::refusal::Handled;
-use crate::wire::{Frame, Keyed, Lane, Message, SentBatch};
+use crate::wire::{Forward, Frame, Keyed, Lane, Message, SentBatch};
 
 const LARGE: usize = 400_000;
 
@@ -64,6 +64,24 @@ impl Scene {
         self.transfer.on_capsule(&self.kit.cx(), self.gateway.conn, keyed).unwrap();
     }
 
+    /// Another archive forwards the start of a small batch.
+    fn forward(&mut self, sample: &Sample, bytes: &[u8]) {
+        let (producer, contents, bytes) =
+            (self.gateway.id, Contents::of(&sample.batch), bytes.to_vec().into());
+        let (sender, forward) = (
+            self.kit.peer(ARCHIVES[1]),
+            Forward { producer, lane: Lane::Urgent, contents, offset: 0, bytes },
+        );
+        self.transfer.on_forward(&mut self.kit.cx(), sender, forward).unwrap();
+    }
+
+    /// Sends the bodies from `offset` on, the capsule and the batch.
+    fn complete(&mut self, sample: &Sample, offset: usize) {
+        self.upload(sample, offset, sample.body.len()).unwrap();
+        self.send_capsule(sample);
+        self.finish(sample).unwrap();
+    }
+
     fn redial(&mut self) {
         self.kit.disconnect(self.gateway.conn);
         self.transfer.on_closed(self.gateway.conn);
@@ -89,9 +107,52 @@ fn a_parcel_that_was_cut_goes_on_from_where_it_stopped() {
         scene.redial();
         scene.transfer.hint_publisher(&mut scene.kit.cx(), scene.gateway.conn);
         assert!(matches!(scene.kit.sent(scene.gateway.conn)[..], [Message::Resume { offset: 600, .. }]));
-        scene.upload(&sample, 600, sample.body.len()).unwrap();
-        scene.send_capsule(&sample);
-        scene.finish(&sample).unwrap();
+        scene.complete(&sample, 600);
+        assert!(scene.has_stored(&sample));
+    }
+}
+
+#[test]
+fn a_small_batch_is_forwarded_only_once_it_has_been_slow_to_arrive() {
+    for is_slow in [false, true] {
+        let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 60_000));
+        let (standby, mut out) = (scene.kit.peer(ARCHIVES[1]), Vec::new());
+        scene.upload(&sample, 0, 10_000).unwrap();
+        if is_slow {
+            scene.kit.advance(std::time::Duration::from_secs(1));
+        }
+        let (cx, more) = (&mut scene.kit.cx(), &sample.body[10_000..40_000]);
+        scene.transfer.on_data(cx, scene.gateway, Lane::Urgent, more).unwrap();
+        scene.transfer.transmit(cx, standby, crate::line::Priority::Urgent, &mut out, usize::MAX);
+        let forwarded = frames(&out).into_iter().flat_map(|frame| match frame {
+            Frame::Message(Message::Forward(forward)) => forward.bytes,
+            _ => panic!("nothing else is due"),
+        });
+        assert!(forwarded.eq(sample.body[..if is_slow { 40_000 } else { 0 }].iter().copied()));
+    }
+}
+
+#[test]
+fn a_gateway_resumes_a_small_batch_after_what_was_forwarded() {
+    let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 1_000));
+    scene.forward(&sample, &sample.body[..600]);
+    scene.transfer.hint_publisher(&mut scene.kit.cx(), scene.gateway.conn);
+    assert!(matches!(scene.kit.sent(scene.gateway.conn)[..], [Message::Resume { offset: 600, .. }]));
+    scene.complete(&sample, 600);
+    assert!(scene.has_stored(&sample));
+}
+
+#[test]
+fn forwarded_bytes_that_are_wrong_or_gone_cost_a_gateway_one_upload_and_no_blame() {
+    for garbage in [&[0; 600][..], &[]] {
+        let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 1_000));
+        scene.forward(&sample, garbage);
+        scene.complete(&sample, 600);
+        assert!(matches!(scene.kit.sent(scene.gateway.conn)[..], [Message::Lack(_)]));
+        assert!(!scene.has_stored(&sample));
+
+        scene.forward(&sample, garbage);
+        scene.complete(&sample, 0);
         assert!(scene.has_stored(&sample));
     }
 }

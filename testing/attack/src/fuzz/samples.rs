@@ -62,13 +62,25 @@ fn rare_messages() -> Vec<Message> {
         NoteMessage::Want { step: 1, ids: vec![note().id()] },
         NoteMessage::Give { step: 1, notes: vec![note().bytes().clone()] },
     ];
+    let forward = |contents| {
+        let bytes = vec![3; 40].into();
+        Message::Forward(blindmesh_sync::wire::Forward {
+            producer,
+            lane: Lane::Urgent,
+            contents,
+            offset: 0,
+            bytes,
+        })
+    };
     let others = [
         Message::KnownRecords(CAST.roster.ids().take(1).collect()),
         Message::Records { records: Vec::new(), heads: Some(Heads::default()) },
         Message::Offer { lane: Lane::Bulk, contents: large, offset: 0, producer: Some(producer) },
         Message::Propose { lane: Lane::UrgentLarge, batch, id, size: 300_000 },
         Message::Abort(Lane::Urgent),
-        Message::Forward { producer, id, size: 300_000, offset: 0, bytes: vec![3; 40].into() },
+        forward(large),
+        forward(Contents::Small { first: 0, size: 100 }),
+        Message::Pull(batch),
         Message::Resume { contents: large, offset: 1, owner: None },
         Message::Attest(batch),
         Message::Lack(batch.id),

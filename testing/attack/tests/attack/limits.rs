@@ -6,7 +6,7 @@ use std::rc::Rc;
 use blindmesh_attack::*;
 use blindmesh_seal::ObjectId;
 use blindmesh_sync::limits::{CONNS_PER_PEER, DATA_FRAME_BYTES, PASSED_ON_QUERIES, QUEUED_QUERIES, REREADS};
-use blindmesh_sync::wire::{self, Contents, Lane, Message, VERSION};
+use blindmesh_sync::wire::{self, Contents, Forward, Lane, Message, VERSION};
 use blindmesh_sync::{Nonce, Query};
 
 use crate::{SECOND, archives, runs};
@@ -78,7 +78,8 @@ fn what_an_archive_forwards_in_a_gateways_name_does_not_spend_its_allowance() {
         let line = ring.break_in(hostile, victim);
         for offset in (0..3 * MB as u64).step_by(DATA_FRAME_BYTES) {
             let bytes = vec![0; DATA_FRAME_BYTES].into();
-            ring.say(line, &Message::Forward { producer, id, size, offset, bytes });
+            let (lane, contents) = (Lane::UrgentLarge, Contents::Large { id, size });
+            ring.say(line, &Message::Forward(Forward { producer, lane, contents, offset, bytes }));
             ring.settle();
         }
         ring.hang_up(line);

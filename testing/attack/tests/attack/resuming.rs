@@ -1,7 +1,7 @@
 //! What a cut leaves of a parcel, and under whose name.
 
 use blindmesh_seal::MachineId;
-use blindmesh_sync::wire::{self, Contents, Lane, Message, Want};
+use blindmesh_sync::wire::{self, Contents, Forward, Lane, Message, Want};
 
 use crate::*;
 
@@ -84,10 +84,10 @@ fn parcels_cut_short_under_made_up_names_share_one_place() {
 fn forwarded_garbage_does_not_spoil_an_object_that_is_sent_from_its_start() {
     let (mut ring, forged) =
         (Ring::of([RECEIVER], |_| {}), Thief::of(STOLEN_GATEWAY).forge(0, None, 300_000));
-    let Contents::Large { id, size } = contents_of(&forged) else { unreachable!() };
+    let (lane, contents) = (Lane::UrgentLarge, contents_of(&forged));
     let (producer, bytes) = (forged.batch.producer(), vec![0; 100].into());
     let hostile = ring.break_in(SENDER, RECEIVER);
-    ring.say(hostile, &Message::Forward { producer, id, size, offset: 0, bytes });
+    ring.say(hostile, &Message::Forward(Forward { producer, lane, contents, offset: 0, bytes }));
     let line = ring.break_in(STOLEN_GATEWAY, RECEIVER);
     ring.write(line, &forged.parcel(Lane::UrgentLarge));
     ring.settle();

@@ -48,6 +48,8 @@ pub struct Options {
     pub scale: f64,
     /// The kind of link.
     pub links: Kind,
+    /// Whether the hosts take TCP Fast Open, as they do once the Debian package is installed.
+    pub fast_open: bool,
     /// Where the run makes its folder. This is the disk that is measured.
     pub work_dir: PathBuf,
     /// Whether to leave that folder behind.
@@ -71,6 +73,7 @@ impl Options {
             binary: binary.into(),
             scale: 1.0,
             links: Kind::Stream,
+            fast_open: false,
             work_dir: std::env::temp_dir(),
             keep_files: false,
             quiet_spell: Duration::ZERO,

@@ -77,6 +77,9 @@ impl Stage {
             .flat_map(|role| (0..workload.headcount(role)).map(move |number| Name { role, number }));
         let machines = names.map(|name| Ok((name, machine(name, &workload, &mut fleet, &network, &record)?)));
         let machines: BTreeMap<_, _> = machines.collect::<Result<_>>()?;
+        if options.fast_open {
+            machines.values().try_for_each(|machine| machine.link.allow_fast_open())?;
+        }
 
         let founder = &machines[&Name::FOUNDER];
         fleet

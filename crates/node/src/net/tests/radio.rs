@@ -23,8 +23,10 @@ fn the_first_flight_fits_a_thin_links_queue_and_the_rest_follows() {
     let upload: Vec<u8> = (0..6_000u32).flat_map(u32::to_le_bytes).collect();
 
     let send = async {
-        let (mut link, _) =
-            gateway.connect(theirs.id(), &far.address().to_string(), Queue::Senior, || {}).await.unwrap();
+        let (mut link, _) = gateway
+            .connect(theirs.id(), &far.address().to_string(), Queue::Senior, false, || {})
+            .await
+            .unwrap();
         link.queue(&upload).unwrap();
         link.flush().await.unwrap();
         link
@@ -57,8 +59,10 @@ fn a_word_that_waits_behind_a_lost_one_is_heard_before_it_can_be_read() {
     let archive = Network::new(&theirs, Role::Archive, &NetOptions::default()).unwrap();
 
     let dial = async {
-        let (mut link, _) =
-            gateway.connect(theirs.id(), &far.address().to_string(), Queue::Senior, || {}).await.unwrap();
+        let (mut link, _) = gateway
+            .connect(theirs.id(), &far.address().to_string(), Queue::Senior, false, || {})
+            .await
+            .unwrap();
         link.flush().await.unwrap();
         link
     };
@@ -95,8 +99,10 @@ fn the_end_of_a_long_lot_waits_for_the_next_and_leaves_even_if_that_is_empty() {
     let (lot, packet_bytes) = ([7; 2_000], 1_448);
 
     let send = async {
-        let (mut link, _) =
-            gateway.connect(theirs.id(), &far.address().to_string(), Queue::Senior, || {}).await.unwrap();
+        let (mut link, _) = gateway
+            .connect(theirs.id(), &far.address().to_string(), Queue::Senior, false, || {})
+            .await
+            .unwrap();
         let before = gateway.meter.sent();
         for _ in 0..2 {
             link.queue(&lot).unwrap();
@@ -114,4 +120,54 @@ fn the_end_of_a_long_lot_waits_for_the_next_and_leaves_even_if_that_is_empty() {
         }
     };
     near.enter(|| runtime.block_on(async { drop(tokio::join!(send, receive)) })).unwrap();
+}
+
+/// Dials with Fast Open, and says whether the hello went in the SYN. Either way the handshake must end.
+fn opens_fast(links: &blindmesh_links::Network, is_allowed: bool, is_syn_dropped: bool) -> bool {
+    let [near, far] = [(); 2].map(|()| links.add_node().unwrap());
+    let radio = blindmesh_links::Link::new(ROUND_TRIP / 2, None);
+    near.set_link(blindmesh_links::Link { loss: if is_syn_dropped { 1.0 } else { 0.0 }, ..radio });
+    if is_allowed {
+        far.allow_fast_open().unwrap();
+    }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let listener = far.enter(|| runtime.block_on(async { listen(far.address()) })).unwrap().unwrap();
+    let [ours, theirs] = [1, 2].map(|seed| MachineKey::from_seed([seed; 32]));
+    let gateway = Network::new(&ours, Role::Gateway, &NetOptions::default()).unwrap();
+    let archive = Network::new(&theirs, Role::Archive, &NetOptions::default()).unwrap();
+
+    let (address, is_answered) = (far.address().to_string(), std::cell::Cell::new(false));
+
+    let dial = async {
+        let (mut link, _) = gateway
+            .connect(theirs.id(), &address, Queue::Senior, true, || is_answered.set(true))
+            .await
+            .unwrap();
+        link.flush().await.unwrap();
+        link
+    };
+    let answer = async {
+        while near.traffic().sent == 0 {
+            sleep(ROUND_TRIP / 100).await;
+        }
+        near.set_link(radio);
+        let stream = listener.accept().await.unwrap().0;
+        // A plain dial is accepted only after its caller has had the answer to its SYN.
+        let is_fast_open = !is_answered.get();
+        let (_link, peer) = archive.answer(stream).await.unwrap();
+        assert_eq!((peer, gateway.meter.sent()), (ours.id(), archive.meter.received()));
+        is_fast_open
+    };
+    near.enter(|| runtime.block_on(async { tokio::join!(dial, answer).1 })).unwrap()
+}
+
+#[test]
+fn fast_open_is_used_where_it_can_be_and_a_dial_does_without_it_where_it_cannot() {
+    let links = match blindmesh_links::Network::start(Kind::Packet, 1) {
+        Ok(links) => links,
+        Err(error) => return skip_test(error),
+    };
+    assert!(opens_fast(&links, true, false));
+    assert!(!opens_fast(&links, false, false), "the archive's host does not allow it");
+    assert!(!opens_fast(&links, true, true), "the carrier dropped the SYN that had the hello in it");
 }

@@ -186,8 +186,13 @@ impl Gateway {
         }
         self.publisher.tick(&mut self.kit.cx());
         let actions = self.kit.take_actions(|action| matches!(action, Action::Dial { .. })).into_iter();
-        let dial =
-            |action| if let Action::Dial { peer, .. } = action { Some(News::Dial(peer)) } else { None };
+        let dial = |action| {
+            if let Action::Dial { peer, .. } = action {
+                Some(News::Dial { archive: peer, fast_open: false })
+            } else {
+                None
+            }
+        };
         self.kit.news().into_iter().chain(actions.filter_map(dial)).collect()
     }
 
@@ -211,6 +216,6 @@ fn closes(news: &[News]) -> bool {
 
 fn dials(news: &[News]) -> Vec<MachineId> {
     news.iter()
-        .filter_map(|news| if let News::Dial(archive) = news { Some(*archive) } else { None })
+        .filter_map(|news| if let News::Dial { archive, .. } = news { Some(*archive) } else { None })
         .collect()
 }

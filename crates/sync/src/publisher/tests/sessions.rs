@@ -104,6 +104,48 @@ fn a_large_object_goes_on_from_where_the_archive_has_it() {
 }
 
 #[test]
+fn a_batch_that_keeps_coming_out_wrong_when_it_is_resumed_is_sent_from_its_start() {
+    let (mut gateway, mut sent) = (Gateway::new(), Vec::new());
+    let (id, mut conn) = (gateway.save(400_000), gateway.check_in(ARCHIVES[0]));
+    let batch = gateway.upload(conn).batches.remove(0);
+    for _ in 0..4 {
+        gateway.hang_up(conn);
+        conn = gateway.check_in(ARCHIVES[1]);
+        gateway.upload(conn);
+        gateway.publisher.on_resume(conn, Contents::Large { id, size: 0 }, batch.body_bytes() - 100);
+        gateway.publisher.on_lack(&mut gateway.kit.cx(), conn, batch.id());
+        sent.push(gateway.upload(conn).body_bytes as u64);
+    }
+    assert_eq!(sent, [100, 100, 100, batch.body_bytes()]);
+}
+
+#[test]
+fn a_batch_that_the_next_archive_cannot_pull_is_sent_to_it_and_replicated() {
+    let mut gateway = Gateway::new();
+    let (object, conn) = (gateway.save(100), gateway.check_in(ARCHIVES[0]));
+    let batch = gateway.upload(conn).batches.remove(0);
+    gateway.hang_up(conn);
+    let conn = gateway.check_in(ARCHIVES[1]);
+    gateway.upload(conn);
+    // The one archive that has it signs, and sends nothing.
+    gateway.receipts(conn, &batch, &ARCHIVES[..1]);
+    assert!(!closes(&gateway.wait(RECEIPTS_DUE + 3 * SECOND, Some(conn))));
+    assert_eq!(gateway.upload(conn).batches[0].id(), batch.id());
+    assert_eq!(gateway.receipts(conn, &batch, &ARCHIVES[1..3]), [object]);
+}
+
+#[test]
+fn fast_open_is_tried_for_a_backlog_and_only_on_the_first_dial() {
+    for (size, expected) in [(1_000, false), (100_000, true)] {
+        let mut gateway = Gateway::new();
+        gateway.save(size);
+        let fast_open = |news| if let News::Dial { fast_open, .. } = news { Some(fast_open) } else { None };
+        let dials: Vec<_> = gateway.wait(20 * SECOND, None).into_iter().filter_map(fast_open).collect();
+        assert!(dials.len() > ARCHIVES.len() && dials[0] == expected && !dials[1..].contains(&true));
+    }
+}
+
+#[test]
 fn silence_has_a_rival_dialled_and_one_word_calls_that_off() {
     let mut gateway = Gateway::new();
     gateway.save(100);
@@ -257,7 +299,7 @@ fn a_visit_that_is_cut_off_before_the_next_tick_is_made_again() {
     gateway.hang_up(conn);
     gateway.kit.news();
     gateway.publisher.tick(&mut gateway.kit.cx());
-    assert!(gateway.kit.news().iter().any(|news| matches!(news, News::Dial(_))));
+    assert!(gateway.kit.news().iter().any(|news| matches!(news, News::Dial { .. })));
 }
 
 #[test]
@@ -269,7 +311,7 @@ fn a_sync_that_needs_another_visit_dials_though_the_last_session_ended_well() {
     gateway.kit.news();
     assert!(!gateway.publisher.is_visited_since(&mut gateway.kit.cx(), u64::MAX));
     gateway.publisher.tick(&mut gateway.kit.cx());
-    assert!(gateway.kit.news().iter().any(|news| matches!(news, News::Dial(_))));
+    assert!(gateway.kit.news().iter().any(|news| matches!(news, News::Dial { .. })));
 }
 
 #[test]
