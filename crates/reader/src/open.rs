@@ -224,7 +224,6 @@ impl Reader {
         snapshot: &Snapshot,
         visibility: &Visibility,
     ) -> Result<Found> {
-        snapshot.check_beside(name)?;
         let find = |visibility: &Visibility| {
             resolve(name, which, snapshot, visibility)?.try_map(|choice| choice.read(known))
         };

@@ -106,7 +106,7 @@ fn query(catalog: &Snapshot, name: &str, batch: &BatchRef, question: u8) -> Resu
             catalog.parts_beside(&object, 0..=u64::MAX, drop).map(|_| true)
         }),
         1 => catalog.versions(name, |object| others(&object.batches[0]).map(|()| true)),
-        2 => catalog.first_name(name).and_then(|_| catalog.check_beside("")),
+        2 => catalog.first_name(name).map(drop),
         3 => catalog.places(&OBJECT)?.iter().try_for_each(|(batch, _)| others(batch)),
         4 => catalog.sealed_batches(0, batch.count as usize)?.iter().try_for_each(|(_, it)| others(it)),
         _ => catalog.sealed_producers().and_then(|_| catalog.history(PRODUCER)).map(drop),

@@ -16,8 +16,6 @@ impl Rank {
     pub const NAMELESS: Self = Self { tier: 0, major: 0, minor: -1 };
     /// Below that of any object.
     pub const LEAST: Self = Self { tier: -1, major: 0, minor: 0 };
-    /// Above that of any object.
-    pub const GREATEST: Self = Self { tier: i64::MAX, major: 0, minor: 0 };
 
     /// What parts its machine's versions from those of the station's earlier gateways, if there are any.
     pub fn least_of_its_machine(self) -> Option<Self> {
