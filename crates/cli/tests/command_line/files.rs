@@ -56,12 +56,16 @@ fn a_tar_stream_that_goes_wrong_keeps_what_came_before_and_no_part_of_the_rest()
     let fleet = lone_gateway();
     let (gateway, good) = (&fleet["gateway-0"], tar_entry("./good", b"1.42"));
     let cut = &tar_entry("cut", &[7; 2000])[..1500];
-    for (rest, because) in [(cut, "ends inside"), (&tar_entry("../up", b"x"), "`..`"), (&[1; 512], "tar")] {
+    let mut sparse = tar::Builder::new(Vec::new());
+    sparse.append_pax_extensions([("GNU.sparse.major", &b"1"[..])]).unwrap();
+    let sparse = [&sparse.get_ref()[..], &tar_entry("GNUSparseFile.0/holes", b"1\n4096\n1\n")].concat();
+    let up = tar_entry("../up", b"x");
+    for (rest, because) in [(cut, "ends inside"), (&up, "`..`"), (&[1; 512], "tar"), (&sparse, "sparse")] {
         let put = run(gateway.command(["put", "--tar", "-"]), &[&good, rest].concat());
         assert_fails(&put, because);
         assert_eq!(saved_names(&put), ["good"]);
     }
-    assert_eq!(gateway.ls().unwrap().len(), 3);
+    assert_eq!(gateway.ls().unwrap().len(), 4);
 }
 
 #[test]

@@ -126,10 +126,15 @@ impl Feed<'_, '_> {
     fn tar(&mut self, stream: impl Read) -> Result<()> {
         let stream = BufReader::with_capacity(CHUNK_BYTES, Live { stream, sender: self.sender });
         for entry in tar::Archive::new(stream).entries()? {
-            let entry = entry?;
+            let mut entry = entry?;
             let kind = entry.header().entry_type();
             if kind.is_file() || kind.is_gnu_sparse() || kind.is_contiguous() {
                 let (name, size) = (object_name(&entry.path()?)?, entry.size());
+                ensure!(
+                    !is_pax_sparse(&mut entry)?,
+                    "{name:?} is a sparse file in a form that cannot be read, so it and the files after it are not \
+                     saved. Make the stream with `tar --format=gnu`, or put the folder itself"
+                );
                 let written = entry.header().mtime().ok().map(Duration::from_secs);
                 self.object(&name, written, entry, Some(size))?;
             } else if !kind.is_dir() && !kind.is_pax_global_extensions() {
@@ -181,6 +186,13 @@ impl<R: Read> Read for Live<'_, '_, R> {
         let _ = self.sender.borrow_mut().flush();
         self.stream.read(buffer)
     }
+}
+
+/// Such an entry looks like a plain file, but it holds a map of the file's holes, and only the bytes between them.
+fn is_pax_sparse(entry: &mut tar::Entry<impl Read>) -> io::Result<bool> {
+    // A record with a line's end in it, such as a Mac's attribute, does not parse. It is none of those that we look for.
+    let mut records = entry.pax_extensions()?.into_iter().flatten().flatten();
+    Ok(records.any(|record| record.key_bytes().starts_with(b"GNU.sparse.")))
 }
 
 /// As `tar` does, this drops a leading `/` or `./`.
