@@ -86,6 +86,10 @@ pub enum Error {
     CatalogRebuilding,
     #[error("this machine's catalog of names cannot be updated: {0}")]
     CatalogStuck(String),
+    #[error(
+        "this laptop's list of pins is damaged, so nothing new is kept for reading with no link. Run `blindmesh pin` again for each"
+    )]
+    PinsDamaged,
     #[error("the catalog: {0}")]
     Catalog(rusqlite::Error),
     #[error(transparent)]

@@ -111,6 +111,21 @@ fn unpinning_erases_and_rot_is_fetched_again() -> Result {
 }
 
 #[test]
+fn what_is_kept_can_be_read_when_the_list_of_pins_is_damaged() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    let analyst = &fleet["analyst-0"];
+    fleet["gateway-0"].put_replicated("level", b"1.42")?;
+    analyst.json::<Value>(&["pin", "gateway-0/"])?;
+    analyst.stop();
+    fs::write(analyst.data_dir().join("files/pins"), b"")?;
+    assert!(analyst.sync().unwrap_err().to_string().contains("list of pins is damaged"));
+
+    board_the_train(&fleet)?;
+    assert_eq!(at_hand(analyst, "gateway-0/level"), Some(b"1.42".to_vec()));
+    Ok(())
+}
+
+#[test]
 fn a_pinned_name_that_was_listed_just_before_the_link_went_reads_as_it_was_kept() -> Result {
     let fleet = mesh(1, 3, 1)?;
     let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);

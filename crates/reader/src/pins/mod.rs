@@ -179,7 +179,11 @@ impl Pins {
 
     /// Whether this machine is meant to read a name with no link.
     pub fn is_meant_to_keep(&self, name: &str) -> Result<bool> {
-        let is_pinned = self.prefixes()?.iter().any(|prefix| name.starts_with(prefix));
+        let is_pinned = match self.prefixes() {
+            // What was fetched is still here, and is not to be withheld from someone who has no link.
+            Err(Error::PinsDamaged) => true,
+            prefixes => prefixes?.iter().any(|prefix| name.starts_with(prefix)),
+        };
         Ok(self.locker.exists() && (is_pinned || self.store.keeps_all()))
     }
 
@@ -210,9 +214,11 @@ impl Pins {
         if let Some(prefixes) = slot {
             return Ok(prefixes.clone());
         }
-        let prefixes = match files::load(&*self.store.disk(), PREFIXES_FILE)? {
-            Some(bytes) => minicbor::decode(&bytes).map_err(|_| blindmesh_store::Error::Damaged)?,
-            None => Vec::new(),
+        let prefixes = match files::load(&*self.store.disk(), PREFIXES_FILE) {
+            Ok(Some(bytes)) => minicbor::decode(&bytes).map_err(|_| Error::PinsDamaged)?,
+            Ok(None) => Vec::new(),
+            Err(blindmesh_store::Error::Damaged) => return Err(Error::PinsDamaged),
+            Err(error) => return Err(error.into()),
         };
         Ok(Vec::clone(slot.insert(prefixes)))
     }
@@ -221,7 +227,7 @@ impl Pins {
         let mut slot = self.prefixes.lock();
         let mut prefixes = match self.loaded_prefixes(&mut slot) {
             // Nothing can bring them back, and an alert has said so. To pin again is the cure.
-            Err(Error::Store(blindmesh_store::Error::Damaged)) => Vec::new(),
+            Err(Error::PinsDamaged) => Vec::new(),
             loaded => loaded?,
         };
         change(&mut prefixes);
