@@ -8,7 +8,7 @@ use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId, Note};
 use blindmesh_store::{Cursor, Disk, Error, Outbox, Result, Run, Shelf};
 use blindmesh_sync::wire::RewrapReport;
-use blindmesh_sync::{Alerts, Engine, Fault, Query, Reach, Reply, Unlisted};
+use blindmesh_sync::{Alerts, Engine, Query, Reach, Reply, Unlisted};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use tokio::sync::watch;
@@ -148,12 +148,12 @@ impl Logs for ReaderHost {
         self.driver.with_engine(|engine, _| engine.vanished(producer))
     }
 
-    fn done_before(&self, gateway: MachineId) -> Option<u64> {
-        self.driver.with_engine(|engine, _| engine.done_before(gateway))
+    fn done_before(&self, producer: MachineId) -> Option<u64> {
+        self.driver.with_engine(|engine, _| engine.done_before(producer))
     }
 
-    fn has_reported(&self, gateway: MachineId, fault: Fault) -> bool {
-        self.driver.with_engine(|engine, _| engine.has_reported(gateway, fault))
+    fn has_reported_loss(&self, producer: MachineId) -> bool {
+        self.driver.with_engine(|engine, _| engine.has_reported_loss(producer))
     }
 }
 

@@ -7,7 +7,7 @@ use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId, Note};
 use blindmesh_store::{Cursor, Disk, Outbox, Result, Run};
 use blindmesh_sync::wire::RewrapReport;
-use blindmesh_sync::{Alerts, Fault, Query, Reach, Reply, Unlisted};
+use blindmesh_sync::{Alerts, Query, Reach, Reply, Unlisted};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use tokio::sync::watch;
@@ -83,10 +83,10 @@ pub trait Logs: Member {
     fn list_batch(&self, batch: &Batch) -> Result<(), Unlisted>;
     /// A producer's objects that three archives had, that none has now, and that were never listed here.
     fn vanished(&self, producer: MachineId) -> blindmesh_sync::Vanished;
-    /// The position before which a gateway that has lost objects has said that it has nothing left to send.
-    fn done_before(&self, gateway: MachineId) -> Option<u64>;
-    /// Whether a gateway has reported a fault, and not yet its end.
-    fn has_reported(&self, gateway: MachineId, fault: Fault) -> bool;
+    /// The position before which a producer that has lost objects has said that it has nothing left to send.
+    fn done_before(&self, producer: MachineId) -> Option<u64>;
+    /// Whether a producer has said that it has lost objects, and has not yet written them off.
+    fn has_reported_loss(&self, producer: MachineId) -> bool;
 }
 
 /// The sealed keys that this machine keeps, and those that it sends to others.

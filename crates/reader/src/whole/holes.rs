@@ -12,7 +12,7 @@ use std::sync::Arc;
 use blindmesh_roster::Roster;
 use blindmesh_seal::{EraId, MachineId, ONE_OUTBOX};
 use blindmesh_store::{Run, files};
-use blindmesh_sync::{Fault, Vanished};
+use blindmesh_sync::Vanished;
 
 use super::{Absence, Absent, Doubt, producers_under};
 use crate::{Logs, Result, Store};
@@ -136,7 +136,7 @@ impl Losses {
 
     /// A producer's runs, and their holes. It has reported that it has nothing left to send before `done_before`.
     fn log_of(&self, producer: MachineId, done_before: Option<u64>) -> (Vec<Run>, Vec<Hole>) {
-        let has_reported = self.logs.has_reported(producer, Fault::SavedLost);
+        let has_reported = self.logs.has_reported_loss(producer);
         let runs = self.logs.trusted_runs(producer);
         let is_out = self.logs.roster().member(producer).is_none();
         let mut holes = holes_of_log(&runs, is_out, |run| {

@@ -72,14 +72,14 @@ impl Reporter {
     }
 
     /// The report for a visit, unless there is nothing to say. If objects are waiting, `waiting_from` is
-    /// the position in the log at which the outbox begins. `end` is that at which it ends.
+    /// the position in the log at which the outbox begins.
     pub fn report(
         &mut self,
         now: Now,
         faults: Faults,
         outbox: &Outbox,
         waiting_from: Option<u64>,
-        end: u64,
+        done_before: Option<u64>,
     ) -> Option<Report> {
         self.watch(now, outbox);
         let backlog = waiting_from.map(|first| Backlog {
@@ -94,7 +94,7 @@ impl Reporter {
             spared_kb: kb(self.costs.spared),
             backlog,
             budget_kb: self.costs.budget.map(kb),
-            done_before: (outbox.lost() > 0).then_some(waiting_from.unwrap_or(end)),
+            done_before,
         };
         let told = self.told.get_or_insert(report);
         let is_news =
@@ -135,7 +135,8 @@ mod tests {
     fn a_fault_is_told_at_every_visit_and_good_health_at_none() {
         let (mut reporter, outbox) = (Reporter::default(), empty_outbox());
         let (well, ill) = (Faults::default(), Faults::from_iter([Fault::WatchGone]));
-        let told = [well, ill, ill, well].map(|faults| reporter.report(Now::ZERO, faults, &outbox, None, 0));
+        let told =
+            [well, ill, ill, well].map(|faults| reporter.report(Now::ZERO, faults, &outbox, None, None));
         assert_eq!(told.map(|report| report.map(|report| report.faults)), [None, Some(ill), Some(ill), None]);
         assert!(!reporter.wants_visit(Now::ZERO, well));
     }
@@ -143,12 +144,12 @@ mod tests {
     #[test]
     fn an_alert_that_flaps_causes_few_visits_and_is_never_left_standing() {
         let (mut reporter, outbox) = (Reporter::default(), empty_outbox());
-        reporter.report(Now::ZERO, Faults::default(), &outbox, None, 0);
+        reporter.report(Now::ZERO, Faults::default(), &outbox, None, None);
         let mut visits = 0;
         for second in 0..3_600 {
             let (now, faults) = (Now::from_secs(second), (second % 2 == 0).then_some(Fault::WatchGone));
             if reporter.wants_visit(now, faults.into_iter().collect()) {
-                reporter.report(now, faults.into_iter().collect(), &outbox, None, 0);
+                reporter.report(now, faults.into_iter().collect(), &outbox, None, None);
                 visits += 1;
             }
             assert!(!reporter.has_untold_cure(faults.into_iter().collect()));
