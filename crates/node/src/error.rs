@@ -20,8 +20,12 @@ pub enum Error {
         "this machine has not joined a mesh: have its request admitted, then run `blindmesh join TICKET`"
     )]
     NotJoined,
-    #[error("{0} is damaged: restore it from a backup, or enrol this machine again")]
+    #[error("{0} is damaged: restore it from a backup, or enrol this machine again in an empty folder")]
     DamagedIdentity(PathBuf),
+    #[error(
+        "{0} was written with another machine's keys, and what is waiting in it can be sent only with those. Nothing was changed. Put back that machine's `identity` folder, or else move this one's `data` away: a watched folder is then saved again"
+    )]
+    OtherMachinesData(PathBuf),
     #[error(
         "{path} was last used by a newer blindmesh: the folder is of version {version}, and this program knows up to {known}. Nothing was changed, and nothing is lost. Install the newer program again"
     )]

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use blindmesh_platform::files::{self, lacking, open_private, sync_dir};
 use blindmesh_roster::Role;
-use blindmesh_seal::{MachineKey, MeshId};
+use blindmesh_seal::{MachineId, MachineKey, MeshId};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -16,6 +16,7 @@ use crate::passphrase::FileKey;
 use crate::{Error, Result};
 
 const LOCK_RETRY: Duration = Duration::from_millis(5);
+const OWNER_PREFIX: &str = "saved-by-";
 
 /// The folder that `--dir` names. Making one touches nothing.
 #[derive(Clone, Debug)]
@@ -121,6 +122,33 @@ impl Folder {
                 Err(TryLockError::Error(error)) => return Err(Error::at(&path)(lacking("locks")(error))),
             }
         }
+    }
+
+    /// Marks `data/` as this producer's, unless it is another's. What one machine has saved, no other can send.
+    pub(crate) fn claim_data(&self, producer: MachineId) -> Result<()> {
+        let id = producer.to_string();
+        if self.marks_of_data(OWNER_PREFIX).any(|owner| owner != id) {
+            return Err(Error::OtherMachinesData(self.data_dir()));
+        }
+        self.mark_data(&format!("{OWNER_PREFIX}{id}"))
+    }
+
+    /// Durably makes an empty file in `data/`, whose name is all that it says.
+    pub(crate) fn mark_data(&self, name: &str) -> Result<()> {
+        let data = self.data_dir();
+        let marker = data.join(name);
+        if !marker.exists() {
+            create_private_dir(&data)?;
+            File::create(&marker).and_then(|_| sync_dir(&data)).map_err(Error::at(&marker))?;
+        }
+        Ok(())
+    }
+
+    /// The rest of each name in `data/` that starts with `prefix`.
+    pub(crate) fn marks_of_data(&self, prefix: &str) -> impl Iterator<Item = String> {
+        // A folder that cannot be listed is reported by the store, if it is needed at all.
+        let entries = fs::read_dir(self.data_dir()).into_iter().flatten().flatten();
+        entries.filter_map(move |entry| Some(entry.file_name().to_str()?.strip_prefix(prefix)?.to_owned()))
     }
 
     /// The machine's role, which decides what [`runtime`](crate::runtime) it gets.

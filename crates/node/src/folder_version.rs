@@ -4,15 +4,12 @@
 //! name of an empty file in `data/`. The first release looks at neither. But it stops at a profile that it
 //! cannot parse, before it has touched anything, and it cannot parse ours.
 
-use std::fs::{self, File};
 use std::io;
 
-use blindmesh_platform::files::sync_dir;
 use blindmesh_roster::Role;
 use blindmesh_seal::MeshId;
 use serde::{Deserialize, Serialize};
 
-use crate::folder::create_private_dir;
 use crate::{Error, Folder, IdentityFile, Profile, Result};
 
 /// Raise it with any change that the last release would misread, whatever file that is in.
@@ -81,13 +78,7 @@ impl Folder {
         if self.check_version()? != Some(VERSION) {
             self.save_profile(profile)?;
         }
-        let data = self.data_dir();
-        let marker = data.join(format!("{MARKER_PREFIX}{VERSION}"));
-        if !marker.exists() {
-            create_private_dir(&data)?;
-            File::create(&marker).and_then(|_| sync_dir(&data)).map_err(Error::at(&marker))?;
-        }
-        Ok(())
+        self.mark_data(&format!("{MARKER_PREFIX}{VERSION}"))
     }
 
     /// Fails if this program must not open the folder. Otherwise gives the version that its profile states.
@@ -107,10 +98,6 @@ impl Folder {
     }
 
     fn version_of_data(&self) -> Option<u32> {
-        // A folder that cannot be listed is reported by the store, if it is needed at all.
-        let entries = fs::read_dir(self.data_dir()).ok()?.flatten();
-        entries
-            .filter_map(|entry| entry.file_name().to_str()?.strip_prefix(MARKER_PREFIX)?.parse().ok())
-            .max()
+        self.marks_of_data(MARKER_PREFIX).filter_map(|version| version.parse().ok()).max()
     }
 }

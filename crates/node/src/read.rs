@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 
 use crate::context::Context;
 use crate::replica::ReaderHost;
-use crate::{Error, Result, Role};
+use crate::{Error, IdentityFile, Result, Role};
 
 pub(crate) struct LazyReader {
     started: Mutex<Option<Reader>>,
@@ -30,8 +30,11 @@ impl LazyReader {
         if let Some(reader) = &*started {
             return Ok(reader.clone());
         }
-        let reader =
-            Reader::new(self.host.clone(), signer.clone(), folder.opening_key()?, &folder.data_dir());
+        let (key, roster) = (folder.opening_key()?, self.host.driver.roster());
+        if roster.machine(signer.id()).and_then(|it| it.sealing_key.as_ref()) != Some(&key.sealing_key()) {
+            return Err(folder.damaged(IdentityFile::OpeningKey));
+        }
+        let reader = Reader::new(self.host.clone(), signer.clone(), key, &folder.data_dir());
         let reader = reader.demanding(self.demand);
         tasks.spawn(reader.run());
         *started = Some(reader.clone());

@@ -76,6 +76,10 @@ impl RosterCopy {
         let saved = Mutex::new(intact.as_ref().map_or(0, Roster::record_count));
         let roster = intact.or_else(|| folder.stored_roster(mesh));
         let roster = roster.ok_or_else(|| folder.damaged(IdentityFile::Roster))?;
+        // Any 32 bytes are a key. One that has rotted would have saves confirmed that no archive ever takes.
+        if roster.machine(cx.signer.id()).is_none() {
+            return Err(folder.damaged(IdentityFile::MachineKey));
+        }
         let copy = Self { saved, snapshot: RwLock::new(Arc::new(roster)), save_failed: Notify::new(), cx };
         copy.save();
         Ok(copy)

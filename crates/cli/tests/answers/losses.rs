@@ -86,6 +86,64 @@ fn rot_that_was_found_earlier_fails_every_sync_and_export_until_it_is_written_of
 }
 
 #[test]
+fn a_laptop_that_has_lost_its_own_save_does_not_read_the_version_before_in_silence() -> Result<()> {
+    let mesh = mesh()?;
+    let (analyst, get) = (&mesh["analyst-0"], ["get", "analyst-0/notes"]);
+    analyst.put_replicated("notes", b"first")?;
+    analyst.set_flags(OFFLINE);
+    analyst.start()?;
+    analyst.put("notes", b"second")?;
+    analyst.stop();
+    fs::remove_file(outbox_log(analyst))?;
+    assert_eq!(exit_code(analyst, &get)?, UNHEALTHY);
+
+    assert_eq!([exit_code(analyst, &["sync"])?, exit_code(analyst, &get)?], [1, UNHEALTHY]);
+    assert_eq!(exit_code(analyst, &["write-off"])?, 0);
+    let accepted = attempt(analyst, &get)?;
+    assert!(accepted.stdout == b"first" && !accepted.stderr.is_empty(), "{accepted:?}");
+
+    analyst.put_replicated("notes", b"third")?;
+    let cured = attempt(analyst, &get)?;
+    assert!(cured.stdout == b"third" && cured.stderr.is_empty(), "{cured:?}");
+    Ok(())
+}
+
+#[test]
+fn a_key_that_has_rotted_is_named_and_nothing_is_saved_under_it() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    let waiting = gateway.put("waiting", b"1.42")?.id;
+    let keys = [gateway.dir().join("identity/machine.key"), analyst.dir().join("identity/opening.key")];
+    keys.iter().try_for_each(|key| spoil(key, 7, 1))?;
+    assert!(gateway.put("doomed", b"1.57").unwrap_err().to_string().contains("machine.key is damaged"));
+    let read = attempt(analyst, &["get", "gateway-0/waiting"])?;
+    assert!(String::from_utf8_lossy(&read.stderr).contains("opening.key is damaged"), "{read:?}");
+
+    // As from a backup.
+    keys.iter().try_for_each(|key| spoil(key, 7, 1))?;
+    gateway.sync()?;
+    analyst.sync()?;
+    assert_eq!(listed(analyst)?, [waiting].into());
+    Ok(())
+}
+
+#[test]
+fn a_gateway_refuses_the_data_of_another_and_leaves_it_to_be_sent() -> Result<()> {
+    let mut mesh = mesh()?;
+    mesh.enrol(Role::Gateway, 1)?;
+    let (first, second) = (&mesh["gateway-0"], &mesh["gateway-1"]);
+    let waiting = first.put("waiting", b"1.42")?.id;
+    second.wipe()?;
+    fs::rename(first.data_dir(), second.data_dir())?;
+    assert!(second.put("stuck", b"1.57").unwrap_err().to_string().contains("another machine's keys"));
+
+    fs::rename(second.data_dir(), first.data_dir())?;
+    first.sync()?;
+    assert_eq!(listed(&mesh["archive-0"])?, [waiting].into());
+    second.put("free", b"1.57").map(drop)
+}
+
+#[test]
 fn rot_that_was_found_is_no_copy_after_the_indexes_are_rebuilt() -> Result<()> {
     let mesh = mesh()?;
     let analyst = &mesh["analyst-0"];
