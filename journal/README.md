@@ -95,6 +95,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Mutants](mutants.md) | Two thousand small changes to `seal`, `roster` and receipts, and which of them no test noticed |
 | [Histories of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
 | [Every feature together](together.md) | One test of real nodes against one model, and how many known bugs it finds by itself |
+| [A hunt on real processes](hunt.md) | What no test had drawn: rot of each small file, laptops that write, odd inputs, and the first release's folders |
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |
 | [S3's other calls](s3-calls.md) | Metadata, copies and versions with no coordinator, and what is refused |
 | [Other machines](platforms.md) | 32 bits, a 7 MB gateway, Windows, and what a 4 GiB object showed |
