@@ -16,6 +16,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Batch size](batch-size.md) | When to cut a batch |
 | [The first three copies](first-three-copies.md) | Who sends what to whom, before the receipts |
 | [Failover](failover.md) | Leaving an archive that is slow or silent |
+| [A cheaper failover](cheaper-failover.md) | Resuming any batch, TCP Fast Open, and what each rule buys |
 | [Overload](overload.md) | Staying with an archive when all are busy |
 | [Two at once](two-at-once.md) | Why a gateway uploads to one archive at a time |
 | [The newest first](newest-first.md) | Overtaking a backlog without splitting the log |

@@ -144,6 +144,8 @@ and 50 s at most in the three runs from before. `rough-storm` with the early `La
   once. Ours would reach only the standby, and lets any archive spoil what another will blame on the gateway.
 - *The visit and the first bodies in TLS's last flight* were there already.
 
+Fast Open and passing small bodies on were [built later](cheaper-failover.md).
+
 **Left.** A slow gateway whose link drops is still 12 s late. About 4.5 s of that is to dial again and get up to speed, and 2.5 s is what was in flight.
 
 ## One rule for slow peers

@@ -23,4 +23,4 @@ connection, in radio bytes, whether or not anything fails.
 **Wrong guess.** We expected the ratio and the seconds to move together. Two at once shortens the wait by 5 s and makes the ratio worse, because
 small objects overtake large ones, and the floor follows the order of replication. So the gain was in the order, which one connection can have too.
 
-The last three rows are upper bounds. [Failover](failover.md#what-the-traces-showed) says what became of them in the product.
+The last three rows are upper bounds. [A cheaper failover](cheaper-failover.md) says what became of them in the product.
