@@ -34,6 +34,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Spreading](spreading.md) | Getting each batch to the other archives |
 | [Choosing archives](choosing-archives.md) | Measuring a line with padding, and referring gateways to fast ones |
 | [Thin lines](thin-lines.md) | Why home servers collapsed, and one budget for all connections |
+| [First copies first](first-copies-first.md) | Further copies wait for uploads, one gauge for every rate, and each rule switched off |
 | [One budget](one-budget.md) | Counting what the kernel has had acknowledged, and what each rule for load buys |
 | [The census](census.md) | Counting runs, on heartbeats that answer our own question |
 | [Audits](audits.md) | Checking claims, scrubbing, and salvaging what rotted everywhere |

@@ -1,5 +1,7 @@
 # Choosing archives: measure the line with padding, and refer gateways to fast ones
 
+The bursts below have since given way to [the line's own gauge](first-copies-first.md), where the present figures are.
+
 **The problem.** Two thirds of the archives in `home-servers` and `field` are on thin lines, and gateways chose among all alike. A
 gateway of 4 Mbit/s that needs two seconds took up to 18 at an archive of 10. With the thin archives made `dial_only`, so that none
 could be chosen, `home-servers` went from 1.2 to 1.07 and `field` from 1.70 to 1.4. That is the most that choosing can give.

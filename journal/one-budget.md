@@ -1,5 +1,7 @@
 # One budget: count what has arrived, and let requests wait
 
+[A later page](first-copies-first.md) deletes more of these rules, and has a fuller count.
+
 **The problem.** [The cure for thin lines](thin-lines.md) judged a line by how late the peer's *program* echoed a mark. A busy
 processor, or a line that gateways had filled, read as a thin line; the budget shrank, and the line stood idle. Nine messages spoke
 of load. `overload.toml` took 4.9 to 5.6 times its floor, where its archives' lines need 3.3 before any header.

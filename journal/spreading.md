@@ -48,4 +48,4 @@ It had a second cost. Archives that fetch gently fall behind the others, which t
 gateways elsewhere: some 50 needless reconnects in a healthy storm, and 1.107 link bytes on packet links. They now
 do so only if their relays are slow as well.
 
-The window, and the precedence of relays, have since given way to [one budget for the line](thin-lines.md). Fetching gently in a drain [no longer pays](one-budget.md).
+The window, and the precedence of relays, have since given way to [one budget for the line](thin-lines.md). Fetching gently in a drain [no longer pays](one-budget.md), but [not fetching at all does](first-copies-first.md).
