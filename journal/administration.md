@@ -31,8 +31,7 @@ line. Trust ends at a batch's edge: one with any late object is suspect as a who
 
 Nobody types 458 names, and after a thief's outage the current members are nobody. So the operator names
 the stolen machines, and the proposal is the roster as it would be without their removals, less the
-analysts that they admitted. A stolen admin's removal is still believed if an honest admin had seen it when
-removing that admin. Otherwise a gateway that was honestly removed last year would come back. The plan
+analysts that they admitted. The plan
 lists who returns, apart from who stays.
 
 ## Every laptop lost
@@ -72,6 +71,11 @@ that we proposed, and no better guess exists, since records have no trusted time
 | Undo them (before) | Comes back | Comes back |
 | Let them stand | Stays out | Left out for good; a second restatement needs a `--keep` for each |
 | **Name them all, and stop** | Stays out, with a `--without` | Comes back, with `--undo-removals` |
+
+At first we still believed the removals that an honest admin had seen when it removed X. But removing X is the handbook's
+first step, and it syncs first, so it sees the thief's removals too, and `--undo-removals` then did nothing. Now no removal by X
+is believed, nor one by an analyst that was removed along with X. An analyst that X admitted, and that was removed on another
+occasion, is believed as before, unless it is named too.
 
 ## A gateway keeps its old seals
 

@@ -102,8 +102,10 @@ impl Roster {
     /// Rule 3: plans a restatement, on the laptop `admin`, that undoes the work of whoever has `stolen`.
     ///
     /// It lists the members that there would be without the thief's removals, less the stolen machines and
-    /// the analysts that owe their place to them, plus `keep`. A removal signed by a stolen key is believed
-    /// only if an honest admin had seen it when it removed that key.
+    /// the analysts that owe their place to them, plus `keep`. It makes no difference whether `stolen` have
+    /// been removed: that is the first answer to a theft, and says nothing of the removals that it had seen.
+    /// One of those analysts' removals is believed only if an honest admin had seen it, and removed that analyst
+    /// on some other occasion.
     pub fn plan_restatement(
         &self,
         admin: MachineId,
@@ -113,10 +115,14 @@ impl Roster {
         let (graph, keep) = (self.graph(), [keep, &[admin]].concat());
         let tainted = self.tainted(stolen, &keep);
         let is_honest = |record: Index| !tainted.contains(&graph.record(record).author());
+        let is_about_theft =
+            |answer: Index| stolen.iter().any(|&key| graph.removals_of(key).any(|it| it == answer));
         let mut forged = Past::default();
         for &removal in graph.removals.values().flatten().filter(|&&removal| !is_honest(removal)) {
             let mut answers = graph.removals_of(graph.record(removal).author());
-            if !answers.any(|answer| is_honest(answer) && graph.saw(answer, removal)) {
+            if !answers
+                .any(|answer| is_honest(answer) && !is_about_theft(answer) && graph.saw(answer, removal))
+            {
                 forged.insert(removal);
             }
         }

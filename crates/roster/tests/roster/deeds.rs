@@ -81,7 +81,9 @@ fn adopted_deeds_stand_as_they_did() {
 fn a_machine_that_only_former_admins_removed_keeps_what_they_all_trusted() {
     let retired = honest().expels("c", "a");
     assert_eq!(retired.trusted(id("cut")), Some(vec![tip(5)]));
-    assert_eq!(retired.restates_on("c", "a").trusted(id("cut")), Some(vec![tip(5)]));
+    let plan = retired.plan_restatement(id("c"), &[id("a"), id("cut")], &[]);
+    let restated = retired.then(|roster| roster.restate_as_planned(&signer(ROOT), &plan, Vec::new()));
+    assert_eq!(restated.trusted(id("cut")), Some(vec![tip(5)]));
 
     // Nothing tells which of two former admins was the thief, so neither adds to the other, and the plan says so.
     let stolen = removes_trusting(&retired, "b", "widened", 9);

@@ -145,9 +145,33 @@ fn the_proposed_restatement_undoes_the_thief_and_nothing_else() {
     let before = founded().enrols("b", Role::Gateway, "gauge lost").removes("b", "lost").admits("b", "mole");
     let thief = before.enrols("b", Role::Archive, "fake").removes("b", "a").removes("b", "gauge");
     let wrecked = before.removes("a", "b").removes("a", "d").and(&thief).and(&before.removes("mole", "c"));
-    let stay = wrecked.plan_restatement(id("a"), &[id("b")], &[]).stay;
+    // Nothing shows that `lost` was removed before the theft, so the operator is asked, and names it.
+    assert!(wrecked.plan_restatement(id("a"), &[id("b")], &[]).returning.contains(&id("lost")));
+    let stay = wrecked.plan_restatement(id("a"), &[id("b"), id("lost")], &[]).stay;
     let restated = wrecked.then(|roster| roster.restate(&signer(ROOT), &stay, Vec::new()));
     assert_eq!(members(&restated), "a c gauge");
+}
+
+#[test]
+fn the_proposed_restatement_is_the_same_once_the_stolen_admin_has_been_removed() {
+    let roster = founded().enrols("a", Role::Gateway, "gauge weir").admits("b", "mole");
+    let roster = roster.removes("b", "gauge").removes("mole", "weir");
+    for roster in [roster.expels("a", "b"), roster] {
+        let returning = roster.plan_restatement(id("a"), &[id("b")], &[]).returning;
+        assert!(returning.len() == 2 && returning.contains(&id("gauge")) && returning.contains(&id("weir")));
+        assert_eq!(members(&roster.restates_on("a", "b")), "a c d gauge weir");
+    }
+}
+
+#[test]
+fn the_proposed_restatement_brings_back_nobody_whom_another_admin_put_out() {
+    let before = founded().enrols("a", Role::Gateway, "concurrent later old unlisted").admits("b", "retired");
+    let before = before.removes("retired", "old").expels("a", "retired");
+    let thief =
+        ["concurrent", "later", "unlisted"].iter().fold(before.clone(), |it, name| it.removes("b", name));
+    let roster = thief.and(&before.removes("c", "concurrent")).expels("a", "b").expels("a", "later");
+    assert_eq!(roster.plan_restatement(id("a"), &[id("b")], &[]).returning, [id("unlisted")]);
+    assert_eq!(members(&roster.restates("a c d").restates_on("a", "b")), "a c d");
 }
 
 #[test]

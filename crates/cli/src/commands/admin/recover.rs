@@ -64,7 +64,7 @@ struct RestateFlags {
     /// Keep this machine in the mesh, or bring it back if it was removed
     #[arg(long, value_name = "NAME")]
     keep: Vec<String>,
-    /// Bring back the machines that those left out had removed, even before the theft. If that admin has been removed already, use --keep instead
+    /// Bring back the machines that those left out had removed, even before the theft
     #[arg(long)]
     undo_removals: bool,
     /// Keep what the admins left out retracted, brought back, trusted, allowed and settled. It ends otherwise
