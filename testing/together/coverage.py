@@ -33,6 +33,7 @@ NOT_DRAWN = {
     "recover restate --keep --undo-removals --dry-run --sync-timeout": "The same.",
     "remove --trust-batch": "Only an operator can choose among rival histories. See crates/cli/tests/revocation/cutoffs.rs.",
     "vouch --trust-before --trust-through --trust-batch": "They choose batches by the same code as those of `remove`.",
+    "members --sync-timeout": "It only bounds a wait.",
     "allow --sync-timeout": "It only bounds a wait.",
     "vouch --sync-timeout": "It only bounds a wait.",
     "retract --sync-timeout": "It only bounds a wait.",

@@ -1,14 +1,23 @@
 //! `members`: every machine that the roster has ever named.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use anyhow::Result;
-use blindmesh_node::{GatewayReport, Machine, Node};
+use blindmesh_node::{GatewayReport, Machine, Node, Role};
 use serde::{Deserialize, Serialize};
 
-use super::Context;
-use crate::local::{Call, Caller};
+use super::{Context, sync};
+use crate::local::{Call, Caller, Client};
 use crate::output::{self, BAD, DIM, WARN, paint, printable, say_json, short};
+use crate::settings;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How long a laptop that is not running tries to sync first. With 0s, do not touch the network
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = settings::duration)]
+    sync_timeout: Duration,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Members;
@@ -21,16 +30,31 @@ pub struct Line {
     report: Option<GatewayReport>,
 }
 
-pub fn run(context: &Context) -> Result<()> {
-    let mut machines = context.client()?.ask(&Members)?;
-    machines.sort_by_cached_key(|Line { machine, .. }| {
-        (machine.removed, machine.role.to_string(), machine.name.as_str().len(), machine.name.clone())
-    });
-    if context.json {
-        return Ok(machines.iter().try_for_each(say_json)?);
+impl Args {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let client = context.client()?;
+        if !client.is_running() && !self.catch_up(&client, context.folder.role()?) {
+            output::remark(
+                "The node is not running and has not synced, so this list may be out of date. `blindmesh sync` fetches the latest.",
+            )?;
+        }
+        let mut machines = client.ask(&Members)?;
+        machines.sort_by_cached_key(|Line { machine, .. }| {
+            (machine.removed, machine.role.to_string(), machine.name.as_str().len(), machine.name.clone())
+        });
+        if context.json {
+            return Ok(machines.iter().try_for_each(say_json)?);
+        }
+        let rows: Vec<_> = machines.iter().map(|line| row(&line.machine)).collect();
+        Ok(output::table(["NAME", "ROLE", "STANDING", "ID", "ADMITTED BY", "ADDRESS", "SITE"], &rows)?)
     }
-    let rows: Vec<_> = machines.iter().map(|line| row(&line.machine)).collect();
-    Ok(output::table(["NAME", "ROLE", "STANDING", "ID", "ADMITTED BY", "ADDRESS", "SITE"], &rows)?)
+
+    /// Whether the node got in step with the archives. Only a laptop tries: a gateway's link is metered, and an
+    /// archive would begin to fetch all that it has missed.
+    fn catch_up(&self, client: &Client, role: Role) -> bool {
+        let sync = sync::Args { timeout: Some(self.sync_timeout), follows_write: false };
+        role == Role::Analyst && !self.sync_timeout.is_zero() && sync.wait(client).is_ok()
+    }
 }
 
 fn row(machine: &Machine) -> [String; 7] {

@@ -60,7 +60,7 @@ pub enum Command {
     /// Follow the running node as things happen
     Events,
     /// List the mesh's machines
-    Members,
+    Members(members::Args),
     /// List the stations, and when each last sent data
     #[cfg(feature = "full")]
     Stations,
@@ -136,7 +136,7 @@ impl Command {
             Self::Unpin(args) => args.run(context),
             Self::Status(args) => args.run(context),
             Self::Events => events::run(context),
-            Self::Members => members::run(context),
+            Self::Members(args) => args.run(context),
             #[cfg(feature = "full")]
             Self::Stations => monitor::stations(context),
             #[cfg(feature = "full")]

@@ -7,6 +7,7 @@ use blindmesh_seal::OsEntropy;
 use blindmesh_unseal::RecoveryKey;
 
 use crate::attacker::{Attacker, contents_under};
+use crate::field::attempt;
 use crate::mesh::*;
 
 #[test]
@@ -94,6 +95,46 @@ fn a_restatement_brings_back_no_removed_machine_unasked_and_names_all_that_would
 
     fresh.output(restate(&["--without", "gateway-7", "--undo-removals", "--yes"]))?;
     assert_eq!(out(&fresh)?, names("analyst-0 gateway-7"));
+    Ok(())
+}
+
+#[test]
+fn a_restatement_undoes_the_removals_of_an_admin_that_has_been_removed_already() -> Result<()> {
+    let mesh = Mesh::running(2, 4, 2)?;
+    mesh.converge()?;
+    let admin = &mesh["analyst-0"];
+    mesh["analyst-1"].remove("archive-3", &["gateway-1"])?;
+    wait_until("the thief's removals", || Ok(out(admin)? == names("archive-3 gateway-1")))?;
+    admin.remove("analyst-1", &[])?;
+    admin.remove("gateway-1", &[])?;
+
+    let restate = ["restate", "--without", "analyst-1", "--yes"];
+    let said = refusal(with_phrase(&mesh, admin, mesh.recovery_phrase(), &restate));
+    assert!(said.contains("archive-3") && !said.contains("gateway-1"), "{said}");
+    recover(&mesh, admin, &[&restate[..], &["--undo-removals"]].concat())?;
+    wait_until("the archive to return", || Ok(out(&mesh["archive-3"])? == names("analyst-1 gateway-1")))
+}
+
+#[test]
+fn members_on_a_stopped_laptop_syncs_first_or_says_that_it_could_not() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 2)?;
+    mesh.converge()?;
+    let laptop = &mesh["analyst-0"];
+    laptop.stop();
+    mesh["analyst-1"].remove("gateway-0", &[])?;
+    mesh["analyst-1"].sync()?;
+    // Whether it shows the removal, and whether it warns.
+    let members = |timeout: &str| -> Result<_> {
+        let output = attempt(laptop, &["--json", "members", "--sync-timeout", timeout])?;
+        assert!(output.status.success(), "{output:?}");
+        let shows_removal = String::from_utf8_lossy(&output.stdout).contains(r#""removed":true"#);
+        Ok((shows_removal, String::from_utf8_lossy(&output.stderr).contains("out of date")))
+    };
+
+    assert_eq!(members("0s")?, (false, true));
+    assert_eq!(members("1m")?, (true, false));
+    mesh.of(Role::Archive).for_each(|archive| archive.kill());
+    assert_eq!(members("1s")?, (true, true));
     Ok(())
 }
 
