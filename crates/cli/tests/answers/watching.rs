@@ -7,6 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use blindmesh_lab::harness::{Launcher, copy_folder, files_under};
 use blindmesh_links::skip_test;
@@ -110,6 +111,24 @@ fn a_logger_that_writes_the_same_bytes_again_replaces_what_was_put_under_their_n
     station.wait_to_read("state.txt", "being serviced\n")?;
     File::options().write(true).open(station.logger.join("state.txt"))?.write_all(b"OK\n")?;
     assert_eq!(station.wait_to_read("state.txt", "OK\n")?, Read::plainly("OK\n"));
+    Ok(())
+}
+
+/// The kernel dates a write before it adds the bytes, and a scan can come in between.
+#[test]
+fn a_file_that_is_dated_before_it_grows_is_one_version_throughout() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&["--watch-gather-for=0s"])?;
+    station.log("level.csv", "row,1\n")?;
+    let file = File::options().append(true).open(station.logger.join("level.csv"))?;
+    file.set_modified(file.metadata()?.modified()? + Duration::from_secs(1))?;
+    wait_until("the empty part", || Ok(station.gateway().sync()?.objects.known == 2))?;
+    assert_eq!(station.read("level.csv")?, Read::plainly("row,1\n"));
+    assert_eq!(station.versions("level.csv")?.len(), 1);
+
+    station.log("level.csv", "row,2\n")?;
+    assert_eq!(station.wait_to_read("level.csv", "row,1\nrow,2\n")?.rivals, [""; 0]);
+    assert_eq!(station.versions("level.csv")?.len(), 1);
     Ok(())
 }
 
