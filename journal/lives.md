@@ -110,3 +110,17 @@ If it is ever decided that those are not served, nothing else rests on shifts.
 
 Naming an object by its life and link, and giving a batch its height when it is signed, would do away with shifts and plans together. It was not built. An archive
 counts twins by comparing batches that overlap, and would need an index by life instead; and [positions given at publishing](positions.md) lost for that reason.
+
+## A file that is begun again
+
+A replacement's logger begins today's file again, and a read gives the afternoon's rows and says nothing of the morning's. That is the last write, with proof, so the
+design's promise holds. But WATCHING.md promised more for a wiped card: a warning whenever the old card had rows that the new one lacks. That holds only for an image,
+which goes on with the same `file`. A wiped card draws a new one, and its warning ends with the first row after a sync.
+
+| | Good | Bad |
+|---|---|---|
+| Warn unless the new file begins with the old one | The morning's rows are pointed to | Nothing ends it, so S3 refuses a one-file logger's data for good. Digests are keyed by gateway, so a logger that is only moved to a new gateway has each of its files fetched twice to be compared, even for a listing. Those over 16 MiB warn falsely. |
+| Warn only while the new file is the shorter | The catalog alone can tell | It ends by itself within hours, before most people read, and never for a file that stays shorter |
+| **A new version, as when a logger deletes a file and makes it again** | One rule, and no warning that cannot be ended | The reader must be told, or look at `ls --versions` |
+
+None of this was measured. The first would become possible with a record by which an admin dismisses a conflict.

@@ -169,6 +169,28 @@ fn a_wiped_gateway_that_saves_the_same_files_again_causes_no_conflict() -> Resul
 }
 
 #[test]
+fn a_file_that_is_begun_again_on_a_wiped_card_is_a_new_version_and_the_old_one_stays_listed() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    station.log("level.csv", "morning\n")?;
+    station.sync_and_kill()?;
+    station.gateway().wipe()?;
+    fs::remove_file(station.logger.join("level.csv"))?;
+    station.watch(&OFFLINE)?;
+    station.log("level.csv", "noon\n")?;
+    station.gateway().stop();
+    station.watch(&[])?;
+    assert_eq!(station.wait_to_read("level.csv", "noon\n")?, Read::against("noon\n", &["morning\n"]));
+
+    station.log("level.csv", "evening\n")?;
+    assert_eq!(station.wait_to_read("level.csv", "noon\nevening\n")?.rivals, [""; 0]);
+    let [_, old] = &station.versions("level.csv")?[..] else { panic!("there are not two versions") };
+    let read = attempt(station.analyst(), &["get", "gateway-0/level.csv", "--version", &old.id])?;
+    assert_eq!(read.stdout, b"morning\n");
+    Ok(())
+}
+
+#[test]
 fn a_file_whose_cursor_rots_goes_on_being_read_though_the_clock_says_1970() -> Result<()> {
     let station = Station::new()?;
     station.watch(&[])?;

@@ -128,6 +128,34 @@ fn a_replacement_goes_on_under_a_stolen_gateways_prefix_and_the_thiefs_late_obje
     Ok(())
 }
 
+#[test]
+fn a_file_that_a_replacements_logger_begins_again_is_a_new_version_and_the_old_one_stays_listed() -> Result<()>
+{
+    let mut mesh = Mesh::running(1, 3, 1)?;
+    let log = |gateway: &Node, rows: &str| {
+        let logger = gateway.dir().with_extension("logger");
+        std::fs::create_dir(&logger)?;
+        std::fs::write(logger.join("level"), rows)?;
+        gateway.kill();
+        gateway.add_flags([format!("--watch={}", logger.display()), "--watch-interval=20ms".to_owned()]);
+        gateway.start()?;
+        wait_until("the rows to be saved", || Ok(!gateway.ls()?.is_empty()))?;
+        gateway.sync()
+    };
+    log(&mesh["gateway-0"], "morning\n")?;
+    mesh["analyst-0"].remove("gateway-0", &[])?;
+    let new = enrol_as(&mut mesh, "analyst-0", "spare", &["--replaces", "gateway-0"])?;
+    log(&new, "evening\n")?;
+
+    assert_eq!(read_level(&mesh)?, ("evening\n".to_owned(), false));
+    let (admin, mut versions) = (&mesh["analyst-0"], Vec::new());
+    admin.each_line(&["ls", "--versions", "gateway-0/level"], |line: Value| versions.push(line))?;
+    let [_, old] = &versions[..] else { panic!("{versions:?}") };
+    let read = attempt(admin, &["get", "gateway-0/level", "--version", old["id"].as_str().unwrap()])?;
+    assert_eq!(read.stdout, b"morning\n");
+    Ok(())
+}
+
 /// What `get` gives, and whether it warns of a conflict.
 fn read_level(mesh: &Mesh) -> Result<(String, bool)> {
     let read = attempt(&mesh["analyst-0"], &["get", "gateway-0/level"])?;
