@@ -49,6 +49,7 @@ struct Sample {
 
 impl Window {
     /// The `guess` at the rate stands for one period.
+    #[expect(clippy::cast_possible_truncation, reason = "a fraction of a byte a second does not matter")]
     pub fn new(now: Instant, round_trip: Duration, guess: f64) -> Self {
         Self {
             round_trip,
