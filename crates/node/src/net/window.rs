@@ -49,6 +49,7 @@ struct Sample {
 
 impl Window {
     /// The `guess` at the rate stands for one period.
+    #[expect(clippy::cast_possible_truncation, reason = "only a fraction of a byte is lost")]
     pub fn new(now: Instant, round_trip: Duration, guess: f64) -> Self {
         Self {
             round_trip,

@@ -52,6 +52,7 @@ impl Load {
         } else {
             return;
         }
+        #[expect(clippy::cast_possible_truncation, reason = "a cast from a float saturates")]
         cx.send(conn, &Message::Queue(wait.div_duration_f64(QUEUE_STEP) as u32));
     }
 

@@ -16,6 +16,7 @@ use crate::job::{Effort, Outcome};
 use crate::limits::{COLD_WAIT, REREADS};
 use crate::wire::Message;
 
+#[expect(clippy::cast_possible_truncation, reason = "a group has some kilobytes")]
 const STEP_BYTES: usize = 16 * GROUP_BYTES as usize;
 
 #[derive(Default)]

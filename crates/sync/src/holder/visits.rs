@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::Role;
+use blindmesh_seal::saturating_u32;
 
 use super::frontier::{Frontier, Known};
 use super::gathering::{Challenge, Gathering};
@@ -120,7 +121,8 @@ impl Holder {
 
     /// A summary takes time in proportion to the producers, so in a crowd one serves all who are waiting.
     pub fn welcome(&mut self, cx: &mut Cx, summary: Summary, over_allowance: &[blindmesh_seal::MachineId]) {
-        self.visits.next_welcome = cx.now + WELCOME_PER_MACHINE * cx.roster.machines().count() as u32;
+        self.visits.next_welcome =
+            cx.now + WELCOME_PER_MACHINE * saturating_u32(cx.roster.machines().count());
         for (conn, visits) in std::mem::take(&mut self.visits.unwelcomed) {
             let is_over = cx.conns.get(conn).is_some_and(|open| over_allowance.contains(&open.peer));
             let welcome = Message::Welcome { summary, has_room: cx.has_room() && !is_over };
@@ -150,7 +152,7 @@ impl Holder {
     pub fn visitors_waits(&self, cx: &Cx, view: View) -> BTreeMap<ConnId, Duration> {
         let visitors = &self.visits.visitors;
         let uncleared = visitors.values().filter(|visitor| visitor.lacks_quorum()).count();
-        let wait = QUEUE_STEP * (self.relays.len() + uncleared) as u32;
+        let wait = QUEUE_STEP * saturating_u32(self.relays.len() + uncleared);
         // A queue is worth waiting in only if it can move.
         let is_worth_waiting = cx.has_quorum && cx.conns.archives().count() >= COPIES - 1;
         let wait = if is_worth_waiting && wait > SHORT_WAIT { wait } else { Duration::ZERO };

@@ -50,12 +50,14 @@ impl Gauge {
     }
 
     /// What the link carries in this long.
+    #[expect(clippy::cast_possible_truncation, reason = "only a fraction of a byte is lost")]
     pub fn bytes_in(&self, time: Duration) -> u64 {
         (self.bytes_per_s() as f64 * time.as_secs_f64()) as u64
     }
 
     /// The present sample. It runs from an earlier arrival, so that large packets do not inflate it, and counts
     /// as at least a span long, so that a bunch of them does not.
+    #[expect(clippy::cast_possible_truncation, reason = "only a fraction of a byte is lost")]
     pub fn recent_bytes_per_s(&self, now: Now) -> u64 {
         let Some(&(at, bytes)) = self.marks.get(self.count_old_marks(now)) else { return 0 };
         let time = now.saturating_sub(at).max(self.span);

@@ -105,6 +105,7 @@ impl Flow {
         self.unacknowledged_bytes + self.turn_bytes() as u64
     }
 
+    #[expect(clippy::cast_possible_truncation, reason = "only a fraction of a byte is lost")]
     fn cost_bytes(&self) -> u64 {
         (self.bytes() as f64 * self.weight) as u64
     }
@@ -140,6 +141,7 @@ impl Uplink {
         self.bytes_in(IN_FLIGHT)
     }
 
+    #[expect(clippy::cast_possible_truncation, reason = "only a fraction of a byte is lost")]
     fn bytes_in(&self, time: Duration) -> u64 {
         (self.bytes_per_s() as f64 * time.as_secs_f64()) as u64
     }

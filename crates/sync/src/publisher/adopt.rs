@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use blindmesh_seal::Batch;
+use blindmesh_seal::{Batch, saturating_usize};
 use blindmesh_store::Cut;
 
 use super::flight::{Flight, Signed};
@@ -141,7 +141,7 @@ impl Adoption {
 /// Cuts `cut` down to its first objects that `batch` has at the same positions. False if there are none.
 pub(super) fn trim_to(cut: &mut Cut, batch: &Batch) -> bool {
     let Some(skipped) = cut.draft.first.checked_sub(batch.first()) else { return false };
-    let pairs = cut.draft.items.iter().zip(batch.items().skip(skipped as usize));
+    let pairs = cut.draft.items.iter().zip(batch.items().skip(saturating_usize(skipped)));
     let shared = pairs.take_while(|(ours, theirs)| ours.id == theirs.id).count();
     cut.truncate(shared);
     shared > 0

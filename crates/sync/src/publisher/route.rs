@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, saturating_usize};
 
 use super::dials::Dials;
 use super::referral::Referral;
@@ -303,7 +303,7 @@ impl Route {
         let untried =
             archives.iter().take_while(|&&id| is_archive(cx, id) && !self.is_penalised(cx, id)).count();
         for place in COPIES..untried {
-            archives.swap(place, place + cx.random_below((untried - place) as u64) as usize);
+            archives.swap(place, place + saturating_usize(cx.random_below((untried - place) as u64)));
         }
         // A thief's thousands, which never answer, must not make the round endless.
         let juniors = archives.iter().copied().filter(|id| !seniors.contains(id));

@@ -14,6 +14,7 @@
 use std::collections::BTreeMap;
 
 use blindmesh_roster::{Address, Roster};
+use blindmesh_seal::saturating_usize;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
@@ -79,7 +80,7 @@ impl Schedule {
         let is_cheap =
             |it: &&Address| self.turns.get(&fingerprint(it)).is_some_and(|turn| turn.wait == TURNS);
         let cheap: Vec<_> = cx.roster.addresses().iter().take(SENIOR_ADDRESSES).filter(is_cheap).collect();
-        cheap.get(cx.random_below(cheap.len() as u64) as usize).copied().cloned()
+        cheap.get(saturating_usize(cx.random_below(cheap.len() as u64))).copied().cloned()
     }
 
     /// Whether an earlier sync should have asked this address, and did not.

@@ -111,7 +111,7 @@ impl Session {
         let can_mend = cx.role == Role::Gateway && cx.config.keep != crate::Keep::All;
         let held = if can_mend { cx.store.runs(Shelf::Held, cx.me()) } else { &[] };
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
-        let progress_ms = progress_interval(self.rtt).as_millis() as u16;
+        let progress_ms = u16::try_from(progress_interval(self.rtt).as_millis()).unwrap_or(u16::MAX);
         cx.send(self.conn, &Message::Visit { challenge, runs, progress_ms, report, tip, shown, witnesses });
         cx.wake_by(cx.now);
     }

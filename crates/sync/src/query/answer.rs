@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Batch, BatchRef, CapsuleId, MAX_POSITION, MachineId, ObjectId};
+use blindmesh_seal::{Batch, BatchRef, CapsuleId, MAX_POSITION, MachineId, ObjectId, saturating_usize};
 use blindmesh_store::{Error, Run, Shelf};
 use bytes::Bytes;
 
@@ -179,7 +179,7 @@ impl View<'_> {
     ) -> Result<Reply, Error> {
         let mut chain = Vec::new();
         let mut next = self.published_at(cx, producer, position, |batch| {
-            batch.items().nth((position - batch.first()) as usize).is_some_and(|item| item.id == id)
+            batch.items().nth(saturating_usize(position - batch.first())).is_some_and(|item| item.id == id)
         })?;
         while let Some(batch) = next.take() {
             chain.push(batch.bytes().clone());

@@ -4,7 +4,7 @@
 //! So the bytes also go, unchecked, to a *standby*: the archive that the gateway would try next. To the
 //! standby they are an upload that was cut, which the gateway, or the relay of the whole object, resumes.
 
-use blindmesh_seal::{LARGE_OBJECT_BYTES, MachineId, ObjectId};
+use blindmesh_seal::{LARGE_OBJECT_BYTES, MachineId, ObjectId, saturating_usize};
 use blindmesh_store::Error;
 
 use super::WRITES;
@@ -24,7 +24,7 @@ const TURN_BYTES: u64 = DATA_FRAME_BYTES as u64 / 2;
 impl Transfer {
     /// A publisher's large object has grown from `before` bytes to `after`.
     pub(super) fn forward_soon(&mut self, cx: &mut Cx, publisher: Peer, before: u64, after: u64) {
-        let earned = (after / TURN_BYTES - before / TURN_BYTES) as usize;
+        let earned = saturating_usize(after / TURN_BYTES - before / TURN_BYTES);
         let listens = |archive| cx.roster.member(archive).is_some_and(|it| it.address.is_some());
         let dialable = cx.conns.archives().filter(|(_, conn)| listens(conn.peer));
         let standby = || {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use blindmesh_seal::{BatchId, MachineId, ObjectId, VerifiedBodies};
+use blindmesh_seal::{BatchId, MachineId, ObjectId, VerifiedBodies, saturating_usize};
 use blindmesh_store::Spool;
 use bytes::Bytes;
 
@@ -41,7 +41,7 @@ impl Staged {
             Place::Memory(buffer) => buffer.bytes.extend_from_slice(bytes),
             Place::Spool(spool) => {
                 let already = spool.len().saturating_sub(offset).min(bytes.len() as u64);
-                spool.append(&bytes[already as usize..])?;
+                spool.append(&bytes[saturating_usize(already)..])?;
             }
             Place::Nowhere => {}
         }
@@ -107,10 +107,10 @@ impl Staging {
     pub fn buffer(&mut self, producer: MachineId, contents: Contents, offset: u64) -> Option<Buffer> {
         if offset > 0 {
             let (cut, mut buffer) = self.cut_short.remove(&producer)?;
-            buffer.bytes.truncate(offset as usize);
+            buffer.bytes.truncate(saturating_usize(offset));
             return (cut == contents && buffer.bytes.len() as u64 == offset).then_some(buffer);
         }
-        let size = contents.size() as usize;
+        let size = saturating_usize(contents.size());
         while self.reserved.load(Relaxed) + size > STAGED_BYTES {
             self.cut_short.pop_first()?;
         }

@@ -1,6 +1,6 @@
 //! Which archive is asked, of those that have what we want.
 
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, saturating_usize};
 use blindmesh_store::Run;
 
 use super::{Fetcher, View};
@@ -36,7 +36,7 @@ impl Fetcher {
         if sources.iter().any(|&(conn, _)| view.is_prompt(cx, conn) && !is_thin(conn)) {
             sources.retain(|&(conn, _)| !is_thin(conn));
         }
-        let turn = cx.random_below(sources.len() as u64) as usize;
+        let turn = saturating_usize(cx.random_below(sources.len() as u64));
         let ranked = sources.iter().enumerate().filter_map(|(n, &(conn, run))| {
             let open = self.open.values().filter(|request| request.conn == conn).count();
             let most = if view.load.is_queuing(conn) { 1 } else { WANTS_PER_CONN };
