@@ -180,7 +180,7 @@ class Windows(MeshTest):
         self.assertIn("blindmesh", message.read_text())
 
     def test_the_demo_runs(self):
-        self.assertEqual(self.ada.attempt("demo", stdin=subprocess.DEVNULL).returncode, 0)
+        self.ada.run("demo", stdin=subprocess.DEVNULL)
 
     def test_no_name_leaves_the_folder_or_takes_anothers_file(self):
         for name in AWKWARD:
