@@ -113,6 +113,9 @@ impl World {
     /// Ends a process. After a power cut, its peers are not told.
     pub fn stop(&mut self, machine: usize, power_cut: bool) -> Result<(), Violation> {
         let Some(process) = self.process(machine) else { return Ok(()) };
+        if self.machines[machine].disk.is_failing_syncs() {
+            self.erasure.stopped_failing.insert(machine);
+        }
         if power_cut {
             self.cut(|here, _| here == machine);
             self.ledger.torn.insert(machine);
@@ -215,7 +218,7 @@ impl World {
     pub fn carry_out(&mut self, process: Process) -> Result<(), Violation> {
         while let Some(action) = self.call(process, Engine::poll) {
             match action {
-                Action::Dial { dial, peer, address } => self.dial(process, dial, peer, &address),
+                Action::Dial { dial, peer, address, .. } => self.dial(process, dial, peer, &address),
                 Action::CancelDial(dial) => _ = self.network.dials.remove(&(process, dial)),
                 Action::Gather => unreachable!("nothing here holds objects"),
                 Action::Wake(conn) => self.wake(process, conn),

@@ -8,7 +8,7 @@ use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId, Point};
 use blindmesh_store::Shelf;
 
 use super::pace::Pace;
-use super::watch::{Backoff, Hedge, Pending, Verdict, Watch, progress_interval};
+use super::watch::{Backoff, Hedge, Pending, Verdict, Watch};
 use crate::cx::Cx;
 use crate::limits::{PROGRESS, REMEMBERED_CAPSULES, RESUME_HINTS, RUNS_PER_PRODUCER, WITNESSES};
 use crate::membership::Quorum;
@@ -40,6 +40,7 @@ pub(super) struct Session {
     next_visit: Now,
     /// What the latest welcome said.
     has_room: Option<bool>,
+    was_referred: bool,
 
     /// Bytes of bodies and batches: those that we sent, and those that the archive admits to.
     sent: u64,
@@ -55,18 +56,26 @@ pub(super) struct Session {
 
 impl Session {
     /// A session with an archive that is taken to have these `capsules`.
-    pub fn new(cx: &mut Cx, conn: ConnId, archive: MachineId, capsules: &[CapsuleId]) -> Self {
+    pub fn new(
+        cx: &mut Cx,
+        conn: ConnId,
+        archive: MachineId,
+        capsules: &[CapsuleId],
+        is_after_failure: bool,
+    ) -> Self {
+        let rtt = cx.conns.get(conn).map_or(Duration::ZERO, |open| open.rtt);
         Self {
             conn,
             archive,
-            rtt: cx.conns.get(conn).map_or(Duration::ZERO, |open| open.rtt),
-            watch: Watch::new(cx.now),
+            rtt,
+            watch: Watch::new(cx.now, rtt, is_after_failure),
             nonce: Nonce([0; 16]),
             quorum: Quorum::default(),
             withheld: Heads::default(),
             visits: VecDeque::new(),
             next_visit: cx.now,
             has_room: None,
+            was_referred: false,
             sent: 0,
             received: 0,
             lead: 0,
@@ -111,7 +120,7 @@ impl Session {
         let can_mend = cx.role == Role::Gateway && cx.config.keep != crate::Keep::All;
         let held = if can_mend { cx.store.runs(Shelf::Held, cx.me()) } else { &[] };
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
-        let progress_ms = u16::try_from(progress_interval(self.rtt).as_millis()).unwrap_or(u16::MAX);
+        let progress_ms = u16::try_from(self.watch.progress_interval().as_millis()).unwrap_or(u16::MAX);
         cx.send(self.conn, &Message::Visit { challenge, runs, progress_ms, report, tip, shown, witnesses });
         cx.wake_by(cx.now);
     }
@@ -132,6 +141,11 @@ impl Session {
 
     pub fn is_welcomed(&self) -> bool {
         self.has_room == Some(true)
+    }
+
+    /// Says whether this referral is the session's first. Each is written to the disk, so no other counts.
+    pub fn on_referral(&mut self) -> bool {
+        !std::mem::replace(&mut self.was_referred, true)
     }
 
     pub fn is_full(&self) -> bool {
