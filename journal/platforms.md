@@ -13,8 +13,8 @@ travelled twice or more, and a healthy archive was accused. See [long copies](lo
 
 Clippy's `cast_possible_truncation` gave 222 warnings, 101 of them for casts to `usize`. Checked casts would each need an error that cannot happen,
 and an `allow` on each would teach people to add more. So there is one function, `saturating_usize`: what does not fit stays larger than any buffer.
-The lint is denied in most of the crates that do arithmetic on an object's size. `pack` has 66 warnings, nearly all from bit-twiddling inside one block, and is held to
-the frozen vectors on armv7 instead.
+The lint is denied in every crate of the product, and extending it found no size that was cut. The codec for columns has some 60 warnings, nearly all from
+bit-twiddling inside one block, and is held to the frozen vectors on armv7 instead.
 
 ## A small gateway
 
@@ -62,3 +62,6 @@ This one links with the Zig that we had, and needs only libraries that come with
 
 One node under wine logged that it had stopped, and then did not exit with 0. The test did not yet print the code. It has not happened again, in 389 starts
 and stops on a host with five times as much work as cores. wine kills a process that takes half a second to vanish after it has ended, which would explain it, but that was not shown.
+
+The demo, too, exited with 1 under wine once, on the same busy host, and that test did not yet print why either. Twenty more demos passed, several at a time,
+and so did 213 starts of a node with `status` asked meanwhile. The cause is not known.

@@ -50,11 +50,13 @@ impl Gauge {
     }
 
     /// What the link carries in this long.
+    #[expect(clippy::cast_possible_truncation, reason = "only a fraction of a byte is lost")]
     pub fn bytes_in(&self, time: Duration) -> u64 {
         (self.bytes_per_s() as f64 * time.as_secs_f64()) as u64
     }
 
     /// These bytes have crossed the link. With none, it only says that a sample may begin here.
+    #[expect(clippy::cast_possible_truncation, reason = "only a fraction of a byte is lost")]
     pub fn count(&mut self, now: Now, bytes: u64) {
         self.total_bytes += bytes;
         let old_marks = self.marks.partition_point(|&(at, _)| at + self.span * 3 / 2 < now);

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use blindmesh_seal::{MachineId, ObjectId};
+use blindmesh_seal::{MachineId, ObjectId, saturating_usize};
 use blindmesh_store::Error;
 use bytes::Bytes;
 
@@ -53,7 +53,7 @@ impl Transfer {
     pub(super) fn forward_soon(&mut self, cx: &mut Cx, publisher: Peer, lane: Lane, bytes: u64) {
         let Some(staged) = self.staged(publisher.conn, lane) else { return };
         let turn_bytes = frame_bytes(staged.contents) as u64 / 2;
-        let earned = (staged.offset / turn_bytes - (staged.offset - bytes) / turn_bytes) as usize;
+        let earned = saturating_usize(staged.offset / turn_bytes - (staged.offset - bytes) / turn_bytes);
         let is_worth_it = match staged.contents {
             Contents::Small { .. } => cx.now >= staged.offered_at + SLOW_UPLOAD,
             Contents::Large { id, .. } => !self.is_proposed(id),
