@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use blindmesh_seal::{BatchId, MachineId, ObjectId, VerifiedBodies};
+use blindmesh_seal::{BatchId, MachineId, ObjectId, VerifiedBodies, saturating_usize};
 use blindmesh_store::Spool;
 use bytes::Bytes;
 
@@ -45,7 +45,7 @@ impl Staged {
             Place::Memory(buffer) => buffer.bytes.extend_from_slice(bytes),
             Place::Spool(spool) => {
                 let already = spool.len().saturating_sub(offset).min(bytes.len() as u64);
-                spool.append(&bytes[already as usize..])?;
+                spool.append(&bytes[saturating_usize(already)..])?;
             }
             Place::Nowhere => {}
         }
@@ -110,7 +110,7 @@ impl Staging {
     /// The first `offset` bytes of a small parcel, if we have kept them.
     pub fn resume_buffer(&mut self, producer: MachineId, contents: Contents, offset: u64) -> Option<Buffer> {
         let mut buffer = self.take_cut_short(producer, contents)?;
-        buffer.bytes.truncate(offset as usize);
+        buffer.bytes.truncate(saturating_usize(offset));
         (buffer.bytes.len() as u64 == offset).then_some(buffer)
     }
 
@@ -139,7 +139,7 @@ impl Staging {
 
     /// Memory for a small parcel, if there is room for it.
     pub fn new_buffer(&mut self, contents: Contents) -> Option<Buffer> {
-        let size = contents.size() as usize;
+        let size = saturating_usize(contents.size());
         while self.reserved.load(Relaxed) + size > STAGED_BYTES {
             self.cut_short.pop_first()?;
         }
