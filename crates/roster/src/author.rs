@@ -159,13 +159,13 @@ impl Roster {
 
     /// Hides objects from reads by name.
     pub fn retract(&mut self, signer: &Signer, objects: &[ObjectId]) -> Result<Vec<Record>, Error> {
-        let deeds = objects.chunks(MAX_RETRACTED).map(|objects| Deed::Retract { objects: objects.to_vec() });
+        let deeds = objects.chunks(MAX_RETRACTED).map(|objects| Deed::Retract { objects: objects.into() });
         self.sign_all(signer, deeds.collect())
     }
 
     /// Undoes retractions.
     pub fn restore(&mut self, signer: &Signer, objects: &[ObjectId]) -> Result<Vec<Record>, Error> {
-        let deeds = objects.chunks(MAX_RETRACTED).map(|objects| Deed::Restore { objects: objects.to_vec() });
+        let deeds = objects.chunks(MAX_RETRACTED).map(|objects| Deed::Restore { objects: objects.into() });
         self.sign_all(signer, deeds.collect())
     }
 

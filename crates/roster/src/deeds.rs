@@ -56,7 +56,9 @@ impl Roster {
         for (_, record) in statements(&view, &authors) {
             // No wildcard: a new kind of deed must say here what is left of it when its author is out.
             match record.deed() {
-                Deed::Retract { objects: named } | Deed::Restore { objects: named } => objects.extend(named),
+                Deed::Retract { objects: named } | Deed::Restore { objects: named } => {
+                    objects.extend(named.iter())
+                }
                 Deed::Vouch { trusted } => producers.extend(trusted.iter().map(|trust| trust.machine)),
                 Deed::Remove { targets } => producers.extend(targets.iter().map(|trust| trust.machine)),
                 Deed::Allow { producers, .. } => {

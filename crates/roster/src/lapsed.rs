@@ -33,13 +33,13 @@ impl Roster {
                 Deed::Restore { objects } => (objects, false),
                 _ => continue,
             };
-            for object in objects {
+            for object in objects.iter() {
                 if in_force.contains(&index) {
-                    if let Some(lapsed) = open.get_mut(object) {
+                    if let Some(lapsed) = open.get_mut(&object) {
                         lapsed.retain(|&earlier| !view.graph.saw(index, earlier));
                     }
-                } else if is_author(record.author()) && hides != self.is_retracted(object) {
-                    open.entry(*object).or_default().push(index);
+                } else if is_author(record.author()) && hides != self.is_retracted(&object) {
+                    open.entry(object).or_default().push(index);
                 }
             }
         }

@@ -4,13 +4,14 @@ use std::fmt;
 use std::sync::Arc;
 
 use blindmesh_seal::{
-    BatchId, Domain, Heads, MachineId, MeshId, ObjectId, RecordId, SUITE, SealingKey, Signature, Signer,
+    BatchId, Domain, Heads, MachineId, MeshId, RecordId, SUITE, SealingKey, Signature, Signer,
 };
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use crate::limits::MAX_RECORD_BYTES;
-use crate::{Error, Role};
+use crate::objects::Source;
+use crate::{Error, Objects, Role};
 
 /// The layout's version, which every release can read. A [`Sequel`] makes a record one of version 2.
 const LAYOUT: u8 = 1;
@@ -19,7 +20,7 @@ const LATER_LAYOUT: u8 = 2;
 
 /// What a record does.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
-#[cbor(flat)]
+#[cbor(flat, context_bound = "Source")]
 pub enum Deed {
     /// The first record. Its author is the recovery key, whose two halves hash to the mesh's id.
     #[n(0)]
@@ -74,14 +75,14 @@ pub enum Deed {
     Retract {
         /// The objects.
         #[n(0)]
-        objects: Vec<ObjectId>,
+        objects: Objects,
     },
     /// Undoes the retractions that it has seen.
     #[n(7)]
     Restore {
         /// The objects.
         #[n(0)]
-        objects: Vec<ObjectId>,
+        objects: Objects,
     },
     /// Gives each of these machines the name that it asked for, which others asked for too.
     #[n(8)]
@@ -207,6 +208,7 @@ pub struct Tip {
 }
 
 #[derive(Encode, Decode)]
+#[cbor(context_bound = "Source")]
 struct Body {
     #[n(0)]
     author: MachineId,
@@ -220,6 +222,7 @@ struct Body {
 
 /// What the first release does not write, and ignores.
 #[derive(Encode, Decode)]
+#[cbor(context_bound = "Source")]
 struct Sequel {
     /// The true deed, where that release must see [`NOTHING`] in its place.
     #[n(0)]
@@ -227,7 +230,7 @@ struct Sequel {
 }
 
 /// A deed that does nothing but join its parents.
-pub(crate) const NOTHING: Deed = Deed::Restore { objects: Vec::new() };
+pub(crate) const NOTHING: Deed = Deed::Restore { objects: Objects::NONE };
 
 impl Body {
     fn hidden_deed(&self) -> Option<&Deed> {
@@ -291,20 +294,21 @@ impl Record {
     /// Parses a record, and checks its signature.
     pub fn verify(mesh: MeshId, bytes: &[u8]) -> Result<Self, Error> {
         let (signed, signature) = split(bytes)?;
-        let mut body = parse(signed)?;
+        // A copy, because a slice would keep a whole network buffer alive for good.
+        let bytes = Bytes::copy_from_slice(bytes);
+        let mut body = parse(bytes.slice(..signed.len()))?;
         let id = hash(mesh, signed);
         signature.verify(mesh, body.author, Domain::Record, signed).map_err(|_| Error::BadSignature)?;
         if let Deed::Admit { machines, .. } = &mut body.deed {
             // Decoding leaves room for four, and there may be thousands of admissions of one.
             machines.shrink_to_fit();
         }
-        // A copy, because a slice would keep a whole network buffer alive for good.
-        Ok(Self(Arc::new(Parsed { id, bytes: Bytes::copy_from_slice(bytes), body })))
+        Ok(Self(Arc::new(Parsed { id, bytes, body })))
     }
 
     /// Who these bytes say signed them, unchecked.
-    pub(crate) fn claimed_author(bytes: &[u8]) -> Result<MachineId, Error> {
-        Ok(parse(split(bytes)?.0)?.author)
+    pub(crate) fn claimed_author(bytes: &Bytes) -> Result<MachineId, Error> {
+        Ok(parse(bytes.slice_ref(split(bytes)?.0))?.author)
     }
 
     /// The id that these bytes would have, if they are a record.
@@ -365,9 +369,9 @@ fn split(bytes: &[u8]) -> Result<(&[u8], Signature), Error> {
     Ok((signed, Signature::from_bytes(*signature)))
 }
 
-fn parse(signed: &[u8]) -> Result<Body, Error> {
-    match signed {
-        [LAYOUT | LATER_LAYOUT, SUITE, cbor @ ..] => decode(cbor)
+fn parse(signed: Bytes) -> Result<Body, Error> {
+    match &signed[..] {
+        [LAYOUT | LATER_LAYOUT, SUITE, cbor @ ..] => decode_with(cbor, &mut signed.clone())
             .filter(|body| Body::is_in_order(body) && crate::cbor::is_well_formed(cbor))
             .ok_or(Error::Malformed("bad encoding")),
         [_, _, ..] => Err(Error::UnknownVersion),
@@ -385,7 +389,11 @@ pub(crate) fn encode(value: &impl Encode<()>) -> Vec<u8> {
 
 /// Decodes one value that fills `bytes`.
 pub(crate) fn decode<'a, T: Decode<'a, ()>>(bytes: &'a [u8]) -> Option<T> {
+    decode_with(bytes, &mut ())
+}
+
+fn decode_with<'a, C, T: Decode<'a, C>>(bytes: &'a [u8], context: &mut C) -> Option<T> {
     let mut decoder = minicbor::Decoder::new(bytes);
-    let value = decoder.decode().ok()?;
+    let value = decoder.decode_with(context).ok()?;
     (decoder.position() == bytes.len()).then_some(value)
 }

@@ -38,7 +38,7 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
         Deed::Remove { targets: trusted } | Deed::Vouch { trusted } | Deed::Date { runs: trusted } => {
             check_trust(&view, trusted)
         }
-        Deed::Retract { objects } | Deed::Restore { objects } if objects.len() > MAX_RETRACTED => {
+        Deed::Retract { objects } | Deed::Restore { objects } if objects.iter().count() > MAX_RETRACTED => {
             Err(Error::Malformed("too many objects"))
         }
         Deed::Generation { .. } | Deed::Retract { .. } | Deed::Restore { .. } => Ok(()),

@@ -115,7 +115,7 @@ impl Decisions {
         });
         retractions.sort_unstable();
         retractions.dedup_by_key(|(object, _)| *object);
-        retractions.into_iter().map(|(object, _)| *object).collect()
+        retractions.into_iter().map(|(object, _)| object).collect()
     }
 
     /// The allowance that was set for this producer or, with `None`, for all the rest.
@@ -264,7 +264,7 @@ impl Roster {
             let mut retracted = BTreeSet::new();
             for (_, record) in self.graph().records() {
                 if let Deed::Retract { objects } = record.deed() {
-                    retracted.extend(objects);
+                    retracted.extend(objects.iter());
                 }
             }
             retracted

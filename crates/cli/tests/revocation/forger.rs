@@ -50,5 +50,5 @@ pub fn made_up(role: Role, name: &str) -> Profile {
 
 /// A deed that does nothing, and differs for each number.
 pub fn junk(number: usize, objects: usize) -> Deed {
-    Deed::Restore { objects: vec![ObjectId::of(&number.to_le_bytes()); objects] }
+    Deed::Restore { objects: vec![ObjectId::of(&number.to_le_bytes()); objects].into() }
 }

@@ -14,7 +14,7 @@ fn offer(roster: &Roster, deed: Deed) -> Result<usize, Error> {
 }
 
 fn junk(count: usize) -> Deed {
-    Deed::Restore { objects: vec![ObjectId::of(b"junk"); count] }
+    Deed::Restore { objects: vec![ObjectId::of(b"junk"); count].into() }
 }
 
 #[test]

@@ -70,7 +70,7 @@ fn translate(founding: &Record, history: &ModelHistory) -> BTreeMap<u64, Vec<Rec
     for record in &history.records {
         let author = signer(&record.author);
         let parents = record.parents.iter().map(|serial| signed[serial].last().unwrap().id());
-        let numbered = Deed::Restore { objects: vec![ObjectId::of(&record.serial.to_le_bytes())] };
+        let numbered = Deed::Restore { objects: [ObjectId::of(&record.serial.to_le_bytes())].into() };
         let marker = Record::sign(&author, Heads::new(parents.chain([founding.id()])), numbered).unwrap();
         let real = deed(record).map(|deed| Record::sign(&author, Heads::new([marker.id()]), deed).unwrap());
         signed.insert(record.serial, [marker].into_iter().chain(real).collect());

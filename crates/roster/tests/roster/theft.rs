@@ -56,7 +56,7 @@ fn a_removal_that_a_restatement_had_not_seen_is_never_silently_undone() {
 
 #[test]
 fn heads_lead_to_every_removal_however_many_there_are_besides() {
-    let junk = |number: u64| Deed::Restore { objects: vec![ObjectId::of(&number.to_le_bytes())] };
+    let junk = |number: u64| Deed::Restore { objects: [ObjectId::of(&number.to_le_bytes())].into() };
     let flood = widened(&founded().mints("b").mints("b"), 2 * MAX_HEADS as u64, junk);
     let roster = flood.and(&founded().removes("a", "b"));
     assert!(!roster.is_flooded() && !flood.has_caught_up_with(roster.heads()));

@@ -73,7 +73,7 @@ fn a_record_is_passed_on_even_if_a_flood_keeps_it_out_of_the_heads() {
     let (base, parent) =
         (kit.roster.heads().clone(), kit.roster.mint(&signer(ADMIN), crate::kit::sealing_key("")));
     let sibling = |parents: &Heads, number: u8| {
-        let deed = Deed::Restore { objects: vec![ObjectId::of(&[number])] };
+        let deed = Deed::Restore { objects: [ObjectId::of(&[number])].into() };
         Record::sign(&signer(ADMIN), parents.clone(), deed).unwrap()
     };
     let deep = Heads::new([parent.unwrap().id()]);

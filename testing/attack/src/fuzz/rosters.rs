@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use blindmesh_roster::{Deed, Profile, Record, Request, Role, Roster, Seat, Ticket, Tip, Trust};
+use blindmesh_roster::{Deed, Objects, Profile, Record, Request, Role, Roster, Seat, Ticket, Tip, Trust};
 use blindmesh_seal::{ObjectId, Signer};
 
 use super::samples::{FORGED, note};
@@ -57,7 +57,7 @@ fn sample_deeds() -> Vec<Deed> {
     let tips = vec![Tip { start: 0, end: 1, id: FORGED.batch.id() }];
     let trusted = vec![Trust { machine: CAST.signers[GATEWAY].id(), tips }];
     let seats = vec![Seat { id: CAST.signers[ADMIN].id(), role: Role::Analyst, admin: true }];
-    let objects = vec![ObjectId::of(&FORGED.body)];
+    let objects = Objects::from([ObjectId::of(&FORGED.body)]);
     vec![
         Deed::Admit { admin: false, machines: vec![CAST.requests[STRANGER].profile()] },
         Deed::Remove { targets: trusted.clone() },

@@ -111,7 +111,7 @@ fn any_past(mesh: &mut Mesh) -> Roster {
 }
 
 fn junk(number: usize) -> Deed {
-    Deed::Restore { objects: vec![ObjectId::of(&number.to_le_bytes())] }
+    Deed::Restore { objects: [ObjectId::of(&number.to_le_bytes())].into() }
 }
 
 fn describe(record: &Record) -> String {

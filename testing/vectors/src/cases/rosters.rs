@@ -104,8 +104,8 @@ fn add_histories(founded: &Founded, [one, other]: &[Signer; 2], cases: &mut Case
     let vouch =
         sign(ada, [&bob_out], Deed::Vouch { trusted: vec![Trust { machine: bob.id(), tips: vec![later] }] });
     let objects = [0x55, 0x66].map(|byte| ObjectId::from_bytes([byte; 32]));
-    let retract = founded.next(ada, Deed::Retract { objects: objects.to_vec() });
-    let restore = sign(bob, [&retract], Deed::Restore { objects: objects[..1].to_vec() });
+    let retract = founded.next(ada, Deed::Retract { objects: objects.into() });
+    let restore = sign(bob, [&retract], Deed::Restore { objects: objects[..1].into() });
 
     cases.accept("as founded", founded.with(&[]));
     cases

@@ -65,9 +65,9 @@ fn add_names(founded: &Founded, [one, other]: &[Signer; 2], cases: &mut Cases) {
 fn add_ended_deeds(founded: &Founded, cases: &mut Cases) {
     let Founded { mesh, ada, bob, records } = founded;
     let objects = |byte| vec![ObjectId::from_bytes([byte; 32])];
-    let hidden = sign(ada, &[&records[records.len() - 1]], Deed::Retract { objects: objects(0x55) });
-    let shown = sign(bob, &[&hidden], Deed::Restore { objects: objects(0x55) });
-    let other = sign(bob, &[&shown], Deed::Retract { objects: objects(0x66) });
+    let hidden = sign(ada, &[&records[records.len() - 1]], Deed::Retract { objects: objects(0x55).into() });
+    let shown = sign(bob, &[&hidden], Deed::Restore { objects: objects(0x55).into() });
+    let other = sign(bob, &[&shown], Deed::Retract { objects: objects(0x66).into() });
     let bob_out = sign(ada, &[&other], remove(bob));
     cases.accept(
         "a retraction and a restoration end with their author",
@@ -105,7 +105,7 @@ fn add_backdated_names(founded: &Founded, decoy: &Signer, cases: &mut Cases) {
         founded.with(&[&renamed, &taken]),
     );
 
-    let newer = sign(bob, &[last], Deed::Restore { objects: Vec::new() });
+    let newer = sign(bob, &[last], Deed::Restore { objects: [].into() });
     let older = sign_version_1(bob, &newer, remove(bob));
     cases.accept("version 1 after version 2", founded.with(&[&newer, &older]));
     let hidden = Record::sign_hidden(bob, Heads::new([last.id()]), remove(bob)).expect("a small record");
