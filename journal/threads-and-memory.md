@@ -53,3 +53,23 @@ each. They now share [one budget](attack.md#one-budget-for-uploads).
 At 2,000, a few gateways finished up to two minutes after the rest, and we suspected the protocol. They had sent
 nothing but their greeting. The example's own process needs about ten file descriptors a gateway, and had 20,000;
 at 1,500 the stragglers are gone.
+
+## A gateway with a full roster
+
+`a_roster_filled_to_its_bound_fits_every_machine` failed 6 runs of 100, just over 32 MiB. We guessed at copies made while the roster is
+merged or saved, and found none that mattered. Of a test build's 30.6 MiB, 20.9 were pages of its code and libraries, 2 its heap at rest, and 7.6
+the roster, which held each retraction both as bytes and decoded. The first figure depends on the page cache: a binary that had just been
+copied showed 3 MiB more.
+
+A retraction's objects now stay in its record's bytes. Filling the roster with other deeds then showed two worse cases. The decisions held
+a third copy of every trusted run, and a fourth while a new roster replaced the old; they now hold only the records' indexes. And a
+decoded list had room for up to twice its length.
+
+| A gateway's peak in a test build, with a roster full of | Before, MiB | After, MiB |
+|---|---|---|
+| retractions (30 and 40 runs) | 30.1 to 31.3 | 27.2 to 28.7 |
+| `Vouch` records of 128 runs (single runs) | 58 to 61 | 33.8 |
+| `Date` records of 65 runs (single runs) | 37.7 | 33.5, 33.9 |
+
+Runs are still held twice. Leaving them in the bytes too should save about 5 MiB, but would change every use of `Trust`.
+A release, which rests 2 MiB lower, was not measured after the change.

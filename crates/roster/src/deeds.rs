@@ -85,7 +85,10 @@ impl Roster {
             }
         }
         for machine in &producers - &admins {
-            let change = TrustChange { with: with.trusted(machine), without: without.trusted(machine) };
+            let change = TrustChange {
+                with: with.trusted(view.graph, machine),
+                without: without.trusted(view.graph, machine),
+            };
             if self.standing(machine) != Standing::Member && change.with != change.without {
                 deeds.trust.insert(machine, change);
             }

@@ -233,6 +233,20 @@ struct Sequel {
 pub(crate) const NOTHING: Deed = Deed::Restore { objects: Objects::NONE };
 
 impl Body {
+    /// Decoding leaves a list room for four items, or for up to twice its length, and a record is kept for good.
+    fn shrink_to_fit(&mut self) {
+        let hidden = self.sequel.as_mut().and_then(|sequel| sequel.deed.as_deref_mut());
+        match hidden.unwrap_or(&mut self.deed) {
+            Deed::Admit { machines, .. } => machines.shrink_to_fit(),
+            Deed::Settle { machines } | Deed::Allow { producers: machines, .. } => machines.shrink_to_fit(),
+            Deed::Remove { targets: runs } | Deed::Vouch { trusted: runs } | Deed::Date { runs } => {
+                runs.shrink_to_fit();
+                runs.iter_mut().for_each(|trust| trust.tips.shrink_to_fit());
+            }
+            _ => {}
+        }
+    }
+
     fn hidden_deed(&self) -> Option<&Deed> {
         self.sequel.as_ref()?.deed.as_deref()
     }
@@ -299,10 +313,7 @@ impl Record {
         let mut body = parse(bytes.slice(..signed.len()))?;
         let id = hash(mesh, signed);
         signature.verify(mesh, body.author, Domain::Record, signed).map_err(|_| Error::BadSignature)?;
-        if let Deed::Admit { machines, .. } = &mut body.deed {
-            // Decoding leaves room for four, and there may be thousands of admissions of one.
-            machines.shrink_to_fit();
-        }
+        body.shrink_to_fit();
         Ok(Self(Arc::new(Parsed { id, bytes, body })))
     }
 

@@ -10,6 +10,7 @@ use std::sync::OnceLock;
 use blindmesh_seal::{MachineId, ObjectId, RecordId};
 
 use crate::account::Machines;
+use crate::graph::Graph;
 use crate::limits::DEFAULT_MONTHLY_BYTES;
 use crate::past::Index;
 use crate::view::View;
@@ -28,8 +29,10 @@ pub struct NamedRuns<'a> {
 pub(crate) struct Decisions {
     /// Whose statements these are.
     pub heeded: Machines,
-    /// Each trusted run, with the record that says so.
-    tips: BTreeMap<MachineId, Vec<(Index, Tip)>>,
+    /// The records whose runs of each machine are trusted. A copy of the runs would not fit a gateway.
+    trusting: BTreeMap<MachineId, Vec<Index>>,
+    /// The runs that former admins agree on, with the first of their removals.
+    agreed: BTreeMap<MachineId, (Index, Vec<Tip>)>,
     /// In order. There may be hundreds of thousands, and only a reader asks, so they are found then.
     retracted: OnceLock<Vec<ObjectId>>,
     ever_retracted: OnceLock<BTreeSet<ObjectId>>,
@@ -74,10 +77,17 @@ impl Decisions {
         decisions
     }
 
+    /// Each trusted run, with the record that says so.
+    fn said<'a>(&'a self, graph: &'a Graph, producer: MachineId) -> impl Iterator<Item = (Index, Tip)> {
+        let records = self.trusting.get(&producer).into_iter().flatten();
+        let whole = records.map(move |&record| (record, tips_in(graph.record(record), producer)));
+        let agreed = self.agreed.get(&producer).map(|(record, tips)| (*record, tips.as_slice()));
+        whole.chain(agreed).flat_map(|(record, tips)| tips.iter().map(move |&tip| (record, tip)))
+    }
+
     /// The trusted runs of a machine that is out, in order.
-    pub(crate) fn trusted(&self, producer: MachineId) -> Vec<Tip> {
-        let said = self.tips.get(&producer).into_iter().flatten().map(|&(_, tip)| tip);
-        BTreeSet::from_iter(said).into_iter().collect()
+    pub(crate) fn trusted(&self, graph: &Graph, producer: MachineId) -> Vec<Tip> {
+        BTreeSet::from_iter(self.said(graph, producer).map(|(_, tip)| tip)).into_iter().collect()
     }
 
     /// Those that the recovery key may take over when these machines stay. What one of them alone trusts remains its own
@@ -86,10 +96,10 @@ impl Decisions {
         let graph = view.graph;
         let removals: Vec<_> =
             view.standing_removals(producer).map(|it| tips_in(graph.record(it), producer)).collect();
-        let is_agreed = |tip| !removals.is_empty() && removals.iter().all(|tips| tips.contains(tip));
-        let said = self.tips.get(&producer).into_iter().flatten();
-        said.filter(|(record, tip)| !stay.contains(&graph.record(*record).author()) || is_agreed(tip))
-            .map(|&(_, tip)| tip)
+        let is_agreed = |tip: &Tip| !removals.is_empty() && removals.iter().all(|tips| tips.contains(tip));
+        self.said(graph, producer)
+            .filter(|(record, tip)| !stay.contains(&graph.record(*record).author()) || is_agreed(tip))
+            .map(|(_, tip)| tip)
             .collect()
     }
 
@@ -129,16 +139,16 @@ impl Decisions {
     }
 
     fn add(&mut self, record: Index, trust: &Trust) {
-        self.tips.entry(trust.machine).or_default().extend(trust.tips.iter().map(|&tip| (record, tip)));
+        self.trusting.entry(trust.machine).or_default().push(record);
     }
 
     /// A removal says all that is trusted, so removing a machine again can pull trust back.
     fn replace(&mut self, view: &View<'_>, removal: Index, target: &Trust) {
         if view.standing_removals(target.machine).any(|standing| standing == removal) {
-            self.tips
+            self.trusting
                 .entry(target.machine)
                 .or_default()
-                .retain(|&(earlier, _)| !view.graph.saw(removal, earlier));
+                .retain(|&earlier| !view.graph.saw(removal, earlier));
             self.add(removal, target);
         }
     }
@@ -157,7 +167,7 @@ impl Decisions {
         for other in removals {
             tips.retain(|tip| tips_in(graph.record(other), machine).contains(tip));
         }
-        self.add(first, &Trust { machine, tips });
+        self.agreed.insert(machine, (first, tips));
     }
 }
 
@@ -176,10 +186,10 @@ pub(crate) fn allowed(producers: &[MachineId]) -> impl Iterator<Item = Option<Ma
     producers.iter().copied().map(Some).chain(producers.is_empty().then_some(None))
 }
 
-/// What a removal trusts of one of its targets.
-fn tips_in(removal: &Record, machine: MachineId) -> &[Tip] {
-    let Deed::Remove { targets } = removal.deed() else { return &[] };
-    targets.binary_search_by_key(&machine, |target| target.machine).map_or(&[], |at| &targets[at].tips)
+/// The runs of one machine that a record names.
+fn tips_in(record: &Record, machine: MachineId) -> &[Tip] {
+    let runs = record.deed().runs();
+    runs.binary_search_by_key(&machine, |trust| trust.machine).map_or(&[], |at| &runs[at].tips)
 }
 
 /// The first release's removals left their target's statements standing, and an upgrade must change no read.
@@ -199,7 +209,7 @@ impl Roster {
         if self.standing(producer) == Standing::Member {
             return None;
         }
-        Some(self.state().decisions.trusted(producer))
+        Some(self.state().decisions.trusted(self.graph(), producer))
     }
 
     /// The runs that records name of the gateways that came before this one at its station, parents first.
@@ -224,7 +234,7 @@ impl Roster {
         for (index, record) in self.graph().records() {
             for runs in record.deed().runs().iter().filter(|runs| machines.contains(&runs.machine)) {
                 let is_in_force = decisions.heeded.contains(&record.author()) && view.is_authorised(index);
-                let trusted = decisions.trusted(runs.machine);
+                let trusted = decisions.trusted(self.graph(), runs.machine);
                 if is_in_force || runs.tips.iter().all(|tip| trusted.binary_search(tip).is_ok()) {
                     dated.push((index, runs));
                 }
@@ -236,9 +246,9 @@ impl Roster {
     /// Whether only former admins have admitted a machine, or said what is trusted of it. It may then be a thief's.
     pub fn rests_on_former_admins(&self, machine: MachineId) -> bool {
         let (graph, view) = (self.graph(), self.view());
-        let said = self.state().decisions.tips.get(&machine).into_iter().flatten();
+        let said = self.state().decisions.said(graph, machine);
         let admitters = view.valid_grants_to(machine).map(|grant| graph.admitter(grant));
-        let mut sponsors = said.map(|&(record, _)| graph.record(record).author()).chain(admitters);
+        let mut sponsors = said.map(|(record, _)| graph.record(record).author()).chain(admitters);
         !sponsors.any(|admin| view.has_authority(admin))
     }
 

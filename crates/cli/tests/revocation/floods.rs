@@ -2,7 +2,7 @@
 
 use blindmesh_lab::harness::{Node, Result, Role, wait_until};
 use blindmesh_lab::measure::Usage;
-use blindmesh_roster::limits::{MAX_RETRACTED, MAX_ROSTER_BYTES};
+use blindmesh_roster::limits::{MAX_RETRACTED, MAX_ROSTER_BYTES, MAX_TIPS};
 use blindmesh_roster::{Deed, Profile, Trust};
 use blindmesh_seal::{Heads, MAX_HEADS, MachineId};
 
@@ -143,5 +143,17 @@ fn so_does_a_roster_full_of_made_up_machines() -> Result<()> {
     fill_and_restate(20, |lot| Deed::Admit {
         admin: false,
         machines: (lot * 1000..(lot + 1) * 1000).map(numbered).collect(),
+    })
+}
+
+#[test]
+fn so_does_a_roster_full_of_trusted_runs() -> Result<()> {
+    let gauge = made_up(Role::Gateway, "gauge");
+    let tip = |end| blindmesh_roster::Tip { start: 0, end, id: blindmesh_seal::BatchId::from_bytes([0; 32]) };
+    // One more than a power of two is the length that leaves most room in a list that grew by doubling.
+    let trust = Trust { machine: gauge.id, tips: (1..=MAX_TIPS as u64 / 2 + 1).map(tip).collect() };
+    fill_and_restate(2_000, |number| match number {
+        0 => Deed::Admit { admin: false, machines: vec![gauge.clone()] },
+        _ => Deed::Vouch { trusted: vec![trust.clone()] },
     })
 }
