@@ -80,6 +80,9 @@ impl Read {
         let Rescue { files, bytes, hidden, failed, is_damaged, .. } = rescue;
         if !json {
             say!("Wrote {} ({}) under {}", count(files, "file"), size(bytes), self.output.display())?;
+            say!(
+                "That is all that this one archive has. If it was behind, or has lost its newest data, another may have more."
+            )?;
         }
         if earlier > 0 {
             remark(format!("Left out {}: see --versions.", count(earlier, "earlier version")))?;
