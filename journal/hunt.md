@@ -29,16 +29,16 @@ The scripts were thrown away. Each fault that was mended has a test.
 2. **A gateway that was enrolled again kept its old `data`,** which is what the message about a damaged key led one to do. Nothing was replicated in the 15 s that it was given, there was no alert, and the
    watcher took its files for saved. `data` now names the machine that saves in it. A check in `request` would have missed a card that is moved to a replacement.
 3. **A laptop that had lost its own unsent save read the version before in silence,** though it had the alert `saved_lost`. Readers learned of such a loss only from gateways' reports. A laptop
-   now asks its own outbox as well. Other laptops still learn only from its next save.
+   now asks its own outbox as well, and reports a loss as a gateway does.
 4. **One flipped bit in the catalog hid a name for good,** in 2 of 400 tries. Flipping each bit of a page of seven rows then gave hundreds of wrong answers. The rows beside a *name* were checked, but SQLite
    searched by a longer key, and took a rotten row for the end of the range. Listings checked nothing. Now each walk checks the row behind its start, and ends only at a row that it has checked.
    That costs a listing two more searches for each name, which was not measured. A checksum on each page would also cover the pages' headers and the index of parts, but it takes a file system layer for SQLite, in unsafe code.
 5. **A damaged list of pins stopped reads with no link,** with the words "the stored bytes are damaged". What was kept can now be read, and the message says what to do.
 6. **`put --tar` saved a sparse file of the POSIX form as its map of holes,** under a made-up name. It now stops there, and says why.
-7. **`recover read` is silent if an archive's newest segment is gone or all zeros.** That folder looks like one that had not yet received those files. This is not mended.
+7. **`recover read` is silent if an archive's newest segment is gone or all zeros.** That folder looks like one that had not yet received those files. Only its index could tell the two apart, and that is not read. The command now always says that another archive may have more. It still exits with 0.
 
-What is left of 3, 4 and 7 is in [KNOWN-LIMITS.md](../docs/KNOWN-LIMITS.md) and [READING.md](../docs/READING.md).
+What is left of 4 and 7 is in [KNOWN-LIMITS.md](../docs/KNOWN-LIMITS.md) and [READING.md](../docs/READING.md).
 
 ## Not tried
 
-Power cuts, lying archives, the cold store, Python, clones and shifts, and wrong clocks. Nor was there a second hunt after these fixes, beyond playing again what had failed.
+Power cuts, lying archives, the cold store, Python, clones and shifts, and wrong clocks. Nor was there a second hunt after these fixes, beyond playing again what had failed, two upgrades and one run with kills.

@@ -86,8 +86,10 @@ fn rot_that_was_found_earlier_fails_every_sync_and_export_until_it_is_written_of
 }
 
 #[test]
-fn a_laptop_that_has_lost_its_own_save_does_not_read_the_version_before_in_silence() -> Result<()> {
-    let mesh = mesh()?;
+fn no_laptop_reads_the_version_before_in_silence_when_one_has_lost_its_own_save() -> Result<()> {
+    let mut mesh = mesh()?;
+    mesh.enrol(Role::Analyst, 1)?;
+    mesh["analyst-0"].sync()?;
     let (analyst, get) = (&mesh["analyst-0"], ["get", "analyst-0/notes"]);
     analyst.put_replicated("notes", b"first")?;
     analyst.set_flags(OFFLINE);
@@ -98,6 +100,7 @@ fn a_laptop_that_has_lost_its_own_save_does_not_read_the_version_before_in_silen
     assert_eq!(exit_code(analyst, &get)?, UNHEALTHY);
 
     assert_eq!([exit_code(analyst, &["sync"])?, exit_code(analyst, &get)?], [1, UNHEALTHY]);
+    wait_until("a colleague to hear of it", || Ok(exit_code(&mesh["analyst-1"], &get)? == UNHEALTHY))?;
     assert_eq!(exit_code(analyst, &["write-off"])?, 0);
     let accepted = attempt(analyst, &get)?;
     assert!(accepted.stdout == b"first" && !accepted.stderr.is_empty(), "{accepted:?}");
@@ -105,7 +108,7 @@ fn a_laptop_that_has_lost_its_own_save_does_not_read_the_version_before_in_silen
     analyst.put_replicated("notes", b"third")?;
     let cured = attempt(analyst, &get)?;
     assert!(cured.stdout == b"third" && cured.stderr.is_empty(), "{cured:?}");
-    Ok(())
+    wait_for_no_alert(&mesh["archive-0"], "gateway_saved_lost")
 }
 
 #[test]
