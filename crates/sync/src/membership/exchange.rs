@@ -4,8 +4,9 @@
 //! does, they first list the records that they have.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::once;
 
-use blindmesh_roster::{Record, Roster, Standing};
+use blindmesh_roster::{Deed, Record, Roster, Standing};
 use blindmesh_seal::{Heads, RecordId};
 use bytes::Bytes;
 
@@ -165,17 +166,29 @@ fn list_records(cx: &mut Cx, conn: ConnId) {
 }
 
 impl Share {
-    /// Queues it as one group, of as many frames as it takes.
-    pub fn send(self, cx: &mut Cx) {
-        let (mut records, mut bytes) = (Vec::new(), 0);
-        for record in self.records {
-            if bytes > RECORDS_FRAME_BYTES {
-                cx.send(self.conn, &Message::Records { records: std::mem::take(&mut records), heads: None });
-                bytes = 0;
-            }
-            bytes += record.bytes().len();
-            records.push(record.bytes().clone());
+    /// Queues each restatement with its past as one group, and then the rest. A peer that takes us to be out holds a
+    /// whole group in memory, and a restatement makes room for more than it would hold.
+    pub fn send(mut self, cx: &mut Cx) {
+        let restatements = self.records.iter().filter(|record| matches!(record.deed(), Deed::Restate { .. }));
+        for restatement in Vec::from_iter(restatements.map(Record::id)) {
+            let unseen: BTreeSet<_> = cx.roster.beyond(once(restatement)).iter().map(Record::id).collect();
+            let group = self.records.extract_if(.., |record| !unseen.contains(&record.id())).collect();
+            send_group(cx, self.conn, group, self.heads.clone());
         }
-        cx.send(self.conn, &Message::Records { records, heads: Some(self.heads) });
+        send_group(cx, self.conn, self.records, self.heads);
     }
+}
+
+/// Queues as many frames as it takes.
+fn send_group(cx: &mut Cx, conn: ConnId, group: Vec<Record>, heads: Heads) {
+    let (mut records, mut bytes) = (Vec::new(), 0);
+    for record in group {
+        if bytes > RECORDS_FRAME_BYTES {
+            cx.send(conn, &Message::Records { records: std::mem::take(&mut records), heads: None });
+            bytes = 0;
+        }
+        bytes += record.bytes().len();
+        records.push(record.bytes().clone());
+    }
+    cx.send(conn, &Message::Records { records, heads: Some(heads) });
 }

@@ -3,6 +3,9 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use blindmesh_roster::limits::MAX_RETRACTED;
+use blindmesh_roster::{Deed, Record};
+use blindmesh_seal::ObjectId;
 use blindmesh_sync::affinity;
 use blindmesh_sync::limits::{TURNS, TURNS_AFTER_DIAL};
 use blindmesh_sync::wire::Message;
@@ -114,4 +117,35 @@ fn a_witness_that_was_dialled_while_the_disk_refused_everything_is_dialled_again
     let pairs =
         (0..TURNS_AFTER_DIAL).map(|_| [true, false].map(|is_dead| dials_in_one_sync(&mut ring, is_dead)));
     assert_eq!(Vec::from_iter(pairs.filter(|&pair| pair != [0, 0])), [[1, 1]]);
+}
+
+/// An archive that is out has its records judged a group at a time, and a group is held in memory.
+#[test]
+fn junk_that_a_thief_adds_after_a_restatement_does_not_keep_that_from_a_gateway() {
+    let (thief, mut ring) = (&CAST.signers[ADMIN], archives());
+    let junk = |number: usize| {
+        let objects = vec![ObjectId::of(&number.to_le_bytes()); MAX_RETRACTED];
+        let record = Record::sign(thief, CAST.roster.heads().clone(), Deed::Restore { objects });
+        record.unwrap().bytes().clone()
+    };
+    let mut honest = CAST.roster.clone();
+    honest.merge(&Vec::from_iter((0..12).map(junk)), true).unwrap();
+    let stay = Vec::from_iter(CAST.signers[ADMIN + 1..STRANGER].iter().map(|signer| signer.id()));
+    honest.restate(&CAST.recovery.signer(), &stay, Vec::new()).unwrap();
+    honest.merge(&Vec::from_iter((12..24).map(junk)), true).unwrap();
+    let now = ring.now;
+    ARCHIVES.into_iter().for_each(|archive| ring.engine(archive).add_roster(now, &honest).unwrap());
+
+    let mut misled = CAST.roster.clone();
+    misled.remove(thief, ARCHIVES.map(distrust).into()).unwrap();
+    ring.start(GATEWAY, |_| {});
+    ring.engine(GATEWAY).add_roster(now, &misled).unwrap();
+    for _ in 0..=TURNS_AFTER_DIAL {
+        sync(&mut ring, GATEWAY);
+        ring.run_for(35 * SECOND);
+        if ring.engine(GATEWAY).roster().member(thief.id()).is_none() {
+            return;
+        }
+    }
+    panic!("the gateway still takes the thief for an admin");
 }
