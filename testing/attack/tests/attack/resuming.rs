@@ -1,7 +1,10 @@
 //! What a cut leaves of a parcel, and under whose name.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use blindmesh_seal::MachineId;
-use blindmesh_sync::wire::{self, Contents, Forward, Lane, Message, Want};
+use blindmesh_sync::wire::{self, Contents, Forward, Frame, Lane, Message, Want};
 
 use crate::*;
 
@@ -113,4 +116,39 @@ fn an_archive_that_keeps_beginning_a_false_copy_does_not_keep_the_true_one_out()
         ring.run_for(SECOND);
     }
     assert!(honest.iter().all(|&archive| runs(&mut ring, archive, STOLEN_GATEWAY).len() == 1));
+}
+
+#[test]
+fn an_archive_that_keeps_forwarding_garbage_for_a_small_parcel_costs_one_more_sending() {
+    let honest = [ARCHIVES[0], ARCHIVES[1], ARCHIVES[2]];
+    let (mut ring, offers) = (Ring::of(honest, |_| {}), Rc::new(RefCell::new(Vec::new())));
+    let seen = offers.clone();
+    ring.tap = Box::new(move |from, sent| match Frame::decode(sent.clone()) {
+        Ok(Frame::Message(Message::Offer { contents, offset, .. })) if from == GATEWAY => {
+            seen.borrow_mut().push((contents, offset));
+            vec![sent]
+        }
+        // The first upload is cut before its batch.
+        Ok(Frame::Batch(..)) if from == GATEWAY && seen.borrow().len() == 1 => Vec::new(),
+        _ => vec![sent],
+    });
+    ring.start(GATEWAY, |_| {});
+    let object = ring.save_sized(GATEWAY, 2 * CUT);
+    ring.run_for(SECOND);
+    ring.lines().into_iter().filter(|line| line.0 == GATEWAY).for_each(|line| ring.hang_up(line));
+
+    let (contents, producer) = (offers.borrow()[0].0, CAST.signers[GATEWAY].id());
+    let lines = honest.map(|victim| ring.break_in(SENDER, victim));
+    let deadline = ring.now + 10 * SECOND;
+    while !ring.replicated.contains(&object) {
+        assert!(ring.now < deadline, "{offers:?}");
+        for (line, lane) in lines.into_iter().flat_map(|line| Lane::ALL.map(|lane| (line, lane))) {
+            let bytes = vec![0; CUT].into();
+            ring.say(line, &Message::Forward(Forward { producer, lane, contents, offset: 0, bytes }));
+        }
+        if !ring.step() {
+            ring.run_for(SECOND / 8);
+        }
+    }
+    assert_eq!(Vec::from_iter(offers.borrow().iter().map(|&(_, offset)| offset)), [0, CUT as u64, 0]);
 }
