@@ -3,8 +3,10 @@
 #![expect(clippy::cast_possible_truncation, reason = "any number will do")]
 
 use std::cell::RefCell;
+use std::collections::HashMap;
+use std::ops::Range;
 
-use blindmesh_seal::{BatchId, BatchRef, MachineId, ObjectId};
+use blindmesh_seal::{BatchId, BatchRef, Dot, EraId, Life, MachineId, ObjectId};
 pub use rusqlite::types::Value;
 use rusqlite::{Connection, Params, params};
 
@@ -12,7 +14,7 @@ use super::hashes::{self, Entry, Merge};
 use super::row::{Key, checksum};
 use super::{Snapshot, create, lives};
 use crate::Result;
-use crate::versions::{Rank, Story};
+use crate::versions::{Follow, History, Rank, Story};
 
 const PRODUCER: MachineId = MachineId::from_bytes([1; 32]);
 const BATCH: BatchId = BatchId::from_bytes([2; 32]);
@@ -56,6 +58,39 @@ pub fn ask(rows: &Rows, question: u8) -> bool {
         query(&Snapshot::new(db, &Default::default()), rows.name, &batch, question)
     })
     .is_ok()
+}
+
+/// What one batch and its capsule show of a life.
+pub struct LifeBatch {
+    /// Its life.
+    pub life: Life,
+    /// What the capsule names.
+    pub after: Vec<Dot>,
+    /// Its era.
+    pub era: EraId,
+    /// Its positions.
+    pub positions: Range<u64>,
+    /// The link after its last object.
+    pub end: u32,
+}
+
+/// Works out the past of each batch's last object. Panics if a read would not look at a batch that is outside it.
+pub fn prove(batches: &[LifeBatch]) {
+    let mut stories = HashMap::<Life, Story>::new();
+    for batch in batches {
+        let story = stories.entry(batch.life).or_default();
+        story.after.clone_from(&batch.after);
+        story.note_batch(batch.era, batch.positions.clone(), batch.end);
+    }
+    let (history, last) =
+        (History::new(&stories), |it: &LifeBatch| Dot { life: it.life, end: it.end, is_heard: false });
+    for latest in batches {
+        let past = history.past_of([last(latest)], Follow::All);
+        let outside = history.outside(&past);
+        for other in batches.iter().filter(|other| !history.covers(&past, last(other))) {
+            assert!(outside[&other.era].contains(&(other.positions.end - 1)));
+        }
+    }
 }
 
 fn empty() -> Result<Connection> {

@@ -57,6 +57,12 @@ impl Schedule {
         Self { sync: cx.random_below(TURNS.into()), turns: BTreeMap::new() }
     }
 
+    /// False if it was saved damaged: it has counted more syncs than there can have been, or has a turn beyond its wait.
+    pub fn is_sound(&self) -> bool {
+        let is_in_reach = |turn: &Turn| turn.due <= self.sync + u64::from(turn.wait);
+        self.sync <= u32::MAX.into() && self.turns.values().all(is_in_reach)
+    }
+
     /// Counts a sync, and gives its witnesses.
     pub fn begin_sync(&mut self, roster: &Roster) -> Vec<Address> {
         self.sync += 1;

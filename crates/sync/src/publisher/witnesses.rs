@@ -74,7 +74,7 @@ struct Call {
 impl Witnesses {
     pub fn start(&mut self, cx: &mut Cx) {
         let saved = cx.load_state::<Option<Schedule>>(SCHEDULE_FILE);
-        self.schedule = saved.unwrap_or_else(|| Schedule::new(cx));
+        self.schedule = saved.filter(Schedule::is_sound).unwrap_or_else(|| Schedule::new(cx));
         self.on_sync(cx);
         // A gateway that returns to one image at each boot never leaves that image's turn, so chance adds one.
         if let Some(round) = &mut self.round

@@ -15,6 +15,7 @@ mod objects;
 mod packing;
 mod rosters;
 mod samples;
+mod shaped;
 mod state;
 
 /// Something that must take any bytes without a panic.
@@ -30,6 +31,8 @@ pub struct Target {
 /// Every target, the slowest first.
 pub const TARGETS: &[Target] = &[
     Target { name: "engines", run: engines::play, seeds: engines::seeds },
+    Target { name: "gateway", run: shaped::gateway, seeds: shaped::seeds },
+    Target { name: "sequels", run: shaped::sequels, seeds: shaped::seeds },
     Target { name: "state", run: state::restart, seeds: state::seeds },
     Target { name: "index", run: index::rows, seeds: index::row_seeds },
     Target { name: "store", run: disks::store, seeds: disks::seeds },
@@ -56,6 +59,8 @@ pub const TARGETS: &[Target] = &[
     Target { name: "columns", run: packing::columns, seeds: packing::column_seeds },
     Target { name: "range", run: objects::range, seeds: objects::range_seeds },
     Target { name: "object", run: objects::object, seeds: objects::object_seeds },
+    Target { name: "label", run: shaped::label, seeds: shaped::seeds },
+    Target { name: "lives", run: shaped::lives, seeds: shaped::seeds },
     Target { name: "batch", run: objects::batch, seeds: samples::batches },
     Target { name: "keys", run: objects::keys, seeds: samples::keys },
     Target { name: "frames", run: network::frames, seeds: samples::frames },

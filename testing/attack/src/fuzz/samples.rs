@@ -95,6 +95,10 @@ fn rare_messages() -> Vec<Message> {
             shown: Some(7),
             witnesses: Some(vec![7]),
         },
+        Message::Reports(vec![report()]),
+        Message::Room(1),
+        Message::Withdraw(1),
+        Message::Frontier(Thief::of(GATEWAY).forge(7, None, 10).batch.bytes().clone()),
         Message::Time(7),
         Message::Shown(7),
         Message::Frontier(Bytes::from_static(b"no batch")),
@@ -112,6 +116,12 @@ fn rare_messages() -> Vec<Message> {
     ];
     let queries = queries.map(|query| Message::Query { number: 1, query });
     others.into_iter().chain(queries).chain(notes.map(Message::Notes)).collect()
+}
+
+pub fn report() -> RelayedReport {
+    let (backlog, done_before) = (Some(Backlog { first: 1, objects: 2, size_kb: 3 }), Some(4));
+    let report = Some(Report { saved_ago_s: Some(5), backlog, done_before, ..Report::default() });
+    RelayedReport { gateway: CAST.signers[GATEWAY].id(), report, age_ms: Some(6), stamp_ms: 7 }
 }
 
 pub fn note() -> Note {

@@ -6,12 +6,12 @@ use std::time::Duration;
 use blindmesh_roster::Role;
 use blindmesh_seal::{MachineId, SeededEntropy};
 use blindmesh_store::{Run, Scrub, Store};
-use blindmesh_sync::wire::ProducerRuns;
+use blindmesh_sync::wire::{ProducerRuns, RelayedReport};
 use blindmesh_sync::{Config, Engine};
 
 use super::index::SAMPLE;
 use super::pick;
-use super::samples::FORGED;
+use super::samples::{FORGED, report};
 use crate::{ARCHIVES, CAST};
 
 /// Long enough for the scrub to take a step.
@@ -20,13 +20,17 @@ const LATER: Duration = Duration::from_secs(1_000_000);
 /// Whether a file's contents decode.
 type Decodes = fn(&[u8]) -> bool;
 
-const FILES: [(&str, Decodes); 6] = [
+const FILES: [(&str, Decodes); 10] = [
     ("stranded", decodes::<BTreeMap<MachineId, Vec<ProducerRuns>>>),
     ("lost", decodes::<BTreeMap<MachineId, Vec<Run>>>),
     ("suspect", decodes::<BTreeMap<MachineId, u64>>),
     ("scrub", decodes::<Scrub>),
     ("grace", decodes::<BTreeMap<u64, u64>>),
     ("home", |bytes| bytes.len() == 32),
+    ("debts", decodes::<BTreeMap<MachineId, u64>>),
+    ("unlisted", decodes::<BTreeMap<MachineId, [Vec<(u64, u64)>; 2]>>),
+    ("gateway-reports", decodes::<Vec<RelayedReport>>),
+    ("uplink", decodes::<u64>),
 ];
 
 fn decodes<T: for<'a> minicbor::Decode<'a, ()>>(bytes: &[u8]) -> bool {
@@ -69,6 +73,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
         minicbor::to_vec((1, [1, 2], ((1, 2), 3), [(batch, 1)])),
         minicbor::to_vec(BTreeMap::from([(u64::MAX, u64::MAX)])),
         Ok(dark.as_bytes().to_vec()),
+        minicbor::to_vec(BTreeMap::from([(batch.producer, 9)])),
+        minicbor::to_vec(BTreeMap::from([(batch.producer, [[(20, 30)], [(40, 50)]])])),
+        minicbor::to_vec([report()]),
+        minicbor::to_vec(100_000),
     ];
     (0..).zip(seeds).map(|(file, seed)| [vec![file], seed.unwrap()].concat()).collect()
 }
