@@ -92,6 +92,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Noticing what got slower](regressions.md) | Two commits in turn, with more rounds only where something looks worse |
 | [A flaky fault test](flaky-convergence.md) | Asking for a status kept it from being refreshed |
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
+| [A third attack](third-attack.md) | Names that never resolve, and other things that outlasted a thief |
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |
 | [The simulator](simulation.md) | A seed replays a run; what 100,000 of them found |
 | [Mutants](mutants.md) | Two thousand small changes to `seal`, `roster` and receipts, and which of them no test noticed |
