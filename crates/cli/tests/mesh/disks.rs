@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::thread;
@@ -136,11 +137,12 @@ fn a_sync_that_meets_rot_fails_and_the_alert_lasts_until_it_is_written_off() -> 
     gateway.output(gateway.command(["status", "--check"])).map(drop)
 }
 
+/// Just after a save, the file also has the name that it was staged under. That one is about to go, and a write to it
+/// would then make a new file.
 fn rot_largest_file(node: &Node) -> Result<()> {
-    let largest = files_under(&node.data_dir().join("outbox"))
-        .into_iter()
-        .max_by_key(|path| path.metadata().unwrap().len());
-    let path = largest.unwrap();
+    let is_saved = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("large-");
+    let saved = files_under(&node.data_dir().join("outbox")).into_iter().filter(is_saved);
+    let path = saved.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
     let mut contents = fs::read(&path)?;
     contents[MIB / 2] ^= 1;
     Ok(fs::write(path, contents)?)
