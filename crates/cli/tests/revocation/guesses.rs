@@ -3,10 +3,17 @@
 use std::fs::{self, File};
 use std::io::Write;
 
-use blindmesh_lab::harness::{Result, files_under};
+use blindmesh_lab::harness::{Node, Result, files_under, wait_until};
 use memchr::memmem;
 
 use crate::mesh::*;
+
+/// The kernel dates a write before it adds the bytes. A scan in between saves an empty part, which is not a row.
+fn parts_with_bytes(node: &Node) -> Result<usize> {
+    let mut parts = 0;
+    node.each_line(&["ls"], |object: serde_json::Value| parts += usize::from(object["size"] != 0))?;
+    Ok(parts)
+}
 
 /// How many right guesses at a file's first rows the laptop's folder confirms.
 fn confirmed_guesses(planted_bug: &str) -> Result<usize> {
@@ -19,17 +26,16 @@ fn confirmed_guesses(planted_bug: &str) -> Result<usize> {
     for saved in 1..=5 {
         let row = format!("{saved},1.42\n");
         file.write_all(row.as_bytes())?;
-        // A scan that found the file still empty would save that as a part, which would then be counted as a row.
         if saved == 1 {
             mesh.start_all()?;
         }
-        gateway.wait_for("the row", |status| status.objects.held >= saved)?;
+        wait_until("the row", || Ok(parts_with_bytes(gateway)? >= saved))?;
         gateway.sync()?;
         rows += &row;
         guesses.push(blake3::keyed_hash(&[0; 32], rows.as_bytes()));
     }
     laptop.sync()?;
-    assert_eq!(laptop.ls()?.len(), guesses.len());
+    assert_eq!(parts_with_bytes(laptop)?, guesses.len());
 
     let key =
         blake3::derive_key("blindmesh/3 digests", &fs::read(gateway.dir().join("identity/machine.key"))?);
