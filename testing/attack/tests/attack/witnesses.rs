@@ -125,7 +125,8 @@ fn junk_that_a_thief_adds_after_a_restatement_does_not_keep_that_from_a_gateway(
     let (thief, mut ring) = (&CAST.signers[ADMIN], archives());
     let junk = |number: usize| {
         let objects = vec![ObjectId::of(&number.to_le_bytes()); MAX_RETRACTED];
-        let record = Record::sign(thief, CAST.roster.heads().clone(), Deed::Restore { objects });
+        let record =
+            Record::sign(thief, CAST.roster.heads().clone(), Deed::Restore { objects: objects.into() });
         record.unwrap().bytes().clone()
     };
     let mut honest = CAST.roster.clone();
