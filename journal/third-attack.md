@@ -23,7 +23,7 @@ shown by a test that failed, and then fixed. All the tests are of one machine's 
 | 2 | An archive, **even after its removal** | Stop a laptop's reads, or hide every report of a loss from it, with one `Reports` whose stamp no honest archive had heard of. | A laptop takes stamps back to its clock. An archive that overrules a report passes on its own. |
 | 3 | A stolen gateway | Fill an archive. An offer in the bulk lane was not checked against the allowance, and each of 16 open uploads had all of it. | All that a sender has open is checked together. |
 | 4 | An archive | Queue a job on a gateway for each `Shown`, without bound, and an fsync for each `Refer`. | One job waits at most, and one referral counts in a session. |
-| 5 | A stolen admin | Keep a restatement from a gateway for good, by adding junk after it until the group was too large to hold. | A restatement with its past is a group of its own. **Junk in the response's own past is not cured.** |
+| 5 | A stolen admin | Keep the response from a gateway for good, with more junk before it than a call carries, or more after it than a group holds. | A removal is sent ahead of its past, and stops the gateway. A restatement with its past is a group of its own. |
 | 6 | A stolen admin, even after its removal | Hide a conflict between a gateway and its replacement, by naming a run of 2⁶² positions. | A former admin's runs date nothing unless they are still trusted. |
 | | A disk | Panic a gateway with an impossible number in `eras` or `witnesses`, under a good checksum. | Such a file counts as lost. |
 
@@ -43,11 +43,16 @@ None of the options that lost was built.
 | Let laptops tell archives their stamps | A stolen laptop could then invent reports too. |
 | **Take a laptop's stamps back to its clock** | Chosen. If that clock is slow, an older report can win until an archive with the latest is reached. |
 
-**What is left of hole 5.** A record is taken only with its whole past, and from an archive that is out only once an admin's record has
-come to vouch for it. So junk that the operator had seen must fit one call. Taking any witness's records as a member's would let a removed
-archive hand backdated removals to every gateway. A longer call would let a thief's witness hold up every sync. The cure that we see is to send
-the removal first, and have the gateway publish nothing while it holds an admin's signed removal whose past it lacks. That needs a message and a
-file, and is not built. [KNOWN-LIMITS.md](../docs/KNOWN-LIMITS.md#thefts-hearing-of-a-removal) has the figures, which are arithmetic.
+A record is taken only with its whole past. From an archive that is out, it is taken only once an admin's record has come to vouch for it. So junk that the
+operator had seen had to fit one call of two minutes, which at 8 kB/s is about 1 MB.
+
+| For junk | |
+|---|---|
+| Take any witness's records as a member's | A removed archive could then hand backdated removals to every gateway. |
+| Let a call last while it brings records, or keep what it brought | The gateway publishes to the thief until the junk has crossed, so the thief chooses the bound. A thief's witness could also hold up every sync. |
+| **Send the removal first, and publish nothing until its past has come** | Chosen. The bound holds whatever the junk weighs. The price is an outage that may need a courier, which a stolen admin could cause already. |
+
+The test stands for a slow radio by dropping every `Records` message. [KNOWN-LIMITS.md](../docs/KNOWN-LIMITS.md#thefts-hearing-of-a-removal) has what still takes a restatement.
 
 ## What held, as far as reading shows
 

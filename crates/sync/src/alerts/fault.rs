@@ -65,6 +65,9 @@ faults! {
     RemovalUnstored = 44, "removal_unstored",
         "this machine heard of a removal and could not write that to its disk, so to be safe it sends nothing",
         "Make room, or replace the disk. If the node has restarted since, run `blindmesh sync`, or import a fresh courier's file.";
+    RemovalAwaited = 53, "removal_awaited",
+        "this machine has been shown a removal, and still lacks the changes to the roster before it, so to be safe it sends nothing",
+        "Saving goes on, and this usually ends by itself. If it lasts, remove any stolen laptop, and import a fresh courier's file here.";
     RosterFlooded = 45, "roster_flooded",
         "a stolen admin has made so many changes to the roster that a removal could be hidden among them, so nothing is sent",
         "Saving goes on. On an admin's laptop, run `blindmesh recover restate --without NAME`, with the stolen laptop's name.";

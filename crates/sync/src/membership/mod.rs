@@ -1,6 +1,7 @@
 //! The roster on the move: the one thing that any two machines will trade.
 //!
 //! - `exchange` sends each peer the records that it lacks, and takes those that we lack.
+//! - `awaited` stops a gateway that has been shown a removal whose past has yet to come.
 //! - `quorum` tells when enough archives have been heard for our roster to count as fresh.
 //! - `challenge` lets a machine hear archives that it cannot reach.
 //! - `versions` says whom we can talk to at all.
@@ -8,6 +9,7 @@
 //!
 //! The engine holds the roster itself, and replaces it on [`News::RosterGrew`].
 
+mod awaited;
 mod challenge;
 mod exchange;
 mod quorum;
@@ -20,6 +22,7 @@ use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Heads, MachineId, MeshId, RecordId};
 use bytes::Bytes;
 
+use self::awaited::AwaitedRemovals;
 pub(crate) use self::challenge::Challenges;
 use self::exchange::Exchanges;
 pub(crate) use self::exchange::Share;
@@ -45,6 +48,9 @@ pub enum Embargo {
     /// The disk refused it, and the node has restarted since.
     #[error("a removal that the disk refused was lost in a restart: sync, or import a fresh roster")]
     Forgotten,
+    /// It has been shown a removal, and lacks some of the records before it.
+    #[error("a removal has been made, and the changes to the roster before it have yet to arrive")]
+    Awaited,
     /// So many records were signed that a removal could be missing.
     #[error("a stolen admin has flooded the roster: an admin must run `blindmesh recover restate`")]
     Flooded,
@@ -53,6 +59,7 @@ pub enum Embargo {
 #[derive(Default)]
 pub(crate) struct Membership {
     exchanges: Exchanges,
+    awaited: AwaitedRemovals,
     quorum: Quorum,
     storage: Storage,
     embargo: Option<Embargo>,
@@ -68,6 +75,7 @@ impl Membership {
 
     pub fn start(&mut self, cx: &mut Cx) {
         self.was_full = cx.roster.is_full();
+        self.awaited = AwaitedRemovals::load(cx);
         self.storage.save_if_due(cx);
         self.review_embargo(cx);
         self.recount_quorum(cx);
@@ -122,6 +130,7 @@ impl Membership {
             return Err(Refusal::OtherMesh);
         }
         self.on_declared(cx, conn, &heads);
+        awaited::send_ahead(cx, conn, &heads);
         self.exchanges.on_hello(cx, conn, heads);
         cx.tell(News::Greeted(conn));
         Ok(())
@@ -146,6 +155,12 @@ impl Membership {
         Ok(())
     }
 
+    pub fn on_removal(&mut self, cx: &mut Cx, record: &[u8]) -> Handled {
+        self.awaited.on_removal(cx, record)?;
+        self.review_embargo(cx);
+        Ok(())
+    }
+
     pub fn on_known_records(&mut self, cx: &mut Cx, conn: ConnId, ids: Vec<RecordId>) -> Handled {
         self.exchanges.on_known_records(cx, conn, ids)
     }
@@ -161,6 +176,7 @@ impl Membership {
     /// `cx` has the new roster. The other parts hear of it only after our peers have been sent it.
     pub fn on_roster_grew(&mut self, cx: &mut Cx) {
         self.storage.save_if_due(cx);
+        self.awaited.review(cx);
         self.review_embargo(cx);
         // Peers take it that we have what we passed over while full, and will offer it again only afresh.
         let has_room_again = self.was_full && !cx.roster.is_full();
@@ -216,8 +232,9 @@ impl Membership {
     }
 
     fn review_embargo(&mut self, cx: &mut Cx) {
-        let embargo =
-            if cx.roster.is_flooded() { Some(Embargo::Flooded) } else { self.storage.embargo(cx.roster) };
+        let flooded = cx.roster.is_flooded().then_some(Embargo::Flooded);
+        let awaited = (!self.awaited.is_empty()).then_some(Embargo::Awaited);
+        let embargo = flooded.or_else(|| self.storage.embargo(cx.roster)).or(awaited);
         if self.embargo.is_some() && embargo.is_none() {
             cx.tell(News::EmbargoLifted);
         }

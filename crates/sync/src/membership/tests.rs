@@ -153,3 +153,41 @@ fn a_removal_that_the_disk_refuses_is_missed_after_a_restart() {
     assert_eq!(membership.embargo(), None);
     assert_eq!(kit.disk.list("files").unwrap(), ["roster", "roster.reserve"]);
 }
+
+/// A removal on a past that does not exist.
+fn false_removal(author: &str, number: u8) -> Bytes {
+    let parents = Heads::new([RecordId::from_bytes([number; 32])]);
+    Record::sign(&signer(author), parents, Deed::Remove { targets: Vec::new() }).unwrap().bytes().clone()
+}
+
+#[test]
+fn only_an_admins_removal_is_awaited_and_only_while_that_is_an_admin() {
+    let mut kit = Kit::new(GATEWAYS[0]);
+    let mut membership = started(&mut kit);
+    for (author, embargo) in [(ARCHIVES[0], None), ("stranger", None), (ADMIN, Some(Embargo::Awaited))] {
+        (0..100).for_each(|n| membership.on_removal(&mut kit.cx(), &false_removal(author, n)).unwrap());
+        assert_eq!(membership.embargo(), embargo);
+    }
+    let roster = without(&kit.roster, ADMIN);
+    grow(&mut kit, &mut membership, roster);
+    finish_saves(&mut kit, &mut membership);
+    membership.on_removal(&mut kit.cx(), &false_removal(ADMIN, 0)).unwrap();
+    assert_eq!(membership.embargo(), None);
+}
+
+#[test]
+fn a_removal_is_sent_ahead_only_of_a_long_past_or_an_unknown_one() {
+    for (junk_objects, is_known, is_sent) in [(1, true, false), (2_000, true, true), (1, false, true)] {
+        let mut kit = Kit::new(ARCHIVES[0]);
+        let (mut membership, old) = (started(&mut kit), kit.roster.heads().clone());
+        let junk: Vec<_> = (0..junk_objects).map(|n: u32| ObjectId::of(&n.to_le_bytes())).collect();
+        kit.roster.retract(&signer(ADMIN), &junk).unwrap();
+        kit.roster = without(&kit.roster, GATEWAYS[1]);
+        let heads = if is_known { old } else { Heads::new([RecordId::from_bytes([9; 32])]) };
+        for (peer, is_member) in [(GATEWAYS[0], true), (GATEWAYS[1], false), ("stranger", false)] {
+            let conn = greet(&mut kit, &mut membership, peer, heads.clone());
+            let was_sent = kit.sent(conn).iter().any(|message| matches!(message, Message::Removal(_)));
+            assert_eq!(was_sent, is_sent && is_member, "{peer}");
+        }
+    }
+}

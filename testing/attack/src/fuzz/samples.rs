@@ -96,6 +96,14 @@ fn rare_messages() -> Vec<Message> {
             witnesses: Some(vec![7]),
         },
         Message::Reports(vec![report()]),
+        Message::Removal(
+            CAST.roster
+                .clone()
+                .remove(&CAST.signers[ADMIN], vec![distrust(GATEWAY)])
+                .unwrap()
+                .bytes()
+                .clone(),
+        ),
         Message::Room(1),
         Message::Withdraw(1),
         Message::Frontier(Thief::of(GATEWAY).forge(7, None, 10).batch.bytes().clone()),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{MachineId, SeededEntropy};
+use blindmesh_seal::{MachineId, RecordId, SeededEntropy};
 use blindmesh_store::{Run, Scrub, Store};
 use blindmesh_sync::wire::{ProducerRuns, RelayedReport};
 use blindmesh_sync::{Config, Engine};
@@ -20,7 +20,7 @@ const LATER: Duration = Duration::from_secs(1_000_000);
 /// Whether a file's contents decode.
 type Decodes = fn(&[u8]) -> bool;
 
-const FILES: [(&str, Decodes); 10] = [
+const FILES: [(&str, Decodes); 11] = [
     ("stranded", decodes::<BTreeMap<MachineId, Vec<ProducerRuns>>>),
     ("lost", decodes::<BTreeMap<MachineId, Vec<Run>>>),
     ("suspect", decodes::<BTreeMap<MachineId, u64>>),
@@ -31,6 +31,7 @@ const FILES: [(&str, Decodes); 10] = [
     ("unlisted", decodes::<BTreeMap<MachineId, [Vec<(u64, u64)>; 2]>>),
     ("gateway-reports", decodes::<Vec<RelayedReport>>),
     ("uplink", decodes::<u64>),
+    ("awaited-removals", decodes::<BTreeMap<MachineId, Vec<RecordId>>>),
 ];
 
 fn decodes<T: for<'a> minicbor::Decode<'a, ()>>(bytes: &[u8]) -> bool {
@@ -77,6 +78,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         minicbor::to_vec(BTreeMap::from([(batch.producer, [[(20, 30)], [(40, 50)]])])),
         minicbor::to_vec([report()]),
         minicbor::to_vec(100_000),
+        minicbor::to_vec(BTreeMap::from([(CAST.roster.recovery_id(), [RecordId::from_bytes([9; 32])])])),
     ];
     (0..).zip(seeds).map(|(file, seed)| [vec![file], seed.unwrap()].concat()).collect()
 }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use blindmesh_roster::limits::MAX_RETRACTED;
-use blindmesh_roster::{Deed, Record};
+use blindmesh_roster::{Deed, Record, Roster};
 use blindmesh_seal::ObjectId;
 use blindmesh_sync::affinity;
 use blindmesh_sync::limits::{TURNS, TURNS_AFTER_DIAL};
@@ -148,4 +148,56 @@ fn junk_that_a_thief_adds_after_a_restatement_does_not_keep_that_from_a_gateway(
         }
     }
     panic!("the gateway still takes the thief for an admin");
+}
+
+/// The operator, whose key is the recovery key here, answers a theft on top of the thief's junk. The gateway has been
+/// told that one archive is out, and only that one has the answer. Gives the honest roster.
+fn bury_the_response(ring: &mut Ring, honest: Who, respond: fn(&mut Roster)) -> Roster {
+    let (thief, now, mut roster) = (&CAST.signers[ADMIN], ring.now, CAST.roster.clone());
+    let mut misled = roster.clone();
+    misled.remove(thief, vec![distrust(honest)]).unwrap();
+    let others = ARCHIVES.into_iter().filter(|&archive| archive != honest);
+    others.chain([GATEWAY]).for_each(|who| ring.engine(who).add_roster(now, &misled).unwrap());
+    roster.retract(thief, &Vec::from_iter((0..30_000_u32).map(|n| ObjectId::of(&n.to_le_bytes())))).unwrap();
+    respond(&mut roster);
+    // The link is too slow for the junk, and the thief's archives pass nothing on.
+    ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+        Some(Message::Records { .. }) => Vec::new(),
+        Some(Message::Answer(_)) if from == honest => Vec::new(),
+        _ => vec![sent],
+    });
+    ring.start(honest, |_| {});
+    ring.engine(honest).add_roster(now, &roster).unwrap();
+    roster
+}
+
+#[test]
+fn a_response_that_is_buried_under_junk_stops_a_gateway_publishing_until_it_has_come() {
+    let responses: [fn(&mut Roster); 2] = [
+        |roster| _ = roster.remove(&CAST.recovery.signer(), vec![distrust(ADMIN)]).unwrap(),
+        |roster| {
+            let stay = Vec::from_iter(CAST.signers[ADMIN + 1..STRANGER].iter().map(|signer| signer.id()));
+            roster.restate(&CAST.recovery.signer(), &stay, Vec::new()).unwrap();
+        },
+    ];
+    for respond in responses {
+        let [honest, thiefs @ ..] = ARCHIVES;
+        let mut ring = Ring::of(thiefs.into_iter().chain([GATEWAY]), |_| {});
+        let roster = bury_the_response(&mut ring, honest, respond);
+        for _ in 0..=TURNS_AFTER_DIAL {
+            sync(&mut ring, GATEWAY);
+            ring.run_for(45 * SECOND);
+        }
+        ring.stop(honest);
+        ring.restart(GATEWAY);
+        let object = ring.save(GATEWAY);
+        ring.run_for(60 * SECOND);
+        assert!(!ring.replicated.contains(&object), "it published to the thief");
+        let now = ring.now;
+        assert!(ring.engine(GATEWAY).status(now).alerts.iter().any(|alert| alert.code == "removal_awaited"));
+
+        ring.engine(GATEWAY).add_roster(now, &roster).unwrap();
+        ring.run_for(SECOND);
+        assert_eq!(ring.engine(GATEWAY).embargo(), None);
+    }
 }
