@@ -100,6 +100,18 @@ impl Speeds {
         self.theirs.insert(archive, believed(speed));
     }
 
+    /// Takes how many objects we claim, and how many the archive does. Padding would only delay a refill, at either
+    /// end, and the refill would spoil the measurement.
+    ///
+    /// A connection's first heartbeat comes ahead of any batch that is fetched on it. A timer would not do, since a
+    /// fast refill can have all but its largest objects by the first tick.
+    pub fn on_heartbeat(&mut self, now: Now, archive: ConnId, ours: u64, theirs: u64) {
+        let usable_at = self.peers.entry(archive).or_insert(now);
+        if ours.abs_diff(theirs) >= REFILL_OBJECTS.max(ours.max(theirs) / 10) {
+            *usable_at = now + AFTER_REFILL;
+        }
+    }
+
     pub fn on_closed(&mut self, conn: ConnId) {
         self.theirs.remove(&conn);
         self.peers.remove(&conn);
@@ -116,14 +128,7 @@ impl Speeds {
         }
     }
 
-    /// `objects_of` gives how many objects an archive claims, if it is live.
-    pub fn keep_house(
-        &mut self,
-        cx: &mut Cx,
-        uplink: &Uplink,
-        objects_of: impl Fn(MachineId) -> Option<u64>,
-    ) {
-        self.note_peers(cx, objects_of);
+    pub fn keep_house(&mut self, cx: &mut Cx, uplink: &Uplink) {
         self.advance_trial(cx, uplink);
         let mut speeds: Vec<_> = self.dialable(cx).map(|(_, speed)| speed).collect();
         speeds.extend(self.ours.filter(|_| listens(cx, cx.me())));
@@ -138,17 +143,6 @@ impl Speeds {
         let known =
             cx.conns.archives().filter_map(|(conn, open)| Some((open.peer, *self.theirs.get(&conn)?)));
         known.filter(|&(archive, _)| listens(cx, archive))
-    }
-
-    /// Padding would only delay a refill, at either end, and the refill would spoil the measurement.
-    fn note_peers(&mut self, cx: &Cx, objects_of: impl Fn(MachineId) -> Option<u64>) {
-        for (conn, open) in cx.conns.archives() {
-            let Some((ours, theirs)) = objects_of(cx.me()).zip(objects_of(open.peer)) else { continue };
-            let usable_at = self.peers.entry(conn).or_insert(cx.now);
-            if ours.abs_diff(theirs) >= REFILL_OBJECTS.max(ours.max(theirs) / 10) {
-                *usable_at = cx.now + AFTER_REFILL;
-            }
-        }
     }
 
     fn advance_trial(&mut self, cx: &mut Cx, uplink: &Uplink) {

@@ -8,8 +8,6 @@ struct Archive {
     kit: Kit,
     speeds: Speeds,
     peers: Vec<ConnId>,
-    /// Those that hold no objects. The rest hold a thousand.
-    empty: Vec<MachineId>,
 }
 
 impl Archive {
@@ -18,13 +16,18 @@ impl Archive {
         kit.config.uplink_bytes_per_s = declared;
         let peers: Vec<_> = ARCHIVES[1..].iter().map(|name| kit.connect(name)).collect();
         speeds.start(&mut kit.cx());
-        Self { kit, speeds, peers, empty: Vec::new() }
+        Self { kit, speeds, peers }
     }
 
     fn keep_house(&mut self) {
-        self.speeds.keep_house(&mut self.kit.cx(), &Uplink::default(), |id| {
-            Some(if self.empty.contains(&id) { 0 } else { 1_000 })
-        });
+        self.speeds.keep_house(&mut self.kit.cx(), &Uplink::default());
+    }
+
+    /// A heartbeat from each of the others, with how many objects we and they then claim.
+    fn hear_heartbeats(&mut self, ours: u64, theirs: [u64; 4]) {
+        for (&conn, theirs) in self.peers.iter().zip(theirs) {
+            self.speeds.on_heartbeat(self.kit.cx().now, conn, ours, theirs);
+        }
     }
 
     fn hear(&mut self, theirs: [u64; 4]) {
@@ -51,12 +54,11 @@ impl Archive {
 }
 
 #[test]
-fn no_padding_goes_to_or_from_an_archive_that_is_refilling() {
-    for empty in [&ARCHIVES[..1], &ARCHIVES[3..]] {
+fn no_padding_goes_to_or_from_an_archive_that_refills_even_before_the_first_housekeeping() {
+    for (ours, theirs) in [(0, [1_000; 4]), (1_000, [1_000, 1_000, 0, 0])] {
         let mut archive = Archive::new(None);
-        archive.empty = empty.iter().map(|name| kit::id(name)).collect();
-        assert!(!archive.pads());
-        archive.empty.clear();
+        archive.hear_heartbeats(ours, theirs);
+        archive.hear_heartbeats(1_000, [1_000; 4]);
         assert!(!archive.pads());
         archive.kit.advance(AFTER_REFILL);
         assert!(archive.pads());
@@ -64,8 +66,17 @@ fn no_padding_goes_to_or_from_an_archive_that_is_refilling() {
 }
 
 #[test]
+fn padding_waits_for_heartbeats_that_show_no_refill() {
+    let mut archive = Archive::new(None);
+    assert!(!archive.pads());
+    archive.hear_heartbeats(1_000, [990; 4]);
+    assert!(archive.pads());
+}
+
+#[test]
 fn a_declared_speed_is_not_measured() {
     let mut archive = Archive::new(Some(3 * MBIT));
+    archive.hear_heartbeats(1_000, [1_000; 4]);
     assert_eq!((archive.pads(), archive.speeds.ours), (false, Some(3 * MBIT)));
 }
 
