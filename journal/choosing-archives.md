@@ -29,6 +29,10 @@ through the very queue in question. A line of 10 Mbit/s with a queue of 60 ms re
 enough for a factor of four. Padding also broke the test that a refill fetches each byte once, by 2.6 MB. It was right to fail,
 and an archive that is refilling now neither sends nor gets any.
 
+That test later failed 3 of 96 runs on a busy machine. Counted by kind of frame, the excess was 1.9 to 2.5 MB of padding from the other spare, and nothing
+was fetched twice. Have-lists were compared at housekeeping, and by the first, after 250 ms, that spare had all but its largest objects. They are now compared
+at each heartbeat, the first of which comes ahead of any batch. No trial began in 96 traced runs. An archive that lags is noticed up to 8 s later than it was.
+
 **Thin is relative:** a quarter of the archives, and at least three, are four times as fast. So those that remain never have more
 load for their speed than the thin ones had, a mesh of equals has no thin archive, and two liars decide nothing.
 
