@@ -26,6 +26,9 @@ have-list showed with two copies was asked for by 27 archives at once.
 It lasts until the archive has been behind for 20 s. We tried 45: `storm` waited as long (30.1 s) and converged in 49 s, not 44. A storm that lasts for
 hours gains nothing from it, and needs nothing, since a few seconds are then a small part of its floor.
 
+At first an archive took the wait for a large object's hash for having caught up, and began a new pause. Traces of a refill beside a steady upload
+showed one object of 4 MiB every 20 s. That wait now counts as being behind. The workloads below were measured before this.
+
 **The price** is that for those 20 s an object has just three copies. `home-servers` converges about 12 s later. When `rough-storm` loses ten archives
 in that time, a few objects have no live copy until they return, and the lab's `repair_s` was 53 and 66 s, against 28. `dark-third` repaired in 61 s, and had in 57.
 

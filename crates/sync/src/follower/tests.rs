@@ -16,9 +16,14 @@ use crate::{ConnId, Now};
 
 const STEP: Duration = Duration::from_millis(250);
 
-struct NothingArrives;
+const NOTHING_ARRIVES: &Idle = &Idle { is_hashing: false };
 
-impl Arrivals for NothingArrives {
+/// No parcel is arriving, though one that has may still be being hashed.
+struct Idle {
+    is_hashing: bool,
+}
+
+impl Arrivals for Idle {
     fn moved_at(&self, _: ConnId) -> Now {
         Now::ZERO
     }
@@ -36,7 +41,7 @@ impl Arrivals for NothingArrives {
     }
 
     fn is_finishing_for(&self, _: MachineId) -> bool {
-        false
+        self.is_hashing
     }
 
     fn hint_resumption(&self, _: &mut Cx, _: ConnId, _: MachineId) {}
@@ -80,7 +85,7 @@ impl Scene {
         while self.kit.now < end {
             self.kit.advance(STEP);
             self.follower.keep_house(&mut self.kit.cx());
-            self.follower.tick(&mut self.kit.cx(), &NothingArrives, &uplink);
+            self.follower.tick(&mut self.kit.cx(), NOTHING_ARRIVES, &uplink);
             for (peer, &conn) in self.peers.iter().enumerate() {
                 for message in self.kit.sent(conn) {
                     match message {
@@ -110,7 +115,7 @@ fn archives_that_have_queues_are_asked_only_once_the_others_have_failed_us() {
     (0..3).for_each(|peer| scene.follower.on_queue(scene.peers[peer], 10));
     let (peer, number) = scene.request();
     assert_eq!(peer, 3);
-    scene.follower.on_served(&mut scene.kit.cx(), &NothingArrives, scene.peers[peer], number);
+    scene.follower.on_served(&mut scene.kit.cx(), NOTHING_ARRIVES, scene.peers[peer], number);
     let (peer, _) = scene.request();
     assert_ne!(peer, 3);
     assert!(!scene.run_for(4 * STEP).iter().any(|(_, message)| matches!(message, Message::Withdraw(_))));
@@ -147,6 +152,26 @@ fn an_archive_that_has_just_met_the_others_asks_first_for_what_has_the_fewest_co
         _ => None,
     });
     assert_eq!(first, Some(10..12));
+}
+
+#[test]
+fn an_archive_that_is_behind_pauses_once_for_uploads_and_not_again_after_each_large_object() {
+    let mut scene = Scene::new();
+    (0..3).for_each(|peer| scene.claim(peer, 10));
+    let request_during_upload = |scene: &mut Scene| {
+        scene.follower.on_data(scene.kit.now, Lane::Urgent, 1 << 20);
+        scene.run_for(STEP).into_iter().find_map(|(peer, message)| match message {
+            Message::Want(want) => Some((peer, want.number)),
+            _ => None,
+        })
+    };
+    let (peer, number) = (0..100).find_map(|_| request_during_upload(&mut scene)).expect("a request");
+    assert!(scene.kit.now > Duration::from_secs(10));
+
+    let hashing = &Idle { is_hashing: true };
+    scene.follower.on_served(&mut scene.kit.cx(), hashing, scene.peers[peer], number);
+    scene.follower.tick(&mut scene.kit.cx(), hashing, &Uplink::default());
+    assert!(request_during_upload(&mut scene).is_some());
 }
 
 #[test]
@@ -188,7 +213,7 @@ fn an_archive_is_not_blamed_for_a_wait_in_which_we_heard_nothing_at_all() {
     scene.request();
     // Our own disk or processor has held us up, and its answer is still in the socket.
     scene.kit.advance(Duration::from_secs(60));
-    scene.follower.tick(&mut scene.kit.cx(), &NothingArrives, &Uplink::default());
+    scene.follower.tick(&mut scene.kit.cx(), NOTHING_ARRIVES, &Uplink::default());
     assert!(!scene.follower.claims().is_discounted(id(ARCHIVES[1])));
 }
 

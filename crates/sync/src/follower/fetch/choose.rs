@@ -26,6 +26,7 @@ impl Fetcher {
         if view.arrivals.is_finishing_for(producer) || self.spare_requests(producer) == 0 {
             return None;
         }
+        self.pending.get_mut(&producer)?.is_hashing = false;
         let claims = self.claims_to_follow(cx, view, producer);
         let runs: Vec<_> = claims.iter().map(|&(_, run)| run).collect();
         let mut gaps = Ours::of(cx, producer).gaps(&runs);

@@ -92,6 +92,8 @@ struct Pending {
     fruitless: BTreeMap<MachineId, Now>,
     /// How many objects the last answer brought, if it had no room for all that were asked for.
     stride: Option<u64>,
+    /// The last answer left a large object to be hashed, and we have yet to see what is lacking after it.
+    is_hashing: bool,
     /// How many requests took too long.
     withdrawals: u32,
     /// The position that an archive last failed to serve.
@@ -144,6 +146,7 @@ impl Fetcher {
             scarce: None,
             fruitless,
             stride: None,
+            is_hashing: false,
             withdrawals: 0,
             unserved_at: None,
         })

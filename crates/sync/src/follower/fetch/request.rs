@@ -109,7 +109,8 @@ impl Fetcher {
         let Request { positions, before, .. } = request;
         let gained = Ours::of(cx, producer).count_within(&positions).saturating_sub(before);
         let is_hashing = view.arrivals.is_finishing_for(producer);
-        self.pending(producer, cx.now).since = cx.now;
+        let pending = self.pending(producer, cx.now);
+        (pending.since, pending.is_hashing) = (cx.now, is_hashing);
         if gained > 0 || is_hashing {
             self.object_size.observe(bytes, gained + u64::from(is_hashing));
             let is_radio = cx.role == Role::Gateway || !open.is_archive();

@@ -38,7 +38,8 @@ impl Fetcher {
             self.rank_producers(cx, view);
         }
         self.ask_in_turn(cx, view);
-        if self.ranked.is_empty() && self.open.is_empty() {
+        // To wait for a hash is not to have caught up, or each large object would begin a new pause.
+        if self.ranked.is_empty() && self.open.is_empty() && !self.pending.values().any(|it| it.is_hashing) {
             self.pause.note_idle(cx.now);
         }
     }
