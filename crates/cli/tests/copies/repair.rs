@@ -23,7 +23,7 @@ fn repair_needs_no_analyst_fetches_each_byte_once_and_spares_the_radio() -> Resu
         for spare in spares {
             mesh.wait_until_on_disk(spare, &ids)?;
             let (received, held) = (mesh.link(spare).traffic().received, status(&mesh[spare])?.objects.held);
-            let load = (held - 1004) * KIB as u64;
+            let load = held.saturating_sub(1004) * KIB as u64;
             assert!(received < payload + payload / 20 + load, "{spare} received {received} for {payload}");
         }
         wait_for_copies(&mesh["archive-1"], &ids, 4)
