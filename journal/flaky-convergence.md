@@ -120,3 +120,16 @@ mount. `umount` then succeeds, and mounting the image again gives the same halte
 to save nothing. A disk that comes back halted now moves to a copy of its image. Giving the run a namespace of its own was shorter, but it would
 have done the same to every other test's disks. Fourteen runs at once also showed that two could choose the same addresses, so each now
 claims its own. A run that fails keeps its record, logs and folders.
+
+## The fourth hundred
+
+358 tests, 100 runs each, twenty at a time on 8-core machines, at `3465152`.
+
+| Failed | Test | Why |
+|---|---|---|
+| 8 | Repair fetches each byte once | A spare that refilled before its first housekeeping was sent [padding](first-copies-first.md). Our first cure, looking at each have-list, changed nothing. |
+| 6 | A full roster fits a gateway | The roster held each retraction [twice](threads-and-memory.md). |
+| 1 | An object rots before it is sent | The test was wrong, by our reading. It could write its rot to the file's staged name, just after that had gone. |
+| 1 | Marks that confirm a guess | The test was wrong, by our reading. It counted an empty part as a row. |
+
+Neither of the last two was reproduced. Someone who had not written those changes read them, and found the tests as strict as before.

@@ -39,3 +39,9 @@ does not wait in the queue, and a made-up claim has no answer to it. No question
 archive has answered a ping that was sent ten seconds later, on the same ordered connection.
 
 The price: an archive that has a batch, and leaves every request for it unanswered, is asked last but is not discounted. It could already do that by sending a byte now and then.
+
+## A third copy that nobody asked to sign
+
+With five slow archives, three had the object for 18 s before its gateway was told. One had fetched it from a partner, while the relay waited for a push to another.
+A relay now asks any archive that claims the batch, however many pushes are pending. That alone sent one archive the object 1.9 times, since the push was then withdrawn,
+and a fetch began it again. So a push of more than 1 MiB that is on time is left to finish.
