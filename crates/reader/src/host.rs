@@ -101,7 +101,8 @@ pub trait KeyStore: Member {
     fn envelopes_digest(&self) -> [u8; 32];
     /// Stores envelopes, and sends the new ones to the archives.
     fn add_envelopes(&self, envelopes: &[Note]) -> Result<()>;
-    /// Adds a generation, and grants it to every analyst. A failure is the host's to report.
+    /// Adds a generation, and grants it to every analyst. The host reports a failure as `keys_stuck`
+    /// about "minting", which the reader ends if another admin mints.
     fn mint(&self) -> BoxFuture<'_, ()>;
     /// Sends rewraps to one archive, which passes them on.
     fn send_rewraps(&self, archive: MachineId, rewraps: &[Note]);

@@ -30,6 +30,11 @@ impl KeyDuties {
                 turn = Turn::default();
                 self.store.mint().await;
             }
+            // A generation in the roster is not enough: a failed mint may have left one whose envelopes are not stored.
+            let has_key = roster.current_generation().and_then(|current| self.keyring.key(current)).is_some();
+            if has_key && !is_wanted {
+                self.store.alerts().clear_about(Fault::KeysStuck, "minting");
+            }
         }
     }
 
@@ -45,6 +50,9 @@ impl KeyDuties {
             if turn.has_come(!grants.is_empty(), TURN + self.wait(&roster)) {
                 (turn, seen) = (Turn::default(), None);
                 self.grant(&roster, &grants);
+            }
+            if grants.is_empty() {
+                self.store.alerts().clear_about(Fault::KeysStuck, "granting");
             }
         }
     }

@@ -55,7 +55,7 @@ impl Keyring {
         }
     }
 
-    fn key(&self, generation: GenerationId) -> Option<OpeningKey> {
+    pub fn key(&self, generation: GenerationId) -> Option<OpeningKey> {
         self.keys.read().get(&generation).cloned()
     }
 
