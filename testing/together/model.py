@@ -35,6 +35,8 @@ class Station:
     abandoned: set = field(default_factory=set)
     # Whether every analyst has just accepted their loss, so that no listing may warn of it.
     is_written_off: bool = False
+    # Whether an object has ever rotted on its gateway.
+    has_rotted: bool = False
 
     def all_writes(self):
         return [write for writes in self.writes.values() for write in writes]

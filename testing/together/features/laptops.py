@@ -3,6 +3,7 @@
 from ..model import Known
 from ..story import only_if
 from .feature import Feature, step
+from .rot import has_yet_to_accept_losses
 
 
 class Laptops(Feature):
@@ -52,6 +53,7 @@ class Laptops(Feature):
         laptop.use_proxy_and_serve_s3()
         mesh.spread_roster(mesh.admin)
         mesh.analysts.append(laptop)
+        has_yet_to_accept_losses(mesh, laptop)
         laptop.start()
         mesh.sync(laptop)
         mesh.await_all_archives(laptop)

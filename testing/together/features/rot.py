@@ -41,20 +41,28 @@ class Rot(Feature):
         gateway.start()
         write_something(mesh, gateway, dice)
         mesh.causes.add(ROTTED)
-        gateway.station.was_written_off = True
         mesh.alerts.add("saved_lost")
         mesh.set_link(gateway, "up")
         if not gateway.ask("sync", "--timeout", "25s").code or "saved_lost" not in gateway.alerts():
             raise Failure("no alert", f"{gateway.name} has lost {lost}")
         gateway.must("write-off")
         put_one(mesh, gateway, PUT_NAMES[1], mesh.contents(dice), "--wait")
+        gateway.station.has_rotted = True
         for analyst in mesh.analysts:
-            analyst.troubles["rot"] = lambda analyst=analyst: self._accept(analyst)
+            has_yet_to_accept_losses(mesh, analyst)
 
-    def _accept(self, analyst):
-        self.mesh.sync(analyst)
-        self.mesh.await_all_archives(analyst)
-        analyst.must("write-off")
+
+def has_yet_to_accept_losses(mesh, analyst):
+    """Each laptop keeps its own write-offs, so one that is new or wiped has to make them again."""
+    if any(station.has_rotted for station in mesh.stations):
+        mesh.causes.add(ROTTED)
+        analyst.troubles["rot"] = lambda: _accept(mesh, analyst)
+
+
+def _accept(mesh, analyst):
+    mesh.sync(analyst)
+    mesh.await_all_archives(analyst)
+    analyst.must("write-off")
 
 
 def _flip_a_bit(path, share):
