@@ -11,7 +11,8 @@ tools=$(pwd -P)
 [ -e env ] && [ $# = 0 ] && exit
 
 python3 -m venv venv
-venv/bin/pip install --quiet --disable-pip-version-check ziglang==0.17.1 cargo-zigbuild==0.25.1 hatchling==1.33.0
+# Later Zigs put their own allocator in the place of musl's. With that one, an archive's memory grows for as long as it serves.
+venv/bin/pip install --quiet --disable-pip-version-check ziglang==0.15.2 cargo-zigbuild==0.25.1 hatchling==1.33.0
 cat >env.new <<END
 export PATH="$tools/venv/bin:\$PATH"
 export ZIG_GLOBAL_CACHE_DIR="$tools/zig" ZIG_LOCAL_CACHE_DIR="$tools/zig" CARGO_ZIGBUILD_CACHE_DIR="$tools/zig"
