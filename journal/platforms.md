@@ -40,6 +40,24 @@ Abort is bearable because nothing catches a panic in order to go on, and a folde
 Zig compiles the C and links for every target, and comes from PyPI. The first wheels installed a program called `blindmesh-x86_64`;
 `test_packages.py` caught that.
 
+## The linker's allocator
+
+A later run of the test of 4 GiB failed: the armv7 archive could not allocate 1.6 MB as it began to serve the object. I took the static programs to have musl's
+allocator, but Zig 0.17 links its own. That one keeps a list of free blocks for each thread and never gives a small block back, which suits
+badly an archive that reads on one thread and sends on another. Every other test of memory uses glibc, so none had met it.
+
+| An archive's memory, MB | Zig 0.17.1 | Zig 0.15.2, which has musl's |
+|---|--:|--:|
+| x86-64, after serving 1 GB to an analyst | 118 | 34 |
+| x86-64, after serving 4 GiB to a slower archive | 698, and still growing | 18 |
+| armv7 under qemu, with qemu's own 40 or so, after 40 s of serving an analyst | 210, and still growing | 90 |
+
+Each is one run, on tmpfs, where every read goes to another thread as it does from a cold disk, and the two columns are of different commits. So Zig is held at 0.15.2, and a test bounds a static archive's memory. An allocator of our own choosing would
+free us of the linker's, but would be one more crate in every build.
+
+The failed allocation itself was not seen again with the old program, in one shorter run. Thousands of scattered blocks of 64 kB can leave no larger gap in 32 bits of
+addresses, which would explain it, but that was not shown. The three tests of 4 GiB have not been run again since the change.
+
 ## Windows
 
 Four crates asked the system for things in their own ways. Now `platform` does, with the same items in `unix/` and `windows/`. A trait would have checked

@@ -1,7 +1,11 @@
 """One mesh of every kind of machine, through a save, a drain, a read and a removal."""
 
 import random
+import re
+import shutil
 import subprocess
+import tempfile
+from pathlib import Path
 
 from .machines import TIMEOUT_S, MeshTest, wait_until
 
@@ -73,6 +77,25 @@ class MixedMesh(MeshTest):
 
     def has_removed(self, archive, machine):
         return any(it["name"] == machine.name and it["removed"] for it in archive.json("members"))
+
+    def test_a_static_archives_memory_does_not_grow_with_what_it_serves(self):
+        """A static program has its linker's allocator, which no other test of memory meets."""
+        self.found("x86_64", ["x86_64"] * 3, ["x86_64"])
+        gateway, archive, file = self.gateways[0], self.archives[0], self.folder / "sonar.bin"
+        with file.open("wb") as zeros:
+            zeros.truncate(1000 << 20)
+        gateway.start("--no-compress")
+        gateway.run("put", "--wait", file)
+        for each in self.archives:
+            each.stop()
+
+        # tmpfs cannot say that a read would not wait, so each goes to another thread, as it does from a cold disk.
+        archive.dir = Path(shutil.move(archive.dir, self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))))
+        archive.start()
+        self.addCleanup(archive.stop)
+        subprocess.run(self.analyst.command("get", f"{gateway.name}/sonar.bin"), stdout=subprocess.DEVNULL, check=True)
+        peak_kib = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{archive.node.pid}/status").read_text())[1]
+        self.assertLess(int(peak_kib), 64 << 10)
 
     def test_a_file_system_without_locks_or_fsync_is_refused_in_plain_words(self):
         self.found("x86_64", ["x86_64"], ["x86_64", "gateway-armv7"])
