@@ -56,7 +56,9 @@ impl Roster {
         for (_, record) in statements(&view, &authors) {
             // No wildcard: a new kind of deed must say here what is left of it when its author is out.
             match record.deed() {
-                Deed::Retract { objects: named } | Deed::Restore { objects: named } => objects.extend(named),
+                Deed::Retract { objects: named } | Deed::Restore { objects: named } => {
+                    objects.extend(named.iter())
+                }
                 Deed::Vouch { trusted } => producers.extend(trusted.iter().map(|trust| trust.machine)),
                 Deed::Remove { targets } => producers.extend(targets.iter().map(|trust| trust.machine)),
                 Deed::Allow { producers, .. } => {
@@ -83,7 +85,10 @@ impl Roster {
             }
         }
         for machine in &producers - &admins {
-            let change = TrustChange { with: with.trusted(machine), without: without.trusted(machine) };
+            let change = TrustChange {
+                with: with.trusted(view.graph, machine),
+                without: without.trusted(view.graph, machine),
+            };
             if self.standing(machine) != Standing::Member && change.with != change.without {
                 deeds.trust.insert(machine, change);
             }
