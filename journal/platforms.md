@@ -56,7 +56,8 @@ Each is one run, on tmpfs, where every read goes to another thread as it does fr
 free us of the linker's, but would be one more crate in every build.
 
 The failed allocation itself was not seen again with the old program, in one shorter run. Thousands of scattered blocks of 64 kB can leave no larger gap in 32 bits of
-addresses, which would explain it, but that was not shown. The three tests of 4 GiB have not been run again since the change.
+addresses, which would explain it, but that was not shown. With musl's, an armv7 archive took 4 GiB and served it all to an x86-64 analyst, and stayed under 100 MB.
+The three tests of 4 GiB, whose gateway and analyst are armv7 too, have not been run since the change.
 
 ## Windows
 
