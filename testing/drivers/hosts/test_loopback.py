@@ -85,7 +85,11 @@ class LoopbackTest(unittest.TestCase):
         self.crash(lost)
         self.launch("restart", crashed)
         self.assertIn(b"restarted", self.running[crashed].stdout.readline())
-        side_by_side(lambda host: subprocess.run(self.on_host("survey", host), check=True), self.running)
+        # A gateway's count includes what only a dark archive has claimed, so it does not show that the rest have
+        # caught up. Its digest is as of its last sync, which must therefore come after they have.
+        for hosts in (ARCHIVE_HOSTS, GATEWAY_HOSTS):
+            surviving = [host for host in hosts if host in self.running]
+            side_by_side(lambda host: subprocess.run(self.on_host("survey", host), check=True), surviving)
 
         judged = subprocess.run(
             self.step("judge", self.root / "records", "--lost", lost), stdout=subprocess.PIPE
