@@ -133,3 +133,7 @@ claims its own. A run that fails keeps its record, logs and folders.
 | 1 | Marks that confirm a guess | The test was wrong, by our reading. It counted an empty part as a row. |
 
 Neither of the last two was reproduced. Someone who had not written those changes read them, and found the tests as strict as before.
+
+The driver for separate machines then failed 16 of 96 runs on loopback, with two digests. A gateway's count includes what only a dark archive has claimed, so the
+survey stopped syncing it too soon. It now surveys the archives first, within the same 120 s. Of 96 runs, 24 at once, none failed in that way. One did not start,
+probably because two runs had chosen the same ports.

@@ -21,6 +21,7 @@ HERE = Path(__file__).resolve().parent
 PROGRAMS = Path(os.environ.get("BLINDMESH_PROGRAMS", HERE.parents[2] / "target" / "debug"))
 ARCHIVE_HOSTS = [f"127.0.0.{n}" for n in range(10, 15)]
 GATEWAY_HOSTS = ["127.0.0.20", "127.0.0.21"]
+SETTLE_S = 120
 WORKLOAD = """
 name = "loopback"
 seed = 1
@@ -87,9 +88,11 @@ class LoopbackTest(unittest.TestCase):
         self.assertIn(b"restarted", self.running[crashed].stdout.readline())
         # A gateway's count includes what only a dark archive has claimed, so it does not show that the rest have
         # caught up. Its digest is as of its last sync, which must therefore come after they have.
+        deadline = time.monotonic() + SETTLE_S
         for hosts in (ARCHIVE_HOSTS, GATEWAY_HOSTS):
+            settle = ["--settle", max(0, int(deadline - time.monotonic()))]
             surviving = [host for host in hosts if host in self.running]
-            side_by_side(lambda host: subprocess.run(self.on_host("survey", host), check=True), surviving)
+            side_by_side(lambda host: subprocess.run(self.on_host("survey", host, *settle), check=True), surviving)
 
         judged = subprocess.run(
             self.step("judge", self.root / "records", "--lost", lost), stdout=subprocess.PIPE
