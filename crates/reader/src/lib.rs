@@ -72,7 +72,7 @@ pub use error::{Error, Hint, Result};
 pub use file::{Contents, File, Stat, Target};
 pub use flaw::Flaw;
 pub use host::{Host, KeyStore, Logs, Member, Network, Store};
-pub use keys::Rewrapped;
+pub use keys::{Rewrapped, envelope_for};
 pub use labels::Attributes;
 pub use layout::Fingerprint;
 pub use list::{Browse, Entry, Listed, Listing, Page, Version};

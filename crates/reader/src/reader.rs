@@ -100,6 +100,11 @@ impl Reader {
         pins.fetch_owed().await
     }
 
+    /// Grants the generations that other analysts lack, and returns whether there were any.
+    pub fn grant_what_is_lacking(&self) -> bool {
+        self.parts.keys.grant_now()
+    }
+
     /// Checks the whole catalog and all that is pinned, and mends them. Returns whether they were intact.
     pub async fn verify(&self) -> Result<bool> {
         let is_catalog_intact = self.parts.indexer.verify().await?;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_seal::{Heads, MAX_HEADS, MachineId, ObjectId, SealingKey, Signer};
 
 use crate::graph::Graph;
-use crate::limits::{MAX_ANALYSTS, MAX_EXTRA_TIPS, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
+use crate::limits::{MAX_ANALYSTS, MAX_EXTRA_TIPS, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS, MAX_TIPS_OF_ALL};
 use crate::record::NOTHING;
 use crate::trust::Decisions;
 use crate::{
@@ -194,7 +194,9 @@ impl Roster {
         let wanted = merged(carried.chain(trusted).filter(|trust| !trust.tips.is_empty()).collect());
 
         let mut next = self.clone();
-        let mut records = vec![next.sign(recovery, Deed::Restate { seats, trusted: tidy(wanted.clone()) })?];
+        let (mut trusted, share) = (tidy(wanted.clone()), MAX_TIPS_OF_ALL / wanted.len().max(1));
+        trusted.iter_mut().for_each(|trust| trust.tips.truncate(share.max(1)));
+        let mut records = vec![next.sign(recovery, Deed::Restate { seats, trusted })?];
         records.extend(next.vouch(recovery, next.still_untrusted(wanted))?);
         let mut lapsed = decisions.retracted(&view);
         lapsed.retain(|object| !next.is_retracted(object));

@@ -9,7 +9,7 @@ use blindmesh_seal::{
 use crate::graph::Graph;
 use crate::past::{Index, Past};
 use crate::view::View;
-use crate::{Deed, Role, Roster};
+use crate::{Deed, Record, Role, Roster, merge};
 
 pub(crate) struct Generations {
     /// The standing removals and restatements that no other one had seen. A past that includes these
@@ -123,6 +123,23 @@ impl Roster {
     fn generation_in_outage(&self, producer: MachineId) -> Option<GenerationId> {
         let is_outage = self.member(producer).is_none() || self.analysts().len() == 0;
         if is_outage { self.state().generations.deepest } else { None }
+    }
+
+    /// The same roster, less the generations that only other generations have seen. The mesh's first always stays: every
+    /// analyst is granted it in its ticket.
+    pub fn without_latest_generations(&self) -> Self {
+        let (graph, first) = (self.graph(), self.generations().next().map(|(id, _)| id));
+        let stays = |it: &Record| !matches!(it.deed(), Deed::Generation { .. }) || Some(it.id()) == first;
+        let kept = graph.closure(graph.records().filter(|(_, it)| stays(it)).map(|(index, _)| index));
+        if kept.len() == self.record_count() {
+            return self.clone();
+        }
+        let records = graph.records().filter(|&(index, _)| kept.contains(index));
+        let records: Vec<_> = records.map(|(_, record)| record.clone()).collect();
+        // Only a flood can make a part of a roster one that would be refused, and nothing is published under that.
+        merge::with(self.mesh(), Graph::default(), &records)
+            .and_then(|graph| Self::of(self.mesh(), graph))
+            .unwrap_or_else(|_| self.clone())
     }
 
     /// Every generation, usable or not, with its public half.

@@ -30,6 +30,9 @@ pub const DEFAULT_MONTHLY_BYTES: u64 = 100_000_000_000;
 /// The most runs of one producer that one record can trust. It keeps a removal small on a radio link.
 pub const MAX_TIPS: usize = 128;
 
+/// The most runs that a restatement's own record trusts, unless it takes more to give each machine one.
+pub const MAX_TIPS_OF_ALL: usize = 1024;
+
 /// The most runs that a restatement vouches for, beyond those in its own record. A thief can make any
 /// number, and they must not take the room that the repair needs.
 pub const MAX_EXTRA_TIPS: usize = 16_384;

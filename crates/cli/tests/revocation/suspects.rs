@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::SystemTime;
 
-use blindmesh_lab::harness::{Node, Result, Role, State};
+use blindmesh_lab::harness::{Node, Result, Role, State, copy_folder};
 
 use crate::mesh::*;
 
@@ -114,5 +114,57 @@ fn a_retraction_hides_an_object_from_every_reader_by_name_until_it_is_undone() -
     admin.output(admin.command(["retract", "--undo", "gateway-0/level"]))?;
     mesh.await_roster_of("analyst-0", "analyst-1")?;
     assert_eq!(reader.get("gateway-0/level")?, b"142");
+    Ok(())
+}
+
+/// A gateway is removed with all its history trusted, and then only the admin's laptop lists its last batches.
+fn with_last_batches_lost(count: usize) -> Result<(Mesh, Written)> {
+    let mesh = Mesh::running(1, 3, 2)?;
+    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    let replicated = publish(gateway, "replicated")?;
+    mesh["analyst-1"].stop();
+    mesh["archive-2"].stop();
+    let image = mesh.root().join("image");
+    copy_folder(&mesh["archive-2"].data_dir(), &image)?;
+    mesh["archive-2"].start()?;
+    for number in 0..count {
+        publish(gateway, &format!("last-{number}"))?;
+    }
+    admin.remove("gateway-0", &["--sync-timeout=60s"])?;
+    admin.stop();
+    for archive in mesh.of(Role::Archive) {
+        archive.stop();
+        std::fs::remove_dir_all(archive.data_dir())?;
+    }
+    copy_folder(&image, &mesh["archive-2"].data_dir())?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
+    Ok((mesh, replicated))
+}
+
+#[test]
+fn a_removed_gateways_history_stays_trusted_when_its_last_batch_is_lost() -> Result<()> {
+    let (mesh, replicated) = with_last_batches_lost(1)?;
+    mesh["analyst-0"].sync()?;
+    mesh["analyst-1"].sync()?;
+    assert_eq!(mesh["analyst-1"].get("gateway-0/replicated")?, replicated.plaintext);
+
+    mesh["archive-2"].stop();
+    let (folder, into) = (mesh["archive-2"].dir().to_str().unwrap(), mesh.root().join("rescued"));
+    let args = ["read", "--from", folder, "-o", into.to_str().unwrap()];
+    let rescue = with_phrase(&mesh, &mesh["analyst-1"], mesh.recovery_phrase(), &args).output()?;
+    assert_eq!(rescue.status.code(), Some(3), "{rescue:?}");
+    assert_eq!(std::fs::read(into.join("gateway-0/replicated"))?, replicated.plaintext);
+    Ok(())
+}
+
+#[test]
+fn vouching_names_the_history_that_the_archives_still_have() -> Result<()> {
+    let (mesh, replicated) = with_last_batches_lost(21)?;
+    mesh["analyst-0"].start()?;
+    mesh["analyst-0"].sync()?;
+    mesh["analyst-0"].output(mesh["analyst-0"].command(["vouch", "gateway-0", "--sync-timeout=60s"]))?;
+    mesh["analyst-1"].sync()?;
+    assert_eq!(mesh["analyst-1"].get("gateway-0/replicated")?, replicated.plaintext);
     Ok(())
 }

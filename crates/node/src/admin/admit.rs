@@ -1,6 +1,7 @@
 //! Admitting machines, and readmitting those whose admission became void.
 
-use blindmesh_roster::{Request, Role, Standing, Ticket, Trust};
+use blindmesh_roster::{Request, Role, Roster, Standing, Ticket, Trust};
+use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::{Engine, Reach};
 use serde::{Deserialize, Serialize};
 
@@ -56,17 +57,24 @@ impl Admin {
                 (Some(_), _) => return Err(AdminError::ReplacingMany.into()),
             };
             this.authority.enact(&roster)?;
-            let envelopes = this.authority.grant_all(&roster, requests.iter().map(Request::id))?;
+            let envelopes = this.authority.grant_all(requests.iter().map(Request::id))?;
+            // Only an analyst is given the secrets, so only it may be told of a generation that is held back.
+            if admission.role == Role::Analyst {
+                roster = Roster::clone(&this.driver.roster());
+            }
             let admitted = requests.iter().map(|request| request.name().to_owned()).collect();
             Ok(Admitted { admitted, ticket: Ticket { roster, envelopes }.to_string() })
         })
         .await
     }
 
-    /// Waits until the roster counts as fresh, or no archive is left that could make it so. Give it a timeout.
+    /// Waits until the roster counts as fresh, or no archive is left that could make it so, and until this laptop has the
+    /// envelopes of the archives that it has reached. Give it a timeout.
     pub async fn catch_up_on_roster(&self) {
         let is_over = |engine: &mut Engine, now| {
-            engine.has_quorum() || engine.reach(now).iter().all(|(_, reach)| *reach != Reach::Expected)
+            let is_fresh =
+                engine.has_quorum() || engine.reach(now).iter().all(|(_, reach)| *reach != Reach::Expected);
+            is_fresh && engine.archives_with_our_keys() >= engine.sources(now, None).len().min(COPIES)
         };
         while self.driver.is_started() && !self.driver.with_engine(is_over) {
             tokio::time::sleep(LOOK).await;
@@ -89,7 +97,7 @@ impl Admin {
             };
             roster.readmit(&this.cx.signer, &machines, admin)?;
             this.authority.enact(&roster)?;
-            this.authority.grant_all(&roster, machines.iter().copied())?;
+            this.authority.grant_all(machines.iter().copied())?;
             Ok(names_of(&roster, machines))
         })
         .await

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use blindmesh_roster::{Member, Record, Roster};
+use blindmesh_reader::envelope_for;
+use blindmesh_roster::{Record, Roster};
 use blindmesh_seal::{GenerationId, MachineId, MeshId, Note, OsEntropy, Signer, Subject};
 use blindmesh_unseal::OpeningKey;
 use bytes::Bytes;
@@ -38,11 +39,18 @@ impl Authority {
 
     /// A copy of the roster to sign on, if this machine has the right.
     pub(super) fn roster(&self) -> Result<Roster> {
-        let roster = self.driver.roster();
-        if !roster.is_admin(self.cx.signer.id()) {
-            return Err(AdminError::NotAdmin(self.cx.name.clone()).into());
-        }
-        Ok(Roster::clone(&roster))
+        self.check_is_admin()?;
+        Ok(self.roster_to_hand_out())
+    }
+
+    pub(super) fn check_is_admin(&self) -> Result<(), AdminError> {
+        let is_admin = self.driver.roster().is_admin(self.cx.signer.id());
+        if is_admin { Ok(()) } else { Err(AdminError::NotAdmin(self.cx.name.clone())) }
+    }
+
+    /// A record that named a generation which is held back would take it to every gateway that got the record.
+    pub(super) fn roster_to_hand_out(&self) -> Roster {
+        self.driver.with_engine(|engine, _| engine.roster_to_hand_out())
     }
 
     /// Takes all that this machine has signed on a copy of its roster, and tells its peers. It blocks until
@@ -55,14 +63,17 @@ impl Authority {
     /// Adds a generation, and grants it to every analyst and the recovery key. A failure is an alert.
     pub async fn mint(self) {
         let cx = self.cx.clone();
-        let minted = blocking(move || self.mint_on(self.roster()?, &self.cx.signer)).await;
+        let minted = blocking(move || self.mint_on(&self.roster()?, &self.cx.signer)).await;
         if let Some(generation) = cx.alerts.track_about(Fault::KeysStuck, "minting", minted) {
             tracing::info!(%generation, "minted a generation, since none was usable");
         }
     }
 
     /// Enacts what was signed on `roster`, together with a new generation.
-    pub(super) fn mint_on(&self, mut roster: Roster, signer: &Signer) -> Result<GenerationId> {
+    pub(super) fn mint_on(&self, signed: &Roster, signer: &Signer) -> Result<GenerationId> {
+        // A plan's roster may be hours old, and the generation must be closed to whoever has been removed since.
+        let mut roster = Roster::clone(&self.driver.roster());
+        roster.absorb(signed)?;
         let (generation, envelopes) = mint(&mut roster, signer)?;
         // The secret first: after a crash in between, gateways would seal to a key that nobody has.
         keep_envelopes(&self.cx.folder, &roster, self.cx.signer.id(), &envelopes)?;
@@ -73,14 +84,10 @@ impl Authority {
         Ok(generation.id())
     }
 
-    /// Grants each of these machines that is an analyst every generation that this one holds.
-    pub(super) fn grant_all(
-        &self,
-        roster: &Roster,
-        machines: impl Iterator<Item = MachineId>,
-    ) -> Result<Vec<Note>> {
+    /// Grants every generation that this machine holds to each of these that is an analyst now.
+    pub(super) fn grant_all(&self, machines: impl Iterator<Item = MachineId>) -> Result<Vec<Note>> {
         let secrets = self.own_secrets()?;
-        let envelopes = grant(roster, &self.cx.signer, &secrets, machines.filter_map(|id| roster.member(id)));
+        let envelopes = grant(&self.driver.roster(), &self.cx.signer, &secrets, machines);
         self.post(&envelopes)?;
         Ok(envelopes)
     }
@@ -116,33 +123,21 @@ impl Authority {
 pub(super) fn mint(roster: &mut Roster, signer: &Signer) -> Result<(Record, Vec<Note>)> {
     let secret = OpeningKey::generate(&mut OsEntropy);
     let record = roster.mint(signer, secret.sealing_key())?;
-    let recovery = (roster.recovery_id(), roster.recovery_key());
-    let mut envelopes =
-        vec![secret.seal_envelope(signer, roster.heads(), record.id(), recovery, &mut OsEntropy)];
-    envelopes.extend(grant(roster, signer, &Secrets::from([(record.id(), secret)]), roster.analysts()));
+    let recipients = [roster.recovery_id()].into_iter().chain(roster.analysts().map(|analyst| analyst.id));
+    let envelopes = grant(roster, signer, &Secrets::from([(record.id(), secret)]), recipients);
     Ok((record, envelopes))
 }
 
-/// An envelope of each secret for each of the machines that is an analyst.
-pub(super) fn grant<'a>(
+/// An envelope of each secret for each of the recipients that may have it.
+pub(super) fn grant(
     roster: &Roster,
     signer: &Signer,
     secrets: &Secrets,
-    machines: impl Iterator<Item = &'a Member>,
+    recipients: impl Iterator<Item = MachineId>,
 ) -> Vec<Note> {
-    let mut envelopes = Vec::new();
-    for recipient in machines.filter_map(|machine| Some((machine.id, machine.sealing_key.as_ref()?))) {
-        for (&generation, secret) in secrets {
-            envelopes.push(secret.seal_envelope(
-                signer,
-                roster.heads(),
-                generation,
-                recipient,
-                &mut OsEntropy,
-            ));
-        }
-    }
-    envelopes
+    let all_for =
+        |to| secrets.iter().filter_map(move |(&id, key)| envelope_for(to, (id, key), roster, signer));
+    recipients.flat_map(all_for).collect()
 }
 
 /// What opens, among the envelopes addressed to `holder`. Any of them may be garbage.

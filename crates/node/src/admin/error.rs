@@ -7,7 +7,7 @@ use blindmesh_seal::{BatchId, ObjectId};
 
 use super::Unclear;
 
-/// Why an act of administration was refused. Nothing has changed after any of these.
+/// Why an act of administration was refused. Nothing has changed after any of these, unless it says so.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum AdminError {
@@ -40,15 +40,21 @@ pub enum AdminError {
     )]
     TooFewCopies(u64),
     #[error(
-        "no archive can be reached, so copies cannot be counted, and these could have all three: remove at most two, or add --force"
+        "those archives cannot be reached, so their copies cannot be counted, and with any that were removed before they could have all three: reach them first, or add --force"
     )]
     UncountedCopies,
+    #[error("{} were removed, but not the rest: {why}", removed.join(", "))]
+    PartlyRemoved { removed: Vec<String>, why: Box<AdminError> },
     #[error("no gateway or archive owes its place to that admin alone, so there is nothing to remove")]
     NothingLeft,
     #[error("only one gateway can replace another: admit it on its own")]
     ReplacingMany,
     #[error("{0} is out of the mesh, and only `blindmesh readmit` or a restatement can bring it back")]
     NotKeepable(MachineName),
+    #[error(
+        "{0} was put out of the mesh while you were asked, so nothing was changed: see `blindmesh members`"
+    )]
+    WentMeanwhile(String),
     #[error(
         "{0} is already removed: to trust less of it, add --trust-before; to trust more, run `blindmesh vouch`"
     )]

@@ -49,11 +49,19 @@ impl Admin {
     pub async fn keep(&self, plan: KeepingPlan) -> Result<Vec<String>> {
         self.run(move |this| {
             let KeepingPlan { outline, mut roster, admitted_again, given_names } = plan;
+            this.authority.check_is_admin()?;
+            let now = this.driver.roster();
+            let has_gone =
+                |id| now.standing(id) != Standing::Member && now.standing(id) != roster.standing(id);
+            if let Some(gone) = outline.iter().find(|machine| has_gone(machine.id)) {
+                return Err(AdminError::WentMeanwhile(gone.name.clone()).into());
+            }
+            // Signed on the roster that the operator was shown, so that it overrules no removal that they were not.
             roster.keep(&this.cx.signer, &admitted_again)?;
             roster.settle(&this.cx.signer, &given_names)?;
             this.authority.enact(&roster)?;
             let is_analyst = |machine: &&Described| machine.role == Role::Analyst;
-            this.authority.grant_all(&roster, outline.iter().filter(is_analyst).map(|machine| machine.id))?;
+            this.authority.grant_all(outline.iter().filter(is_analyst).map(|machine| machine.id))?;
             Ok(names_of(&roster, outline.iter().map(|machine| machine.id)))
         })
         .await

@@ -5,10 +5,12 @@
 
 pub(crate) mod admit;
 pub(crate) mod authority;
+mod copies;
 mod deeds;
 mod enrol;
 mod error;
 mod keep;
+mod landmarks;
 mod log;
 mod recover;
 mod remove;
@@ -92,6 +94,8 @@ impl Admin {
         mut roster: Roster,
         change: impl FnOnce(&mut Roster, &Signer) -> Result<T, blindmesh_roster::Error>,
     ) -> Result<()> {
+        // The copy may have been taken before a long read.
+        self.authority.check_is_admin()?;
         change(&mut roster, &self.cx.signer)?;
         self.run(move |this| this.authority.enact(&roster)).await
     }

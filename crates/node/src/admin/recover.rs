@@ -70,12 +70,12 @@ impl Admin {
 
     /// Grants this analyst the generations that it lacks. It then grants them to the others, unasked.
     fn recover_generations(&self, recovery: &RecoveryKey) -> Result<u64> {
-        let roster = self.driver.roster();
-        let me = roster.member(self.id()).ok_or(Error::Removed)?;
         let held = self.authority.own_secrets()?;
         let mut lacking = self.authority.secrets_of(recovery.id(), recovery.opening_key())?;
         lacking.retain(|generation, _| !held.contains_key(generation));
-        let envelopes = authority::grant(&roster, &self.cx.signer, &lacking, [me].into_iter());
+        let roster = self.driver.roster();
+        roster.member(self.id()).ok_or(Error::Removed)?;
+        let envelopes = authority::grant(&roster, &self.cx.signer, &lacking, [self.id()].into_iter());
         authority::keep_envelopes(&self.cx.folder, &roster, self.id(), &envelopes)?;
         self.authority.post(&envelopes)?;
         // The rewrap needs a usable generation, and the last admin may have left none.
@@ -84,7 +84,7 @@ impl Admin {
             .generations()
             .any(|(generation, _)| roster.is_usable_generation(generation) && is_held(generation))
         {
-            self.authority.mint_on(Roster::clone(&roster), &recovery.signer())?;
+            self.authority.mint_on(&roster, &recovery.signer())?;
         }
         Ok(lacking.len() as u64)
     }

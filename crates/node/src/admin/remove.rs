@@ -6,9 +6,8 @@ use blindmesh_roster::{Deeds, Role, Roster, Trust};
 use blindmesh_seal::{GenerationId, MachineId};
 use blindmesh_sync::limits::COPIES;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
 
-use super::{Admin, AdminError, Cutoff, DeedsOutline, Described, LOOK, Tally, describe, find_all, names_of};
+use super::{Admin, AdminError, Cutoff, DeedsOutline, Described, Tally, describe, find_all, names_of};
 use crate::{Error, Result};
 
 /// What an operator asks for.
@@ -54,6 +53,8 @@ pub struct RemovalPlan {
     whom: blindmesh_roster::RemovalPlan,
     trusted: Vec<Trust>,
     kept_deeds: Option<Deeds>,
+    /// How long its checks may wait. A removal that is forced has none.
+    checks_within: Option<Duration>,
 }
 
 /// The outcome of a removal.
@@ -84,8 +85,7 @@ impl Admin {
             return Err(name.map_or(AdminError::NothingLeft, AdminError::AlreadyRemoved).into());
         }
         if !removal.force {
-            check_what_is_left(&roster, &leaving)?;
-            self.check_copies(&roster, &leaving, removal.timeout).await?;
+            self.check_removal(&leaving, 0, removal.timeout).await?;
         }
 
         let deeds = roster.deeds_of(&admins);
@@ -105,6 +105,7 @@ impl Admin {
             tallies.push(self.tally(machine, &tips).await);
             trusted.push(Trust { machine, tips });
         }
+        self.add_landmarks(&mut trusted);
         let dependants = tallies.split_off(targets.len());
         let staying =
             describe(&roster, whom.staying.clone()).into_iter().map(|it| (it.role, it.name)).collect();
@@ -113,44 +114,25 @@ impl Admin {
         let kept_deeds = removal.keep_deeds.then(|| deeds.clone());
         let deeds = self.outline_deeds(&roster, &deeds, removal.keep_deeds).await?;
         let outline = RemovalOutline { targets: tallies, dependants, staying, machines, deeds };
-        Ok(RemovalPlan { outline, roster, whom, trusted, kept_deeds })
+        let checks_within = (!removal.force).then_some(removal.timeout);
+        Ok(RemovalPlan { outline, roster, whom, trusted, kept_deeds, checks_within })
     }
 
-    /// Refuses to take an object below three copies. New objects always have few for a moment, so only those
-    /// count that were at risk when it began, and still are after `timeout`.
-    async fn check_copies(&self, roster: &Roster, leaving: &[MachineId], timeout: Duration) -> Result<()> {
-        let archives: Vec<_> =
-            roster.archives().map(|archive| archive.id).filter(|id| leaving.contains(id)).collect();
-        if archives.is_empty() {
-            return Ok(());
-        }
-        let count = || self.driver.with_engine(|engine, now| engine.resting_on(now, &archives));
-        let Some(mut at_risk) = count() else {
-            return if archives.len() < COPIES { Ok(()) } else { Err(AdminError::UncountedCopies.into()) };
-        };
-        let deadline = Instant::now() + timeout;
-        while !at_risk.is_empty() && Instant::now() < deadline {
-            sleep(10 * LOOK).await;
-            let Some(now) = count() else { break };
-            for (producer, positions) in &mut at_risk {
-                *positions = now
-                    .get(producer)
-                    .map(|still| positions.intersection(still).collect())
-                    .unwrap_or_default();
+    /// Checks the plan again, signs it, and mints the generation that comes with it.
+    pub async fn remove(&self, mut plan: RemovalPlan) -> Result<Removed> {
+        let removed = names_of(&plan.roster, plan.leaving());
+        if let Some(timeout) = plan.checks_within {
+            let mut gone = Vec::new();
+            while let Some(pair) = self.next_to_retire(&plan, &gone, timeout).await? {
+                let trusted = plan.trusted.extract_if(.., |trust| pair.contains(&trust.machine)).collect();
+                plan.roster.remove(&self.cx.signer, trusted)?;
+                let signed = plan.roster.clone();
+                self.run(move |this| this.authority.mint_on(&signed, &this.cx.signer)).await?;
+                gone.extend(pair);
             }
-            at_risk.retain(|_, positions| !positions.is_empty());
         }
-        match at_risk.values().flat_map(|positions| positions.iter()).map(|it| it.end - it.start).sum() {
-            0 => Ok(()),
-            objects => Err(AdminError::TooFewCopies(objects).into()),
-        }
-    }
-
-    /// Signs the removal, and mints the generation that comes with it.
-    pub async fn remove(&self, plan: RemovalPlan) -> Result<Removed> {
         self.run(move |this| {
             let RemovalPlan { mut roster, whom, trusted, kept_deeds, .. } = plan;
-            let removed = names_of(&roster, trusted.iter().map(|trust| trust.machine));
             // Signed on the roster that the operator was shown. Whomever a thief has admitted
             // since is then unseen, and so void.
             roster.remove_as_planned(&this.cx.signer, &whom, trusted)?;
@@ -160,7 +142,7 @@ impl Admin {
             roster.absorb(&this.driver.roster())?;
             // Both records travel together, so that no gateway is left without a generation in between.
             let generation = if roster.is_admin(this.id()) {
-                Some(this.authority.mint_on(roster, &this.cx.signer)?)
+                Some(this.authority.mint_on(&roster, &this.cx.signer)?)
             } else {
                 this.authority.enact(&roster)?;
                 None
@@ -169,15 +151,29 @@ impl Admin {
         })
         .await
     }
+
+    /// Checks what is left of a plan, and gives the archives that must go before the rest of it, if any must.
+    ///
+    /// An upload can land on three archives just after any count. So fewer than that go at once, and it keeps a holder.
+    async fn next_to_retire(
+        &self,
+        plan: &RemovalPlan,
+        gone: &[MachineId],
+        timeout: Duration,
+    ) -> Result<Option<Vec<MachineId>>> {
+        let archives = match self.check_removal(&plan.leaving(), gone.len(), timeout).await {
+            Err(Error::Admin(why)) if !gone.is_empty() => {
+                let removed = names_of(&plan.roster, gone.iter().copied());
+                return Err(AdminError::PartlyRemoved { removed, why: Box::new(why) }.into());
+            }
+            checked => checked?,
+        };
+        Ok((archives.len() >= COPIES).then(|| archives[..COPIES - 1].to_vec()))
+    }
 }
 
-fn check_what_is_left(roster: &Roster, leaving: &[MachineId]) -> Result<(), AdminError> {
-    if roster.analysts().all(|analyst| !analyst.admin || leaving.contains(&analyst.id)) {
-        return Err(AdminError::LastAdmin);
+impl RemovalPlan {
+    fn leaving(&self) -> Vec<MachineId> {
+        self.trusted.iter().map(|trust| trust.machine).collect()
     }
-    let left = roster.archives().filter(|archive| !leaving.contains(&archive.id)).count();
-    if left < roster.archives().len() && left < COPIES {
-        return Err(AdminError::TooFewArchives(left));
-    }
-    Ok(())
 }

@@ -71,7 +71,7 @@ impl Admin {
         asked: &Restatement,
     ) -> Result<RestatementPlan> {
         self.check_recovery(&recovery)?;
-        let roster = Roster::clone(&self.driver.roster());
+        let roster = self.authority.roster_to_hand_out();
         let without = find_all(&roster, &asked.without)?;
         let keep = [find_all(&roster, &asked.keep)?, vec![self.id()]].concat();
         if let Some(&both) = without.iter().find(|machine| keep.contains(machine)) {
@@ -100,6 +100,7 @@ impl Admin {
             deeds: self.outline_deeds(&roster, &deeds, asked.keep_deeds).await?,
             ..outline(&roster, stay)
         };
+        self.add_landmarks(&mut trusted);
         let kept_deeds = asked.keep_deeds.then_some(deeds);
         Ok(RestatementPlan { outline, recovery, roster, whom, trusted, kept_deeds })
     }
@@ -113,7 +114,7 @@ impl Admin {
             if let Some(deeds) = kept_deeds {
                 roster.adopt(&signer, &deeds)?;
             }
-            let generation = this.authority.mint_on(roster, &signer)?;
+            let generation = this.authority.mint_on(&roster, &signer)?;
             Ok(Restated { members: this.driver.roster().members().count(), generation })
         })
         .await

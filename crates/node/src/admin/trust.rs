@@ -1,5 +1,7 @@
 //! Choosing which batches of a machine to trust, and vouching for those of one that is out.
 
+use std::time::Duration;
+
 use blindmesh_reader::SuspectFiles;
 use blindmesh_roster::{Deeds, Roster, Tip, Trust};
 use blindmesh_seal::{BatchId, MachineId, ObjectId};
@@ -46,15 +48,17 @@ pub struct Tally {
 
 impl Admin {
     /// Trusts batches of a machine that is out, so that their objects can be read by name again.
-    pub async fn vouch(&self, name: &str, cutoff: &Cutoff) -> Result<Tally> {
+    pub async fn vouch(&self, name: &str, cutoff: &Cutoff, timeout: Duration) -> Result<Tally> {
         let roster = self.authority.roster()?;
         let machine = roster.identify(name)?;
         if roster.trusted(machine).is_none() {
             return Err(AdminError::StillMember(name.to_owned()).into());
         }
         // Even a run that is trusted already is signed for, since that may rest on another admin's word.
-        let tips = self.tips(machine, cutoff).await?;
-        self.sign(roster, |roster, signer| roster.vouch(signer, vec![Trust { machine, tips }])).await?;
+        let mut trusted = vec![Trust { machine, tips: self.tips(machine, cutoff).await? }];
+        self.hear_from(&Vec::from_iter(roster.archives().map(|archive| archive.id)), timeout).await;
+        self.add_landmarks(&mut trusted);
+        self.sign(roster, |roster, signer| roster.vouch(signer, trusted)).await?;
         Ok(self.tally(machine, &self.driver.roster().trusted(machine).unwrap_or_default()).await)
     }
 

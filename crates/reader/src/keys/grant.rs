@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{GenerationId, MachineId, Note, OsEntropy, SealingKey, Subject};
+use blindmesh_seal::{GenerationId, MachineId, Note, OsEntropy, Signer, Subject};
 use blindmesh_sync::Fault;
 use blindmesh_unseal::OpeningKey;
 
@@ -14,7 +14,26 @@ use super::{TURN, Turn};
 struct Grant {
     generation: GenerationId,
     secret: OpeningKey,
-    recipient: (MachineId, SealingKey),
+    recipient: MachineId,
+}
+
+/// Seals a generation's secret to an analyst, or to the recovery key. Nothing else makes an envelope.
+///
+/// `None` unless the roster has both that generation and that member. A roster with the generation has its whole past,
+/// so however old the caller's is, it cannot grant a generation to a machine that was removed before it.
+pub fn envelope_for(
+    recipient: MachineId,
+    (generation, secret): (GenerationId, &OpeningKey),
+    roster: &Roster,
+    signer: &Signer,
+) -> Option<Note> {
+    roster.generation_key(generation)?;
+    let key = if recipient == roster.recovery_id() {
+        roster.recovery_key()
+    } else {
+        roster.member(recipient)?.sealing_key.as_ref()?
+    };
+    Some(secret.seal_envelope(signer, roster.heads(), generation, (recipient, key), &mut OsEntropy))
 }
 
 impl KeyDuties {
@@ -49,12 +68,18 @@ impl KeyDuties {
             }
             if turn.has_come(!grants.is_empty(), TURN + self.wait(&roster)) {
                 (turn, seen) = (Turn::default(), None);
-                self.grant(&roster, &grants);
+                self.grant(&grants);
             }
             if grants.is_empty() {
                 self.store.alerts().clear_about(Fault::KeysStuck, "granting");
             }
         }
+    }
+
+    /// For a laptop that runs only to sync, and so is gone before its turn comes. Returns whether it granted any.
+    pub fn grant_now(&self) -> bool {
+        let grants = self.missing_grants(&self.store.roster());
+        !grants.is_empty() && self.grant(&grants)
     }
 
     /// An envelope from a machine that is out counts for nothing: only its recipient can tell if it is garbage.
@@ -68,31 +93,25 @@ impl KeyDuties {
             envelopes.iter().filter(is_trusted).map(|note| (note.generation(), note.subject())).collect();
         let mut grants = Vec::new();
         for (generation, secret) in self.keyring.keys() {
-            let analysts =
-                roster.analysts().filter_map(|analyst| Some((analyst.id, analyst.sealing_key.as_ref()?)));
-            for (recipient, key) in analysts.chain([(roster.recovery_id(), roster.recovery_key())]) {
-                if !granted.contains(&(generation, Subject::Envelope { recipient }))
-                    && roster.contains(&generation)
-                {
-                    grants.push(Grant {
-                        generation,
-                        secret: secret.clone(),
-                        recipient: (recipient, key.clone()),
-                    });
+            for recipient in roster.analysts().map(|analyst| analyst.id).chain([roster.recovery_id()]) {
+                if !granted.contains(&(generation, Subject::Envelope { recipient })) {
+                    grants.push(Grant { generation, secret: secret.clone(), recipient });
                 }
             }
         }
         grants
     }
 
-    fn grant(&self, roster: &Roster, grants: &[Grant]) {
-        let seal = |Grant { generation, secret, recipient: (id, key) }: &Grant| {
-            secret.seal_envelope(&self.signer, roster.heads(), *generation, (*id, key), &mut OsEntropy)
-        };
-        let envelopes: Vec<_> = grants.iter().map(seal).collect();
+    fn grant(&self, grants: &[Grant]) -> bool {
+        let roster = self.store.roster();
+        let seal =
+            |it: &Grant| envelope_for(it.recipient, (it.generation, &it.secret), &roster, &self.signer);
+        let envelopes: Vec<_> = grants.iter().filter_map(seal).collect();
         let added = self.store.add_envelopes(&envelopes);
-        if self.store.alerts().track_about(Fault::KeysStuck, "granting", added).is_some() {
+        let is_stored = self.store.alerts().track_about(Fault::KeysStuck, "granting", added).is_some();
+        if is_stored {
             tracing::info!(envelopes = envelopes.len(), "granted generations to those who lacked them");
         }
+        is_stored
     }
 }

@@ -15,6 +15,7 @@ use blindmesh_roster::Roster;
 use blindmesh_seal::Signer;
 use tokio::time::{Instant, sleep};
 
+pub use self::grant::envelope_for;
 pub(crate) use self::keyring::{Keyring, Shut};
 pub use self::rewrap::Rewrapped;
 use crate::hedge::Hedger;

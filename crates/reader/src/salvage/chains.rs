@@ -6,7 +6,7 @@ use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, EraId, MachineId};
 use blindmesh_store::Run;
 
-use crate::whole::{Fate, Hole, doubts_about, holes_of_log};
+use crate::whole::{Fate, Hole, doubts_about, holes_of_log, holes_short_of_trust};
 use crate::{Absence, Absent, Doubt, Doubts, Result};
 
 /// What has been seen of each producer's log. It grows with the runs, and not with the batches.
@@ -55,12 +55,16 @@ impl Chains {
     }
 
     /// A folder cannot tell backlog that was still on its gateway from batches that this archive lacks or has lost.
-    pub fn doubts(self, roster: &Roster, last_era: impl Fn(&Run) -> Option<EraId>) -> Doubts {
+    pub fn doubts(mut self, roster: &Roster, last_era: impl Fn(&Run) -> Option<EraId>) -> Doubts {
         let why = |hole: &Hole| if hole.fate == Fate::Lost { Absence::Lost } else { Absence::NotInFolder };
         let mut doubts = Doubts::from_iter((self.damaged > 0).then_some(Doubt::Damaged(self.damaged)));
+        for machine in roster.machines() {
+            self.runs.entry(machine.id).or_default();
+        }
         for (producer, mut runs) in self.runs {
             runs.sort_unstable();
-            let holes = holes_of_log(&runs, roster.member(producer).is_none(), &last_era);
+            let mut holes = holes_of_log(&runs, roster.member(producer).is_none(), &last_era);
+            holes.extend(holes_short_of_trust(roster, producer, &runs));
             doubts.extend(doubts_about(roster, producer, &runs, &holes, why));
             let nameless = self.nameless.iter().filter(|(batch, _)| batch.producer == producer);
             let positions = nameless.flat_map(|(_, positions)| positions).map(|&at| at..at + 1);

@@ -238,8 +238,8 @@ impl Salvage {
                     if batch.producer() != machine.id || batch.end() <= tip.start {
                         break;
                     }
-                    trusted.insert(batch.id());
-                    next = batch.prev();
+                    // The tips come in order of their starts, so an earlier walk went at least as far back.
+                    next = if trusted.insert(batch.id()) { batch.prev() } else { None };
                 }
             }
         }

@@ -84,6 +84,24 @@ pub(crate) fn holes_of_log(
     holes
 }
 
+/// Where a record trusts more of a machine that is out than these runs reach.
+pub(crate) fn holes_short_of_trust(roster: &Roster, producer: MachineId, runs: &[Run]) -> Vec<Hole> {
+    let mut missing = BTreeMap::new();
+    for tip in roster.trusted(producer).into_iter().flatten() {
+        let ends = runs.iter().filter(|run| run.start < tip.end).map(|run| run.end);
+        let reached = ends.max().unwrap_or(0).max(tip.start);
+        if reached < tip.end {
+            missing.entry(reached).and_modify(|end| *end = tip.end.max(*end)).or_insert(tip.end);
+        }
+    }
+    // One that a later run follows has been found as a hole already.
+    missing.retain(|_, end| {
+        !runs.iter().any(|run| run.start.checked_sub(*end).is_some_and(|gap| gap < ONE_OUTBOX))
+    });
+    let hole = |(start, end)| Hole { positions: start..end, fate: Fate::Abandoned, next_outbox: None };
+    missing.into_iter().map(hole).collect()
+}
+
 /// The positions of a producer's latest outbox, if it has had several.
 fn present_outbox(runs: &[Run], last_era: impl Fn(&Run) -> Option<EraId>) -> Option<Range<u64>> {
     let outboxes: Vec<_> = runs.chunk_by(|a, b| b.start.saturating_sub(a.end) < ONE_OUTBOX).collect();
@@ -164,6 +182,7 @@ impl Losses {
             let fate = if is_out { Fate::Abandoned } else { Fate::Lost };
             holes.push(Hole { positions: end..end + 1, fate, next_outbox: None });
         }
+        holes.extend(holes_short_of_trust(&self.logs.roster(), producer, &runs));
         (runs, holes)
     }
 

@@ -28,7 +28,7 @@ use tokio::time::timeout;
 pub use self::doubt::{Absence, Absent, Doubt, Doubts};
 use self::fetch::Fetcher;
 use self::holes::Losses;
-pub(crate) use self::holes::{Fate, Hole, doubts_about, holes_of_log};
+pub(crate) use self::holes::{Fate, Hole, doubts_about, holes_of_log, holes_short_of_trust};
 use self::roll_call::RollCalls;
 pub(crate) use self::roll_call::is_offline;
 use crate::hedge::Hedger;

@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use blindmesh_roster::Roster;
-use blindmesh_seal::{Domain, MachineId, MeshId, Signature, Signer};
+use blindmesh_roster::{Record, Roster};
+use blindmesh_seal::{Domain, MachineId, MeshId, Note, Signature, Signer, Subject};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
@@ -31,13 +31,55 @@ pub struct Letter {
     /// Seconds since 2020, for a disk that is about to begin an era. It only improves a guess, so it is not signed.
     #[n(5)]
     pub time: Option<u32>,
+    #[n(6)]
+    enclosure: Option<Enclosure>,
+}
+
+/// The generations that a laptop leaves out of its letter's roster, for a machine that can keep their envelopes too.
+#[derive(Clone, Debug, Encode, Decode)]
+struct Enclosure {
+    /// Both are laid out as the roster is.
+    #[cbor(n(0), with = "blob")]
+    records: Bytes,
+    #[cbor(n(1), with = "blob")]
+    envelopes: Bytes,
+    /// Or whoever carries the file could take the envelopes out.
+    #[n(2)]
+    signature: Signature,
 }
 
 impl Letter {
     pub(crate) fn sign(signer: &Signer, waiting: Range<u64>, roster: &Roster, time: Option<u32>) -> Self {
         let roster = Bytes::from(roster.to_bytes());
         let signature = signer.sign(Domain::Letter, &signed_bytes(&waiting, &roster));
-        Self { mesh: signer.mesh(), author: signer.id(), waiting, roster, signature, time }
+        Self { mesh: signer.mesh(), author: signer.id(), waiting, roster, signature, time, enclosure: None }
+    }
+
+    /// Adds generations that its roster lacks, and their envelopes.
+    pub(crate) fn enclosing(self, signer: &Signer, generations: &[Record], envelopes: &[Note]) -> Self {
+        let records = framed(generations.iter().map(Record::bytes));
+        let envelopes = framed(envelopes.iter().map(Note::bytes));
+        let signature = signer.sign(Domain::Letter, &Self::enclosed_bytes(&records, &envelopes));
+        Self { enclosure: Some(Enclosure { records, envelopes, signature }), ..self }
+    }
+
+    /// Merges the enclosed generations, if a member has signed for them, and returns their envelopes.
+    pub(crate) fn open_enclosure(&self, roster: &mut Roster) -> Option<Vec<Note>> {
+        let Enclosure { records, envelopes, signature } = self.enclosure.as_ref()?;
+        roster.member(self.author)?;
+        signature
+            .verify(self.mesh, self.author, Domain::Letter, &Self::enclosed_bytes(records, envelopes))
+            .ok()?;
+        roster.merge(&unframed(records), true).ok()?;
+        let notes = unframed(envelopes).into_iter().filter_map(|bytes| Note::verify(self.mesh, bytes).ok());
+        let is_envelope = |note: &Note| matches!(note.subject(), Subject::Envelope { .. });
+        Some(notes.filter(|note| is_envelope(note) && roster.may_sign(note)).collect())
+    }
+
+    /// As a letter, these bytes would say that nothing waits, and have no roster.
+    fn enclosed_bytes(records: &[u8], envelopes: &[u8]) -> Vec<u8> {
+        let hash = |bytes| *blake3::hash(bytes).as_bytes();
+        signed_bytes(&(0..0), [[0; 32], hash(records), hash(envelopes)].as_flattened())
     }
 
     /// Merges as much of its roster as an admin who is still a member stands behind.
@@ -45,7 +87,7 @@ impl Letter {
         if self.mesh != roster.mesh() {
             return Err(Rejection::OtherMesh);
         }
-        let records: Vec<_> = Roster::split_bytes(&self.roster).map(|it| self.roster.slice_ref(it)).collect();
+        let records = unframed(&self.roster);
         // An author that is new to us is admitted by what the first pass takes, and vouches in the second.
         for _ in 0..2 {
             let from_member = roster.member(self.author).is_some() && self.is_signed();
@@ -63,4 +105,14 @@ impl Letter {
 
 fn signed_bytes(waiting: &Range<u64>, roster: &[u8]) -> Vec<u8> {
     [&waiting.start.to_le_bytes(), &waiting.end.to_le_bytes(), roster].concat()
+}
+
+fn framed<'a>(items: impl Iterator<Item = &'a Bytes>) -> Bytes {
+    let length =
+        |item: &Bytes| u32::try_from(item.len()).expect("records and notes are bounded").to_le_bytes();
+    items.flat_map(|item| [&length(item)[..], item].concat()).collect()
+}
+
+fn unframed(file: &Bytes) -> Vec<Bytes> {
+    Roster::split_bytes(file).map(|item| file.slice_ref(item)).collect()
 }

@@ -1,24 +1,46 @@
 //! The routes for a courier's files: out of the publisher, and into it or the holder.
 
+use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, BatchId};
 use blindmesh_store::{Bodies, Cut, CutBodies, OutboxCursor};
 
 use super::{Engine, Side};
 use crate::courier::{CheckedParcel, Letter, Parcel, Rejection, Underway, check_receipts};
+use crate::limits::EARLY_ENVELOPE_BYTES;
 use crate::{Now, Receipt};
 
 impl Engine {
     /// This machine's letter.
-    pub fn letter(&self) -> Letter {
+    pub fn letter(&mut self) -> Letter {
         // A gateway's clock is the likeliest to be wrong.
         let time = if matches!(self.side, Side::Gateway { .. }) { None } else { (self.config.clock)() };
-        Letter::sign(&self.signer, self.side.publisher().map_or(0..0, |it| it.unlanded()), &self.roster, time)
+        let (waiting, roster) =
+            (self.side.publisher().map_or(0..0, |it| it.unlanded()), self.roster_to_hand_out());
+        let letter = Letter::sign(&self.signer, waiting, &roster, time);
+        let held_back = self.roster.beyond(roster.ids());
+        // If they cannot be read, the generations stay behind too.
+        let mut envelopes = self.store.envelopes().unwrap_or_default();
+        envelopes.retain(|envelope| !roster.contains(&envelope.generation()));
+        let bytes: usize = envelopes.iter().map(|envelope| envelope.bytes().len()).sum();
+        if (1..=EARLY_ENVELOPE_BYTES).contains(&bytes) {
+            letter.enclosing(&self.signer, &held_back, &envelopes)
+        } else {
+            letter
+        }
     }
 
     /// Takes a letter's roster, or as much of it as an admin who is still a member stands behind.
     pub fn take_letter(&mut self, now: Now, letter: &Letter) -> Result<(), Rejection> {
         self.begin_activity(now);
         self.change_roster(|roster| letter.merge_into(roster))?;
+        let mut roster = self.roster.clone();
+        // The envelopes first, so that they are there to go ahead of the records.
+        if self.role != Role::Gateway
+            && let Some(envelopes) = letter.open_enclosure(&mut roster)
+            && self.add_notes(now, &envelopes).is_ok()
+        {
+            self.add_roster(now, &roster).or(Err(Rejection::BadRoster))?;
+        }
         if let Some(time) = letter.time {
             self.side.with_publisher(|it| it.on_time(cx!(self), time));
         }

@@ -81,6 +81,11 @@ impl Engine {
         self.side.with_keys(|it| it.envelopes_digest())
     }
 
+    /// How many archives have every record and envelope that this node has, durably, and no others.
+    pub fn archives_with_our_keys(&mut self) -> usize {
+        self.side.with_keys(|it| it.archives_in_step(cx!(self)))
+    }
+
     /// How the rewrap stands on each connected archive that has the same roster as this node.
     pub fn rewrap_reports(&mut self) -> Vec<(MachineId, RewrapReport)> {
         self.side.with_keys(|it| it.rewrap_reports(cx!(self)))

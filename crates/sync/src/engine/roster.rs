@@ -1,10 +1,11 @@
 //! What the engine's driver may ask about the roster, and how a change of it reaches the other parts.
 
-use blindmesh_roster::{Error, Roster};
+use blindmesh_roster::{Error, Role, Roster};
 use blindmesh_seal::Heads;
 use bytes::Bytes;
 
 use super::Side;
+use crate::limits::COPIES;
 use crate::membership::{Embargo, Share};
 use crate::refusal::Handled;
 use crate::wire::Message;
@@ -21,6 +22,19 @@ impl Engine {
     pub fn add_roster(&mut self, now: Now, signed: &Roster) -> Result<(), Error> {
         self.begin_activity(now);
         self.change_roster(|roster| roster.absorb(signed))
+    }
+
+    /// The roster for a ticket or a courier's file, and for a record that may travel in one.
+    ///
+    /// A gateway passes a generation's record on without its envelopes, and the whole fleet then seals to it. So a laptop
+    /// holds its latest generations back until the archives are known to have those. Gateways seal to each analyst meanwhile.
+    pub fn roster_to_hand_out(&mut self) -> Roster {
+        let enough = self.roster.archives().len().clamp(1, COPIES);
+        if self.role == Role::Analyst && self.archives_with_our_keys() < enough {
+            self.roster.without_latest_generations()
+        } else {
+            self.roster.clone()
+        }
     }
 
     /// Whether enough archives have answered since the start for the roster to count as fresh.

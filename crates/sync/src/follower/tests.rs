@@ -355,3 +355,17 @@ fn what_others_heard_of_a_dark_archives_backlog_adds_to_what_we_did_and_leaves_t
         assert_eq!((summary.objects, summary.digest), (known, empty.digest));
     }
 }
+
+#[test]
+fn objects_that_are_claimed_and_not_yet_listed_rest_on_their_claimants() {
+    let mut scene = Scene::new();
+    let at_risk = |scene: &Scene| {
+        let Kit { config, roster, store, .. } = &scene.kit;
+        let snapshot = scene.follower.snapshot(blindmesh_roster::Role::Archive, config, roster, store);
+        Vec::from_iter(snapshot.resting_on(&[id(ARCHIVES[1])]).into_values().flatten())
+    };
+    (0..3).for_each(|peer| scene.claim(peer, 8));
+    assert_eq!(at_risk(&scene), Vec::from_iter(Some(0..8)));
+    scene.claim(3, 8);
+    assert_eq!(at_risk(&scene), []);
+}

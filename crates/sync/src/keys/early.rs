@@ -1,11 +1,11 @@
 //! A generation's envelopes travel ahead of its record.
 //!
-//! Gateways seal to a generation as soon as they have its record. Were the laptop that minted it lost
-//! with the envelopes unsent, only the recovery phrase could open what they sealed.
+//! Gateways seal to a generation as soon as they have its record. Were the laptop that minted it lost,
+//! or the first archive that it told, with the envelopes unsent, only the recovery phrase could open what they sealed.
 
 use std::collections::BTreeSet;
 
-use blindmesh_roster::{Record, Role};
+use blindmesh_roster::Record;
 use blindmesh_seal::{Note, Subject};
 use bytes::Bytes;
 
@@ -16,9 +16,9 @@ use crate::limits::{EARLY_ENVELOPE_BYTES, NOTES_PER_MESSAGE};
 use crate::peers::Conn;
 
 impl Keys {
-    /// An analyst is about to send these records.
+    /// These records are about to be sent.
     pub fn send_envelopes_ahead(&mut self, cx: &mut Cx, conn: ConnId, records: &[Record]) {
-        if cx.role == Role::Analyst && cx.conns.get(conn).is_some_and(Conn::is_archive) {
+        if cx.conns.get(conn).is_some_and(Conn::is_archive) {
             let ids: BTreeSet<_> = records.iter().map(Record::id).collect();
             // If they cannot be read now, the archive pulls them once it has the records.
             let mut envelopes = cx.store.envelopes().unwrap_or_default();
@@ -29,7 +29,7 @@ impl Keys {
 
     /// Keeps, unchecked and in memory, the envelopes that our roster cannot judge yet.
     pub(super) fn keep_early_envelopes(&mut self, cx: &mut Cx, conn: ConnId, notes: Vec<Bytes>) {
-        // The caller has refused any that is malformed.
+        // One that is malformed is refused where they are sifted.
         let notes = notes.into_iter().filter_map(|bytes| Note::parse_trusted(cx.roster.mesh(), bytes).ok());
         let early = notes.filter(|note| {
             matches!(note.subject(), Subject::Envelope { .. }) && !cx.roster.knows(note.heads())

@@ -40,10 +40,13 @@ impl Keys {
 
     /// Whether some archive has every record and envelope that this analyst has, durably, and no others.
     pub fn are_shared(&mut self, cx: &mut Cx) -> bool {
+        cx.role != Role::Analyst || cx.roster.archives().len() == 0 || self.archives_in_step(cx) > 0
+    }
+
+    /// How many have.
+    pub fn archives_in_step(&mut self, cx: &Cx) -> usize {
         let ours = self.envelopes.root();
-        cx.role != Role::Analyst
-            || cx.roster.archives().len() == 0
-            || self.archive_reports(cx).values().any(|(_, report)| report.envelopes == ours)
+        self.archive_reports(cx).values().filter(|(_, report)| report.envelopes == ours).count()
     }
 
     /// The reports that were made under our roster, each with the connection that it came by.

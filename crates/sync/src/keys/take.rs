@@ -72,6 +72,7 @@ impl Keys {
     pub(super) fn on_pushed_notes(&mut self, cx: &mut Cx, peer: Peer, notes: Vec<Bytes>) -> Handled {
         let conn = peer.conn;
         if peer.is_archive() {
+            self.keep_early_envelopes(cx, conn, notes.clone());
             return self.queue_notes(cx, conn, notes, None);
         }
         // An analyst's are taken before its next frame, so that any later answer shows it that we have them.

@@ -74,3 +74,25 @@ fn notes_that_are_cold_are_given_late_and_not_left_out() {
     let sent = kit.sent(peer.conn);
     assert!(matches!(&sent[..], [Message::Notes(NoteMessage::Give { notes, .. })] if notes.len() == 1));
 }
+
+#[test]
+fn an_archive_gets_a_generations_envelopes_from_another_ahead_of_its_record() {
+    let (mut first, mut first_keys, _) = after_a_removal();
+    let (generation, subject) =
+        (first.roster.current_generation().unwrap(), Subject::Envelope { recipient: id(ADMIN) });
+    let payload = vec![0; subject.payload_len()];
+    let envelope = Note::sign(&signer(ADMIN), first.roster.heads(), generation, subject, &payload).unwrap();
+    first_keys.add_notes(&mut first.cx(), std::slice::from_ref(&envelope)).unwrap();
+
+    let (mut second, mut second_keys) = (Kit::new(ARCHIVES[1]), Keys::default());
+    let (conn, records) = (first.connect(ARCHIVES[1]), first.roster.beyond(second.roster.ids()));
+    first_keys.send_envelopes_ahead(&mut first.cx(), conn, &records);
+    let sender = second.peer(ARCHIVES[0]);
+    for message in first.sent(conn) {
+        let Message::Notes(message) = message else { continue };
+        second_keys.on_message(&mut second.cx(), sender, message).unwrap();
+    }
+    second.roster = first.roster.clone();
+    second_keys.on_roster_changed(&mut second.cx());
+    assert!(second.store.has_note(&envelope.id()));
+}

@@ -74,7 +74,8 @@ impl Call for Vouch {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         // No sync first: the operator vouches for what they could look at, not for what arrives now.
-        let tally = node.admin().vouch(&self.machine, &self.cutoff.cutoff()).await?;
+        let tally =
+            node.admin().vouch(&self.machine, &self.cutoff.cutoff(), self.syncing.sync_timeout).await?;
         caller.output.message(&self.syncing.deliver(node, true, tally).await).await
     }
 }

@@ -90,14 +90,14 @@ impl<'a> Snapshot<'a> {
         Self { role: cx.role, shelf: shelf(cx.config), roster: cx.roster, store: &cx.store, claims, lost }
     }
 
-    /// The positions of each producer's listed objects that would fall below three live copies without
+    /// The positions of each producer's objects that would fall below three live copies without
     /// these archives, or further below. If any of them is dark, also those that have no live copy.
     pub fn resting_on(&self, archives: &[MachineId]) -> BTreeMap<MachineId, RangeSet<u64>> {
         let is_any_dark = archives.iter().any(|&archive| !self.claims.counts(archive));
         let at_risk = |producer| {
             let theirs = self.covers_by(producer, |archive| archives.contains(&archive));
             let others = self.covers_by(producer, |archive| !archives.contains(&archive));
-            let mut at_risk = RangeSet::new();
+            let mut at_risk = self.unlisted_resting_on(producer, archives);
             for ((run, theirs), others) in
                 self.store.runs(Shelf::Listed, producer).iter().zip(theirs).zip(others)
             {
@@ -113,6 +113,25 @@ impl<'a> Snapshot<'a> {
             (producer, at_risk)
         };
         producers(self.roster).map(at_risk).filter(|(_, at_risk)| !at_risk.is_empty()).collect()
+    }
+
+    /// The same for what they claim beyond our list. Positions cannot tell a fork from a copy, so only an equal tip counts.
+    fn unlisted_resting_on(&self, producer: MachineId, archives: &[MachineId]) -> RangeSet<u64> {
+        let listed: RangeSet<_> =
+            self.store.runs(Shelf::Listed, producer).iter().map(Run::positions).collect();
+        let others = || self.claims.live_runs(producer).filter(|(archive, _)| !archives.contains(archive));
+        let believed = archives.iter().filter(|&&archive| !self.claims.is_discounted(archive));
+        let mut at_risk = RangeSet::new();
+        for run in believed.flat_map(|&archive| self.claims.runs(archive, producer)) {
+            let end = self.parts_of(producer, run).last().map_or(run.end, |(_, positions)| positions.start);
+            let is_copy = |other: &Run| other.tip == run.tip && other.start <= run.start;
+            if run.start < end && others().filter(|(_, runs)| runs.iter().any(is_copy)).count() < COPIES {
+                at_risk.extend(listed.gaps(&(run.start..end)));
+                // Across a fork there is no gap.
+                at_risk.insert(end - 1..end);
+            }
+        }
+        at_risk
     }
 
     /// The parts of our listed runs that lie behind a run's tip, newest first. None, if we lack that tip.

@@ -1,0 +1,25 @@
+# L08: a generation that was minted offline spread without its envelopes
+
+**How it showed.** An admin removed a gateway with no network, and admitted its replacement. That took the generation's record to the
+archives, and the whole fleet sealed to a key that only one laptop had.
+
+**Cause.** Tickets and couriers' files carried every record, and no envelope. Archives passed a generation to each other ahead of its
+envelopes too.
+
+**Fix.** Until three archives report the same envelopes as it has, a laptop leaves its latest generations out of what it hands out, and
+signs its records beside them and not on top (`Engine::roster_to_hand_out`). A gateway that has the removal and no generation seals to each
+analyst, as it does after concurrent removals, and any admin that is online mints another. An analyst's ticket has the generation with its
+secret. A letter encloses the generation with all its envelopes, for analysts and archives only. Archives now send envelopes ahead of the
+record, as laptops did. Having gateways carry envelopes was the other choice: it needs a message that a stranger may send, and does nothing
+for gateways of the first release.
+
+**Test.** `a_ticket_spreads_no_generation_that_only_one_laptop_has`, `nor_does_a_couriers_file` and
+`what_a_laptop_saved_under_such_a_generation_travels_with_its_envelopes`: without the fix the other admin never read the objects.
+`an_archive_gets_a_generations_envelopes_from_another_ahead_of_its_record` covers the archives.
+
+**Cost.** A gateway that is admitted or visited from an offline laptop, when the last record is a generation, seals to each analyst until it
+hears from an archive: 1.2 kB more a capsule for each, and a rewrap later. A letter has one more trailing field.
+
+**Still open.** A gateway can take the record from the first archive that has it to another. If the laptop reached only that one archive,
+and both are lost before it has reached a second, the envelopes are lost. Removing the lost laptop brings a new generation, but what was
+sealed meanwhile takes `recover keys`.
