@@ -223,7 +223,7 @@ impl<'a> Parts<'a> {
                 if lapse.is_none() {
                     lapse = visibility.lapse(row);
                 }
-                was_ever_cut |= visibility.roster.was_ever_retracted(&row.key.id);
+                was_ever_cut |= visibility.was_ever_retracted(row);
             }
             is_unsent &= row.is_unsent();
             stitcher.add(part);

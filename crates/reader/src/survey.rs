@@ -107,6 +107,20 @@ impl Reader {
         .await
     }
 
+    /// The machines that list an object, each with whether it does so under this full name's station.
+    pub async fn listers_of(&self, id: ObjectId, name: &str) -> Result<BTreeMap<MachineId, bool>> {
+        let name = name.to_owned();
+        self.query(move |snapshot, visibility| {
+            let is_under = |producer| name.starts_with(&visibility.roster.station_of(producer).name.prefix());
+            Ok(snapshot
+                .places(&id)?
+                .iter()
+                .map(|(batch, _)| (batch.producer, is_under(batch.producer)))
+                .collect())
+        })
+        .await
+    }
+
     /// The full names of those of these objects that the catalog has. It reads all of each one's station.
     pub async fn names_of(&self, ids: BTreeSet<ObjectId>) -> Result<BTreeMap<ObjectId, String>> {
         self.query(move |snapshot, visibility| {

@@ -80,9 +80,14 @@ impl<'a> Visibility<'a> {
 
     /// Whether the object is, or the growing file that it is a part of.
     pub fn is_id_retracted(&self, id: ObjectId, producer: MachineId, part: Option<Part>) -> bool {
-        let part = part.filter(|_| self.roster.retracted().next().is_some());
-        let file = part.map(|part| ObjectId::of_file(producer, part.file));
-        self.heeds_retractions && [id].iter().chain(&file).any(|id| self.roster.is_retracted(id))
+        self.heeds_retractions
+            && self.roster.retracted().next().is_some()
+            && ids_of(id, producer, part).any(|id| self.roster.is_retracted(&id))
+    }
+
+    /// Whether any record has retracted this one object, whether or not that still holds.
+    pub fn was_ever_retracted(&self, object: &Object) -> bool {
+        ids_of(object.key.id, object.producer(), None).any(|id| self.roster.was_ever_retracted(&id))
     }
 
     /// The doubt about an object, or its file, of which only a former admin has said otherwise.
@@ -94,11 +99,10 @@ impl<'a> Visibility<'a> {
         if !self.heeds_retractions || self.roster.undecided().is_empty() {
             return None;
         }
-        let file = part.map(|part| ObjectId::of_file(producer, part.file));
         let is_hidden = self.is_id_retracted(id, producer, part);
         // A lapsed retraction of what is hidden anyway, under its other id, changes no read.
         let bears = |id: &ObjectId| self.roster.is_undecided(id) && self.roster.is_retracted(id) == is_hidden;
-        let undecided = file.into_iter().chain([id]).find(bears)?;
+        let undecided = ids_of(id, producer, part).find(bears)?;
         Some(if is_hidden { Flaw::LapsedRestoration(undecided) } else { Flaw::LapsedRetraction(undecided) })
     }
 
@@ -131,4 +135,10 @@ impl<'a> Visibility<'a> {
         self.last.set(Some((*batch, suspect)));
         suspect
     }
+}
+
+/// Every id by which a record can name an object, its file's first.
+fn ids_of(id: ObjectId, producer: MachineId, part: Option<Part>) -> impl Iterator<Item = ObjectId> {
+    let file = part.map(|part| ObjectId::of_file(producer, part.file));
+    file.into_iter().chain([id, id.as_listed_by(producer)])
 }

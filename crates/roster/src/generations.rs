@@ -9,7 +9,7 @@ use blindmesh_seal::{
 use crate::graph::Graph;
 use crate::past::{Index, Past};
 use crate::view::View;
-use crate::{Deed, Record, Role, Roster, merge};
+use crate::{Deed, Record, Role, Roster, Standing, merge};
 
 pub(crate) struct Generations {
     /// The standing removals and restatements that no other one had seen. A past that includes these
@@ -82,6 +82,21 @@ impl Roster {
             Some(generation) => self.is_usable_generation(generation) && self.knows(capsule.heads()),
             None => self.is_up_to_date(capsule.heads()),
         }
+    }
+
+    /// Whether an analyst that is out, or is `leaving`, may have had the key to a capsule's reader seal.
+    pub fn was_open_to_those_out(&self, capsule: &Capsule, leaving: &[MachineId]) -> bool {
+        let seen = match capsule.generation() {
+            Some(generation) => self.graph().closure_of([generation].into_iter()),
+            None => self.graph().closure_of(capsule.heads().iter()),
+        };
+        let Ok(seen) = seen else { return true };
+        let then = View::new(self.graph(), &seen);
+        let analysts = self.machines().filter(|it| it.role == Role::Analyst).map(|it| it.id);
+        // One that was admitted later was granted every earlier generation.
+        analysts
+            .filter(|id| self.member(*id).is_none() || leaving.contains(id))
+            .any(|id| matches!(then.standing(id), Standing::Member | Standing::Stranger))
     }
 
     /// Whom to seal to now: the current generation or, failing that, each analyst.

@@ -144,6 +144,12 @@ impl ObjectId {
         let mut hasher = blake3::Hasher::new_derive_key("blindmesh/2 file");
         Self(hasher.update(producer.as_bytes()).update(&file.to_le_bytes()).finalize().into())
     }
+
+    /// What a retraction names to hide this object only where one producer lists it. A thief can list another's ciphertext.
+    pub fn as_listed_by(self, producer: MachineId) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("blindmesh/4 listing");
+        Self(hasher.update(producer.as_bytes()).update(self.as_bytes()).finalize().into())
+    }
 }
 
 /// Hex on the stack: listings print millions of ids.

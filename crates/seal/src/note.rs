@@ -13,6 +13,9 @@ use crate::{
 /// The length of a seed under AES-SIV.
 const REWRAPPED_SEED_BYTES: usize = 16 + 32;
 
+/// The payload of a blank rewrap.
+const BLANK: [u8; REWRAPPED_SEED_BYTES] = [0xFF; REWRAPPED_SEED_BYTES];
+
 const ENVELOPE: u8 = 0;
 const REWRAP: u8 = 1;
 
@@ -73,6 +76,17 @@ impl Note {
         out.extend_from_slice(payload);
         out.extend_from_slice(signer.sign(Domain::Note, &out).as_bytes());
         Self::parse_trusted(signer.mesh(), out.into())
+    }
+
+    /// Signs a rewrap that holds no seed, for a capsule whose reader seal holds none either.
+    pub fn blank(signer: &Signer, heads: &Heads, generation: GenerationId, capsule: CapsuleId) -> Self {
+        Self::sign(signer, heads, generation, Subject::Rewrap { capsule }, &BLANK)
+            .expect("it is a rewrap's length")
+    }
+
+    /// Whether it is such a rewrap.
+    pub fn is_blank(&self) -> bool {
+        self.payload() == BLANK
     }
 
     /// Reads a note from a peer: checks its structure and its author's signature.

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use blindmesh_roster::{Request, Role, Roster};
 use blindmesh_seal::{
-    Batch, Capsule, Chain, Draft, Encryptor, Entropy, Label, MachineId, MachineKey, MeshId, SealingKey,
-    SeededEntropy, Signer,
+    Batch, BatchId, Capsule, Chain, Draft, Encryptor, Entropy, Label, MachineId, MachineKey, MeshId, Note,
+    SealingKey, SeededEntropy, Signer, Subject,
 };
 use blindmesh_store::{Bodies, MemDisk, Options, Store};
 use bytes::{Bytes, BytesMut};
@@ -215,6 +215,25 @@ impl Sample {
         let capsule = chain.capsule().clone();
         let draft = Draft { items: vec![sealed.item], records, ..Draft::new(first, capsule.id(), 0) };
         Self { batch: draft.sign(&signer, None, None), capsule, body: body.into() }
+    }
+
+    /// The same object, signed at another position and after another batch.
+    pub fn moved(&self, producer: &str, first: u64, prev: Option<BatchId>) -> Self {
+        let (items, records) = self.batch.entries().map(|(item, record)| (item.to_owned(), record)).unzip();
+        let draft = Draft { items, records, ..Draft::new(first, self.capsule.id(), 0) };
+        let batch = draft.sign(&signer(producer), prev, None);
+        Self { batch, capsule: self.capsule.clone(), body: self.body.clone() }
+    }
+
+    /// Puts garbage for a rewrap in the place of its capsule's reader seal.
+    pub fn strip(&self, store: &mut Store) {
+        let (subject, generation) =
+            (Subject::Rewrap { capsule: self.capsule.id() }, self.capsule.generation());
+        let garbage = vec![0; subject.payload_len()];
+        let note = Note::sign(&signer(ADMIN), ROSTER.heads(), generation.unwrap(), subject, &garbage);
+        store.put_capsule(&self.capsule).unwrap();
+        store.put_note(&note.unwrap()).unwrap();
+        store.erase(&[self.capsule.id()], &[]).unwrap();
     }
 
     /// Writes a small one, and does not commit.

@@ -51,9 +51,10 @@ class Object:
         return self.era or (-1, min(time, _LATEST_TIME), end), self.position, self.id
 
     def ids(self):
-        """Its own id, and its file's."""
+        """Its own id, that id as its producer lists it, and its file's."""
         part = self.label.part
-        return {self.id, part and derive("blindmesh/2 file", self.producer + part.file.to_bytes(8, "little"))}
+        listing = derive("blindmesh/4 listing", self.producer + self.id)
+        return {self.id, listing, part and derive("blindmesh/2 file", self.producer + part.file.to_bytes(8, "little"))}
 
     def sound_place(self):
         return next((place for place in self.places if _hash_at(place, self.item.size) == self.id), None)

@@ -2,10 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
-use blindmesh_lab::harness::{Node, Result};
+use blindmesh_lab::harness::{Node, Result, Role};
 use blindmesh_links::Link;
 use blindmesh_node::Folder;
-use blindmesh_seal::{Batch, BatchId, Chain, Draft, OsEntropy, Readers, Signer};
+use blindmesh_seal::{
+    Batch, BatchId, Chain, Draft, Label, LabelCipher, LabelVersion, ObjectId, ObjectKey, OsEntropy,
+    OwnedItem, Readers, Signer,
+};
 use blindmesh_sync::courier::{Entry, Found, Parcel, Scanner};
 use minicbor::bytes::ByteVec;
 use serde_json::{Value, json};
@@ -77,6 +80,22 @@ impl<'a> Desk<'a> {
         let mut sealed = unsent.with(draft.sign(&self.signer, None, None));
         sealed.parcel.capsules = vec![chain.capsule().to_bytes().to_vec().into()];
         sealed
+    }
+
+    /// Another station's ciphertext, under a name and a key of the thief's.
+    fn listing_as_its_own(&self, name: &str, body: &[u8]) -> Unsent {
+        let (mesh, me, id) = (self.signer.mesh(), self.signer.id(), ObjectId::of(body));
+        let mut chain =
+            Chain::start(mesh, me, &roster_of(&self.mesh["gateway-0"]).audience(), &mut OsEntropy);
+        let key = ObjectKey::from_bytes([7; 32]);
+        let label = LabelCipher::new(&key, mesh, me, &id).seal(&Label::new(name, 0)).unwrap();
+        let items = vec![OwnedItem { id, size: body.len() as u64, label, label_version: LabelVersion::Two }];
+        let records = vec![chain.wrap(&key, &id).1];
+        let batch =
+            Draft { items, records, ..Draft::new(0, chain.capsule().id(), 0) }.sign(&self.signer, None, None);
+        let bytes = |bytes: &[u8]| ByteVec::from(bytes.to_vec());
+        let fields = (bytes(batch.bytes()), [bytes(&chain.capsule().to_bytes())], bytes(body));
+        Unsent { batch, parcel: minicbor::decode(&minicbor::to_vec(fields).unwrap()).unwrap() }
     }
 
     fn after(&self, unsent: &Unsent, prev: &Unsent) -> Unsent {
@@ -329,4 +348,53 @@ fn the_plan_names_the_files_that_become_suspect_whatever_their_own_dates_say() -
     assert!(said.contains("gateway-0/backdated: all of it is suspect"), "{said}");
     assert!(said.contains("gateway-0/level: suspect in 1 of its 2") && !said.contains("rain"), "{said}");
     Ok(())
+}
+
+#[test]
+fn an_object_whose_capsule_a_removed_laptop_could_open_proves_nothing() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 2)?;
+    let admin = &mesh["analyst-0"];
+    let last = publish(&mesh["gateway-0"], "level")?.saved.id.to_string();
+    let both = ["remove", "gateway-0", "analyst-1", "--yes", "--trust-through", &last];
+    assert!(refusal(admin.plain_command(both)).contains("laptop"));
+    admin.remove("analyst-1", &[])?;
+    let said = refusal(admin.plain_command(["remove", "gateway-0", "--yes", "--trust-through", &last]));
+    admin.remove("gateway-0", &offered(&said, "level"))?;
+    admin.get("gateway-0/level").map(drop)
+}
+
+#[test]
+fn retracting_a_thiefs_copy_of_an_id_leaves_the_honest_object() -> Result<()> {
+    let mesh = Mesh::running(2, 3, 1)?;
+    let (admin, desk) = (&mesh["analyst-0"], Desk::new(&mesh));
+    mesh["gateway-1"].put_replicated("level", b"old")?;
+    let honest = mesh["gateway-1"].put_replicated("level", b"new")?;
+    let id = honest.id.to_string();
+    desk.publish(&[&desk.listing_as_its_own("junk", &mesh["archive-0"].get_raw(&id)?)])?;
+
+    assert!(refusal(admin.command(["retract", &id])).contains("its name"));
+    admin.output(admin.command(["retract", "gateway-0/junk"]))?;
+    assert_eq!(admin.get("gateway-1/level")?, b"new");
+    assert!(refusal(admin.command(["get", "gateway-0/junk"])).contains("retracted"));
+    admin.output(admin.command(["retract", "--undo", "gateway-0/junk"]))?;
+    assert!(refusal(admin.command(["retract", "--undo", &id])).contains("not retracted"));
+    Ok(())
+}
+
+#[test]
+fn a_removed_gateways_garbage_capsule_does_not_keep_the_rewrap_from_ending() -> Result<()> {
+    let mesh = Mesh::enrolled(2, 3, 2)?;
+    mesh.of(Role::Archive).for_each(|archive| archive.add_flags(["--retire-after", "0s"]));
+    mesh.start_all()?;
+    let (admin, desk) = (&mesh["analyst-0"], Desk::new(&mesh));
+    desk.publish(&[&desk.sealed_to_nobody(&desk.save("level", b"forged")?)])?;
+    for (removed, machine) in [(1, "gateway-0"), (2, "analyst-1")] {
+        admin.remove(machine, &["--trust-nothing"])?;
+        for archive in mesh.of(Role::Archive) {
+            archive.wait_for("the rewrap to end", |it| {
+                (it.roster.removed, it.access.to_rewrap, it.access.to_erase) == (removed, 0, 0)
+            })?;
+        }
+    }
+    admin.ls().map(drop)
 }

@@ -206,3 +206,22 @@ fn spoil_rewrap(mesh: &Mesh) -> Result<()> {
     vandal.kill();
     Ok(())
 }
+
+#[test]
+fn two_analysts_who_are_no_admins_get_the_old_seals_erased() -> Result<()> {
+    let (mut mesh, history) = with_history(2)?;
+    let readers = [mesh.add(Role::Analyst), mesh.add(Role::Analyst)];
+    mesh.fleet.admit(&mesh["analyst-0"], &readers, false)?;
+    mesh.of(Role::Analyst).for_each(|laptop| laptop.kill());
+    mesh["analyst-0"].remove("analyst-1", &[OFFLINE])?;
+    import(&mesh["archive-0"], &export(&mesh, "analyst-0")?)?;
+    readers[0].start()?;
+    for archive in mesh.of(Role::Archive) {
+        archive
+            .wait_for("the rewrap", |status| status.roster.removed == 1 && status.access.to_rewrap == 0)?;
+    }
+    readers[1].start()?;
+    readers[1].sync()?;
+    await_erasure(&mesh, readers[1].name())?;
+    await_reads(&readers[1], &history)
+}

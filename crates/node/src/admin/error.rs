@@ -73,6 +73,10 @@ pub enum AdminError {
     Unclear { name: MachineName, why: Unclear },
     #[error("a laptop cannot keep deeds while it removes itself: run this on another admin's")]
     KeepingOwnDeeds,
+    #[error(
+        "several machines list the object {0}, and all but one are thieves' copies: retract it by its name"
+    )]
+    SharedId(ObjectId),
     #[error("{0} is not retracted: `blindmesh ls --versions` marks what is")]
     NotRetracted(String),
 

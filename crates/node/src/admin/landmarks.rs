@@ -48,10 +48,7 @@ impl Admin {
                 self.store.look(|it| it.chain(Shelf::Listed, producer, &run, start..end, true, count));
             Vec::from_iter(found.into_iter().flatten().map(|(batch, _)| batch))
         };
-        let archives: Vec<_> = self.driver.roster().archives().map(|archive| archive.id).collect();
-        let claims: Vec<Run> = self.driver.with_engine(|engine, _| {
-            archives.iter().flat_map(|&archive| engine.claimed(archive, producer).to_vec()).collect()
-        });
+        let claims = self.claims_of(producer);
         let ends: BTreeSet<_> =
             claims.iter().map(|claim| claim.end).filter(|at| (start + 1..end).contains(at)).collect();
         let is_replicated =
@@ -62,7 +59,7 @@ impl Admin {
         let earlier = distances.take_while(|&distance| distance < end - start).map(|distance| end - distance);
 
         let mut landmarks: Vec<_> =
-            ends.into_iter().rev().take(archives.len()).flat_map(|at| before(at, 1)).collect();
+            ends.into_iter().rev().take(MAX_TIPS).flat_map(|at| before(at, 1)).collect();
         landmarks.extend(last.iter().copied().chain(earlier.flat_map(|at| before(at, 1))));
         landmarks
     }

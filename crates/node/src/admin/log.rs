@@ -80,6 +80,10 @@ enum Ambiguity {
         "some objects were signed again at another place in its history, which can make an old version pass for the latest"
     )]
     Replayed,
+    #[error(
+        "a laptop that is removed could open that object's keys, so a thief with both machines could have put forgeries before it"
+    )]
+    Exposed,
 }
 
 /// A choice of batches that only the operator can make.
@@ -209,6 +213,19 @@ impl Log {
         });
         let first = dots.next()?;
         dots.all(|dot| dot == first).then_some(first)
+    }
+
+    /// Checks that no thief can have the seed of an object's capsule, and with it the links that were used before the theft.
+    pub fn check_links_are_secret(
+        &self,
+        places: &[Place],
+        is_secret: impl Fn(CapsuleId) -> bool,
+    ) -> Result<(), Unclear> {
+        let holders = places.iter().filter_map(|place| self.get(place.batch));
+        if holders.clone().all(|entry| is_secret(entry.capsule)) {
+            return Ok(());
+        }
+        Err(self.offering(Ambiguity::Exposed, holders))
     }
 
     /// The one batch that has an object, and ends with it.

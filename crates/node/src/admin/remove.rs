@@ -97,7 +97,7 @@ impl Admin {
                 Cutoff::Through(_) | Cutoff::Batches(_) if machine != leaving[0] => &Cutoff::Nothing,
                 _ => &removal.cutoff,
             };
-            let tips = match self.tips(machine, cutoff).await {
+            let tips = match self.tips(machine, cutoff, &leaving).await {
                 // A second key's log is the thief's own work, and must not hold up the removal.
                 Err(Error::Admin(AdminError::Unclear { .. })) if !named.contains(&machine) => Vec::new(),
                 tips => tips?,

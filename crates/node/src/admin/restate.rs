@@ -90,7 +90,7 @@ impl Admin {
         deeds.trust.retain(|machine, _| is_left_out(machine));
         let mut trusted = Vec::new();
         for machine in leaving {
-            let tips = self.tips(machine, &self.usual_cutoff(&roster, &deeds, machine)).await?;
+            let tips = self.tips(machine, &self.usual_cutoff(&roster, &deeds, machine), &[]).await?;
             trusted.push(Trust { machine, tips });
         }
         let mut after = roster.clone();

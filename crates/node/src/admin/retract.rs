@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use blindmesh_reader::{File, Stat};
 use blindmesh_seal::ObjectId;
 
 use super::{Admin, AdminError};
@@ -13,37 +14,68 @@ impl Admin {
     /// The admin is told if that may not be the version that it means.
     pub async fn retract(&self, targets: &[String], admin: &mut impl Warn) -> Result<Vec<ObjectId>> {
         let roster = self.authority.roster()?;
-        let mut objects = Vec::new();
+        let (mut objects, mut named) = (Vec::new(), Vec::new());
         for target in targets {
             // A warning gives the id, which may be that of a whole file, and so opens nothing.
             if let Some(id) = target.parse().ok().filter(|id| roster.is_undecided(id)) {
                 objects.push(id);
+                named.push(id);
                 continue;
             }
-            let reader = self.reader.get()?.demanding(Demand::AtHand);
-            let file = reader.open(&Target::from(target.as_str())).await?.tell(admin);
+            let (reader, target) =
+                (self.reader.get()?.demanding(Demand::AtHand), Target::from(target.as_str()));
+            let file = reader.open(&target).await?.tell(admin);
             objects.push(file.stat().file.unwrap_or(file.stat().id));
+            named.extend(self.ids_to_retract(&target, &file).await?);
         }
-        self.sign(roster, |roster, signer| roster.retract(signer, &objects)).await?;
+        self.sign(roster, |roster, signer| roster.retract(signer, &named)).await?;
         Ok(objects)
+    }
+
+    /// An object's own id hides it wherever it is listed, and a thief can list another station's ciphertext. So that id is
+    /// named only if the bytes open as this producer's.
+    async fn ids_to_retract(&self, target: &Target, file: &File) -> Result<Vec<ObjectId>> {
+        let Stat { id, name, size, file: None, .. } = file.stat() else {
+            return Ok(Vec::from_iter(file.stat().file));
+        };
+        let listers = self.reader.get()?.listers_of(*id, name).await?;
+        let is_alone = listers.len() <= 1;
+        if !is_alone && matches!(target, Target::Id(_)) {
+            return Err(AdminError::SharedId(*id).into());
+        }
+        let opens =
+            async { matches!(file.read(0..(*size).min(1)).ok()?.next().await, Ok(Some(_))).then_some(()) };
+        if is_alone && opens.await.is_some() {
+            return Ok(vec![*id]);
+        }
+        Ok(listers
+            .into_iter()
+            .filter(|&(_, is_meant)| is_meant || is_alone)
+            .map(|(by, _)| id.as_listed_by(by))
+            .collect())
     }
 
     /// Undoes retractions: of an id, or of every version of a name. Those that have lapsed count too.
     pub async fn restore(&self, targets: &[String]) -> Result<Vec<ObjectId>> {
         let roster = self.authority.roster()?;
-        let mut objects = Vec::new();
+        let (mut objects, mut named) = (Vec::new(), Vec::new());
         for target in targets {
             let mut found = match target.parse() {
                 Ok(id) => vec![id],
                 Err(_) => self.ids_under(target).await?,
             };
-            found.retain(|object| roster.is_retracted(object) || roster.is_undecided(object));
+            found.retain(|&id| {
+                let (before, listings) = (named.len(), roster.machines().map(|it| id.as_listed_by(it.id)));
+                let ids = listings.chain([id]);
+                named.extend(ids.filter(|id| roster.is_retracted(id) || roster.is_undecided(id)));
+                named.len() > before
+            });
             if found.is_empty() {
                 return Err(AdminError::NotRetracted(target.clone()).into());
             }
             objects.append(&mut found);
         }
-        self.sign(roster, |roster, signer| roster.restore(signer, &objects)).await?;
+        self.sign(roster, |roster, signer| roster.restore(signer, &named)).await?;
         Ok(objects)
     }
 

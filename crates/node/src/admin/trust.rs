@@ -55,19 +55,45 @@ impl Admin {
             return Err(AdminError::StillMember(name.to_owned()).into());
         }
         // Even a run that is trusted already is signed for, since that may rest on another admin's word.
-        let mut trusted = vec![Trust { machine, tips: self.tips(machine, cutoff).await? }];
+        let mut trusted = vec![Trust { machine, tips: self.tips(machine, cutoff, &[]).await? }];
         self.hear_from(&Vec::from_iter(roster.archives().map(|archive| archive.id)), timeout).await;
         self.add_landmarks(&mut trusted);
         self.sign(roster, |roster, signer| roster.vouch(signer, trusted)).await?;
-        Ok(self.tally(machine, &self.driver.roster().trusted(machine).unwrap_or_default()).await)
+        let tips = self.driver.roster().trusted(machine).unwrap_or_default();
+        // First, so that what is listed in between is counted twice rather than not at all.
+        let unlisted = self.unlisted(machine, &tips);
+        let tally = self.tally(machine, &tips).await;
+        Ok(Tally { suspect: tally.suspect.saturating_add(unlisted), ..tally })
+    }
+
+    /// How many objects the archives claim beyond these tips that this laptop has yet to list. They are suspect too.
+    fn unlisted(&self, producer: MachineId, tips: &[Tip]) -> u64 {
+        let known = tips.iter().map(|tip| tip.start..tip.end);
+        let known: Vec<_> = known.chain(self.listed_runs(producer).iter().map(Run::positions)).collect();
+        let all = self.claims_of(producer).iter().map(Run::positions).chain(known.iter().cloned()).collect();
+        union_len(all) - union_len(known)
+    }
+
+    /// Every archive's runs of a producer.
+    pub(super) fn claims_of(&self, producer: MachineId) -> Vec<Run> {
+        let roster = self.driver.roster();
+        self.driver.with_engine(|engine, _| {
+            roster.archives().flat_map(|archive| engine.claimed(archive.id, producer).to_vec()).collect()
+        })
     }
 
     /// The runs of `producer` that the cutoff trusts. The roster names them by hash, never by time.
-    pub(super) async fn tips(&self, producer: MachineId, cutoff: &Cutoff) -> Result<Vec<Tip>> {
+    /// A thief may have the keys of the machines that are `leaving`, as of those that are out.
+    pub(super) async fn tips(
+        &self,
+        producer: MachineId,
+        cutoff: &Cutoff,
+        leaving: &[MachineId],
+    ) -> Result<Vec<Tip>> {
         match cutoff {
             Cutoff::Everything => Ok(self.listed_tips(producer)),
             Cutoff::Nothing => Ok(Vec::new()),
-            Cutoff::Through(object) => self.tips_through(producer, *object).await,
+            Cutoff::Through(object) => self.tips_through(producer, *object, leaving).await,
             Cutoff::Before { time_ns } => {
                 let (log, _) = self.read_log(producer, None).await?;
                 Ok(log.tips(&log.dated_before(*time_ns).map_err(|why| self.unclear(producer, why))?))
@@ -87,13 +113,24 @@ impl Admin {
         }
     }
 
-    async fn tips_through(&self, producer: MachineId, object: ObjectId) -> Result<Vec<Tip>> {
+    async fn tips_through(
+        &self,
+        producer: MachineId,
+        object: ObjectId,
+        leaving: &[MachineId],
+    ) -> Result<Vec<Tip>> {
         let (log, places) = self.read_log(producer, Some(object)).await?;
         if places.is_empty() {
             let (name, station) =
                 (self.driver.roster().name_of(producer), self.driver.roster().station_of(producer).name);
             return Err(AdminError::NotItsObject { object, name, station }.into());
         }
+        log.check_links_are_secret(&places, |capsule| {
+            // A capsule that cannot be read proves nothing.
+            let capsule = self.store.read_here(|store| store.capsule(&capsule)).ok().flatten();
+            capsule.is_some_and(|it| !self.driver.roster().was_open_to_those_out(&it, leaving))
+        })
+        .map_err(|why| self.unclear(producer, why))?;
         let proved = self.proved_by(producer, &log, &places).await?;
         let unclear = |why: Unclear| self.unclear(producer, why.with_proof(&log, &proved));
         let last = log.batch_ending_at(&places).map_err(unclear)?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use blindmesh_seal::{Capsule, CapsuleId, MachineId, Note, Subject};
 use blindmesh_sync::limits::QUERY_CAPSULES;
 use blindmesh_sync::wire::Serial;
-use blindmesh_sync::{Query, Reply};
+use blindmesh_sync::{Query, Reply, are_enough_to_erase};
 use tokio::time::Instant;
 
 use super::KeyDuties;
@@ -68,7 +68,7 @@ impl KeyDuties {
             checked.doubts.remove(&capsule);
             // A copy that cannot be read here is as good as none: the archive's is asked for later.
             let copy = self.store.capsule(&capsule).ok().flatten();
-            if !copy.is_some_and(|copy| self.is_any_good(&copy, &rewraps)) {
+            if !copy.is_some_and(|copy| self.are_sufficient(&copy, &rewraps)) {
                 checked.doubts.insert(capsule, Unchecked { rewraps, since: Instant::now(), backoff: None });
             }
         }
@@ -88,7 +88,7 @@ impl KeyDuties {
             // This node may lack a capsule for good, and the key may have arrived since the first look.
             for capsule in self.capsules_on(archive, ids).await {
                 let Some(doubt) = checked.doubts.get(&capsule.id()) else { continue };
-                if self.is_any_good(&capsule, &doubt.rewraps) {
+                if self.are_sufficient(&capsule, &doubt.rewraps) {
                     checked.doubts.remove(&capsule.id());
                 } else {
                     spoilt.push(capsule.id());
@@ -97,7 +97,10 @@ impl KeyDuties {
         }
         let mended = self.rewrap(archive, &spoilt, Effort::Thorough).await;
         if mended > 0 {
-            tracing::warn!(capsules = mended, "added good rewraps beside others that did not open");
+            tracing::warn!(
+                capsules = mended,
+                "added rewraps beside others that did not open, or stood alone"
+            );
         }
     }
 
@@ -133,17 +136,24 @@ impl KeyDuties {
         if lacking.is_empty() {
             return capsules;
         }
-        let ask = self.network.ask(archive, Query::Capsules(lacking));
-        if let Some(Reply::Capsules(found)) = self.hedger.ask_only(archive, ask).await {
-            // One that does not parse stays in doubt, and is asked for again.
-            capsules.extend(
-                found.into_iter().filter_map(|it| Capsule::parse(self.signer.mesh(), it.capsule).ok()),
-            );
-        }
+        // One that does not come stays in doubt, and is asked for again.
+        capsules.extend(self.capsules_from(archive, lacking).await);
         capsules
     }
 
-    fn is_any_good(&self, capsule: &Capsule, rewraps: &[Note]) -> bool {
-        self.keyring.open(&capsule.without_reader_seal(), rewraps).is_ok()
+    /// An archive's copies of these capsules, with the reader seals that it has.
+    pub(super) async fn capsules_from(&self, archive: MachineId, ids: Vec<CapsuleId>) -> Vec<Capsule> {
+        let ask = self.network.ask(archive, Query::Capsules(ids));
+        let Some(Reply::Capsules(found)) = self.hedger.ask_only(archive, ask).await else {
+            return Vec::new();
+        };
+        found.into_iter().filter_map(|it| Capsule::parse(self.signer.mesh(), it.capsule).ok()).collect()
+    }
+
+    /// Whether one of them is good, and the archive does not wait for this analyst's beside it.
+    fn are_sufficient(&self, capsule: &Capsule, rewraps: &[Note]) -> bool {
+        let is_ours = |note: &Note| note.author() == self.signer.id();
+        let needs_ours = !are_enough_to_erase(&self.store.roster(), rewraps) && !rewraps.iter().any(is_ours);
+        !needs_ours && self.keyring.open(&capsule.without_reader_seal(), rewraps).is_ok()
     }
 }

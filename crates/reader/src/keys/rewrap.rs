@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindmesh_seal::{BatchRef, CapsuleId, GenerationId, MachineId};
+use blindmesh_seal::{BatchRef, Capsule, CapsuleId, GenerationId, MachineId, Note, Target};
 use blindmesh_store::Cursor;
 use blindmesh_sync::limits::{QUERY_CAPSULES, QUERY_DUE_CAPSULES};
 use blindmesh_sync::wire::{RewrapReport, Serial};
@@ -16,7 +16,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tokio::time::Instant;
 
-use super::{KeyDuties, Turn};
+use super::{KeyDuties, Shut, Turn};
 use crate::seeds::Effort;
 use crate::{Error, Result, Store};
 
@@ -211,16 +211,38 @@ impl KeyDuties {
         archives.retain(|other| *other != archive);
         archives.insert(0, archive);
         let seeds = self.capsules.fetch_from(archives, capsules.to_vec(), effort).await;
+        let mut garbage = Vec::new();
+        let shut: Vec<_> = capsules.iter().copied().filter(|&id| seeds.get(id).is_none()).collect();
+        if !shut.is_empty() && matches!(effort, Effort::Thorough) {
+            garbage = self.capsules_from(archive, shut).await;
+            garbage.retain(|capsule| self.is_a_thiefs_garbage(capsule));
+        }
         // Chosen only now. The roster has the past of every capsule that opened, so no archive can have
         // hidden a removal that their producers had seen.
         let Some((generation, key)) = self.rewrapping_key() else { return 0 };
         let roster = self.store.roster();
         let rewrap = |seed: &Seed| key.rewrap(&self.signer, roster.heads(), generation, seed);
         let rewraps: Vec<_> = capsules.iter().filter_map(|capsule| seeds.get(*capsule).map(rewrap)).collect();
+        let blank = |capsule: &Capsule| Note::blank(&self.signer, roster.heads(), generation, capsule.id());
+        self.store.send_rewraps(archive, &Vec::from_iter(garbage.iter().map(blank)));
         // An archive keeps only rewraps of capsules that it has, and these were not taken from its list.
         let is_for_all = matches!(effort, Effort::Recovering(_));
         let takers = if is_for_all { self.network.sources(None) } else { vec![archive] };
         takers.into_iter().for_each(|taker| self.store.send_rewraps(taker, &rewraps));
         rewraps.len() as u64
+    }
+
+    /// Whether a capsule's producer is out, and its own seal is shown to hold no seed for this analyst. It could never be
+    /// rewrapped, and would be due for ever.
+    fn is_a_thiefs_garbage(&self, capsule: &Capsule) -> bool {
+        let roster = self.store.roster();
+        let is_analyst = |&id: &MachineId| roster.machine(id).is_some_and(|it| it.sealing_key.is_some());
+        let is_for_nobody = match capsule.target() {
+            Target::Generation(generation) => roster.generation_key(*generation).is_none(),
+            Target::Direct(readers) => !readers.iter().any(is_analyst),
+        };
+        roster.member(capsule.producer()).is_none()
+            && roster.knows(capsule.heads())
+            && (is_for_nobody || matches!(self.keyring.open(capsule, &[]), Err(Shut::Garbage)))
     }
 }

@@ -98,9 +98,8 @@ impl Fetcher {
             match self.fetch_run(roll, producer, run, &sources).await {
                 Ok(true) => {}
                 Ok(false) => failed.extend(sources),
-                // The batches of a machine that is out are suspect by now, and no name would be read from them.
                 Err(Unlisted::Declined) if self.logs.roster().standing(producer) != Standing::Member => {
-                    return None;
+                    return self.fetch_trusted(roll, producer).await;
                 }
                 Err(error) => {
                     why = Absence::Unstored(error.to_string());
@@ -109,6 +108,20 @@ impl Fetcher {
             }
         }
         self.still_unlisted(roll, producer, why)
+    }
+
+    /// Of a machine that is out, and has more than this node takes. No name would be read from the rest.
+    async fn fetch_trusted(&self, roll: &Roll, producer: MachineId) -> Option<Doubt> {
+        let (roster, mut unlisted) = (self.logs.roster(), Vec::new());
+        for tip in roster.trusted(producer)?.into_iter().rev().filter(|tip| tip.start < tip.end) {
+            let run = Run { start: tip.start, end: tip.end, base: None, tip: tip.id };
+            let sources = Vec::from_iter(&roll.claimers(producer, tip.end - 1) & &roll.answered);
+            // However it ends, what it leaves unlisted is told of.
+            _ = self.fetch_run(roll, producer, &run, &sources).await;
+            unlisted.extend(self.logs.last_unlisted(producer, &run));
+        }
+        unlisted.retain(|positions| roll.may_be_replicated(producer, positions.end - 1));
+        Absent::doubt(&roster, producer, Absence::Unfetched, unlisted.into_iter().next(), &[])
     }
 
     fn still_unlisted(&self, roll: &Roll, producer: MachineId, why: Absence) -> Option<Doubt> {

@@ -6,6 +6,7 @@ use blindmesh_store::{Bodies, Cut, CutBodies, OutboxCursor};
 
 use super::{Engine, Side};
 use crate::courier::{CheckedParcel, Letter, Parcel, Rejection, Underway, check_receipts};
+use crate::keys::has_seal;
 use crate::limits::EARLY_ENVELOPE_BYTES;
 use crate::{Now, Receipt};
 
@@ -124,7 +125,7 @@ impl Engine {
     ) -> Option<()> {
         let cost = self.admit(&batch)?;
         for capsule in std::iter::once(&capsule).chain(&cover) {
-            self.take_capsule(capsule, Vec::new()).ok()?;
+            self.take_capsule(capsule, Vec::new(), true).ok()?;
         }
         let bodies = match bodies {
             CutBodies::Small(bytes) => Bodies::Small(batch.check_bodies(bytes).ok()?),
@@ -133,6 +134,6 @@ impl Engine {
         let stored = self.store.put_afresh(&batch, &bodies);
         stored.inspect_err(|error| tracing::warn!(%error, "data from a courier's file could not be stored on this disk; make room, and import the file again")).ok()?;
         self.follower.pay(batch.producer(), cost);
-        batch.capsules().all(|id| self.store.has_capsule(&id)).then_some(())
+        batch.capsules().all(|id| has_seal(&self.store, id)).then_some(())
     }
 }

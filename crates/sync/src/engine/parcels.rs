@@ -45,7 +45,7 @@ impl Engine {
         };
         for (capsule, rewraps) in parcel.take_capsules() {
             let was_unknown = matches!(self.store.capsule_summary(&capsule.id()), Ok(None));
-            self.take_capsule(&capsule, rewraps)?;
+            self.take_capsule(&capsule, rewraps, parcel.is_first_copy())?;
             let is_new = was_unknown && matches!(self.store.capsule_summary(&capsule.id()), Ok(Some(_)));
             if is_new && self.role == Role::Archive && self.is_caught_up() {
                 self.follower.pay_for_capsule(capsule.producer(), capsule.to_bytes().len() as u64);
@@ -55,9 +55,14 @@ impl Engine {
         Ok(())
     }
 
-    pub(super) fn take_capsule(&mut self, capsule: &Capsule, rewraps: Vec<Bytes>) -> Handled {
+    pub(super) fn take_capsule(
+        &mut self,
+        capsule: &Capsule,
+        rewraps: Vec<Bytes>,
+        is_first_copy: bool,
+    ) -> Handled {
         if let Side::Archive { keys, .. } = &mut self.side {
-            return keys.take_capsule(cx!(self), capsule, rewraps);
+            return keys.take_capsule(cx!(self), capsule, rewraps, is_first_copy);
         }
         take_bare_capsule(cx!(self), capsule);
         Ok(())

@@ -7,6 +7,7 @@ use blindmesh_store::Shelf;
 use super::Follower;
 use super::WRITES;
 use super::allowance::most_at_once;
+use super::forks::is_proved_trusted;
 use super::suspect::counts_as_suspect;
 use crate::cx::Cx;
 use crate::wire::Lane;
@@ -22,7 +23,8 @@ pub(crate) struct Cost {
 impl Follower {
     /// `None` if the batch is beyond what its producer may make us keep.
     pub fn admit(&mut self, cx: &Cx, batch: &Batch) -> Option<Cost> {
-        if self.fork_limits.forks_endlessly(cx, batch) {
+        let is_trusted = is_proved_trusted(cx, batch);
+        if !is_trusted && self.fork_limits.forks_endlessly(cx, batch) {
             return None;
         }
         let mut cost = Cost::default();
@@ -30,7 +32,7 @@ impl Follower {
             return Some(cost);
         }
         let size = batch.body_bytes() + batch.bytes().len() as u64;
-        if counts_as_suspect(cx, &self.claims, batch) {
+        if !is_trusted && counts_as_suspect(cx, &self.claims, batch) {
             if !self.suspects.admits(cx, &self.claims, batch) {
                 return None;
             }

@@ -1,12 +1,13 @@
 //! Keeping a producer that forks on purpose from costing the others anything.
 //!
 //! Beyond two bounds its further forks are declined. Archives then differ in which of them they have,
-//! and nobody waits for that to end.
+//! and nobody waits for that to end. Once it is out, what is trusted of it is always taken, and is all that digests compare.
 
 use std::collections::BTreeMap;
 
+use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, MachineId};
-use blindmesh_store::{Run, Shelf};
+use blindmesh_store::{Run, Shelf, Store};
 
 use crate::cx::Cx;
 use crate::limits::{RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
@@ -49,4 +50,33 @@ fn is_crowded(runs: &[Run], batch: &Batch) -> bool {
         && super::need::depths(positions.clone(), beside().map(Run::positions))
             .iter()
             .any(|&(_, depth)| depth >= RUNS_SIDE_BY_SIDE)
+}
+
+/// The trusted runs of a producer that is out, if it has forked up to a bound. Nodes then take and compare only those.
+pub(super) fn all_that_counts(roster: &Roster, store: &Store, producer: MachineId) -> Option<Vec<Run>> {
+    let runs = store.runs(Shelf::Listed, producer);
+    let is_crowded = || {
+        let depths = super::need::depths(0..u64::MAX, runs.iter().map(Run::positions));
+        runs.len() >= RUNS_PER_PRODUCER || depths.iter().any(|&(_, depth)| depth >= RUNS_SIDE_BY_SIDE)
+    };
+    if runs.len() < RUNS_SIDE_BY_SIDE || roster.member(producer).is_some() || !is_crowded() {
+        return None;
+    }
+    Some(trusted_runs(roster, producer).collect())
+}
+
+fn trusted_runs(roster: &Roster, producer: MachineId) -> impl Iterator<Item = Run> {
+    let tips = roster.trusted(producer).into_iter().flatten().filter(|tip| tip.start < tip.end);
+    tips.map(|tip| Run { start: tip.start, end: tip.end, base: None, tip: tip.id })
+}
+
+/// Whether a record trusts this batch of a machine that is out, or one that is here and leads back to it. No bound
+/// keeps such a batch out.
+pub(super) fn is_proved_trusted(cx: &Cx, batch: &Batch) -> bool {
+    let ours = cx.store.runs(Shelf::Listed, batch.producer());
+    trusted_runs(cx.roster, batch.producer()).filter(|run| run.start <= batch.first()).any(|run| {
+        let parts = cx.store.cover(Shelf::Listed, batch.producer(), &run).unwrap_or_default();
+        let next = parts.last().map_or(Some(run.tip), |&(index, _)| ours[index].base);
+        next == Some(batch.id())
+    })
 }

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use blindmesh_roster::{Role, Tip, Trust};
 use blindmesh_seal::{BatchId, MachineId};
-use blindmesh_store::Run;
+use blindmesh_store::{Bodies, Run};
 
 use super::{Arrivals, Follower};
 use crate::cx::Cx;
-use crate::kit::{ARCHIVES, GATEWAYS, Kit, Sample, id};
-use crate::limits::{LIVE_FOR, RUNS_PER_LIST, RUNS_PER_PRODUCER};
+use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, signer};
+use crate::limits::{LIVE_FOR, RUNS_PER_LIST, RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
 use crate::line::Uplink;
 use crate::news::News;
 use crate::wire::{Lane, Message, ProducerRuns, Reply};
@@ -361,11 +362,51 @@ fn objects_that_are_claimed_and_not_yet_listed_rest_on_their_claimants() {
     let mut scene = Scene::new();
     let at_risk = |scene: &Scene| {
         let Kit { config, roster, store, .. } = &scene.kit;
-        let snapshot = scene.follower.snapshot(blindmesh_roster::Role::Archive, config, roster, store);
+        let snapshot = scene.follower.snapshot(Role::Archive, config, roster, store);
         Vec::from_iter(snapshot.resting_on(&[id(ARCHIVES[1])]).into_values().flatten())
     };
     (0..3).for_each(|peer| scene.claim(peer, 8));
     assert_eq!(at_risk(&scene), Vec::from_iter(Some(0..8)));
     scene.claim(3, 8);
     assert_eq!(at_risk(&scene), []);
+}
+
+/// A gateway is removed with two batches trusted. `rivals` of its forks have taken every place beside each.
+fn after_endless_forks(rivals: std::ops::Range<usize>) -> (Scene, [Sample; 2]) {
+    let (mut scene, first) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 10));
+    let second = Sample::new(GATEWAYS[0], 1, 10).moved(GATEWAYS[0], 1, Some(first.batch.id()));
+    for size in rivals {
+        (0..2).for_each(|at| Sample::new(GATEWAYS[0], at, 100 + size).put(&mut scene.kit.store));
+    }
+    let tips = vec![Tip { start: 0, end: 2, id: second.batch.id() }];
+    scene.kit.roster.remove(&signer(ADMIN), vec![Trust { machine: id(GATEWAYS[0]), tips }]).unwrap();
+    (scene, [first, second])
+}
+
+#[test]
+fn a_removed_gateways_forks_keep_out_no_trusted_batch_and_keep_no_digests_apart() {
+    let digests = [0..RUNS_SIDE_BY_SIDE, 1..RUNS_SIDE_BY_SIDE + 2].map(|rivals| {
+        let (mut scene, honest) = after_endless_forks(rivals);
+        for sample in honest.iter().rev() {
+            assert!(scene.follower.admit(&scene.kit.cx(), &sample.batch).is_some());
+            sample.put(&mut scene.kit.store);
+        }
+        assert!(scene.follower.admit(&scene.kit.cx(), &Sample::new(GATEWAYS[0], 0, 20).batch).is_none());
+        let Kit { config, roster, store, .. } = &scene.kit;
+        scene.follower.snapshot(Role::Archive, config, roster, store).summary().digest
+    });
+    assert_eq!(digests[0], digests[1]);
+}
+
+#[test]
+fn a_fork_at_positions_that_were_written_off_is_not_written_off() {
+    let (mut kit, claims) = (Kit::new(ADMIN), super::Claims::default());
+    let (gone, fork) = (Sample::new(GATEWAYS[0], 0, 10), Sample::new(GATEWAYS[0], 0, 20));
+    let mut lost = super::census::Lost::default();
+    kit.store.put(&gone.batch, Bodies::Absent).unwrap();
+    lost.write_off(&mut kit.cx(), &claims);
+    kit.store.put(&fork.batch, Bodies::Absent).unwrap();
+    let cx = kit.cx();
+    let snapshot = super::Snapshot::of(&cx, &claims, &lost);
+    assert_eq!([gone, fork].map(|it| snapshot.is_written_off(&it.batch.reference())), [true, false]);
 }

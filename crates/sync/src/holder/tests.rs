@@ -277,3 +277,13 @@ fn only_the_push_to_a_partner_that_was_too_late_is_withdrawn() {
     let withdrawn = |news| if let News::Unpush { conn, .. } = news { Some(conn) } else { None };
     assert_eq!(Vec::from_iter(scene.kit.news().into_iter().filter_map(withdrawn)), [late]);
 }
+
+#[test]
+fn a_batch_that_is_held_with_only_a_rewrap_is_not_signed_for() {
+    let mut scene = Scene::new();
+    scene.sample.strip(&mut scene.kit.store);
+    let (partner, batch) = (scene.partners[0].0.conn, scene.sample.batch.reference());
+    scene.call(|holder, cx, _| holder.on_partner_attest(cx, partner, batch).unwrap());
+    scene.commit();
+    assert!(matches!(scene.kit.sent(partner)[..], [Message::Lack(_)]));
+}

@@ -29,7 +29,7 @@ use self::report::PeerKeys;
 use self::retire::Retirement;
 use self::take::check_to_pass_on;
 use self::tree::Tree;
-pub(crate) use take::{NoteSource, keyed, take_bare_capsule};
+pub(crate) use take::{NoteSource, has_seal, keyed, take_bare_capsule};
 
 use crate::cx::Cx;
 use crate::limits::{NOTES_PER_MESSAGE, SUBTREES_PER_MESSAGE};
@@ -87,6 +87,13 @@ fn is_live(roster: &Roster, note: &Note) -> bool {
         Subject::Envelope { recipient } => roster.contains(&note.generation()) && is_trusted(recipient),
         Subject::Rewrap { .. } => roster.is_usable_generation(note.generation()) && is_trusted(note.author()),
     }
+}
+
+/// Whether a capsule's live rewraps are enough to erase its old seals on. An archive cannot tell one from garbage, and a
+/// laptop can be in a thief's hands for longer than any grace period. So it takes two analysts, or an admin.
+pub fn are_enough_to_erase(roster: &Roster, rewraps: &[Note]) -> bool {
+    let has_authority = |author| roster.is_admin(author) || author == roster.recovery_id();
+    rewraps.iter().any(|note| has_authority(note.author()) || note.author() != rewraps[0].author())
 }
 
 /// An author needs one note for a subject and a generation. If it signs more, the lowest id stands for

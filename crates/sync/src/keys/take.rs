@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{Capsule, CapsuleId, MachineId, MeshId, Note, NoteId, Subject};
+use blindmesh_store::Store;
 use bytes::Bytes;
 
 use super::WRITES;
@@ -103,8 +104,14 @@ impl Keys {
     }
 
     /// Stores, on an archive, a capsule that a signed batch has named. A stale seal or rewrap that came with it is kept
-    /// only if nothing else here opens it.
-    pub fn take_capsule(&mut self, cx: &mut Cx, capsule: &Capsule, rewraps: Vec<Bytes>) -> Handled {
+    /// only if nothing else here opens it. But a batch that we are to sign for [needs its seal](has_seal).
+    pub fn take_capsule(
+        &mut self,
+        cx: &mut Cx,
+        capsule: &Capsule,
+        rewraps: Vec<Bytes>,
+        is_first_copy: bool,
+    ) -> Handled {
         let id = capsule.id();
         let (is_stale, is_missing) = (self.is_stale(cx, capsule.generation()), !cx.store.has_capsule(&id));
         // Nobody rewraps a capsule that is not stale, so there a rewrap could only be a way to drop its seal.
@@ -116,7 +123,7 @@ impl Keys {
         rewraps.retain(|note| {
             note.subject() == Subject::Rewrap { capsule: id } && (is_missing || is_live(cx.roster, note))
         });
-        let keeps_seal = is_missing || !is_stale;
+        let keeps_seal = is_first_copy || is_missing || !is_stale;
         let capsule = if keeps_seal { capsule.clone() } else { capsule.without_reader_seal() };
         let stored = cx.store.writable(WRITES).put_capsule(&capsule);
         stored.and_then(|()| self.store_notes(cx, rewraps).map(drop)).unwrap_or_else(warn_unstored);
@@ -243,6 +250,12 @@ pub(super) fn check_to_pass_on(cx: &mut Cx, from: Peer, archive: MachineId, note
 /// Stores a capsule on any other machine, which keeps nothing that opens those of others.
 pub(crate) fn take_bare_capsule(cx: &mut Cx, capsule: &Capsule) {
     cx.store.writable(WRITES).put_capsule(&capsule.without_reader_seal()).unwrap_or_else(warn_unstored);
+}
+
+/// Whether a capsule is here with the seal that its id commits to. No receipt is signed without: the producer lets go of
+/// its own on the strength of one, and a rewrap may be garbage.
+pub(crate) fn has_seal(store: &Store, id: CapsuleId) -> bool {
+    matches!(store.capsule_summary(&id), Ok(Some(summary)) if summary.has_reader_seal)
 }
 
 fn warn_unstored(error: blindmesh_store::Error) {

@@ -96,3 +96,20 @@ fn an_archive_gets_a_generations_envelopes_from_another_ahead_of_its_record() {
     second_keys.on_roster_changed(&mut second.cx());
     assert!(second.store.has_note(&envelope.id()));
 }
+
+#[test]
+fn a_seal_is_not_erased_on_the_word_of_one_analyst_who_is_no_admin() {
+    let (mut kit, mut keys, capsule) = after_a_removal();
+    kit.roster
+        .admit(&signer(ADMIN), &["ben", "cara"].map(|name| request(name, Role::Analyst)), false)
+        .unwrap();
+    keys.access(&mut kit.cx());
+    for (author, is_kept) in [("ben", true), ("cara", false)] {
+        push_rewrap(&mut kit, &mut keys, author, capsule).unwrap();
+        kit.store.commit().unwrap();
+        keys.on_committed(&mut kit.cx());
+        kit.advance(kit.config.retire_after);
+        keys.keep_house(&mut kit.cx());
+        assert_eq!(has_old_seal(&kit, capsule), is_kept, "after {author}'s rewrap");
+    }
+}

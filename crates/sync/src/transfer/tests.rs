@@ -248,3 +248,14 @@ fn a_flood_of_offers_neither_pauses_nor_fills_the_store_for_others() {
     assert!(scene.has_stored(&sample));
     assert!(offer(&mut scene, 0), "the disk has caught up, and the share is not given back");
 }
+
+#[test]
+fn a_first_copy_is_not_taken_on_the_strength_of_a_rewrap() {
+    let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 1_000));
+    sample.strip(&mut scene.kit.store);
+    scene.upload(&sample, 0, sample.body.len()).unwrap();
+    scene.finish(&sample).unwrap();
+    assert!(!scene.has_stored(&sample));
+    scene.complete(&sample, 0);
+    assert!(scene.has_stored(&sample));
+}

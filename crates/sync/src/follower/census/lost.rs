@@ -141,7 +141,12 @@ impl Snapshot<'_> {
     }
 
     pub fn is_written_off(&self, batch: &BatchRef) -> bool {
-        let mut lost = self.lost.of(batch.producer).iter();
-        lost.any(|run| run.positions().contains(&batch.first))
+        let own = Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
+        let lost = self.lost.of(batch.producer).iter().filter(|run| run.positions().contains(&batch.first));
+        // A fork can bring other objects to the same positions.
+        lost.flat_map(|run| self.parts_of(batch.producer, run)).any(|(run, positions)| {
+            positions.contains(&batch.first)
+                && self.parts_of(batch.producer, &own).first().is_some_and(|(other, _)| *other == run)
+        })
     }
 }

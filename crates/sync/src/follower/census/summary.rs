@@ -9,6 +9,7 @@ use rangemap::RangeSet;
 
 use super::Snapshot;
 use crate::follower::claims::Claimant;
+use crate::follower::forks::all_that_counts;
 use crate::follower::have::length;
 use crate::follower::need::Ours;
 use crate::follower::producers;
@@ -37,6 +38,11 @@ impl Snapshot<'_> {
                 count -= self.lost_objects(producer);
             } else {
                 runs.extend(self.store.runs(Shelf::Held, producer));
+            }
+            if let Some(mut trusted) = all_that_counts(self.roster, self.store, producer) {
+                trusted.retain(|run| Ours::on(self.store, self.shelf, producer).fork(run).is_none());
+                bytes.extend(trusted.iter().flat_map(|run| run.tip.as_bytes()));
+                runs.clear();
             }
             self.sort_by_end(producer, &mut runs);
             for stretch in runs.iter().map(Run::positions).collect::<RangeSet<_>>() {

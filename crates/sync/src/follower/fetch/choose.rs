@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, saturating_usize};
 use blindmesh_store::Run;
 
 use super::{Choice, Fetcher, View};
 use crate::ConnId;
 use crate::cx::Cx;
 use crate::follower::Claims;
+use crate::follower::forks::all_that_counts;
 use crate::follower::need::{Need, Ours, depths};
 use crate::limits::{ALARM_GRACE, COPIES, RECEIPTS_DUE, RELAY_GRACE};
 use crate::wire::Lane;
@@ -28,6 +29,9 @@ impl Fetcher {
         }
         self.pending.get_mut(&producer)?.is_hashing = false;
         let claims = self.claims_to_follow(cx, view, producer);
+        if let Some(trusted) = all_that_counts(cx.roster, &cx.store, producer) {
+            return self.choose_trusted(cx, producer, trusted, &claims);
+        }
         let runs: Vec<_> = claims.iter().map(|&(_, run)| run).collect();
         let mut gaps = Ours::of(cx, producer).gaps(&runs);
         self.open_for(producer).for_each(|request| gaps.remove(request.positions.clone()));
@@ -156,9 +160,44 @@ impl Fetcher {
                 return Some(Choice { copies: sources.len(), need, sources });
             }
         }
-        let pending = self.pending.get_mut(&producer)?;
-        pending.claimers.retain(|archive| pending.fruitless.contains_key(archive));
+        self.settle_claims(producer);
         None
+    }
+
+    /// Nothing more is wanted from the archives that could be asked.
+    fn settle_claims(&mut self, producer: MachineId) {
+        if let Some(pending) = self.pending.get_mut(&producer) {
+            pending.claimers.retain(|archive| pending.fruitless.contains_key(archive));
+        }
+    }
+
+    /// Each trusted run is fetched from its tip backwards, so that every batch is proved to be trusted as it comes.
+    fn choose_trusted(
+        &mut self,
+        cx: &mut Cx,
+        producer: MachineId,
+        trusted: Vec<Run>,
+        claims: &[(ConnId, Run)],
+    ) -> Option<Choice> {
+        if self.open_for(producer).next().is_some() {
+            return None;
+        }
+        let choice = |run: Run| {
+            let need = Ours::of(cx, producer).fork(&run)?;
+            let claimers = claims.iter().filter(|(_, claim)| claim.positions().contains(&(run.end - 1)));
+            let sources = Vec::from_iter(claimers.map(|&(conn, _)| (conn, run)).collect::<BTreeSet<_>>());
+            (!sources.is_empty()).then_some(Choice { copies: sources.len(), need, sources })
+        };
+        let mut choices: Vec<_> = trusted.into_iter().filter_map(choice).collect();
+        if choices.is_empty() {
+            self.settle_claims(producer);
+            if self.pending.get(&producer)?.claimers.is_empty() {
+                self.pending.remove(&producer);
+            }
+            return None;
+        }
+        // At random, so that a tip which nobody has does not hold up the others.
+        Some(choices.swap_remove(saturating_usize(cx.random_below(choices.len() as u64))))
     }
 
     /// The last resort: the producer's own radio, for what no live archive has.

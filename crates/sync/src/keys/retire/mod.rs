@@ -16,7 +16,7 @@ use blindmesh_store::Error;
 
 use self::grace::Grace;
 use self::survey::Survey;
-use super::{is_live, refile};
+use super::{are_enough_to_erase, is_live, refile};
 use crate::cx::Cx;
 use crate::keys::Keys;
 use crate::keys::WRITES;
@@ -41,6 +41,7 @@ pub(super) struct Retirement {
 struct Rewrapped {
     /// The rewrap that started the grace period.
     note: NoteId,
+    /// Never, while its rewraps are [not enough](are_enough_to_erase).
     erase_at: Now,
     /// How many live rewraps it has, and the number of the change that brought the last.
     rewraps: usize,
@@ -104,7 +105,7 @@ impl Keys {
         let Some(Openers { is_here, has_stale_seal, live, stale }) = self.openers(cx, capsule) else {
             return;
         };
-        let is_exposed = has_stale_seal || !stale.is_empty();
+        let is_exposed = has_stale_seal || !stale.iter().all(Note::is_blank);
         let lists = &mut self.retirement;
         let before = lists.take_rewrapped(capsule);
         if !(is_exposed && is_here && live.is_empty()) {
@@ -116,13 +117,15 @@ impl Keys {
         if !is_exposed || live.is_empty() {
             return;
         }
-        let (rewraps, before) =
-            (live.len(), before.filter(|it| live.iter().any(|note| note.id() == it.note)));
+        let (rewraps, may_erase) = (live.len(), are_enough_to_erase(cx.roster, &live));
+        let is_current = |it: &Rewrapped| may_erase == (it.erase_at < Now::MAX);
+        let before = before.filter(|it| is_current(it) && live.iter().any(|note| note.id() == it.note));
         let entry = match before {
             Some(before) if before.rewraps == rewraps => before,
             Some(before) => Rewrapped { rewraps, number: lists.next_number(), ..before },
             None => {
-                let erase_at = cx.now + cx.config.retire_after.saturating_sub(lists.grace.served(&live));
+                let left = cx.config.retire_after.saturating_sub(lists.grace.served(&live));
+                let erase_at = if may_erase { cx.now + left } else { Now::MAX };
                 Rewrapped { note: live[0].id(), erase_at, rewraps, number: lists.next_number() }
             }
         };
@@ -140,7 +143,7 @@ impl Keys {
             let Some(Openers { has_stale_seal, live, stale, .. }) = self.openers(cx, capsule) else {
                 continue;
             };
-            if !live.is_empty() {
+            if are_enough_to_erase(cx.roster, &live) {
                 let stale: Vec<_> = stale.iter().map(Note::id).collect();
                 match cx.store.writable(WRITES).erase(has_stale_seal.then_some(capsule).as_slice(), &stale) {
                     Ok(_) | Err(Error::Cold) => {}

@@ -28,11 +28,11 @@ enum Step {
     NotesAfter(Option<NoteId>),
 }
 
-type Basis = (Vec<GenerationId>, Vec<MachineId>);
+type Basis = (Vec<GenerationId>, Vec<(MachineId, bool)>);
 
 fn basis(roster: &Roster) -> Basis {
     let usable = roster.generations().map(|(id, _)| id).filter(|id| roster.is_usable_generation(*id));
-    (usable.collect(), roster.analysts().map(|analyst| analyst.id).collect())
+    (usable.collect(), roster.analysts().map(|analyst| (analyst.id, analyst.admin)).collect())
 }
 
 impl Keys {

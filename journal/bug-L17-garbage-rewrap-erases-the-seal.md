@@ -1,0 +1,19 @@
+# L17: a stolen laptop's garbage rewrap erased the only good seal
+
+**How it showed.** Found by reading, and then shown on one archive: an analyst that was still a member signed zeroes for a rewrap, nobody
+else ran for a grace period, and the seal was erased.
+
+**Cause.** Any one member's rewrap started the grace period.
+
+**Fix.** It starts only once an admin or two analysts have signed one (`are_enough_to_erase`). An analyst that checks a lone rewrap by
+another who is no admin adds its own.
+
+**Test.** `a_seal_is_not_erased_on_the_word_of_one_analyst_who_is_no_admin`: without the fix the seal was gone after the first rewrap.
+`two_analysts_who_are_no_admins_get_the_old_seals_erased` shows that erasure still comes.
+
+**Cost.** If the only laptop that runs after a removal is not an admin's, the old seals stay until a second one has run.
+
+**Still open.** A stolen admin's laptop can still do it, and
+`the_recovery_phrase_undoes_a_garbage_rewrap_even_after_the_old_seals_are_erased` shows that. Asking it for a second signature would gain
+nothing, since it can admit a second analyst of its own. Having archives seal the old seal to the new generation, in place of erasing it,
+fails likewise: it can mint that generation. Only never erasing would be safe from it.

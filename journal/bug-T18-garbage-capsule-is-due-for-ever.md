@@ -1,0 +1,17 @@
+# T18: a thief's garbage capsule kept the rewrap from ending
+
+**How it showed.** A stolen gateway published under a capsule whose seals were random. After its removal, every archive listed it as due for
+good.
+
+**Cause.** Only a rewrap takes a capsule off the list, and nobody could make one. Leaving out what only suspect batches use would not do: an
+honest late batch is suspect too, and its seal must go.
+
+**Fix.** If a capsule's producer is out, and its own reader seal holds no seed under the right key or is for nobody, an analyst signs a
+blank rewrap. Archives then erase the seal as usual. A blank exposes nothing, so later removals do not make the capsule due again.
+
+**Test.** `a_removed_gateways_garbage_capsule_does_not_keep_the_rewrap_from_ending`, over two removals. Without the fix it timed out.
+
+**Cost.** One more query for capsules that do not open. A rewrap whose payload is all 0xFF now means a blank.
+
+**Still open.** A capsule that a thief seals straight to removed analysts alone, or to a generation that no member has, cannot be shown to
+be garbage, and stays due.
