@@ -49,12 +49,12 @@ impl Graph {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.weight_bytes > self.room_bytes()
+        self.weight_bytes() > self.room_bytes()
     }
 
     /// Honest admins leave the last of the room to removals, so that their own work never fills it.
     pub(crate) fn is_nearly_full(&self) -> bool {
-        self.weight_bytes > self.room_bytes() - MAX_ROSTER_BYTES / 8
+        self.weight_bytes() > self.room_bytes() - MAX_ROSTER_BYTES / 8
     }
 
     /// The heads to declare. Of too many, it names the deepest, and then each removal or restatement

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use blindmesh_seal::{MachineId, RecordId, SealingKey};
 
-use crate::limits::{MACHINE_OVERHEAD_BYTES, PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES};
+use crate::limits::{MACHINE_OVERHEAD_BYTES, PAIR_BYTES, PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES, REMOVAL_PAIRS_PER_BYTE};
 use crate::past::{Index, Past};
 use crate::{Deed, Error, Profile, Record, Role, first_release};
 
@@ -47,7 +47,8 @@ pub(crate) struct Graph {
     by_id: BTreeMap<RecordId, Index>,
     pub all: Past,
     pub heads: BTreeSet<Index>,
-    pub weight_bytes: usize,
+    /// What the records weigh, each for itself.
+    record_bytes: usize,
     pub recovery: Option<(MachineId, SealingKey)>,
     /// In order of their machines' ids, and then of arrival. A map would take five times the memory.
     grants: Vec<Grant>,
@@ -58,8 +59,8 @@ pub(crate) struct Graph {
     /// The removals that name each machine.
     pub removals: BTreeMap<MachineId, Vec<Index>>,
     pub restatements: Vec<Index>,
-    /// The records that make an admin, parents first.
-    pub appointments: Vec<Index>,
+    /// Each record that makes an admin, with that admin, parents first.
+    pub appointments: Vec<(Index, MachineId)>,
     /// Whether any record is of version 2.
     pub has_version_2: bool,
     /// Whether the first release [misreads](crate::first_release::misreads) any.
@@ -164,13 +165,16 @@ impl Graph {
 
     /// The keys that `past` admitted under a name.
     pub(crate) fn namesakes(&self, name: &str, past: &Past) -> impl Iterator<Item = MachineId> {
-        let hash = name_hash(name);
-        let admissions = self.names.range((hash, 0, 0)..=(hash, Index::MAX, usize::MAX));
-        admissions
+        self.named(name)
             .filter(|(_, record, _)| past.contains(*record))
             .map(|&(_, record, position)| self.admitted((record, position)))
             .filter(move |profile| profile.name == name)
             .map(|profile| profile.id)
+    }
+
+    fn named(&self, name: &str) -> impl Iterator<Item = &(u64, Index, usize)> + use<'_> {
+        let hash = name_hash(name);
+        self.names.range((hash, 0, 0)..=(hash, Index::MAX, usize::MAX))
     }
 
     /// How `past` has admitted this profile's key.
@@ -181,6 +185,12 @@ impl Graph {
             Some(true) => Precedent::Same,
             Some(false) => Precedent::Other,
         }
+    }
+
+    /// About the memory that the records take, and more for whatever makes them slow to check. Each record is
+    /// checked against every appointment.
+    pub(crate) fn weight_bytes(&self) -> usize {
+        self.record_bytes + PAIR_BYTES * self.vertices.len() * self.appointments.len()
     }
 
     /// Adds a record that [`crate::rights::check`] has passed on this past.
@@ -198,7 +208,7 @@ impl Graph {
         self.all.insert(index);
         self.by_id.insert(record.id(), index);
         // Its bytes, the same again decoded, and at worst a bit for each earlier record in its past.
-        self.weight_bytes += 2 * record.bytes().len() + index / 8 + RECORD_OVERHEAD_BYTES;
+        self.record_bytes += 2 * record.bytes().len() + index / 8 + RECORD_OVERHEAD_BYTES;
     }
 
     fn index_deed(&mut self, index: Index, record: &Record, past: &Past) {
@@ -215,7 +225,9 @@ impl Graph {
             }
             Deed::Remove { targets } => {
                 for target in targets {
-                    self.removals.entry(target.machine).or_default().push(index);
+                    let removals = self.removals.entry(target.machine).or_default();
+                    self.record_bytes += removals.len() / REMOVAL_PAIRS_PER_BYTE;
+                    removals.push(index);
                 }
             }
             Deed::Restate { seats, .. } => {
@@ -231,13 +243,13 @@ impl Graph {
     }
 
     fn admit(&mut self, machine: &Profile, grant: Grant, past: &Past) {
-        self.weight_bytes += PROFILE_OVERHEAD_BYTES;
+        self.record_bytes += PROFILE_OVERHEAD_BYTES + PAIR_BYTES * self.grants_to(machine.id).count();
         match self.precedent(machine, past) {
             // Only a record of version 1 gets this far with it, and it grants nothing.
             Precedent::Other => return,
             Precedent::Same => {}
             Precedent::None => {
-                self.weight_bytes += MACHINE_OVERHEAD_BYTES;
+                self.record_bytes += MACHINE_OVERHEAD_BYTES + PAIR_BYTES * self.named(&machine.name).count();
                 self.names.insert((name_hash(&machine.name), grant.record, grant.profile.1));
             }
         }
@@ -250,8 +262,8 @@ impl Graph {
     }
 
     fn grant(&mut self, machine: MachineId, grant: Grant) {
-        if grant.admin && self.appointments.last() != Some(&grant.record) {
-            self.appointments.push(grant.record);
+        if grant.admin {
+            self.appointments.push((grant.record, machine));
         }
         let place = self.grants.partition_point(|earlier| self.profile(earlier).id <= machine);
         self.grants.insert(place, grant);

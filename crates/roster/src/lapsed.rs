@@ -33,7 +33,7 @@ impl Roster {
                 Deed::Restore { objects } => (objects, false),
                 _ => continue,
             };
-            for object in objects.iter() {
+            for object in BTreeSet::from_iter(objects.iter()) {
                 if in_force.contains(&index) {
                     if let Some(lapsed) = open.get_mut(&object) {
                         lapsed.retain(|&earlier| !view.graph.saw(index, earlier));

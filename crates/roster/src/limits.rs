@@ -24,6 +24,13 @@ pub const PROFILE_OVERHEAD_BYTES: usize = 200;
 /// What each new machine weighs beyond that, for the memory that describes it.
 pub const MACHINE_OVERHEAD_BYTES: usize = 400;
 
+/// What a pair weighs whose one half is checked against the other: two admissions of one key or of one name, or a record
+/// and an appointment. Their number can grow with the square of the records', so this bounds the time that a roster takes.
+pub const PAIR_BYTES: usize = 2;
+
+/// So many pairs of removals of one machine weigh a byte. They are quicker to check.
+pub const REMOVAL_PAIRS_PER_BYTE: usize = 2;
+
 /// What archives take from a producer in a month, until an admin says otherwise. A river gateway saves 1.2 GB.
 pub const DEFAULT_MONTHLY_BYTES: u64 = 100_000_000_000;
 

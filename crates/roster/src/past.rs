@@ -43,6 +43,18 @@ impl Past {
         self.compact();
     }
 
+    /// Keeps only what `other` holds too.
+    pub(crate) fn intersect(&mut self, other: &Self) {
+        let full_words = self.full_words.min(other.full_words);
+        let words = self.words().min(other.words());
+        self.rest = (full_words..words).map(|at| self.word(at) & other.word(at)).collect();
+        self.full_words = full_words;
+    }
+
+    pub(crate) fn overlaps(&self, other: &Self) -> bool {
+        (0..self.words().min(other.words())).any(|at| self.word(at) & other.word(at) != 0)
+    }
+
     fn words(&self) -> usize {
         self.full_words + self.rest.len()
     }
@@ -56,6 +68,14 @@ impl Past {
         self.rest.drain(..full);
         self.rest.shrink_to_fit();
         self.full_words += full;
+    }
+}
+
+impl FromIterator<Index> for Past {
+    fn from_iter<T: IntoIterator<Item = Index>>(indexes: T) -> Self {
+        let mut past = Self::default();
+        indexes.into_iter().for_each(|index| past.insert(index));
+        past
     }
 }
 
@@ -86,6 +106,14 @@ mod tests {
             let held: BTreeSet<_> = (0..400).filter(|&index| union.contains(index)).collect();
             prop_assert_eq!(union.len(), held.len());
             prop_assert_eq!(held, &a | &b);
+        }
+
+        #[test]
+        fn an_intersection_holds_exactly_what_both_sides_held(a in sets(), b in sets()) {
+            let mut both = past(&a);
+            prop_assert_eq!(both.overlaps(&past(&b)), !a.is_disjoint(&b));
+            both.intersect(&past(&b));
+            prop_assert_eq!(BTreeSet::from_iter((0..400).filter(|&index| both.contains(index))), &a & &b);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Whether a record's author had the right to sign it. Only the record's own past is consulted, so
 //! every node gives the same answer, whenever the record reaches it.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use blindmesh_seal::{MachineId, MeshId, SealingKey};
@@ -74,14 +75,22 @@ fn check_admission(view: &View<'_>, machines: &[Profile], admin: bool) -> Result
 
 /// Rule 9: a machine's first admission fixes what it is, and takes its name for good.
 fn check_names(view: &View<'_>, machines: &[Profile], past: &Past) -> Result<(), Error> {
-    let mut new_names = BTreeSet::new();
+    let (mut new_names, mut replaceable) = (BTreeSet::new(), BTreeSet::new());
+    let mut is_replaceable = |old| {
+        let is_gateway = |grant| view.graph.profile(grant).role == Role::Gateway;
+        // One that is not ends the check, so each is looked at once.
+        !replaceable.insert(old) || view.grants_to(old).all(is_gateway) && view.standing(old) == Standing::Removed
+    };
     for machine in machines {
         match view.graph.precedent(machine, past) {
             Precedent::Same => continue,
             Precedent::Other => return Err(Error::AlreadyMember(machine.name.clone())),
             Precedent::None => {}
         }
-        let replaced = predecessors(view, machine)?;
+        if machine.replaces.as_deref().is_some_and(|&old| machine.role != Role::Gateway || !is_replaceable(old)) {
+            return Err(Error::CannotReplace(machine.name.clone()));
+        }
+        let replaced = LazyCell::new(|| predecessors(view, machine));
         // A void machine gives way: it may be a thief's.
         let holds_name = |other| view.standing(other) != Standing::Void && !replaced.contains(&other);
         if view.graph.namesakes(&machine.name, past).any(holds_name) || !new_names.insert(&machine.name) {
@@ -92,20 +101,15 @@ fn check_names(view: &View<'_>, machines: &[Profile], past: &Past) -> Result<(),
 }
 
 /// The gateway that a new one replaces, the one that that replaced, and so on.
-fn predecessors(view: &View<'_>, machine: &Profile) -> Result<BTreeSet<MachineId>, Error> {
-    let Some(&replaced) = machine.replaces.as_deref() else { return Ok(BTreeSet::new()) };
+fn predecessors(view: &View<'_>, machine: &Profile) -> BTreeSet<MachineId> {
     let profiles = |machine| view.grants_to(machine).map(|grant| view.graph.profile(grant));
-    let are_gateways = profiles(replaced).chain([machine]).all(|profile| profile.role == Role::Gateway);
-    if !are_gateways || view.standing(replaced) != Standing::Removed {
-        return Err(Error::CannotReplace(machine.name.clone()));
-    }
-    let (mut found, mut waiting) = (BTreeSet::new(), vec![replaced]);
+    let (mut found, mut waiting) = (BTreeSet::new(), Vec::from_iter(machine.replaces.as_deref().copied()));
     while let Some(next) = waiting.pop() {
         if found.insert(next) {
             waiting.extend(profiles(next).filter_map(|profile| profile.replaces.as_deref()));
         }
     }
-    Ok(found)
+    found
 }
 
 fn check_seats(graph: &Graph, seats: &[Seat], past: &Past) -> Result<(), Error> {

@@ -1,6 +1,6 @@
 //! Stations: a gateway that replaces another goes on under the same prefix, and comes after it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Standing;
 use crate::membership::{Entry, position};
@@ -19,17 +19,21 @@ pub(crate) struct Stations {
 impl Stations {
     pub fn of(view: &View<'_>, entries: &[Entry]) -> Self {
         let replaced = |at: usize| view.graph.profile(&entries[at].grant).replaces.as_deref();
-        let entitlement = |at: usize| Entitlement::of(view, &entries[at]);
+        // Thousands may replace one gateway, which may have thousands of admissions.
+        let replaced_at = |at: usize| position(entries, *replaced(at)?);
+        let involved = (0..entries.len()).filter_map(|at| Some([at, replaced_at(at)?])).flatten();
+        let entitlements: BTreeMap<_, _> =
+            BTreeSet::from_iter(involved).into_iter().map(|at| (at, Entitlement::of(view, &entries[at]))).collect();
+        let admitted = |at: usize| (entitlements[&at].first_admission, at);
         let mut successors: Vec<_> =
-            (0..entries.len()).filter(|&at| replaced(at).is_some() && !entitlement(at).is_void()).collect();
-        let admitted = |at: usize| (entitlement(at).first_admission, at);
-        successors.sort_by_cached_key(|&at| admitted(at));
+            (0..entries.len()).filter(|&at| replaced_at(at).is_some() && !entitlements[&at].is_void()).collect();
+        successors.sort_by_key(|&at| admitted(at));
 
         let mut stations = Self::default();
         for at in successors {
             // A thief can make two keys replace each other.
             let before =
-                replaced(at).and_then(|&id| position(entries, id)).filter(|&it| admitted(it) < admitted(at));
+                replaced_at(at).filter(|&it| admitted(it) < admitted(at));
             if let Some(first) = before.map(|before| stations.first(before)) {
                 stations.firsts.insert(at, first);
                 stations.by_first.entry(first).or_insert_with(|| vec![first]).push(at);

@@ -2,6 +2,8 @@
 //!
 //! Each is planned first, for the operator to read. None of this decides who belongs: records do.
 
+use std::collections::BTreeSet;
+
 use blindmesh_seal::{MachineId, Signer};
 
 use crate::account::{Admissions, Machines};
@@ -115,14 +117,12 @@ impl Roster {
         let (graph, keep) = (self.graph(), [keep, &[admin]].concat());
         let tainted = self.tainted(stolen, &keep);
         let is_honest = |record: Index| !tainted.contains(&graph.record(record).author());
-        let is_about_theft =
-            |answer: Index| stolen.iter().any(|&key| graph.removals_of(key).any(|it| it == answer));
+        let about_theft = Past::from_iter(stolen.iter().flat_map(|&key| graph.removals_of(key)));
         let mut forged = Past::default();
-        for &removal in graph.removals.values().flatten().filter(|&&removal| !is_honest(removal)) {
+        for removal in BTreeSet::from_iter(graph.removals.values().flatten().copied()) {
             let mut answers = graph.removals_of(graph.record(removal).author());
-            if !answers
-                .any(|answer| is_honest(answer) && !is_about_theft(answer) && graph.saw(answer, removal))
-            {
+            let excuses = |it| graph.saw(it, removal) && !about_theft.contains(it) && is_honest(it);
+            if !is_honest(removal) && !answers.any(excuses) {
                 forged.insert(removal);
             }
         }

@@ -115,7 +115,10 @@ impl Decisions {
                 _ => {}
             }
         }
-        restorations.sort_unstable();
+        for said in [&mut retractions, &mut restorations] {
+            said.sort_unstable();
+            said.dedup();
+        }
         retractions.retain(|&(object, retraction)| {
             let later = &restorations[restorations.partition_point(|other| *other < (object, retraction))..];
             !later
@@ -123,7 +126,6 @@ impl Decisions {
                 .take_while(|(other, _)| *other == object)
                 .any(|&(_, it)| view.graph.saw(it, retraction))
         });
-        retractions.sort_unstable();
         retractions.dedup_by_key(|(object, _)| *object);
         retractions.into_iter().map(|(object, _)| object).collect()
     }
@@ -144,7 +146,7 @@ impl Decisions {
 
     /// A removal says all that is trusted, so removing a machine again can pull trust back.
     fn replace(&mut self, view: &View<'_>, removal: Index, target: &Trust) {
-        if view.standing_removals(target.machine).any(|standing| standing == removal) {
+        if view.stands(removal, target.machine) {
             self.trusting
                 .entry(target.machine)
                 .or_default()
@@ -231,10 +233,11 @@ impl Roster {
     /// so a former admin's count only while all of them are trusted.
     pub(crate) fn dated_runs(&self, machines: &Machines) -> Vec<(Index, &Trust)> {
         let (view, decisions, mut dated) = (self.view(), &self.state().decisions, Vec::new());
+        let mut trusted = BTreeMap::new();
         for (index, record) in self.graph().records() {
             for runs in record.deed().runs().iter().filter(|runs| machines.contains(&runs.machine)) {
                 let is_in_force = decisions.heeded.contains(&record.author()) && view.is_authorised(index);
-                let trusted = decisions.trusted(self.graph(), runs.machine);
+                let trusted = trusted.entry(runs.machine).or_insert_with(|| decisions.trusted(self.graph(), runs.machine));
                 if is_in_force || runs.tips.iter().all(|tip| trusted.binary_search(tip).is_ok()) {
                     dated.push((index, runs));
                 }

@@ -2,7 +2,9 @@
 //!
 //! `experiments/model/roster_model.py` states the same rules, and a test holds the two to each other.
 
-use std::collections::BTreeSet;
+use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use blindmesh_seal::MachineId;
 
@@ -25,6 +27,8 @@ pub(crate) enum Effect {
 
 /// The rules, applied to a causally closed part of the graph. Making one costs a step for each
 /// appointment of an admin, and none for each member, so every record is judged on its own past.
+///
+/// A thief can admit and remove one key thousands of times, so what follows from all of those is worked out once.
 #[derive(Clone)]
 pub(crate) struct View<'a> {
     pub graph: &'a Graph,
@@ -32,10 +36,40 @@ pub(crate) struct View<'a> {
     ignored_removals: Past,
     /// The machines that are taken never to have been removed.
     reinstated: Machines,
-    /// The removals, each with a target, that answer for what they had seen of its records, even if another had missed it.
-    believed_removals: BTreeSet<(Index, MachineId)>,
+    /// What the removals of each admin had seen that answer for its records, even if another had missed them.
+    seen_by_believed: BTreeMap<MachineId, Past>,
     restatements: Vec<Index>,
-    authorised_appointments: Past,
+    /// The appointments of each admin that are not void.
+    appointments: BTreeMap<MachineId, Vec<Index>>,
+    removals: Memo<Rc<Removals>>,
+    can_be_suspended: Memo<bool>,
+    standings: Memo<Standing>,
+}
+
+/// The removals that keep one machine out.
+struct Removals {
+    standing: Vec<Index>,
+    /// What all of them had seen. Only an author needs it.
+    seen_by_all: OnceCell<Past>,
+}
+
+/// The answers to one question, for the machines that it has been asked of.
+#[derive(Clone)]
+struct Memo<T>(RefCell<BTreeMap<MachineId, T>>);
+
+impl<T: Clone> Memo<T> {
+    fn new() -> Self {
+        Self(RefCell::default())
+    }
+
+    fn get(&self, machine: MachineId, work_out: impl FnOnce() -> T) -> T {
+        if let Some(known) = self.0.borrow().get(&machine) {
+            return known.clone();
+        }
+        let answer = work_out();
+        self.0.borrow_mut().insert(machine, answer.clone());
+        answer
+    }
 }
 
 impl<'a> View<'a> {
@@ -46,22 +80,24 @@ impl<'a> View<'a> {
     /// The view as it would be had some removals never been signed.
     pub(crate) fn ignoring(graph: &'a Graph, seen: &'a Past, ignored_removals: Past) -> Self {
         let restatements = graph.restatements.iter().copied().filter(|&index| seen.contains(index)).collect();
-        let (reinstated, believed_removals, authorised_appointments) = Default::default();
         Self {
             graph,
             seen,
             ignored_removals,
-            reinstated,
-            believed_removals,
+            reinstated: Machines::new(),
+            seen_by_believed: BTreeMap::new(),
             restatements,
-            authorised_appointments,
+            appointments: BTreeMap::new(),
+            removals: Memo::new(),
+            can_be_suspended: Memo::new(),
+            standings: Memo::new(),
         }
         .with_appointments()
     }
 
     /// The view as it would be had these machines never been removed.
     pub(crate) fn reinstating(self, reinstated: Machines) -> Self {
-        Self { reinstated, ..self }.with_appointments()
+        Self { reinstated, removals: Memo::new(), ..self }.with_appointments()
     }
 
     /// The view in which an admin's record is authorised if *any* authorised removal of that admin had seen it.
@@ -70,35 +106,38 @@ impl<'a> View<'a> {
     /// former admin did, by removing it again on an early past. What a thief signs after its own removal gains nothing
     /// here: its second key is not authorised, and a removal that knew of an earlier one does not count.
     pub(crate) fn believing_removers(&self) -> Self {
-        let mut first_removals = Vec::new();
-        for &target in self.graph.removals.keys() {
-            let removals = Vec::from_iter(self.standing_removals(target));
-            let is_first = |&&removal: &&Index| !removals.iter().any(|&it| self.graph.saw(removal, it));
-            first_removals.extend(removals.iter().filter(is_first).map(|&removal| (removal, target)));
+        let mut unbelieved = Vec::new();
+        for &admin in self.graph.removals.keys().filter(|&&key| self.grants_to(key).any(|grant| grant.admin)) {
+            let all = Past::from_iter(self.standing_removals(admin));
+            let first = self.standing_removals(admin).filter(|&it| !self.graph.past(it).overlaps(&all));
+            unbelieved.extend(first.map(|removal| (removal, admin)));
         }
         let mut view = self.clone();
         loop {
-            let believed_removals: BTreeSet<_> =
-                first_removals.iter().copied().filter(|&(removal, _)| view.is_authorised(removal)).collect();
-            if believed_removals == view.believed_removals {
+            let believed = Vec::from_iter(unbelieved.extract_if(.., |(removal, _)| view.is_authorised(*removal)));
+            if believed.is_empty() {
                 return view;
             }
-            view = Self { believed_removals, ..view }.with_appointments();
+            for (removal, admin) in believed {
+                view.seen_by_believed.entry(admin).or_default().extend(self.graph.past(removal));
+            }
+            view = view.with_appointments();
         }
     }
 
     /// Authority rests only on earlier appointments, so one pass settles chains of any depth.
     fn with_appointments(mut self) -> Self {
-        for &appointment in &self.graph.appointments {
-            if self.seen.contains(appointment) && self.is_authorised(appointment) {
-                self.authorised_appointments.insert(appointment);
+        (self.appointments, self.standings) = (BTreeMap::new(), Memo::new());
+        for &(record, admin) in &self.graph.appointments {
+            if self.seen.contains(record) && self.survives(record, admin) && self.is_authorised(record) {
+                self.appointments.entry(admin).or_default().push(record);
             }
         }
         self
     }
 
     /// Rule 3: each restatement was seen by the record, or lists the machine.
-    fn survives(&self, record: Index, machine: MachineId) -> bool {
+    pub(crate) fn survives(&self, record: Index, machine: MachineId) -> bool {
         let spares = |&restatement: &Index| {
             self.graph.saw(record, restatement) || self.graph.lists(restatement, machine)
         };
@@ -124,8 +163,10 @@ impl<'a> View<'a> {
         if !unaware.clone().all(|&it| graph.lists(it, target)) {
             return Effect::Nothing;
         }
-        let can_read = self.grants_to(target).any(|grant| graph.profile(grant).role == Role::Analyst);
-        if can_read && unaware.all(|&it| !graph.record(it).is_version_1()) && !self.was_confirmed(target) {
+        let can_read = || self.grants_to(target).any(|grant| graph.profile(grant).role == Role::Analyst);
+        if unaware.all(|&it| !graph.record(it).is_version_1())
+            && self.can_be_suspended.get(target, || can_read() && !self.was_confirmed(target))
+        {
             Effect::Suspends
         } else {
             Effect::CastsDoubt
@@ -135,40 +176,54 @@ impl<'a> View<'a> {
     /// Whether a machine was let in by someone who knew of a removal of it, or was named by the recovery key
     /// after a restatement. So a thief can suspend an analyst only once, and never the one that restates.
     fn was_confirmed(&self, machine: MachineId) -> bool {
-        let graph = self.graph;
+        let (graph, removals) = (self.graph, Past::from_iter(self.graph.removals_of(machine)));
         self.grants_to(machine).any(|grant| {
             let is_by_recovery = grant.is_admission() && graph.is_recovery_key(graph.admitter(grant));
-            graph.removals_of(machine).any(|removal| graph.saw(grant.record, removal))
+            graph.past(grant.record).overlaps(&removals)
                 || is_by_recovery && self.restatements.iter().any(|&it| graph.saw(grant.record, it))
         })
     }
 
     /// The removals that keep a machine out.
     pub(crate) fn standing_removals(&self, target: MachineId) -> impl Iterator<Item = Index> {
-        let stands = move |&removal: &Index| {
-            matches!(self.effect(removal, target), Effect::Removes | Effect::Suspends)
+        let removals = self.removals(target).into_iter();
+        removals.flat_map(|removals| (0..removals.standing.len()).map(move |at| removals.standing[at]))
+    }
+
+    pub(crate) fn stands(&self, removal: Index, target: MachineId) -> bool {
+        matches!(self.effect(removal, target), Effect::Removes | Effect::Suspends)
+    }
+
+    /// `None` if none stands.
+    fn removals(&self, target: MachineId) -> Option<Rc<Removals>> {
+        let all = self.graph.removals.get(&target)?;
+        let removals = self.removals.get(target, || {
+            let standing = all.iter().copied().filter(|&removal| self.stands(removal, target)).collect();
+            Rc::new(Removals { standing, seen_by_all: OnceCell::new() })
+        });
+        (!removals.standing.is_empty()).then_some(removals)
+    }
+
+    fn was_seen_by_all(&self, removals: &Removals, record: Index) -> bool {
+        let seen_by_all = || {
+            let mut seen = self.seen.clone();
+            removals.standing.iter().for_each(|&removal| seen.intersect(self.graph.past(removal)));
+            seen
         };
-        self.graph.removals_of(target).filter(stands)
+        removals.seen_by_all.get_or_init(seen_by_all).contains(record)
     }
 
     /// Rule 2: every removal of the record's author had seen it, and what made the author an admin
     /// is not void either.
     pub(crate) fn is_authorised(&self, record: Index) -> bool {
         let author = self.graph.record(record).author();
-        let saw_it = |removal| self.graph.saw(removal, record);
-        let is_believed = |removal| self.believed_removals.contains(&(removal, author)) && saw_it(removal);
-        let was_seen =
-            self.standing_removals(author).all(saw_it) || self.standing_removals(author).any(is_believed);
+        let was_seen = self.removals(author).is_none_or(|removals| self.was_seen_by_all(&removals, record))
+            || self.seen_by_believed.get(&author).is_some_and(|seen| seen.contains(record));
         self.graph.is_recovery_key(author) || was_seen && self.was_appointed(author, self.graph.past(record))
     }
 
     fn was_appointed(&self, machine: MachineId, past: &Past) -> bool {
-        self.graph.grants_to(machine).any(|grant| {
-            grant.admin
-                && past.contains(grant.record)
-                && self.authorised_appointments.contains(grant.record)
-                && self.survives(grant.record, machine)
-        })
+        self.appointments.get(&machine).is_some_and(|all| all.iter().any(|&record| past.contains(record)))
     }
 
     /// Every grant to the machine that this view has seen, void or not.
@@ -183,7 +238,7 @@ impl<'a> View<'a> {
     }
 
     fn is_removed(&self, machine: MachineId) -> bool {
-        self.standing_removals(machine).next().is_some()
+        self.removals(machine).is_some()
     }
 
     pub(crate) fn is_member(&self, machine: MachineId) -> bool {
@@ -215,6 +270,15 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn standing(&self, machine: MachineId) -> Standing {
+        // Most machines have one grant and no removal, and are too many to remember.
+        if self.graph.removals.contains_key(&machine) || self.graph.grants_to(machine).nth(1).is_some() {
+            self.standings.get(machine, || self.work_out_standing(machine))
+        } else {
+            self.work_out_standing(machine)
+        }
+    }
+
+    fn work_out_standing(&self, machine: MachineId) -> Standing {
         if self.is_member(machine) {
             Standing::Member
         } else if self.is_barred(machine) {

@@ -3,6 +3,7 @@
 mod bounds;
 mod cast;
 mod copies;
+mod costs;
 mod deeds;
 mod first_release;
 mod input;

@@ -1,0 +1,170 @@
+//! The rosters that take longest to check. Each is as full as a thief can make it.
+//!
+//! These hold no speed limit. Where the rules take time that grows with the cube of the records, they run for hours.
+//! `--nocapture` shows what each took.
+
+use std::time::Instant;
+
+use blindmesh_roster::limits::MAX_RETRACTED;
+use blindmesh_roster::{Deed, Profile, Record, Role, Roster, Trust};
+use blindmesh_seal::{Heads, MachineId, ObjectId};
+
+use crate::cast::*;
+
+/// What the thief, `b`, has signed.
+struct Forgery {
+    start: Heads,
+    past: Heads,
+    records: Vec<Record>,
+}
+
+impl Forgery {
+    fn sign(&mut self, author: &str, deed: Deed) {
+        let record = Record::sign(&signer(author), self.past.clone(), deed).unwrap();
+        self.past = Heads::new([record.id()]);
+        self.records.push(record);
+    }
+
+    fn repeat(&mut self, times: usize, author: &str, deed: &Deed) {
+        (0..times).for_each(|_| self.sign(author, deed.clone()));
+    }
+
+    /// Signs on an earlier past. What follows has seen that too.
+    fn backdate(&mut self, past: Heads, author: &str, deed: Deed) {
+        let latest = std::mem::replace(&mut self.past, past);
+        self.sign(author, deed);
+        self.past = Heads::new(self.past.iter().chain(latest.iter()));
+    }
+}
+
+fn admission(mut machines: Vec<Profile>) -> Deed {
+    machines.sort_by_key(|machine| machine.id);
+    Deed::Admit { admin: machines[0].role == Role::Analyst, machines }
+}
+
+fn appointment(name: &str) -> Deed {
+    admission(vec![request(name, Role::Analyst).profile()])
+}
+
+fn gateway(key: &str, name: &str, replaces: Option<MachineId>) -> Profile {
+    Profile { replaces: replaces.map(Box::new), ..request_as(key, name, Role::Gateway).profile() }
+}
+
+fn removal(names: &[impl AsRef<str>]) -> Deed {
+    let mut targets = Vec::from_iter(names.iter().map(|name| Trust { machine: id(name.as_ref()), tips: Vec::new() }));
+    targets.sort_by_key(|target| target.machine);
+    Deed::Remove { targets }
+}
+
+fn nothing() -> Deed {
+    Deed::Restore { objects: Vec::new().into() }
+}
+
+/// Merges a forgery, loads the result, and ends the theft. Says whether the forgery had filled the roster.
+fn survives(roster: &Roster, forge: impl FnOnce(&mut Forgery)) -> bool {
+    let heads = founded().heads().clone();
+    let mut forgery = Forgery { start: heads.clone(), past: heads, records: Vec::new() };
+    forge(&mut forgery);
+    let start = Instant::now();
+    let merged = roster.then(|roster| roster.merge(&bytes(&forgery.records), true));
+    let merging = start.elapsed();
+    let loaded = Roster::from_bytes(mesh(), &merged.to_bytes()).unwrap();
+    let loading = start.elapsed() - merging;
+    assert_eq!(loaded.digest(), merged.digest());
+    loaded.retracted().for_each(drop);
+    assert!(loaded.restates_on("a", "b").member(id("b")).is_none());
+    let (count, restating) = (loaded.record_count(), start.elapsed() - merging - loading);
+    println!("{count} records: merged in {merging:.1?}, loaded in {loading:.1?}, restated in {restating:.1?}");
+    merged.is_full()
+}
+
+#[test]
+fn thousands_of_backdated_admissions_and_removals_of_one_laptop_stop_nobody() {
+    let is_full = survives(&founded().restates("a c d"), |thief| {
+        thief.repeat(1_500, "b", &appointment("c"));
+        thief.repeat(4_000, "b", &removal(&["c"]));
+    });
+    assert!(is_full);
+}
+
+#[test]
+fn nor_do_thousands_of_heirs_to_a_gateway_whose_admissions_are_void() {
+    let is_full = survives(&founded(), |thief| {
+        thief.repeat(1_000, "c", &admission(vec![gateway("old", "old", None)]));
+        thief.repeat(1_000, "b", &removal(&["c"]));
+        thief.backdate(thief.start.clone(), "b", removal(&["c"]));
+        thief.sign("b", removal(&["old"]));
+        for lot in 0..700 {
+            let names = (0..10).map(|number| format!("heir-{lot}-{number}"));
+            thief.sign("b", admission(names.map(|name| gateway(&name, &name, Some(id("old")))).collect()));
+        }
+    });
+    assert!(is_full);
+}
+
+#[test]
+fn nor_does_a_long_line_of_admins_that_are_all_removed_again_and_again() {
+    let is_full = survives(&founded(), |thief| {
+        let line = Vec::from_iter((0..200).map(|number| format!("admin-{number}")));
+        thief.sign("b", appointment(&line[0]));
+        line.windows(2).for_each(|pair| thief.sign(&pair[0], appointment(&pair[1])));
+        thief.repeat(150, "b", &removal(&line));
+        thief.repeat(5_000, "b", &nothing());
+    });
+    assert!(is_full);
+}
+
+#[test]
+fn nor_does_a_longer_line_in_which_each_removes_the_one_before_twice() {
+    let is_full = survives(&founded(), |thief| {
+        let line = Vec::from_iter((0..950).map(|number| format!("admin-{number}")));
+        thief.sign("b", appointment(&line[0]));
+        for pair in line.windows(2) {
+            let before = thief.past.clone();
+            thief.sign(&pair[0], appointment(&pair[1]));
+            thief.sign(&pair[1], removal(&pair[..1]));
+            thief.records.push(Record::sign(&signer("b"), before, removal(&pair[..1])).unwrap());
+        }
+    });
+    assert!(is_full);
+}
+
+#[test]
+fn nor_does_a_long_line_of_gateways_whose_names_are_all_asked_for_again() {
+    let is_full = survives(&founded(), |thief| {
+        let line = Vec::from_iter((0..1_500).map(|number| format!("gauge-{number}")));
+        let mut last = None;
+        for name in &line {
+            thief.sign("b", admission(vec![gateway(name, name, last.replace(id(name)))]));
+            thief.sign("b", removal(&[name]));
+        }
+        let past = thief.past.clone();
+        for lot in 0..6 {
+            let heirs = line.iter().map(|name| gateway(&format!("{name}-{lot}"), name, last));
+            thief.backdate(past.clone(), "b", admission(heirs.collect()));
+        }
+    });
+    assert!(is_full);
+}
+
+#[test]
+fn nor_does_one_gateway_that_is_admitted_thousands_of_times_or_one_name() {
+    let again = admission(vec![gateway("old", "old", None)]);
+    assert!(survives(&founded(), |thief| thief.repeat(4_000, "b", &again)));
+    assert!(survives(&founded(), |thief| {
+        for name in (0..4_000).map(|number| format!("gauge-{number}")) {
+            thief.sign("c", admission(vec![gateway(&name, "gauge", None)]));
+            thief.past = thief.start.clone();
+        }
+    }));
+}
+
+#[test]
+fn nor_does_one_object_that_is_retracted_and_restored_many_thousands_of_times() {
+    let objects = || vec![ObjectId::of(b"junk"); MAX_RETRACTED].into();
+    assert!(survives(&founded(), |thief| {
+        thief.repeat(8, "b", &Deed::Retract { objects: objects() });
+        thief.past = thief.start.clone();
+        thief.repeat(8, "b", &Deed::Restore { objects: objects() });
+    }));
+}
